@@ -1,0 +1,3 @@
+module github.com/sealedsum/sealedsum
+
+go 1.26.8
