@@ -1,0 +1,206 @@
+package identity
+
+import (
+	"crypto/ecdsa"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// resumableSessions bounds the TLS sessions kept for resumption: one per node.
+const resumableSessions = 128
+
+// Credentials are one holder's certificate and key, and the two authorities
+// that it trusts. They are safe for concurrent use.
+type Credentials struct {
+	dir              string
+	nodeCA, memberCA *x509.Certificate
+
+	mu      sync.Mutex
+	pair    *keyPair
+	version [2]fileVersion // of the certificate and key files when last read
+
+	signersMu sync.RWMutex
+	signers   map[string]signer // by certificate, once verified
+}
+
+// keyPair is one certificate with its key. A renewal replaces it whole, so a
+// session made under an old certificate is never resumed under a new one.
+type keyPair struct {
+	self     Identity
+	cert     tls.Certificate
+	key      *ecdsa.PrivateKey
+	sessions tls.ClientSessionCache
+}
+
+type fileVersion struct{ size, modifiedNanos int64 }
+
+// Load reads the credentials in dir. If the certificate or key file is later
+// replaced by a valid one for the same holder, new connections and signatures
+// use it, with no restart.
+func Load(dir string) (*Credentials, error) {
+	c := &Credentials{dir: dir, signers: map[string]signer{}}
+	var err error
+	if c.nodeCA, err = readCertificate(filepath.Join(dir, NodeCAFile)); err != nil {
+		return nil, err
+	}
+	if c.memberCA, err = readCertificate(filepath.Join(dir, MemberCAFile)); err != nil {
+		return nil, err
+	}
+	c.version = c.filesVersion()
+	if c.pair, err = c.readPair(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Credentials) filesVersion() (version [2]fileVersion) {
+	for i, name := range [...]string{CertFile, KeyFile} {
+		if info, err := os.Stat(filepath.Join(c.dir, name)); err == nil {
+			version[i] = fileVersion{info.Size(), info.ModTime().UnixNano()}
+		}
+	}
+	return version
+}
+
+func (c *Credentials) readPair() (*keyPair, error) {
+	certPath := filepath.Join(c.dir, CertFile)
+	cert, err := tls.LoadX509KeyPair(certPath, filepath.Join(c.dir, KeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("reading %s and its key: %w", certPath, err)
+	}
+	key, ok := cert.PrivateKey.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("%s: %w", certPath, errNotP256)
+	}
+	self, err := c.issued(cert.Leaf)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", certPath, err)
+	}
+	return &keyPair{self, cert, key, tls.NewLRUClientSessionCache(resumableSessions)}, nil
+}
+
+// current returns the newest usable pair. The two files cannot be replaced in
+// one step, so while they do not match, the previous pair stays in use.
+func (c *Credentials) current() *keyPair {
+	version := c.filesVersion()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if version != c.version {
+		c.version = version
+		pair, err := c.readPair()
+		if err == nil && pair.self.Role == c.pair.self.Role && pair.self.Name == c.pair.self.Name {
+			c.pair = pair
+		}
+	}
+	return c.pair
+}
+
+func (c *Credentials) issuerOf(role Role) *x509.Certificate {
+	if role == Node {
+		return c.nodeCA
+	}
+	return c.memberCA
+}
+
+// issued checks that the authority for cert's role signed it. It ignores dates.
+func (c *Credentials) issued(cert *x509.Certificate) (Identity, error) {
+	id, err := Of(cert)
+	if err != nil {
+		return Identity{}, err
+	}
+	if err := cert.CheckSignatureFrom(c.issuerOf(id.Role)); err != nil {
+		return Identity{}, fmt.Errorf("the certificate of %s was not issued by this federation: %w", id, err)
+	}
+	return id, nil
+}
+
+// Self returns the holder of the credentials.
+func (c *Credentials) Self() Identity { return c.current().self }
+
+// Certificate returns the holder's current certificate. It must not be changed.
+func (c *Credentials) Certificate() *x509.Certificate { return c.current().cert.Leaf }
+
+func baseTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		NextProtos: []string{"http/1.1"},
+		// Thousands of banks connect at one instant, and what they send is
+		// already lattice ciphertext: a hybrid key exchange would add little.
+		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// ServerTLS returns a node's listener settings: TLS 1.3, HTTP/1.1, and a client
+// certificate from either authority. Call [Credentials.Peer] on each request.
+func (c *Credentials) ServerTLS() *tls.Config {
+	config := baseTLS()
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientCAs = x509.NewCertPool()
+	config.ClientCAs.AddCert(c.nodeCA)
+	config.ClientCAs.AddCert(c.memberCA)
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &c.current().cert, nil
+	}
+	return config
+}
+
+// ClientTLS returns settings that accept only the named node, at whatever
+// address or through whatever proxy it is reached.
+func (c *Credentials) ClientTLS(node string) *tls.Config {
+	config := baseTLS()
+	config.ServerName = node
+	config.RootCAs = x509.NewCertPool()
+	config.RootCAs.AddCert(c.nodeCA)
+	config.ClientSessionCache = sessions{c}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &c.current().cert, nil
+	}
+	// One node's host may be called what another node is, so the host names in
+	// the certificate do not settle who answered.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		peer, err := c.Peer(&state)
+		if err == nil && (peer.Role != Node || peer.Name != node) {
+			return fmt.Errorf("expected node %s but reached %s", node, peer)
+		}
+		return err
+	}
+	return config
+}
+
+// sessions is the session cache of whichever pair is current.
+type sessions struct{ c *Credentials }
+
+func (s sessions) Get(node string) (*tls.ClientSessionState, bool) {
+	return s.c.current().sessions.Get(node)
+}
+
+func (s sessions) Put(node string, state *tls.ClientSessionState) {
+	s.c.current().sessions.Put(node, state)
+}
+
+// Peer returns who is at the other end of a connection. It is cheap enough to
+// call on every request, which matters: a connection can outlive a certificate.
+func (c *Credentials) Peer(state *tls.ConnectionState) (Identity, error) {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return Identity{}, errors.New("the connection has no verified certificate")
+	}
+	chain := state.VerifiedChains[0]
+	id, err := Of(chain[0])
+	if err != nil {
+		return Identity{}, err
+	}
+	if len(chain) != 2 || !chain[1].Equal(c.issuerOf(id.Role)) {
+		return Identity{}, fmt.Errorf("the certificate of %s is not from the authority for that role", id)
+	}
+	if expiry := chain[0].NotAfter; time.Now().After(expiry) {
+		return Identity{}, fmt.Errorf("the certificate of %s expired at %s: renew it", id, expiry.Format(time.RFC3339))
+	}
+	return id, nil
+}

@@ -1,0 +1,71 @@
+package identity
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+)
+
+const (
+	certBlock    = "CERTIFICATE"
+	keyBlock     = "PRIVATE KEY"
+	requestBlock = "CERTIFICATE REQUEST"
+)
+
+func encodePEM(kind string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+}
+
+func decodePEM(kind string, text []byte) ([]byte, error) {
+	block, _ := pem.Decode(text)
+	if block == nil || block.Type != kind {
+		return nil, fmt.Errorf("expected a PEM block of type %s", kind)
+	}
+	return block.Bytes, nil
+}
+
+// ParseCertificate reads one certificate in PEM form, without verifying it.
+func ParseCertificate(certPEM []byte) (*x509.Certificate, error) {
+	der, err := decodePEM(certBlock, certPEM)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(der)
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	cert, err := ParseCertificate(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return cert, nil
+}
+
+func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+func encodeKey(key *ecdsa.PrivateKey) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return encodePEM(keyBlock, der), nil
+}
+
+var errNotP256 = errors.New("the key is not ECDSA P-256")
+
+func publicKey(key any) (*ecdsa.PublicKey, error) {
+	public, ok := key.(*ecdsa.PublicKey)
+	if !ok || public.Curve != elliptic.P256() {
+		return nil, errNotP256
+	}
+	return public, nil
+}
