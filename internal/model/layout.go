@@ -1,0 +1,115 @@
+// Package model maps a model's named tensors to the one flat vector that is
+// encrypted, and reads and writes them as safetensors files.
+package model
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+)
+
+// MaxParameters is the size of the largest model.
+const MaxParameters = math.MaxInt32
+
+// Tensor is a tensor's name and shape. A scalar has an empty shape.
+type Tensor struct {
+	Name  string `json:"name"`
+	Shape []int  `json:"shape"`
+}
+
+// Layout lists a model's tensors, sorted by name. The flat vector is their
+// values in that order, each tensor in row-major order.
+type Layout []Tensor
+
+// Flat returns the layout of one tensor, "base", of n values.
+func Flat(n int) Layout { return Layout{{Name: "base", Shape: []int{n}}} }
+
+// Parameters returns the number of values in the tensor.
+func (t Tensor) Parameters() int {
+	n := 1
+	for _, extent := range t.Shape {
+		n *= extent
+	}
+	return n
+}
+
+// Parameters returns the length of the flat vector.
+func (l Layout) Parameters() int {
+	n := 0
+	for _, t := range l {
+		n += t.Parameters()
+	}
+	return n
+}
+
+// Check reports whether a layout from outside is well formed.
+func (l Layout) Check() error {
+	total := 0
+	for i, t := range l {
+		if t.Name == metadataKey || !utf8.ValidString(t.Name) {
+			return fmt.Errorf("%q cannot name a tensor", t.Name)
+		}
+		if i > 0 && l[i-1].Name >= t.Name {
+			return fmt.Errorf("tensor %q is repeated or out of order: sort tensors by name", t.Name)
+		}
+		n := 1
+		for _, extent := range t.Shape {
+			if extent < 0 || extent > 0 && n > MaxParameters/extent {
+				return fmt.Errorf("tensor %q has the impossible shape %v", t.Name, t.Shape)
+			}
+			n *= extent
+		}
+		if n > MaxParameters-total {
+			return fmt.Errorf("the model has more than %d parameters", MaxParameters)
+		}
+		total += n
+	}
+	if total == 0 {
+		return errors.New("the model has no parameters")
+	}
+	return nil
+}
+
+func (l Layout) checkLength(values []float32) error {
+	if want := l.Parameters(); len(values) != want {
+		return fmt.Errorf("got %d values, but the federation's model has %d", len(values), want)
+	}
+	return nil
+}
+
+// CheckValues refuses a flat vector of the wrong length, or with a value that is
+// NaN, infinite or beyond ±bound. Such a value would spoil the whole round's
+// sum, and once encrypted nobody could see it.
+func (l Layout) CheckValues(values []float32, bound float64) error {
+	if err := l.checkLength(values); err != nil {
+		return err
+	}
+	// A value clipped to a bound such as 0.1 in float32 lies a hair above it.
+	limit := float32(bound)
+	for _, t := range l {
+		n := t.Parameters()
+		for i, v := range values[:n] {
+			if v >= -limit && v <= limit {
+				continue
+			}
+			if math.IsNaN(float64(v)) || math.IsInf(float64(v), 0) {
+				return fmt.Errorf("tensor %q has %v at %v: check whether training diverged", t.Name, v, t.position(i))
+			}
+			return fmt.Errorf("tensor %q has %v at %v, beyond the federation's bound of %v: clip the update",
+				t.Name, v, t.position(i), bound)
+		}
+		values = values[n:]
+	}
+	return nil
+}
+
+// position turns a row-major offset into an index on each axis.
+func (t Tensor) position(offset int) []int {
+	index := make([]int, len(t.Shape))
+	for axis := len(index) - 1; axis >= 0; axis-- {
+		index[axis] = offset % t.Shape[axis]
+		offset /= t.Shape[axis]
+	}
+	return index
+}
