@@ -1,0 +1,80 @@
+package plan
+
+import "math"
+
+// The distributions that the error bound assumes, and package ckks samples.
+// Secrets are uniform over {-1, 0, 1}.
+const (
+	// NoiseDeviation is that of the Gaussian encryption noise.
+	NoiseDeviation = 3.2
+	// NoiseBound is where that noise is cut off.
+	NoiseBound = 19.0
+
+	noiseVariance    = NoiseDeviation*NoiseDeviation + roundingVariance
+	secretVariance   = 2.0 / 3
+	roundingVariance = 1.0 / 12
+
+	// failureBits: a round exceeds the error bound with probability below 2^-failureBits.
+	failureBits = 40
+)
+
+// errorBound is the largest error of a decrypted value. A weighted average of
+// fresh noises is no larger than one of them, so neither the number of banks
+// nor their weights appear. journal/parameters.md derives the terms.
+func (p Plan) errorBound() float64 {
+	lit := p.Residue
+	degree := float64(lit.Degree)
+	// What one turn of the modulus is worth in values, for the total weight
+	// that the shrink's whole-number gain suits worst.
+	filled := max(float64(lit.FullWeight)/2, float64(lit.FullWeight-lit.MaxWeight))
+	turn := p.Modulus() / (filled * p.Scale)
+	bodyStep, maskStep := math.Ldexp(turn, -lit.BodyBits), math.Ldexp(turn, -lit.MaskBits)
+	maskVariance := maskStep * maskStep * roundingVariance * degree * secretVariance
+
+	if p.Profile == Compact {
+		return p.outputError() + (NoiseBound+0.5)/p.Scale + bodyStep/2 + math.Sqrt(2*p.tailExponent()*maskVariance)
+	}
+	// The real part of a slot has degree/2 times a coefficient's variance.
+	products := freshSlotVariance(lit.Degree)/(p.Scale*p.Scale) + maskVariance*degree/2
+	return p.outputError() + p.slotTail(products, bodyStep*bodyStep*roundingVariance*degree/2)
+}
+
+// outputError is the cost of rounding a value to the grid, and then to float32
+// if the grid is finer than that.
+func (p Plan) outputError() float64 {
+	_, exponent := math.Frexp(p.Bound)
+	if spacing := math.Ldexp(1, exponent-24); spacing > p.Grid {
+		return p.Grid/2 + spacing/2
+	}
+	return p.Grid / 2
+}
+
+// tailExponent is L such that, if each value errs in each direction with
+// probability e^-L, a round fails with probability below 2^-(failureBits+1).
+func (p Plan) tailExponent() float64 {
+	return (failureBits+2)*math.Ln2 + math.Log(float64(p.Parameters)+float64(p.ValuesPerCiphertext))
+}
+
+// freshSlotVariance is the variance of the real part of a slot's noise after
+// public-key encryption, before division by the scale.
+func freshSlotVariance(degree int) float64 {
+	n := float64(degree)
+	return (noiseVariance*(2*n*secretVariance+1) + roundingVariance) * n / 2
+}
+
+// slotTail is the Chernoff bound on a slot's noise. In a slot, a product of two
+// random polynomials is a product of two Gaussians, whose tail is exponential:
+// far heavier than its variance suggests. The arguments are the variances of
+// all such products, and of the terms that are simply sub-Gaussian.
+func (p Plan) slotTail(products, plain float64) float64 {
+	const trials = 256
+	exponent := p.tailExponent()
+	limit := min(math.Sqrt(2/products), math.Sqrt(2*exponent/plain))
+	best := math.Inf(1)
+	for i := 1.0; i < trials; i++ {
+		lambda := limit * i / trials
+		logMoment := lambda*lambda*plain/2 - math.Log1p(-lambda*lambda*products/2)
+		best = min(best, (exponent+logMoment)/lambda)
+	}
+	return best
+}

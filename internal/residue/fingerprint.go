@@ -1,0 +1,122 @@
+package residue
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math/bits"
+)
+
+// Fingerprint is a linear digest of a run of ciphertexts: the fingerprint of a
+// weighted sum is the weighted sum of the fingerprints, and those of disjoint
+// runs add up to that of their union. Its coefficients are public, so it
+// exposes accidents and miscounts, not forgery; hashes do that.
+type Fingerprint [2]uint64
+
+// String returns 32 hexadecimal digits.
+func (f Fingerprint) String() string { return fmt.Sprintf("%016x%016x", f[0], f[1]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (f Fingerprint) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *Fingerprint) UnmarshalText(text []byte) error {
+	raw, err := hex.DecodeString(string(text))
+	if err != nil || len(raw) != 16 {
+		return fmt.Errorf("a fingerprint is 32 hexadecimal digits, not %.40q", text)
+	}
+	*f = Fingerprint{binary.BigEndian.Uint64(raw), binary.BigEndian.Uint64(raw[8:])}
+	return nil
+}
+
+// lane is one of a fingerprint's two scalars. It covers every row modulo its
+// prime. A residue's coefficient is that of its column times that of its row.
+type lane struct {
+	number  byte
+	q       uint64
+	columns []uint64
+}
+
+const (
+	columnLabel = 'c'
+	rowLabel    = 'r'
+)
+
+func newLane(number int, q uint64, degree int) lane {
+	l := lane{number: byte(number), q: q, columns: make([]uint64, degree)}
+	for i := range l.columns {
+		l.columns[i] = l.coefficient(columnLabel, uint64(i))
+	}
+	return l
+}
+
+// coefficient derives a number in [1, q).
+func (l *lane) coefficient(label byte, n uint64) uint64 {
+	input := append(make([]byte, 0, 32), "sealedsum fingerprint"...)
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(append(input, l.number, label), n))
+	return 1 + bits.Rem64(binary.BigEndian.Uint64(digest[:]), binary.BigEndian.Uint64(digest[8:]), l.q-1)
+}
+
+// Check verifies that upload is whole, well-formed ciphertexts of an update,
+// starting at index first, and returns their fingerprint.
+func (p *Params) Check(first int, upload []byte) (Fingerprint, error) {
+	if err := p.checkRun(first, len(upload), p.uploadBytes); err != nil {
+		return Fingerprint{}, err
+	}
+	var f Fingerprint
+	scratch := p.seedScratch()
+	for index := first; len(upload) > 0; index, upload = index+1, upload[p.uploadBytes:] {
+		for i, r := range p.rows {
+			if largest := p.absorb(&f, index, i, p.uploadRow(r, upload, scratch)); largest >= r.q && !r.seeded {
+				return Fingerprint{}, errBeyondModulus(index)
+			}
+		}
+	}
+	return f, nil
+}
+
+// SumFingerprint is Check for a packed sum, as Sum.Bytes returns it.
+func (p *Params) SumFingerprint(first int, sum []byte) (Fingerprint, error) {
+	if err := p.checkRun(first, len(sum), p.sumBytes); err != nil {
+		return Fingerprint{}, err
+	}
+	var f Fingerprint
+	for index := first; len(sum) > 0; index, sum = index+1, sum[p.sumBytes:] {
+		for i, r := range p.rows {
+			if largest := p.absorb(&f, index, i, sum[r.sumAt:][:p.rowBytes(r.width)]); largest >= r.q {
+				return Fingerprint{}, errBeyondModulus(index)
+			}
+		}
+	}
+	return f, nil
+}
+
+func errBeyondModulus(index int) error {
+	return fmt.Errorf("ciphertext %d has a residue beyond the modulus", index)
+}
+
+// absorb adds row i of a ciphertext to f, and returns the row's largest value.
+func (p *Params) absorb(f *Fingerprint, index, i int, packed []byte) (largest uint64) {
+	r := p.rows[i]
+	for n := range p.lanes {
+		l := &p.lanes[n]
+		if l.q != r.q {
+			continue
+		}
+		var product uint64
+		product, largest = dot(packed, r.width, l.columns, l.q)
+		c := l.coefficient(rowLabel, uint64(index)*uint64(len(p.rows))+uint64(i))
+		f[n] = reduceOnce(f[n]+mulMod(product, c, l.q), l.q)
+	}
+	return largest
+}
+
+// AddScaled returns acc + weight*f. It accepts any input.
+func (p *Params) AddScaled(acc, f Fingerprint, weight uint64) Fingerprint {
+	for n := range p.lanes {
+		q := p.lanes[n].q
+		acc[n] = reduceOnce(acc[n]%q+mulMod(f[n], weight, q), q)
+	}
+	return acc
+}
