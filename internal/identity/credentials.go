@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -38,18 +39,17 @@ type keyPair struct {
 	sessions tls.ClientSessionCache
 }
 
-type fileVersion struct{ size, modifiedNanos int64 }
+type fileVersion struct {
+	inode         uint64
+	modifiedNanos int64
+}
 
 // Load reads the credentials in dir. If the certificate or key file is later
 // replaced by a valid one for the same holder, new connections and signatures
 // use it, with no restart.
 func Load(dir string) (*Credentials, error) {
-	c := &Credentials{dir: dir, signers: map[string]signer{}}
-	var err error
-	if c.nodeCA, err = readCertificate(filepath.Join(dir, NodeCAFile)); err != nil {
-		return nil, err
-	}
-	if c.memberCA, err = readCertificate(filepath.Join(dir, MemberCAFile)); err != nil {
+	c, err := loadTrust(dir)
+	if err != nil {
 		return nil, err
 	}
 	c.version = c.filesVersion()
@@ -59,10 +59,23 @@ func Load(dir string) (*Credentials, error) {
 	return c, nil
 }
 
+// loadTrust returns credentials that can verify others but have no pair yet.
+func loadTrust(dir string) (*Credentials, error) {
+	c := &Credentials{dir: dir, signers: map[string]signer{}}
+	var err error
+	if c.nodeCA, err = readCertificate(filepath.Join(dir, NodeCAFile)); err != nil {
+		return nil, err
+	}
+	if c.memberCA, err = readCertificate(filepath.Join(dir, MemberCAFile)); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
 func (c *Credentials) filesVersion() (version [2]fileVersion) {
 	for i, name := range [...]string{CertFile, KeyFile} {
 		if info, err := os.Stat(filepath.Join(c.dir, name)); err == nil {
-			version[i] = fileVersion{info.Size(), info.ModTime().UnixNano()}
+			version[i] = fileVersion{info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano()}
 		}
 	}
 	return version
