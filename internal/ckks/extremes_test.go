@@ -1,0 +1,73 @@
+package ckks
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/plan"
+)
+
+var parameters = flag.Int("parameters", 20_000, "model size for TestExtremeWeights; the journal's figures use 5000000")
+
+func zipf(banks int) []uint64 {
+	weights := make([]uint64, banks)
+	for i := range weights {
+		weights[i] = uint64(1e7 / math.Pow(float64(i+1), 1.2))
+	}
+	return weights
+}
+
+func TestExtremeWeights(t *testing.T) {
+	forProfiles(t, func(t *testing.T, profile plan.Profile) {
+		k := newTestKey(plan.Request{Profile: profile, Parameters: *parameters, Bound: 8, TotalWeight: 1 << 32})
+		limit := k.params.MaxWeight()
+		weights := map[string][]uint64{
+			"one light bank":  {1},
+			"maximum":         {limit / 2, limit - limit/2},
+			"worst gain":      {limit/2 + 1},
+			"giant present":   {limit - 4, 1, 1, 1, 1},
+			"giant absent":    {1, 1, 1, 1},
+			"two to the 32nd": {1 << 31, 1 << 31},
+		}
+		patterns := map[string]pattern{"uniform": uniform, "at bound": atBound, "all high": constant(1), "all low": constant(-1)}
+		for weightName, w := range weights {
+			for patternName, values := range patterns {
+				t.Run(weightName+"/"+patternName, func(t *testing.T) { checkRound(t, k, w, values) })
+			}
+		}
+	})
+}
+
+func TestUnevenCounts(t *testing.T) {
+	forProfiles(t, func(t *testing.T, profile plan.Profile) {
+		for _, count := range []int{1, 4095, 4096, 4097, 8191, 8192, 100_003, 600_001} {
+			t.Run(fmt.Sprint(count), func(t *testing.T) {
+				k := newTestKey(plan.Request{Profile: profile, Parameters: count, Bound: 8, TotalWeight: 5e7})
+				checkRound(t, k, zipf(2), uniform)
+			})
+		}
+	})
+}
+
+func TestBounds(t *testing.T) {
+	forProfiles(t, func(t *testing.T, profile plan.Profile) {
+		for _, bound := range []float64{1e-6, 0.01, 0.1, 1, 7.3, 100, 5000} {
+			t.Run(fmt.Sprint(bound), func(t *testing.T) {
+				k := newTestKey(plan.Request{Profile: profile, Parameters: 5000, Bound: bound, TotalWeight: 1e6})
+				limit := k.params.MaxWeight()
+				checkRound(t, k, []uint64{limit - 1, 1}, atBound)
+				checkRound(t, k, []uint64{limit/2 + 1}, uniform)
+			})
+		}
+	})
+}
+
+func TestTenThousandBanks(t *testing.T) {
+	forProfiles(t, func(t *testing.T, profile plan.Profile) {
+		k := newTestKey(plan.Request{Profile: profile, Parameters: 4000, Bound: 8, TotalWeight: 1 << 32})
+		checkRound(t, k, slices.Repeat([]uint64{k.params.MaxWeight() / 10_000}, 10_000), atBound)
+	})
+}
