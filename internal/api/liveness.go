@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// No timeout can tell a paused node from a busy one: under overload an honest
+// answer takes many seconds. So a call that has gone silent pings the node on
+// another connection, and is given up only if the ping fails too.
+const (
+	silenceBeforePing = 700 * time.Millisecond
+	minPingTimeout    = 1300 * time.Millisecond
+	maxPingTimeout    = 10 * time.Second
+	pingPause         = 250 * time.Millisecond
+	// maxSilence ends a call whose own connection is lost while the node lives.
+	maxSilence = 60 * time.Second
+)
+
+var (
+	errStopped = errors.New("the node has stopped answering")
+	errSilent  = errors.New("the call made no progress")
+)
+
+// liveness is what a Conn believes about its node.
+type liveness struct {
+	ping func(context.Context) error
+
+	mu       sync.Mutex
+	failed   bool
+	pinging  chan struct{} // closed when the ping under way has ended
+	pingedAt time.Time
+	pingTook time.Duration
+}
+
+func (l *liveness) fail() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failed = true
+}
+
+// suspect also tries to clear the node's name, in the background.
+func (l *liveness) suspect() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failed && time.Since(l.pingedAt) > pingPause {
+		l.startPing()
+	}
+	return l.failed
+}
+
+// startPing pings the node unless a ping is under way. The caller holds l.mu.
+func (l *liveness) startPing() <-chan struct{} {
+	if l.pinging != nil {
+		return l.pinging
+	}
+	done := make(chan struct{})
+	l.pinging = done
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(context.Background(), maxPingTimeout)
+		defer cancel()
+		start := time.Now()
+		err := l.ping(ctx)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.pinging, l.pingedAt, l.failed = nil, time.Now(), err != nil
+		if err == nil {
+			l.pingTook = time.Since(start)
+		}
+	}()
+	return done
+}
+
+// alive reports whether the node answers a ping. A node whose last ping was
+// slow is given longer.
+func (l *liveness) alive() bool {
+	l.mu.Lock()
+	if !l.failed && time.Since(l.pingedAt) < silenceBeforePing {
+		l.mu.Unlock()
+		return true
+	}
+	done, timeout := l.startPing(), min(max(4*l.pingTook, minPingTimeout), maxPingTimeout)
+	l.mu.Unlock()
+	select {
+	case <-done:
+	case <-time.After(timeout):
+		l.fail()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.failed
+}
+
+// watch follows one call.
+type watch struct {
+	liveness *liveness
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	moves    atomic.Int64
+}
+
+func (l *liveness) watch(ctx context.Context, quiet time.Duration) (context.Context, *watch) {
+	w := &watch{liveness: l}
+	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	go w.run(quiet)
+	return w.ctx, w
+}
+
+func (w *watch) progress() { w.moves.Add(1) }
+func (w *watch) stop()     { w.cancel(nil) }
+
+func (w *watch) run(quiet time.Duration) {
+	const tick = silenceBeforePing / 4
+	seen, movedAt := int64(0), time.Now().Add(quiet)
+	for timer := time.NewTimer(quiet + tick); ; timer.Reset(tick) {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-timer.C:
+		}
+		switch moves := w.moves.Load(); {
+		case moves != seen:
+			seen, movedAt = moves, time.Now()
+		case time.Since(movedAt) > maxSilence:
+			w.cancel(errSilent)
+		case time.Since(movedAt) >= silenceBeforePing && !w.liveness.alive() && w.moves.Load() == seen:
+			w.cancel(errStopped)
+		}
+	}
+}

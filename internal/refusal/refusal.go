@@ -1,0 +1,124 @@
+// Package refusal is the one list of reasons for which SealedSum says no.
+// The HTTP API, the command line, the metrics and the documents all use it.
+package refusal
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// Code names a kind of refusal. Codes are stable: scripts branch on them.
+type Code string
+
+// The codes. docs/protocol.md says what a client does about each.
+const (
+	Duplicate          Code = "duplicate"
+	RoundClosed        Code = "round_closed"
+	RoundNotOpen       Code = "round_not_open"
+	NotPublished       Code = "not_published"
+	Abandoned          Code = "abandoned"
+	Expired            Code = "expired"
+	BadUpdate          Code = "bad_update"
+	BadRequest         Code = "bad_request"
+	WrongKey           Code = "wrong_key"
+	Forbidden          Code = "forbidden"
+	NotHeld            Code = "not_held"
+	MissingAcks        Code = "missing_acks"
+	Overloaded         Code = "overloaded"
+	Unavailable        Code = "unavailable"
+	VerificationFailed Code = "verification_failed"
+)
+
+// Kind describes a code.
+type Kind struct {
+	Code   Code
+	Status int  // the HTTP status
+	Retry  bool // whether the same request may succeed later
+}
+
+// Kinds lists every code.
+var Kinds = []Kind{
+	{Duplicate, http.StatusConflict, false},
+	{RoundClosed, http.StatusConflict, false},
+	{RoundNotOpen, http.StatusConflict, true},
+	{NotPublished, http.StatusNotFound, true},
+	{Abandoned, http.StatusGone, false},
+	{Expired, http.StatusGone, false},
+	{BadUpdate, http.StatusUnprocessableEntity, false},
+	{BadRequest, http.StatusBadRequest, false},
+	{WrongKey, http.StatusUnprocessableEntity, false},
+	{Forbidden, http.StatusForbidden, false},
+	{NotHeld, http.StatusNotFound, false},
+	{MissingAcks, http.StatusConflict, false},
+	{Overloaded, http.StatusTooManyRequests, true},
+	{Unavailable, http.StatusServiceUnavailable, true},
+	{VerificationFailed, http.StatusBadGateway, false},
+}
+
+// Kind returns the description of c. An unknown code is treated as Unavailable.
+func (c Code) Kind() Kind {
+	for _, k := range Kinds {
+		if k.Code == c {
+			return k
+		}
+	}
+	return Unavailable.Kind()
+}
+
+// Error is a refusal. Its message says what to do next.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	Retry   bool   `json:"retry"`
+	// RetryAfterS is the time to wait before trying again, in seconds.
+	RetryAfterS float64 `json:"retry_after_s,omitempty"`
+	// Receipt is the bank's signed receipt, with Duplicate.
+	Receipt json.RawMessage `json:"receipt,omitempty"`
+	// Shards lists the shards that need new acks, with MissingAcks.
+	Shards []int `json:"shards,omitempty"`
+}
+
+const defaultRetryAfter = 250 * time.Millisecond
+
+// New returns a refusal with a formatted message.
+func New(code Code, format string, args ...any) *Error {
+	e := &Error{Code: code, Message: fmt.Sprintf(format, args...), Retry: code.Kind().Retry}
+	if e.Retry {
+		e.RetryAfterS = defaultRetryAfter.Seconds()
+	}
+	return e
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// RetryAfter is the time to wait before trying again.
+func (e *Error) RetryAfter() time.Duration {
+	return time.Duration(e.RetryAfterS * float64(time.Second))
+}
+
+// Is reports whether err is a refusal with one of the codes.
+func Is(err error, codes ...Code) bool {
+	var e *Error
+	if !errors.As(err, &e) {
+		return false
+	}
+	for _, c := range codes {
+		if e.Code == c {
+			return true
+		}
+	}
+	return false
+}
+
+// From returns the refusal in err. Any other error becomes Unavailable, the
+// one answer that promises nothing about the outcome.
+func From(err error) *Error {
+	var e *Error
+	if errors.As(err, &e) {
+		return e
+	}
+	return New(Unavailable, "%v; try again", err)
+}

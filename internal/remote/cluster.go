@@ -1,0 +1,219 @@
+// Package remote is a cluster as seen from outside: it sends updates and reads
+// results, with retries and failover. It handles only ciphertext.
+package remote
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+// Cluster calls a cluster with one kit's identity. It is safe for concurrent
+// use. Its methods retry through outages until their context ends, and then
+// return the refusal Unavailable.
+type Cluster struct {
+	credentials *identity.Credentials
+	wrap        api.Wrap
+
+	mu    sync.Mutex
+	order []round.NodeName // shuffled, so that banks spread over the nodes
+	nodes map[round.NodeName]*node
+}
+
+type node struct {
+	api.Address
+	conn *api.Conn // made on first use
+	// shunnedUntil is set when the node answers but cannot serve.
+	shunnedUntil time.Time
+}
+
+const (
+	shunFor = 3 * time.Second
+	// triesPerPause is how many nodes are tried before backing off.
+	triesPerPause      = round.Replicas
+	minPause, maxPause = 50 * time.Millisecond, time.Second
+)
+
+// New returns the cluster of a kit. wrap may be nil.
+func New(k *kit.Kit, wrap api.Wrap) *Cluster {
+	c := &Cluster{credentials: k.Credentials, wrap: wrap, nodes: map[round.NodeName]*node{}}
+	var addresses []api.Address
+	for _, n := range k.Federation.Nodes {
+		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
+	}
+	c.learn(addresses)
+	return c
+}
+
+// Bank is the name in the kit's certificate.
+func (c *Cluster) Bank() round.Bank { return round.Bank(c.credentials.Self().Name) }
+
+// Rest closes the connections that are not in use.
+func (c *Cluster) Rest() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		if n.conn != nil {
+			n.conn.Rest()
+		}
+	}
+}
+
+// learn takes in the ledger's list of nodes, which may be newer than the kit's.
+func (c *Cluster) learn(addresses []api.Address) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range addresses {
+		known, ok := c.nodes[a.Name]
+		if !ok {
+			c.order = slices.Insert(c.order, rand.IntN(len(c.order)+1), a.Name)
+		}
+		if !ok || known.URL != a.URL {
+			c.nodes[a.Name] = &node{}
+		}
+		c.nodes[a.Name].Address = a
+	}
+}
+
+// Conn returns the connection to a node, or nil if there is no such node.
+func (c *Cluster) Conn(name round.NodeName) *api.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.nodes[name]
+	if n == nil {
+		return nil
+	}
+	if n.conn == nil {
+		n.conn = api.Dial(n.URL, c.credentials.ClientTLS(string(name)), c.wrap)
+	}
+	return n.conn
+}
+
+// preferred returns the known nodes among names, those in good standing first.
+// No names means every node.
+func (c *Cluster) preferred(names ...round.NodeName) []round.NodeName {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(names) == 0 {
+		names = c.order
+	}
+	var good, doubtful []round.NodeName
+	for _, name := range names {
+		switch n := c.nodes[name]; {
+		case n == nil:
+		case n.Down || time.Now().Before(n.shunnedUntil) || (n.conn != nil && n.conn.Suspect()):
+			doubtful = append(doubtful, name)
+		default:
+			good = append(good, name)
+		}
+	}
+	return append(good, doubtful...)
+}
+
+// try calls one node, and reports whether another node might do better.
+func (c *Cluster) try(name round.NodeName, call func(*api.Conn) error) (again bool, err error) {
+	err = call(c.Conn(name))
+	var refused *refusal.Error
+	if err == nil || (errors.As(err, &refused) && !refusal.Is(err, refusal.Unavailable, refusal.Overloaded)) {
+		return false, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[name].shunnedUntil = time.Now().Add(shunFor)
+	return true, err
+}
+
+// Any makes a call on one node after another, until one gives an answer that
+// another would give too.
+func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
+	var wait backoff
+	for {
+		names := c.preferred()
+		if len(names) == 0 {
+			return refusal.New(refusal.BadRequest, "the kit lists no nodes; get a new one from the operator")
+		}
+		for i, name := range names {
+			again, err := c.try(name, call)
+			if !again {
+				return err
+			}
+			if (i+1)%triesPerPause == 0 || i+1 == len(names) || ctx.Err() != nil {
+				if err := wait.after(ctx, err); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+// backoff spaces out the attempts at one thing.
+type backoff struct {
+	pause time.Duration
+	cause error
+}
+
+// after waits before the next attempt. If ctx ends first, it returns the
+// refusal that explains the failure.
+func (b *backoff) after(ctx context.Context, failure error) error {
+	if ctx.Err() == nil || b.cause == nil {
+		b.cause = failure
+	}
+	b.pause = min(max(2*b.pause, minPause), maxPause)
+	pause := b.pause/2 + rand.N(b.pause/2)
+	if refusal.Is(failure, refusal.Overloaded) {
+		pause += refusal.From(failure).RetryAfter()
+	}
+	select {
+	case <-time.After(pause):
+		return nil
+	case <-ctx.Done():
+		return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", b.cause)
+	}
+}
+
+// Status returns the cluster's status.
+func (c *Cluster) Status(ctx context.Context) (status *api.Status, err error) {
+	err = c.Any(ctx, func(conn *api.Conn) error {
+		status, err = conn.Status(ctx)
+		return err
+	})
+	return status, err
+}
+
+// Round tells where round n's shards are. Round 0 is the latest published.
+func (c *Cluster) Round(ctx context.Context, n round.Number) (*api.RoundInfo, error) {
+	return c.roundInfo(ctx, func(conn *api.Conn) (*api.RoundInfo, error) { return conn.Round(ctx, n) })
+}
+
+func (c *Cluster) roundInfo(ctx context.Context, ask func(*api.Conn) (*api.RoundInfo, error)) (info *api.RoundInfo, err error) {
+	err = c.Any(ctx, func(conn *api.Conn) error {
+		if info, err = ask(conn); err == nil && (len(info.Placement) == 0 || len(info.Placement) > info.Key.Residue.Ciphertexts) {
+			return errors.New("the node sent an impossible placement")
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.learn(info.Nodes)
+	return info, nil
+}
+
+// OpenRound opens round n now. It needs an operator's kit.
+func (c *Cluster) OpenRound(ctx context.Context, n round.Number) error {
+	return c.Any(ctx, func(conn *api.Conn) error { return conn.OpenRound(ctx, n) })
+}
+
+// Abandon gives up round n for good. It needs an operator's kit.
+func (c *Cluster) Abandon(ctx context.Context, n round.Number, reason string) error {
+	return c.Any(ctx, func(conn *api.Conn) error { return conn.Abandon(ctx, n, reason) })
+}

@@ -1,0 +1,165 @@
+package remote
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+// A tour visits one replica of each of some shards, a few at a time.
+const (
+	maxWindow = 12
+	// The window grows after a quick visit and shrinks after a slow one. On a
+	// slow link more requests would not be faster, and each holds a node's buffer.
+	quickVisit, slowVisit = 500 * time.Millisecond, 2 * time.Second
+)
+
+type stop struct {
+	shard int
+	node  round.NodeName
+}
+
+// route picks a replica for each shard and orders the stops. Every bank starts
+// somewhere else, which spreads the load.
+func (c *Cluster) route(info *api.RoundInfo, shards []int) []stop {
+	// Where each node would get only a request or two, prefer nodes that are on
+	// the route already: a third as many handshakes.
+	thrifty := len(info.Placement) < round.Replicas*len(info.Nodes)
+	start, turn := rand.IntN(len(shards)), rand.IntN(round.Replicas)
+	var nodes []round.NodeName
+	byNode := map[round.NodeName][]stop{}
+	for _, shard := range slices.Concat(shards[start:], shards[:start]) {
+		replicas := info.Placement[shard]
+		node := replicas[turn]
+		if thrifty {
+			node = replicas[round.Replicas-1]
+			if i := slices.IndexFunc(replicas[:], func(n round.NodeName) bool { return byNode[n] != nil }); i >= 0 {
+				node = replicas[i]
+			}
+		}
+		if byNode[node] == nil {
+			nodes = append(nodes, node)
+		}
+		byNode[node] = append(byNode[node], stop{shard, node})
+	}
+	// Take a window's worth of nodes at a time, in turns.
+	var stops []stop
+	for group := range slices.Chunk(nodes, maxWindow) {
+		for i, before := 0, -1; len(stops) > before; i++ {
+			before = len(stops)
+			for _, node := range group {
+				if i < len(byNode[node]) {
+					stops = append(stops, byNode[node][i])
+				}
+			}
+		}
+	}
+	return stops
+}
+
+// tour is one pass over some shards of a round.
+type tour struct {
+	*Cluster
+	info atomic.Pointer[api.RoundInfo]
+	// refresh asks for the placement again, after a shard's replicas all failed.
+	refresh    func(context.Context) (*api.RoundInfo, error)
+	refreshing sync.Mutex
+}
+
+// run calls visit for every shard, and stops at the first error.
+func (t *tour) run(ctx context.Context, shards []int, window int, visit func(context.Context, stop) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		stop
+		took time.Duration
+		err  error
+	}
+	stops := t.route(t.info.Load(), shards)
+	left := map[round.NodeName]int{}
+	for _, s := range stops {
+		left[s.node]++
+	}
+	var failure error
+	done := make(chan outcome)
+	for running := 0; running > 0 || len(stops) > 0; running-- {
+		for ; running < window && len(stops) > 0; running, stops = running+1, stops[1:] {
+			go func(s stop) {
+				start := time.Now()
+				err := visit(ctx, s)
+				done <- outcome{s, time.Since(start), err}
+			}(stops[0])
+		}
+		o := <-done
+		switch {
+		case o.err != nil && failure == nil:
+			failure, stops = o.err, nil
+			cancel()
+		case o.took < quickVisit:
+			window = min(window+1, maxWindow)
+		case o.took > slowVisit:
+			window = max(window-1, 2)
+		}
+		if left[o.node]--; left[o.node] == 0 && t.Conn(o.node) != nil {
+			t.Conn(o.node).Rest()
+		}
+	}
+	return failure
+}
+
+// onReplica makes a call on one replica of a shard after another, until one
+// gives an answer that another would give too.
+func (t *tour) onReplica(ctx context.Context, s stop, call func(*api.Conn) error) error {
+	var wait backoff
+	for {
+		info := t.info.Load()
+		replicas := info.Placement[s.shard]
+		first := max(slices.Index(replicas[:], s.node), 0)
+		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", s.shard))
+		for _, name := range t.preferred(slices.Concat(replicas[first:], replicas[:first])...) {
+			var again bool
+			if again, failure = t.try(name, call); !again {
+				return failure
+			}
+		}
+		if err := wait.after(ctx, failure); err != nil {
+			return err
+		}
+		if err := t.update(ctx, info); err != nil {
+			return err
+		}
+	}
+}
+
+// update replaces stale by a fresh placement, unless another visit just did.
+func (t *tour) update(ctx context.Context, stale *api.RoundInfo) error {
+	t.refreshing.Lock()
+	defer t.refreshing.Unlock()
+	if t.info.Load() != stale {
+		return nil
+	}
+	info, err := t.refresh(ctx)
+	if err != nil {
+		return err
+	}
+	if len(info.Placement) != len(stale.Placement) {
+		return refusal.New(refusal.VerificationFailed, "round %d changed its number of shards; tell the operator", stale.Round)
+	}
+	t.info.Store(info)
+	return nil
+}
+
+func allShards(n int) []int {
+	shards := make([]int, n)
+	for i := range shards {
+		shards[i] = i
+	}
+	return shards
+}

@@ -1,0 +1,71 @@
+// Package round holds the rules of SealedSum: what a piece, an ack, a receipt
+// and a manifest are, where shards go, and when a round may open, close and
+// publish.
+//
+// It is pure. A rule takes a State, which is one snapshot of the ledger, and
+// returns the Change to make or a refusal. It reads no clock, socket or disk.
+package round
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
+const (
+	// Replicas is the number of nodes that hold each shard.
+	Replicas = 3
+	// AcksNeeded is the number of replicas that must hold a piece before its
+	// receipt, and that must agree on a result before it is published.
+	AcksNeeded = 2
+	// MaxNameBytes bounds the name of a bank or a node.
+	MaxNameBytes = 48
+)
+
+type (
+	// Number counts rounds from 1. Numbers are never reused.
+	Number uint64
+	// Bank is the name in a bank's certificate.
+	Bank string
+	// NodeName is the name in a node's certificate.
+	NodeName string
+	// Hash is a SHA-256 hash.
+	Hash [sha256.Size]byte
+	// KeyID names one generation of the banks' key.
+	KeyID [16]byte
+	// UploadID is drawn by a bank for each encryption of an update.
+	UploadID [16]byte
+)
+
+// HashOf hashes data.
+func HashOf(data []byte) Hash { return sha256.Sum256(data) }
+
+func (h Hash) String() string     { return hex.EncodeToString(h[:]) }
+func (k KeyID) String() string    { return hex.EncodeToString(k[:]) }
+func (u UploadID) String() string { return hex.EncodeToString(u[:]) }
+
+// MarshalText writes hexadecimal.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// MarshalText writes hexadecimal.
+func (k KeyID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// MarshalText writes hexadecimal.
+func (u UploadID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, u[:]), nil }
+
+// UnmarshalText reads hexadecimal.
+func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
+
+// UnmarshalText reads hexadecimal.
+func (k *KeyID) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+
+// UnmarshalText reads hexadecimal.
+func (u *UploadID) UnmarshalText(text []byte) error { return unhex(u[:], text) }
+
+func unhex(dst, text []byte) error {
+	if len(text) != 2*len(dst) {
+		return fmt.Errorf("want %d hexadecimal digits, got %d", 2*len(dst), len(text))
+	}
+	_, err := hex.Decode(dst, text)
+	return err
+}

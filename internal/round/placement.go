@@ -1,0 +1,179 @@
+package round
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+)
+
+const (
+	// targetPieceBytes keeps a piece small enough to hold in memory and to
+	// send again, and large enough to pay for its request, ack and fsync.
+	targetPieceBytes = 2 << 20
+	// MaxShards bounds a receipt, which has one hash for each shard.
+	MaxShards = 1024
+)
+
+// Span is a run of ciphertext indexes.
+type Span struct {
+	First int `json:"first"`
+	Count int `json:"count"`
+}
+
+// SpanOf cuts ciphertexts into nearly equal shards, and returns one.
+func SpanOf(shard, shards, ciphertexts int) Span {
+	first := shard * ciphertexts / shards
+	return Span{First: first, Count: (shard+1)*ciphertexts/shards - first}
+}
+
+// ReplicaSet is the nodes that hold a shard. Banks try the first one first.
+type ReplicaSet [Replicas]NodeName
+
+// Has reports whether node is in the set.
+func (rs ReplicaSet) Has(node NodeName) bool { return slices.Contains(rs[:], node) }
+
+// Place cuts an update into shards and gives each its replicas: a node of the
+// ring and its next neighbours in other zones. Every node gets the same number
+// of shards, and shares them with few others, so two failures rarely meet in
+// one shard. Each round is placed afresh: its pieces do not exist yet, so
+// nothing moves.
+func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
+	ring := ringOf(nodes)
+	perNode := (ciphertexts*ciphertextBytes-1)/(len(ring)*targetPieceBytes) + 1
+	placement := make([]ReplicaSet, min(len(ring)*perNode, ciphertexts, MaxShards))
+	for shard := range placement {
+		var chosen []Node
+		for len(chosen) < Replicas {
+			best := -1
+			for step := range ring {
+				i := (shard + step) % len(ring)
+				if !holds(chosen, ring[i]) && (best < 0 || zoneMates(chosen, ring[i]) < zoneMates(chosen, ring[best])) {
+					best = i
+				}
+			}
+			placement[shard][len(chosen)] = ring[best].Name
+			chosen = append(chosen, ring[best])
+		}
+	}
+	return placement
+}
+
+func holds(chosen []Node, n Node) bool {
+	return slices.ContainsFunc(chosen, func(c Node) bool { return c.Name == n.Name })
+}
+
+func zoneMates(chosen []Node, n Node) int {
+	mates := 0
+	for _, c := range chosen {
+		if c.Zone == n.Zone {
+			mates++
+		}
+	}
+	return mates
+}
+
+// ringOf orders the usable nodes so that zones take turns. With too few, it
+// adds unusable ones: a shard always has three replicas, alive or not.
+func ringOf(nodes []Node) []Node {
+	ring := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !n.Usable() })
+	for _, down := range []bool{false, true} {
+		for _, n := range nodes {
+			if len(ring) < Replicas && !n.Usable() && n.Down == down {
+				ring = append(ring, n)
+			}
+		}
+	}
+	size, seen, position := map[string]float64{}, map[string]float64{}, map[NodeName]float64{}
+	for _, n := range ring {
+		size[n.Zone]++
+	}
+	for _, n := range ring {
+		position[n.Name] = (seen[n.Zone] + 0.5) / size[n.Zone]
+		seen[n.Zone]++
+	}
+	slices.SortFunc(ring, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(position[a.Name], position[b.Name]), cmp.Compare(a.Zone, b.Zone))
+	})
+	return ring
+}
+
+// replaceUnusable returns the placement with every unusable replica swapped for
+// a spare node, where there is one, and whether anything changed. The other
+// replicas stay, so only what must move does.
+func (h *Head) replaceUnusable(placement []ReplicaSet) ([]ReplicaSet, bool) {
+	load := map[NodeName]int{}
+	for _, replicas := range placement {
+		for _, name := range replicas {
+			load[name]++
+		}
+	}
+	unusable := func(name NodeName) bool { n, known := h.Node(name); return !known || !n.Usable() }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(load)), unusable) {
+		return placement, false
+	}
+	placement, changed := slices.Clone(placement), false
+	for shard := range placement {
+		for i, name := range placement[shard] {
+			if !unusable(name) {
+				continue
+			}
+			if spare, ok := h.spareFor(placement[shard], name, load); ok {
+				placement[shard][i], changed = spare, true
+				load[spare]++
+			}
+		}
+	}
+	return placement, changed
+}
+
+// spareFor picks the least loaded node that keeps the set spread over zones.
+func (h *Head) spareFor(replicas ReplicaSet, leaving NodeName, load map[NodeName]int) (NodeName, bool) {
+	var staying, spares []Node
+	for _, n := range h.Nodes {
+		switch {
+		case replicas.Has(n.Name) && n.Name != leaving:
+			staying = append(staying, n)
+		case !replicas.Has(n.Name) && n.Usable():
+			spares = append(spares, n)
+		}
+	}
+	if len(spares) == 0 {
+		return "", false
+	}
+	return slices.MinFunc(spares, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(zoneMates(staying, a), zoneMates(staying, b)), cmp.Compare(load[a.Name], load[b.Name]))
+	}).Name, true
+}
+
+// ArchiveRun is how many consecutive rounds have the same archivists.
+const ArchiveRun = 256
+
+// Archivists ranks the nodes as keepers of round n's manifest, the usable ones
+// first. The first three must keep it. The ranking is by rendezvous hashing,
+// so it needs no record in the ledger and barely changes with the nodes.
+func (h *Head) Archivists(n Number) []NodeName {
+	type ranked struct {
+		node  Node
+		score Hash
+	}
+	ranking := make([]ranked, len(h.Nodes))
+	for i, node := range h.Nodes {
+		ranking[i] = ranked{node, HashOf(binary.BigEndian.AppendUint64([]byte(node.Name), uint64(n/ArchiveRun)))}
+	}
+	slices.SortFunc(ranking, func(a, b ranked) int { return slices.Compare(a.score[:], b.score[:]) })
+	// Each zone's best node comes before any zone's second.
+	var first, rest, unusable []NodeName
+	zones := map[string]bool{}
+	for _, r := range ranking {
+		switch {
+		case !r.node.Usable():
+			unusable = append(unusable, r.node.Name)
+		case zones[r.node.Zone]:
+			rest = append(rest, r.node.Name)
+		default:
+			first, zones[r.node.Zone] = append(first, r.node.Name), true
+		}
+	}
+	return slices.Concat(first, rest, unusable)
+}
