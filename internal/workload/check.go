@@ -1,0 +1,93 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	maxSeconds = 1e9 // keeps every time inside a time.Duration
+	replicas   = 3
+)
+
+// within is false for NaN too.
+func within[T ~float64](x T, low, high float64) bool { return float64(x) >= low && float64(x) <= high }
+
+// problems gathers all that is wrong with a file, so that one attempt shows it all.
+type problems []error
+
+func (p *problems) need(ok bool, format string, args ...any) {
+	if !ok {
+		*p = append(*p, fmt.Errorf(format, args...))
+	}
+}
+
+func oneOf[T ~string](p *problems, key string, value T, known ...T) {
+	p.need(slices.Contains(known, value), "%s = %q: choose from %q", key, value, known)
+}
+
+func (w *Workload) check() error {
+	var p problems
+	f := w.Federation
+	p.need(w.Rounds >= 1, "rounds must be at least 1")
+	p.need(within(w.GiveUp, 0, maxSeconds), "give_up_s must be a time")
+	p.need(f.Banks >= 1, "federation.banks must be at least 1")
+	p.need(f.Quorum >= 1 && f.Quorum <= f.Banks, "federation.quorum must be from 1 to the number of banks")
+	p.need(f.Parameters >= 1, "federation.parameters must be at least 1")
+	oneOf(&p, "federation.profile", f.Profile, "standard", "compact")
+	p.need(f.Bound > 0 && f.Bound <= math.MaxFloat32, "federation.bound must be above 0")
+	p.need(f.Deadline > 0 && f.Deadline <= maxSeconds, "federation.deadline_s must be above 0")
+	p.need(w.Cluster.Nodes >= replicas, "cluster.nodes must be at least %d", replicas)
+	oneOf(&p, "weights.kind", w.Weights.Kind, Equal, Zipf, OneGiant)
+	p.need(w.Weights.Max >= 1, "weights.max must be at least 1")
+	p.need(w.Weights.Kind != Zipf || within(w.Weights.Skew, 0, math.MaxFloat64), "weights.skew must not be negative")
+	oneOf(&p, "values.kind", w.Values.Kind, Gaussian, StudentT, AtBound, Constant)
+	p.need(within(math.Abs(w.Values.Scale), 0, math.MaxFloat32), "values.scale must be a finite number")
+	p.need(w.Values.Kind != Constant || math.Abs(w.Values.Scale) <= f.Bound,
+		"values.scale must be within federation.bound when every value is the scale")
+	oneOf(&p, "arrival.kind", w.Arrival.Kind, Uniform, Front, Back)
+	p.need(within(w.Arrival.Window, 0, maxSeconds), "arrival.window_s must not be negative")
+	p.need(within(w.Arrival.LinkMBs, 0, math.MaxFloat32), "arrival.link_mb_s must not be negative")
+	grouped := 0
+	for i, g := range w.Groups {
+		g.check(&p, fmt.Sprintf("group %d: ", i+1), w)
+		grouped += g.Count
+	}
+	p.need(grouped <= f.Banks, "the groups hold %d banks and do not overlap, but there are only %d", grouped, f.Banks)
+	for i, fault := range w.Faults {
+		fault.check(&p, fmt.Sprintf("fault %d: ", i+1), w)
+	}
+	return errors.Join(p...)
+}
+
+func (g Group) check(p *problems, where string, w *Workload) {
+	p.need(g.Count >= 0 && g.Count <= w.Federation.Banks, "%scount must be from 0 to the number of banks", where)
+	oneOf(p, where+"pick", g.Pick, Random, Heaviest, Lightest)
+	oneOf(p, where+"behaviour", g.Behaviour, Behaviours...)
+	p.need(g.LinkMBs == nil || within(*g.LinkMBs, 0, math.MaxFloat32), "%slink_mb_s must not be negative", where)
+	p.need(within(g.Delay, 0, maxSeconds), "%sdelay_s must not be negative", where)
+	p.need(within(*g.Fraction, 0, 1), "%sfraction must be from 0 to 1", where)
+	p.need(within(*g.Times, 0, 1e6), "%stimes must be from 0 to a million", where)
+	p.need(g.Behaviour != Duplicate || *g.Times == math.Trunc(*g.Times), "%stimes must be a whole number", where)
+	g.Rounds.check(p, where, w)
+}
+
+func (f Fault) check(p *problems, where string, w *Workload) {
+	oneOf(p, where+"at", f.At.Kind, AtReceipts, AtBytes, AtDownload, AtTime, AtClose, AtPublish)
+	oneOf(p, where+"action", f.Action, Kill, Pause, Partition, Isolate, Wipe, Rollback, Bitrot, DiskFull, SlowDisk)
+	oneOf(p, where+"target", f.Target, Aggregator, Busiest, SameShard, Leader, All)
+	p.need(f.Count >= 1 && f.Count <= w.Cluster.Nodes, "%scount must be from 1 to the number of nodes", where)
+	p.need(f.Target != SameShard || f.Count <= replicas, "%sa shard has only %d replicas", where, replicas)
+	p.need(f.For == nil || within(*f.For, 0, maxSeconds), "%sfor_s must not be negative", where)
+	destroys := f.Action == Wipe || f.Action == Rollback || f.Action == Bitrot
+	p.need(!destroys || f.Target != All, "%snothing could survive a %s of all nodes; choose another target", where, f.Action)
+	f.Rounds.check(p, where, w)
+}
+
+func (l RoundList) check(p *problems, where string, w *Workload) {
+	for _, n := range l {
+		p.need(n >= 1 && n <= w.Rounds, "%srounds names round %d, but the run has rounds 1 to %d", where, n, w.Rounds)
+	}
+}

@@ -1,0 +1,115 @@
+package workload
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Rand returns the random numbers that the seed fixes for one purpose. Each
+// purpose and index has its own stream, so a change to one table of a file
+// does not disturb what the others draw.
+func (w *Workload) Rand(purpose string, index ...int) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d %s %v", w.Seed, purpose, index))))
+}
+
+// byRank lists the banks from the heaviest to the lightest.
+func (w *Workload) byRank() []int { return w.Rand("ranks").Perm(w.Federation.Banks) }
+
+// BankWeights returns each bank's weight, which is also its cap.
+func (w *Workload) BankWeights() []uint64 {
+	weights := make([]uint64, w.Federation.Banks)
+	for i, bank := range w.byRank() {
+		switch {
+		case i == 0 || w.Weights.Kind == Equal:
+			weights[bank] = w.Weights.Max
+		case w.Weights.Kind == Zipf:
+			weights[bank] = max(1, uint64(float64(w.Weights.Max)/math.Pow(float64(i+1), w.Weights.Skew)))
+		default:
+			weights[bank] = 1
+		}
+	}
+	return weights
+}
+
+// bankGroups returns each bank's group, or nil. Groups pick in file order from
+// the banks that earlier groups left.
+func (w *Workload) bankGroups() []*Group {
+	groups := make([]*Group, w.Federation.Banks)
+	for i := range w.Groups {
+		g := &w.Groups[i]
+		order := w.byRank()
+		switch g.Pick {
+		case Lightest:
+			slices.Reverse(order)
+		case Random:
+			order = w.Rand("group", i).Perm(len(order))
+		}
+		order = slices.DeleteFunc(order, func(bank int) bool { return groups[bank] != nil })
+		for _, bank := range order[:g.Count] {
+			groups[bank] = g
+		}
+	}
+	return groups
+}
+
+// A Part is what one bank does in one round.
+type Part struct {
+	Behaviour Behaviour
+	Start     time.Duration // since the round opened
+	Up, Down  float64       // bytes a second; 0 is unlimited
+	Delay     time.Duration
+	Fraction  float64
+	Times     float64
+}
+
+// Parts returns every bank's part in round n.
+func (w *Workload) Parts(n int) []Part {
+	parts := make([]Part, w.Federation.Banks)
+	starts := w.starts(n)
+	link := w.Arrival.LinkMBs * MB
+	for bank, g := range w.bankGroups() {
+		p := &parts[bank]
+		*p = Part{Behaviour: Ordinary, Start: starts[bank], Up: link, Down: link}
+		if g == nil || !g.Rounds.Has(n) {
+			continue
+		}
+		p.Behaviour, p.Delay, p.Fraction, p.Times = g.Behaviour, g.Delay.Duration(), *g.Fraction, *g.Times
+		if g.LinkMBs != nil {
+			p.Up = *g.LinkMBs * MB
+		}
+		switch g.Behaviour {
+		case Slow:
+			p.Start = 0
+		case Late:
+			p.Start = w.Federation.Deadline.Duration() + p.Delay
+		}
+	}
+	return parts
+}
+
+// starts draws the banks' start times. With Front and Back, exactly four banks
+// in five fall in the crowded fifth of the window and the others outside it.
+func (w *Workload) starts(n int) []time.Duration {
+	r := w.Rand("arrivals", n)
+	starts := make([]time.Duration, w.Federation.Banks)
+	crowd := int(math.Round(0.8 * float64(len(starts))))
+	for i, bank := range r.Perm(len(starts)) {
+		at := r.Float64()
+		switch {
+		case w.Arrival.Kind == Uniform:
+		case i < crowd:
+			at *= 0.2
+		default:
+			at = 0.2 + 0.8*at
+		}
+		if w.Arrival.Kind == Back {
+			at = 1 - at
+		}
+		starts[bank] = (Seconds(at) * w.Arrival.Window).Duration()
+	}
+	return starts
+}

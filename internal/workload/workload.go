@@ -1,0 +1,340 @@
+// Package workload reads the TOML files that describe a load test: the banks,
+// their traffic and the faults. It also draws everything that a workload's seed
+// fixes: weights, groups, start times and values. docs/workloads.md gives the
+// format.
+//
+// Banks are numbered from 0 here, and rounds from 1, counted within the run.
+package workload
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// MB is the unit of sizes and link speeds, in bytes.
+const MB = 1e6
+
+// Seconds is a time as a workload file gives it.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// A Workload is one checked workload file.
+type Workload struct {
+	Name       string     `toml:"name"`
+	Seed       int64      `toml:"seed"`
+	Rounds     int        `toml:"rounds"`
+	GiveUp     Seconds    `toml:"give_up_s"` // 0 when the file leaves it out
+	Federation Federation `toml:"federation"`
+	Cluster    Cluster    `toml:"cluster"`
+	Weights    Weights    `toml:"weights"`
+	Values     Values     `toml:"values"`
+	Arrival    Arrival    `toml:"arrival"`
+	Groups     []Group    `toml:"group"`
+	Faults     []Fault    `toml:"fault"`
+}
+
+// Federation is the [federation] table.
+type Federation struct {
+	Banks      int     `toml:"banks"`
+	Quorum     int     `toml:"quorum"`
+	Parameters int     `toml:"parameters"`
+	Profile    string  `toml:"profile"`
+	Bound      float64 `toml:"bound"`
+	Deadline   Seconds `toml:"deadline_s"`
+}
+
+// Cluster is the [cluster] table.
+type Cluster struct {
+	Nodes int `toml:"nodes"`
+}
+
+// Weights is the [weights] table.
+type Weights struct {
+	Kind WeightKind `toml:"kind"`
+	Max  uint64     `toml:"max"`
+	Skew float64    `toml:"skew"`
+}
+
+// A WeightKind says how weight is spread over the banks.
+type WeightKind string
+
+// The kinds of weights.
+const (
+	Equal    WeightKind = "equal"
+	Zipf     WeightKind = "zipf"
+	OneGiant WeightKind = "one-giant"
+)
+
+// Values is the [values] table.
+type Values struct {
+	Kind  ValueKind `toml:"kind"`
+	Scale float64   `toml:"scale"`
+}
+
+// A ValueKind says what the banks' updates hold.
+type ValueKind string
+
+// The kinds of values.
+const (
+	Gaussian ValueKind = "gaussian"
+	StudentT ValueKind = "student-t"
+	AtBound  ValueKind = "at-bound"
+	Constant ValueKind = "constant"
+)
+
+// Arrival is the [arrival] table.
+type Arrival struct {
+	Kind    ArrivalKind `toml:"kind"`
+	Window  Seconds     `toml:"window_s"`
+	LinkMBs float64     `toml:"link_mb_s"` // 0 is unlimited
+}
+
+// An ArrivalKind says how start times are spread over the window.
+type ArrivalKind string
+
+// The kinds of arrival.
+const (
+	Uniform ArrivalKind = "uniform"
+	Front   ArrivalKind = "front"
+	Back    ArrivalKind = "back"
+)
+
+// A RoundList limits a group or a fault to some rounds. Left out, it has them all.
+type RoundList []int
+
+// Has reports whether round n is on the list.
+func (l RoundList) Has(n int) bool { return l == nil || slices.Contains(l, n) }
+
+// A Group is a set of banks that behave differently from the rest.
+type Group struct {
+	Count     int       `toml:"count"`
+	Pick      Pick      `toml:"pick"`
+	Behaviour Behaviour `toml:"behaviour"`
+	Rounds    RoundList `toml:"rounds"`
+	LinkMBs   *float64  `toml:"link_mb_s"` // the upload's speed; nil keeps the ordinary link
+	Delay     Seconds   `toml:"delay_s"`
+	Fraction  *float64  `toml:"fraction"` // never nil after Parse
+	Times     *float64  `toml:"times"`    // never nil after Parse
+}
+
+// A Pick says which of the banks not yet in a group join one.
+type Pick string
+
+// The ways to pick a group.
+const (
+	Random   Pick = "random"
+	Heaviest Pick = "heaviest"
+	Lightest Pick = "lightest"
+)
+
+// A Behaviour is what a bank does in a round.
+type Behaviour string
+
+// The behaviours. Ordinary is that of a bank in no group, and cannot be written in a file.
+const (
+	Ordinary    Behaviour = "ordinary"
+	Slow        Behaviour = "slow"
+	Absent      Behaviour = "absent"
+	Late        Behaviour = "late"
+	Abandon     Behaviour = "abandon"
+	Stall       Behaviour = "stall"
+	Resume      Behaviour = "resume"
+	Duplicate   Behaviour = "duplicate"
+	Equivocate  Behaviour = "equivocate"
+	Corrupt     Behaviour = "corrupt"
+	LoseReceipt Behaviour = "lose-receipt"
+	Restart     Behaviour = "restart"
+	Replay      Behaviour = "replay"
+	Impersonate Behaviour = "impersonate"
+	WrongKey    Behaviour = "wrong-key"
+	Malformed   Behaviour = "malformed"
+	Poll        Behaviour = "poll"
+)
+
+// Behaviours lists those that a file may name.
+var Behaviours = []Behaviour{Slow, Absent, Late, Abandon, Stall, Resume, Duplicate, Equivocate,
+	Corrupt, LoseReceipt, Restart, Replay, Impersonate, WrongKey, Malformed, Poll}
+
+// A Fault is something that happens to nodes during a round.
+type Fault struct {
+	At     Trigger   `toml:"at"`
+	Action Action    `toml:"action"`
+	Target Target    `toml:"target"`
+	Count  int       `toml:"count"` // at least 1 after Parse; ignored with All
+	For    *Seconds  `toml:"for_s"` // nil: the fault is never undone
+	Rounds RoundList `toml:"rounds"`
+}
+
+// String describes the fault in a few words.
+func (f Fault) String() string { return fmt.Sprintf("%s %s at %s", f.Action, f.Target, f.At) }
+
+// An Action is what a fault does to a node.
+type Action string
+
+// The actions.
+const (
+	Kill      Action = "kill"
+	Pause     Action = "pause"
+	Partition Action = "partition"
+	Isolate   Action = "isolate"
+	Wipe      Action = "wipe"
+	Rollback  Action = "rollback"
+	Bitrot    Action = "bitrot"
+	DiskFull  Action = "disk-full"
+	SlowDisk  Action = "slow-disk"
+)
+
+// A Target says which nodes a fault strikes.
+type Target string
+
+// The targets.
+const (
+	Aggregator Target = "aggregator"
+	Busiest    Target = "busiest"
+	SameShard  Target = "same-shard"
+	Leader     Target = "leader"
+	All        Target = "all"
+)
+
+// A Trigger is the moment of a round at which a fault is due.
+type Trigger struct {
+	Kind     TriggerKind
+	Fraction float64 // 0 to 1, with AtReceipts, AtBytes and AtDownload
+	Time     Seconds // since the opening, with AtTime
+}
+
+// A TriggerKind is what a trigger watches.
+type TriggerKind string
+
+// The kinds of trigger.
+const (
+	AtReceipts TriggerKind = "receipts"
+	AtBytes    TriggerKind = "bytes"
+	AtDownload TriggerKind = "download"
+	AtTime     TriggerKind = "time"
+	AtClose    TriggerKind = "close"
+	AtPublish  TriggerKind = "publish"
+)
+
+// UnmarshalText reads the value of a fault's "at".
+func (t *Trigger) UnmarshalText(text []byte) error {
+	kind, argument, hasArgument := strings.Cut(string(text), ":")
+	digits, isPercent := strings.CutSuffix(argument, "%")
+	number, err := strconv.ParseFloat(digits, 64)
+	*t = Trigger{Kind: TriggerKind(kind)}
+	switch t.Kind {
+	case AtClose, AtPublish:
+		if !hasArgument {
+			return nil
+		}
+	case AtTime:
+		if err == nil && !isPercent && within(number, 0, maxSeconds) {
+			t.Time = Seconds(number)
+			return nil
+		}
+	case AtReceipts, AtBytes, AtDownload:
+		if err == nil && isPercent && within(number, 0, 100) {
+			t.Fraction = number / 100
+			return nil
+		}
+	}
+	return fmt.Errorf("at = %q: write receipts:50%%, bytes:50%%, download:50%%, time:12.5, close or publish", text)
+}
+
+// MarshalText is the inverse of UnmarshalText.
+func (t Trigger) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// String returns the trigger as a file would give it.
+func (t Trigger) String() string {
+	switch t.Kind {
+	case AtTime:
+		return fmt.Sprintf("time:%g", t.Time)
+	case AtReceipts, AtBytes, AtDownload:
+		return fmt.Sprintf("%s:%.6g%%", t.Kind, t.Fraction*100)
+	default:
+		return string(t.Kind)
+	}
+}
+
+// Load reads and checks the workload file at path.
+func Load(path string) (*Workload, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse reads and checks a workload. An unknown key or value is an error.
+func Parse(text []byte) (*Workload, error) {
+	w := &Workload{
+		Rounds:     1,
+		Federation: Federation{Profile: "compact", Bound: 8},
+		Cluster:    Cluster{Nodes: 3},
+		Weights:    Weights{Kind: Equal, Max: 1, Skew: 1},
+		Values:     Values{Kind: Gaussian, Scale: 0.05},
+		Arrival:    Arrival{Kind: Uniform},
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(w); err != nil {
+		return nil, explain(err)
+	}
+	for i := range w.Groups {
+		w.Groups[i].setDefaults()
+	}
+	for i := range w.Faults {
+		w.Faults[i].setDefaults()
+	}
+	if err := w.check(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// explain adds the line and the key to one of the decoder's errors.
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := &unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %s; docs/workloads.md lists the keys", line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+func (g *Group) setDefaults() {
+	if g.Pick == "" {
+		g.Pick = Random
+	}
+	if g.Fraction == nil {
+		g.Fraction = new(0.5)
+	}
+	if g.Times == nil {
+		g.Times = new(1.0)
+	}
+}
+
+func (f *Fault) setDefaults() {
+	if f.Target == "" {
+		f.Target = Aggregator
+	}
+	if f.Count == 0 || f.Target == All {
+		f.Count = 1
+	}
+}
