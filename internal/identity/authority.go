@@ -91,7 +91,7 @@ func (a *Authority) Save(dir string) error {
 		if err != nil {
 			return err
 		}
-		if err := os.WriteFile(filepath.Join(dir, keyFileOf(file)), keyPEM, 0o600); err != nil {
+		if err := replaceFile(filepath.Join(dir, keyFileOf(file)), keyPEM, 0o600); err != nil {
 			return err
 		}
 	}
