@@ -1,0 +1,89 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"github.com/sealedsum/sealedsum/internal/dealer"
+)
+
+// A killed node must find its ports free when it comes back. So they lie below
+// the range that kernels hand to outgoing connections, and are booked in a folder
+// that all of a user's clusters share: a link named by a block's first port,
+// which points at the block's owner.
+const (
+	loopback  = "127.0.0.1"
+	firstPort = 10_000
+	blocks    = (32_768 - firstPort) / dealer.PortsPerNode
+)
+
+// ReservePorts returns the first of dealer.PortsPerNode free loopback ports in a
+// row. They stay booked until [ReleasePorts], or until owner, the absolute path
+// of a folder, is gone.
+func ReservePorts(owner string) (port int, err error) {
+	err = withBookings(func(dir string) error {
+		start := rand.IntN(blocks)
+		for i := range blocks {
+			port = firstPort + (start+i)%blocks*dealer.PortsPerNode
+			link := filepath.Join(dir, strconv.Itoa(port))
+			if _, err := os.Stat(link); errors.Is(err, os.ErrNotExist) && blockIsFree(port) {
+				os.Remove(link)
+				return os.Symlink(owner, link)
+			}
+		}
+		return errors.New("no loopback ports are free: stop some clusters with 'sealedsum dev down'")
+	})
+	return port, err
+}
+
+// ReleasePorts cancels the bookings of owner, and of any owner that is gone.
+func ReleasePorts(owner string) error {
+	return withBookings(func(dir string) error {
+		entries, err := os.ReadDir(dir)
+		for _, entry := range entries {
+			link := filepath.Join(dir, entry.Name())
+			target, _ := os.Readlink(link)
+			if _, missing := os.Stat(link); target == owner || errors.Is(missing, os.ErrNotExist) {
+				err = errors.Join(err, os.Remove(link))
+			}
+		}
+		return err
+	})
+}
+
+func withBookings(f func(dir string) error) error {
+	// Not TMPDIR, which may differ between processes that share the ports.
+	dir := fmt.Sprintf("/tmp/sealedsum-ports-%d", os.Getuid())
+	if os.MkdirAll(dir, 0o700) != nil {
+		dir = filepath.Join(os.TempDir(), filepath.Base(dir))
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("locking %s: %w", dir, err)
+	}
+	return f(dir)
+}
+
+func blockIsFree(first int) bool {
+	for port := first; port < first+dealer.PortsPerNode; port++ {
+		listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
+}
