@@ -1,0 +1,34 @@
+# make build   bin/sealedsum and bin/sealedsumd, static
+# make test    linters, then every test under the race detector
+# make demo    a few rounds on a local cluster, with a node killed in one
+
+GO          ?= go
+VERSION     ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
+STATICCHECK := v0.8.2
+TOOLS       := $(CURDIR)/bin/tools
+
+.PHONY: build demo test lint test-go clean
+
+build:
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
+
+# Other languages add their own test-* target as a prerequisite of test.
+test: lint test-go
+
+lint: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
+	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l $$($(GO) list -f '{{.Dir}}' ./...)); \
+		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	$(GO) vet ./...
+	$< ./...
+
+# The race detector needs a C compiler. Without one, the tests run without it.
+RACE ?= $(if $(filter 1,$(shell $(GO) env CGO_ENABLED)),-race)
+
+test-go:
+	$(GO) test $(RACE) -timeout 30m ./...
+
+$(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:
+	GOBIN=$(@D) $(GO) install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)
+
+clean:
+	rm -rf bin

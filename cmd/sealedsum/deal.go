@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/dealer"
+)
+
+func newDealCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "deal CLUSTER.toml --out DIR",
+		Short: "Turn a cluster file into a kit for every node, bank and operator",
+		Long: "Turn a cluster file into a kit for every node, bank and operator.\n\n" +
+			"Unless the file names a ceremony's key_file, this draws the banks' secret key, and\n" +
+			"so stands in for the consortium's key ceremony. Either way it sees that key: never\n" +
+			"run it on a node. docs/operations.md describes the file.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return deal(cmd, args[0], out) },
+	}
+	cmd.Flags().StringVar(&out, "out", "", "folder for the kits")
+	require(cmd, "out")
+	return cmd
+}
+
+func deal(cmd *cobra.Command, clusterFile, out string) error {
+	spec, err := dealer.ReadClusterFile(clusterFile)
+	if err != nil {
+		return err
+	}
+	key, err := dealer.Deal(spec, out)
+	if err != nil {
+		return err
+	}
+	if spec.Federation.Key == nil {
+		cmd.PrintErrln(dealer.Notice)
+	}
+	result := struct {
+		Dir       string `json:"dir"`
+		KeyID     string `json:"key_id"`
+		Banks     int    `json:"banks"`
+		Nodes     int    `json:"nodes"`
+		Caps      uint64 `json:"sum_of_caps"`
+		MaxWeight uint64 `json:"max_total_weight"`
+	}{out, fmt.Sprintf("%x", key.ID()), len(spec.Banks), len(spec.Nodes), 0, key.Params().MaxWeight()}
+	for _, bank := range spec.Banks {
+		result.Caps += bank.Cap
+	}
+	return printResult(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Dealt kits for %d banks and %d nodes under key %s.\n", result.Banks, result.Nodes, result.KeyID)
+		fmt.Fprintf(w, "The weight caps add up to %d of the %d that this key takes.\n\nNext:\n", result.Caps, result.MaxWeight)
+		fmt.Fprintf(w, "  copy %s to each node; there, run 'sealedsumd init' once, then 'sealedsumd run'\n", dealer.NodeDir(out, "NAME"))
+		fmt.Fprintf(w, "  hand %s to each bank, and to nobody else: it holds the secret key\n", dealer.BankDir(out, "NAME"))
+		fmt.Fprintf(w, "  keep %s offline: it issues and renews certificates\n", dealer.AuthorityDir(out))
+	})
+}

@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/dealer"
+	"github.com/sealedsum/sealedsum/internal/devcluster"
+	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/plan"
+)
+
+func newDevCommand() *cobra.Command {
+	return newGroup("dev", "Run a cluster with test keys on this machine",
+		newDevUpCommand(), newDevStartCommand(), newDevStopCommand(), newDevAddCommand(), newDevDownCommand())
+}
+
+type devUpFlags struct {
+	spec              devcluster.Spec
+	banks, parameters int
+	maxWeight         uint64
+	model             string
+	timeout           time.Duration
+}
+
+func newDevUpCommand() *cobra.Command {
+	var f devUpFlags
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Deal test keys, start one process for each node, and open round 1",
+		Long: "Deal test keys, start one process for each node on free loopback ports, and return\n" +
+			"when round 1 is open. The nodes keep running until 'sealedsum dev down'.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags, federation := cmd.Flags(), &f.spec.Federation
+	flags.StringVar(&f.spec.Dir, "dir", "", "folder for the kits, logs and data")
+	flags.IntVar(&f.spec.Nodes, "nodes", 3, "number of nodes")
+	flags.StringSliceVar(&f.spec.Zones, "zones", nil, "zones, dealt to the nodes in turn")
+	flags.IntVar(&f.banks, "banks", 8, "number of banks")
+	flags.IntVar(&federation.Quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
+	flags.IntVar(&f.parameters, "parameters", 100_000, "the model is one float32 tensor, 'base', of this many values")
+	flags.StringVar(&f.model, "model", "", "take the model's layout from this safetensors `file`")
+	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
+	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
+	flags.Float64Var(&federation.Tolerance, "tolerance", plan.DefaultTolerance, "largest error in any averaged value")
+	flags.Uint64Var(&f.maxWeight, "max-weight", 1_000_000, "each bank's weight cap")
+	flags.Uint64Var(&federation.TotalWeight, "total-weight", 0, "plan the key for this sum of caps, to leave room for more banks")
+	flags.DurationVar(&federation.Deadline, "deadline", time.Minute, "time from a round's opening to its close")
+	flags.DurationVar(&federation.Cadence, "cadence", 0, "time from one opening to the next (default: as soon as a round publishes)")
+	flags.BoolVar(&federation.Manual, "manual", false, "leave the opening of every round to the operator")
+	flags.IntVar(&federation.RetainRounds, "retain-rounds", 0, "published aggregates to keep")
+	flags.StringSliceVar(&f.spec.External.Endpoints, "etcd", nil, "https `endpoints` of an existing etcd cluster to use as the ledger")
+	flags.StringVar(&f.spec.External.CAFile, "etcd-ca", "", "absolute path of that cluster's CA certificate")
+	flags.StringVar(&f.spec.External.CertFile, "etcd-cert", "", "absolute path of a client certificate for it")
+	flags.StringVar(&f.spec.External.KeyFile, "etcd-key", "", "absolute path of that certificate's key")
+	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long to wait for the nodes")
+	require(cmd, "dir")
+	cmd.MarkFlagsMutuallyExclusive("model", "parameters")
+	cmd.MarkFlagsMutuallyExclusive("cadence", "manual")
+	return cmd
+}
+
+func (f devUpFlags) run(cmd *cobra.Command) error {
+	spec := f.spec
+	spec.Detach = true
+	spec.Caps = slices.Repeat([]uint64{f.maxWeight}, max(0, f.banks))
+	if !cmd.Flags().Changed("quorum") {
+		spec.Federation.Quorum = (3*f.banks + 3) / 4
+	}
+	spec.Federation.Model = model.Flat(f.parameters)
+	if f.model != "" {
+		file, err := os.ReadFile(f.model)
+		if err != nil {
+			return err
+		}
+		if spec.Federation.Model, err = model.LayoutOf(file); err != nil {
+			return fmt.Errorf("%s: %w", f.model, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+	defer cancel()
+	cluster, err := devcluster.Up(ctx, spec)
+	if err != nil {
+		return err
+	}
+	cmd.PrintErrln(dealer.Notice)
+	return printDevNodes(cmd, cluster)
+}
+
+// newDevClusterCommand completes a command that acts on an existing cluster and
+// then shows its nodes.
+func newDevClusterCommand(cmd *cobra.Command, act func(context.Context, *devcluster.Cluster, []string) error) *cobra.Command {
+	dir := cmd.Flags().String("dir", "", "the folder given to 'dev up'")
+	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the nodes")
+	require(cmd, "dir")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cluster, err := devcluster.Open(*dir, devcluster.Options{Detach: true})
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		if err := act(ctx, cluster, args); err != nil {
+			return err
+		}
+		return printDevNodes(cmd, cluster)
+	}
+	return cmd
+}
+
+func newDevStartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "start --dir DIR [NODE...]",
+		Short: "Restart nodes that were stopped or killed (default: all)",
+		Long: "Restart nodes that were stopped or killed, and wait until they have caught up.\n" +
+			"A node that cannot catch up until others are back is left running, and waiting.",
+	}
+	return newDevClusterCommand(cmd, func(ctx context.Context, cluster *devcluster.Cluster, nodes []string) error {
+		if err := cluster.Launch(nodes...); err != nil {
+			return err
+		}
+		// With another node down, this one may rightly wait for it, and whoever
+		// is restarting them one by one should not be held up for long.
+		othersDown := slices.ContainsFunc(cluster.Nodes(), func(n devcluster.Node) bool { return n.Pid() == 0 })
+		if othersDown {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, 5*time.Second)
+			defer cancel()
+		}
+		err := cluster.WaitReady(ctx, nodes...)
+		if othersDown && errors.Is(err, context.DeadlineExceeded) {
+			cmd.PrintErrln("Started, but still catching up. It may need the nodes that are down.")
+			return nil
+		}
+		return err
+	})
+}
+
+func newDevStopCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "stop --dir DIR NODE...", Short: "Let nodes drain and stop", Args: cobra.MinimumNArgs(1)}
+	return newDevClusterCommand(cmd, func(ctx context.Context, cluster *devcluster.Cluster, nodes []string) error {
+		return cluster.Stop(ctx, nodes...)
+	})
+}
+
+func newDevAddCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "add --dir DIR", Short: "Add a node to the running cluster", Args: cobra.NoArgs}
+	zone := cmd.Flags().String("zone", "", "the new node's zone")
+	return newDevClusterCommand(cmd, func(ctx context.Context, cluster *devcluster.Cluster, _ []string) error {
+		node, err := cluster.AddNode(*zone)
+		if err != nil {
+			return err
+		}
+		return cluster.Start(ctx, node.Name)
+	})
+}
+
+func newDevDownCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "down --dir DIR", Short: "Stop every node, and keep the folder", Args: cobra.NoArgs}
+	return newDevClusterCommand(cmd, func(_ context.Context, cluster *devcluster.Cluster, _ []string) error {
+		return cluster.Down()
+	})
+}
+
+func printDevNodes(cmd *cobra.Command, cluster *devcluster.Cluster) error {
+	type node struct {
+		Name     string `json:"name"`
+		Pid      int    `json:"pid"` // 0 if stopped
+		URL      string `json:"url"`
+		AdminURL string `json:"admin_url"`
+	}
+	result := struct {
+		Dir   string `json:"dir"`
+		Nodes []node `json:"nodes"`
+	}{Dir: cluster.Dir}
+	for _, n := range cluster.Nodes() {
+		result.Nodes = append(result.Nodes, node{n.Name, n.Pid(), n.URL, n.AdminURL()})
+	}
+	return printResult(cmd, result, func(w io.Writer) {
+		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NODE\tPID\tURL\tSTATUS PAGE")
+		for _, n := range result.Nodes {
+			if n.Pid == 0 {
+				fmt.Fprintf(table, "%s\tstopped\t\t\n", n.Name)
+			} else {
+				fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", n.Name, n.Pid, n.URL, n.AdminURL)
+			}
+		}
+		table.Flush()
+	})
+}

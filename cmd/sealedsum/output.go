@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/refusal"
+)
+
+// wantsJSON reports whether the command was given --json.
+func wantsJSON(cmd *cobra.Command) bool {
+	on, _ := cmd.Flags().GetBool("json")
+	return on
+}
+
+// asksForJSON is wantsJSON for a command line that may not have parsed.
+func asksForJSON(args []string) bool {
+	return slices.Contains(args, "--json") || slices.Contains(args, "--json=true")
+}
+
+// printResult prints a command's outcome on standard output: result with
+// --json, and otherwise whatever text writes.
+func printResult(cmd *cobra.Command, result any, text func(w io.Writer)) error {
+	if wantsJSON(cmd) {
+		return printJSON(cmd.OutOrStdout(), result)
+	}
+	text(cmd.OutOrStdout())
+	return nil
+}
+
+func printJSON(w io.Writer, v any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
+}
+
+// failedResult is the error of a command that has findings to show although it
+// failed. With --json, the fields of result are printed beside "error".
+type failedResult struct {
+	error
+	result any
+}
+
+func (f failedResult) Unwrap() error { return f.error }
+
+func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
+	failure := asRefusal(err)
+	fmt.Fprintf(stderr, "sealedsum: %v\n", failure)
+	if !asJSON {
+		return
+	}
+	object := map[string]json.RawMessage{}
+	if failed, ok := errors.AsType[failedResult](err); ok {
+		if fields, err := json.Marshal(failed.result); err == nil && fields[0] == '{' {
+			json.Unmarshal(fields, &object)
+		}
+	}
+	object["error"], _ = json.Marshal(failure)
+	printJSON(stdout, object)
+}
+
+// asRefusal gives every failure a code. One that has none arose on this machine,
+// from a flag or a file, and would arise again.
+func asRefusal(err error) *refusal.Error {
+	if failure, ok := errors.AsType[*refusal.Error](err); ok {
+		return failure
+	}
+	switch {
+	case errors.Is(err, context.Canceled):
+		return refusal.New(refusal.Unavailable, "interrupted; run the command again")
+	case errors.Is(err, context.DeadlineExceeded):
+		return refusal.From(err)
+	}
+	return refusal.New(refusal.BadRequest, "%v", err)
+}
+
+func usageError(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+}
+
+// newGroup returns a command that only holds others. Left to itself, cobra would
+// answer a misspelt subcommand with help and success.
+func newGroup(use, short string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(commands...)
+	return group
+}
+
+// require marks flags that a command cannot run without.
+func require(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}
