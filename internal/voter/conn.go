@@ -1,0 +1,229 @@
+package voter
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	firstAttempt   = time.Second // doubled after each timeout
+	longestAttempt = 32 * time.Second
+	retryPause     = 100 * time.Millisecond
+	keepaliveTime  = 10 * time.Second // the least that gRPC allows
+)
+
+// ErrClosed is returned by Do once the connection is closed.
+var ErrClosed = errors.New("the connection to the ledger is closed")
+
+// Conn is a connection to the ledger. It uses one member at a time, and leaves
+// it only for one that is seen to work when this one does not.
+type Conn struct {
+	tls     *tls.Config
+	life    context.Context
+	stop    context.CancelFunc
+	done    chan struct{}
+	trouble chan struct{} // asks for a probe now
+
+	mu        sync.Mutex
+	endpoints []*endpoint // the preferred one first
+	current   *endpoint
+	moved     chan struct{} // closed when current changes
+	term      uint64
+	// spell ends when current or its leader changes. A request sent before that
+	// may never be answered.
+	spell    context.Context
+	endSpell context.CancelFunc
+}
+
+type endpoint struct {
+	url    string
+	client *clientv3.Client
+}
+
+// Dial connects to an existing etcd cluster, without TLS if no file is named.
+// It does not wait for the cluster to answer.
+func Dial(endpoints []string, certFile, keyFile, caFile string) (*Conn, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("name at least one etcd endpoint")
+	}
+	var config *tls.Config
+	if certFile != "" || keyFile != "" || caFile != "" {
+		var err error
+		info := transport.TLSInfo{CertFile: certFile, KeyFile: keyFile, TrustedCAFile: caFile}
+		if config, err = info.ClientConfig(); err != nil {
+			return nil, fmt.Errorf("reading the certificates for etcd: %w", err)
+		}
+	}
+	c := newConn(config)
+	first := rand.N(len(endpoints))
+	if err := c.setEndpoints(slices.Concat(endpoints[first:], endpoints[:first])); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func newConn(config *tls.Config) *Conn {
+	c := &Conn{tls: config, done: make(chan struct{}), trouble: make(chan struct{}, 1), moved: make(chan struct{})}
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.spell, c.endSpell = context.WithCancel(c.life)
+	go c.monitor()
+	return c
+}
+
+func (c *Conn) dial(url string) (*endpoint, error) {
+	failFast := func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		return invoke(ctx, method, req, reply, cc, append(slices.Clip(opts), grpc.WaitForReady(false))...)
+	}
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{url}, TLS: c.tls, Logger: zap.NewNop(),
+		MaxUnaryRetries: 1, MaxCallSendMsgSize: 2 * maxRequestBytes,
+		DialKeepAliveTime: keepaliveTime, DialKeepAliveTimeout: keepaliveTime / 2,
+		DialOptions: []grpc.DialOption{
+			grpc.WithChainUnaryInterceptor(failFast), grpc.WithNoProxy(),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: retryPause, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
+				MinConnectTimeout: 4 * time.Second,
+			}),
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connecting to %s: %w", url, err)
+	}
+	return &endpoint{url, client}, nil
+}
+
+// setEndpoints replaces the members to choose from. The first is preferred.
+func (c *Conn) setEndpoints(urls []string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.life.Err() != nil {
+		return nil
+	}
+	var next []*endpoint
+	for _, url := range urls {
+		if i := slices.IndexFunc(c.endpoints, func(e *endpoint) bool { return e.url == url }); i >= 0 {
+			next = append(next, c.endpoints[i])
+			continue
+		}
+		e, err := c.dial(url)
+		if err != nil {
+			return err
+		}
+		next = append(next, e)
+	}
+	if !slices.Contains(next, c.current) {
+		c.moveTo(next[0])
+	}
+	for _, e := range c.endpoints {
+		if !slices.Contains(next, e) {
+			go e.client.Close() // it waits for its watchers
+		}
+	}
+	c.endpoints = next
+	signal(c.trouble)
+	return nil
+}
+
+// moveTo is called with mu held.
+func (c *Conn) moveTo(e *endpoint) {
+	close(c.moved)
+	c.current, c.moved = e, make(chan struct{})
+	c.newSpell()
+}
+
+func (c *Conn) newSpell() {
+	c.endSpell()
+	c.spell, c.endSpell = context.WithCancel(c.life)
+}
+
+// Do runs f against one member, again and again until it returns nil or an
+// error that is not about reaching the ledger, or ctx ends. A failed attempt may
+// have taken effect, so f must be safe to repeat.
+func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.Client) error) error {
+	for limit := firstAttempt; ; {
+		c.mu.Lock()
+		e, spell := c.current, c.spell
+		c.mu.Unlock()
+		if c.life.Err() != nil {
+			return ErrClosed
+		}
+		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), limit)
+		unhook := context.AfterFunc(spell, cancel)
+		err := f(attempt, e.client)
+		cut := attempt.Err()
+		unhook()
+		cancel()
+		if err == nil || !transient(err) {
+			return err
+		}
+		signal(c.trouble)
+		if errors.Is(cut, context.DeadlineExceeded) {
+			limit = min(2*limit, longestAttempt)
+		} else {
+			select {
+			case <-ctx.Done():
+			case <-spell.Done():
+			case <-time.After(retryPause/2 + rand.N(retryPause)):
+			}
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("the ledger did not answer (%v): %w", err, ctx.Err())
+		}
+	}
+}
+
+// transient reports whether another attempt, perhaps at another member, could succeed.
+func transient(err error) bool {
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) ||
+		errors.Is(err, rpctypes.ErrTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) ||
+		errors.Is(err, rpctypes.Error(rpctypes.ErrGRPCNotSupportedForLearner)) {
+		return true
+	}
+	var etcdErr rpctypes.EtcdError
+	if errors.As(err, &etcdErr) {
+		return etcdErr.Code() == codes.Unavailable
+	}
+	// Raft's own errors, such as a dropped proposal, arrive as Unknown.
+	s, fromGRPC := status.FromError(err)
+	return fromGRPC && slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown, codes.Internal}, s.Code())
+}
+
+// Client returns the member now preferred, for watches. The channel is closed
+// when the connection moves away from that member, or is closed itself.
+func (c *Conn) Client() (*clientv3.Client, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current.client, c.moved
+}
+
+// Close ends all calls and watches.
+func (c *Conn) Close() error {
+	c.mu.Lock()
+	if c.life.Err() == nil {
+		c.stop()
+		close(c.moved)
+	}
+	endpoints := c.endpoints
+	c.endpoints = nil
+	c.mu.Unlock()
+	<-c.done
+	for _, e := range endpoints {
+		_ = e.client.Close() // it only ever reports its own cancellation
+	}
+	return nil
+}

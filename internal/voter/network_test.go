@@ -1,0 +1,122 @@
+//go:build unix
+
+package voter
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"testing"
+	"time"
+)
+
+// network stands between the nodes. It holds every node's key, so it can tell
+// who is calling and cut single links, in one direction or both.
+type network struct {
+	mu    sync.Mutex
+	certs map[string]tls.Certificate
+	cut   map[[2]string]bool // from, to
+	lives map[string]int     // how often each node has died
+}
+
+func (w *network) block(from, to string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.cut[[2]string{from, to}] = true
+}
+
+// mend restores the link between a and b.
+func (w *network) mend(a, b string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.cut, [2]string{a, b})
+	delete(w.cut, [2]string{b, a})
+}
+
+func (w *network) heal() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.cut)
+}
+
+func (w *network) died(name string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lives[name]++
+}
+
+// pass holds bytes back while their link is cut, as TCP would. It reports false
+// if their sender dies meanwhile.
+func (w *network) pass(from, to string) bool {
+	for life := -1; ; {
+		w.mu.Lock()
+		cut, now := w.cut[[2]string{from, to}], w.lives[from]
+		w.mu.Unlock()
+		if life >= 0 && life != now {
+			return false
+		}
+		if life = now; !cut {
+			return true
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (w *network) cert(name string) []tls.Certificate {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return []tls.Certificate{w.certs[name]}
+}
+
+// front returns the URL of a proxy for one of a node's ports.
+func (w *network) front(t *testing.T, name, protocol string, target func() string) string {
+	l, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{
+		Certificates: w.cert(name), ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{protocol},
+	})
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for {
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go w.relay(conn.(*tls.Conn), name, protocol, target)
+		}
+	}()
+	return "https://" + l.Addr().String()
+}
+
+func (w *network) relay(in *tls.Conn, name, protocol string, target func() string) {
+	defer in.Close()
+	if target() == "" || in.Handshake() != nil {
+		return
+	}
+	caller := in.ConnectionState().PeerCertificates[0].Subject.CommonName
+	out, err := tls.Dial("tcp", target(), &tls.Config{
+		Certificates: w.cert(caller), InsecureSkipVerify: true, NextProtos: []string{protocol},
+	})
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	if out.ConnectionState().PeerCertificates[0].Subject.CommonName != name {
+		return // the node has died, and another has its port
+	}
+	go w.pump(out, in, caller, name)
+	w.pump(in, out, name, caller)
+}
+
+func (w *network) pump(dst, src net.Conn, from, to string) {
+	defer dst.Close()
+	buf := make([]byte, 32<<10)
+	for {
+		n, err := src.Read(buf)
+		if !w.pass(from, to) {
+			return
+		}
+		if _, writeErr := dst.Write(buf[:n]); err != nil || writeErr != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package voter
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	probeEvery   = 500 * time.Millisecond
+	probeTimeout = time.Second
+	// headStart favours the current member when all are probed.
+	headStart = 50 * time.Millisecond
+	// homeEvery is how often a connection tries to return to its preferred member.
+	homeEvery = 5 * time.Second
+)
+
+// monitor chooses the member to use. Its probe is a linearizable read, which
+// only a member that is running, in touch with a quorum and caught up can
+// answer. When none can, as under overload, the connection stays where it is.
+func (c *Conn) monitor() {
+	defer close(c.done)
+	healthy, triedHome := true, time.Now()
+	for sleep(c.life, retryPause/2) {
+		if healthy {
+			select {
+			case <-c.life.Done():
+			case <-c.trouble:
+			case <-time.After(probeEvery):
+			}
+		}
+		c.mu.Lock()
+		current, all := c.current, c.endpoints
+		c.mu.Unlock()
+		if len(all) == 0 {
+			continue
+		}
+		healthy = healthy && c.race(current, nil, probeTimeout) || c.race(current, all, 2*probeTimeout)
+		if healthy && current != all[0] && time.Since(triedHome) > homeEvery {
+			triedHome = time.Now()
+			c.race(all[0], nil, probeTimeout/4)
+		}
+	}
+}
+
+// race probes first and, a moment later, the rest. It settles on whichever
+// answers soonest, and reports whether any did.
+func (c *Conn) race(first *endpoint, rest []*endpoint, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(c.life), limit)
+	defer cancel()
+	type answer struct {
+		from *endpoint
+		term uint64
+	}
+	answers := make(chan answer, 1+len(rest))
+	probe := func(e *endpoint, delay time.Duration) {
+		for sleep(ctx, delay) {
+			resp, err := e.client.MemberList(ctx)
+			if err == nil {
+				answers <- answer{e, resp.Header.RaftTerm}
+				return
+			}
+			if len(rest) == 0 {
+				cancel()
+			}
+			delay = headStart
+			if e != first {
+				delay *= 2
+			}
+		}
+	}
+	go probe(first, 0)
+	for _, e := range rest {
+		if e != first {
+			go probe(e, headStart)
+		}
+	}
+	select {
+	case a := <-answers:
+		c.settle(a.from, a.term)
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Conn) settle(e *endpoint, term uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case !slices.Contains(c.endpoints, e):
+	case e != c.current:
+		c.moveTo(e)
+	case term != c.term && c.term != 0:
+		c.newSpell()
+	}
+	c.term = term
+}

@@ -1,0 +1,148 @@
+package voter
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// nodeEnv makes the test binary a node, with the Config that it holds.
+const nodeEnv = "VOTER_TEST_NODE"
+
+func TestMain(m *testing.M) {
+	if config := os.Getenv(nodeEnv); config != "" {
+		if err := runNode(config); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// addresses is what a node prints once it listens.
+type addresses struct{ Client, Peer, Control string }
+
+// call asks a node to use its own connection to the ledger.
+type call struct {
+	Create  string // a key to create unless it exists; if empty, a read of all keys
+	Bytes   int
+	Keys    bool // a read returns the keys, not just their number
+	Timeout time.Duration
+}
+
+type outcome struct {
+	Revision int64 // at which the key was created, or the read was made
+	Count    int64
+	Keys     map[string]int64
+}
+
+// runNode runs until its standard input is closed.
+func runNode(config string) error {
+	var cfg Config
+	if err := json.Unmarshal([]byte(config), &cfg); err != nil {
+		return err
+	}
+	cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", cfg.Self.Name)
+	v, err := startOnFreePorts(&cfg)
+	if err != nil {
+		return err
+	}
+	control, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	http.Handle("/status", handle(func(struct{}) (Status, error) { return v.Status(), nil }))
+	http.Handle("/nodes", handle(func(nodes []Node) (bool, error) { v.SetNodes(nodes); return true, nil }))
+	http.Handle("/call", handle(func(c call) (outcome, error) { return c.run(v.Conn()) }))
+	go http.Serve(control, nil)
+	json.NewEncoder(os.Stdout).Encode(addresses{cfg.ListenClient, cfg.ListenPeer, control.Addr().String()})
+
+	told := make(chan struct{})
+	go func() {
+		io.Copy(io.Discard, os.Stdin)
+		close(told)
+	}()
+	select {
+	case <-told:
+		return v.Close()
+	case err := <-v.Failed():
+		return err
+	}
+}
+
+// startOnFreePorts tries again if another process takes a port first.
+func startOnFreePorts(cfg *Config) (v *Voter, err error) {
+	for range 10 {
+		for _, addr := range []*string{&cfg.ListenClient, &cfg.ListenPeer} {
+			l, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return nil, err
+			}
+			*addr = l.Addr().String()
+			l.Close()
+		}
+		if v, err = Start(*cfg); err == nil {
+			break
+		}
+	}
+	return v, err
+}
+
+func handle[In, Out any](f func(In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		json.NewDecoder(r.Body).Decode(&in)
+		out, err := f(in)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		json.NewEncoder(w).Encode(out)
+	}
+}
+
+func (c call) run(conn *Conn) (out outcome, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	defer cancel()
+	if c.Create == "" {
+		err = conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			detail := clientv3.WithCountOnly()
+			if c.Keys {
+				detail = clientv3.WithKeysOnly()
+			}
+			resp, err := client.Get(ctx, "", clientv3.WithPrefix(), detail)
+			if err != nil {
+				return err
+			}
+			out = outcome{resp.Header.Revision, resp.Count, map[string]int64{}}
+			for _, kv := range resp.Kvs {
+				out.Keys[string(kv.Key)] = kv.ModRevision
+			}
+			return nil
+		})
+		return out, err
+	}
+	err = conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
+		resp, err := client.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(c.Create), "=", 0)).
+			Then(clientv3.OpPut(c.Create, strings.Repeat("x", c.Bytes))).Else(clientv3.OpGet(c.Create)).Commit()
+		if err != nil {
+			return err
+		}
+		if out.Revision = resp.Header.Revision; !resp.Succeeded {
+			out.Revision = resp.Responses[0].GetResponseRange().Kvs[0].ModRevision
+		}
+		return nil
+	})
+	return out, err
+}

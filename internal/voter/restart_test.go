@@ -1,0 +1,219 @@
+//go:build unix
+
+package voter
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+// The case that plain etcd gets wrong: the forgetful voter and those that never
+// saw the write are a majority.
+func TestWriteOnBareMajoritySurvivesLostDisk(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		voters int
+		disk   string
+	}{{3, "old"}, {3, "empty"}, {5, "old"}, {5, "empty"}} {
+		t.Run(fmt.Sprintf("%d voters, %s disk", tc.voters, tc.disk), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, tc.voters)
+			forgetful, holders, ignorant := c.nodes[0], c.nodes[1:tc.voters/2+1], c.nodes[tc.voters/2+1:]
+			c.write(forgetful)
+			old := ""
+			if tc.disk == "old" {
+				kill(forgetful)
+				old = forgetful.copyDisk()
+				start(forgetful)
+				c.awaitVoters(c.nodes...)
+			}
+
+			c.isolate(ignorant...)
+			c.write(forgetful)
+			kill(forgetful)
+			forgetful.restoreDisk(old)
+			c.isolate(holders...)
+			for _, n := range ignorant {
+				c.network.mend(forgetful.name, n.name)
+			}
+			start(forgetful)
+
+			c.awaitReason(forgetful, "no answer from "+holders[0].name)
+			c.refuses(ignorant[0])
+			c.heal()
+			c.awaitVoters(c.nodes...)
+			c.verify(c.nodes...)
+		})
+	}
+}
+
+// No quorum is left, and the only copy of the write is on the last disk to return.
+func TestOnlyTheNewestLogLeads(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	wiped, holder, ignorant := c.nodes[0], c.nodes[1], c.nodes[2]
+	kill(ignorant)
+	c.write(holder)
+	kill(wiped, holder)
+	wiped.restoreDisk("")
+	start(wiped, ignorant)
+	c.awaitReason(ignorant, "no answer from "+holder.name)
+	c.refuses(ignorant)
+	start(holder)
+	c.awaitVoters(c.nodes...)
+	kill(holder)
+	c.verify(wiped, ignorant)
+}
+
+func TestRestarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	voters := c.nodes[:3]
+	c.verify(c.nodes...)
+	for _, victims := range [][]*node{voters[:1], voters[1:], c.nodes, c.nodes} {
+		kill(victims...)
+		start(victims...)
+		c.awaitVoters(voters...)
+		c.verify(c.nodes...)
+	}
+	if s := c.nodes[3].status(); s.Role != RoleNone || len(s.Voters) != 3 {
+		t.Errorf("the node without a vote says %+v", s)
+	}
+}
+
+func TestCallsOutliveTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	paused := c.leader()
+	paused.signal(syscall.SIGSTOP)
+	c.verify(c.without(paused)...)
+	paused.signal(syscall.SIGCONT)
+	c.verify(paused)
+
+	cut := c.leader()
+	c.isolate(cut)
+	c.verify(c.without(cut)...)
+	c.heal()
+	c.verify(cut)
+
+	closed := c.leader()
+	closed.close()
+	c.verify(c.without(closed)...)
+}
+
+func TestDamagedFiles(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for i, pattern := range []string{"wal/*.wal", "snap/db"} {
+		c.verify(c.nodes...)
+		kill(c.nodes...)
+		files, _ := filepath.Glob(filepath.Join(c.nodes[i].cfg.Dir, logPrefix+"*", "member", pattern))
+		data, err := os.ReadFile(files[0])
+		must(t, err)
+		copy(data[len(data)/4096:], bytes.Repeat([]byte{0xa5}, len(data)))
+		must(t, os.WriteFile(files[0], data, 0o600))
+		start(c.nodes...)
+		c.awaitVoters(c.nodes...)
+	}
+	c.verify(c.nodes...)
+}
+
+func TestEmptyDisksCreateNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	start(c.nodes...)
+	c.refuses(c.nodes[0])
+	c.awaitReason(c.nodes[0], noLedger)
+}
+
+func TestFoundingHappensOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.verify(c.nodes...)
+	kill(c.nodes...)
+	if Init(c.nodes[0].cfg.Dir, peersOf(c.nodes)) == nil {
+		t.Error("Init accepted a folder that holds a ledger")
+	}
+	// Two disks go back to before the first start. The third was in the last quorum.
+	start(c.nodes...)
+	c.awaitVoters(c.nodes...)
+	kill(c.nodes...)
+	for _, n := range c.nodes[:2] {
+		n.restoreDisk("")
+		must(t, Init(n.cfg.Dir, peersOf(c.nodes)))
+		start(n)
+	}
+	c.refuses(c.nodes[0])
+	start(c.nodes[2])
+	c.verify(c.nodes...)
+}
+
+func TestVotesMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.write(c.nodes[3])
+	lost := c.leader()
+	kill(lost)
+	c.announce([]*node{lost}, nil)
+	c.awaitVoters(c.without(lost)...)
+
+	// Nobody waits for the lost node any more.
+	kill(c.nodes...)
+	start(c.without(lost)...)
+	c.verify(c.without(lost)...)
+
+	// It returns with a disk on which it still votes, and takes over from a drained leader.
+	start(lost)
+	c.await("it knows that it has no vote", func() bool { return lost.status().Role == RoleNone })
+	drained := c.leader()
+	c.announce(nil, []*node{drained})
+	c.awaitVoters(c.without(drained)...)
+	c.await("the drained node has no vote", func() bool { return drained.status().Role == RoleNone })
+	c.verify(c.nodes...)
+}
+
+func TestOldMembershipDoesNotComeBack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	kill(c.nodes...)
+	old := []string{c.nodes[0].copyDisk(), c.nodes[1].copyDisk()}
+	start(c.nodes...)
+	c.announce(nil, c.nodes[2:3])
+	c.awaitVoters(c.nodes[0], c.nodes[1], c.nodes[3])
+	c.await("the drained node has no vote", func() bool { return c.nodes[2].status().Role == RoleNone })
+	c.verify(c.nodes[3])
+
+	// All three founders are present, and two believe that they are still the voters.
+	kill(c.nodes...)
+	c.nodes[0].restoreDisk(old[0])
+	c.nodes[1].restoreDisk(old[1])
+	start(c.nodes[:3]...)
+	c.awaitReason(c.nodes[0], "no answer from n3")
+	c.refuses(c.nodes[0])
+	start(c.nodes[3])
+	c.verify(c.nodes...)
+}
+
+func TestOverride(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	behind, holder, missing := c.nodes[0], c.nodes[1], c.nodes[2]
+	kill(behind)
+	c.write(holder)
+	kill(c.nodes...)
+	must(t, Override(behind.cfg.Dir))
+	start(holder, c.nodes[3], behind)
+	c.verify(behind, holder)
+	if last := c.written["key1"]; last < revisionLeap {
+		t.Errorf("revision %d could be one that the missing voter has used", last)
+	}
+	c.announce([]*node{missing}, nil)
+	c.awaitVoters(c.without(missing)...)
+	start(missing)
+	c.await("the missing voter knows that it has no vote", func() bool { return missing.status().Role == RoleNone })
+	c.verify(c.nodes...)
+}

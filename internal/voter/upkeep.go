@@ -1,0 +1,142 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+)
+
+const (
+	tidyEvery = 5 * time.Second
+	// History is kept for at least shortHistory. Before that, keptRevisions
+	// more are kept, as far as they are younger than longHistory.
+	shortHistory  = 10 * time.Second
+	longHistory   = time.Minute
+	keptRevisions = 5000
+
+	// The database reuses its free pages, so its file stays at the size of the
+	// largest round. Shrinking it blocks the member, and is worth it only if
+	// this much is free and little is left to copy.
+	wastedBytes = 128 << 20
+
+	ballastBytes = 64 << 20
+	ballastStep  = 16 << 20
+)
+
+// tidy keeps the database small.
+func (v *Voter) tidy(ctx context.Context, m *member) {
+	var revisions []int64 // one for each pass, oldest first
+	for sleep(ctx, tidyEvery) {
+		revisions = append(revisions, m.srv.KV().Rev())
+		revisions = revisions[max(0, len(revisions)-1-int(longHistory/tidyEvery)):]
+		err := v.defragment(m)
+		if m.leads() {
+			attempt, cancel := context.WithTimeout(ctx, tidyEvery)
+			err = errors.Join(err, m.compact(attempt, compactionPoint(revisions)), m.clearAlarms(attempt))
+			cancel()
+		}
+		if err != nil && ctx.Err() == nil {
+			v.log.Warn("could not tidy the ledger", "error", err)
+		}
+		m.dbBytes.Store(m.srv.Backend().Size())
+	}
+}
+
+// compactionPoint is the oldest revision to keep, or zero for all.
+func compactionPoint(revisions []int64) int64 {
+	var point int64
+	if i := len(revisions) - 1 - int(longHistory/tidyEvery); i >= 0 {
+		point = revisions[i]
+	}
+	if i := len(revisions) - 1 - int(shortHistory/tidyEvery); i >= 0 {
+		point = max(point, revisions[i]-keptRevisions)
+	}
+	return point
+}
+
+func (m *member) compact(ctx context.Context, revision int64) error {
+	if revision <= max(1, m.srv.KV().FirstRev()) {
+		return nil
+	}
+	_, err := m.srv.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return nil
+	}
+	return err
+}
+
+func (v *Voter) defragment(m *member) error {
+	size, used := m.srv.Backend().Size(), m.srv.Backend().SizeInUse()
+	// While a copy is being sent, defragmenting would block until it ends.
+	if size-used < max(wastedBytes, 3*used) || !v.files.TryLock() {
+		return nil
+	}
+	defer v.files.Unlock()
+	return m.srv.Defragment()
+}
+
+// clearAlarms lets writes resume once the database is back under its quota.
+func (m *member) clearAlarms(ctx context.Context) error {
+	for _, alarm := range m.srv.Alarms() {
+		if alarm.Alarm != pb.AlarmType_NOSPACE || m.srv.Backend().Size() > quotaBytes*9/10 {
+			continue
+		}
+		request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
+		if _, err := m.srv.Alarm(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepBallast holds disk space in reserve on a node with a seat, and gives it
+// back a step at a time when the disk is all but full.
+func (v *Voter) keepBallast(ctx context.Context) {
+	path := v.disk.path(ballastFile)
+	for sleep(ctx, heartbeat) {
+		var held int64
+		if info, err := os.Stat(path); err == nil {
+			held = info.Size()
+		}
+		var wanted int64
+		if _, seated := v.knownRoster().Seats.named(v.cfg.Self.Name); seated {
+			wanted = ballastFor(held, freeBytes(v.cfg.Dir))
+		}
+		if wanted == held {
+			continue
+		}
+		if wanted > 0 && wanted < held {
+			v.log.Warn("the disk is full; giving the ledger some of its reserve", "bytes_left", wanted)
+		}
+		if err := resize(path, held, wanted); err != nil {
+			v.log.Warn("could not resize the ledger's reserve of disk space", "error", err)
+			sleep(ctx, time.Minute)
+		}
+	}
+}
+
+func ballastFor(held, free int64) int64 {
+	switch {
+	case free < ballastStep:
+		return max(0, held-ballastStep)
+	case free > 4*ballastBytes:
+		return ballastBytes
+	}
+	return held
+}
+
+func resize(path string, from, to int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if to < from {
+		return errors.Join(f.Truncate(to), f.Close())
+	}
+	return errors.Join(fileutil.Preallocate(f, to, true), f.Close())
+}
