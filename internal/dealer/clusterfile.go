@@ -79,7 +79,6 @@ type nodeTable struct {
 	Host    string `toml:"host"`
 	URL     string `toml:"url"`
 	Zone    string `toml:"zone"`
-	Voter   bool   `toml:"voter"`
 	Request string `toml:"request"`
 	nodeSettings
 }
@@ -99,7 +98,7 @@ func ReadClusterFile(path string) (Spec, error) {
 		spec.Operators = append(spec.Operators, Operator{operator.Name, file.read(operator.Request)})
 	}
 	for _, node := range file.Nodes {
-		spec.Nodes = append(spec.Nodes, Node{file.node(node), node.Voter, file.read(node.Request)})
+		spec.Nodes = append(spec.Nodes, Node{file.node(node), file.read(node.Request)})
 	}
 	file.checkTopology()
 	if err := errors.Join(file.errs...); err != nil {
@@ -194,9 +193,6 @@ func (c *clusterFile) node(t nodeTable) kit.NodeConfig {
 		c.refuse("node %q: the admin port has no authentication: leave admin_bind on loopback, "+
 			"or put a firewall in front of it and set expose_admin = true", t.Name)
 	}
-	if t.Voter && len(c.External.Endpoints) > 0 {
-		c.refuse("node %q cannot be a voter of an external ledger: remove voter or [external_ledger]", t.Name)
-	}
 	return config
 }
 
@@ -221,12 +217,9 @@ func NewNodeConfig(name, host, bind string, port int, external kit.ExternalLedge
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (c *clusterFile) checkTopology() {
-	zones, voterZones, voters := map[string]int{}, map[string]int{}, 0
+	zones := map[string]int{}
 	for i, a := range c.Nodes {
-		if zones[a.Zone]++; a.Voter {
-			voterZones[a.Zone]++
-			voters++
-		}
+		zones[a.Zone]++
 		if isLoopback(a.Host) != isLoopback(c.Nodes[0].Host) {
 			c.refuse("nodes %q and %q could not reach each other: do not mix loopback hosts with others", c.Nodes[0].Name, a.Name)
 		}
@@ -241,12 +234,6 @@ func (c *clusterFile) checkTopology() {
 		c.refuse("some nodes have no zone: give one to every node, or to none")
 	case len(zones) == 2:
 		c.refuse("with two zones, one holds two of a shard's three replicas, and its loss stops every round: use three zones, or one")
-	case len(zones) > 2:
-		for zone, n := range voterZones {
-			if 2*n > voters {
-				c.refuse("zone %q has most of the voters, so its loss would stop the ledger: spread them out", zone)
-			}
-		}
 	}
 	if e := c.External; len(e.Endpoints) == 0 && e.CertFile+e.KeyFile+e.CAFile != "" {
 		c.refuse("external_ledger has no endpoints: list them, or remove the table")

@@ -64,10 +64,7 @@ type Operator struct {
 
 // Node is an aggregator. Deal fills in Config.Ledger.Seeds.
 type Node struct {
-	Config kit.NodeConfig
-	// Voter makes it a founding voter of the embedded ledger. If no node is
-	// one, the dealer chooses.
-	Voter   bool
+	Config  kit.NodeConfig
 	Request []byte // as in Bank
 }
 
@@ -108,9 +105,6 @@ func (s Spec) check() error {
 		if i > 0 && names[i-1] == name {
 			return fmt.Errorf("%q is used twice: give each bank, node and operator its own name", name)
 		}
-	}
-	if n := len(s.seeds()); len(s.Nodes) >= round.Replicas && n != 0 && n != 3 && n != 5 {
-		return fmt.Errorf("%d nodes are marked as voters: mark 3 or 5, or none to have them chosen", n)
 	}
 	return nil
 }
@@ -180,29 +174,14 @@ func (s Spec) public() kit.Federation {
 	return f
 }
 
-// seeds returns the embedded ledger's founding voters: those marked, or else 3,
-// or 5 from five nodes up, taking the zones in turn.
+// seeds lists every node's ledger addresses, or none if the ledger is external.
+// The nodes choose their voters among themselves.
 func (s Spec) seeds() []kit.LedgerPeer {
-	var marked, all []kit.LedgerPeer
-	turn, inZone := map[string]int{}, map[string]int{}
+	var seeds []kit.LedgerPeer
 	for _, node := range s.Nodes {
-		c := node.Config
-		if len(c.Ledger.External.Endpoints) > 0 {
-			return nil
+		if c := node.Config; len(c.Ledger.External.Endpoints) == 0 {
+			seeds = append(seeds, kit.LedgerPeer{Name: c.Name, Zone: c.Zone, ClientURL: c.Ledger.ClientURL, PeerURL: c.Ledger.PeerURL})
 		}
-		peer := kit.LedgerPeer{Name: c.Name, Zone: c.Zone, ClientURL: c.Ledger.ClientURL, PeerURL: c.Ledger.PeerURL}
-		if all = append(all, peer); node.Voter {
-			marked = append(marked, peer)
-		}
-		turn[c.Name] = inZone[c.Zone]
-		inZone[c.Zone]++
 	}
-	if marked != nil {
-		return marked
-	}
-	slices.SortStableFunc(all, func(a, b kit.LedgerPeer) int { return cmp.Compare(turn[a.Name], turn[b.Name]) })
-	if len(all) >= 5 {
-		return all[:5]
-	}
-	return all[:min(3, len(all))]
+	return seeds
 }

@@ -36,11 +36,11 @@ type LedgerConfig struct {
 	ListenPeer   string         `toml:"listen_peer,omitempty"`   // host:port
 	ClientURL    string         `toml:"client_url,omitempty"`
 	PeerURL      string         `toml:"peer_url,omitempty"`
-	Seeds        []LedgerPeer   `toml:"seeds,omitempty" comment:"A founding voter."`
+	Seeds        []LedgerPeer   `toml:"seeds,omitempty" comment:"A node through which to find the ledger."`
 	External     ExternalLedger `toml:"external,omitempty"`
 }
 
-// LedgerPeer is one of the ledger's founding voters.
+// LedgerPeer is the ledger addresses of a node, which may or may not vote now.
 type LedgerPeer struct {
 	Name      string `toml:"name"`
 	Zone      string `toml:"zone"`
