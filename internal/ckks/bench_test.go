@@ -2,6 +2,7 @@ package ckks
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/plan"
@@ -13,6 +14,7 @@ func BenchmarkUpdate(b *testing.B) {
 		k := newTestKey(plan.Request{Profile: profile, Parameters: 5_000_000, Bound: 8, TotalWeight: 50_000_000})
 		p, values := k.params, uniform(0, k.plan)
 		upload := encryptUpdate(k, testRound, "bank", values)
+		scratch := slices.Clone(upload)
 		sum := p.NewSum(0, p.Ciphertexts())
 		sum.Add(upload, 1000)
 		packed := sum.Bytes()
@@ -26,7 +28,7 @@ func BenchmarkUpdate(b *testing.B) {
 			bytes int
 			run   func()
 		}{
-			{"encrypt", len(upload), func() { encryptUpdate(k, testRound, "bank", values) }},
+			{"encrypt", len(upload), func() { encryptInto(scratch, k, testRound, "bank", values) }},
 			{"check", len(upload), func() { must(p.Check(0, upload)) }},
 			{"add", len(upload), func() { sum.Add(upload, 1000) }},
 			{"bytes", len(packed), func() { sum.Bytes() }},

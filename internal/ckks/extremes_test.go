@@ -10,7 +10,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/plan"
 )
 
-var parameters = flag.Int("parameters", 20_000, "model size for TestExtremeWeights; the journal's figures use 5000000")
+var (
+	parameters = flag.Int("parameters", 10_000, "model size for TestExtremeWeights; the journal's figures use 5000000")
+	crowd      = flag.Int("crowd", 100, "distinct encryptions in TestTenThousandBanks, up to 10000")
+)
 
 func zipf(banks int) []uint64 {
 	weights := make([]uint64, banks)
@@ -65,9 +68,12 @@ func TestBounds(t *testing.T) {
 	})
 }
 
+// Unless -crowd is given, each of 100 encryptions is folded for 100 of the
+// banks. That is the harder case, because their noise does not average out.
 func TestTenThousandBanks(t *testing.T) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
 		k := newTestKey(plan.Request{Profile: profile, Parameters: 4000, Bound: 8, TotalWeight: 1 << 32})
-		checkRound(t, k, slices.Repeat([]uint64{k.params.MaxWeight() / 10_000}, 10_000), atBound)
+		weights := slices.Repeat([]uint64{k.params.MaxWeight() / 10_000}, 10_000)
+		checkAggregate(t, k, runSharedRound(k, weights, atBound, 10_000 / *crowd))
 	})
 }

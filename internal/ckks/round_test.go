@@ -57,8 +57,11 @@ func constant(ofBound float64) pattern {
 }
 
 func encryptUpdate(k *Key, round uint64, bank string, values []float32) []byte {
+	return encryptInto(make([]byte, k.params.Ciphertexts()*k.params.UploadBytes()), k, round, bank, values)
+}
+
+func encryptInto(upload []byte, k *Key, round uint64, bank string, values []float32) []byte {
 	size := k.params.UploadBytes()
-	upload := make([]byte, k.params.Ciphertexts()*size)
 	e := k.NewEncryptor(round, bank)
 	for i, share := range slices.Collect(slices.Chunk(values, k.plan.ValuesPerCiphertext)) {
 		if err := e.Encrypt(upload[i*size:][:size], i, share); err != nil {
@@ -88,16 +91,26 @@ type aggregate struct {
 }
 
 func runRound(k *Key, weights []uint64, values pattern) aggregate {
+	return runSharedRound(k, weights, values, 1)
+}
+
+// runSharedRound lets each run of sharers banks send one encryption.
+func runSharedRound(k *Key, weights []uint64, values pattern, sharers int) aggregate {
 	a := aggregate{average: make([]float64, k.plan.Parameters)}
 	var total uint64
 	for _, w := range weights {
 		total += w
 	}
 	sum := k.params.NewSum(0, k.params.Ciphertexts())
+	var bank string
+	var update []float32
+	var upload []byte
 	for i, w := range weights {
-		bank, update := fmt.Sprintf("bank-%d", i), values(i, k.plan)
-		upload := encryptUpdate(k, testRound, bank, update)
-		must(k.params.Check(0, upload))
+		if i%sharers == 0 {
+			bank, update = fmt.Sprintf("bank-%d", i), values(i, k.plan)
+			upload = encryptUpdate(k, testRound, bank, update)
+			must(k.params.Check(0, upload))
+		}
 		sum.Add(upload, w)
 		a.banks = append(a.banks, Contributor{bank, w})
 		for j, v := range update {
@@ -112,7 +125,11 @@ func runRound(k *Key, weights []uint64, values pattern) aggregate {
 // checkRound runs a round, and holds every value to the plan's error bound.
 func checkRound(t *testing.T, k *Key, weights []uint64, values pattern) {
 	t.Helper()
-	a := runRound(k, weights, values)
+	checkAggregate(t, k, runRound(k, weights, values))
+}
+
+func checkAggregate(t *testing.T, k *Key, a aggregate) {
+	t.Helper()
 	got, err := decryptUpdate(k, testRound, a.banks, a.shrunk)
 	if err != nil {
 		t.Fatal(err)

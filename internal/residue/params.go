@@ -26,9 +26,10 @@ const (
 	// MaxCiphertexts bounds the length of an update.
 	MaxCiphertexts = 1 << 24
 
-	minDegree    = 16
-	maxDegree    = 1 << 15
-	minPrimeBits = 16
+	minDegree     = 16
+	maxDegree     = 1 << 15
+	minPrimeBits  = 16
+	minShrunkBits = 4 // so that every packed polynomial fills a 64-bit word
 )
 
 // Literal describes a ciphertext format. New checks it.
@@ -112,8 +113,8 @@ func (lit Literal) check() error {
 		return errors.New("the two primes are equal")
 	case lit.Seeded && len(lit.Primes) != 1:
 		return errors.New("a seeded format takes one prime")
-	case lit.BodyBits < 1 || lit.BodyBits > lit.MaskBits || lit.MaskBits > MaxShrunkBits:
-		return fmt.Errorf("download widths %d and %d, want 1 <= body <= mask <= %d", lit.BodyBits, lit.MaskBits, MaxShrunkBits)
+	case lit.BodyBits < minShrunkBits || lit.BodyBits > lit.MaskBits || lit.MaskBits > MaxShrunkBits:
+		return fmt.Errorf("download widths %d and %d, want %d <= body <= mask <= %d", lit.BodyBits, lit.MaskBits, minShrunkBits, MaxShrunkBits)
 	case lit.Ciphertexts < 1 || lit.Ciphertexts > MaxCiphertexts:
 		return fmt.Errorf("%d ciphertexts, want 1 to %d", lit.Ciphertexts, MaxCiphertexts)
 	case lit.MaxWeight < 1 || lit.MaxWeight > lit.FullWeight:
