@@ -1,0 +1,18 @@
+package disk
+
+// Condition is something that is wrong with a disk for a while.
+type Condition int
+
+const (
+	// Full fails every write that needs a new block, and reports no free space.
+	// The ledger may still use space that it has reserved, or that it frees.
+	Full Condition = iota
+	// Slow takes SlowBytesPerSecond, shared fairly between writers.
+	Slow
+	// FailingSync fails every fsync, and loses what the store had not synced.
+	FailingSync
+	conditions
+)
+
+// SlowBytesPerSecond is the speed of a slow disk.
+const SlowBytesPerSecond = 5_000_000
