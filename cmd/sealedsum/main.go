@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newCertCommand(),
 		newDealCommand(),
 		newDevCommand(),
+		newPlanCommand(),
 	)
 	return root
 }

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/plan"
+	"github.com/sealedsum/sealedsum/internal/residue"
+)
+
+func newPlanCommand() *cobra.Command {
+	var req plan.Request
+	cmd := &cobra.Command{
+		Use:   "plan --parameters N --total-weight W",
+		Short: "Show the sizes, headroom and error bound that a federation would get",
+		Long: "Show the sizes, headroom and error bound that a federation would get, or why its\n" +
+			"needs cannot be met. The dealer makes the same plan. This needs no kit and no cluster.",
+		Example: "  sealedsum plan --profile compact --parameters 5000000 --bound 8 --total-weight 50000000",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return showPlan(cmd, req) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&req.Profile), "profile", string(plan.Compact), "compact or standard")
+	flags.IntVar(&req.Parameters, "parameters", 0, "number of values in an update")
+	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
+	flags.Float64Var(&req.Tolerance, "tolerance", plan.DefaultTolerance, "largest error allowed in any averaged value")
+	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
+	require(cmd, "parameters", "total-weight")
+	return cmd
+}
+
+type planReport struct {
+	Plan           plan.Plan `json:"plan"`
+	UpdateBytes    int       `json:"update_bytes"`
+	AggregateBytes int       `json:"aggregate_bytes"`
+	MaxWeight      uint64    `json:"max_total_weight"`
+	Headroom       float64   `json:"headroom"`
+	ErrorBound     float64   `json:"error_bound"`
+	ModulusBits    int       `json:"modulus_bits"`
+	SecureBits     int       `json:"secure_modulus_bits"`
+}
+
+func showPlan(cmd *cobra.Command, req plan.Request) error {
+	p, err := plan.New(req)
+	if err != nil {
+		return err
+	}
+	params, err := residue.New(p.Residue)
+	if err != nil {
+		return err
+	}
+	report := planReport{
+		Plan:           p,
+		UpdateBytes:    params.Ciphertexts() * params.UploadBytes(),
+		AggregateBytes: params.Ciphertexts() * params.ShrunkBytes(),
+		MaxWeight:      params.MaxWeight(),
+		Headroom:       float64(params.MaxWeight()) / float64(p.TotalWeight),
+		ErrorBound:     p.ErrorBound,
+	}
+	report.ModulusBits, report.SecureBits = p.ModulusBits()
+	return printResult(cmd, report, report.write)
+}
+
+func (r planReport) write(w io.Writer) {
+	p := r.Plan
+	size := func(bytes int) string {
+		return fmt.Sprintf("%.2f MB, %.1f bytes a parameter", float64(bytes)/1e6, float64(bytes)/float64(p.Parameters))
+	}
+	fmt.Fprintf(w, "profile       %s, for %d parameters within ±%g\n", p.Profile, p.Parameters, p.Bound)
+	fmt.Fprintf(w, "ciphertexts   %d of up to %d values\n", p.Residue.Ciphertexts, p.ValuesPerCiphertext)
+	fmt.Fprintf(w, "upload        %s\n", size(r.UpdateBytes))
+	fmt.Fprintf(w, "download      %s\n", size(r.AggregateBytes))
+	fmt.Fprintf(w, "total weight  up to %d, %.2f times the %d asked for\n", r.MaxWeight, r.Headroom, p.TotalWeight)
+	fmt.Fprintf(w, "error         at most %.2e, against a tolerance of %.2e\n", p.ErrorBound, p.Tolerance)
+	fmt.Fprintf(w, "security      a %d-bit modulus at degree %d, where 128-bit security allows %d\n", r.ModulusBits, p.Residue.Degree, r.SecureBits)
+}
