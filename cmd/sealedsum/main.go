@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newDealCommand(),
 		newDevCommand(),
 		newPlanCommand(),
+		newFloorCommand(),
 	)
 	return root
 }
