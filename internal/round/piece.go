@@ -123,3 +123,16 @@ func (s *State) checkTerms(r *Round, bank Bank, key KeyID, weight uint64) error 
 	}
 	return nil
 }
+
+// Wants returns round n if its replicas should store this piece: because the
+// piece may yet get a receipt, or because it has one and is a repair.
+func (s *State) Wants(n Number, h Header, hash Hash) (*Round, error) {
+	if receipt := s.Receipts[n].Of(h.Bank); receipt != nil && h.Shard >= 0 && h.Shard < len(receipt.Pieces) && receipt.Pieces[h.Shard] == hash {
+		return s.Rounds[n], nil
+	}
+	r, err := s.OpenTo(n, h.Bank)
+	if err != nil {
+		return nil, err
+	}
+	return r, s.CheckHeader(r, h)
+}

@@ -43,11 +43,13 @@ func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
 	perNode := (ciphertexts*ciphertextBytes-1)/(len(ring)*targetPieceBytes) + 1
 	placement := make([]ReplicaSet, min(len(ring)*perNode, ciphertexts, MaxShards))
 	for shard := range placement {
+		// With fewer shards than nodes, the shards spread out over the ring.
+		start := shard * max(len(ring), len(placement)) / len(placement)
 		var chosen []Node
 		for len(chosen) < Replicas {
 			best := -1
 			for step := range ring {
-				i := (shard + step) % len(ring)
+				i := (start + step) % len(ring)
 				if !holds(chosen, ring[i]) && (best < 0 || zoneMates(chosen, ring[i]) < zoneMates(chosen, ring[best])) {
 					best = i
 				}

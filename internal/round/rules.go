@@ -141,7 +141,13 @@ func (s *State) replace() *Change {
 	for _, r := range slices.Backward(s.SortedRounds()) {
 		if placement, changed := s.replaceUnusable(r.Placement); changed {
 			c := s.edit()
-			c.editRound(r).Placement = placement
+			edited := c.editRound(r)
+			edited.Placement, edited.Former = placement, slices.Clone(r.Former)
+			for _, n := range s.Nodes {
+				if !n.Usable() && len(r.ShardsOf(n.Name)) > 0 && !slices.Contains(r.Former, n.Name) {
+					edited.Former = append(edited.Former, n.Name)
+				}
+			}
 			return c
 		}
 	}
@@ -207,6 +213,9 @@ func (s *State) Report(report Report) *Change {
 	}
 	if known.HasManifest == report.HasManifest && maps.Equal(known.Results, report.Results) {
 		return nil
+	}
+	if previous := s.Reports[report.Round][report.Node]; previous != nil {
+		report.Revision = previous.Revision
 	}
 	return &Change{Report: &report}
 }
@@ -294,4 +303,12 @@ func (s *State) Abandon(o Order, n Number, reason string) (*Change, error) {
 	c.Head.Gaps = append(c.Head.Gaps, Gap{First: n, Last: n, Reason: fmt.Sprintf("abandoned by %s: %s", o.Operator, reason)})
 	c.Retire, c.Drop = []Number{n}, []Number{n}
 	return c, nil
+}
+
+// CheckEnrolled refuses a bank that is not on the roster.
+func (s *State) CheckEnrolled(bank Bank) error {
+	if _, enrolled := s.Members[bank]; !enrolled {
+		return refusal.New(refusal.Forbidden, "%q is not enrolled in this federation; ask the operator", bank)
+	}
+	return nil
 }

@@ -12,6 +12,9 @@ import (
 // State is one consistent snapshot of the ledger. Nothing in it may be changed.
 type State struct {
 	Head
+	// Revision is the ledger's revision, and HeadRevision that of its last
+	// change to the head.
+	Revision, HeadRevision int64
 	// Rounds has every round that is not yet past retention.
 	Rounds  map[Number]*Round
 	Members map[Bank]Member
@@ -131,6 +134,8 @@ type Round struct {
 	PublishedAt time.Time `json:"published_at,omitzero"`
 	// Placement has the replicas of each shard.
 	Placement []ReplicaSet `json:"placement"`
+	// Former lists the nodes that have been replaced. They keep what they had.
+	Former []NodeName `json:"former,omitempty"`
 	// Previous and PreviousManifest chain this round to the last one published.
 	Previous         Number `json:"previous"`
 	PreviousManifest Hash   `json:"previous_manifest"`
@@ -186,6 +191,8 @@ type Report struct {
 	Incarnation uint64         `json:"incarnation"`
 	Results     map[int]Result `json:"results"`
 	HasManifest bool           `json:"has_manifest,omitempty"`
+	// Revision is that of the report in the ledger, or of the one to replace.
+	Revision int64 `json:"-"`
 }
 
 // Action is an entry in the log of what operators did.
@@ -221,7 +228,6 @@ func (s *State) edit() *Change {
 // editRound adds a copy of r to the change.
 func (c *Change) editRound(r *Round) *Round {
 	edited := *r
-	edited.Placement = slices.Clone(r.Placement)
 	c.Rounds = append(c.Rounds, &edited)
 	return &edited
 }

@@ -1,0 +1,56 @@
+// Command sealedsumd is one node of a SealedSum cluster. It never holds the
+// banks' key, and links no code that could use it.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/daemon"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "sealedsumd:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	var kitDir, logLevel string
+	root := &cobra.Command{Use: "sealedsumd", Short: "One node of a SealedSum cluster", SilenceUsage: true, SilenceErrors: true}
+	root.PersistentFlags().StringVar(&kitDir, "kit", "", "the node's kit")
+	cobra.CheckErr(root.MarkPersistentFlagRequired("kit"))
+	root.CompletionOptions.DisableDefaultCmd = true
+
+	run := &cobra.Command{
+		Use: "run", Short: "Run the node; SIGTERM drains it", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var level slog.Level
+			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
+				return err
+			}
+			return daemon.Run(cmd.Context(), kitDir, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+		},
+	}
+	run.Flags().StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	root.AddCommand(run, &cobra.Command{
+		Use: "init", Short: "Prepare a founding node of a new cluster, once", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return daemon.Init(kitDir) },
+	}, &cobra.Command{
+		Use: "override", Short: "Let this stopped voter restart the ledger without voters that are gone for good", Args: cobra.NoArgs,
+		Long: "Let this stopped voter restart the ledger without voters that are gone for good.\n\n" +
+			"Whatever only the missing voters held is lost, receipts included. They must\nreally be down, not just cut off.",
+		RunE: func(*cobra.Command, []string) error { return daemon.Override(kitDir) },
+	})
+	return root
+}

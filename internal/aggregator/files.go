@@ -1,0 +1,177 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+const (
+	fetchTimeout = 30 * time.Second
+	sweepEvery   = 10 * time.Second
+	// The scrub reads about 20 MB/s, and rests between passes.
+	scrubBytesPerSecond = 20e6
+	scrubRest           = 10 * time.Second
+)
+
+// file is a piece or a result. Either is named by its hash, and is checked
+// against it whenever it is read.
+type file struct {
+	shardID
+	kind string
+	hash round.Hash
+}
+
+const (
+	pieces  = "pieces"
+	results = "results"
+)
+
+func roundDir(n round.Number) string { return fmt.Sprintf("rounds/%d", n) }
+
+func (f file) dir() string  { return fmt.Sprintf("%s/%s/%d", roundDir(f.round), f.kind, f.index) }
+func (f file) name() string { return f.dir() + "/" + f.hash.String() }
+
+func (id shardID) resultFiles(r round.Result) []file {
+	return []file{{id, results, r.Aggregate}, {id, results, r.Sum}}
+}
+
+// put writes durably, and remembers whether the disk works.
+func (n *Node) put(name string, data []byte) error {
+	err := n.Disk.Put(name, data)
+	n.noteWrite(err, len(data))
+	if err != nil {
+		return refusal.New(refusal.Unavailable, "%s cannot write (%v); try another replica", n.name, err)
+	}
+	return nil
+}
+
+func (n *Node) noteWrite(err error, size int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err != nil && n.diskError == nil {
+		n.Log.Error("cannot write", "error", err)
+	}
+	n.diskError, n.diskProbe = err, size
+}
+
+// load reads a file from this node's disk.
+func (n *Node) load(f file, buf []byte) ([]byte, error) {
+	data, err := n.Disk.Get(f.name(), buf)
+	if err == nil && round.HashOf(data) != f.hash {
+		err = errors.New("its bytes do not match its hash")
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.Log.Warn("damaged file", "file", f.name(), "error", err)
+	}
+	return data, err
+}
+
+// File gives another node a piece or a result that this one holds.
+func (n *Node) File(number round.Number, shard int, hash round.Hash) ([]byte, error) {
+	for _, kind := range []string{pieces, results} {
+		if data, err := n.load(file{shardID{number, shard}, kind, hash}, nil); err == nil {
+			return data, nil
+		}
+	}
+	return nil, refusal.New(refusal.NotHeld, "%s does not hold %s", n.name, hash)
+}
+
+// fetch gets a file from another replica, present or former. It does not store it.
+func (n *Node) fetch(ctx context.Context, f file) ([]byte, error) {
+	select {
+	case n.fetches <- struct{}{}:
+		defer func() { <-n.fetches }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	state, _ := n.Ledger.State()
+	r := state.Rounds[f.round]
+	if r == nil {
+		return nil, fmt.Errorf("round %d is gone", f.round)
+	}
+	// The hash decides whom to ask first, which shares the work evenly.
+	replicas := slices.DeleteFunc(slices.Clone(r.Placement[f.index][:]), func(name round.NodeName) bool { return name == n.name })
+	if f.hash[0]%2 == 1 {
+		slices.Reverse(replicas)
+	}
+	for _, name := range append(replicas, r.Former...) {
+		peer, known := state.Node(name)
+		if !known || name == n.name {
+			continue
+		}
+		peerCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		data, err := n.Peers.File(peerCtx, peer, f.round, f.index, f.hash)
+		cancel()
+		if err == nil && round.HashOf(data) == f.hash {
+			n.repairs.Add(1)
+			return data, nil
+		}
+	}
+	return nil, fmt.Errorf("no node that answers holds %s", f.name())
+}
+
+// obtain returns a file from the disk or else from a peer, in which case it
+// also mends the disk. A disk that will not take it costs the caller nothing.
+func (n *Node) obtain(ctx context.Context, f file) ([]byte, error) {
+	data, err := n.load(f, nil)
+	if err == nil {
+		return data, nil
+	}
+	if data, err = n.fetch(ctx, f); err == nil {
+		_ = n.put(f.name(), data) // put has noted the failure, and the scrub will try again
+	}
+	return data, err
+}
+
+// sweep deletes what nothing can need: the pieces of retired rounds, and
+// everything of rounds that have expired or were abandoned. A node deletes
+// nothing because it was replaced, so it can always feed its successor.
+func (n *Node) sweep(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, _ := n.Ledger.State()
+		names, err := n.Disk.List("rounds")
+		for _, name := range names {
+			parsed, _ := strconv.ParseUint(name, 10, 64)
+			number := round.Number(parsed)
+			switch r := state.Rounds[number]; {
+			case r == nil && number <= state.Newest:
+				err = errors.Join(err, n.Disk.Remove(roundDir(number)))
+			case r != nil && r.Phase == round.Retired:
+				err = errors.Join(err, n.Disk.Remove(roundDir(number)+"/"+pieces))
+			}
+		}
+		if err != nil {
+			n.Log.Warn("cannot delete old files", "error", err)
+		}
+		n.awaitHead(ctx, state, sweepEvery)
+	}
+}
+
+// scrub reads everything that the node is meant to hold, slowly and for ever,
+// and replaces what has rotted.
+func (n *Node) scrub(ctx context.Context) {
+	for sleep(ctx, scrubRest); ctx.Err() == nil; sleep(ctx, scrubRest) {
+		for _, s := range n.sortedShards() {
+			for _, f := range s.files() {
+				state, _ := n.Ledger.State()
+				if r := state.Rounds[f.round]; ctx.Err() != nil || r == nil || (f.kind == pieces && r.IsPublished()) {
+					continue
+				}
+				data, err := n.obtain(ctx, f)
+				if err != nil {
+					n.Log.Error("cannot repair a file", "error", err)
+				}
+				sleep(ctx, time.Duration(float64(len(data))/scrubBytesPerSecond*float64(time.Second)))
+			}
+		}
+		n.scrubArchive(ctx)
+	}
+}

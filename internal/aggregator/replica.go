@@ -1,0 +1,285 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/residue"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+const (
+	// arrivalGrace is how long a receipted piece is left to arrive by itself, as
+	// a third copy, before it is fetched.
+	arrivalGrace = 500 * time.Millisecond
+	// A step fetches only so much before it looks at the ledger again.
+	fetchesPerStep = 4
+	lackingPause   = time.Second
+	maxLacksShown  = 4
+)
+
+// replica brings one shard in line with the ledger. One goroutine runs it.
+//
+// Its sum is only a cache. Each receipt enters it once, when the cursor passes
+// or when its debt is paid, and a crash at any point just loses the cache.
+type replica struct {
+	node *Node
+	*shard
+
+	sum    *residue.Sum
+	cursor int // receipts seen so far
+	debts  []debt
+	// expected is the fingerprint that the sum should have.
+	expected residue.Fingerprint
+	// folded is the finished sum, once the round is closed and nothing is owed.
+	folded *outcome
+}
+
+// debt is a receipt whose piece is not folded yet.
+type debt struct {
+	*round.Receipt
+	fetchAt time.Time
+	lacking bool // the last fetch failed
+}
+
+// outcome is a result and its two files.
+type outcome struct {
+	round.Result
+	aggregate, sum []byte
+}
+
+func (r *replica) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, changed := r.node.Ledger.State()
+		record := state.Rounds[r.round]
+		if record == nil {
+			return
+		}
+		pause, err := r.step(ctx, state, record)
+		if err != nil && ctx.Err() == nil {
+			r.node.Log.Warn("shard is held up", "round", r.round, "shard", r.index, "error", err)
+			sleep(ctx, lackingPause)
+			continue
+		}
+		if record.IsPublished() && r.holds(record.Results[r.index]) {
+			return
+		}
+		await(ctx, changed, r.arrived, pause)
+	}
+}
+
+// step does what can be done now, and says how long it may be until the next.
+func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
+	const idle = time.Minute
+	if record.IsPublished() {
+		// Copying the result is far cheaper than fetching pieces to fold.
+		err := r.adopt(ctx, record)
+		if err == nil || record.Phase == round.Retired {
+			return 0, err
+		}
+	} else if r.folded != nil && r.holds(r.folded.Result) {
+		return idle, nil
+	}
+	r.foldReceipts(ctx, state.Receipts[r.round].All(), record)
+	if len(r.debts) > 0 {
+		return time.Until(slices.MinFunc(r.debts, func(a, b debt) int { return a.fetchAt.Compare(b.fetchAt) }).fetchAt), nil
+	}
+	if record.Phase == round.Open {
+		return idle, nil
+	}
+	if err := r.finish(ctx, state, record); err != nil {
+		return 0, err
+	}
+	return idle, r.store(r.folded)
+}
+
+// foldReceipts folds the pieces that are here, and fetches a few that are not.
+func (r *replica) foldReceipts(ctx context.Context, receipts []*round.Receipt, record *round.Round) {
+	for ; r.cursor < len(receipts); r.cursor++ {
+		if d := (debt{Receipt: receipts[r.cursor], fetchAt: time.Now().Add(arrivalGrace)}); !r.foldFromDisk(ctx, d, record) {
+			r.debts = append(r.debts, d)
+		}
+	}
+	fetches := 0
+	var unpaid []debt
+	for _, d := range r.debts {
+		held, arriving := r.has(d.Pieces[r.index])
+		if held && r.foldFromDisk(ctx, d, record) {
+			continue
+		}
+		if due := !time.Now().Before(d.fetchAt); due && arriving {
+			d.fetchAt = time.Now().Add(arrivalGrace)
+		} else if due && fetches < fetchesPerStep {
+			fetches++
+			if r.foldFromPeer(ctx, d, record) {
+				continue
+			}
+			d.fetchAt, d.lacking = time.Now().Add(lackingPause), true
+		}
+		unpaid = append(unpaid, d)
+	}
+	// Those that have waited longest go first, so a lost piece holds up no other.
+	slices.SortStableFunc(unpaid, func(a, b debt) int { return a.fetchAt.Compare(b.fetchAt) })
+	r.debts = unpaid
+	r.showDebts(record)
+}
+
+func (r *replica) showDebts(record *round.Round) {
+	var lacking []api.Lack
+	for _, d := range r.debts {
+		if d.lacking && len(lacking) < maxLacksShown {
+			lacking = append(lacking, api.Lack{Round: r.round, Shard: r.index, Bank: d.Bank})
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lacking, r.behind = lacking, len(r.debts) > 0 || record.Phase != round.Open
+}
+
+// work runs f when one of the node's workers is free. f may use the buffer,
+// and returns the one to keep.
+func (n *Node) work(ctx context.Context, f func(buf []byte) []byte) {
+	select {
+	case buf := <-n.workers:
+		n.workers <- f(buf)
+	case <-ctx.Done():
+	}
+}
+
+func (r *replica) foldFromDisk(ctx context.Context, d debt, record *round.Round) (folded bool) {
+	r.node.work(ctx, func(buf []byte) []byte {
+		piece, err := r.node.load(r.piece(d.Pieces[r.index]), buf)
+		if err != nil {
+			r.node.distrust(r.shardID, d.Pieces[r.index])
+			return buf
+		}
+		r.fold(d, record, piece)
+		folded = true
+		return piece
+	})
+	return folded
+}
+
+func (r *replica) foldFromPeer(ctx context.Context, d debt, record *round.Round) (folded bool) {
+	f := r.piece(d.Pieces[r.index])
+	piece, err := r.node.fetch(ctx, f)
+	if err != nil || r.node.put(f.name(), piece) != nil {
+		return false
+	}
+	r.node.work(ctx, func(buf []byte) []byte {
+		r.fold(d, record, piece)
+		folded = true
+		return buf
+	})
+	return folded
+}
+
+// fold adds a piece whose hash is in a receipt. Two replicas checked those
+// very bytes before they acked them.
+func (r *replica) fold(d debt, record *round.Round, piece []byte) {
+	h, _ := round.ParseHeader(piece)
+	if r.sum == nil {
+		r.sum = record.Params.NewSum(h.First, h.Count)
+	}
+	r.sum.Add(piece[round.HeaderBytes:], d.Weight)
+	r.expected = record.Params.AddScaled(r.expected, h.Fingerprint, d.Weight)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held[d.Pieces[r.index]] = h.Fingerprint
+}
+
+// finish turns the sum of a closed round into its result.
+func (r *replica) finish(ctx context.Context, state *round.State, record *round.Round) (err error) {
+	if r.folded != nil {
+		return nil
+	}
+	var totalWeight uint64
+	for _, receipt := range state.Receipts[r.round].All() {
+		totalWeight += receipt.Weight
+	}
+	o := &outcome{}
+	r.node.work(ctx, func(buf []byte) []byte {
+		var errs [2]error
+		o.sum = r.sum.Bytes()
+		o.Fingerprint, errs[0] = record.Params.SumFingerprint(record.Span(r.index).First, o.sum)
+		o.aggregate, errs[1] = record.Params.Shrink(o.sum, totalWeight)
+		o.Sum, o.Aggregate, err = round.HashOf(o.sum), round.HashOf(o.aggregate), errors.Join(errs[:]...)
+		return buf
+	})
+	if err == nil && (o.Fingerprint != r.expected || record.IsPublished() && o.Result != record.Results[r.index]) {
+		err = errors.New("the sum is not that of the receipted pieces; folding it again")
+	}
+	if err != nil {
+		*r = replica{node: r.node, shard: r.shard}
+		return err
+	}
+	r.folded, r.sum = o, nil
+	return nil
+}
+
+// adopt makes the published result this replica's own, wherever it comes from.
+func (r *replica) adopt(ctx context.Context, record *round.Round) error {
+	want := record.Results[r.index]
+	if r.holds(want) {
+		return nil
+	}
+	if r.folded != nil {
+		*r = replica{node: r.node, shard: r.shard}
+	}
+	files := r.resultFiles(want)
+	if record.Phase == round.Retired {
+		// No deletion waits on this copy, so its bytes can be left to the scrub.
+		names, _ := r.node.Disk.List(files[0].dir())
+		if slices.Contains(names, want.Aggregate.String()) && slices.Contains(names, want.Sum.String()) {
+			r.setResult(want, nil)
+			return nil
+		}
+	}
+	var data [2][]byte
+	for i, f := range files {
+		var err error
+		if data[i], err = r.node.load(f, nil); err != nil {
+			data[i], err = r.node.fetch(ctx, f)
+		}
+		if err != nil {
+			return fmt.Errorf("copying the published result: %w", err)
+		}
+	}
+	return r.store(&outcome{want, data[0], data[1]})
+}
+
+// store makes a result durable, and only then lets it be reported.
+func (r *replica) store(o *outcome) error {
+	var g errgroup.Group
+	for i, f := range r.resultFiles(o.Result) {
+		g.Go(func() error { return r.node.put(f.name(), [][]byte{o.aggregate, o.sum}[i]) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	if state, _ := r.node.Ledger.State(); r.round < state.Latest {
+		o.aggregate = nil
+	}
+	r.setResult(o.Result, o.aggregate)
+	o.aggregate, o.sum = nil, nil
+	return nil
+}
+
+func (r *replica) setResult(result round.Result, aggregate []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result, r.cached, r.behind, r.lacking = &result, aggregate, false, nil
+	r.node.reportDue.raise()
+}
+
+func (s *shard) holds(result round.Result) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.result != nil && *s.result == result
+}

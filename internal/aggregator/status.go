@@ -1,0 +1,164 @@
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+const healthTimeout = time.Second
+
+// Health is the node's account of itself, as far as this package knows it.
+func (n *Node) Health() *api.Health {
+	state, _ := n.Ledger.State()
+	h := &api.Health{
+		Problem: n.problem(), Revision: state.Revision, FreeBytes: n.Disk.Free(),
+		IngestBytes: n.ingestBytes.Load(), Repairs: n.repairs.Load(),
+	}
+	for _, r := range state.SortedRounds() {
+		for _, index := range r.ShardsOf(n.name) {
+			s := n.shard(shardID{r.Number, index})
+			s.mu.Lock()
+			if s.behind {
+				h.Unfinished++
+			}
+			h.Lacking = append(h.Lacking, s.lacking...)
+			s.mu.Unlock()
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h.Unfinished += n.owed
+	return h
+}
+
+// Status describes the cluster. Its round numbers are linearizable.
+func (n *Node) Status(ctx context.Context) (*api.Status, error) {
+	if _, err := n.Fresh(ctx); err != nil {
+		return nil, err
+	}
+	return n.Describe(ctx), nil
+}
+
+// Describe is Status from the node's own view, however old that is.
+func (n *Node) Describe(ctx context.Context) *api.Status {
+	state, _ := n.Ledger.State()
+	nodes := n.survey(ctx, state)
+	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes}
+	for _, r := range state.SortedRounds() {
+		status.Rounds = append(status.Rounds, api.RoundSummary{
+			Round: r.Number, Phase: r.Phase, OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, PublishedAt: r.PublishedAt,
+			BanksIn: max(r.BanksIn, state.Receipts[r.Number].Len()), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
+		})
+	}
+	if r := state.Rounds[state.Newest]; r != nil {
+		status.Phase, status.Quorum, status.Banks = r.Phase, r.Quorum, r.Banks
+		status.Receipts = max(r.BanksIn, state.Receipts[r.Number].Len())
+		status.DeadlineInS = (r.Deadline - n.Clock(state).SinceOpening).Seconds()
+		if r.Phase == round.Open {
+			status.OpenRound = r.Number
+		}
+	}
+	status.Why = n.why(state, status)
+	return status
+}
+
+// survey asks every node how it is. Concurrent callers share one survey.
+func (n *Node) survey(ctx context.Context, s *round.State) []api.NodeStatus {
+	nodes, _, _ := n.building.Do("survey", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healthTimeout)
+		defer cancel()
+		nodes := make([]api.NodeStatus, len(s.Nodes))
+		var wg sync.WaitGroup
+		for i, node := range s.Nodes {
+			nodes[i] = api.NodeStatus{
+				Address: api.Address{Name: node.Name, URL: node.URL, Down: node.Down},
+				Zone:    node.Zone, Draining: node.Draining, Incarnation: node.Incarnation,
+			}
+			wg.Go(func() {
+				if health, err := n.Peers.Health(ctx, node); err == nil {
+					nodes[i].Health = health
+				}
+			})
+		}
+		wg.Wait()
+		return nodes, nil
+	})
+	return nodes.([]api.NodeStatus)
+}
+
+// why says what the cluster is waiting for.
+func (n *Node) why(s *round.State, status *api.Status) string {
+	n.mu.Lock()
+	miscount := n.miscount
+	n.mu.Unlock()
+	r := s.Current()
+	switch {
+	case r == nil && s.Settings.Manual:
+		return fmt.Sprintf("Round %d opens when an operator opens it.", s.Newest+1)
+	case r == nil:
+		return fmt.Sprintf("Round %d opens in %s.", s.Newest+1, max(s.Settings.Cadence-n.Clock(s).SinceOpening, 0).Round(time.Second))
+	case miscount != nil:
+		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)
+	}
+	if lost := lostPieces(r, status.Nodes); lost != "" {
+		return lost
+	}
+	switch {
+	case r.Phase == round.Closed:
+		return whyUnpublished(s, r)
+	case status.Receipts >= r.Quorum:
+		return fmt.Sprintf("Round %d has its quorum, and closes at its deadline or when the last %d banks are in.", r.Number, r.Banks-status.Receipts)
+	case status.DeadlineInS < 0:
+		return fmt.Sprintf("Round %d is delayed: it has %d receipts and needs %d. It takes uploads until it has them.", r.Number, status.Receipts, r.Quorum)
+	}
+	return fmt.Sprintf("Round %d is open, and needs %d more receipts for its quorum.", r.Number, r.Quorum-status.Receipts)
+}
+
+// lostPieces describes a receipted piece that no replica can get, if there is one.
+func lostPieces(r *round.Round, nodes []api.NodeStatus) string {
+	lackedBy, silent := map[api.Lack]int{}, map[round.NodeName]bool{}
+	var lacks []api.Lack
+	for _, node := range nodes {
+		if silent[node.Name] = node.Health == nil; node.Health != nil {
+			for _, lack := range node.Health.Lacking {
+				lackedBy[lack]++
+				lacks = append(lacks, lack)
+			}
+		}
+	}
+	for _, lack := range lacks {
+		if lack.Round != r.Number || lackedBy[lack] < round.AcksNeeded {
+			continue
+		}
+		var hopes []string
+		for _, name := range slices.Concat(r.Placement[lack.Shard][:], r.Former) {
+			if silent[name] {
+				hopes = append(hopes, string(name))
+			}
+		}
+		what := "every copy is gone"
+		if hopes != nil {
+			what = "no copy can be reached, unless " + strings.Join(hopes, " or ") + " comes back"
+		}
+		return fmt.Sprintf("Round %d cannot publish: %s has a receipt, but of its piece for shard %d %s. The bank can submit the same update again, or an operator can abandon the round.",
+			r.Number, lack.Bank, lack.Shard, what)
+	}
+	return ""
+}
+
+func whyUnpublished(s *round.State, r *round.Round) string {
+	for shard, replicas := range r.Placement {
+		if _, holders := s.Agreement(r, shard); holders < round.AcksNeeded {
+			return fmt.Sprintf("Round %d is closed. Shard %d needs the same result from %d of %s, %s and %s, and has it from %d.",
+				r.Number, shard, round.AcksNeeded, replicas[0], replicas[1], replicas[2], holders)
+		}
+	}
+	return fmt.Sprintf("Round %d is closed, and about to publish.", r.Number)
+}

@@ -1,0 +1,59 @@
+package daemon
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/voter"
+)
+
+func (d *daemon) adminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", d.ready)
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
+	state, _ := d.ledger.State()
+	switch problem := d.health().Problem; {
+	case problem != "":
+		http.Error(w, "not ready: "+problem, http.StatusServiceUnavailable)
+	case state.Newest == 0 && !state.Settings.Manual:
+		http.Error(w, "not ready: round 1 has not opened", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ready")
+	}
+}
+
+// health adds what the aggregator cannot know: the voter and the process.
+func (d *daemon) health() *api.Health {
+	h := d.node.Health()
+	h.LedgerRole = voter.RoleNone
+	if d.voter != nil {
+		status := d.voter.Status()
+		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes
+		if h.Problem != "" && status.Reason != "" {
+			h.Problem += " (" + status.Reason + ")"
+		}
+	}
+	// Where there is no /proc, the figures stay zero.
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Stat(); err == nil {
+			h.CPUSeconds = stat.CPUTime()
+		}
+		if status, err := self.NewStatus(); err == nil {
+			h.RSSBytes, h.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
+		}
+	}
+	return h
+}

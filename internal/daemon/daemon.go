@@ -1,0 +1,148 @@
+// Package daemon wires one node together from its kit, and runs it.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/aggregator"
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/ledger"
+	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/server"
+	"github.com/sealedsum/sealedsum/internal/store"
+	"github.com/sealedsum/sealedsum/internal/voter"
+)
+
+const (
+	defaultBufferMB  = 256
+	defaultReserveMB = 512
+	maxWorkers       = 8
+	maxConnections   = 8192
+	headerTimeout    = 15 * time.Second
+	idleTimeout      = 30 * time.Second
+	// drainTimeout is how long requests under way may take after SIGTERM.
+	drainTimeout = 5 * time.Second
+
+	// The folders of the data folder.
+	ledgerDir = "ledger"
+	storeDir  = "store"
+)
+
+// daemon is a running node.
+type daemon struct {
+	kit    *kit.Kit
+	config kit.NodeConfig
+	log    *slog.Logger
+	voter  *voter.Voter // nil with an existing etcd cluster
+	ledger *ledger.Ledger
+	node   *aggregator.Node
+}
+
+// Run runs the node of a kit until ctx ends, and then drains it.
+func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
+	k, config, err := kit.OpenNode(kitDir)
+	if err != nil {
+		return err
+	}
+	d := &daemon{kit: k, config: config, log: log.With("node", config.Name)}
+	// The ports come first: they keep a second process away from the data.
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; is this node running already?", err)
+	}
+	defer listener.Close()
+	adminListener, err := net.Listen("tcp", config.AdminListen)
+	if err != nil {
+		return err
+	}
+	defer adminListener.Close()
+	closeLedger, err := d.connectLedger()
+	if err != nil {
+		return err
+	}
+	defer closeLedger()
+	if err := d.makeNode(); err != nil {
+		return err
+	}
+	return d.run(ctx, netutil.LimitListener(listener, maxConnections), adminListener)
+}
+
+func (d *daemon) makeNode() error {
+	disk, err := store.Open(filepath.Join(d.config.DataDir, storeDir), int64(cmp.Or(d.config.ReserveMB, defaultReserveMB))*1e6)
+	if err != nil {
+		return err
+	}
+	_, ackKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	c := d.config
+	d.node = aggregator.New(aggregator.Config{
+		Self: round.Node{
+			Name: round.NodeName(c.Name), Zone: c.Zone, URL: c.URL, PeerURL: c.PeerURL,
+			LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
+		},
+		AckKey: ackKey, Ledger: d.ledger, Disk: disk, Peers: server.NewPeers(d.kit.Credentials, d.health),
+		Workers: min(max(runtime.GOMAXPROCS(0), 2), maxWorkers), Log: d.log,
+	})
+	return nil
+}
+
+func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
+	public := d.httpServer(server.New(server.Config{
+		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Log: d.log,
+		BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
+	}))
+	admin := d.httpServer(d.adminHandler())
+
+	// The work outlives stop, because the requests that drain depend on it.
+	work, endWork := context.WithCancel(context.WithoutCancel(stop))
+	defer endWork()
+	g, work := errgroup.WithContext(work)
+	g.Go(func() error { return d.ledger.Run(work) })
+	g.Go(func() error { return d.createLedger(work) })
+	g.Go(func() error { return d.guideVoter(work) })
+	g.Go(func() error { d.node.Run(work); return nil })
+	g.Go(func() error { return served(public.Serve(api.Listen(listener, d.kit.Credentials.ServerTLS()))) })
+	g.Go(func() error { return served(admin.Serve(adminListener)) })
+	d.log.Info("started", "url", d.config.URL, "admin", d.config.AdminListen)
+
+	select {
+	case <-stop.Done():
+		d.log.Info("draining")
+		drain, cancel := context.WithTimeout(work, drainTimeout)
+		defer cancel()
+		_ = public.Shutdown(drain) // what is still under way is cut off below, and its client retries
+	case <-work.Done():
+	}
+	endWork()
+	return errors.Join(served(public.Close()), served(admin.Close()), g.Wait())
+}
+
+func served(err error) error {
+	if errors.Is(err, http.ErrServerClosed) || errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (d *daemon) httpServer(h http.Handler) *http.Server {
+	return &http.Server{
+		Handler: h, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
+	}
+}

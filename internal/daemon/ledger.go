@@ -1,0 +1,158 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/ledger"
+	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/voter"
+)
+
+// Init is the one-time step that lets a founding node create the cluster. It
+// leaves the genesis in the data folder, and the first start uses it up. So a
+// node that later loses its disk joins the cluster, and never founds another.
+func Init(kitDir string) error {
+	_, config, err := kit.OpenNode(kitDir)
+	if err != nil {
+		return err
+	}
+	genesis, err := readGenesis(kitDir)
+	if err != nil {
+		return fmt.Errorf("%w; a node that joins a running cluster needs no init", err)
+	}
+	if _, err := os.Stat(filepath.Join(config.DataDir, storeDir)); err == nil {
+		return fmt.Errorf("%s has been used before; init is only for a new cluster, so just run the node", config.DataDir)
+	}
+	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
+		return err
+	}
+	founders := voter.Founders(seeds(config))
+	if !isExternal(config) && slices.ContainsFunc(founders, func(p voter.Peer) bool { return p.Name == config.Name }) {
+		if err := voter.Init(filepath.Join(config.DataDir, ledgerDir), founders); err != nil {
+			return err
+		}
+	}
+	data, err := json.Marshal(genesis)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(config.DataDir, kit.GenesisFile), data, 0o600)
+}
+
+// Override lets a stopped voter's next start go on without the missing voters.
+func Override(kitDir string) error {
+	_, config, err := kit.OpenNode(kitDir)
+	if err != nil {
+		return err
+	}
+	return voter.Override(filepath.Join(config.DataDir, ledgerDir))
+}
+
+func readGenesis(dir string) (g round.Genesis, err error) {
+	data, err := os.ReadFile(filepath.Join(dir, kit.GenesisFile))
+	if err == nil {
+		err = json.Unmarshal(data, &g)
+	}
+	if err == nil {
+		_, err = g.Head()
+	}
+	return g, err
+}
+
+func isExternal(c kit.NodeConfig) bool { return len(c.Ledger.External.Endpoints) > 0 }
+
+func seeds(c kit.NodeConfig) []voter.Peer {
+	var peers []voter.Peer
+	for _, seed := range c.Ledger.Seeds {
+		peers = append(peers, voter.Peer(seed))
+	}
+	return peers
+}
+
+// connectLedger starts the embedded ledger or dials the existing one.
+func (d *daemon) connectLedger() (closeLedger func() error, err error) {
+	c := d.config.Ledger
+	var conn *voter.Conn
+	if isExternal(d.config) {
+		if conn, err = voter.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile); err != nil {
+			return nil, err
+		}
+		closeLedger = conn.Close
+	} else {
+		d.voter, err = voter.Start(voter.Config{
+			Self:         voter.Peer{Name: d.config.Name, Zone: d.config.Zone, ClientURL: c.ClientURL, PeerURL: c.PeerURL},
+			ListenClient: c.ListenClient, ListenPeer: c.ListenPeer,
+			Dir: filepath.Join(d.config.DataDir, ledgerDir), Seeds: seeds(d.config), Logger: d.log,
+			CertFile: filepath.Join(d.kit.Dir, identity.CertFile), KeyFile: filepath.Join(d.kit.Dir, identity.KeyFile),
+			CAFile: filepath.Join(d.kit.Dir, identity.NodeCAFile),
+		})
+		if err != nil {
+			return nil, err
+		}
+		conn, closeLedger = d.voter.Conn(), d.voter.Close
+	}
+	d.ledger = ledger.New(ledger.Etcd{Connection: conn}, d.log)
+	return closeLedger, nil
+}
+
+// createLedger writes the genesis that Init left, if it is still there.
+func (d *daemon) createLedger(ctx context.Context) error {
+	genesis, err := readGenesis(d.config.DataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Every founder could write it. They take turns, so that usually one does.
+	turn := time.Duration(max(slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == d.config.Name }), 0)) * time.Second
+	for due := time.After(turn); ctx.Err() == nil; {
+		state, changed := d.ledger.State()
+		if state.HeadRevision != 0 {
+			return os.Remove(filepath.Join(d.config.DataDir, kit.GenesisFile))
+		}
+		select {
+		case <-due:
+			if err := d.ledger.Create(ctx, genesis); err != nil && ctx.Err() == nil {
+				d.log.Warn("cannot create the ledger yet", "error", err)
+			}
+			due = time.After(time.Second)
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// guideVoter tells the embedded ledger which nodes may vote, and ends the
+// process if it fails: starting again is its way to recover.
+func (d *daemon) guideVoter(ctx context.Context) error {
+	for told := int64(0); d.voter != nil && ctx.Err() == nil; {
+		state, changed := d.ledger.State()
+		if state.HeadRevision != told {
+			var nodes []voter.Node
+			for _, n := range state.Nodes {
+				peer := voter.Peer{Name: string(n.Name), Zone: n.Zone, ClientURL: n.LedgerClientURL, PeerURL: n.LedgerPeerURL}
+				nodes = append(nodes, voter.Node{Peer: peer, Down: n.Down, Draining: n.Draining})
+			}
+			d.voter.SetNodes(nodes)
+			told = state.HeadRevision
+		}
+		select {
+		case err := <-d.voter.Failed():
+			return fmt.Errorf("the ledger failed; start the node again: %w", err)
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}

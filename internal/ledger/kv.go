@@ -1,0 +1,39 @@
+package ledger
+
+import "context"
+
+// KV is what the ledger needs of etcd. After an error, a Txn may or may not
+// have taken effect, and may still do so later.
+type KV interface {
+	// Revision returns the revision of a key's last change, or 0 if it is
+	// absent. It is linearizable.
+	Revision(ctx context.Context, key string) (int64, error)
+	// List returns one linearizable snapshot of the keys under a prefix.
+	List(ctx context.Context, prefix string) ([]Entry, error)
+	// Txn does all of ops, in one revision, if every guard holds.
+	Txn(ctx context.Context, guards []Guard, ops []Op) (bool, error)
+	// Watch hands apply the changes under a prefix after a revision, in order
+	// and in whole revisions, until something fails. It may fall silent.
+	Watch(ctx context.Context, prefix string, after int64, apply func([]Entry) error) error
+}
+
+// Entry is a key's value, or its deletion.
+type Entry struct {
+	Key      string
+	Value    []byte
+	Revision int64 // of its last change
+	Version  int64 // how often it has been put
+	Deleted  bool
+}
+
+// Guard holds if the key last changed at Revision; 0 means that it is absent.
+type Guard struct {
+	Key      string
+	Revision int64
+}
+
+// Op puts a value. With a nil Value it deletes every key that starts with Key.
+type Op struct {
+	Key   string
+	Value []byte
+}

@@ -1,0 +1,165 @@
+package server
+
+import (
+	"io"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/aggregator"
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+const (
+	// maxPerBank bounds one bank's pieces in flight at one node.
+	maxPerBank = 16
+	// maxStallWhenBusy is how long a silent sender may keep a buffer that
+	// another is waiting for.
+	maxStallWhenBusy = 2 * time.Second
+)
+
+func (s *Server) putPiece(c *call) error {
+	if err := s.uploads.take(c.bank()); err != nil {
+		return err
+	}
+	defer s.uploads.give(c.bank())
+	p, release, err := s.receive(c, s.fromBanks)
+	if err != nil {
+		return err
+	}
+	acks, err := s.Node.Accept(c.Context(), c.bank(), p, release)
+	return c.sendJSON(api.Acks{Acks: acks}, err)
+}
+
+func (s *Server) copyPiece(c *call) error {
+	p, release, err := s.receive(c, s.fromPeers)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ack, err := s.Node.KeepCopy(c.Context(), p)
+	return c.sendJSON(api.Acks{Acks: []round.Ack{ack}}, err)
+}
+
+func (s *Server) ackAgain(c *call) error {
+	if err := s.uploads.take(c.bank()); err != nil {
+		return err
+	}
+	defer s.uploads.give(c.bank())
+	acks, err := s.Node.AckAgain(c.Context(), c.bank(), c.round, c.shard, c.hash)
+	return c.sendJSON(api.Acks{Acks: acks}, err)
+}
+
+// receive reads a piece into memory. It checks the header first, so that a
+// piece which will be refused takes no buffer and is not read.
+func (s *Server) receive(c *call, pool *buffers) (p aggregator.Piece, release func(), err error) {
+	var header [round.HeaderBytes]byte
+	if err := c.readFull(header[:], nil); err != nil {
+		return p, nil, err
+	}
+	h, err := round.ParseHeader(header[:])
+	if err != nil {
+		return p, nil, err
+	}
+	if c.caller.Role == identity.Bank && h.Bank != c.bank() {
+		return p, nil, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
+	}
+	r, err := s.Node.Expect(c.Context(), c.round, h, c.hash)
+	if err != nil {
+		return p, nil, err
+	}
+	size := r.PieceBytes(h.Shard)
+	if c.ContentLength != int64(size) {
+		return p, nil, refusal.New(refusal.BadUpdate, "a piece of shard %d has %d bytes, not %d; check the model and the key", h.Shard, size, c.ContentLength)
+	}
+	// A ticket decides only the order of service, and none is older than its round.
+	ticket, err := strconv.ParseInt(c.Header.Get(api.HeaderTicket), 10, 64)
+	if err != nil {
+		ticket = time.Now().UnixMilli()
+	}
+	p = aggregator.Piece{Round: c.round, Hash: c.hash, Ticket: max(ticket, r.OpenedAt.UnixMilli())}
+	if p.Data, release, err = pool.take(c.Context(), size, p.Ticket); err != nil {
+		return p, nil, err
+	}
+	if err := c.readFull(p.Data[copy(p.Data, header[:]):], pool); err != nil {
+		release()
+		return p, nil, err
+	}
+	return p, release, nil
+}
+
+// readFull waits for a slow sender but not for a silent one, least of all
+// while others wait for the pool that buf came from.
+func (c *call) readFull(buf []byte, pool *buffers) error {
+	var reads atomic.Int64
+	done, stopped := make(chan struct{}), make(chan bool)
+	go func() {
+		ticker := time.NewTicker(maxStallWhenBusy / 4)
+		defer ticker.Stop()
+		for seen, movedAt := int64(0), time.Now(); ; {
+			select {
+			case <-done:
+				stopped <- false
+				return
+			case <-ticker.C:
+			}
+			if now := reads.Load(); now != seen {
+				seen, movedAt = now, time.Now()
+			} else if still := time.Since(movedAt); still > maxStall || still > maxStallWhenBusy && pool != nil && pool.contended() {
+				c.setReadDeadline(time.Now())
+				stopped <- true
+				return
+			}
+		}
+	}()
+	_, err := io.ReadFull(countingReader{c.Body, &reads}, buf)
+	close(done)
+	switch {
+	case <-stopped:
+		c.w.Header().Set("Connection", "close")
+		return refusal.New(refusal.Overloaded, "the piece stopped arriving; send it again")
+	case err != nil:
+		return refusal.New(refusal.BadUpdate, "the piece is truncated (%v); send it again", err)
+	}
+	return nil
+}
+
+type countingReader struct {
+	io.Reader
+	reads *atomic.Int64
+}
+
+func (r countingReader) Read(p []byte) (int, error) {
+	r.reads.Add(1)
+	return r.Reader.Read(p)
+}
+
+// quota counts each bank's pieces in flight, so that no bank takes all the buffers.
+type quota struct {
+	mu    sync.Mutex
+	taken map[round.Bank]int
+}
+
+func newQuota() *quota { return &quota{taken: map[round.Bank]int{}} }
+
+func (q *quota) take(bank round.Bank) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.taken[bank] >= maxPerBank {
+		return refusal.New(refusal.Overloaded, "%s has %d pieces in flight at this node; send fewer at once", bank, maxPerBank)
+	}
+	q.taken[bank]++
+	return nil
+}
+
+func (q *quota) give(bank round.Bank) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.taken[bank]--; q.taken[bank] == 0 {
+		delete(q.taken, bank)
+	}
+}
