@@ -41,6 +41,11 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newPlanCommand(),
 		newFloorCommand(),
+		newSubmitCommand(),
+		newFetchCommand(),
+		newStatusCommand(),
+		newAuditCommand(),
+		newRoundCommand(),
 	)
 	return root
 }

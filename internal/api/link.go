@@ -6,4 +6,6 @@ import (
 )
 
 // Listen returns the listener for a node's API.
-func Listen(inner net.Listener, config *tls.Config) net.Listener { return tls.NewListener(inner, config) }
+func Listen(inner net.Listener, config *tls.Config) net.Listener {
+	return tls.NewListener(inner, config)
+}

@@ -21,6 +21,10 @@ import (
 // use. Its methods retry through outages until their context ends, and then
 // return the refusal Unavailable.
 type Cluster struct {
+	// Patience, if not 0, is how long one step may keep failing before the
+	// method gives up early. Set it before the first call.
+	Patience time.Duration
+
 	credentials *identity.Credentials
 	wrap        api.Wrap
 
@@ -135,7 +139,7 @@ func (c *Cluster) try(name round.NodeName, call func(*api.Conn) error) (again bo
 // Any makes a call on one node after another, until one gives an answer that
 // another would give too.
 func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
-	var wait backoff
+	wait := c.backoff()
 	for {
 		names := c.preferred()
 		if len(names) == 0 {
@@ -157,13 +161,20 @@ func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 
 // backoff spaces out the attempts at one thing.
 type backoff struct {
-	pause time.Duration
-	cause error
+	patience time.Duration
+	since    time.Time // of the first failure
+	pause    time.Duration
+	cause    error
 }
+
+func (c *Cluster) backoff() *backoff { return &backoff{patience: c.Patience} }
 
 // after waits before the next attempt. If ctx ends first, it returns the
 // refusal that explains the failure.
 func (b *backoff) after(ctx context.Context, failure error) error {
+	if b.cause == nil || refusal.Is(failure, refusal.Overloaded) {
+		b.since = time.Now() // a busy cluster is not a failing one
+	}
 	if ctx.Err() == nil || b.cause == nil {
 		b.cause = failure
 	}
@@ -172,12 +183,14 @@ func (b *backoff) after(ctx context.Context, failure error) error {
 	if refusal.Is(failure, refusal.Overloaded) {
 		pause += refusal.From(failure).RetryAfter()
 	}
-	select {
-	case <-time.After(pause):
-		return nil
-	case <-ctx.Done():
-		return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", b.cause)
+	if b.patience == 0 || time.Since(b.since) < b.patience {
+		select {
+		case <-time.After(pause):
+			return nil
+		case <-ctx.Done():
+		}
 	}
+	return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", b.cause)
 }
 
 // Status returns the cluster's status.

@@ -124,7 +124,7 @@ func (s *sending) start(ctx context.Context) error {
 
 func (s *sending) send(ctx context.Context) (receipt *api.Receipt, err error) {
 	shards := allShards(len(s.claim.Pieces))
-	for wait := (backoff{}); ; {
+	for wait := s.backoff(); ; {
 		if err := s.run(ctx, shards, firstUploadWindow, s.sendPiece); err != nil {
 			return nil, err
 		}

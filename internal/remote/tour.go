@@ -117,7 +117,7 @@ func (t *tour) run(ctx context.Context, shards []int, window int, visit func(con
 // onReplica makes a call on one replica of a shard after another, until one
 // gives an answer that another would give too.
 func (t *tour) onReplica(ctx context.Context, s stop, call func(*api.Conn) error) error {
-	var wait backoff
+	wait := t.backoff()
 	for {
 		info := t.info.Load()
 		replicas := info.Placement[s.shard]

@@ -91,5 +91,7 @@ func (s *Server) abandon(c *call) error {
 	if a.Reason == "" || len(a.Reason) > maxReasonBytes {
 		return refusal.New(refusal.BadRequest, "give a reason of 1 to %d bytes", maxReasonBytes)
 	}
-	return s.order(c, func(state *round.State, o round.Order) (*round.Change, error) { return state.Abandon(o, c.round, a.Reason) })
+	return s.order(c, func(state *round.State, o round.Order) (*round.Change, error) {
+		return state.Abandon(o, c.round, a.Reason)
+	})
 }

@@ -1,0 +1,118 @@
+// Package client is a bank's side of SealedSum: it encrypts and submits the
+// bank's update, and fetches, verifies and decrypts the aggregate.
+//
+//	bank, err := client.Open("kits/bank-0001", client.Options{})
+//	submission, err := bank.Submit(ctx, 1, transactions, values)
+//	aggregate, err := bank.Fetch(ctx, 1, 10*time.Minute)
+//
+// Values are the model's tensors in one flat vector, in the order of Layout.
+// A refusal is an *Error, whose Code says what happened.
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/ckks"
+	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+type (
+	// Error is a refusal. docs/protocol.md lists its codes.
+	Error = refusal.Error
+	// Receipt is the cluster's signed word that an update is saved.
+	Receipt = api.Receipt
+	// Manifest lists the banks and weights of a published round.
+	Manifest = round.Manifest
+	// Layout lists the model's tensors.
+	Layout = model.Layout
+)
+
+// DefaultPatience stands in for an Options.Patience of zero.
+const DefaultPatience = time.Minute
+
+// Options are a Bank's settings. The zero value is a good one.
+type Options struct {
+	// StateDir keeps receipts, and ciphertext until its round publishes. It
+	// never holds plaintext. The default is the folder "state" in the kit.
+	StateDir string
+	// Patience is how long to retry through an outage of the cluster.
+	Patience time.Duration
+	// Progress, if set, is told how many bytes of a transfer are done. Calls
+	// do not overlap.
+	Progress func(done, total int64)
+}
+
+// Bank is one bank's access to its federation. It is safe for concurrent use.
+type Bank struct {
+	kit      *kit.Kit
+	keys     []*ckks.Key // the newest first
+	cluster  *remote.Cluster
+	state    stateDir
+	progress func(done, total int64)
+}
+
+// Open reads a bank's kit. It does not contact the cluster.
+func Open(kitDir string, o Options) (*Bank, error) {
+	k, err := kit.Open(kitDir)
+	if err != nil {
+		return nil, err
+	}
+	if self := k.Credentials.Self(); self.Role != identity.Bank {
+		return nil, refusal.New(refusal.Forbidden, "this is the kit of %s, and only a bank can submit or fetch; use a bank's kit", self)
+	}
+	files, err := k.SecretKeys()
+	if err != nil {
+		return nil, err
+	}
+	b := &Bank{
+		kit: k, cluster: remote.New(k, nil), progress: o.Progress,
+		state: stateDir(cmp.Or(o.StateDir, filepath.Join(k.Dir, "state"))),
+	}
+	b.cluster.Patience = cmp.Or(o.Patience, DefaultPatience)
+	for _, file := range slices.Backward(files) {
+		key, err := ckks.ParseKey(file)
+		if err != nil {
+			return nil, fmt.Errorf("a key in %s: %w", kitDir, err)
+		}
+		b.keys = append(b.keys, key)
+	}
+	if len(b.keys) == 0 {
+		return nil, refusal.New(refusal.WrongKey, "the kit has no key; put the federation's key file in its folder %s", kit.KeysDir)
+	}
+	return b, nil
+}
+
+// Name is the bank's name.
+func (b *Bank) Name() string { return string(b.cluster.Bank()) }
+
+// Layout lists the tensors of the shared base.
+func (b *Bank) Layout() Layout { return b.kit.Federation.Model }
+
+// ReceiptIn returns the receipt that the refusal "duplicate" carries.
+func ReceiptIn(err error) (*Receipt, bool) { return remote.ReceiptIn(err) }
+
+// meter adds up the bytes of one transfer.
+type meter struct {
+	mu          sync.Mutex
+	done, total int64
+	report      func(done, total int64)
+}
+
+func (m *meter) add(bytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.done += int64(bytes); m.report != nil {
+		m.report(min(m.done, m.total), m.total)
+	}
+}

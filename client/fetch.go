@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/ckks"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+// Latest asks Fetch for the latest published round.
+const Latest = 0
+
+// Aggregate is a round's result, verified and decrypted.
+type Aggregate struct {
+	Manifest *Manifest `json:"manifest"`
+	// Values is the weighted average of the manifest's banks.
+	Values []float32 `json:"-"`
+	// Bytes is the size of the encrypted aggregate.
+	Bytes int64 `json:"bytes"`
+}
+
+// Fetch returns a round's aggregate, waiting up to wait for it to publish.
+//
+// It returns nothing unless a node signed the manifest, the bank's own receipt
+// is in it, every shard has the manifest's hash, and every ciphertext's marker
+// decrypts to what the manifest's banks and weights make it.
+func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
+	var seen round.Number
+	if err := b.state.read(latestFile, &seen); err != nil {
+		return nil, err
+	}
+	publication, err := b.cluster.Await(ctx, round.Number(number), wait)
+	if err != nil {
+		return nil, err
+	}
+	m := publication.Manifest
+	if number == Latest && m.Round < seen {
+		return nil, refusal.New(refusal.VerificationFailed, "the cluster's latest round is %d, but this bank has seen round %d; tell the operator", m.Round, seen)
+	}
+	if err := b.checkReceipt(m); err != nil {
+		return nil, err
+	}
+	key, err := b.keyOf(m)
+	if err != nil {
+		return nil, err
+	}
+	a := &Aggregate{
+		Manifest: m, Values: make([]float32, key.Plan().Parameters),
+		Bytes: int64(key.Params().Ciphertexts()) * int64(key.Params().ShrunkBytes()),
+	}
+	progress, decrypt := &meter{total: a.Bytes, report: b.progress}, a.decrypter(key)
+	err = b.cluster.Download(ctx, publication, api.Aggregate, func(shard int, data []byte) error {
+		progress.add(len(data))
+		return decrypt(shard, data)
+	})
+	if err != nil {
+		return nil, err
+	}
+	b.state.dropSpools(m.Round)
+	if m.Round > seen {
+		_ = b.state.write(latestFile, m.Round) // only a backstop, and a bank that just reads may have no state folder
+	}
+	return a, nil
+}
+
+func (b *Bank) checkReceipt(m *Manifest) error {
+	var receipt *Receipt
+	if err := b.state.read(receiptName(m.Round), &receipt); err != nil || receipt == nil {
+		return err
+	}
+	if entry, _ := m.Entry(receipt.Bank); entry != receipt.Entry {
+		return refusal.New(refusal.VerificationFailed, "this bank has a receipt for round %d that is not in its manifest; tell the operator", m.Round)
+	}
+	return nil
+}
+
+// keyOf returns the key of a round. The parameters that count are the key's
+// own: a server cannot talk a bank into others.
+func (b *Bank) keyOf(m *Manifest) (*ckks.Key, error) {
+	i := slices.IndexFunc(b.keys, func(k *ckks.Key) bool { return k.ID() == m.Key.ID })
+	if i < 0 {
+		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; get it from the key ceremony", m.Round, m.Key.ID)
+	}
+	key := b.keys[i]
+	if !reflect.DeepEqual(key.Plan().Residue, m.Key.Residue) {
+		return nil, refusal.New(refusal.VerificationFailed, "the parameters of round %d are not those of its key; tell the operator", m.Round)
+	}
+	if err := m.CheckFingerprints(key.Params()); err != nil {
+		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
+	}
+	return key, nil
+}
+
+// decrypter returns a function that decrypts one shard into a.Values.
+func (a *Aggregate) decrypter(key *ckks.Key) func(shard int, data []byte) error {
+	banks := make([]ckks.Contributor, len(a.Manifest.Banks))
+	for i, e := range a.Manifest.Banks {
+		banks[i] = ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight}
+	}
+	decryptor := key.NewDecryptor(uint64(a.Manifest.Round), banks)
+	size, shares := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(a.Values, key.Plan().ValuesPerCiphertext))
+	return func(shard int, data []byte) error {
+		span := a.Manifest.Span(shard)
+		if len(data) != span.Count*size {
+			return refusal.New(refusal.VerificationFailed, "shard %d has the wrong length; tell the operator", shard)
+		}
+		for i := range span.Count {
+			if err := decryptor.Decrypt(shares[span.First+i], span.First+i, data[i*size:][:size]); err != nil {
+				return refusal.New(refusal.VerificationFailed, "ciphertext %d of round %d: %v; do not use this round", span.First+i, a.Manifest.Round, err)
+			}
+		}
+		return nil
+	}
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/remote"
+)
+
+// kitFlags are the flags of every command that calls a cluster.
+type kitFlags struct {
+	dir      string
+	patience time.Duration
+}
+
+func (f *kitFlags) add(cmd *cobra.Command, patience time.Duration) {
+	cmd.Flags().StringVar(&f.dir, "kit", "", "your kit")
+	cmd.Flags().DurationVar(&f.patience, "retry-for", patience, "how long to keep trying while the cluster is unavailable")
+	require(cmd, "kit")
+}
+
+func (f *kitFlags) cluster() (*remote.Cluster, error) {
+	k, err := kit.Open(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	c := remote.New(k, nil)
+	c.Patience = f.patience
+	return c, nil
+}
+
+// bankFlags are the flags of a bank's commands.
+type bankFlags struct {
+	kitFlags
+	stateDir, progress string
+}
+
+func (f *bankFlags) add(cmd *cobra.Command) {
+	f.kitFlags.add(cmd, client.DefaultPatience)
+	cmd.Flags().StringVar(&f.stateDir, "state-dir", "", "where receipts and unpublished ciphertext are kept (default: the kit's folder \"state\")")
+	cmd.Flags().StringVar(&f.progress, "progress", "auto", "progress on standard error: auto (a bar on a terminal), json or none")
+}
+
+func (f *bankFlags) bank(activity string) (*client.Bank, error) {
+	o := client.Options{StateDir: f.stateDir, Patience: f.patience}
+	switch f.progress {
+	case "auto":
+		if term.IsTerminal(int(os.Stderr.Fd())) {
+			o.Progress = progressBar(activity)
+		}
+	case "json":
+		lines := json.NewEncoder(os.Stderr)
+		o.Progress = func(done, total int64) { lines.Encode(map[string]int64{"done": done, "total": total}) }
+	case "none":
+	default:
+		return nil, fmt.Errorf("--progress must be auto, json or none, not %q", f.progress)
+	}
+	return client.Open(f.dir, o)
+}
+
+func progressBar(activity string) func(done, total int64) {
+	var bar *progressbar.ProgressBar
+	return func(done, total int64) {
+		if bar == nil {
+			bar = progressbar.DefaultBytes(total, activity)
+		}
+		bar.Set64(done)
+	}
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/model"
+)
+
+func newFetchCommand() *cobra.Command {
+	var flags bankFlags
+	var number uint64
+	var wait time.Duration
+	var out string
+	cmd := &cobra.Command{
+		Use:   "fetch --kit KIT [--round R] [--wait 60s] --out BASE.safetensors",
+		Short: "Download a round's aggregate, verify it and decrypt it",
+		Long:  "Download a round's aggregate, verify it and decrypt it. Nothing is written unless every check passes.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			bank, err := flags.bank("downloading")
+			if err != nil {
+				return err
+			}
+			a, err := bank.Fetch(cmd.Context(), number, wait)
+			if err != nil {
+				return err
+			}
+			if err := writeWhole(out, func(w io.Writer) error { return model.Encode(w, bank.Layout(), a.Values) }); err != nil {
+				return err
+			}
+			return printResult(cmd, a, func(w io.Writer) {
+				fmt.Fprintf(w, "round %d: the average of %d banks, total weight %d, %.1f MB, verified and written to %s\n",
+					a.Manifest.Round, len(a.Manifest.Banks), a.Manifest.TotalWeight, float64(a.Bytes)/1e6, out)
+			})
+		},
+	}
+	flags.add(cmd)
+	cmd.Flags().Uint64Var(&number, "round", client.Latest, "the round (default: the latest published)")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "how long to wait for the round to publish")
+	cmd.Flags().StringVar(&out, "out", "", "the safetensors file or pipe to write")
+	require(cmd, "out")
+	return cmd
+}
+
+// writeWhole makes a file appear complete or not at all. A pipe or a device is
+// written to directly.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(file), file.Close())
+	}
+	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temp.Name())
+	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	return os.Rename(temp.Name(), path)
+}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+)
+
+func newSubmitCommand() *cobra.Command {
+	var flags bankFlags
+	var number, weight uint64
+	cmd := &cobra.Command{
+		Use:   "submit --kit KIT --round R --weight W UPDATE.safetensors",
+		Short: "Encrypt an update, upload it and get its receipt",
+		Long: "Encrypt an update, upload it and get its receipt. The file \"-\" is standard input.\n\n" +
+			"After any failure, run the same command again: it resumes, or recovers the receipt.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			bank, err := flags.bank("uploading")
+			if err != nil {
+				return err
+			}
+			values, err := readUpdate(args[0], bank.Layout())
+			if err != nil {
+				return err
+			}
+			s, err := bank.Submit(cmd.Context(), number, weight, values)
+			if err != nil {
+				return err
+			}
+			return printResult(cmd, s, func(w io.Writer) {
+				fmt.Fprintf(w, "receipt: round %d, %s, weight %d, %.1f MB, digest %s\n",
+					s.Receipt.Round, s.Receipt.Bank, s.Receipt.Weight, float64(s.Bytes)/1e6, s.Receipt.Digest)
+			})
+		},
+	}
+	flags.add(cmd)
+	cmd.Flags().Uint64Var(&number, "round", 0, "the open round")
+	cmd.Flags().Uint64Var(&weight, "weight", 0, "the update's weight, from 1 to the bank's cap")
+	require(cmd, "round", "weight")
+	return cmd
+}
+
+func readUpdate(path string, layout client.Layout) (values []float32, err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	if values, err = model.Decode(bufio.NewReader(file), layout); err != nil {
+		return nil, refusal.New(refusal.BadUpdate, "%s: %v", path, err)
+	}
+	return values, nil
+}
