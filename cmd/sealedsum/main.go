@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.SetFlagErrorFunc(usageError)
 	root.AddCommand(
+		newBenchCommand(),
 		newCertCommand(),
 		newDealCommand(),
 		newDevCommand(),

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/bench"
+	"github.com/sealedsum/sealedsum/internal/dealer"
+	"github.com/sealedsum/sealedsum/internal/devcluster"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/workload"
+)
+
+type benchDealFlags struct {
+	out, dataDir string
+	hosts, zones []string
+	port         int
+}
+
+func newBenchDealCommand() *cobra.Command {
+	var f benchDealFlags
+	cmd := &cobra.Command{
+		Use:   "deal WORKLOAD.toml --hosts A,B,C --out DIR",
+		Short: "Deal the kits of a cluster on other machines that can run a workload",
+		Long: "Deal the kits of a cluster on other machines that can run a workload.\n\n" +
+			"The first host runs node-1, the second node-2, and so on. A host that is named again\n" +
+			"runs another node, on the next ports. The banks' caps are the workload's weights, and\n" +
+			"rounds open only when the load generator says so.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return dealWorkload(cmd, args[0], f) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.out, "out", "", "folder for the kits")
+	flags.StringSliceVar(&f.hosts, "hosts", nil, "the nodes' host names or addresses")
+	flags.StringSliceVar(&f.zones, "zones", nil, "zones, given to the nodes in turn")
+	flags.StringVar(&f.dataDir, "data-dir", "", "absolute folder on each host, in which each node gets its own (default: in its kit)")
+	flags.IntVar(&f.port, "port", dealer.DefaultPort, fmt.Sprintf("the first of the %d ports that a node takes", dealer.PortsPerNode))
+	require(cmd, "out", "hosts")
+	return cmd
+}
+
+func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
+	w, err := workload.Load(path)
+	if err != nil {
+		return err
+	}
+	spec := dealer.Spec{Federation: bench.FederationOf(w)}
+	for i, weight := range w.BankWeights() {
+		spec.Banks = append(spec.Banks, dealer.Bank{Name: devcluster.BankName(i), Cap: weight})
+	}
+	var nodes []kit.Address
+	placed := map[string]int{}
+	for i, host := range f.hosts {
+		config := dealer.NewNodeConfig(devcluster.NodeName(i), host, "0.0.0.0", f.port+placed[host]*dealer.PortsPerNode, kit.ExternalLedger{})
+		placed[host]++
+		if len(f.zones) > 0 {
+			config.Zone = f.zones[i%len(f.zones)]
+		}
+		if f.dataDir != "" {
+			config.DataDir = strings.TrimSuffix(f.dataDir, "/") + "/" + config.Name
+		}
+		spec.Nodes, nodes = append(spec.Nodes, dealer.Node{Config: config}), append(nodes, kit.Address{Name: config.Name, URL: config.URL})
+	}
+	if _, err := dealer.Deal(spec, f.out); err != nil {
+		return err
+	}
+	cmd.PrintErrln(dealer.Notice)
+	result := struct {
+		Dir   string        `json:"dir"`
+		Nodes []kit.Address `json:"nodes"`
+	}{f.out, nodes}
+	return printResult(cmd, result, func(out io.Writer) {
+		fmt.Fprintf(out, "Dealt kits for %d banks and %d nodes.\n\nNext:\n", len(spec.Banks), len(nodes))
+		fmt.Fprintf(out, "  on each host:      sealedsumd init --kit %s, then sealedsumd run --kit %[1]s\n", dealer.NodeDir(f.out, "NAME"))
+		fmt.Fprintf(out, "  on each generator: sealedsum bench %s --kits %s --share I/N --coordinator HOST:PORT\n", path, f.out)
+	})
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/bench"
+	"github.com/sealedsum/sealedsum/internal/workload"
+)
+
+func newBenchMergeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge WORKLOAD.toml RECORD.json...",
+		Short: "Merge and check the records that a run's generators wrote with --out",
+		Args:  cobra.MinimumNArgs(2),
+		RunE:  func(cmd *cobra.Command, args []string) error { return mergeRecords(cmd, args[0], args[1:]) },
+	}
+}
+
+func mergeRecords(cmd *cobra.Command, workloadFile string, paths []string) error {
+	w, err := workload.Load(workloadFile)
+	if err != nil {
+		return err
+	}
+	records := make([]*bench.Record, len(paths))
+	for i, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		records[i] = new(bench.Record)
+		if err := json.Unmarshal(text, records[i]); err != nil {
+			return fmt.Errorf("%s is not a generator's record: %w", path, err)
+		}
+	}
+	return printReport(cmd, w, records)
+}

@@ -1,0 +1,366 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/dealer"
+	"github.com/sealedsum/sealedsum/internal/fault"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/residue"
+	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/workload"
+)
+
+const (
+	// tick is how often progress is looked at, for the faults that wait for it.
+	tick = 5 * time.Millisecond
+	// patience is how long the cluster may make no progress when nothing in the
+	// workload holds it up. It only turns a hang into a failure.
+	patience = 2 * time.Minute
+	// hopelessPatience is the wait for a round that is not expected to publish.
+	hopelessPatience = 5 * time.Second
+	// retirePatience is the wait for a round's pieces to be let go before the
+	// next opens. A round with a node down may not retire until that is replaced.
+	retirePatience = 30 * time.Second
+)
+
+// faults is what a fault.Injector does for the run's own cluster, and a lookout
+// for any other.
+type faults interface {
+	BeginRound(n int) error
+	Opened()
+	Observe(fault.Progress)
+	EndRound()
+	Report() fault.Report
+}
+
+// A coordinator acts as the cluster's operator, and keeps the generators in step.
+type coordinator struct {
+	*run
+	own      *ownCluster // nil with a running cluster
+	hub      *hub
+	operator *remote.Cluster
+	monitor  *monitor
+	faults   faults
+	board    *board
+	params   *residue.Params
+
+	records []*Record
+	cluster ClusterRecord
+}
+
+func newCoordinator(r *run, own *ownCluster) (*coordinator, error) {
+	k, err := kit.Open(dealer.OperatorDir(r.Kits, dealer.DefaultOperator))
+	if err != nil {
+		return nil, err
+	}
+	c := &coordinator{run: r, own: own, hub: newHub(r.Share.Of), operator: remote.New(k, nil), board: newBoard()}
+	c.monitor = &monitor{operator: c.operator, health: map[round.NodeName]api.Health{}}
+	return c, nil
+}
+
+func (c *coordinator) coordinate(ctx context.Context) ([]*Record, error) {
+	defer c.operator.Rest()
+	ctx, stop := context.WithCancel(ctx)
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	defer stop()
+
+	first, err := c.join(ctx)
+	if err != nil {
+		return nil, err
+	}
+	watchers.Go(func() { every(ctx, statusEvery, func() { c.monitor.look(ctx) }) })
+	watchers.Go(func() { every(ctx, time.Second, c.checkGenerators) })
+	if c.own != nil {
+		c.faults = c.own.injector
+		c.own.measure(&c.monitor.measured)
+		c.monitor.measured.zero()
+		watchers.Go(func() { every(ctx, measureEvery, func() { c.own.measure(&c.monitor.measured) }) })
+	} else {
+		c.faults = &lookout{coordinator: c, ctx: ctx, first: first}
+	}
+	c.monitor.reported.zero()
+	for n, more := 1, true; more; n++ {
+		if more, err = c.round(ctx, n, first+round.Number(n-1)); err != nil {
+			return nil, err
+		}
+	}
+	c.conclude()
+	c.records[0].Cluster = &c.cluster
+	return c.records, nil
+}
+
+// join waits for the generators and the nodes, and returns the cluster's number
+// for the run's first round.
+func (c *coordinator) join(ctx context.Context) (round.Number, error) {
+	if c.Share.Of > 1 {
+		c.logf("waiting at %s for %d more generators", c.Coordinator, c.Share.Of-1)
+	}
+	hellos, err := collect[Hello](ctx, c.hub, stepJoin, 0)
+	if err != nil {
+		return 0, err
+	}
+	for _, hello := range hellos {
+		c.records = append(c.records, &Record{Hello: hello})
+	}
+	if err := checkHellos(c.w, c.records); err != nil {
+		return 0, err
+	}
+	if c.params, err = residue.New(hellos[0].Key.Residue); err != nil {
+		return 0, err
+	}
+	ready := c.monitor.until(ctx, patience, func(s *api.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return !isFit(n) })
+	})
+	status, err := c.monitor.look(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if !ready {
+		c.cluster.Notes = append(c.cluster.Notes, "not every node was ready when the run began")
+	}
+	if status.Phase == round.Open || status.Phase == round.Closed {
+		c.logf("abandoning round %d, which an earlier run left unfinished", status.NewestRound)
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if err := c.operator.Abandon(ctx, status.NewestRound, "left unfinished by a load test"); err != nil {
+			return 0, err
+		}
+	}
+	c.hub.answer(stepJoin, 0, status.NewestRound+1)
+	return status.NewestRound + 1, nil
+}
+
+func isFit(n api.NodeStatus) bool { return !n.Down && n.Health != nil && n.Health.Problem == "" }
+
+func (c *coordinator) checkGenerators() {
+	if index, found := c.hub.silent(maxSilence); found {
+		c.fail(fmt.Errorf("generator %d has said nothing for %v: see its output", index, maxSilence))
+	}
+}
+
+// round runs round n, which the cluster knows as number, and reports whether another follows.
+func (c *coordinator) round(ctx context.Context, n int, number round.Number) (more bool, err error) {
+	if _, err := collect[any](ctx, c.hub, stepReady, n); err != nil {
+		return false, err
+	}
+	if err := c.settle(ctx, number); err != nil {
+		return false, err
+	}
+	if err := c.faults.BeginRound(n); err != nil {
+		return false, err
+	}
+	_, _, term := c.monitor.last()
+	r := &ClusterRound{Number: number}
+	defer func() { c.cluster.Rounds = append(c.cluster.Rounds, *r) }()
+	r.OpenedAt = c.open(ctx, number)
+	c.hub.answer(stepReady, n, r.OpenedAt)
+	if r.OpenedAt.IsZero() {
+		c.faults.EndRound()
+		r.Doomed = c.doomed(nil)
+		return false, ctx.Err()
+	}
+	c.faults.Opened()
+	c.logf("round %d: open", n)
+
+	played, publication, err := c.follow(ctx, n, r)
+	c.faults.EndRound()
+	if err != nil {
+		return false, err
+	}
+	c.hub.answer(stepPlayed, n, outcome{Published: publication != nil, Second: secondVersions(played)})
+	if publication != nil {
+		r.Audit = c.audit(ctx, publication)
+	}
+	accuracies, err := collect[Accuracy](ctx, c.hub, stepChecked, n)
+	if err != nil {
+		return false, err
+	}
+	for i, record := range c.records {
+		played[i].Accuracy = accuracies[i]
+		record.Rounds = append(record.Rounds, played[i])
+	}
+	c.monitor.look(ctx)
+	_, _, newTerm := c.monitor.last()
+	r.Elections, r.Doomed = newTerm-term, c.doomed(r.Placement)
+	more = n < c.w.Rounds && publication != nil && r.Audit.Problem == ""
+	c.hub.answer(stepChecked, n, more)
+	return more, nil
+}
+
+// settle gives the last round time to retire, so that the disks do not hold two.
+func (c *coordinator) settle(ctx context.Context, number round.Number) error {
+	var newest round.Number
+	c.monitor.until(ctx, retirePatience, func(s *api.Status) bool {
+		newest = s.NewestRound
+		return newest >= number || s.Phase != round.Published
+	})
+	if newest >= number {
+		return fmt.Errorf("round %d was opened by someone else: deal the cluster with 'sealedsum bench deal', and run one load test at a time", number)
+	}
+	return nil
+}
+
+// open returns when the successful request to open the round was sent, or zero.
+func (c *coordinator) open(ctx context.Context, number round.Number) (openedAt time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, patience+c.longestFault())
+	defer cancel()
+	err := c.operator.Any(ctx, func(conn *api.Conn) error {
+		openedAt = time.Now()
+		return conn.OpenRound(ctx, number)
+	})
+	if err != nil {
+		c.logf("round %d did not open: %v", number, err)
+		return time.Time{}
+	}
+	return openedAt
+}
+
+func (c *coordinator) longestFault() (longest time.Duration) {
+	for _, f := range c.w.Faults {
+		if f.For != nil {
+			longest = max(longest, f.For.Duration())
+		}
+	}
+	return longest
+}
+
+// follow stays with a round until every generator has played it.
+func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) ([]RoundRecord, *remote.Publication, error) {
+	clock := clock{r.OpenedAt}
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	var publication *remote.Publication
+	awaited := make(chan struct{})
+	go func() {
+		defer close(awaited)
+		if info, err := c.operator.Round(waiting, r.Number); err == nil {
+			r.Placement = info.Placement
+		}
+		if p, err := c.operator.Await(waiting, r.Number, forever); err == nil {
+			publication, r.Manifest, r.ManifestAt = p, p.Signed.Bytes, clock.seconds()
+		}
+	}()
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		if c.watch(waiting, n, clock, awaited) {
+			c.logf("round %d: giving up after %.0f s", n, clock.seconds())
+			c.hub.giveUp(n)
+			stopWaiting()
+		}
+	})
+	played, err := collect[RoundRecord](ctx, c.hub, stepPlayed, n)
+	r.EndedAt = clock.seconds()
+	<-awaited
+	stopWaiting()
+	watcher.Wait()
+	c.observe(n)
+	if publication != nil {
+		c.logf("round %d: published after %.2f s with %d banks; over after %.2f s", n, r.ManifestAt, len(publication.Manifest.Banks), r.EndedAt)
+	}
+	return played, publication, err
+}
+
+// watch tells the faults how the round is going, and returns true if it is time to give up.
+func (c *coordinator) watch(ctx context.Context, n int, clock clock, awaited <-chan struct{}) bool {
+	ideal := idealOf(c.w, n, updateBytes(c.params))
+	limit := patience + c.longestFault()
+	if math.IsInf(ideal.close, 1) {
+		limit = hopelessPatience
+	}
+	var last Progress
+	for movedAt := workload.Seconds(ideal.lastEvent).Duration(); sleep(ctx, tick) == nil; {
+		now, p := clock.elapsed(), c.observe(n)
+		if p.Sent = 0; p != last { // bytes that are sent again and again are no progress
+			last, movedAt = p, max(movedAt, now)
+		}
+		due := movedAt + limit
+		select {
+		case <-awaited:
+		default:
+			if c.w.GiveUp > 0 {
+				due = c.w.GiveUp.Duration()
+			}
+		}
+		if now > due {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *coordinator) observe(n int) Progress {
+	p, banks := c.hub.total(n), float64(c.w.Federation.Banks)
+	c.faults.Observe(fault.Progress{
+		Receipts: float64(p.Receipts) / banks,
+		Bytes:    float64(p.Sent) / banks / float64(updateBytes(c.params)),
+		Download: float64(p.Downloaded) / banks / float64(aggregateBytes(c.params)),
+	})
+	return p
+}
+
+func updateBytes(p *residue.Params) int64    { return int64(p.Ciphertexts()) * int64(p.UploadBytes()) }
+func aggregateBytes(p *residue.Params) int64 { return int64(p.Ciphertexts()) * int64(p.ShrunkBytes()) }
+
+func secondVersions(played []RoundRecord) (banks []int) {
+	for _, r := range played {
+		for _, b := range r.Banks {
+			if len(b.Receipts) > 0 && b.Receipts[0].Version == 1 {
+				banks = append(banks, b.Bank)
+			}
+		}
+	}
+	return banks
+}
+
+// audit reads the unshrunk sum, fingerprints it and shrinks it, trusting nothing
+// that the manifest says of it but its hashes.
+func (c *coordinator) audit(ctx context.Context, p *remote.Publication) Audit {
+	ctx, cancel := context.WithTimeout(ctx, patience+c.longestFault())
+	defer cancel()
+	var mu sync.Mutex
+	var a Audit
+	hashes := make([]round.Hash, len(p.Manifest.Shards))
+	err := c.operator.Download(ctx, p, api.Sum, func(shard int, sum []byte) error {
+		fingerprint, err := c.params.SumFingerprint(p.Manifest.Span(shard).First, sum)
+		if err != nil {
+			return err
+		}
+		shrunk, err := c.params.Shrink(sum, p.Manifest.TotalWeight)
+		hashes[shard] = round.HashOf(shrunk)
+		mu.Lock()
+		defer mu.Unlock()
+		a.Fingerprint = c.params.AddScaled(a.Fingerprint, fingerprint, 1)
+		return err
+	})
+	if err != nil {
+		return Audit{Problem: err.Error()}
+	}
+	a.Aggregate = round.Digest(hashes)
+	return a
+}
+
+// conclude writes down what concerns the run as a whole.
+func (c *coordinator) conclude() {
+	report := c.faults.Report()
+	c.cluster.Faults, c.cluster.Violations = report.Strikes, report.Failures
+	if c.own != nil {
+		c.own.measure(&c.monitor.measured)
+		c.cluster.Violations = append(c.cluster.Violations, c.own.crashes(c.w)...)
+		if inMemory(c.own.Dir) {
+			c.cluster.Notes = append(c.cluster.Notes, "the nodes' data was in memory, where fsync costs nothing: give --dir a folder on a disk")
+		}
+	}
+	for _, m := range []*meter{&c.monitor.reported, &c.monitor.measured} {
+		cpuS, peakRSS := m.read()
+		c.cluster.NodeCPUS, c.cluster.PeakRSSBytes = max(c.cluster.NodeCPUS, cpuS), max(c.cluster.PeakRSSBytes, peakRSS)
+	}
+}

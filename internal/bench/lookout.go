@@ -1,0 +1,244 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/fault"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/workload"
+)
+
+// effectPatience is how long the end of a round waits for a fault to show.
+const effectPatience = 20 * time.Second
+
+// A lookout handles the faults of a run against a running cluster. It harms
+// nothing: it announces each fault as it falls due, and watches for its effect.
+type lookout struct {
+	*coordinator
+	ctx     context.Context
+	first   round.Number
+	strikes []*fault.Strike
+	current *vigil
+}
+
+// A vigil is the lookout's work in one round.
+type vigil struct {
+	*lookout
+	ctx      context.Context
+	cancel   context.CancelFunc
+	n        int
+	clock    clock
+	before   map[round.NodeName]api.NodeStatus // the nodes that were fit at the opening
+	progress atomic.Pointer[fault.Progress]
+	ending   atomic.Bool
+	tasks    sync.WaitGroup
+
+	mu sync.Mutex
+	// blamed has the nodes whose trouble has been put down to a fault already.
+	blamed map[round.NodeName]bool
+}
+
+func (l *lookout) BeginRound(n int) error {
+	v := &vigil{lookout: l, n: n, before: map[round.NodeName]api.NodeStatus{}, blamed: map[round.NodeName]bool{}}
+	v.ctx, v.cancel = context.WithCancel(l.ctx)
+	v.progress.Store(&fault.Progress{})
+	status, _, _ := l.monitor.last()
+	for _, node := range status.Nodes {
+		if isFit(node) {
+			v.before[node.Name] = node
+		}
+	}
+	l.current = v
+	return nil
+}
+
+func (l *lookout) Opened() {
+	v := l.current
+	v.clock = clock{time.Now()}
+	for i, f := range l.w.Faults {
+		if f.Rounds.Has(v.n) {
+			strike := &fault.Strike{Round: v.n, Fault: f.String(), Why: "its moment never came"}
+			l.strikes = append(l.strikes, strike)
+			v.tasks.Go(func() { v.follow(i, f, strike) })
+		}
+	}
+}
+
+func (l *lookout) Observe(p fault.Progress) { l.current.progress.Store(&p) }
+
+func (l *lookout) EndRound() {
+	v := l.current
+	v.ending.Store(true)
+	timer := time.AfterFunc(effectPatience, v.cancel)
+	v.tasks.Wait()
+	timer.Stop()
+	v.cancel()
+}
+
+// Report may be called only between rounds.
+func (l *lookout) Report() (report fault.Report) {
+	for _, s := range l.strikes {
+		report.Strikes = append(report.Strikes, *s)
+		if !s.Fired {
+			report.Failures = append(report.Failures, fmt.Sprintf("round %d: the fault %q was not observed: %s", s.Round, s.Fault, s.Why))
+		}
+	}
+	return report
+}
+
+func (v *vigil) follow(index int, f workload.Fault, strike *fault.Strike) {
+	info, err := v.operator.Round(v.ctx, v.first+round.Number(v.n-1))
+	if err != nil {
+		return
+	}
+	for last := false; !v.isDue(f.At, info.Round); last = v.ending.Load() {
+		if last || sleep(v.ctx, tick) != nil {
+			return
+		}
+	}
+	named := v.aim(index, f, info.Placement)
+	strike.At, strike.AfterS = time.Now(), v.clock.seconds()
+	strike.Why = fmt.Sprintf("it fell due for %v after %.1f s, but no node showed its effect", named, strike.AfterS)
+	for _, node := range named {
+		n := notice{v.n, node, f}
+		v.board.post(n)
+		v.logf("fault due: %v", n)
+	}
+	// An operator may have chosen other nodes. They count too, and are reported.
+	for len(named) > 0 && sleep(v.ctx, retryPause) == nil {
+		for _, node := range v.struck(f.Action, named) {
+			if len(strike.Nodes) < len(named) && !slices.Contains(strike.Nodes, string(node)) && v.blame(node, named) {
+				strike.Nodes = append(strike.Nodes, string(node))
+			}
+		}
+		if len(strike.Nodes) == len(named) {
+			strike.Fired, strike.Why = true, ""
+			v.logf("fault observed: %s on %v", f.Action, strike.Nodes)
+			return
+		}
+	}
+}
+
+func (v *vigil) isDue(at workload.Trigger, number round.Number) bool {
+	const rounding = 1e-9
+	p := v.progress.Load()
+	switch at.Kind {
+	case workload.AtTime:
+		return v.clock.elapsed() >= at.Time.Duration()
+	case workload.AtReceipts:
+		return p.Receipts+rounding >= at.Fraction
+	case workload.AtBytes:
+		return p.Bytes+rounding >= at.Fraction
+	case workload.AtDownload:
+		return p.Download > 0 && p.Download+rounding >= at.Fraction
+	}
+	// The cluster is asked only once the close can be near.
+	f := v.w.Federation
+	if v.clock.elapsed() < f.Deadline.Duration() && p.Receipts*float64(f.Banks) < float64(f.Quorum)-rounding {
+		return false
+	}
+	info, err := v.operator.Round(v.ctx, number)
+	return err == nil && info.Phase != round.Open && (at.Kind == workload.AtClose || info.Phase != round.Closed)
+}
+
+// aim names a fault's targets, from among the nodes that are fit.
+func (v *vigil) aim(index int, f workload.Fault, placement []round.ReplicaSet) (nodes []round.NodeName) {
+	status, health, _ := v.monitor.last()
+	random := v.w.Rand("fault", index, v.n)
+	for _, i := range random.Perm(len(status.Nodes)) {
+		if node := status.Nodes[i]; isFit(node) && v.before[node.Name].Health != nil {
+			nodes = append(nodes, node.Name)
+		}
+	}
+	shard := placement[random.IntN(len(placement))]
+	rank := func(name round.NodeName) int64 {
+		switch {
+		case f.Target == workload.Busiest:
+			return health[name].IngestBytes - v.before[name].Health.IngestBytes
+		case f.Target == workload.Leader && health[name].LedgerRole == "leader", f.Target == workload.SameShard && shard.Has(name):
+			return 2
+		case f.Target == workload.Leader && health[name].LedgerRole == "voter":
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes, func(a, b round.NodeName) int { return cmp.Compare(rank(b), rank(a)) })
+	if f.Target == workload.All {
+		return nodes
+	}
+	return nodes[:min(f.Count, len(nodes))]
+}
+
+// struck returns the nodes that show an action's effect, the named ones first.
+func (v *vigil) struck(action workload.Action, named []round.NodeName) (nodes []round.NodeName) {
+	silences := action != workload.Bitrot && action != workload.DiskFull && action != workload.SlowDisk
+	if silences {
+		nodes = v.unreachable(named)
+	}
+	status, _, _ := v.monitor.last()
+	var ingested []int64
+	for _, now := range status.Nodes {
+		if before, ok := v.before[now.Name]; ok && now.Health != nil {
+			ingested = append(ingested, now.Health.IngestBytes-before.Health.IngestBytes)
+		}
+	}
+	slices.Sort(ingested)
+	for _, now := range status.Nodes {
+		before, ok := v.before[now.Name]
+		switch h, isNamed := now.Health, slices.Contains(named, now.Name); {
+		case !ok:
+			continue
+		case silences:
+			ok = now.Incarnation != before.Incarnation || now.Down || (action == workload.Partition && isNamed && h == nil)
+		case action == workload.DiskFull:
+			ok = now.Down || (h != nil && (h.Problem != "" || h.FreeBytes <= 0))
+		case action == workload.Bitrot:
+			ok = h != nil && isNamed && h.Repairs > before.Health.Repairs
+		default:
+			ok = isNamed && (now.Down || (h != nil && 2*(h.IngestBytes-before.Health.IngestBytes) < ingested[len(ingested)/2]))
+		}
+		if ok {
+			nodes = append(nodes, now.Name)
+		}
+	}
+	return nodes
+}
+
+// unreachable pings nodes, which finds an outage too short for the status to show.
+func (v *vigil) unreachable(nodes []round.NodeName) (silent []round.NodeName) {
+	var pings sync.WaitGroup
+	var mu sync.Mutex
+	for _, node := range nodes {
+		pings.Go(func() {
+			err := v.operator.Conn(node).Call(v.ctx, http.MethodGet, "/v1/ping", nil, nil)
+			if err != nil && v.ctx.Err() == nil && !refusal.Is(err, refusal.Overloaded) {
+				mu.Lock()
+				defer mu.Unlock()
+				silent = append(silent, node)
+			}
+		})
+	}
+	pings.Wait()
+	return silent
+}
+
+// blame puts a node's trouble down to one fault, so that one outage cannot pass for two.
+// A node that was named for the fault was fit at that moment, and always counts.
+func (v *vigil) blame(node round.NodeName, named []round.NodeName) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.blamed[node] && !slices.Contains(named, node) {
+		return false
+	}
+	v.blamed[node] = true
+	return true
+}
