@@ -71,6 +71,9 @@ func Open(kitDir string, o Options) (*Bank, error) {
 	if self := k.Credentials.Self(); self.Role != identity.Bank {
 		return nil, refusal.New(refusal.Forbidden, "this is the kit of %s, and only a bank can submit or fetch; use a bank's kit", self)
 	}
+	if err := k.Credentials.CheckExpiry(); err != nil {
+		return nil, refusal.New(refusal.Forbidden, "%v", err)
+	}
 	files, err := k.SecretKeys()
 	if err != nil {
 		return nil, err

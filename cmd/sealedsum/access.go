@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 )
 
@@ -31,6 +32,9 @@ func (f *kitFlags) cluster() (*remote.Cluster, error) {
 	k, err := kit.Open(f.dir)
 	if err != nil {
 		return nil, err
+	}
+	if err := k.Credentials.CheckExpiry(); err != nil {
+		return nil, refusal.New(refusal.Forbidden, "%v", err)
 	}
 	c := remote.New(k, nil)
 	c.Patience = f.patience

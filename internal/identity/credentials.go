@@ -212,8 +212,23 @@ func (c *Credentials) Peer(state *tls.ConnectionState) (Identity, error) {
 	if len(chain) != 2 || !chain[1].Equal(c.issuerOf(id.Role)) {
 		return Identity{}, fmt.Errorf("the certificate of %s is not from the authority for that role", id)
 	}
-	if expiry := chain[0].NotAfter; time.Now().After(expiry) {
-		return Identity{}, fmt.Errorf("the certificate of %s expired at %s: renew it", id, expiry.Format(time.RFC3339))
+	if err := checkExpiry(chain[0]); err != nil {
+		return Identity{}, err
 	}
 	return id, nil
+}
+
+// ErrExpired is in the error for a certificate that is good but for its age.
+var ErrExpired = errors.New("expired")
+
+// CheckExpiry reports whether the holder's own certificate has expired, which
+// would otherwise show only as a failed handshake with every node.
+func (c *Credentials) CheckExpiry() error { return checkExpiry(c.Certificate()) }
+
+func checkExpiry(cert *x509.Certificate) error {
+	if time.Now().After(cert.NotAfter) {
+		return fmt.Errorf("the certificate of %s %w at %s: renew it with 'sealedsum cert request'",
+			cert.Subject.CommonName, ErrExpired, cert.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }

@@ -112,7 +112,7 @@ func TestPeerNoticesExpiryAfterTheHandshake(t *testing.T) {
 	server := node.ServerTLS()
 	server.Time = func() time.Time { return time.Now().Add(-2 * time.Minute) }
 	state := must(connect(t, server, bank.ClientTLS("node-1")))
-	if _, err := node.Peer(state); err == nil || !strings.Contains(err.Error(), "expired") {
+	if _, err := node.Peer(state); !errors.Is(err, ErrExpired) {
 		t.Errorf("got %v", err)
 	}
 }

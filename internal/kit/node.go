@@ -75,6 +75,9 @@ func OpenNode(dir string) (*Kit, NodeConfig, error) {
 	} else if self.Role != identity.Node {
 		return nil, NodeConfig{}, fmt.Errorf("%s is the kit of %s: use a node's kit", dir, self)
 	}
+	if err := k.Credentials.CheckExpiry(); err != nil {
+		return nil, NodeConfig{}, err
+	}
 	config, err := ReadNodeConfig(dir)
 	if err != nil {
 		return nil, NodeConfig{}, err

@@ -115,7 +115,11 @@ func New(c Config) *Server {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
 func (s *Server) serve(route Route, c *call) (err error) {
-	if c.caller, err = s.Credentials.Peer(c.TLS); err != nil {
+	if c.caller, err = s.Credentials.Peer(c.TLS); errors.Is(err, identity.ErrExpired) {
+		// The caller may have renewed long ago, and kept this connection busy since.
+		c.w.Header().Set("Connection", "close")
+		return refusal.New(refusal.Unavailable, "this connection has outlived its certificate; connect again")
+	} else if err != nil {
 		return refusal.New(refusal.Forbidden, "%v", err)
 	}
 	if !slices.Contains(route.Roles, c.caller.Role) {
