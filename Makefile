@@ -12,6 +12,9 @@ TOOLS       := $(CURDIR)/bin/tools
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
+demo: build
+	@$(GO) run ./examples/demo bin/sealedsum
+
 # Other languages add their own test-* target as a prerequisite of test.
 test: lint test-go
 
