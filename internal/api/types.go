@@ -12,8 +12,8 @@ import (
 
 // What a node's certificate signs, so that one cannot pass for the other.
 const (
-	PurposeReceipt  = "sealedsum receipt v1"
-	PurposeManifest = "sealedsum manifest v1"
+	PurposeReceipt  = "receipt"
+	PurposeManifest = "manifest"
 )
 
 // HTTP headers.

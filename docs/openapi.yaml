@@ -1,0 +1,402 @@
+openapi: 3.0.3
+info:
+  title: SealedSum
+  version: '1'
+  description: >
+    Every call is HTTP/1.1 over TLS 1.3 with a client certificate, which is the caller's identity; x-roles says who may
+    make it. Every call is safe to repeat. protocol.md gives the order of the calls and the binary formats.
+paths:
+  /v1/ping:
+    get:
+      operationId: ping
+      summary: Tell a stopped node from a slow one
+      x-roles: [bank, operator, node]
+      responses:
+        '204': {description: The process runs.}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/status:
+    get:
+      operationId: status
+      summary: The open round, the latest published one and the nodes
+      x-roles: [bank, operator]
+      responses:
+        '200': {$ref: '#/components/responses/Status'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/latest:
+    get:
+      operationId: latest
+      summary: The latest published round; linearizable
+      x-roles: [bank, operator]
+      responses:
+        '200': {$ref: '#/components/responses/RoundInfo'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}:
+    get:
+      operationId: round
+      summary: Where a round's shards are
+      x-roles: [bank, operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      responses:
+        '200': {$ref: '#/components/responses/RoundInfo'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/manifest:
+    get:
+      operationId: manifest
+      summary: A published round's signed manifest
+      x-roles: [bank, operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Manifest'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/shards/{shard}/aggregate:
+    get:
+      operationId: aggregate
+      summary: One shard of a published aggregate
+      x-roles: [bank, operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/shard'
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/begin:
+    post:
+      operationId: begin
+      summary: Ask whether an upload may start
+      x-roles: [bank]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Begin'}}}
+      responses:
+        '200': {$ref: '#/components/responses/RoundInfo'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/pieces/{hash}:
+    put:
+      operationId: putPiece
+      summary: Send a piece to one of its replicas
+      x-roles: [bank]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/hash'
+        - $ref: '#/components/parameters/ticket'
+      requestBody: {$ref: '#/components/requestBodies/Piece'}
+      responses:
+        '200': {$ref: '#/components/responses/Acks'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/shards/{shard}/acks/{hash}:
+    post:
+      operationId: ackAgain
+      summary: Get new acks for a piece that a replica holds
+      x-roles: [bank]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/shard'
+        - $ref: '#/components/parameters/hash'
+      responses:
+        '200': {$ref: '#/components/responses/Acks'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/commit:
+    post:
+      operationId: commit
+      summary: Turn acks into a receipt
+      x-roles: [bank]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Claim'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/shards/{shard}/sum:
+    get:
+      operationId: sum
+      summary: One shard of a published round's exact sum, for audit
+      x-roles: [operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/shard'
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/open:
+    post:
+      operationId: open
+      summary: Open the next round now
+      x-roles: [operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      responses:
+        '200': {$ref: '#/components/responses/Done'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/abandon:
+    post:
+      operationId: abandon
+      summary: Give up a round for good
+      x-roles: [operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Abandon'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Done'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/rounds/{round}/pieces/{hash}:
+    put:
+      operationId: copyPiece
+      summary: Copy a piece to another replica
+      x-roles: [node]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/hash'
+        - $ref: '#/components/parameters/ticket'
+      requestBody: {$ref: '#/components/requestBodies/Piece'}
+      responses:
+        '200': {$ref: '#/components/responses/Acks'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/rounds/{round}/shards/{shard}/files/{hash}:
+    get:
+      operationId: peerFile
+      summary: Read a piece or a result, for repair
+      x-roles: [node]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/shard'
+        - $ref: '#/components/parameters/hash'
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/rounds/{round}/manifest:
+    get:
+      operationId: peerManifest
+      summary: Read an archived manifest, unsigned
+      x-roles: [node]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/health:
+    get:
+      operationId: health
+      summary: A node's account of itself
+      x-roles: [node]
+      responses:
+        '200': {$ref: '#/components/responses/Health'}
+        default: {$ref: '#/components/responses/Refusal'}
+components:
+  parameters:
+    round: {name: round, in: path, required: true, schema: {type: integer, minimum: 0}}
+    shard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+    hash: {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/Hash'}}
+    wait:
+      name: wait_ms
+      in: query
+      description: How long to wait for the round to publish; 10,000 at most.
+      schema: {type: integer, minimum: 0}
+    ticket:
+      name: Sealedsum-Ticket
+      in: header
+      description: The ticket that begin returned.
+      schema: {type: integer}
+  requestBodies:
+    Piece:
+      required: true
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+  responses:
+    Status:
+      description: The cluster at a glance.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
+    RoundInfo:
+      description: A round and its placement.
+      content: {application/json: {schema: {$ref: '#/components/schemas/RoundInfo'}}}
+    Acks:
+      description: The piece is durable on the nodes that signed.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Acks'}}}
+    Receipt:
+      description: The update is saved.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Receipt'}}}
+    Health:
+      description: The health of the node.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+    Done:
+      description: The ledger has the change.
+      content: {application/json: {schema: {type: object}}}
+    Bytes:
+      description: The file. Check it against its hash.
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+    Manifest:
+      description: The manifest.
+      headers:
+        Sealedsum-Certificate: {required: true, schema: {type: string, format: byte}}
+        Sealedsum-Signature: {required: true, schema: {type: string, format: byte}}
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+    Refusal:
+      description: An RFC 9457 problem document.
+      content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
+  schemas:
+    Hash: {type: string, pattern: '^[0-9a-f]{64}$'}
+    Hex16: {type: string, pattern: '^[0-9a-f]{32}$'}
+    Phase: {type: string, enum: [open, closed, published, retired]}
+    Problem:
+      type: object
+      required: [type, title, status, detail, code, message, retry]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        code:
+          type: string
+          enum: [duplicate, round_closed, round_not_open, not_published, abandoned, expired, bad_update, bad_request,
+            wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed]
+        message: {type: string}
+        retry: {type: boolean}
+        retry_after_s: {type: number}
+        receipt: {$ref: '#/components/schemas/Receipt'}
+        shards: {type: array, nullable: true, items: {type: integer}}
+    Begin:
+      type: object
+      required: [key, weight]
+      properties:
+        key: {$ref: '#/components/schemas/Hex16'}
+        weight: {type: integer}
+    Abandon:
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string, minLength: 1, maxLength: 200}
+    Key:
+      type: object
+      required: [id, residue]
+      properties:
+        id: {$ref: '#/components/schemas/Hex16'}
+        residue: {type: object, description: The ciphertext format; see ciphertexts.md.}
+    Address:
+      type: object
+      required: [name, url]
+      properties:
+        name: {type: string}
+        url: {type: string}
+        down: {type: boolean}
+    RoundInfo:
+      type: object
+      required: [round, phase, key, placement, nodes]
+      properties:
+        round: {type: integer}
+        phase: {$ref: '#/components/schemas/Phase'}
+        key: {$ref: '#/components/schemas/Key'}
+        placement: {type: array, nullable: true, items: {type: array, minItems: 3, maxItems: 3, items: {type: string}}}
+        nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/Address'}}
+        ticket: {type: integer}
+    Ack:
+      type: object
+      required: [node, incarnation, signature]
+      properties:
+        node: {type: string}
+        incarnation: {type: integer}
+        signature: {type: string, format: byte}
+    Acks:
+      type: object
+      required: [acks]
+      properties:
+        acks: {type: array, nullable: true, items: {$ref: '#/components/schemas/Ack'}}
+    PieceClaim:
+      type: object
+      required: [hash, fingerprint, acks]
+      properties:
+        hash: {$ref: '#/components/schemas/Hash'}
+        fingerprint: {$ref: '#/components/schemas/Hex16'}
+        acks: {type: array, nullable: true, items: {$ref: '#/components/schemas/Ack'}}
+    Claim:
+      type: object
+      required: [key, upload, weight, pieces]
+      properties:
+        key: {$ref: '#/components/schemas/Hex16'}
+        upload: {$ref: '#/components/schemas/Hex16'}
+        weight: {type: integer}
+        pieces: {type: array, nullable: true, items: {$ref: '#/components/schemas/PieceClaim'}}
+    Signature:
+      type: object
+      required: [certificate, value]
+      properties:
+        certificate: {type: string, format: byte}
+        value: {type: string, format: byte}
+    Receipt:
+      type: object
+      required: [round, bank, weight, digest, fingerprint, signature]
+      properties:
+        round: {type: integer}
+        bank: {type: string}
+        weight: {type: integer}
+        digest: {$ref: '#/components/schemas/Hash'}
+        fingerprint: {$ref: '#/components/schemas/Hex16'}
+        signature: {$ref: '#/components/schemas/Signature'}
+    Status:
+      type: object
+      required: [open_round, latest_published, newest_round, receipts, quorum, banks, deadline_in_s, why, nodes, rounds]
+      properties:
+        open_round: {type: integer}
+        latest_published: {type: integer}
+        newest_round: {type: integer}
+        phase: {$ref: '#/components/schemas/Phase'}
+        receipts: {type: integer}
+        quorum: {type: integer}
+        banks: {type: integer}
+        deadline_in_s: {type: number}
+        why: {type: string}
+        nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/NodeStatus'}}
+        rounds: {type: array, nullable: true, items: {$ref: '#/components/schemas/RoundSummary'}}
+    RoundSummary:
+      type: object
+      required: [round, phase, opened_at, banks_in, total_weight]
+      properties:
+        round: {type: integer}
+        phase: {$ref: '#/components/schemas/Phase'}
+        opened_at: {type: string, format: date-time}
+        closed_at: {type: string, format: date-time}
+        published_at: {type: string, format: date-time}
+        banks_in: {type: integer}
+        total_weight: {type: integer}
+        manifest: {$ref: '#/components/schemas/Hash'}
+    NodeStatus:
+      type: object
+      required: [name, url, incarnation]
+      properties:
+        name: {type: string}
+        url: {type: string}
+        down: {type: boolean}
+        zone: {type: string}
+        draining: {type: boolean}
+        incarnation: {type: integer}
+        health: {$ref: '#/components/schemas/Health'}
+    Health:
+      type: object
+      required: [ledger_role, revision, unfinished, ingest_bytes, repairs, free_bytes, cpu_s, rss_bytes, peak_rss_bytes]
+      properties:
+        problem: {type: string}
+        ledger_role: {type: string, enum: [leader, voter, learner, waiting, none]}
+        ledger_term: {type: integer}
+        ledger_bytes: {type: integer}
+        revision: {type: integer}
+        unfinished: {type: integer}
+        lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
+        ingest_bytes: {type: integer}
+        repairs: {type: integer}
+        free_bytes: {type: integer}
+        cpu_s: {type: number}
+        rss_bytes: {type: integer}
+        peak_rss_bytes: {type: integer}
+    Lack:
+      type: object
+      required: [round, shard, bank]
+      properties:
+        round: {type: integer}
+        shard: {type: integer}
+        bank: {type: string}
