@@ -1,0 +1,214 @@
+package fault_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/fault"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/workload"
+)
+
+// Three nodes go in one round, each the leader of the ledger's five voters. The
+// round can publish only if their votes have moved.
+func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
+	w := newWorld(t, 7, workload.Wipe)
+	var lost []string
+	for bank := range 2 {
+		w.submit(1, bank)
+		victim := w.leader(lost...)
+		w.apply(workload.Wipe, victim)
+		lost = append(lost, victim)
+		w.until("its shards have moved", func(*api.Status) bool {
+			return !slices.ContainsFunc(w.placement(1), func(rs round.ReplicaSet) bool { return rs.Has(round.NodeName(victim)) })
+		})
+	}
+	w.apply(workload.Wipe, w.leader(lost...))
+	w.submit(1, 2, 3)
+	w.check(1)
+}
+
+func TestPowerLossOnAllNodes(t *testing.T) {
+	w := newWorld(t, 3, fault.PowerLoss)
+	w.submit(1, 0)
+	w.apply(fault.PowerLoss)()
+	w.submit(1, 1, 2, 3)
+	w.apply(fault.PowerLoss)() // about the close
+	_, err := w.operator.Await(w.ctx, 1, time.Hour)
+	w.must(err)
+	w.apply(fault.PowerLoss)()
+	w.check(1)
+	w.wholeRound(2)
+}
+
+// A receipt is on two voters of three. One of those forgets it, and meets the
+// voter that never knew, while the other is cut off.
+func TestReceiptOnABareMajoritySurvivesALostDisk(t *testing.T) {
+	for _, loss := range []workload.Action{workload.Wipe, workload.Rollback} {
+		t.Run(string(loss), func(t *testing.T) {
+			w := newWorld(t, 3, workload.Isolate, loss)
+			w.settled()
+			w.must(w.rig.Snapshot("node-2"))
+			reconnectIgnorant := w.apply(workload.Isolate, "node-3")
+			w.submit(1, 0)
+			reconnectWitness := w.apply(workload.Isolate, "node-1")
+			w.apply(loss, "node-2")()
+			reconnectIgnorant()
+			if status, err := w.operator.Status(w.briefly(6 * time.Second)); err == nil {
+				t.Fatalf("two voters that lack a receipt answered: %+v", status)
+			}
+			reconnectWitness()
+			w.submit(1, 1, 2, 3)
+			w.check(1)
+			w.settled()
+		})
+	}
+}
+
+func TestOneWayCutsOfTheLeader(t *testing.T) {
+	for _, cut := range []workload.Action{fault.Mute, fault.Deafen, fault.Firewall} {
+		t.Run(string(cut), func(t *testing.T) {
+			w := newWorld(t, 4, cut)
+			w.submit(1, 0)
+			heal := w.apply(cut, w.leader())
+			w.submit(1, 1, 2, 3)
+			w.check(1)
+			heal()
+			w.settled()
+		})
+	}
+}
+
+func TestRotIsRepaired(t *testing.T) {
+	for name, find := range map[string]func(w *world, shards int){
+		"on read": func(w *world, shards int) {
+			publication, err := w.operator.Await(w.ctx, 1, 0)
+			w.must(err)
+			for shard, want := range publication.Manifest.Shards {
+				for part, hash := range map[api.Part]round.Hash{api.Aggregate: want.Aggregate, api.Sum: want.Sum} {
+					data, err := w.operator.Conn("node-1").Shard(w.ctx, 1, shard, part, nil)
+					if err != nil || round.HashOf(data) != hash {
+						w.Fatalf("the %s of shard %d was served damaged, or not at all: %v", part, shard, err)
+					}
+				}
+			}
+		},
+		"by the scrub": func(w *world, shards int) {
+			// Two files for each shard, of two rounds.
+			before := repairs(w.settled(), "node-1")
+			w.until("the scrub has been round", func(s *api.Status) bool { return repairs(s, "node-1") >= before+int64(4*shards) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, workload.Bitrot)
+			w.wholeRound(1)
+			w.wholeRound(2) // so that round 1 is no longer served from memory
+			w.until("the pieces are gone", func(s *api.Status) bool {
+				return s.Rounds[0].Phase == round.Retired && s.Rounds[1].Phase == round.Retired
+			})
+			shards := len(w.placement(1))
+			w.apply(workload.Bitrot, "node-1")
+			find(w, shards)
+			// From here on the repaired copy is the only good one.
+			w.apply(workload.Bitrot, "node-2", "node-3")
+			w.check(1)
+		})
+	}
+}
+
+func TestRottenPiecesAreFetchedAgain(t *testing.T) {
+	w := newWorld(t, 3, workload.Bitrot, workload.Kill)
+	w.submit(1, 0, 1)
+	w.settled()
+	restart := w.apply(workload.Kill) // which loses the running sums
+	w.apply(workload.Bitrot, "node-1", "node-2")
+	restart()
+	w.submit(1, 2, 3)
+	w.check(1)
+}
+
+func TestFullDisksRefuseEarlyAndTheLedgerLives(t *testing.T) {
+	w := newWorld(t, 3, workload.DiskFull)
+	w.submit(1, 0)
+	w.settled()
+	mend := w.apply(workload.DiskFull)
+	bankKit, err := kit.Open(w.cluster.BankKit(1))
+	w.must(err)
+	info, err := w.operator.Round(w.ctx, 1)
+	w.must(err)
+	for _, node := range info.Nodes {
+		_, err := remote.New(bankKit, nil).Conn(node.Name).Begin(w.ctx, 1, api.Begin{Key: info.Key.ID, Weight: 1})
+		if !refusal.Is(err, refusal.Overloaded) || !strings.Contains(err.Error(), "full") {
+			t.Errorf("%s answered %v", node.Name, err)
+		}
+	}
+	const last = 30
+	for n := round.Number(1); n < last; n++ {
+		w.must(w.operator.Abandon(w.ctx, n, "to make the ledger write"))
+		w.must(w.operator.OpenRound(w.ctx, n+1))
+	}
+	mend()
+	if exits := w.rig.Exits(); len(exits) > 0 {
+		t.Errorf("%s exited:\n%s", exits[0].Node, exits[0].Log)
+	}
+	w.wholeRound(last)
+}
+
+func TestFailedFsyncIsNeverAnAck(t *testing.T) {
+	w := newWorld(t, 7, fault.FailFsync, fault.PowerLoss)
+	// A voter would just exit. These two carry on, and must ack nothing.
+	mend := w.apply(fault.FailFsync, withRole(w.settled(), "none")...)
+	w.submit(1, 0, 1)
+	restart := w.apply(fault.PowerLoss)
+	mend()
+	restart()
+	w.submit(1, 2, 3)
+	w.check(1)
+
+	mend = w.apply(fault.FailFsync, w.leader())
+	w.wholeRound(2)
+	mend()
+	w.settled()
+}
+
+func TestEveryCopyOfAPieceIsGone(t *testing.T) {
+	for name, rescue := range map[string]func(w *world){
+		"the bank submits again": func(w *world) {
+			if err := w.trySubmit(w.ctx, 1, 0); !refusal.Is(err, refusal.Duplicate) {
+				w.Fatalf("got %v", err)
+			}
+			w.check(1)
+		},
+		"an operator abandons": func(w *world) {
+			w.must(w.operator.Abandon(w.ctx, 1, "a piece is lost"))
+			if _, err := w.banks[1].Fetch(w.ctx, 1, 0); !refusal.Is(err, refusal.Abandoned) {
+				w.Fatalf("got %v", err)
+			}
+			w.until("round 2 is open", func(s *api.Status) bool { return s.OpenRound == 2 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, workload.Bitrot, workload.Kill)
+			w.submit(1, 0)
+			w.settled()
+			restart := w.apply(workload.Kill)
+			w.apply(workload.Bitrot)
+			restart()
+			w.submit(1, 1, 2, 3)
+			w.until("the status names the loss", func(s *api.Status) bool {
+				return s.Phase == round.Closed && strings.Contains(s.Why, "bank-0001") && strings.Contains(s.Why, "every copy is gone")
+			})
+			if _, err := w.banks[1].Fetch(w.ctx, 1, 2*time.Second); !refusal.Is(err, refusal.NotPublished) {
+				t.Fatalf("got %v", err)
+			}
+			rescue(w)
+			w.wholeRound(2)
+		})
+	}
+}
