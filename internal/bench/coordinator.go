@@ -44,13 +44,14 @@ type faults interface {
 // A coordinator acts as the cluster's operator, and keeps the generators in step.
 type coordinator struct {
 	*run
-	own      *ownCluster // nil with a running cluster
-	hub      *hub
-	operator *remote.Cluster
-	monitor  *monitor
-	faults   faults
-	board    *board
-	params   *residue.Params
+	own       *ownCluster // nil with a running cluster
+	hub       *hub
+	operator  *remote.Cluster
+	monitor   *monitor
+	faults    faults
+	board     *board
+	params    *residue.Params
+	addresses []kit.Address
 
 	records []*Record
 	cluster ClusterRecord
@@ -61,7 +62,7 @@ func newCoordinator(r *run, own *ownCluster) (*coordinator, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &coordinator{run: r, own: own, hub: newHub(r.Share.Of), operator: remote.New(k, nil), board: newBoard()}
+	c := &coordinator{run: r, own: own, hub: newHub(r.Share.Of), operator: remote.New(k, nil), board: newBoard(), addresses: k.Federation.Nodes}
 	c.monitor = &monitor{operator: c.operator, health: map[round.NodeName]api.Health{}}
 	return c, nil
 }
@@ -94,6 +95,9 @@ func (c *coordinator) coordinate(ctx context.Context) ([]*Record, error) {
 		}
 	}
 	c.conclude()
+	if err := c.measureFloor(ctx); err != nil {
+		return nil, err
+	}
 	c.records[0].Cluster = &c.cluster
 	return c.records, nil
 }

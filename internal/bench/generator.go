@@ -134,7 +134,7 @@ func (g *generator) generate(ctx context.Context) (*Record, error) {
 			record.Rounds = append(record.Rounds, r)
 		}
 	}
-	return record, nil
+	return record, g.playFloor(ctx)
 }
 
 // round fills in r, and reports whether another round follows.

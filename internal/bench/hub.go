@@ -17,6 +17,7 @@ const (
 	stepReady   stepKind = "ready"   // nothing; when the round opened
 	stepPlayed  stepKind = "played"  // RoundRecord; outcome
 	stepChecked stepKind = "checked" // Accuracy; whether another round follows
+	stepFloor   stepKind = "floor"   // nothing; a floor.Job or nothing
 )
 
 // outcome is what a generator must know to check its share of an aggregate.

@@ -58,6 +58,7 @@ func Judge(w *workload.Workload, records []*Record) (*Report, error) {
 		report.Rounds = append(report.Rounds, t.measure())
 		report.Violations, report.Notes = append(report.Violations, t.violations...), append(report.Notes, t.notes...)
 	}
+	report.Floor = compareWithFloor(w, cluster.Floor, report.Rounds)
 	report.Violations = append(report.Violations, cluster.Violations...)
 	if last := cluster.Rounds[len(cluster.Rounds)-1]; len(cluster.Rounds) < w.Rounds && last.Manifest != nil && last.Doomed == "" {
 		report.Violations = append(report.Violations, fmt.Sprintf("check 8: the run ended after %d of its %d rounds", len(cluster.Rounds), w.Rounds))

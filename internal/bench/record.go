@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/fault"
+	"github.com/sealedsum/sealedsum/internal/floor"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/residue"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -140,6 +141,7 @@ type ClusterRecord struct {
 	NodeCPUS     float64        `json:"node_cpu_s"`
 	PeakRSSBytes int64          `json:"peak_rss_bytes"`
 	Faults       []fault.Strike `json:"faults,omitempty"`
+	Floor        *floor.Result  `json:"floor,omitempty"`
 	// Violations are those that only the coordinator can see, such as a fault
 	// that did not happen.
 	Violations []string `json:"violations,omitempty"`

@@ -30,7 +30,7 @@ const (
 )
 
 // DefaultPort is where a floor server listens beside its node.
-const DefaultPort = 7499
+const DefaultPort = 7399
 
 // Shard is what moves for one shard.
 type Shard struct {
