@@ -19,7 +19,7 @@ const module = "github.com/sealedsum/sealedsum/"
 // package may import only from the lines below its own.
 var layers = [][]string{
 	{"cmd/sealedsum", "cmd/sealedsumd", "examples/demo"},
-	{"bench"},
+	{"bench", "campaign"},
 	{"devcluster/clustertest", "fault"},
 	{"devcluster", "history", "workload", "floor", "fault/disk", "fault/wire"},
 	{"dealer", "client", "daemon"},

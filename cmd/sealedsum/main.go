@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newFetchCommand(),
 		newStatusCommand(),
 		newAuditCommand(),
+		newCampaignCommand(),
 		newRoundCommand(),
 	)
 	return root

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/campaign"
+	"github.com/sealedsum/sealedsum/internal/history"
+	"github.com/sealedsum/sealedsum/internal/plan"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+)
+
+type campaignFlags struct {
+	options      campaign.Options
+	cluster      campaign.Cluster
+	kits, record string
+}
+
+func newCampaignCommand() *cobra.Command {
+	var f campaignFlags
+	cmd := &cobra.Command{
+		Use:   "campaign",
+		Short: "Play rounds while nodes fail, and check every answer against the guarantees",
+		Long: "Play banks, readers and an auditor while nodes fail, record every call, and check the\n" +
+			"record against each promise of docs/guarantees.md.\n\n" +
+			"By default it starts a local cluster and injects random faults, which needs Linux. With\n" +
+			"--kits it uses a running test cluster, as all of its banks, and the faults are yours to\n" +
+			"inject. Heal them within --duration: after it, rounds must publish and every node answer.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "how long faults go on")
+	flags.DurationVar(&f.options.Patience, "patience", 2*time.Minute, "how long the cluster may take to recover once all faults are healed")
+	flags.Int64Var(&f.options.Seed, "seed", 1, "fixes values, weights and the draws of faults")
+	flags.StringVar(&f.record, "record", "", "write the record to this `file`, as JSON lines")
+	flags.StringVar(&f.kits, "kits", "", "the `folder` that 'sealedsum deal' wrote for a running cluster")
+	flags.StringVar(&f.cluster.Dir, "dir", "", "`folder` for the local cluster (default: a temporary one, kept only after a failure)")
+	flags.IntVar(&f.cluster.Nodes, "nodes", 3, "nodes of the local cluster")
+	flags.IntVar(&f.cluster.Banks, "banks", 12, "its banks")
+	flags.IntVar(&f.cluster.Parameters, "parameters", 40_000, "the size of its model")
+	flags.StringVar((*string)(&f.cluster.Profile), "profile", string(plan.Compact), "its profile: compact or standard")
+	for _, local := range []string{"dir", "nodes", "banks", "parameters", "profile"} {
+		cmd.MarkFlagsMutuallyExclusive("kits", local)
+	}
+	cmd.AddCommand(&cobra.Command{
+		Use: "check RECORD", Short: "Check the record of an earlier campaign", Args: cobra.ExactArgs(1), RunE: checkRecord,
+	})
+	return cmd
+}
+
+func (f campaignFlags) run(cmd *cobra.Command) (err error) {
+	f.options.Record, f.options.Log = io.Discard, cmd.ErrOrStderr()
+	if f.record != "" {
+		file, err := os.Create(f.record)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		f.options.Record = file
+	}
+	var report *history.Report
+	if f.kits != "" {
+		report, err = campaign.Against(cmd.Context(), f.kits, f.options)
+	} else {
+		report, err = f.runLocal(cmd)
+	}
+	if err != nil {
+		return err
+	}
+	return printVerdict(cmd, report)
+}
+
+func (f campaignFlags) runLocal(cmd *cobra.Command) (report *history.Report, err error) {
+	if f.cluster.Dir != "" {
+		return campaign.Local(cmd.Context(), f.cluster, f.options)
+	}
+	if f.cluster.Dir, err = os.MkdirTemp("", "sealedsum-cluster-"); err != nil {
+		return nil, err
+	}
+	if report, err = campaign.Local(cmd.Context(), f.cluster, f.options); err == nil && !report.OK {
+		cmd.PrintErrln("The nodes' logs and data are in", f.cluster.Dir)
+		return report, nil
+	}
+	return report, errors.Join(err, os.RemoveAll(f.cluster.Dir))
+}
+
+func checkRecord(cmd *cobra.Command, args []string) error {
+	file, err := os.Open(args[0])
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	events, err := history.Read(file)
+	if err != nil {
+		return err
+	}
+	report, err := history.Check(events)
+	if err != nil {
+		return err
+	}
+	return printVerdict(cmd, report)
+}
+
+func printVerdict(cmd *cobra.Command, report *history.Report) error {
+	text := func(w io.Writer) {
+		fmt.Fprintf(w, "%d rounds, %d receipts, largest error %.1e\n", report.Rounds, report.Receipts, report.MaxError)
+		fmt.Fprintf(w, "calls:  %v\nfaults: %v\n", report.Calls, report.Faults)
+		for _, v := range report.Violations {
+			fmt.Fprintf(w, "%s: %s\n", v.Check, v.Detail)
+		}
+		fmt.Fprintf(w, "%d violations\n", len(report.Violations))
+	}
+	if report.OK {
+		return printResult(cmd, report, text)
+	}
+	if !wantsJSON(cmd) {
+		text(cmd.OutOrStdout())
+	}
+	return failedResult{refusal.New(refusal.VerificationFailed, "the record breaks a guarantee; keep it and the nodes' logs, and report it"), report}
+}

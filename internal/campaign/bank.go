@@ -1,0 +1,176 @@
+package campaign
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/ckks"
+	"github.com/sealedsum/sealedsum/internal/history"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/residue"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+// bank uploads through package remote and not package client, which would give
+// the cluster back a receipted piece that it had lost, and so hide the loss.
+type bank struct {
+	round.Member
+	kit     *kit.Kit
+	cluster *remote.Cluster
+	reader  *client.Bank
+}
+
+// update is one encryption, in memory.
+type update struct {
+	history.Update
+	id     round.UploadID
+	params *residue.Params
+	bytes  []byte
+}
+
+// Ciphertexts implements remote.Source.
+func (u *update) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.Fingerprint, error) {
+	data := u.bytes[span.First*u.params.UploadBytes():][:span.Count*u.params.UploadBytes()]
+	fingerprint, err := u.params.Check(span.First, data)
+	return data, fingerprint, err
+}
+
+// plaintext returns the values that a seed stands for. They span the whole bound.
+func plaintext(key *ckks.Key, seed uint64) []float32 {
+	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, key.Plan().Parameters)
+	for i := range values {
+		values[i] = float32((2*random.Float64() - 1) * 0.999 * key.Plan().Bound)
+	}
+	return values
+}
+
+// turn is one bank's part in one round.
+type turn struct {
+	*load
+	bank   *bank
+	number round.Number
+	random *rand.Rand
+	// over ends when the round is seen published.
+	over context.Context
+}
+
+// The quorum's worth of banks that get a receipt in the end, and the others.
+var (
+	dependable = []func(*turn, context.Context){(*turn).behave, (*turn).behave, (*turn).repeat, (*turn).equivocate, (*turn).restart}
+	wayward    = []func(*turn, context.Context){(*turn).behave, (*turn).equivocate, (*turn).raceClose, (*turn).raceClose, (*turn).beLate, (*turn).giveUp, (*turn).beEarly}
+)
+
+func (t *turn) behave(ctx context.Context) { t.submit(ctx, t.encrypt(t.number)) }
+
+// repeat sends the same update again after its receipt, and then another.
+func (t *turn) repeat(ctx context.Context) {
+	u := t.encrypt(t.number)
+	t.submit(ctx, u)
+	t.submit(ctx, u)
+	t.wait(t.deadline)
+	t.behave(ctx)
+}
+
+func (t *turn) equivocate(ctx context.Context) {
+	var both sync.WaitGroup
+	for _, u := range []*update{t.encrypt(t.number), t.encrypt(t.number)} {
+		both.Go(func() { t.submit(ctx, u) })
+	}
+	both.Wait()
+}
+
+// giveUp hangs up at some point of an upload, perhaps during its commit.
+func (t *turn) giveUp(ctx context.Context) {
+	limit := time.Duration(t.random.Float64() * 1.2 * float64(t.uploadTook.Load()))
+	t.submitOnce(ctx, limit, t.number, t.encrypt(t.number))
+}
+
+func (t *turn) restart(ctx context.Context) {
+	t.giveUp(ctx)
+	t.behave(ctx)
+}
+
+// raceClose aims its commit at the planned close.
+func (t *turn) raceClose(ctx context.Context) {
+	u := t.encrypt(t.number)
+	sleep(t.over, t.deadline-time.Duration(3*t.random.Float64()*float64(t.uploadTook.Load())))
+	t.submit(ctx, u)
+}
+
+func (t *turn) beLate(ctx context.Context) {
+	<-t.over.Done()
+	t.behave(ctx)
+}
+
+// beEarly submits to a round that no campaign reaches.
+func (t *turn) beEarly(ctx context.Context) {
+	const never = math.MaxUint32
+	t.submitOnce(ctx, callLimit, never, t.encrypt(never))
+}
+
+func (t *turn) wait(atMost time.Duration) {
+	sleep(t.over, time.Duration(t.random.Float64()*float64(atMost)))
+}
+
+// encrypt draws new values, and a weight from 1 to the bank's cap, evenly on a
+// log scale.
+func (t *turn) encrypt(n round.Number) *update {
+	params, seed := t.key.Params(), t.random.Uint64()
+	u := &update{params: params, bytes: make([]byte, params.Ciphertexts()*params.UploadBytes())}
+	u.Bank, u.Weight = t.bank.Bank, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
+	cryptorand.Read(u.id[:])
+	encryptor, index := t.key.NewEncryptor(uint64(n), string(u.Bank)), 0
+	var err error
+	for share := range slices.Chunk(plaintext(t.key, seed), t.key.Plan().ValuesPerCiphertext) {
+		if err == nil {
+			err = encryptor.Encrypt(u.bytes[index*params.UploadBytes():][:params.UploadBytes()], index, share)
+		}
+		index++
+	}
+	if err == nil {
+		u.Fingerprint, err = params.Check(0, u.bytes)
+	}
+	if err != nil {
+		t.abort(err)
+	}
+	t.seeds.Store(u.Update, seed)
+	return u
+}
+
+// submit retries until the answer is final.
+func (t *turn) submit(ctx context.Context, u *update) {
+	for {
+		outcome := t.submitOnce(ctx, callLimit, t.number, u)
+		if (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !sleep(ctx, retryPause) {
+			return
+		}
+	}
+}
+
+func (t *turn) submitOnce(ctx context.Context, limit time.Duration, n round.Number, u *update) history.Outcome {
+	began := time.Now()
+	return t.call(ctx, limit, history.Event{Op: history.Submit, Round: n, Sent: &u.Update}, func(ctx context.Context, e *history.Event) error {
+		receipt, err := t.bank.cluster.Send(ctx, remote.Upload{Round: n, Key: t.key.ID(), ID: u.id, Weight: u.Weight, Source: u})
+		if err == nil {
+			t.uploadTook.Store(int64(min(time.Since(began), t.deadline/3)))
+			select {
+			case t.receipts <- struct{}{}:
+			default:
+			}
+		} else if first, ok := remote.ReceiptIn(err); ok && first.Round == n && first.Verify(t.bank.kit.Credentials) == nil {
+			receipt = first
+		} else {
+			return err
+		}
+		e.Receipt = updateOf(receipt.Entry)
+		return err
+	}).Outcome
+}

@@ -1,0 +1,284 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/devcluster"
+	"github.com/sealedsum/sealedsum/internal/fault"
+	"github.com/sealedsum/sealedsum/internal/history"
+	"github.com/sealedsum/sealedsum/internal/workload"
+)
+
+// Faults that are made of the rig's actions.
+const (
+	// blackout wipes a node's disk and cuts the power of all the others.
+	blackout workload.Action = "blackout"
+	// replace loses a node for good, and adds a new one.
+	replace workload.Action = "replace"
+)
+
+var (
+	// passing faults leave every process and every synced byte as it was.
+	passing = []workload.Action{workload.Pause, workload.Partition, workload.Isolate, fault.Mute, fault.Deafen, fault.Firewall, workload.SlowDisk}
+	// ending faults may end a process.
+	ending = []workload.Action{workload.Kill, workload.Kill, fault.PowerLoss, fault.PowerLoss, workload.DiskFull, fault.FailFsync}
+	// destructive faults destroy one node's copy of confirmed data. That may be one
+	// of only two, so there is no second until the cluster has made up for it.
+	destructive = []workload.Action{workload.Wipe, workload.Wipe, workload.Rollback, workload.Rollback, workload.Bitrot, blackout, replace}
+)
+
+const (
+	meanGap = 1500 * time.Millisecond
+	// A fault lasts up to shortFault, or now and then long enough to move shards.
+	shortFault, longFault = 4 * time.Second, 12 * time.Second
+	// maxFaultsInRound is how many faults one round takes before all are healed.
+	maxFaultsInRound = 8
+	// scrubTime is allowed for finding rot that no read comes across.
+	scrubTime = 25 * time.Second
+)
+
+// nemesis injects the faults of a local campaign.
+type nemesis struct {
+	*load
+	cluster *devcluster.Cluster
+	rig     *fault.Rig
+	draw    *rand.Rand
+	nodes   []string // those not lost for good
+	healing sync.WaitGroup
+	// damaged is set from a destructive fault until the cluster has made up for it.
+	damaged atomic.Bool
+}
+
+func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
+	return &nemesis{load: l, cluster: cluster, rig: rig, draw: l.random(0, "faults"), nodes: l.nodeNames()}
+}
+
+// strikeAtRandom injects overlapping faults for the campaign's duration.
+func (n *nemesis) strikeAtRandom(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.must(n.rig.Snapshot())
+	number, inRound := n.current.Load(), 0
+	for n.now() < n.Duration && sleep(ctx, time.Duration(n.draw.ExpFloat64()*float64(meanGap))) {
+		if now := n.current.Load(); now != number {
+			number, inRound = now, 0
+		}
+		if inRound++; inRound > maxFaultsInRound && !n.settle(ctx) {
+			return false
+		}
+		if !n.strikeOnce(ctx) {
+			return false
+		}
+	}
+	return n.settle(ctx)
+}
+
+func (n *nemesis) strikeOnce(ctx context.Context) bool {
+	n.must(n.rig.Revive())
+	if n.draw.IntN(8) == 0 {
+		n.must(n.rig.Snapshot(n.nodes...))
+	}
+	action, targets, lasts := n.pick(slices.Concat(passing, ending)), n.aim(), n.upTo(shortFault)
+	if harm := n.pick(destructive); n.draw.IntN(2) == 0 && !n.damaged.Load() {
+		action, targets = harm, targets[:1]
+	}
+	if n.draw.IntN(8) == 0 {
+		lasts = n.upTo(longFault)
+	}
+	if action == replace {
+		return n.replaceNode(ctx, targets[0])
+	}
+	if n.draw.IntN(2) == 0 || action == blackout {
+		n.awaitReceipt(n.deadline)
+	}
+	n.strike(ctx, action, targets, lasts)
+	return true
+}
+
+func (n *nemesis) pick(actions []workload.Action) workload.Action {
+	return actions[n.draw.IntN(len(actions))]
+}
+
+func (n *nemesis) upTo(d time.Duration) time.Duration { return time.Duration(n.draw.Int64N(int64(d))) }
+
+// aim returns one node as a rule, often the ledger's leader, and sometimes two or all.
+func (n *nemesis) aim() []string {
+	nodes := slices.Clone(n.nodes)
+	n.draw.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	if atLeader := n.draw.IntN(3) == 0; atLeader {
+		for _, node := range withRole(n.status.Load(), "leader") {
+			if i := slices.Index(nodes, node); i >= 0 {
+				nodes[0], nodes[i] = nodes[i], nodes[0]
+			}
+		}
+	}
+	switch draw := n.draw.IntN(12); {
+	case draw == 0:
+		return nodes
+	case draw <= 2:
+		return nodes[:2]
+	}
+	return nodes[:1]
+}
+
+func withRole(status *api.Status, roles ...string) (nodes []string) {
+	for _, node := range status.Nodes {
+		if node.Health != nil && slices.Contains(roles, node.Health.LedgerRole) {
+			nodes = append(nodes, string(node.Name))
+		}
+	}
+	return nodes
+}
+
+// awaitReceipt returns the moment that a bank gets a receipt.
+func (n *nemesis) awaitReceipt(limit time.Duration) {
+	select {
+	case <-n.receipts:
+	case <-time.After(limit):
+	}
+}
+
+// strike injects a fault now, and heals it later.
+func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []string, lasts time.Duration) {
+	e := history.Event{Op: history.Fault, Start: n.now(), Note: string(action), Nodes: targets}
+	n.logf("%s %v for %.1f s", action, targets, lasts.Seconds())
+	heal, err := n.apply(action, targets)
+	if errors.Is(err, fault.ErrNothingStored) {
+		return
+	}
+	n.must(err)
+	destroys, nodes := slices.Contains(destructive, action), n.nodes
+	if destroys {
+		n.damaged.Store(true)
+	}
+	n.healing.Go(func() {
+		sleep(ctx, lasts)
+		n.must(heal())
+		if n.add(e); destroys {
+			go n.awaitRepair(ctx, action, nodes)
+		}
+	})
+}
+
+func (n *nemesis) apply(action workload.Action, targets []string) (heal func() error, err error) {
+	if action != blackout {
+		return n.rig.Apply(action, targets...)
+	}
+	power, powerErr := n.rig.Apply(fault.PowerLoss, n.nodes...)
+	disk, diskErr := n.rig.Apply(workload.Wipe, targets...)
+	return func() error { return errors.Join(disk(), power()) }, errors.Join(powerErr, diskErr)
+}
+
+// awaitRepair allows the next destructive fault once a fresh round has published
+// and the status shows every node whole.
+func (n *nemesis) awaitRepair(ctx context.Context, action workload.Action, nodes []string) {
+	if action == workload.Bitrot {
+		sleep(ctx, scrubTime)
+	}
+	if n.awaitFreshRound(ctx) && n.awaitStatus(ctx, func(s *api.Status) bool { return isWhole(s, nodes) }) {
+		n.damaged.Store(false)
+	}
+}
+
+func isWhole(status *api.Status, nodes []string) bool {
+	whole := 0
+	for _, node := range status.Nodes {
+		if h := node.Health; slices.Contains(nodes, string(node.Name)) && h != nil && h.Problem == "" && h.Unfinished == 0 &&
+			h.LedgerRole != "waiting" && h.LedgerRole != "learner" {
+			whole++
+		}
+	}
+	return whole == len(nodes)
+}
+
+func (n *nemesis) awaitStatus(ctx context.Context, good func(*api.Status) bool) bool {
+	for sleep(ctx, 5*retryPause) {
+		if status, err := n.operator.Status(ctx); err == nil && good(status) {
+			return true
+		}
+	}
+	return false
+}
+
+// replaceNode loses a node for good. Until its vote has moved, a restart of
+// others may rightly need an operator, so only a passing fault overlaps it.
+func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
+	if !n.settle(ctx) {
+		return false
+	}
+	voters := min(len(n.nodes)-1+len(n.nodes)%2, len(withRole(n.status.Load(), "leader", "voter")))
+	if !n.expect(ctx, "every node to be whole", func(s *api.Status) bool { return isWhole(s, n.nodes) }) {
+		return false
+	}
+	n.awaitReceipt(n.deadline)
+	e := history.Event{Op: history.Fault, Start: n.now(), Note: string(replace), Nodes: []string{lost}}
+	n.logf("%s %s", replace, lost)
+	_, err := n.rig.Apply(workload.Wipe, lost)
+	n.must(err)
+	n.nodes = slices.DeleteFunc(slices.Clone(n.nodes), func(node string) bool { return node == lost })
+	n.strike(ctx, n.pick(passing), n.aim()[:1], n.upTo(shortFault))
+	added, err := n.cluster.AddNode("")
+	if n.must(err); err != nil {
+		return false
+	}
+	n.must(n.cluster.Launch(added.Name))
+	n.nodes = append(slices.Clone(n.nodes), added.Name)
+	n.add(e)
+	recovered := n.settle(ctx) && n.expect(ctx, "the shards and the vote of "+lost+" to move", func(s *api.Status) bool {
+		return isWhole(s, n.nodes) && len(withRole(s, "leader", "voter")) >= voters
+	})
+	n.must(n.rig.Snapshot(added.Name))
+	return recovered
+}
+
+// expect records a stall unless the status is soon good.
+func (n *nemesis) expect(ctx context.Context, what string, good func(*api.Status) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, n.Patience)
+	defer cancel()
+	e := history.Event{Op: history.Stall, Start: n.now(), Note: what}
+	if n.awaitStatus(ctx, good) {
+		return true
+	}
+	n.add(e)
+	return false
+}
+
+// settle lets every fault heal, and reports whether the cluster then recovers.
+// Nodes that end by themselves are restarted, as a service manager would do.
+func (n *nemesis) settle(ctx context.Context) bool {
+	n.healing.Wait()
+	n.logf("calm")
+	ctx, cancel := context.WithCancel(ctx)
+	var reviver sync.WaitGroup
+	defer reviver.Wait()
+	defer cancel()
+	reviver.Go(func() {
+		for sleep(ctx, time.Second) {
+			n.must(n.rig.Revive())
+		}
+	})
+	return n.calm(ctx, n.nodes)
+}
+
+func (n *nemesis) recordExits() {
+	n.healing.Wait()
+	for _, exit := range n.rig.Exits() {
+		if !exit.Excused {
+			n.add(history.Event{Op: history.Exit, Nodes: []string{exit.Node}, Note: exit.Log})
+		}
+	}
+}
+
+// must ends the campaign if the rig could not do as it was told.
+func (n *nemesis) must(err error) {
+	if err != nil {
+		n.abort(err)
+	}
+}

@@ -1,0 +1,183 @@
+package campaign
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/history"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+const (
+	// A probe waits long enough for a paused node to wake and answer from the past.
+	probeLimit = 5 * time.Second
+	probeEvery = 25 * time.Millisecond
+	maxProbes  = 64
+)
+
+// probeNodes keeps asking single nodes, with no failover to hide a wrong answer.
+// A node that hangs does not slow the questions to the others.
+func (l *load) probeNodes(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	slots, random := make(chan struct{}, maxProbes), l.random(0, "probes")
+	for sleep(ctx, probeEvery) {
+		nodes := l.nodeNames()
+		e, ask := l.drawProbe(random, nodes[random.IntN(len(nodes))])
+		select {
+		case slots <- struct{}{}:
+			probes.Go(func() { l.call(ctx, probeLimit, e, ask); <-slots })
+		default:
+		}
+	}
+}
+
+type question = func(context.Context, *history.Event) error
+
+func (l *load) drawProbe(random *rand.Rand, node string) (history.Event, question) {
+	b, current := l.banks[0], round.Number(l.current.Load())
+	conn, shard := b.cluster.Conn(round.NodeName(node)), random.IntN(l.shards)
+	e := history.Event{Nodes: []string{node}, Round: max(l.terms.First, current-round.Number(random.IntN(2)))}
+	if random.IntN(4) == 0 {
+		e.Round = l.terms.First + round.Number(random.Uint64N(uint64(current-l.terms.First+1)))
+	}
+	switch draw := random.IntN(20); {
+	case draw < 7:
+		return l.askLatest(node)
+	case draw < 8:
+		return l.askStatus(node)
+	case draw < 14:
+		e.Op = history.Manifest
+		return e, func(ctx context.Context, e *history.Event) error {
+			signed, err := conn.Manifest(ctx, e.Round, 0)
+			if err != nil {
+				return err
+			}
+			m, err := signed.Verify(b.kit.Credentials, e.Round)
+			if err == nil {
+				noteManifest(e, m, signed.Bytes)
+			}
+			return err
+		}
+	case draw < 19:
+		e.Op, e.Shard = history.Shard, shard
+		return e, func(ctx context.Context, e *history.Event) error {
+			data, err := conn.Shard(ctx, e.Round, shard, api.Aggregate, nil)
+			if err == nil {
+				e.Hash = round.HashOf(data)
+			}
+			return err
+		}
+	}
+	e.Op = history.Pry
+	forSum := random.IntN(2) == 0
+	return e, func(ctx context.Context, e *history.Event) (err error) {
+		if forSum {
+			_, err = conn.Shard(ctx, e.Round, shard, api.Sum, nil)
+		} else {
+			_, err = conn.PeerFile(ctx, e.Round, shard, round.Hash{}, nil)
+		}
+		return err
+	}
+}
+
+func (l *load) askLatest(node string) (history.Event, question) {
+	return history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
+		info, err := l.banks[0].cluster.Conn(round.NodeName(node)).Round(ctx, 0)
+		if err == nil {
+			e.Round = info.Round
+		}
+		return err
+	}
+}
+
+// askStatus holds the status's latest round to the same promise as any other.
+func (l *load) askStatus(node string) (history.Event, question) {
+	return history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
+		status, err := l.operator.Conn(round.NodeName(node)).Status(ctx)
+		if err == nil {
+			e.Round = status.LatestPublished
+			l.status.Store(status)
+		}
+		return err
+	}
+}
+
+// awaitManifest returns once round n is published.
+func (l *load) awaitManifest(ctx context.Context, n round.Number) bool {
+	return history.OK == l.persist(ctx, history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) error {
+		p, err := l.operator.Await(ctx, n, time.Second)
+		if err == nil {
+			noteManifest(e, p.Manifest, p.Signed.Bytes)
+		}
+		return err
+	}).Outcome
+}
+
+// verify has the operator audit a published round, and two banks fetch it.
+func (l *load) verify(ctx context.Context, n round.Number) {
+	var readers sync.WaitGroup
+	for _, i := range l.random(n, "readers").Perm(len(l.banks))[:min(2, len(l.banks))] {
+		readers.Go(func() {
+			l.persist(ctx, history.Event{Op: history.Fetch, Round: n}, func(ctx context.Context, e *history.Event) error {
+				aggregate, err := l.banks[i].reader.Fetch(ctx, uint64(n), 0)
+				if err == nil {
+					noteManifest(e, aggregate.Manifest, aggregate.Manifest.Bytes())
+					e.MaxError = l.maxError(aggregate)
+				}
+				return err
+			})
+		})
+	}
+	l.persist(ctx, history.Event{Op: history.Audit, Round: n}, l.audit)
+	readers.Wait()
+}
+
+// audit works out the sum's fingerprint from its bytes, whatever the manifest says.
+func (l *load) audit(ctx context.Context, e *history.Event) error {
+	p, err := l.operator.Await(ctx, e.Round, 0)
+	if err != nil {
+		return err
+	}
+	noteManifest(e, p.Manifest, p.Signed.Bytes)
+	var mu sync.Mutex
+	err = l.operator.Download(ctx, p, api.Sum, func(shard int, sum []byte) error {
+		fingerprint, err := l.key.Params().SumFingerprint(p.Manifest.Span(shard).First, sum)
+		mu.Lock()
+		defer mu.Unlock()
+		e.Sum = l.key.Params().AddScaled(e.Sum, fingerprint, 1)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.operator.Audit(ctx, p)
+}
+
+// maxError compares every value with the float64 weighted average. JSON has no
+// NaN, so that, or an update that no bank made, counts as the largest error.
+func (l *load) maxError(a *client.Aggregate) (worst float64) {
+	sums, total := make([]float64, len(a.Values)), 0.0
+	for _, entry := range a.Manifest.Banks {
+		seed, ok := l.seeds.Load(*updateOf(entry))
+		if !ok {
+			return math.MaxFloat64
+		}
+		for i, v := range plaintext(l.key, seed.(uint64)) {
+			sums[i] += float64(entry.Weight) * float64(v)
+		}
+		total += float64(entry.Weight)
+	}
+	for i, v := range a.Values {
+		worst = max(worst, math.Abs(float64(v)-sums[i]/total))
+	}
+	if !(worst < math.MaxFloat64) {
+		return math.MaxFloat64
+	}
+	return worst
+}
