@@ -378,7 +378,7 @@ components:
         health: {$ref: '#/components/schemas/Health'}
     Health:
       type: object
-      required: [ledger_role, revision, unfinished, ingest_bytes, repairs, free_bytes, cpu_s, rss_bytes, peak_rss_bytes]
+      required: [ledger_role, revision, unfinished, ingest_bytes, fsyncs, repairs, free_bytes, cpu_s, rss_bytes, peak_rss_bytes]
       properties:
         problem: {type: string}
         ledger_role: {type: string, enum: [leader, voter, learner, waiting, none]}
@@ -388,6 +388,7 @@ components:
         unfinished: {type: integer}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
         ingest_bytes: {type: integer}
+        fsyncs: {type: integer}
         repairs: {type: integer}
         free_bytes: {type: integer}
         cpu_s: {type: number}

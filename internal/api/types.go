@@ -178,6 +178,7 @@ type Health struct {
 	// Lacking lists some receipted pieces that it could get from nowhere.
 	Lacking     []Lack  `json:"lacking,omitempty"`
 	IngestBytes int64   `json:"ingest_bytes"`
+	Fsyncs      int64   `json:"fsyncs"`
 	Repairs     int64   `json:"repairs"`
 	FreeBytes   int64   `json:"free_bytes"`
 	CPUSeconds  float64 `json:"cpu_s"`

@@ -26,9 +26,10 @@ const (
 	patience = 2 * time.Minute
 	// hopelessPatience is the wait for a round that is not expected to publish.
 	hopelessPatience = 5 * time.Second
-	// retirePatience is the wait for a round's pieces to be let go before the
-	// next opens. A round with a node down may not retire until that is replaced.
-	retirePatience = 30 * time.Second
+	// The wait for a round's pieces to be let go before the next opens grows with
+	// their size. It is bounded: with a node down, a round may never retire.
+	minRetireWait, maxRetireWait = 2 * time.Second, 30 * time.Second
+	retireBytesPerSecond         = 100e6
 )
 
 // faults is what a fault.Injector does for the run's own cluster, and a lookout
@@ -63,7 +64,7 @@ func newCoordinator(r *run, own *ownCluster) (*coordinator, error) {
 		return nil, err
 	}
 	c := &coordinator{run: r, own: own, hub: newHub(r.Share.Of), operator: remote.New(k, nil), board: newBoard(), addresses: k.Federation.Nodes}
-	c.monitor = &monitor{operator: c.operator, health: map[round.NodeName]api.Health{}}
+	c.monitor = &monitor{operator: c.operator, health: map[round.NodeName]api.Health{}, fsyncs: map[life]int64{}}
 	return c, nil
 }
 
@@ -162,7 +163,7 @@ func (c *coordinator) round(ctx context.Context, n int, number round.Number) (mo
 	if err := c.faults.BeginRound(n); err != nil {
 		return false, err
 	}
-	_, _, term := c.monitor.last()
+	before := c.monitor.usage()
 	r := &ClusterRound{Number: number}
 	defer func() { c.cluster.Rounds = append(c.cluster.Rounds, *r) }()
 	r.OpenedAt = c.open(ctx, number)
@@ -193,8 +194,7 @@ func (c *coordinator) round(ctx context.Context, n int, number round.Number) (mo
 		record.Rounds = append(record.Rounds, played[i])
 	}
 	c.monitor.look(ctx)
-	_, _, newTerm := c.monitor.last()
-	r.Elections, r.Doomed = newTerm-term, c.doomed(r.Placement)
+	r.Usage, r.Doomed = c.monitor.usage().since(before), c.doomed(r.Placement)
 	more = n < c.w.Rounds && publication != nil && r.Audit.Problem == ""
 	c.hub.answer(stepChecked, n, more)
 	return more, nil
@@ -203,7 +203,8 @@ func (c *coordinator) round(ctx context.Context, n int, number round.Number) (mo
 // settle gives the last round time to retire, so that the disks do not hold two.
 func (c *coordinator) settle(ctx context.Context, number round.Number) error {
 	var newest round.Number
-	c.monitor.until(ctx, retirePatience, func(s *api.Status) bool {
+	stored := workload.Seconds(transfer(int64(c.w.Federation.Banks)*updateBytes(c.params), retireBytesPerSecond))
+	c.monitor.until(ctx, min(minRetireWait+stored.Duration(), maxRetireWait), func(s *api.Status) bool {
 		newest = s.NewestRound
 		return newest >= number || s.Phase != round.Published
 	})

@@ -11,7 +11,7 @@ import (
 )
 
 func (c *coordinator) doomed(placement []round.ReplicaSet) string {
-	_, health, _ := c.monitor.last()
+	_, health := c.monitor.last()
 	return doomedBy(c.w, c.faults.Report().Strikes, health, placement)
 }
 

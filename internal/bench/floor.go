@@ -37,7 +37,7 @@ func (c *coordinator) measureFloor(ctx context.Context) error {
 		return nil
 	}
 	// The disks may not have room for the last round's pieces too.
-	c.monitor.until(ctx, retirePatience, func(s *api.Status) bool { return s.Phase != round.Published })
+	c.monitor.until(ctx, maxRetireWait, func(s *api.Status) bool { return s.Phase != round.Published })
 	servers, stop, err := c.floorServers()
 	if err != nil {
 		return err

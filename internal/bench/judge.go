@@ -344,6 +344,10 @@ func (t *trial) checkSafeguards() {
 		}
 		return ""
 	})
+	// A killed node takes its count with it.
+	if t.manifest != nil && len(t.w.Faults) == 0 && t.Usage.Fsyncs <= 0 {
+		t.fail(7, "the nodes report no fsync of a stored file")
+	}
 	if t.manifest != nil && len(t.Placement) != len(t.manifest.Shards) {
 		t.fail(7, "the replicas of %d of the %d shards are known", len(t.Placement), len(t.manifest.Shards))
 	}

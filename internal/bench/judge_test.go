@@ -77,6 +77,7 @@ var forgeries = []struct {
 	}},
 	{"check 6: bank-0001 had two uploads accepted", func(f forgery) { f.Banks[0].Attempts = slices.Repeat(f.Banks[0].Attempts, 2) }},
 	{"check 7: bank-0001 was answered without TLS", func(f forgery) { f.Banks[0].Plaintext = 1 }},
+	{"check 7: the nodes report no fsync", func(f forgery) { f.cluster.Usage.Fsyncs = 0 }},
 	{"check 7: shard 0 is on", func(f forgery) { f.cluster.Placement[0][0] = f.cluster.Placement[0][2] }},
 	{"check 8: the round had not published", func(f forgery) { f.cluster.Manifest = nil }},
 	{"check 8: the round could not be opened", func(f forgery) { *f.cluster = ClusterRound{Number: 1} }},

@@ -51,7 +51,7 @@ func (l *lookout) BeginRound(n int) error {
 	v := &vigil{lookout: l, n: n, before: map[round.NodeName]api.NodeStatus{}, blamed: map[round.NodeName]bool{}}
 	v.ctx, v.cancel = context.WithCancel(l.ctx)
 	v.progress.Store(&fault.Progress{})
-	status, _, _ := l.monitor.last()
+	status, _ := l.monitor.last()
 	for _, node := range status.Nodes {
 		if isFit(node) {
 			v.before[node.Name] = node
@@ -152,7 +152,7 @@ func (v *vigil) isDue(at workload.Trigger, number round.Number) bool {
 
 // aim names a fault's targets, from among the nodes that are fit.
 func (v *vigil) aim(index int, f workload.Fault, placement []round.ReplicaSet) (nodes []round.NodeName) {
-	status, health, _ := v.monitor.last()
+	status, health := v.monitor.last()
 	random := v.w.Rand("fault", index, v.n)
 	for _, i := range random.Perm(len(status.Nodes)) {
 		if node := status.Nodes[i]; isFit(node) && v.before[node.Name].Health != nil {
@@ -184,7 +184,7 @@ func (v *vigil) struck(action workload.Action, named []round.NodeName) (nodes []
 	if silences {
 		nodes = v.unreachable(named)
 	}
-	status, _, _ := v.monitor.last()
+	status, _ := v.monitor.last()
 	var ingested []int64
 	for _, now := range status.Nodes {
 		if before, ok := v.before[now.Name]; ok && now.Health != nil {

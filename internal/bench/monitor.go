@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/workload"
 )
 
 const (
@@ -27,6 +29,7 @@ type monitor struct {
 	status *api.Status
 	// health is the last that was heard of each node, however long ago.
 	health map[round.NodeName]api.Health
+	fsyncs map[life]int64
 	term   uint64
 }
 
@@ -44,6 +47,7 @@ func (m *monitor) look(ctx context.Context) (*api.Status, error) {
 	for _, n := range status.Nodes {
 		if h := n.Health; h != nil {
 			m.health[n.Name], m.term = *h, max(m.term, h.LedgerTerm)
+			m.fsyncs[life{string(n.Name), n.Incarnation}] = h.Fsyncs
 			m.reported.add(string(n.Name), n.Incarnation, h.CPUSeconds, h.PeakRSS)
 		}
 	}
@@ -51,10 +55,32 @@ func (m *monitor) look(ctx context.Context) (*api.Status, error) {
 }
 
 // last returns what is known without asking.
-func (m *monitor) last() (status *api.Status, health map[round.NodeName]api.Health, term uint64) {
+func (m *monitor) last() (*api.Status, map[round.NodeName]api.Health) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.status, maps.Clone(m.health), m.term
+	return m.status, maps.Clone(m.health)
+}
+
+// usage returns the totals so far.
+func (m *monitor) usage() (u Usage) {
+	u.CPUS, _ = m.reported.read()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	u.Elections = m.term
+	for _, count := range m.fsyncs {
+		u.Fsyncs += count
+	}
+	for _, h := range m.health {
+		free := float64(h.FreeBytes) / workload.MB
+		u.RSSMB, u.LedgerMB = max(u.RSSMB, float64(h.RSSBytes)/workload.MB), max(u.LedgerMB, float64(h.LedgerBytes)/workload.MB)
+		u.FreeMB = min(cmp.Or(u.FreeMB, free), free)
+	}
+	return u
+}
+
+func (u Usage) since(before Usage) Usage {
+	u.CPUS, u.Fsyncs, u.Elections = u.CPUS-before.CPUS, u.Fsyncs-before.Fsyncs, u.Elections-before.Elections
+	return u
 }
 
 // until looks until the status is as wanted, and reports false if patience runs out.

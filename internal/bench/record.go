@@ -159,11 +159,22 @@ type ClusterRound struct {
 	ManifestAt float64            `json:"manifest_at,omitempty"`
 	Placement  []round.ReplicaSet `json:"placement"`
 	Audit      Audit              `json:"audit"`
-	// Elections is by how much the ledger's term rose during the round.
-	Elections uint64 `json:"elections"`
+	Usage      Usage              `json:"usage"`
 	// Doomed says how faults took every copy of a piece, or a majority of the
 	// ledger, for good. Then the round need not publish.
 	Doomed string `json:"doomed,omitempty"`
+}
+
+// Usage is what the nodes say of themselves after a round.
+type Usage struct {
+	// These are what the round added, over all nodes.
+	CPUS      float64 `json:"node_cpu_s"`
+	Fsyncs    int64   `json:"node_fsyncs"`
+	Elections uint64  `json:"ledger_elections"`
+	// These are of the node that is worst off.
+	RSSMB    float64 `json:"node_rss_mb"`
+	FreeMB   float64 `json:"node_free_mb"`
+	LedgerMB float64 `json:"ledger_mb"`
 }
 
 // Audit is what the coordinator worked out from the unshrunk sum.

@@ -59,9 +59,9 @@ type RoundReport struct {
 	// ReceiptedMBS is the rate of receipted bytes in each rateWindowS since the opening.
 	ReceiptedMBS []float64 `json:"receipted_mb_s"`
 	// Unfinished counts the good uploads that had a piece acked and got no receipt.
-	Unfinished      int    `json:"unfinished_uploads"`
-	UnfinishedBytes int64  `json:"unfinished_bytes"`
-	Elections       uint64 `json:"ledger_elections"`
+	Unfinished      int   `json:"unfinished_uploads"`
+	UnfinishedBytes int64 `json:"unfinished_bytes"`
+	Usage
 
 	IdealCloseS     float64 `json:"ideal_close_s"`
 	CloseS          float64 `json:"close_s"`
@@ -124,7 +124,7 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 
 func (t *trial) measure() RoundReport {
 	r := RoundReport{
-		Round: t.Number, Published: t.manifest != nil, LeftOut: []string{}, Elections: t.Elections,
+		Round: t.Number, Published: t.manifest != nil, LeftOut: []string{}, Usage: t.Usage,
 		UpdateBytes: updateBytes(t.params), AggregateBytes: aggregateBytes(t.params),
 		Refusals: map[refusal.Code]int{}, WireRefusals: map[refusal.Code]int{},
 	}

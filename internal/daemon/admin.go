@@ -38,7 +38,7 @@ func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 // health adds what the aggregator cannot know: the voter and the process.
 func (d *daemon) health() *api.Health {
 	h := d.node.Health()
-	h.LedgerRole = voter.RoleNone
+	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
 	if d.voter != nil {
 		status := d.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes

@@ -45,6 +45,7 @@ const (
 // daemon is a running node.
 type daemon struct {
 	kit    *kit.Kit
+	disk   *store.Store
 	config kit.NodeConfig
 	log    *slog.Logger
 	voter  *voter.Voter // nil with an existing etcd cluster
@@ -82,7 +83,8 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 }
 
 func (d *daemon) makeNode() error {
-	disk, err := store.Open(filepath.Join(d.config.DataDir, storeDir), int64(cmp.Or(d.config.ReserveMB, defaultReserveMB))*1e6)
+	var err error
+	d.disk, err = store.Open(filepath.Join(d.config.DataDir, storeDir), int64(cmp.Or(d.config.ReserveMB, defaultReserveMB))*1e6)
 	if err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (d *daemon) makeNode() error {
 			Name: round.NodeName(c.Name), Zone: c.Zone, URL: c.URL, PeerURL: c.PeerURL,
 			LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
 		},
-		AckKey: ackKey, Ledger: d.ledger, Disk: disk, Peers: server.NewPeers(d.kit.Credentials, d.health),
+		AckKey: ackKey, Ledger: d.ledger, Disk: d.disk, Peers: server.NewPeers(d.kit.Credentials, d.health),
 		Workers: min(max(runtime.GOMAXPROCS(0), 2), maxWorkers), Log: d.log,
 	})
 	return nil

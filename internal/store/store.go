@@ -32,6 +32,7 @@ type Store struct {
 	root         string
 	reserveBytes int64
 	writingBytes atomic.Int64
+	fsyncs       atomic.Int64
 	folders      singleflight.Group
 }
 
@@ -104,6 +105,9 @@ func (s *Store) Put(name string, data []byte) error {
 	return nil
 }
 
+// Fsyncs counts the times that files' contents were synced since Open.
+func (s *Store) Fsyncs() int64 { return s.fsyncs.Load() }
+
 func (s *Store) write(path string, data []byte) error {
 	dir := filepath.Dir(path)
 	if err := s.makeFolder(dir); err != nil {
@@ -118,6 +122,7 @@ func (s *Store) write(path string, data []byte) error {
 		// A failed fsync is never retried: Linux marks the pages clean, and a
 		// second call would succeed with the data lost.
 		err = f.Sync()
+		s.fsyncs.Add(1)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)

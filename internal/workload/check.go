@@ -63,7 +63,7 @@ func (w *Workload) check() error {
 }
 
 func (g Group) check(p *problems, where string, w *Workload) {
-	p.need(g.Count >= 0 && g.Count <= w.Federation.Banks, "%scount must be from 0 to the number of banks", where)
+	p.need(g.Count >= 1 && g.Count <= w.Federation.Banks, "%scount must be from 1 to the number of banks", where)
 	oneOf(p, where+"pick", g.Pick, Random, Heaviest, Lightest)
 	oneOf(p, where+"behaviour", g.Behaviour, Behaviours...)
 	p.need(g.LinkMBs == nil || within(*g.LinkMBs, 0, math.MaxFloat32), "%slink_mb_s must not be negative", where)
@@ -71,7 +71,7 @@ func (g Group) check(p *problems, where string, w *Workload) {
 	p.need(within(*g.Fraction, 0, 1), "%sfraction must be from 0 to 1", where)
 	p.need(within(*g.Times, 0, 1e6), "%stimes must be from 0 to a million", where)
 	p.need(g.Behaviour != Duplicate || *g.Times == math.Trunc(*g.Times), "%stimes must be a whole number", where)
-	g.Rounds.check(p, where, w)
+	g.Rounds.check(p, where)
 }
 
 func (f Fault) check(p *problems, where string, w *Workload) {
@@ -83,11 +83,12 @@ func (f Fault) check(p *problems, where string, w *Workload) {
 	p.need(f.For == nil || within(*f.For, 0, maxSeconds), "%sfor_s must not be negative", where)
 	destroys := f.Action == Wipe || f.Action == Rollback || f.Action == Bitrot
 	p.need(!destroys || f.Target != All, "%snothing could survive a %s of all nodes; choose another target", where, f.Action)
-	f.Rounds.check(p, where, w)
+	f.Rounds.check(p, where)
 }
 
-func (l RoundList) check(p *problems, where string, w *Workload) {
+// check allows rounds beyond the last, so that a run is shortened by changing one line.
+func (l RoundList) check(p *problems, where string) {
 	for _, n := range l {
-		p.need(n >= 1 && n <= w.Rounds, "%srounds names round %d, but the run has rounds 1 to %d", where, n, w.Rounds)
+		p.need(n >= 1, "%srounds names round %d, but rounds count from 1", where, n)
 	}
 }

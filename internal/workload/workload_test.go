@@ -46,7 +46,7 @@ func TestRefusals(t *testing.T) {
 		"[[group]]\ncount = 1\nbehaviour = 'rude'":                   "behaviour",
 		"[[group]]\ncount = 1\nbehaviour = 'slow'\nspeed = 1":        "unknown key",
 		"[[group]]\ncount = 1\nbehaviour = 'stall'\nfraction = 2":    "fraction",
-		"[[group]]\ncount = 1\nbehaviour = 'slow'\nrounds = [3]":     "round 3",
+		"[[group]]\ncount = 1\nbehaviour = 'slow'\nrounds = [0]":     "round 0",
 		strings.Repeat("[[group]]\ncount=60\nbehaviour='slow'\n", 2): "do not overlap",
 		fault:                                     "fault 1: at",
 		fault + "at = 'bytes:50'":                 "bytes:50%",
