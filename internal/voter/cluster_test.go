@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -26,6 +28,8 @@ import (
 
 // patience bounds every wait for something that must happen.
 const patience = 90 * time.Second
+
+var showLogs = flag.Bool("logs", false, "show the nodes' log even if the test passes")
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -57,6 +61,7 @@ type process struct {
 	stdin  io.Closer
 	addrs  addresses
 	exited chan struct{}
+	doomed atomic.Bool // it is expected to end by itself
 }
 
 // newCluster deals certificates and starts nothing.
@@ -114,7 +119,7 @@ func (c *cluster) end() {
 	if bytes.Contains(log, []byte("DATA RACE")) {
 		c.t.Error("a node had a data race")
 	}
-	if c.t.Failed() {
+	if c.t.Failed() || *showLogs {
 		c.t.Logf("the nodes' log:\n%s", log)
 	}
 }
@@ -180,7 +185,7 @@ func (n *node) start() {
 	n.swap(p)
 	go func() {
 		defer close(p.exited)
-		if err := p.cmd.Wait(); n.current() == p {
+		if err := p.cmd.Wait(); n.current() == p && !p.doomed.Load() {
 			t.Errorf("%v ended by itself: %v", n, err)
 		}
 	}()
@@ -205,7 +210,7 @@ func kill(nodes ...*node) {
 func (n *node) close() {
 	n.c.note("close %v", n)
 	p := n.current()
-	n.swap(&process{cmd: p.cmd, addrs: p.addrs, exited: p.exited})
+	p.doomed.Store(true)
 	p.stdin.Close()
 	select {
 	case <-p.exited:
@@ -300,6 +305,8 @@ func (n *node) call(c call) (out outcome, err error) {
 	err = n.post("/call", c.Timeout+time.Second, c, &out)
 	return out, err
 }
+
+func (n *node) churn(c churn) error { return n.post("/churn", c.Timeout+time.Second, c, new(bool)) }
 
 // announce gives every running node the node list, as the ledger would.
 func (c *cluster) announce(down, draining []*node) {

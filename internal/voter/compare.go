@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 // report is what a node tells its peers about its part in the ledger.
@@ -14,6 +17,9 @@ type report struct {
 	Seat     uint64 // its member's ID, once that member has caught up
 	Leader   string // whom its running member follows, perhaps itself
 	Override bool   // an operator has told it to go on without missing voters
+
+	SyncTime time.Duration     // how long its disk has lately taken to sync
+	Digest   mvcc.KeyValueHash // of its database, at the last compaction
 
 	// Log is absent unless asked for, and from a voter that has a leader: that
 	// leader may still be counting what the asker acknowledged before it restarted.
@@ -39,11 +45,15 @@ type comparison struct {
 func compare(own report, others []report) comparison {
 	c := comparison{newest: own}
 	witness := own
+	var silent, led, odd []string
 	heard := map[string]report{}
 	for _, r := range append([]report{own}, others...) {
 		heard[r.Name] = r
 		if r.Roster.At.after(witness.Roster.At) {
 			witness = r
+		}
+		if r.Leader == r.Name {
+			led = append(led, r.Name)
 		}
 		if r.Log == nil {
 			continue
@@ -59,7 +69,6 @@ func compare(own report, others []report) comparison {
 	if outdated {
 		voters = witness.Roster.Seats.voters()
 	}
-	var silent, led, odd []string
 	for _, s := range voters {
 		switch r, ok := heard[s.Name]; {
 		case !ok:

@@ -19,6 +19,8 @@ const (
 	foundersFile = "founders.json" // left by Init
 	overrideFile = "override"      // left by Override
 	rosterFile   = "voters.json"
+	nodesFile    = "nodes.json"
+	pulseFile    = "pulse" // synced every second, to time the disk
 	ballastFile  = "ballast"
 	scratchDir   = "scratch" // a log being built; never read after a restart
 	logPrefix    = "log-"    // etcd's data folders, numbered; the highest counts
@@ -61,7 +63,7 @@ func Init(dir string, founders []Peer) error {
 
 // open prepares the folder, and consumes the operator's override.
 func (d disk) open() (override bool, err error) {
-	if err := d.create(); err != nil {
+	if err := cmp.Or(d.create(), os.RemoveAll(d.path(scratchDir))); err != nil {
 		return false, err
 	}
 	err = os.Remove(d.path(overrideFile))
@@ -207,15 +209,17 @@ func (d disk) removeLogs(keep string) error {
 	return err
 }
 
-// roster is only a hint, so a missing or damaged file is an empty one.
-func (d disk) roster() roster {
-	var r roster
-	data, err := os.ReadFile(d.path(rosterFile))
-	if err != nil || json.Unmarshal(data, &r) != nil {
-		return roster{}
+// readHint treats a missing or damaged file as an empty one.
+func readHint[T any](d disk, name string) T {
+	var hint, none T
+	data, err := os.ReadFile(d.path(name))
+	if err != nil || json.Unmarshal(data, &hint) != nil {
+		return none
 	}
-	return r
+	return hint
 }
+
+func (d disk) roster() roster { return readHint[roster](d, rosterFile) }
 
 func (d disk) saveRoster(r roster) error { return d.writeJSON(rosterFile, r) }
 

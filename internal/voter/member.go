@@ -35,12 +35,13 @@ const (
 
 // member is etcd while it runs in this process.
 type member struct {
-	srv     *etcdserver.EtcdServer
-	raft    http.Handler
-	dir     string
-	began   *stored
-	serving atomic.Bool // it has caught up with a leader, and answers clients
-	dbBytes atomic.Int64
+	srv      *etcdserver.EtcdServer
+	raft     http.Handler
+	dir      string
+	began    *stored
+	serving  atomic.Bool // it has caught up with a leader, and answers clients
+	dbBytes  atomic.Int64
+	syncTime atomic.Int64 // a time.Duration
 }
 
 func (v *Voter) etcdConfig(dir string) (config.ServerConfig, error) {
@@ -79,6 +80,7 @@ func (v *Voter) serve(ctx context.Context) error {
 	users.Go(func() { v.serveClients(ctx, m) })
 	users.Go(func() { v.steer(ctx, m) })
 	users.Go(func() { v.tidy(ctx, m) })
+	users.Go(func() { m.timeDisk(ctx, v.disk.path(pulseFile)) })
 	release := sync.OnceFunc(func() {
 		cancel()
 		users.Wait()
@@ -193,6 +195,10 @@ func (m *member) describe(r *report, withLog bool) error {
 	if m.serving.Load() {
 		r.Seat = m.id()
 	}
+	r.SyncTime = time.Duration(m.syncTime.Load())
+	if digests := m.srv.KV().HashStorage().Hashes(); len(digests) > 0 {
+		r.Digest = digests[len(digests)-1]
+	}
 	r.Leader, r.Log = m.leaderName(), nil
 	if !withLog || m.leads() || m.srv.Lead() != 0 && m.votes() {
 		return nil
@@ -218,9 +224,9 @@ func (m *member) snapshot() backend.Snapshot {
 	return m.srv.Backend().Snapshot()
 }
 
-// handOver offers leadership to each other voter in turn.
-func (m *member) handOver() {
-	for _, s := range m.roster().Seats.voters() {
+// handOver offers leadership to each of the candidates in turn.
+func (m *member) handOver(candidates seats) {
+	for _, s := range candidates.voters() {
 		if s.ID == m.id() || !m.leads() {
 			continue
 		}

@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // fewestVoters is how far the ledger shrinks when no spare node can take a
@@ -55,10 +56,11 @@ const (
 	add       moveKind = "add a learner"
 	promote   moveKind = "promote"
 	remove    moveKind = "remove"
+	handOver  moveKind = "hand over leadership"
 	readdress moveKind = "change the address"
 )
 
-// move is one change of membership.
+// move is one change of membership or of leader.
 type move struct {
 	kind moveKind
 	seat seat
@@ -69,8 +71,8 @@ type situation struct {
 	leader  string
 	seats   seats
 	nodes   []Node
-	live    map[string]bool // members seen just now, caught up and following the leader
-	shunned map[string]bool // nodes that lately failed to take up a seat
+	live    map[string]report // members seen just now, caught up and following the leader
+	shunned map[string]bool   // nodes that lately failed to take up a seat
 }
 
 func (s situation) node(name string) (Node, bool) {
@@ -84,12 +86,71 @@ func (s situation) node(name string) (Node, bool) {
 // just after the ledger itself was out, every node looks down.
 func (s situation) fit(name string) bool {
 	n, listed := s.node(name)
-	return listed && !n.Draining && (!n.Down || s.live[name])
+	return listed && !n.Draining && (!n.Down || s.isLive(name))
 }
 
-// nextMove returns one step towards the wanted voters. A replacement is added
-// and promoted before the voter that it replaces is removed.
+func (s situation) isLive(name string) bool {
+	_, ok := s.live[name]
+	return ok
+}
+
+// nextMove returns the one thing to do now, if any.
 func (s situation) nextMove() move {
+	next := s.evictDamaged()
+	if next.kind == stay {
+		next = s.placeVotes()
+	}
+	leaving := next.kind == remove && next.seat.Name == s.leader // its successor removes it
+	if heir, ok := s.heir(); ok && (leaving || next.kind == stay && s.slowerThan(heir)) {
+		return move{handOver, heir}
+	}
+	if leaving {
+		return move{}
+	}
+	return next
+}
+
+// heir is the live voter best placed to lead: one that is staying, with the fastest disk.
+func (s situation) heir() (seat, bool) {
+	others := slices.DeleteFunc(s.seats.voters(), func(c seat) bool { return c.Name == s.leader || !s.isLive(c.Name) })
+	if staying := slices.DeleteFunc(slices.Clone(others), func(c seat) bool { return !s.fit(c.Name) }); len(staying) > 0 {
+		others = staying
+	}
+	if len(others) == 0 {
+		return seat{}, false
+	}
+	return slices.MinFunc(others, func(a, b seat) int { return cmp.Compare(s.live[a.Name].SyncTime, s.live[b.Name].SyncTime) }), true
+}
+
+// slowerThan reports whether the leader's disk is holding the ledger back. Every
+// write waits for the leader's fsync, and for only the faster of the others'.
+func (s situation) slowerThan(heir seat) bool {
+	const slow, factor = 150 * time.Millisecond, 5
+	own, other := s.live[s.leader].SyncTime, s.live[heir.Name].SyncTime
+	return own > slow && other > 0 && own > factor*other && s.fit(heir.Name)
+}
+
+// evictDamaged removes a member whose database differs from that of a majority.
+// If the node gets a seat again, it starts from a fresh copy.
+func (s situation) evictDamaged() move {
+	for _, seat := range s.seats {
+		own := s.live[seat.Name].Digest
+		against := map[uint32]int{}
+		for _, r := range s.live {
+			if d := r.Digest; own.Revision > 0 && d.Revision == own.Revision && d.CompactRevision == own.CompactRevision && d.Hash != own.Hash {
+				against[d.Hash]++
+				if against[d.Hash] > len(s.seats)/2 && s.canLose(seat) {
+					return move{remove, seat}
+				}
+			}
+		}
+	}
+	return move{}
+}
+
+// placeVotes returns one step towards the wanted voters. A replacement is added
+// and promoted before the voter that it replaces is removed.
+func (s situation) placeVotes() move {
 	var keep []Peer
 	var unfit seats
 	for _, seat := range s.seats {
@@ -100,7 +161,7 @@ func (s situation) nextMove() move {
 			return move{readdress, seat}
 		case seat.Learner && (!s.fit(seat.Name) || s.shunned[seat.Name]):
 			return move{remove, seat}
-		case seat.Learner && s.live[seat.Name]:
+		case seat.Learner && s.isLive(seat.Name):
 			return move{promote, seat}
 		case seat.Learner:
 			return move{}
@@ -154,7 +215,7 @@ func (s situation) spares() (spares []Peer, wanted int) {
 func (s situation) mostCrowded(voters []Peer) Peer {
 	rank := func(p Peer) int {
 		switch {
-		case !s.live[p.Name]:
+		case !s.isLive(p.Name):
 			return 2
 		case p.Name != s.leader:
 			return 1
@@ -174,7 +235,7 @@ func (s situation) canLose(leaving seat) bool {
 			continue
 		}
 		left++
-		if s.live[seat.Name] {
+		if s.isLive(seat.Name) {
 			live++
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 )
 
 // nodeEnv makes the test binary a node, with the Config that it holds.
@@ -65,6 +66,7 @@ func runNode(config string) error {
 	http.Handle("/status", handle(func(struct{}) (Status, error) { return v.Status(), nil }))
 	http.Handle("/nodes", handle(func(nodes []Node) (bool, error) { v.SetNodes(nodes); return true, nil }))
 	http.Handle("/call", handle(func(c call) (outcome, error) { return c.run(v.Conn()) }))
+	http.Handle("/churn", handle(func(c churn) (bool, error) { return true, c.run(v.Conn()) }))
 	go http.Serve(control, nil)
 	json.NewEncoder(os.Stdout).Encode(addresses{cfg.ListenClient, cfg.ListenPeer, control.Addr().String()})
 
@@ -145,4 +147,37 @@ func (c call) run(conn *Conn) (out outcome, err error) {
 		return nil
 	})
 	return out, err
+}
+
+// churn creates keys and then deletes them, as a round does. With no bytes it
+// only makes the log longer, and changes nothing.
+type churn struct {
+	Keys, Bytes int
+	Prefix      string
+	Keep        bool
+	Timeout     time.Duration
+}
+
+func (c churn) run(conn *Conn) error {
+	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	defer cancel()
+	do := func(op clientv3.Op) error {
+		return conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			_, err := client.Do(ctx, op)
+			return err
+		})
+	}
+	var writers errgroup.Group
+	writers.SetLimit(100)
+	for i := range c.Keys {
+		op := clientv3.OpDelete("absent")
+		if c.Bytes > 0 {
+			op = clientv3.OpPut(fmt.Sprint("round/", c.Prefix, i), strings.Repeat("r", c.Bytes))
+		}
+		writers.Go(func() error { return do(op) })
+	}
+	if err := writers.Wait(); err != nil || c.Keep {
+		return err
+	}
+	return do(clientv3.OpDelete("round/"+c.Prefix, clientv3.WithPrefix()))
 }

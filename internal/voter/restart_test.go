@@ -217,3 +217,51 @@ func TestOverride(t *testing.T) {
 	c.await("the missing voter knows that it has no vote", func() bool { return missing.status().Role == RoleNone })
 	c.verify(c.nodes...)
 }
+
+func TestFarBehindVoterCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.leader()
+	behind := c.without(leader)[0]
+	c.isolate(behind)
+	c.write(leader)
+	must(t, leader.churn(churn{Keys: 8000, Timeout: patience}))
+	c.heal()
+	c.verify(behind)
+	kill(c.nodes...)
+	start(c.nodes...)
+	c.verify(c.nodes...)
+}
+
+// etcd's database has no checksums, so only the other voters can tell.
+func TestRottenValueIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.write(c.nodes[0])
+	must(t, c.nodes[0].churn(churn{Keys: 1, Prefix: "kept/", Bytes: 100, Keep: true, Timeout: patience}))
+	sound, rotten := bytes.Repeat([]byte("r"), 100), bytes.Repeat([]byte("?"), 100)
+	database := func() (path string, data []byte) {
+		d := disk(c.nodes[0].cfg.Dir)
+		path = dbPath(d.dataDir(d.generation()))
+		data, _ = os.ReadFile(path)
+		return path, data
+	}
+	c.await("the value is on disk", func() bool { _, data := database(); return bytes.Contains(data, sound) })
+	path, data := database()
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	defer f.Close()
+	for at := 0; bytes.Contains(data[at:], sound); at += len(sound) {
+		at += bytes.Index(data[at:], sound)
+		_, err = f.WriteAt(rotten, int64(at))
+		must(t, err)
+	}
+	c.announce(nil, nil)
+	must(t, c.nodes[1].churn(churn{Keys: keptRevisions + 100, Prefix: "later/", Bytes: 1, Timeout: patience})) // brings on a compaction
+	c.await("it has a sound copy", func() bool {
+		now, data := database()
+		return bytes.Contains(data, sound) && (now != path || !bytes.Contains(data, rotten))
+	})
+	c.awaitVoters(c.nodes...)
+	c.verify(c.nodes...)
+}

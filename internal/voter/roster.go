@@ -162,7 +162,7 @@ func (v *Voter) others(extra seats) []Peer {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	byName := map[string]Peer{}
-	for _, p := range v.cfg.Seeds {
+	for _, p := range slices.Concat(v.cfg.Seeds, v.remembered) {
 		byName[p.Name] = p
 	}
 	for _, s := range slices.Concat(extra, v.roster.Seats) {
@@ -173,6 +173,31 @@ func (v *Voter) others(extra seats) []Peer {
 	}
 	delete(byName, v.cfg.Self.Name)
 	return slices.Collect(maps.Values(byName))
+}
+
+// rememberNodes saves the node list, so that after a restart the node can ask
+// nodes that joined after its kit was dealt.
+func (v *Voter) rememberNodes(ctx context.Context) {
+	for saved := v.remembered; sleep(ctx, time.Second); {
+		var peers []Peer
+		for _, n := range v.nodeList() {
+			peers = append(peers, n.Peer)
+		}
+		slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.Name, b.Name) })
+		if len(peers) == 0 || slices.Equal(peers, saved) {
+			continue
+		}
+		if err := v.disk.writeJSON(nodesFile, peers); err != nil {
+			v.log.Warn("could not save the list of nodes", "error", err)
+		}
+		saved = peers
+	}
+}
+
+func (v *Voter) nodeList() []Node {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.nodes
 }
 
 // followRoster keeps the roster fresh. A member in touch with the leader has it

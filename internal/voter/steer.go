@@ -26,9 +26,7 @@ type helm struct {
 func (v *Voter) steer(ctx context.Context, m *member) {
 	var h *helm
 	for sleep(ctx, steerEvery) {
-		v.mu.Lock()
-		nodes := v.nodes
-		v.mu.Unlock()
+		nodes := v.nodeList()
 		if !m.leads() || len(nodes) == 0 {
 			h = nil
 			continue
@@ -40,7 +38,7 @@ func (v *Voter) steer(ctx context.Context, m *member) {
 		if !h.observe(&s, time.Now()) {
 			continue
 		}
-		s.live = v.liveMembers(ctx, s.seats)
+		s.live = v.liveMembers(ctx, m, s.seats)
 		if next := s.nextMove(); next.kind != stay {
 			if err := v.apply(ctx, m, s, next); err != nil && ctx.Err() == nil {
 				v.log.Warn("could not move a ledger vote", "move", next.kind, "node", next.seat.Name, "error", err)
@@ -81,17 +79,21 @@ func (h *helm) observe(s *situation, now time.Time) bool {
 	return settled
 }
 
-func (v *Voter) liveMembers(ctx context.Context, ss seats) map[string]bool {
-	self := v.cfg.Self.Name
+// liveMembers returns the reports of the members that follow this one, and its own.
+func (v *Voter) liveMembers(ctx context.Context, m *member, ss seats) map[string]report {
+	own := report{Name: v.cfg.Self.Name}
 	var peers []Peer
 	for _, s := range ss {
-		if s.Name != self {
+		if s.Name != own.Name {
 			peers = append(peers, s.peer())
 		}
 	}
-	live := map[string]bool{self: true}
+	_ = m.describe(&own, false) // only reading the log can fail
+	live := map[string]report{own.Name: own}
 	for _, r := range v.survey(ctx, peers, false) {
-		live[r.Name] = r.Leader == self && ss.index(r.Seat) >= 0
+		if r.Leader == own.Name && ss.index(r.Seat) >= 0 {
+			live[r.Name] = r
+		}
 	}
 	return live
 }
@@ -105,11 +107,9 @@ func (v *Voter) apply(ctx context.Context, m *member, s situation, next move) er
 	if err != nil || !m.leads() || !slices.Equal(m.roster().Seats, s.seats) {
 		return err
 	}
-	if next.kind == remove && next.seat.ID == m.id() {
-		m.handOver() // the next leader removes this one
-		return nil
-	}
 	switch next.kind {
+	case handOver:
+		m.handOver(seats{next.seat})
 	case add:
 		n, _ := s.node(next.seat.Name)
 		learner := newSeat(n.Peer)

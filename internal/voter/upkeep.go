@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -92,6 +94,22 @@ func (m *member) clearAlarms(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// timeDisk keeps syncTime at the median of the last few syncs.
+func (m *member) timeDisk(ctx context.Context, path string) {
+	const samples = 5
+	var recent []time.Duration
+	for sleep(ctx, time.Second) {
+		began := time.Now()
+		if writeFile(path, strings.NewReader("\n")) != nil {
+			continue
+		}
+		if recent = append(recent, time.Since(began)); len(recent) >= samples {
+			m.syncTime.Store(int64(slices.Sorted(slices.Values(recent))[samples/2]))
+			recent = recent[1:]
+		}
+	}
 }
 
 // keepBallast holds disk space in reserve on a node with a seat, and gives it

@@ -103,6 +103,9 @@ type Voter struct {
 	// saving orders writes of the roster file.
 	saving sync.Mutex
 
+	// remembered is the node list as the last run left it.
+	remembered []Peer
+
 	mu       sync.Mutex
 	member   *member // etcd, while it runs
 	stored   *stored // the log on disk, while etcd does not run; nil until read
@@ -138,6 +141,7 @@ func Start(cfg Config) (*Voter, error) {
 		return nil, fmt.Errorf("listening for ledger clients: %w", err)
 	}
 	v.roster = v.disk.roster()
+	v.remembered = readHint[[]Peer](v.disk, nodesFile)
 	v.asker = newAsker(clientTLS)
 	v.conn = newConn(clientTLS)
 	v.pointConn(v.roster)
@@ -153,6 +157,7 @@ func Start(cfg Config) (*Voter, error) {
 		var wg sync.WaitGroup
 		wg.Go(func() { v.run(ctx) })
 		wg.Go(func() { v.followRoster(ctx) })
+		wg.Go(func() { v.rememberNodes(ctx) })
 		wg.Go(func() { v.keepBallast(ctx) })
 		wg.Wait()
 	}()
@@ -203,8 +208,8 @@ func (v *Voter) Failed() <-chan error { return v.failed }
 func (v *Voter) Close() error {
 	var err error
 	v.closeOnce.Do(func() {
-		if m := v.running(); m != nil {
-			m.handOver()
+		if m := v.running(); m != nil && !v.isBroken() {
+			m.handOver(m.roster().Seats)
 		}
 		v.stop()
 		err = errors.Join(v.conn.Close(), v.server.Close(), v.door.Close())
@@ -222,6 +227,15 @@ func (v *Voter) fail(err error) {
 		v.failed <- err
 		close(v.broken)
 	})
+}
+
+func (v *Voter) isBroken() bool {
+	select {
+	case <-v.broken:
+		return true
+	default:
+		return false
+	}
 }
 
 func (v *Voter) running() *member {
