@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,7 +25,10 @@ const (
 	firstAttempt   = time.Second // doubled after each timeout
 	longestAttempt = 32 * time.Second
 	retryPause     = 100 * time.Millisecond
-	keepaliveTime  = 10 * time.Second // the least that gRPC allows
+	// patientFailures is how many times a call fails before another member is
+	// tried even though this one answers probes.
+	patientFailures = 4
+	keepaliveTime   = 10 * time.Second // the least that gRPC allows
 )
 
 // ErrClosed is returned by Do once the connection is closed.
@@ -33,11 +37,12 @@ var ErrClosed = errors.New("the connection to the ledger is closed")
 // Conn is a connection to the ledger. It uses one member at a time, and leaves
 // it only for one that is seen to work when this one does not.
 type Conn struct {
-	tls     *tls.Config
-	life    context.Context
-	stop    context.CancelFunc
-	done    chan struct{}
-	trouble chan struct{} // asks for a probe now
+	tls        *tls.Config
+	life       context.Context
+	stop       context.CancelFunc
+	done       chan struct{}
+	trouble    chan struct{}                   // asks for a probe now
+	distrusted atomic.Pointer[context.Context] // a spell during which a call kept failing
 
 	mu        sync.Mutex
 	endpoints []*endpoint // the preferred one first
@@ -155,7 +160,7 @@ func (c *Conn) newSpell() {
 // error that is not about reaching the ledger, or ctx ends. A failed attempt may
 // have taken effect, so f must be safe to repeat.
 func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.Client) error) error {
-	for limit := firstAttempt; ; {
+	for limit, failures := firstAttempt, 1; ; failures++ {
 		c.mu.Lock()
 		e, spell := c.current, c.spell
 		c.mu.Unlock()
@@ -170,6 +175,9 @@ func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.C
 		cancel()
 		if err == nil || !transient(err) {
 			return err
+		}
+		if failures%patientFailures == 0 {
+			c.distrusted.Store(&spell)
 		}
 		signal(c.trouble)
 		if errors.Is(cut, context.DeadlineExceeded) {

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 )
@@ -64,6 +65,7 @@ func (v *Voter) etcdConfig(dir string) (config.ServerConfig, error) {
 		MaxRequestBytes: maxRequestBytes, MaxTxnOps: maxTxnOps, MaxConcurrentStreams: math.MaxUint32,
 
 		Logger: v.zap, WarningApplyDuration: time.Second, WarningUnaryRequestDuration: 5 * time.Second,
+		BcryptCost:        uint(bcrypt.DefaultCost), // unused, but etcd warns without it
 		V2Deprecation:     config.V2DeprDefault,
 		ServerFeatureGate: features.NewDefaultServerFeatureGate(v.cfg.Self.Name, v.zap),
 	}, err
@@ -81,6 +83,7 @@ func (v *Voter) serve(ctx context.Context) error {
 	users.Go(func() { v.steer(ctx, m) })
 	users.Go(func() { v.tidy(ctx, m) })
 	users.Go(func() { m.timeDisk(ctx, v.disk.path(pulseFile)) })
+	users.Go(func() { m.nudge(ctx) })
 	release := sync.OnceFunc(func() {
 		cancel()
 		users.Wait()
@@ -127,13 +130,7 @@ func (v *Voter) startMember() (*member, error) {
 
 // serveClients opens the client port once the member has caught up with a leader.
 func (v *Voter) serveClients(ctx context.Context, m *member) {
-	for {
-		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		_, err := m.srv.MemberList(attempt, &pb.MemberListRequest{Linearizable: true})
-		cancel()
-		if err == nil {
-			break
-		}
+	for m.srv.Lead() == 0 || m.sync(ctx) != nil {
 		if !sleep(ctx, heartbeat/10) {
 			return
 		}
@@ -214,6 +211,11 @@ func (m *member) barrier(ctx context.Context) error {
 	if _, err := m.srv.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET}); err != nil {
 		return err
 	}
+	return m.sync(ctx)
+}
+
+// sync returns once the member has applied all that was committed before the call.
+func (m *member) sync(ctx context.Context) error {
 	_, err := m.srv.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	return err
 }

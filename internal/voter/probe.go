@@ -13,8 +13,9 @@ const (
 	probeTimeout = time.Second
 	// headStart favours the current member when all are probed.
 	headStart = 50 * time.Millisecond
-	// homeEvery is how often a connection tries to return to its preferred member.
-	homeEvery = 5 * time.Second
+	// wanderEvery is how often a connection may leave a member that answers
+	// probes: for its preferred one, or because calls keep failing.
+	wanderEvery = 5 * time.Second
 )
 
 // monitor chooses the member to use. Its probe is a linearizable read, which
@@ -22,7 +23,7 @@ const (
 // answer. When none can, as under overload, the connection stays where it is.
 func (c *Conn) monitor() {
 	defer close(c.done)
-	healthy, triedHome := true, time.Now()
+	healthy, wandered := true, time.Now()
 	for sleep(c.life, retryPause/2) {
 		if healthy {
 			select {
@@ -38,11 +39,21 @@ func (c *Conn) monitor() {
 			continue
 		}
 		healthy = healthy && c.race(current, nil, probeTimeout) || c.race(current, all, 2*probeTimeout)
-		if healthy && current != all[0] && time.Since(triedHome) > homeEvery {
-			triedHome = time.Now()
+		if !healthy || time.Since(wandered) < wanderEvery {
+			continue
+		}
+		if spell := c.distrusted.Swap(nil); spell != nil && (*spell).Err() == nil {
+			wandered = time.Now()
+			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), probeTimeout/2)
+		} else if current != all[0] {
+			wandered = time.Now()
 			c.race(all[0], nil, probeTimeout/4)
 		}
 	}
+}
+
+func without(all []*endpoint, e *endpoint) []*endpoint {
+	return slices.DeleteFunc(slices.Clone(all), func(each *endpoint) bool { return each == e })
 }
 
 // race probes first and, a moment later, the rest. It settles on whichever
@@ -90,7 +101,7 @@ func (c *Conn) settle(e *endpoint, term uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case !slices.Contains(c.endpoints, e):
+	case !slices.Contains(c.endpoints, e): // it has lost its vote meanwhile
 	case e != c.current:
 		c.moveTo(e)
 	case term != c.term && c.term != 0:

@@ -96,6 +96,17 @@ func (m *member) clearAlarms(ctx context.Context) error {
 	return nil
 }
 
+// nudge makes the leader of an idle ledger commit an empty entry every second.
+// After taking the leader's snapshot, etcd 3.7 believes itself far behind and
+// refuses all writes, until it has applied one more entry.
+func (m *member) nudge(ctx context.Context) {
+	for applied := uint64(0); sleep(ctx, time.Second); applied = m.srv.AppliedIndex() {
+		if m.leads() && m.srv.AppliedIndex() == applied {
+			_ = m.barrier(ctx) // the next second brings another
+		}
+	}
+}
+
 // timeDisk keeps syncTime at the median of the last few syncs.
 func (m *member) timeDisk(ctx context.Context, path string) {
 	const samples = 5

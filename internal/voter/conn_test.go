@@ -1,0 +1,81 @@
+//go:build unix
+
+package voter
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+func TestDial(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	byURL := map[string]*node{}
+	var urls []string
+	for _, n := range c.nodes {
+		byURL[n.cfg.Self.ClientURL], urls = n, append(urls, n.cfg.Self.ClientURL)
+	}
+	kit := c.nodes[0].cfg
+	conn, err := Dial(urls, kit.CertFile, kit.KeyFile, kit.CAFile)
+	must(t, err)
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	put := func(ctx context.Context, client *clientv3.Client) error {
+		_, err := client.Put(ctx, "key", "value")
+		return err
+	}
+	must(t, conn.Do(ctx, put))
+
+	refusal, calls := errors.New("refused"), 0
+	if err := conn.Do(ctx, func(context.Context, *clientv3.Client) error { calls++; return refusal }); err != refusal || calls != 1 {
+		t.Errorf("the caller's own error came back as %v after %d calls", err, calls)
+	}
+
+	// A member that answers probes but fails the call is left too.
+	failing, _ := conn.Client()
+	must(t, conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
+		if client == failing {
+			return rpctypes.ErrTooManyRequests
+		}
+		return put(ctx, client)
+	}))
+
+	// A watcher is told to leave a paused member though no call is made.
+	client, moved := conn.Client()
+	byURL[client.Endpoints()[0]].signal(syscall.SIGSTOP)
+	select {
+	case <-moved:
+	case <-ctx.Done():
+		t.Fatal("the connection stayed with a paused member")
+	}
+	must(t, conn.Do(ctx, put))
+
+	must(t, conn.Close())
+	if err := conn.Do(ctx, put); !errors.Is(err, ErrClosed) {
+		t.Errorf("after Close: %v", err)
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	t.Parallel()
+	c, other := startCluster(t, 1), newCluster(t, 1)
+	c.verify(c.nodes...)
+	stranger, addrs := other.nodes[0].cfg, c.nodes[0].addrs()
+	conn, err := Dial([]string{"https://" + addrs.Client}, stranger.CertFile, stranger.KeyFile, c.nodes[0].cfg.CAFile)
+	must(t, err)
+	defer conn.Close()
+	client, _ := conn.Client()
+	if _, err := client.Get(t.Context(), "key"); err == nil {
+		t.Error("a stranger read from the client port")
+	}
+	if resp, err := newAsker(conn.tls).Get("https://" + addrs.Peer + logPath); err == nil {
+		resp.Body.Close()
+		t.Error("a stranger was answered on the peer port")
+	}
+}
