@@ -13,7 +13,7 @@ build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
 demo: build
-	@$(GO) run ./examples/demo bin/sealedsum
+	@CGO_ENABLED=0 $(GO) run -trimpath ./examples/demo bin/sealedsum
 
 # Other languages add their own test-* target as a prerequisite of test.
 test: lint test-go
@@ -28,7 +28,7 @@ lint: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
 RACE ?= $(if $(filter 1,$(shell $(GO) env CGO_ENABLED)),-race)
 
 test-go:
-	$(GO) test $(RACE) -timeout 30m ./...
+	$(GO) test $(RACE) -trimpath -timeout 30m ./...
 
 $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:
 	GOBIN=$(@D) $(GO) install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)

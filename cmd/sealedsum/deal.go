@@ -10,7 +10,7 @@ import (
 )
 
 func newDealCommand() *cobra.Command {
-	var out string
+	var out, add string
 	cmd := &cobra.Command{
 		Use:   "deal CLUSTER.toml --out DIR",
 		Short: "Turn a cluster file into a kit for every node, bank and operator",
@@ -19,18 +19,34 @@ func newDealCommand() *cobra.Command {
 			"so stands in for the consortium's key ceremony. Either way it sees that key: never\n" +
 			"run it on a node. docs/operations.md describes the file.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return deal(cmd, args[0], out) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			spec, err := dealer.ReadClusterFile(args[0])
+			if err != nil {
+				return err
+			}
+			if add != "" {
+				return dealOne(cmd, spec, out, add)
+			}
+			return deal(cmd, spec, out)
+		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "folder for the kits")
+	cmd.Flags().StringVar(&add, "add", "", "deal only this new node or operator, under the authority already in --out")
 	require(cmd, "out")
 	return cmd
 }
 
-func deal(cmd *cobra.Command, clusterFile, out string) error {
-	spec, err := dealer.ReadClusterFile(clusterFile)
+func dealOne(cmd *cobra.Command, spec dealer.Spec, out, name string) error {
+	dir, err := dealer.Add(spec, out, name)
 	if err != nil {
 		return err
 	}
+	return printResult(cmd, map[string]string{"dir": dir}, func(w io.Writer) {
+		fmt.Fprintf(w, "Dealt %s. A new node joins when it is run; do not init it.\n", dir)
+	})
+}
+
+func deal(cmd *cobra.Command, spec dealer.Spec, out string) error {
 	key, err := dealer.Deal(spec, out)
 	if err != nil {
 		return err

@@ -15,6 +15,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/daemon"
 )
 
+// version is set by the build.
+var version = "development"
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
@@ -27,7 +30,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	var kitDir, logLevel string
-	root := &cobra.Command{Use: "sealedsumd", Short: "One node of a SealedSum cluster", SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{Use: "sealedsumd", Short: "One node of a SealedSum cluster", Version: version, SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().StringVar(&kitDir, "kit", "", "the node's kit")
 	cobra.CheckErr(root.MarkPersistentFlagRequired("kit"))
 	root.CompletionOptions.DisableDefaultCmd = true

@@ -113,6 +113,30 @@ func write(spec Spec, key *ckks.Key, genesisJSON []byte, out string) error {
 	return group.Wait()
 }
 
+// Add deals the kit of one node or operator that spec has gained since it was
+// dealt into out, and returns its folder. Only the authority need still be there.
+func Add(spec Spec, out, name string) (string, error) {
+	if err := spec.check(); err != nil {
+		return "", err
+	}
+	d, err := Open(AuthorityDir(out))
+	if err != nil {
+		return "", err
+	}
+	for _, node := range spec.Nodes {
+		if node.Config.Name == name {
+			node.Config.Ledger.Seeds = spec.seeds()
+			return NodeDir(out, name), d.NodeKit(NodeDir(out, name), node)
+		}
+	}
+	for _, operator := range spec.operators() {
+		if operator.Name == name {
+			return OperatorDir(out, name), d.OperatorKit(OperatorDir(out, name), operator)
+		}
+	}
+	return "", fmt.Errorf("no node or operator is called %q: add it to the cluster file first", name)
+}
+
 // Dealer writes further kits for a federation that exists.
 type Dealer struct {
 	authority      *identity.Authority

@@ -116,8 +116,11 @@ var build = sync.OnceValues(func() (string, error) {
 	noteSources(root)
 
 	dir, args := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		dir, args = dir+"-race", append(args, "-race")
+	// With the test's own flags, its compiled packages are reused.
+	for _, flag := range []string{"-race", "-trimpath"} {
+		if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: flag, Value: "true"}) {
+			dir, args = dir+flag, append(args, flag)
+		}
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
