@@ -12,6 +12,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -101,6 +102,15 @@ func (b *Bank) Name() string { return string(b.cluster.Bank()) }
 
 // Layout lists the tensors of the shared base.
 func (b *Bank) Layout() Layout { return b.kit.Federation.Model }
+
+// Bound is the largest magnitude that a value may have under every key in the kit.
+func (b *Bank) Bound() float64 {
+	bound := math.Inf(1)
+	for _, key := range b.keys {
+		bound = min(bound, key.Plan().Bound)
+	}
+	return bound
+}
 
 // ReceiptIn returns the receipt that the refusal "duplicate" carries.
 func ReceiptIn(err error) (*Receipt, bool) { return remote.ReceiptIn(err) }

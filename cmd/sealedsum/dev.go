@@ -29,6 +29,7 @@ type devUpFlags struct {
 	maxWeight         uint64
 	model             string
 	timeout           time.Duration
+	attach            bool
 }
 
 func newDevUpCommand() *cobra.Command {
@@ -63,6 +64,7 @@ func newDevUpCommand() *cobra.Command {
 	flags.StringVar(&f.spec.External.CertFile, "etcd-cert", "", "absolute path of a client certificate for it")
 	flags.StringVar(&f.spec.External.KeyFile, "etcd-key", "", "absolute path of that certificate's key")
 	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long to wait for the nodes")
+	flags.BoolVar(&f.attach, "attach", false, "keep running, and stop the nodes on a signal or at the end of standard input")
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("model", "parameters")
 	cmd.MarkFlagsMutuallyExclusive("cadence", "manual")
@@ -71,7 +73,7 @@ func newDevUpCommand() *cobra.Command {
 
 func (f devUpFlags) run(cmd *cobra.Command) error {
 	spec := f.spec
-	spec.Detach = true
+	spec.Detach = !f.attach
 	spec.Caps = slices.Repeat([]uint64{f.maxWeight}, max(0, f.banks))
 	if !cmd.Flags().Changed("quorum") {
 		spec.Federation.Quorum = (3*f.banks + 3) / 4
@@ -93,7 +95,22 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	cmd.PrintErrln(dealer.Notice)
-	return printDevNodes(cmd, cluster)
+	if err := printDevNodes(cmd, cluster); err != nil || !f.attach {
+		return err
+	}
+	awaitDismissal(cmd)
+	return cluster.Down()
+}
+
+// awaitDismissal returns on a signal, or when standard input ends. A pipe ends
+// when the program at its other end does, however that program dies.
+func awaitDismissal(cmd *cobra.Command) {
+	ctx, dismiss := context.WithCancel(cmd.Context())
+	go func() {
+		defer dismiss()
+		io.Copy(io.Discard, cmd.InOrStdin())
+	}()
+	<-ctx.Done()
 }
 
 // newDevClusterCommand completes a command that acts on an existing cluster and

@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newPlanCommand(),
 		newFloorCommand(),
+		newDescribeCommand(),
 		newSubmitCommand(),
 		newFetchCommand(),
 		newStatusCommand(),

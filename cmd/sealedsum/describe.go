@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/client"
+)
+
+func newDescribeCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "describe --kit KIT",
+		Short: "Show what a bank's updates must look like, without calling the cluster",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			bank, err := client.Open(dir, client.Options{})
+			if err != nil {
+				return err
+			}
+			result := map[string]any{"bank": bank.Name(), "bound": bank.Bound(), "model": bank.Layout()}
+			return printResult(cmd, result, func(w io.Writer) {
+				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), bank.Layout().Parameters(), bank.Bound())
+				for _, tensor := range bank.Layout() {
+					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)
+				}
+			})
+		},
+	}
+	cmd.Flags().StringVar(&dir, "kit", "", "your kit")
+	require(cmd, "kit")
+	return cmd
+}

@@ -1,0 +1,37 @@
+"""Builds the Go executables into the wheel, so that a bank needs no Go."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from hatchling.builders.hooks.plugin.interface import BuildHookInterface
+
+# The executables are static, so one wheel serves every Python 3 and every C library.
+PLATFORM_TAGS = {
+    "linux/amd64": "manylinux2014_x86_64.musllinux_1_1_x86_64",
+    "linux/arm64": "manylinux2014_aarch64.musllinux_1_1_aarch64",
+    "darwin/amd64": "macosx_12_0_x86_64",
+    "darwin/arm64": "macosx_12_0_arm64",
+}
+
+
+class GoBuildHook(BuildHookInterface):
+    def initialize(self, version: str, build_data: dict[str, Any]) -> None:
+        package = Path(self.root).resolve()
+        go = shutil.which(os.environ.get("GO", "go"))
+        if go is None or not (package.parent / "go.mod").exists():
+            raise RuntimeError("building takes Go and a whole clone: get both, or install a built wheel")
+        platform = "/".join(subprocess.check_output([go, "env", "GOOS", "GOARCH"], text=True).split())
+        if platform not in PLATFORM_TAGS:
+            raise RuntimeError(f"cannot build for {platform}: use one of {', '.join(PLATFORM_TAGS)}")
+        flags = ["-trimpath", f"-ldflags=-s -w -X main.version={self.metadata.version}"]
+        subprocess.run(
+            [go, "build", *flags, "-o", f"{package}/src/sealedsum/bin/", "./cmd/..."],
+            cwd=package.parent,
+            env={**os.environ, "CGO_ENABLED": "0"},
+            check=True,
+        )
+        build_data["pure_python"] = False
+        build_data["tag"] = f"py3-none-{PLATFORM_TAGS[platform]}"

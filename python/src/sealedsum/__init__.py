@@ -1,0 +1,56 @@
+"""Average banks' model updates without any server seeing one.
+
+    bank = sealedsum.Bank("kits/bank-0001")
+    receipt = bank.submit(base, round=1, weight=n_transactions)
+    aggregate = bank.fetch(round=1, wait=600)
+
+The modules `sealedsum.torch`, `sealedsum.flower` and `sealedsum.flare` each need their extra.
+"""
+
+from sealedsum._bank import Bank
+from sealedsum._cluster import LocalCluster, local_cluster
+from sealedsum._records import Aggregate, Manifest, Receipt, Status
+from sealedsum.errors import (
+    Abandoned,
+    BadRequest,
+    BadUpdate,
+    Duplicate,
+    Expired,
+    Forbidden,
+    MissingAcks,
+    NotHeld,
+    NotPublished,
+    Overloaded,
+    RoundClosed,
+    RoundNotOpen,
+    SealedSumError,
+    Unavailable,
+    VerificationFailed,
+    WrongKey,
+)
+
+__all__ = [
+    "Abandoned",
+    "Aggregate",
+    "BadRequest",
+    "BadUpdate",
+    "Bank",
+    "Duplicate",
+    "Expired",
+    "Forbidden",
+    "LocalCluster",
+    "Manifest",
+    "MissingAcks",
+    "NotHeld",
+    "NotPublished",
+    "Overloaded",
+    "Receipt",
+    "RoundClosed",
+    "RoundNotOpen",
+    "SealedSumError",
+    "Status",
+    "Unavailable",
+    "VerificationFailed",
+    "WrongKey",
+    "local_cluster",
+]

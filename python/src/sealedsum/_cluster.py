@@ -1,0 +1,102 @@
+"""A real cluster on this machine, with test keys."""
+
+import os
+import shutil
+import tempfile
+import weakref
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+import safetensors.numpy
+
+from sealedsum import _tensors
+from sealedsum._bank import Bank
+from sealedsum._command import Command, duration, flags
+from sealedsum._tensors import Tensors
+
+
+class LocalCluster:
+    """A running cluster. It stops, and its folder is deleted, on `close` or when the program ends."""
+
+    def __init__(self, folder: Path, options: list[str]) -> None:
+        self.dir = folder / "cluster"
+        """The folder to give to `sealedsum dev` commands."""
+        # In a session of its own, so that interrupting a notebook's cell leaves it running.
+        command = Command(["dev", "up", "--attach", *flags(dir=self.dir), *options], own_session=True)
+        self._finalizer = weakref.finalize(self, _tear_down, command, folder, os.getpid())
+        try:
+            nodes = command.result()["nodes"]
+        except BaseException:
+            self.close()
+            raise
+        self.status_page: str = nodes[0]["admin_url"]
+        self.operator_kit = self.dir / "operator"
+        self.kits = sorted((self.dir / "banks").iterdir())
+        """The banks' kits, in order."""
+
+    def banks(self) -> list[Bank]:
+        """Opens every kit."""
+        return [Bank(kit) for kit in self.kits]
+
+    def close(self) -> None:
+        self._finalizer()
+
+    def __enter__(self) -> "LocalCluster":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def _tear_down(command: Command, folder: Path, owner: int) -> None:
+    if os.getpid() == owner:  # not in a forked child
+        command.stop()
+        shutil.rmtree(folder)
+
+
+def local_cluster(
+    base: Tensors,
+    *,
+    banks: int = 3,
+    quorum: int | None = None,
+    nodes: int = 3,
+    profile: Literal["compact", "standard"] = "compact",
+    bound: float = 8,
+    tolerance: float | None = None,
+    max_weight: int = 1_000_000,
+    deadline: float = 60,
+    retain_rounds: int | None = None,
+) -> LocalCluster:
+    """Starts a cluster for notebooks and tests, and returns once round 1 is open.
+
+    A round closes when every bank is in, or when its deadline has passed and a quorum is.
+
+    Args:
+        base: the shared base. Only its names and shapes are used.
+        banks: how many kits to deal.
+        quorum: banks needed to publish a round; by default all of them.
+        nodes: how many server processes to start.
+        profile: the way to encrypt.
+        bound: the largest magnitude of any value.
+        tolerance: the largest error in any averaged value; by default 1e-3.
+        max_weight: each bank's weight cap.
+        deadline: seconds from a round's opening to its close.
+        retain_rounds: how many published aggregates to keep.
+    """
+    blank = {name: np.zeros(_tensors.shape(tensor), np.float16) for name, tensor in base.items()}
+    folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
+    safetensors.numpy.save_file(blank, folder / "layout.safetensors")
+    options = flags(
+        model=folder / "layout.safetensors",
+        banks=banks,
+        quorum=banks if quorum is None else quorum,
+        nodes=nodes,
+        profile=profile,
+        bound=bound,
+        tolerance=tolerance,
+        max_weight=max_weight,
+        deadline=duration(deadline),
+        retain_rounds=retain_rounds,
+    )
+    return LocalCluster(folder, options)

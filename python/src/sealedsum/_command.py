@@ -1,0 +1,147 @@
+"""Runs the bundled executable, which does all the cryptography and networking.
+
+Each call is one short-lived process. Plaintext reaches it and leaves it through
+sockets and pipes, never through a file.
+"""
+
+import json
+import os
+import selectors
+import socket
+import subprocess
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from sealedsum import errors
+
+EXECUTABLE = Path(__file__).parent / "bin" / "sealedsum"
+CHUNK_BYTES = 1 << 20
+STOP_GRACE_S = 10
+
+# A data loader that forked while a process was being started would inherit that
+# process's ends of the pipes, and they would never close. So forks wait.
+_starting = threading.Lock()
+os.register_at_fork(
+    before=_starting.acquire, after_in_parent=_starting.release, after_in_child=_starting.release
+)
+
+
+def flags(**values: object) -> list[str]:
+    """Turns max_weight=5 into --max-weight=5, and leaves out None."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in values.items() if value is not None]
+
+
+def duration(seconds: float | None) -> str | None:
+    return None if seconds is None else f"{seconds:.3f}s"
+
+
+class Command:
+    """A running command. Leaving its `with` block, for whatever reason, ends it."""
+
+    def __init__(self, args: Sequence[str], *, output: bool = False, own_session: bool = False) -> None:
+        """With output, the command's --out is a pipe whose bytes end up in self.output."""
+        self.output = bytearray()
+        self._stdout, self._stderr, self._log = bytearray(), bytearray(), list[str]()
+        self._owner = os.getpid()
+        self._buffers: dict[int, bytearray] = {}
+        with _starting, ExitStack() as theirs, ExitStack() as ours:
+            # Unlike closing a pipe, shutting a socket down ends it even if a forked child has a copy.
+            self._stdin, stdin = socket.socketpair()
+            ours.enter_context(self._stdin)
+            theirs.enter_context(stdin)
+            ends = []
+            for buffer in [self._stdout, self._stderr, self.output][: 2 + output]:
+                read_end, write_end = os.pipe()
+                ours.callback(os.close, read_end)
+                theirs.callback(os.close, write_end)
+                self._buffers[read_end] = buffer
+                ends.append(write_end)
+            self._process = subprocess.Popen(
+                [EXECUTABLE, *args, "--json", *(f"--out=/dev/fd/{fd}" for fd in ends[2:])],
+                stdin=stdin,
+                stdout=ends[0],
+                stderr=ends[1],
+                pass_fds=ends[2:],
+                start_new_session=own_session,
+            )
+            self._resources = ours.pop_all()
+
+    def __enter__(self) -> "Command":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def stop(self) -> None:
+        """Ends the process, unless this is a forked copy of the program that started it."""
+        if os.getpid() != self._owner:
+            return
+        try:
+            self._process.terminate()
+            self._resources.close()
+            self._process.wait(STOP_GRACE_S)
+        except subprocess.TimeoutExpired:
+            pass
+        finally:
+            self._process.kill()
+            self._process.wait()
+
+    def result(self, stdin: bytes | None = None, progress: Callable[[int, int], None] | None = None) -> Any:
+        """Feeds the command, and returns the JSON object that it prints or raises its refusal."""
+        unsent = memoryview(stdin or b"")
+        with selectors.DefaultSelector() as selector:
+            for fd in self._buffers:
+                selector.register(fd, selectors.EVENT_READ)
+            if stdin is not None:
+                self._stdin.setblocking(False)
+                selector.register(self._stdin, selectors.EVENT_WRITE)
+            while ready := selector.get_map() and selector.select(0 if self._answered() else None):
+                for key, _ in ready:
+                    if key.fileobj is self._stdin:
+                        unsent = self._send(unsent)
+                        more = bool(unsent)
+                    else:
+                        chunk = os.read(key.fd, CHUNK_BYTES)
+                        self._buffers[key.fd] += chunk
+                        more = bool(chunk)
+                    if not more:
+                        selector.unregister(key.fileobj)
+                self._read_log(progress)
+        if not self._answered():
+            log = "\n".join(self._log[-20:])
+            raise errors.Unavailable(f"sealedsum ended with status {self._process.wait()}; try again\n{log}")
+        answer = json.loads(self._stdout)
+        if "error" in answer:
+            raise errors.from_json(answer["error"])
+        return answer
+
+    def _answered(self) -> bool:
+        """The answer is one line, and the last thing that a command writes."""
+        return self._stdout.endswith(b"\n")
+
+    def _send(self, unsent: memoryview) -> memoryview:
+        try:
+            unsent = unsent[self._stdin.send(unsent[:CHUNK_BYTES]) :]
+            if not unsent:
+                self._stdin.shutdown(socket.SHUT_WR)
+        except OSError:  # it has stopped reading, and its answer says why
+            return unsent[:0]
+        return unsent
+
+    def _read_log(self, progress: Callable[[int, int], None] | None) -> None:
+        *lines, self._stderr[:] = self._stderr.split(b"\n")
+        for line in lines:
+            if progress and line.startswith(b'{"done"'):
+                report = json.loads(line)
+                progress(report["done"], report["total"])
+            else:
+                self._log.append(line.decode(errors="replace"))
+
+
+def run(*args: str) -> Any:
+    """Runs a command that takes no input."""
+    with Command(args) as command:
+        return command.result()

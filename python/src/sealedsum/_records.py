@@ -1,0 +1,69 @@
+"""What the cluster answers."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Arrays = dict[str, NDArray[np.float32]]
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The cluster's word that an update is saved. The signed original is in the bank's state folder."""
+
+    round: int
+    bank: str
+    weight: int
+    digest: str
+
+    @classmethod
+    def from_json(cls, fields: dict[str, Any]) -> "Receipt":
+        return cls(fields["round"], fields["bank"], fields["weight"], fields["digest"])
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """Who is in a published round."""
+
+    round: int
+    total_weight: int
+    banks: dict[str, int]
+    """Each bank's weight, by name."""
+
+    @classmethod
+    def from_json(cls, fields: dict[str, Any]) -> "Manifest":
+        return cls(fields["round"], fields["total_weight"], {e["bank"]: e["weight"] for e in fields["banks"]})
+
+
+@dataclass(frozen=True, eq=False)
+class Aggregate:
+    """A round's weighted average, verified and decrypted."""
+
+    manifest: Manifest
+    tensors: Arrays = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Status:
+    """Where the federation stands."""
+
+    open_round: int | None
+    """The round that takes updates, if one does."""
+    latest_published: int
+    """0 until a round has published."""
+    receipts: int
+    quorum: int
+    why: str
+    """What the newest round is waiting for, in plain words."""
+
+    @classmethod
+    def from_json(cls, fields: dict[str, Any]) -> "Status":
+        return cls(
+            fields["open_round"] or None,
+            fields["latest_published"],
+            fields["receipts"],
+            fields["quorum"],
+            fields["why"],
+        )

@@ -1,0 +1,116 @@
+"""One exception class for each of SealedSum's refusal codes."""
+
+from typing import Any, ClassVar
+
+from sealedsum._records import Receipt
+
+
+class SealedSumError(Exception):
+    """Any failure. Its message says what to do next."""
+
+    code: ClassVar[str] = ""
+    retry: ClassVar[bool] = False
+    """Whether the same call may succeed later."""
+
+
+class Duplicate(SealedSumError):
+    """This bank already has a receipt for this round."""
+
+    code = "duplicate"
+    receipt: Receipt
+    """The receipt of the update that counts."""
+
+
+class RoundClosed(SealedSumError):
+    """The update came too late, and is not in the round."""
+
+    code = "round_closed"
+
+
+class RoundNotOpen(SealedSumError):
+    """The update came too early."""
+
+    code, retry = "round_not_open", True
+
+
+class NotPublished(SealedSumError):
+    """The round has no aggregate yet."""
+
+    code, retry = "not_published", True
+
+
+class Abandoned(SealedSumError):
+    """The operator gave the round up. It will never have an aggregate."""
+
+    code = "abandoned"
+
+
+class Expired(SealedSumError):
+    """The round's aggregate is no longer kept."""
+
+    code = "expired"
+
+
+class BadUpdate(SealedSumError, ValueError):
+    """A wrong tensor or shape, NaN, a value beyond the bound, or a weight beyond the cap."""
+
+    code = "bad_update"
+
+
+class BadRequest(SealedSumError, ValueError):
+    """A wrong argument, or a kit that cannot be read."""
+
+    code = "bad_request"
+
+
+class WrongKey(SealedSumError):
+    """The kit does not hold the round's key."""
+
+    code = "wrong_key"
+
+
+class Forbidden(SealedSumError):
+    """The kit's holder is not enrolled, or this is not its role's to do."""
+
+    code = "forbidden"
+
+
+class NotHeld(SealedSumError):
+    """A node was asked for a file that it does not have."""
+
+    code = "not_held"
+
+
+class MissingAcks(SealedSumError):
+    """Too few replicas vouched for the upload. Submitting again resumes it."""
+
+    code = "missing_acks"
+
+
+class Overloaded(SealedSumError):
+    """The cluster stayed too busy for as long as the call was retried."""
+
+    code, retry = "overloaded", True
+
+
+class Unavailable(SealedSumError):
+    """No answer came, so the outcome is unknown. Repeating the call is safe."""
+
+    code, retry = "unavailable", True
+
+
+class VerificationFailed(SealedSumError):
+    """A signature, hash, fingerprint or marker did not match. Nothing was returned."""
+
+    code = "verification_failed"
+
+
+BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__()}
+
+
+def from_json(fields: dict[str, Any]) -> SealedSumError:
+    """Returns the exception for the "error" object that the executable prints."""
+    error = BY_CODE.get(fields["code"], SealedSumError)(fields["message"])
+    if isinstance(error, Duplicate):
+        error.receipt = Receipt.from_json(fields["receipt"])
+    return error

@@ -1,0 +1,13 @@
+from collections.abc import Iterator
+
+import pytest
+from support import make_base
+
+import sealedsum
+
+
+@pytest.fixture
+def cluster() -> Iterator[sealedsum.LocalCluster]:
+    """Two banks, both needed for a round."""
+    with sealedsum.local_cluster(make_base(0), banks=2) as cluster:
+        yield cluster

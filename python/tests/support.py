@@ -1,0 +1,48 @@
+"""What several test files share."""
+
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+REPOSITORY = Path(__file__).parents[2]
+TOLERANCE = 1e-3
+PATIENCE_S = 300
+
+
+def make_base(seed: int) -> dict[str, NDArray[Any]]:
+    """A base that is larger than any pipe's buffer, with a scalar in it."""
+    rng = np.random.default_rng(seed)
+    shapes = {"dense.weight": (300, 500), "dense.bias": (300,), "scale": ()}
+    return {name: np.asarray(rng.uniform(-4, 4, shape), np.float32) for name, shape in shapes.items()}
+
+
+def average(updates: Sequence[Mapping[str, Any]], weights: Sequence[int]) -> dict[str, NDArray[Any]]:
+    return {
+        name: np.average([np.asarray(u[name], np.float64) for u in updates], axis=0, weights=weights)
+        for name in updates[0]
+    }
+
+
+def assert_close(actual: Mapping[str, Any], expected: Mapping[str, Any]) -> None:
+    assert actual.keys() == expected.keys()
+    for name in expected:
+        assert actual[name].shape == np.shape(expected[name])
+        np.testing.assert_allclose(actual[name], expected[name], rtol=0, atol=TOLERANCE, err_msg=name)
+
+
+def command(*args: object) -> None:
+    """Runs the wheel's sealedsum command."""
+    subprocess.run([sys.executable, "-m", "sealedsum", *map(str, args)], check=True)
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.05)

@@ -1,0 +1,135 @@
+"""Submitting and fetching, against real clusters."""
+
+import pickle
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+import pytest
+from support import PATIENCE_S, REPOSITORY, assert_close, average, command, make_base
+
+import sealedsum
+from sealedsum import LocalCluster, _progress, errors
+
+
+@pytest.mark.parametrize("profile", ["compact", "standard"])
+def test_rounds_give_the_weighted_average(profile: Literal["compact", "standard"]) -> None:
+    weights = [1, 40_000, 1_000_000]
+    with sealedsum.local_cluster(make_base(0), banks=3, profile=profile) as cluster:
+        banks = cluster.banks()
+        for round in (1, 2):
+            updates = [make_base(10 * round + i) for i in range(3)]
+            for bank, update, weight in zip(banks, updates, weights, strict=True):
+                receipt = bank.submit(update, round=round, weight=weight, wait=PATIENCE_S)
+                assert (receipt.round, receipt.bank, receipt.weight) == (round, bank.name, weight)
+            aggregate = banks[0].fetch(round=round, wait=PATIENCE_S)
+            assert aggregate.manifest.banks == {b.name: w for b, w in zip(banks, weights, strict=True)}
+            assert aggregate.manifest.total_weight == sum(weights)
+            assert_close(aggregate.tensors, average(updates, weights))
+        assert banks[1].fetch().manifest.round == banks[1].status().latest_published == 2
+        aggregate.tensors["dense.bias"] += 1  # the arrays are the caller's
+
+
+def test_any_float_type_and_memory_order(cluster: LocalCluster) -> None:
+    halves = {name: array.astype(np.float16) for name, array in make_base(1).items()}
+    doubles = {name: array.astype(">f8", order="F") for name, array in make_base(2).items()}
+    first, second = cluster.banks()
+    first.submit(halves, round=1, weight=np.int64(3))  # type: ignore[arg-type]
+    second.submit(doubles, round=1, weight=5)
+    assert_close(first.fetch(1, wait=PATIENCE_S).tensors, average([halves, doubles], [3, 5]))
+
+
+def test_bad_updates_name_the_tensor(cluster: LocalCluster) -> None:
+    bank, base = cluster.banks()[0], make_base(1)
+    cases: list[tuple[dict[str, Any], str]] = [
+        ({**base, "dense.bias": np.full(300, 8.5)}, '"dense.bias" has 8.5 .* bound of 8'),
+        ({**base, "scale": np.float32("nan")}, '"scale" has NaN'),
+        ({**base, "dense.bias": np.zeros(299)}, r'"dense.bias" has shape \(299,\)'),
+        ({**base, "dense.bias": np.zeros(300, int)}, '"dense.bias" is not floating-point'),
+        ({**base, "head": np.zeros(1)}, '"head" is not in'),
+        ({"scale": base["scale"]}, '"dense.bias" .* missing'),
+    ]
+    for update, message in cases:
+        with pytest.raises(sealedsum.BadUpdate, match=message):
+            bank.submit(update, round=1, weight=1)
+    for weight in (0, 1_000_001):
+        with pytest.raises(sealedsum.BadUpdate, match="weight"):
+            bank.submit(base, round=1, weight=weight)
+    assert bank.status().receipts == 0
+
+
+def test_clipping_is_asked_for_and_spares_the_callers_arrays(cluster: LocalCluster) -> None:
+    update = {name: 5 * array for name, array in make_base(1).items()}
+    with pytest.raises(sealedsum.BadUpdate, match='"scale" has \\+Inf'):
+        cluster.banks()[0].submit({**update, "scale": np.inf}, round=1, weight=1, clip=True)
+    for bank in cluster.banks():
+        bank.submit(update, round=1, weight=1, clip=True)
+    assert update["dense.weight"].max() > 8
+    assert_close(bank.fetch(1, wait=PATIENCE_S).tensors, {n: np.clip(a, -8, 8) for n, a in update.items()})
+
+
+def test_refusals_are_exceptions(cluster: LocalCluster, tmp_path: Path) -> None:
+    (first, second), base = cluster.banks(), make_base(1)
+    with pytest.raises(sealedsum.BadRequest, match="not a kit"):
+        sealedsum.Bank(tmp_path)
+    with pytest.raises(sealedsum.Forbidden):
+        sealedsum.Bank(cluster.operator_kit)
+    with pytest.raises(sealedsum.BadRequest, match="numbered from 1"):
+        first.fetch(round=0)
+    with pytest.raises(sealedsum.RoundNotOpen):
+        first.submit(base, round=2, weight=1)
+    with pytest.raises(sealedsum.NotPublished) as early:
+        first.fetch()
+    assert early.value.retry
+
+    receipt = first.submit(base, round=1, weight=7)
+    with pytest.raises(sealedsum.Duplicate) as duplicate:
+        first.submit(make_base(2), round=1, weight=8)
+    assert pickle.loads(pickle.dumps(duplicate.value)).receipt == receipt
+
+    command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
+    with pytest.raises(sealedsum.Abandoned):
+        second.fetch(round=1)
+    command("dev", "down", "--dir", cluster.dir)
+    with pytest.raises(sealedsum.Unavailable):
+        sealedsum.Bank(first.kit, retry_for=0.1).fetch()
+
+
+def test_every_code_has_a_class() -> None:
+    source = (REPOSITORY / "internal/refusal/refusal.go").read_text()
+    assert set(re.findall(r'Code = "(\w+)"', source)) == set(errors.BY_CODE)
+    assert all(kind.__name__ in sealedsum.__all__ for kind in errors.BY_CODE.values())
+
+
+def test_a_bank_can_wait_for_its_round_to_open(cluster: LocalCluster) -> None:
+    first, second = cluster.banks()
+    with ThreadPoolExecutor() as pool:
+        early = pool.submit(first.submit, make_base(1), round=2, weight=1, wait=PATIENCE_S)
+        for bank in (first, second):
+            bank.submit(make_base(2), round=1, weight=1)
+        assert early.result().round == 2
+
+
+def test_progress(
+    cluster: LocalCluster, capsys: pytest.CaptureFixture[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_progress, "QUIET_S", 0)
+    sealedsum.Bank(cluster.kits[0]).submit(make_base(1), round=1, weight=1)
+    assert re.search(r"bank-0001 uploading: .* MB \(100%\)", capsys.readouterr().err)
+
+    reports = []
+    bank = sealedsum.Bank(cluster.kits[1], progress=lambda *report: reports.append(report))
+    bank.submit(make_base(2), round=1, weight=1)
+    bank.fetch(1, wait=PATIENCE_S)
+    assert [activity for activity, done, total in reports if done == total] == ["uploading", "downloading"]
+    sealedsum.Bank(cluster.kits[0], progress=False).fetch()
+    assert capsys.readouterr().err == ""
+
+
+def test_the_core_imports_no_framework() -> None:
+    check = "import sys, sealedsum; assert not {'torch', 'flwr', 'nvflare'} & sys.modules.keys()"
+    subprocess.run([sys.executable, "-c", check], check=True)
