@@ -1,6 +1,7 @@
 # make build   bin/sealedsum and bin/sealedsumd, static
 # make test    linters, then every test under the race detector
 # make demo    a few rounds on a local cluster, with a node killed in one
+# python/python.mk has the targets for the Python package and its examples.
 
 GO          ?= go
 VERSION     ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
@@ -15,8 +16,7 @@ build:
 demo: build
 	@CGO_ENABLED=0 $(GO) run -trimpath ./examples/demo bin/sealedsum
 
-# Other languages add their own test-* target as a prerequisite of test.
-test: lint test-go
+test: lint test-go test-python
 
 lint: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
 	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l $$($(GO) list -f '{{.Dir}}' ./...)); \
@@ -32,6 +32,8 @@ test-go:
 
 $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:
 	GOBIN=$(@D) $(GO) install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)
+
+include python/python.mk
 
 clean:
 	rm -rf bin

@@ -1,9 +1,9 @@
 from collections.abc import Iterator
 
 import pytest
-from support import make_base
 
 import sealedsum
+from support import make_base
 
 
 @pytest.fixture

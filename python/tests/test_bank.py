@@ -10,10 +10,10 @@ from typing import Any, Literal
 
 import numpy as np
 import pytest
-from support import PATIENCE_S, REPOSITORY, assert_close, average, command, make_base
 
 import sealedsum
 from sealedsum import LocalCluster, _progress, errors
+from support import PATIENCE_S, REPOSITORY, assert_close, average, command, make_base
 
 
 @pytest.mark.parametrize("profile", ["compact", "standard"])

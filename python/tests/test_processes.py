@@ -12,10 +12,10 @@ from pathlib import Path
 
 import psutil
 import pytest
-from support import PATIENCE_S, assert_close, eventually, make_base
 
 import sealedsum
 from sealedsum import LocalCluster
+from support import PATIENCE_S, assert_close, eventually, make_base
 
 
 @contextmanager

@@ -17,7 +17,7 @@ from typing import Any
 
 from sealedsum import errors
 
-EXECUTABLE = Path(__file__).parent / "bin" / "sealedsum"
+EXECUTABLE = str(Path(__file__).parent / "bin" / "sealedsum")
 CHUNK_BYTES = 1 << 20
 STOP_GRACE_S = 10
 
@@ -61,7 +61,7 @@ class Command:
                 ends.append(write_end)
             self._process = subprocess.Popen(
                 [EXECUTABLE, *args, "--json", *(f"--out=/dev/fd/{fd}" for fd in ends[2:])],
-                stdin=stdin,
+                stdin=stdin.fileno(),
                 stdout=ends[0],
                 stderr=ends[1],
                 pass_fds=ends[2:],

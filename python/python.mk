@@ -1,0 +1,37 @@
+# make wheel            dist/sealedsum-*.whl, which needs no Go; GOOS and GOARCH choose the platform
+# make test-python      the package with only its core dependencies: ruff, mypy and pytest
+# make test-frameworks  PyTorch, Flower, FLARE and the examples
+#
+# Everything is installed in .venv, inside the checkout.
+
+PYTHON ?= python3
+VENV   := $(CURDIR)/.venv
+PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
+
+.PHONY: wheel python-package python-frameworks test-python test-frameworks
+
+$(VENV)/pyvenv.cfg:
+	$(PYTHON) -m venv $(VENV)
+
+$(VENV)/requirements-%.txt: python/requirements-%.txt | $(VENV)/pyvenv.cfg
+	$(PIP) install -r $<
+	cp $< $@
+
+# The tests run against the installed wheel, as a bank would get it.
+python-package: $(VENV)/requirements-test.txt
+	GO=$(GO) $(PIP) install ./python
+
+python-frameworks: python-package $(VENV)/requirements-frameworks.txt
+
+wheel: | $(VENV)/pyvenv.cfg
+	GO=$(GO) $(PIP) wheel --no-deps --wheel-dir dist ./python
+
+test-python: python-package
+	$(VENV)/bin/ruff check
+	$(VENV)/bin/ruff format --check
+	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|flower|flare)\.py$$|/frameworks/'
+	$(VENV)/bin/pytest python/tests --ignore python/tests/frameworks
+
+test-frameworks: python-frameworks
+	cd python && $(VENV)/bin/mypy src tests
+	$(VENV)/bin/pytest python/tests/frameworks
