@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -87,31 +86,12 @@ func checkManifest(data []byte, number round.Number, r *round.Round) (*Manifest,
 	return m, nil
 }
 
-func archiveDir(number round.Number) string {
-	return fmt.Sprintf("manifests/%d", number/round.ArchiveRun)
-}
-
-func archiveName(number round.Number) string { return fmt.Sprintf("%s/%d", archiveDir(number), number) }
-
-// ArchivedManifest reads a manifest from this node's archive. The file starts
-// with the hash of the rest, because the ledger forgets old hashes.
-func (n *Node) ArchivedManifest(number round.Number) ([]byte, error) {
-	const hashBytes = len(round.Hash{})
-	data, err := n.Disk.Get(archiveName(number), nil)
-	if err == nil && len(data) > hashBytes {
-		if hash := round.HashOf(data[hashBytes:]); bytes.Equal(hash[:], data[:hashBytes]) {
-			return data[hashBytes:], nil
-		}
-	}
-	return nil, refusal.New(refusal.NotHeld, "%s does not hold the manifest of round %d", n.name, number)
-}
-
 func (n *Node) archive(ctx context.Context, s *round.State, number round.Number) error {
 	m, err := n.manifest(ctx, s, number)
 	if err != nil {
 		return err
 	}
-	return n.put(archiveName(number), slices.Concat(m.Hash[:], m.Encoded))
+	return n.put(bundle{number, number}.name(), appendRecord(nil, number, m.Encoded))
 }
 
 // keepArchive makes this node hold every manifest that it is an archivist of.
@@ -175,13 +155,16 @@ func (n *Node) archiveUnretired(ctx context.Context, s *round.State) (owed int) 
 }
 
 func (n *Node) archiveRun(ctx context.Context, s *round.State, first, last round.Number) error {
-	names, err := n.Disk.List(archiveDir(first))
+	bundles, err := n.bundles(first)
 	for number := first; number <= last && ctx.Err() == nil; number++ {
-		if s.Readable(number) == nil && !slices.Contains(names, strconv.FormatUint(uint64(number), 10)) {
+		if s.Readable(number) == nil && !slices.ContainsFunc(bundles, func(b bundle) bool { return b.covers(number) }) {
 			err = errors.Join(err, n.archive(ctx, s, number))
 		}
 	}
-	return errors.Join(err, ctx.Err())
+	if err = errors.Join(err, ctx.Err()); err == nil && (last+1)%round.ArchiveRun == 0 {
+		return n.mergeRun(first)
+	}
+	return err
 }
 
 // scrubArchive checks a few manifests at each call, and so all of them in time.

@@ -1,0 +1,46 @@
+package aggregator
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/store"
+)
+
+func TestMergedArchiveKeepsEveryManifest(t *testing.T) {
+	disk, err := store.Open(t.TempDir(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := New(Config{Disk: disk, Log: slog.New(slog.DiscardHandler)})
+	manifest := func(number round.Number) []byte { return fmt.Append(nil, "manifest ", number) }
+	const abandoned, rotten = 5, 9
+	for number := round.Number(1); number <= 12; number++ {
+		record := appendRecord(nil, number, manifest(number))
+		if number == rotten {
+			record[len(record)-1]++
+		}
+		if number != abandoned {
+			if err := disk.Put(bundle{number, number}.name(), record); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for range 2 {
+		if err := n.mergeRun(0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, _ := n.bundles(0); !slices.Equal(got, []bundle{{1, 4}, {6, 8}, {9, 9}, {10, 12}}) {
+		t.Errorf("bundles: %v", got)
+	}
+	for number := round.Number(1); number <= 12; number++ {
+		got, err := n.ArchivedManifest(number)
+		if held := number != abandoned && number != rotten; (err == nil) != held || held && !slices.Equal(got, manifest(number)) {
+			t.Errorf("round %d: %q, %v", number, got, err)
+		}
+	}
+}
