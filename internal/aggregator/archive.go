@@ -155,7 +155,7 @@ func (n *Node) archiveUnretired(ctx context.Context, s *round.State) (owed int) 
 }
 
 func (n *Node) archiveRun(ctx context.Context, s *round.State, first, last round.Number) error {
-	bundles, err := n.bundles(first)
+	bundles, err := n.durableBundles(first)
 	for number := first; number <= last && ctx.Err() == nil; number++ {
 		if s.Readable(number) == nil && !slices.ContainsFunc(bundles, func(b bundle) bool { return b.covers(number) }) {
 			err = errors.Join(err, n.archive(ctx, s, number))
@@ -176,7 +176,8 @@ func (n *Node) scrubArchive(ctx context.Context) {
 		if state.Readable(n.scrubbed) != nil || !n.isArchivist(state, n.scrubbed) {
 			continue
 		}
-		if _, err := n.ArchivedManifest(n.scrubbed); err != nil && n.archive(ctx, state, n.scrubbed) == nil {
+		_, err := n.ArchivedManifest(n.scrubbed)
+		if (err != nil || n.isDoubted(bundle{n.scrubbed, n.scrubbed}.name())) && n.archive(ctx, state, n.scrubbed) == nil {
 			n.repairs.Add(1)
 		}
 	}

@@ -71,6 +71,12 @@ func (n *Node) bundles(number round.Number) ([]bundle, error) {
 	return bundles, err
 }
 
+// durableBundles leaves out the files whose write failed.
+func (n *Node) durableBundles(number round.Number) ([]bundle, error) {
+	bundles, err := n.bundles(number)
+	return slices.DeleteFunc(bundles, func(b bundle) bool { return n.isDoubted(b.name()) }), err
+}
+
 // ArchivedManifest reads a manifest from this node's archive.
 func (n *Node) ArchivedManifest(number round.Number) ([]byte, error) {
 	bundles, _ := n.bundles(number)
@@ -89,7 +95,7 @@ func (n *Node) ArchivedManifest(number round.Number) ([]byte, error) {
 // mergeRun merges the single manifests of a finished run. A crash leaves some
 // of them beside their bundle, which does no harm.
 func (n *Node) mergeRun(first round.Number) error {
-	bundles, err := n.bundles(first)
+	bundles, err := n.durableBundles(first)
 	if err != nil {
 		return err
 	}

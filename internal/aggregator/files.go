@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/refusal"
@@ -47,6 +49,7 @@ func (id shardID) resultFiles(r round.Result) []file {
 func (n *Node) put(name string, data []byte) error {
 	err := n.Disk.Put(name, data)
 	n.noteWrite(err, len(data))
+	n.doubt(name, err != nil)
 	if err != nil {
 		return refusal.New(refusal.Unavailable, "%s cannot write (%v); try another replica", n.name, err)
 	}
@@ -60,6 +63,38 @@ func (n *Node) noteWrite(err error, size int) {
 		n.Log.Error("cannot write", "error", err)
 	}
 	n.diskError, n.diskProbe = err, size
+}
+
+// doubt records whether the last write of a file failed. Such a file may be
+// there to list and to read, and yet not outlast a power cut.
+func (n *Node) doubt(name string, failed bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if failed {
+		n.doubted[name] = true
+	} else {
+		delete(n.doubted, name)
+	}
+}
+
+func (n *Node) isDoubted(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.doubted[name]
+}
+
+// list returns the names of the durable files in a folder.
+func (n *Node) list(dir string) ([]string, error) {
+	names, err := n.Disk.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return n.isDoubted(dir + "/" + name) }), err
+}
+
+// remove deletes a folder.
+func (n *Node) remove(dir string) error {
+	n.mu.Lock()
+	maps.DeleteFunc(n.doubted, func(name string, _ bool) bool { return strings.HasPrefix(name, dir+"/") })
+	n.mu.Unlock()
+	return n.Disk.Remove(dir)
 }
 
 // load reads a file from this node's disk.
@@ -122,10 +157,13 @@ func (n *Node) fetch(ctx context.Context, f file) ([]byte, error) {
 // also mends the disk. A disk that will not take it costs the caller nothing.
 func (n *Node) obtain(ctx context.Context, f file) ([]byte, error) {
 	data, err := n.load(f, nil)
-	if err == nil {
+	if err == nil && !n.isDoubted(f.name()) {
 		return data, nil
 	}
-	if data, err = n.fetch(ctx, f); err == nil {
+	if err != nil {
+		data, err = n.fetch(ctx, f)
+	}
+	if err == nil {
 		_ = n.put(f.name(), data) // put has noted the failure, and the scrub will try again
 	}
 	return data, err
@@ -143,9 +181,9 @@ func (n *Node) sweep(ctx context.Context) {
 			number := round.Number(parsed)
 			switch r := state.Rounds[number]; {
 			case r == nil && number <= state.Newest:
-				err = errors.Join(err, n.Disk.Remove(roundDir(number)))
+				err = errors.Join(err, n.remove(roundDir(number)))
 			case r != nil && r.Phase == round.Retired:
-				err = errors.Join(err, n.Disk.Remove(roundDir(number)+"/"+pieces))
+				err = errors.Join(err, n.remove(roundDir(number)+"/"+pieces))
 			}
 		}
 		if err != nil {

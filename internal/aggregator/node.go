@@ -89,6 +89,7 @@ type Node struct {
 	shards    map[shardID]*shard
 	manifests []*Manifest           // the last few that were asked for
 	archived  map[round.Number]bool // unretired rounds whose manifest is on this disk
+	doubted   map[string]bool       // files whose last write failed
 	owed      int                   // manifests that the archive should have and lacks
 	opening   opening
 	miscount  error // why the closed round must not publish
@@ -100,7 +101,7 @@ type Node struct {
 func New(c Config) *Node {
 	n := &Node{
 		Config: c, name: c.Self.Name, workers: make(chan []byte, c.Workers), fetches: make(chan struct{}, maxFetches),
-		reportDue: newSignal(), shards: map[shardID]*shard{}, archived: map[round.Number]bool{},
+		reportDue: newSignal(), shards: map[shardID]*shard{}, archived: map[round.Number]bool{}, doubted: map[string]bool{},
 	}
 	for range c.Workers {
 		n.workers <- nil

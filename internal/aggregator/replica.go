@@ -235,7 +235,7 @@ func (r *replica) adopt(ctx context.Context, record *round.Round) error {
 	files := r.resultFiles(want)
 	if record.Phase == round.Retired {
 		// No deletion waits on this copy, so its bytes can be left to the scrub.
-		names, _ := r.node.Disk.List(files[0].dir())
+		names, _ := r.node.list(files[0].dir())
 		if slices.Contains(names, want.Aggregate.String()) && slices.Contains(names, want.Sum.String()) {
 			r.setResult(want, nil)
 			return nil
