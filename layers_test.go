@@ -19,12 +19,12 @@ const module = "github.com/sealedsum/sealedsum/"
 // package may import only from the lines below its own.
 var layers = [][]string{
 	{"cmd/sealedsum", "cmd/sealedsumd", "examples/demo"},
-	{"bench", "campaign"},
+	{"simulation", "bench", "campaign"},
 	{"devcluster/clustertest", "fault"},
 	{"devcluster", "history", "workload", "floor", "fault/disk", "fault/wire"},
 	{"dealer", "client", "daemon"},
 	{"server"},
-	{"aggregator"},
+	{"aggregator", "ledger/ledgertest"},
 	{"ledger", "remote"},
 	{"voter", "store", "api"},
 	{"round", "kit", "ckks"},

@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+// item is something that the cluster stores. The oracle knows it by its hash.
+type item struct {
+	kind   string
+	round  round.Number
+	update *update // of a piece
+	// keepers are the drives on which it has ever been durable.
+	keepers []*drive
+}
+
+const (
+	aPiece    = "piece"
+	aResult   = "result"
+	aManifest = "manifest"
+)
+
+func (o *oracle) register(hash round.Hash, it item) { o.items[hash] = &it }
+
+// expect tells the oracle of an update before it is sent.
+func (o *oracle) expect(u *update) {
+	o.updates[u.digest()] = u
+	for _, p := range u.pieces {
+		o.register(p.Hash, item{kind: aPiece, round: u.header.Round, update: u})
+	}
+}
+
+// written learns which files are manifests: those that a node ends with one.
+func (o *oracle) written(data []byte) *content {
+	for _, h := range o.rounds {
+		if h.manifest != nil && bytes.HasSuffix(data, h.manifest) {
+			o.archived[round.HashOf(data)] = round.HashOf(h.manifest)
+		}
+	}
+	return o.identify(data)
+}
+
+// identify names a file's content by the hash of the item in it.
+func (o *oracle) identify(data []byte) *content {
+	hash := round.HashOf(data)
+	return &content{data, cmp.Or(o.archived[hash], hash)}
+}
+
+func (o *oracle) stored(v *drive, hash round.Hash) {
+	if it := o.items[hash]; it != nil && !slices.Contains(it.keepers, v) {
+		it.keepers = append(it.keepers, v)
+	}
+}
+
+// promised counts the nodes on which something is durable, or was until a fault
+// that the cluster cannot know of yet.
+func (o *oracle) promised(hash round.Hash, nodes []round.NodeName) (copies int) {
+	for _, m := range o.w.machines {
+		if slices.Contains(nodes, m.record.Name) && (m.drive.durable.holds(hash) || m.drive.destroyed[hash]) {
+			copies++
+		}
+	}
+	return copies
+}
+
+// intact counts the drives other than except on which something is durable now.
+func (o *oracle) intact(hash round.Hash, except *drive) (copies int) {
+	for _, m := range o.w.machines {
+		if m.drive != except && m.drive.durable.holds(hash) {
+			copies++
+		}
+	}
+	return copies
+}
+
+func (o *oracle) checkCopies(r *round.Round, event string, want int) {
+	for shard, result := range r.Results {
+		replicas := r.Placement[shard][:]
+		if copies := min(o.promised(result.Sum, replicas), o.promised(result.Aggregate, replicas)); copies < want {
+			o.w.violate("%s with too few copies: round %d has %d of shard %d", event, r.Number, copies, shard)
+		}
+	}
+}
+
+func (o *oracle) checkManifestCopies(r *round.Round, event string, want int) {
+	var nodes []round.NodeName
+	for _, m := range o.w.machines {
+		nodes = append(nodes, m.record.Name)
+	}
+	if copies := o.promised(r.Manifest, nodes); copies < want {
+		o.w.violate("%s with too few copies: round %d has %d of its manifest", event, r.Number, copies)
+	}
+}
+
+// isNeeded says whether the design forbids a node to delete something.
+func (o *oracle) isNeeded(it *item) bool {
+	h, r := o.history(it.round), o.state.Rounds[it.round]
+	switch {
+	case it.kind == aManifest:
+		return true
+	case h.dropped:
+		return false
+	case it.kind == aResult:
+		return true
+	case slices.Contains(h.updates, it.update):
+		return r.Phase != round.Retired
+	}
+	_, hasAnother := h.entries[it.update.header.Bank]
+	return !h.closed && !hasAnother
+}
+
+func (o *oracle) deleted(node, name string, hash round.Hash) {
+	if it := o.items[hash]; it != nil && o.isNeeded(it) {
+		o.w.violate("deleted what is needed: %s removed %s, a %s of round %d", node, name, it.kind, it.round)
+	}
+}
+
+// isIrreplaceable says whether a drive has the last copy of something that the
+// cluster may be counting on. It counts on nothing that only one node ever had.
+func (o *oracle) isIrreplaceable(v *drive, hash round.Hash) bool {
+	it := o.items[hash]
+	return it != nil && len(it.keepers) > 1 && o.isNeeded(it) && o.intact(hash, v) == 0 && !(it.kind == aPiece && o.w.Reckless)
+}
+
+func (o *oracle) updatesWithLostPieces(n round.Number) []*update {
+	var lost []*update
+	for _, u := range o.history(n).updates {
+		for _, p := range u.pieces {
+			if o.intact(p.Hash, nil) == 0 {
+				lost = append(lost, u)
+				break
+			}
+		}
+	}
+	return lost
+}
+
+// unrepaired describes one way in which the cluster is not yet as good as new:
+// three copies of all that it keeps, on live nodes, and nothing that it need not keep.
+func (o *oracle) unrepaired() string {
+	for n := range o.state.Latest + 1 {
+		if m := o.history(n).manifest; m != nil && o.intact(round.HashOf(m), nil) < 3 {
+			return fmt.Sprintf("the manifest of round %d has fewer than three copies", n)
+		}
+	}
+	for _, node := range o.state.Nodes {
+		if lost := o.w.machine(node.Name).lost; lost != node.Down {
+			return fmt.Sprintf("%s is lost: %t, and marked down: %t", node.Name, lost, node.Down)
+		}
+	}
+	for _, r := range o.state.SortedRounds() {
+		if r.Phase == round.Published {
+			return fmt.Sprintf("round %d has not retired", r.Number)
+		}
+		for shard, result := range r.Results {
+			for _, name := range r.Placement[shard] {
+				if f := o.w.machine(name).drive.durable; !f.holds(result.Sum) || !f.holds(result.Aggregate) {
+					return fmt.Sprintf("%s lacks shard %d of round %d", name, shard, r.Number)
+				}
+			}
+		}
+	}
+	for _, m := range o.w.machines {
+		for _, name := range m.drive.visible.names() {
+			if it := o.items[m.drive.visible[name].hash]; it != nil && !o.isNeeded(it) {
+				return fmt.Sprintf("%s still has %s", m.name, name)
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+var (
+	errIO   = errors.New("input/output error")
+	errFull = errors.New("the disk is full")
+)
+
+// content is a file's bytes. The oracle knows files by what they hold, not by
+// their names.
+type content struct {
+	data []byte
+	hash round.Hash
+}
+
+type files map[string]*content
+
+func (f files) names() []string { return slices.Sorted(maps.Keys(f)) }
+
+func (f files) holds(hash round.Hash) bool {
+	for _, c := range f {
+		if c.hash == hash {
+			return true
+		}
+	}
+	return false
+}
+
+// drive is a machine's disk.
+type drive struct {
+	// visible is what a process sees, and durable what is sure to outlast a
+	// power cut. backup is an older copy of durable.
+	visible, durable, backup files
+	// destroyed has what faults have taken since the node last joined. Until
+	// it joins again, the cluster cannot know better than to count on those.
+	destroyed map[round.Hash]bool
+
+	fullUntil, failingUntil, slowUntil time.Time
+}
+
+func newDrive() *drive {
+	return &drive{visible: files{}, durable: files{}, backup: files{}, destroyed: map[round.Hash]bool{}}
+}
+
+func (v *drive) sync(o *oracle, name string) {
+	if c := v.visible[name]; c != nil {
+		v.durable[name] = c
+		o.stored(v, c.hash)
+	} else {
+		delete(v.durable, name)
+	}
+}
+
+func (v *drive) syncAll(o *oracle) {
+	v.durable = files{}
+	for name := range v.visible {
+		v.sync(o, name)
+	}
+}
+
+// cutPower keeps or drops each write and each removal that was not synced.
+func (v *drive) cutPower(o *oracle, d dice) {
+	for _, name := range append(v.visible.names(), v.durable.names()...) {
+		if v.visible[name] != v.durable[name] && d.chance(0.3) {
+			v.sync(o, name)
+		}
+	}
+	v.visible = maps.Clone(v.durable)
+}
+
+// disk is aggregator.Disk, with the contract of package store.
+type disk struct{ *process }
+
+func (k disk) wait(kind string, d dice) error {
+	length := k.w.latency(d)
+	if time.Now().Before(k.drive.slowUntil) {
+		length += d.upTo(3 * time.Second)
+	}
+	return k.leg(k.ctx, kind, d, length)
+}
+
+func (k disk) fails(d dice) bool {
+	return k.w.mishap(d) || d.chance(0.5) && time.Now().Before(k.drive.failingUntil)
+}
+
+// Put makes a file visible and then durable. It may fail before either or between.
+func (k disk) Put(name string, data []byte) error {
+	defer k.enter()()
+	d, v := k.w.dice(k.name, opPut, name), k.drive
+	if err := k.wait(opPut, d); err != nil {
+		return err
+	}
+	if time.Now().Before(v.fullUntil) {
+		k.w.note("disk put refused", k.name, name)
+		return errFull
+	}
+	if k.fails(d) {
+		k.w.note("disk put failed", k.name, name)
+		return errIO
+	}
+	c, old := k.w.oracle.written(slices.Clone(data)), v.visible[name]
+	if v.visible[name] = c; old != nil && old.hash != c.hash {
+		k.w.oracle.deleted(k.name, name, old.hash)
+	}
+	if err := k.wait(opPut, d); err != nil {
+		return err
+	}
+	if k.fails(d) {
+		k.w.note("disk sync failed", k.name, name)
+		return errIO
+	}
+	v.sync(k.w.oracle, name)
+	k.w.note(opPut, k.name, name)
+	return k.wait(opPut, d)
+}
+
+func (k disk) Get(name string, buf []byte) ([]byte, error) {
+	defer k.enter()()
+	d := k.w.dice(k.name, opGet, name)
+	if err := k.wait(opGet, d); err != nil {
+		return nil, err
+	}
+	c := k.drive.visible[name]
+	k.w.note(opGet, k.name, name)
+	switch err := k.wait(opGet, d); {
+	case err != nil:
+		return nil, err
+	case c == nil:
+		return nil, fs.ErrNotExist
+	case k.fails(d):
+		return nil, errIO
+	}
+	return append(buf[:0], c.data...), nil
+}
+
+func (k disk) List(dir string) ([]string, error) {
+	defer k.enter()()
+	d := k.w.dice(k.name, opList, dir)
+	if err := k.wait(opList, d); err != nil {
+		return nil, err
+	}
+	if k.fails(d) {
+		return nil, errIO
+	}
+	var names []string
+	for name := range k.drive.visible {
+		if rest, inside := strings.CutPrefix(name, dir+"/"); inside || dir == "" || dir == "." {
+			first, _, _ := strings.Cut(rest, "/")
+			names = append(names, first)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+// Remove may stop halfway, and a power cut may undo it.
+func (k disk) Remove(path string) error {
+	defer k.enter()()
+	d := k.w.dice(k.name, opRemove, path)
+	if err := k.wait(opRemove, d); err != nil {
+		return err
+	}
+	for _, name := range k.drive.visible.names() {
+		if name != path && !strings.HasPrefix(name, path+"/") {
+			continue
+		}
+		if k.fails(d) {
+			return errIO
+		}
+		k.w.note(opRemove, k.name, name)
+		k.w.oracle.deleted(k.name, name, k.drive.visible[name].hash)
+		if delete(k.drive.visible, name); d.chance(0.5) {
+			k.drive.sync(k.w.oracle, name)
+		}
+	}
+	return k.wait(opRemove, d)
+}
+
+func (k disk) Free() int64 {
+	defer k.enter()()
+	if time.Now().Before(k.drive.fullUntil) {
+		return 0
+	}
+	return 1 << 40
+}

@@ -1,0 +1,218 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Fault is one way to hurt the cluster. It heals by itself within the length
+// that it is given, unless it is for good.
+type Fault struct {
+	Name   string
+	strike func(w *world, m *machine, d dice, length time.Duration)
+}
+
+func (f Fault) String() string { return f.Name }
+
+// Faults lists every fault.
+var Faults = []Fault{
+	{"kill", func(w *world, m *machine, _ dice, length time.Duration) { w.restart(m, length) }},
+	{"power loss", (*world).losePower},
+	{"power loss everywhere", (*world).blackOut},
+	{"empty disk", func(w *world, m *machine, d dice, length time.Duration) { w.swapDisk(m, files{}, length) }},
+	{"old disk", func(w *world, m *machine, d dice, length time.Duration) { w.swapDisk(m, m.drive.backup, length) }},
+	{"bit rot", (*world).rot},
+	{"lost node", (*world).loseNode},
+	{"pause", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.process.pausedUntil, length) }},
+	{"full disk", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.drive.fullUntil, length) }},
+	{"failing disk", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.drive.failingUntil, length) }},
+	{"slow disk", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.drive.slowUntil, length) }},
+	{"partition", (*world).partition},
+	{"one-way partition", (*world).cutOneWay},
+	{"ledger outage", (*world).stopLedger},
+	{"compaction", func(w *world, _ *machine, _ dice, _ time.Duration) { w.store.Compact() }},
+	{"abandon", (*world).abandonNewest},
+}
+
+// storm strikes at random times, just after changes of the ledger, and at
+// chosen steps of a node's operations.
+func (w *world) storm() {
+	d := w.dice("storm")
+	for len(w.Faults) > 0 {
+		var changed <-chan struct{}
+		if d.chance(0.3) {
+			changed = w.oracle.changed
+		}
+		if !w.wait(w.ctx, changed, d.upTo(2*w.FaultGap)) || !w.sleep(w.ctx, d.upTo(w.Latency)) || !w.stormy {
+			return
+		}
+		if v := pick(d, w.machines...).drive; d.chance(0.5) {
+			v.backup = maps.Clone(v.durable)
+		}
+		f, m := pick(d, w.Faults...), pick(d, w.machines...)
+		strike := func() {
+			d := w.dice("strike", m.name)
+			w.note("fault: "+f.Name, m.name, "")
+			f.strike(w, m, d, d.upTo(pick(d, 100*time.Millisecond, 2*time.Second, 10*time.Second)))
+		}
+		switch {
+		case m.process == nil:
+		case d.chance(0.5):
+			strike()
+		default:
+			m.process.trap = &trap{pick(d, opPut, opPut, opGet, opRemove, opTxn, opTxn, opCall), 1 + d.IntN(6), strike}
+		}
+	}
+}
+
+// extend makes a condition last for at least length from now.
+func (w *world) extend(until *time.Time, length time.Duration) {
+	for _, t := range []*time.Time{until, &w.healedAt} {
+		if end := time.Now().Add(length); end.After(*t) {
+			*t = end
+		}
+	}
+}
+
+func (w *world) restart(m *machine, length time.Duration) {
+	m.kill()
+	w.extend(&w.healedAt, length+1)
+	w.after(length, func() { w.boot(m) })
+}
+
+func (w *world) losePower(m *machine, d dice, length time.Duration) {
+	w.restart(m, length)
+	m.drive.cutPower(w.oracle, d)
+}
+
+func (w *world) blackOut(_ *machine, d dice, length time.Duration) {
+	w.stopLedger(nil, d, length)
+	for _, m := range w.machines {
+		if m.process != nil {
+			w.restart(m, d.upTo(length))
+		}
+		m.drive.cutPower(w.oracle, d)
+	}
+}
+
+// destroy leaves a drive with other files, unless that would take the last
+// copy of something that no system could then get back.
+func (w *world) destroy(v *drive, left files) bool {
+	var gone []*content
+	for _, c := range v.durable {
+		if !left.holds(c.hash) {
+			gone = append(gone, c)
+		}
+	}
+	if slices.ContainsFunc(gone, func(c *content) bool { return w.oracle.isIrreplaceable(v, c.hash) }) {
+		w.note("fault withheld", "", "")
+		return false
+	}
+	for _, c := range gone {
+		v.destroyed[c.hash] = true
+	}
+	v.durable = maps.Clone(left)
+	return true
+}
+
+func (w *world) swapDisk(m *machine, left files, length time.Duration) {
+	if w.destroy(m.drive, left) {
+		m.drive.visible = maps.Clone(left)
+		w.restart(m, length)
+	}
+}
+
+// rot flips a bit in a file. Half of the time it goes on to the same file on
+// the other machines, as far as destroy allows.
+func (w *world) rot(m *machine, d dice, _ time.Duration) {
+	names := m.drive.durable.names()
+	if len(names) == 0 {
+		return
+	}
+	name := pick(d, names...)
+	if d.chance(0.3) {
+		c := w.newClient("reader")
+		w.spawn(func() { c.readShardsOf(m) })
+	}
+	for _, victim := range pick(d, []*machine{m}, w.machines) {
+		v := victim.drive
+		if v.durable[name] == nil || v.visible[name] != v.durable[name] {
+			continue
+		}
+		left := maps.Clone(v.durable)
+		if left[name] = w.oracle.identify(flipBit(left[name].data, d)); w.destroy(v, left) {
+			v.visible[name] = left[name]
+		}
+	}
+}
+
+// loseNode takes a machine away for good, and adds one if too few are left.
+func (w *world) loseNode(m *machine, d dice, _ time.Duration) {
+	const maxMachines = 8
+	if len(w.machines) >= maxMachines || !w.destroy(m.drive, files{}) {
+		return
+	}
+	m.kill()
+	m.lost, m.drive.visible = true, files{}
+	if left := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.lost }); len(left) < 3 || d.chance(0.3) {
+		w.addMachine()
+	}
+}
+
+func (w *world) ends() []string {
+	ends := []string{theLedger, theClients}
+	for _, m := range w.machines {
+		ends = append(ends, m.name)
+	}
+	return ends
+}
+
+func (w *world) cut(l link, length time.Duration) {
+	until := w.cuts[l]
+	w.extend(&until, length)
+	w.cuts[l] = until
+}
+
+// partition puts a machine and a few others on one side. Clients may reach both.
+func (w *world) partition(m *machine, d dice, length time.Duration) {
+	side := map[string]bool{}
+	for _, end := range w.ends() {
+		side[end] = end == m.name || d.chance(0.2)
+	}
+	spared := pick(d, theClients, "")
+	for _, from := range w.ends() {
+		for _, to := range w.ends() {
+			if side[from] != side[to] && from != spared && to != spared {
+				w.cut(link{from, to}, length)
+			}
+		}
+	}
+}
+
+func (w *world) cutOneWay(m *machine, d dice, length time.Duration) {
+	deaf := d.chance(0.5)
+	for _, end := range w.ends() {
+		l := link{m.name, end}
+		if deaf {
+			l = link{end, m.name}
+		}
+		if end != m.name && d.chance(0.7) {
+			w.cut(l, length)
+		}
+	}
+}
+
+func (w *world) stopLedger(_ *machine, _ dice, length time.Duration) {
+	for _, m := range w.machines {
+		w.cut(link{m.name, theLedger}, length)
+		w.cut(link{theLedger, m.name}, length)
+	}
+}
+
+func (w *world) abandonNewest(m *machine, d dice, _ time.Duration) {
+	if n := w.oracle.state.Newest; d.chance(0.5) {
+		c := w.newClient("operator")
+		w.spawn(func() { c.abandon(m, n) })
+	}
+}
