@@ -201,6 +201,7 @@ func isWhole(status *api.Status, nodes []string) bool {
 func (n *nemesis) awaitStatus(ctx context.Context, good func(*api.Status) bool) bool {
 	for sleep(ctx, 5*retryPause) {
 		if status, err := n.operator.Status(ctx); err == nil && good(status) {
+			n.status.Store(status)
 			return true
 		}
 	}
@@ -210,13 +211,10 @@ func (n *nemesis) awaitStatus(ctx context.Context, good func(*api.Status) bool) 
 // replaceNode loses a node for good. Until its vote has moved, a restart of
 // others may rightly need an operator, so only a passing fault overlaps it.
 func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
-	if !n.settle(ctx) {
+	if !n.settle(ctx) || !n.expectWhole(ctx) {
 		return false
 	}
-	voters := min(len(n.nodes)-1+len(n.nodes)%2, len(withRole(n.status.Load(), "leader", "voter")))
-	if !n.expect(ctx, "every node to be whole", func(s *api.Status) bool { return isWhole(s, n.nodes) }) {
-		return false
-	}
+	voters := len(withRole(n.status.Load(), "leader", "voter"))
 	n.awaitReceipt(n.deadline)
 	e := history.Event{Op: history.Fault, Start: n.now(), Note: string(replace), Nodes: []string{lost}}
 	n.logf("%s %s", replace, lost)
@@ -236,6 +234,10 @@ func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
 	})
 	n.must(n.rig.Snapshot(added.Name))
 	return recovered
+}
+
+func (n *nemesis) expectWhole(ctx context.Context) bool {
+	return n.expect(ctx, "every node to be whole", func(s *api.Status) bool { return isWhole(s, n.nodes) })
 }
 
 // expect records a stall unless the status is soon good.

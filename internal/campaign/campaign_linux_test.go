@@ -1,0 +1,75 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/devcluster"
+	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/history"
+	"github.com/sealedsum/sealedsum/internal/plan"
+)
+
+func options(t *testing.T, duration time.Duration) Options {
+	return Options{Seed: 1, Duration: duration, Patience: clustertest.Patience, Record: io.Discard, Log: t.Output()}
+}
+
+func requireSound(t *testing.T, report *history.Report, err error) {
+	t.Helper()
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d rounds, calls %v, faults %v", report.Rounds, report.Calls, report.Faults)
+	for _, v := range report.Violations {
+		t.Errorf("%s: %s", v.Check, v.Detail)
+	}
+}
+
+func runLocal(t *testing.T, o Options, script func(*nemesis, context.Context) bool) {
+	c := Cluster{
+		Dir: t.TempDir(), Binary: filepath.Join(clustertest.Binaries(t), "sealedsumd"),
+		Nodes: 3, Banks: 6, Parameters: 12_000, Profile: plan.Compact,
+	}
+	t.Cleanup(func() {
+		if cluster, err := devcluster.Open(c.Dir, devcluster.Options{}); err == nil {
+			clustertest.Finish(t, cluster)
+		}
+	})
+	report, err := local(t.Context(), c, o, script)
+	requireSound(t, report, err)
+}
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	runLocal(t, options(t, 40*time.Second), (*nemesis).strikeAtRandom)
+}
+
+// The moment that a bank has its receipt, every node loses power and one its
+// disk too, each in turn. No bank sends a receipted update again.
+func TestReceiptOutlivesAnyDiskAndAllPower(t *testing.T) {
+	t.Parallel()
+	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
+		for _, node := range n.nodes {
+			n.awaitReceipt(n.Patience)
+			n.strike(ctx, blackout, []string{node}, 0)
+			if !n.settle(ctx) || !n.expectWhole(ctx) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestAgainstRunningCluster(t *testing.T) {
+	t.Parallel()
+	spec := clustertest.Small()
+	spec.Federation.Deadline = time.Second
+	report, err := Against(t.Context(), clustertest.Up(t, spec).Dir, options(t, 0))
+	requireSound(t, report, err)
+}

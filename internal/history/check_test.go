@@ -1,0 +1,168 @@
+package history
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/residue"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+var (
+	ring = residue.Literal{Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1 << 30}
+
+	alder      = Update{"alder", 1_000_000, residue.Fingerprint{3, 5}}
+	otherAlder = Update{"alder", 1_000_000, residue.Fingerprint{4, 6}}
+	birch      = Update{"birch", 1, residue.Fingerprint{7, 11}}
+	cedar      = Update{"cedar", 2, residue.Fingerprint{13, 17}}
+)
+
+// story is a record in which each event has a name, so that a test can spoil it.
+type story map[string]*Event
+
+// soundStory has round 1, in which birch never hears of its receipt and cedar is
+// late, and round 2, which publishes once a node is back.
+func soundStory() story {
+	first := &Contents{Banks: []Update{alder, birch}, TotalWeight: 1_000_001, Shards: []round.Hash{{10}, {11}}}
+	second := &Contents{Banks: []Update{birch, cedar}, TotalWeight: 3, Shards: []round.Hash{{20}, {21}}, Previous: 1, PreviousManifest: round.Hash{1}}
+	node := []string{"node-1"}
+	return story{
+		"alder":       {Op: Submit, Start: 10, End: 20, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder},
+		"birch":       {Op: Submit, Start: 10, End: 15, Outcome: Unknown, Round: 1, Sent: &birch},
+		"again":       {Op: Submit, Start: 21, End: 25, Outcome: refusal.Duplicate, Round: 1, Sent: &otherAlder, Receipt: &alder},
+		"none yet":    {Op: Latest, Start: 26, End: 28, Outcome: refusal.NotPublished},
+		"late":        {Op: Submit, Start: 30, End: 35, Outcome: refusal.RoundClosed, Round: 1, Sent: &cedar},
+		"not yet":     {Op: Manifest, Start: 36, End: 45, Outcome: refusal.NotPublished, Round: 1},
+		"manifest":    {Op: Manifest, Start: 40, End: 42, Outcome: OK, Round: 1, Hash: round.Hash{1}, Contents: first},
+		"shard":       {Op: Shard, Start: 50, End: 51, Outcome: OK, Round: 1, Shard: 1, Hash: round.Hash{11}, Nodes: node},
+		"fetch":       {Op: Fetch, Start: 50, End: 55, Outcome: OK, Round: 1, Hash: round.Hash{1}, MaxError: 5e-4},
+		"audit":       {Op: Audit, Start: 50, End: 55, Outcome: OK, Round: 1, Hash: round.Hash{1}, Sum: residue.Fingerprint{3_000_007, 5_000_011}},
+		"pry":         {Op: Pry, Start: 56, End: 57, Outcome: refusal.Forbidden, Round: 1},
+		"latest":      {Op: Latest, Start: 58, End: 59, Outcome: OK, Round: 1},
+		"fault":       {Op: Fault, Start: 45, End: 60, Note: "kill", Nodes: node},
+		"calm":        {Op: Calm, Start: 60, End: 100, Nodes: node},
+		"birch 2":     {Op: Submit, Start: 61, End: 65, Outcome: OK, Round: 2, Sent: &birch, Receipt: &birch},
+		"cedar 2":     {Op: Submit, Start: 61, End: 66, Outcome: OK, Round: 2, Sent: &cedar, Receipt: &cedar},
+		"lost":        {Op: Submit, Start: 61, End: 62, Outcome: Unknown, Round: 2, Sent: &alder},
+		"fetch 2":     {Op: Fetch, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Contents: second},
+		"audit 2":     {Op: Audit, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Sum: residue.Fingerprint{33, 45}},
+		"latest 2":    {Op: Latest, Start: 80, End: 81, Outcome: OK, Round: 2, Nodes: node},
+		"slow reader": {Op: Latest, Start: 60, End: 90, Outcome: OK, Round: 1},
+	}
+}
+
+// brokenChecks takes a story through a file, and returns the checks that it fails.
+func (s story) brokenChecks(t *testing.T) (names []string) {
+	var file bytes.Buffer
+	out := json.NewEncoder(&file)
+	out.Encode(Event{Op: Setup, Terms: &Terms{Quorum: 2, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
+	for _, e := range s {
+		out.Encode(e)
+	}
+	events, err := Read(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := Check(events)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range report.Violations {
+		t.Log(v)
+		names = append(names, v.Check)
+	}
+	return names
+}
+
+func (s story) move(name string, start, end time.Duration) { s[name].Start, s[name].End = start, end }
+
+func TestSoundRecordsPass(t *testing.T) {
+	for name, change := range map[string]func(story){
+		"as told":                              func(story) {},
+		"a receipt arrives after the manifest": func(s story) { s.move("alder", 10, 99) },
+		"an unknown upload lands much later":   func(s story) { s.move("birch", 1, 2); s.move("late", 98, 99) },
+		"two copies of one upload both succeed": func(s story) {
+			s["twin"] = &Event{Op: Submit, Start: 12, End: 22, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder}
+		},
+		"a rotted node serves bad bytes": func(s story) { s["fault"].Note, s["shard"].Hash = BitRot, round.Hash{99} },
+		"an old aggregate expires":       func(s story) { s["shard"].Outcome = refusal.Expired; s.move("shard", 80, 81) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := soundStory()
+			if change(s); len(s.brokenChecks(t)) > 0 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+var badRecords = []struct {
+	check, what string
+	spoil       func(story)
+}{
+	{"saved", "a receipt is left out", func(s story) { s["lost"].Outcome, s["lost"].Receipt = OK, &alder }},
+	{"saved", "a receipt's round never publishes", func(s story) {
+		s["next"] = &Event{Op: Submit, Start: 90, End: 91, Outcome: OK, Round: 3, Sent: &alder, Receipt: &alder}
+	}},
+	{"exactly-once", "a bank of weight 1 is folded twice", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_014, 5_000_022} }},
+	{"exactly-once", "it is not folded", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_000, 5_000_000} }},
+	{"exactly-once", "the aggregate is not the sum shrunk", func(s story) { s["audit"].Outcome = refusal.VerificationFailed }},
+	{"exactly-once", "the sum is never served", func(s story) { s["audit"].Outcome = Unknown }},
+	{"same-banks", "a bank has another weight", func(s story) { s["manifest"].Contents.Banks[1].Weight++ }},
+	{"same-banks", "a bank is listed twice", func(s story) { s["manifest"].Contents.Banks[1] = alder }},
+	{"same-banks", "a refused update is listed", func(s story) { s["manifest"].Contents.Banks[1] = cedar }},
+	{"same-banks", "the total is wrong", func(s story) { s["manifest"].Contents.TotalWeight-- }},
+	{"immutable", "a round has two manifests", func(s story) { s["fetch"].Hash = round.Hash{9} }},
+	{"immutable", "a shard is another round's", func(s story) { s["shard"].Hash = round.Hash{21} }},
+	{"immutable", "the chain is broken", func(s story) { s["fetch 2"].Contents.PreviousManifest = round.Hash{9} }},
+	{"immutable", "an aggregate expires too soon", func(s story) { s["shard"].Outcome = refusal.Expired }},
+	{"reads-in-order", "the latest round is stale", func(s story) { s.move("slow reader", 76, 90) }},
+	{"reads-in-order", "a published round is not", func(s story) { s.move("not yet", 43, 45) }},
+	{"reads-in-order", "there is no latest round after all", func(s story) { s.move("none yet", 43, 45) }},
+	{"reads-in-order", "a shard is served before publication", func(s story) { s.move("shard", 30, 31) }},
+	{"accurate", "a value is off", func(s story) { s["fetch"].MaxError = 1.1e-3 }},
+	{"accurate", "a marker is wrong", func(s story) { s["fetch"].Outcome = refusal.VerificationFailed }},
+	{"refused", "a duplicate is accepted", func(s story) { s["again"].Outcome, s["again"].Sent = OK, &alder }},
+	{"refused", "a duplicate has no receipt", func(s story) { s["again"].Receipt = nil }},
+	{"refused", "an upload is accepted after the close", func(s story) { s.move("alder", 36, 38) }},
+	{"refused", "a sound upload is called bad", func(s story) { s["lost"].Outcome = refusal.BadUpdate }},
+	{"refused", "the receipt is for other bytes", func(s story) { s["alder"].Receipt = &otherAlder }},
+	{"quorum", "one bank is a round", func(s story) { s["manifest"].Contents.Banks = []Update{alder} }},
+	{"quorum", "a shard is served of a round that never publishes", func(s story) { s["shard"].Round = 3 }},
+	{"sealed", "a bank reads the sum", func(s story) { s["pry"].Outcome = OK }},
+	{"one-history", "both of a bank's racing updates get a receipt", func(s story) {
+		s["again"].Outcome, s["again"].Receipt = OK, &otherAlder
+		s.move("again", 10, 20)
+	}},
+	{"one-history", "a bank with a receipt is told that it is late", func(s story) { s["late"].Sent = &otherAlder }},
+	{"one-history", "an unknown upload that began after the close is in", func(s story) { s.move("birch", 36, 37) }},
+	{"one-history", "a duplicate comes before its original", func(s story) { s.move("again", 1, 2) }},
+	{"one-history", "an open round is not open yet", func(s story) { s["late"].Outcome = refusal.RoundNotOpen }},
+	{"recovers", "nothing publishes in the calm", func(s story) { s.move("calm", 76, 100) }},
+	{"recovers", "a node stays away", func(s story) { s["latest 2"].Outcome = Unknown }},
+	{"recovers", "there is no calm", func(s story) { delete(s, "calm") }},
+	{"recovers", "a node crashes", func(s story) { s["fault"].Op = Exit }},
+	{"recovers", "a vote never moves", func(s story) { s["fault"].Op = Stall }},
+}
+
+func TestBadRecordsFail(t *testing.T) {
+	covered := map[string]bool{}
+	for _, bad := range badRecords {
+		covered[bad.check] = true
+		t.Run(bad.check+"/"+bad.what, func(t *testing.T) {
+			s := soundStory()
+			if bad.spoil(s); !slices.Contains(s.brokenChecks(t), bad.check) {
+				t.Error("the check passed")
+			}
+		})
+	}
+	for _, check := range checks {
+		if !covered[check.name] {
+			t.Errorf("no record shows that %s can fail", check.name)
+		}
+	}
+}
