@@ -66,6 +66,19 @@ func TestReceiptOutlivesAnyDiskAndAllPower(t *testing.T) {
 	})
 }
 
+func TestEveryFounderIsReplaced(t *testing.T) {
+	t.Parallel()
+	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
+		for _, founder := range n.nodes {
+			if !n.replaceNode(ctx, founder) {
+				return false
+			}
+		}
+		n.strike(ctx, blackout, n.nodes[:1], 0)
+		return n.settle(ctx)
+	})
+}
+
 func TestAgainstRunningCluster(t *testing.T) {
 	t.Parallel()
 	spec := clustertest.Small()

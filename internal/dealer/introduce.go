@@ -1,0 +1,47 @@
+package dealer
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/kit"
+)
+
+// Introduce adds a node's addresses to the kit in dir, or to an authority's
+// folder, for the kits that it deals later. A bank that starts, like a node with
+// an empty disk, can find the cluster only through a node that its kit names.
+func Introduce(dir string, node kit.NodeConfig) error {
+	federation, err := kit.ReadFederation(dir)
+	if err != nil {
+		return err
+	}
+	federation.Nodes = slices.DeleteFunc(federation.Nodes, func(a kit.Address) bool { return a.Name == node.Name })
+	federation.Nodes = append(federation.Nodes, kit.Address{Name: node.Name, URL: node.URL})
+	if err := rewrite(filepath.Join(dir, kit.FederationFile), federation.Encode); err != nil {
+		return err
+	}
+	config, err := kit.ReadNodeConfig(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || len(config.Ledger.Seeds) == 0 {
+		return err
+	}
+	seeds := slices.DeleteFunc(config.Ledger.Seeds, func(p kit.LedgerPeer) bool { return p.Name == node.Name })
+	config.Ledger.Seeds = append(seeds, kit.LedgerPeer{Name: node.Name, Zone: node.Zone, ClientURL: node.Ledger.ClientURL, PeerURL: node.Ledger.PeerURL})
+	return rewrite(filepath.Join(dir, kit.NodeFile), config.Encode)
+}
+
+// rewrite replaces a file in one step, since its holder may be reading it.
+func rewrite(path string, encode func() ([]byte, error)) error {
+	text, err := encode()
+	if err == nil {
+		err = os.WriteFile(path+".new", text, 0o644)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
