@@ -86,7 +86,11 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 	return run(ctx, cluster.Dir, o, func(ctx context.Context, l *load) bool {
 		n := newNemesis(l, cluster, rig)
 		defer n.recordExits()
-		return script(n, ctx)
+		recovered := script(n, ctx)
+		if !recovered {
+			n.dumpStacks()
+		}
+		return recovered
 	})
 }
 

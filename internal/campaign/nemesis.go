@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
@@ -267,6 +268,14 @@ func (n *nemesis) settle(ctx context.Context) bool {
 		}
 	})
 	return n.calm(ctx, n.nodes)
+}
+
+// dumpStacks ends each node with its goroutines' stacks in its log.
+func (n *nemesis) dumpStacks() {
+	for _, node := range n.nodes {
+		n.cluster.Signal(node, syscall.SIGQUIT) // it may be dead already
+	}
+	time.Sleep(time.Second)
 }
 
 func (n *nemesis) recordExits() {
