@@ -75,11 +75,30 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	defer closeLedger()
-	if err := d.makeNode(); err != nil {
-		return err
+	return d.unlessLedgerFails(func() error {
+		defer closeLedger()
+		if err := d.makeNode(); err != nil {
+			return err
+		}
+		return d.run(ctx, netutil.LimitListener(listener, maxConnections), adminListener)
+	})
+}
+
+// unlessLedgerFails waits for run, but not once the embedded ledger has failed:
+// starting the process again is its way to recover. There is no orderly stop
+// then, because etcd halts with its locks held, and a stop could wait for ever.
+func (d *daemon) unlessLedgerFails(run func() error) error {
+	if d.voter == nil {
+		return run()
 	}
-	return d.run(ctx, netutil.LimitListener(listener, maxConnections), adminListener)
+	ended := make(chan error, 1)
+	go func() { ended <- run() }()
+	select {
+	case err := <-ended:
+		return err
+	case err := <-d.voter.Failed():
+		return fmt.Errorf("the ledger failed; start the node again: %w", err)
+	}
 }
 
 func (d *daemon) makeNode() error {

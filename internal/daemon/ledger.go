@@ -133,8 +133,7 @@ func (d *daemon) createLedger(ctx context.Context) error {
 	return nil
 }
 
-// guideVoter tells the embedded ledger which nodes may vote, and ends the
-// process if it fails: starting again is its way to recover.
+// guideVoter tells the embedded ledger which nodes may vote.
 func (d *daemon) guideVoter(ctx context.Context) error {
 	for told := int64(0); d.voter != nil && ctx.Err() == nil; {
 		state, changed := d.ledger.State()
@@ -148,8 +147,6 @@ func (d *daemon) guideVoter(ctx context.Context) error {
 			told = state.HeadRevision
 		}
 		select {
-		case err := <-d.voter.Failed():
-			return fmt.Errorf("the ledger failed; start the node again: %w", err)
 		case <-changed:
 		case <-ctx.Done():
 		}
