@@ -1,0 +1,88 @@
+package fault_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/workload"
+)
+
+var (
+	campaignRuns = flag.Int("campaign", 0, "how many random workloads TestCampaign runs")
+	campaignSeed = flag.Int("campaign.seed", 1, "the seed of the first of them")
+)
+
+// TestCampaign runs random workloads, in which any keys may meet. For example:
+//
+//	go test ./internal/fault -run Campaign -v -timeout 0 -parallel 8 -campaign 100
+func TestCampaign(t *testing.T) {
+	for i := range *campaignRuns {
+		seed := *campaignSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			path, text := filepath.Join(t.TempDir(), "random.toml"), randomWorkload(seed)
+			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			report := runBench(t, path)
+			var published, fired int
+			for _, r := range report.Rounds {
+				if r.Published {
+					published++
+				}
+			}
+			for _, f := range report.Faults {
+				if f.Fired {
+					fired++
+				}
+			}
+			t.Logf("%d rounds of %d published; %d faults fired", published, len(report.Rounds), fired)
+			if !report.OK {
+				t.Errorf("%s\n%s\n%s", report.Error.Message, strings.Join(report.Violations, "\n"), text)
+			}
+		})
+	}
+}
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+// randomWorkload has a quorum of ordinary banks, so every moment comes. Its
+// faults may doom a round, which bench must then recognise.
+func randomWorkload(seed int) string {
+	const rounds = 4
+	r, text := rand.New(rand.NewPCG(uint64(seed), 0)), new(strings.Builder)
+	table := func(format string, args ...any) {
+		fmt.Fprintf(text, strings.ReplaceAll(format, "; ", "\n")+"\n", args...)
+	}
+	profile, parameters := pick(r, "compact", "standard"), pick(r, 1000, 30_000, 150_000)
+	table("name = 'random'; seed = %d; rounds = %d; give_up_s = 120", seed, rounds)
+	table("[federation]; banks = 10; quorum = 6; parameters = %d; profile = %q; deadline_s = %d", parameters, profile, pick(r, 2, 6))
+	table("[cluster]; nodes = %d", pick(r, 3, 3, 4, 5, 7))
+	table("[weights]; kind = %q; max = 1_000_000; skew = 1.2", pick(r, "equal", "zipf", "one-giant"))
+	table("[values]; kind = %q; scale = 0.5", pick(r, "gaussian", "student-t", "at-bound", "constant"))
+	table("[arrival]; kind = %q; window_s = 1; link_mb_s = %d", pick(r, "uniform", "front", "back"), pick(r, 0, 5, 10))
+	for range r.IntN(5) {
+		table("[[group]]; count = 1; pick = %q; behaviour = %q; link_mb_s = 1.0; delay_s = 0.5; times = 2",
+			pick(r, "random", "heaviest", "lightest"), pick(r, workload.Behaviours...))
+	}
+	for n := 1; n <= rounds; n++ {
+		for range 1 + r.IntN(4) {
+			action := pick(r, "kill", "pause", "partition", "isolate", "wipe", "rollback", "bitrot", "disk-full", "slow-disk")
+			target := pick(r, "aggregator", "busiest", "same-shard", "leader", "all")
+			if target == "all" && (action == "wipe" || action == "rollback" || action == "bitrot") {
+				target = "leader"
+			}
+			table("[[fault]]; action = %q; target = %q; count = %d; rounds = [%d]; at = %q", action, target, pick(r, 1, 1, 1, 2), n,
+				pick(r, "time:0", "time:0.2", "bytes:20%", "bytes:50%", "receipts:10%", "receipts:60%", "close", "publish", "download:30%"))
+			if target == "all" || r.IntN(20) > 0 {
+				table("for_s = %v", pick(r, 0, 0.3, 1, 1, 3, 3, 8, 25))
+			}
+		}
+	}
+	return text.String()
+}
