@@ -12,6 +12,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/workload"
 )
 
+const rounds = 4
+
 var (
 	campaignRuns = flag.Int("campaign", 0, "how many random workloads TestCampaign runs")
 	campaignSeed = flag.Int("campaign.seed", 1, "the seed of the first of them")
@@ -42,7 +44,7 @@ func TestCampaign(t *testing.T) {
 				}
 			}
 			t.Logf("%d rounds of %d published; %d faults fired", published, len(report.Rounds), fired)
-			if !report.OK {
+			if !report.OK || published != rounds {
 				t.Errorf("%s\n%s\n%s", report.Error.Message, strings.Join(report.Violations, "\n"), text)
 			}
 		})
@@ -52,17 +54,18 @@ func TestCampaign(t *testing.T) {
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 // randomWorkload has a quorum of ordinary banks, so every moment comes. Its
-// faults may doom a round, which bench must then recognise.
+// faults stay within what the system promises to survive by itself: a round
+// destroys the data of at most one node, and a node that is lost for good is
+// the only fault of its round. So every round must publish.
 func randomWorkload(seed int) string {
-	const rounds = 4
 	r, text := rand.New(rand.NewPCG(uint64(seed), 0)), new(strings.Builder)
 	table := func(format string, args ...any) {
 		fmt.Fprintf(text, strings.ReplaceAll(format, "; ", "\n")+"\n", args...)
 	}
-	profile, parameters := pick(r, "compact", "standard"), pick(r, 1000, 30_000, 150_000)
+	profile, parameters, nodes := pick(r, "compact", "standard"), pick(r, 1000, 30_000, 150_000), pick(r, 3, 3, 4, 5, 7)
 	table("name = 'random'; seed = %d; rounds = %d; give_up_s = 120", seed, rounds)
 	table("[federation]; banks = 10; quorum = 6; parameters = %d; profile = %q; deadline_s = %d", parameters, profile, pick(r, 2, 6))
-	table("[cluster]; nodes = %d", pick(r, 3, 3, 4, 5, 7))
+	table("[cluster]; nodes = %d", nodes)
 	table("[weights]; kind = %q; max = 1_000_000; skew = 1.2", pick(r, "equal", "zipf", "one-giant"))
 	table("[values]; kind = %q; scale = 0.5", pick(r, "gaussian", "student-t", "at-bound", "constant"))
 	table("[arrival]; kind = %q; window_s = 1; link_mb_s = %d", pick(r, "uniform", "front", "back"), pick(r, 0, 5, 10))
@@ -70,18 +73,24 @@ func randomWorkload(seed int) string {
 		table("[[group]]; count = 1; pick = %q; behaviour = %q; link_mb_s = 1.0; delay_s = 0.5; times = 2",
 			pick(r, "random", "heaviest", "lightest"), pick(r, workload.Behaviours...))
 	}
+	forGood := 1 + r.IntN(3*rounds) // the round that loses a node, if there is such a round
 	for n := 1; n <= rounds; n++ {
-		for range 1 + r.IntN(4) {
-			action := pick(r, "kill", "pause", "partition", "isolate", "wipe", "rollback", "bitrot", "disk-full", "slow-disk")
+		actions := []string{"kill", "pause", "partition", "isolate", "disk-full", "slow-disk"}
+		for i := range 1 + r.IntN(4) {
+			action, count := pick(r, actions...), pick(r, 1, 1, 2)
 			target := pick(r, "aggregator", "busiest", "same-shard", "leader", "all")
-			if target == "all" && (action == "wipe" || action == "rollback" || action == "bitrot") {
-				target = "leader"
+			if i == 0 {
+				action, count = pick(r, append(actions, "wipe", "wipe", "rollback", "rollback", "bitrot", "bitrot")...), 1
+				if target == "all" || (action == "bitrot" && target == "leader") { // a leader may hold no shard
+					target = "aggregator"
+				}
 			}
-			table("[[fault]]; action = %q; target = %q; count = %d; rounds = [%d]; at = %q", action, target, pick(r, 1, 1, 1, 2), n,
+			table("[[fault]]; action = %q; target = %q; count = %d; rounds = [%d]; at = %q", action, target, count, n,
 				pick(r, "time:0", "time:0.2", "bytes:20%", "bytes:50%", "receipts:10%", "receipts:60%", "close", "publish", "download:30%"))
-			if target == "all" || r.IntN(20) > 0 {
-				table("for_s = %v", pick(r, 0, 0.3, 1, 1, 3, 3, 8, 25))
+			if n == forGood && nodes > 3 {
+				break
 			}
+			table("for_s = %v", pick(r, 0, 0.3, 1, 1, 3, 3, 8, 25))
 		}
 	}
 	return text.String()

@@ -137,7 +137,7 @@ func (in *Injector) BeginRound(n int) error {
 		}
 	}
 	a.ctx, a.cancel = context.WithCancel(in.ctx)
-	if a.has(func(p *plan) bool { return p.Target == workload.Leader || p.Target == workload.Busiest }) {
+	if a.has((*plan).needsHealth) {
 		a.scout.askHealth(a.ctx, scoutTimeout)
 	}
 	in.reportMu.Lock()

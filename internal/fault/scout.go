@@ -142,13 +142,19 @@ func (s *scout) askRound(ctx context.Context, turn *int) round.Phase {
 	return info.Phase
 }
 
+func (p *plan) needsPlacement() bool {
+	return p.Target == workload.SameShard || p.Action == workload.Bitrot
+}
+
+func (p *plan) needsHealth() bool { return p.Target == workload.Leader || p.Target == workload.Busiest }
+
 // keepScouting keeps the scout's knowledge fresh while a fault may need it.
 func (a *attack) keepScouting() {
 	for turn := 0; ; {
-		if a.waits(func(p *plan) bool { return p.Target == workload.SameShard }) {
+		if a.waits((*plan).needsPlacement) {
 			a.scout.askRound(a.ctx, &turn)
 		}
-		if a.waits(func(p *plan) bool { return p.Target == workload.Leader || p.Target == workload.Busiest }) {
+		if a.waits((*plan).needsHealth) {
 			a.scout.askHealth(a.ctx, scoutEvery)
 		}
 		if !sleep(a.ctx, scoutEvery) {
@@ -188,14 +194,14 @@ func (s *scout) aim(ctx context.Context, p *plan, random *rand.Rand) ([]string, 
 		wait = aimAtPhaseWithin
 	}
 	for turn := 0; ; wait = aimWithin {
-		if p.Target == workload.Leader || p.Target == workload.Busiest {
+		if p.needsHealth() {
 			s.askHealth(ctx, wait)
 		}
-		names, err := s.choose(p.Fault, order, shard)
+		names, err := s.choose(p, order, shard)
 		if err == nil || !sleep(ctx, retryPause) {
 			return names, err
 		}
-		if p.Target == workload.SameShard {
+		if p.needsPlacement() {
 			s.askRound(ctx, &turn)
 		}
 	}
@@ -203,9 +209,12 @@ func (s *scout) aim(ctx context.Context, p *plan, random *rand.Rand) ([]string, 
 
 // choose ranks the nodes for a target, and takes the first. A tie goes to a node
 // that is alive, and then by order.
-func (s *scout) choose(f workload.Fault, order []int, shard int) ([]string, error) {
+func (s *scout) choose(f *plan, order []int, shard int) ([]string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if f.needsPlacement() && len(s.placement) == 0 {
+		return nil, errors.New("no node gave the round's placement")
+	}
 	type candidate struct {
 		name        string
 		rank, alive int64
@@ -213,7 +222,7 @@ func (s *scout) choose(f workload.Fault, order []int, shard int) ([]string, erro
 	var candidates []candidate
 	for _, i := range order {
 		p := s.posts[i]
-		c := candidate{name: p.Name}
+		c, name := candidate{name: p.Name}, round.NodeName(p.Name)
 		if p.kills.Load() == 0 {
 			c.alive = 1
 		}
@@ -223,11 +232,13 @@ func (s *scout) choose(f workload.Fault, order []int, shard int) ([]string, erro
 		case workload.Leader:
 			c.rank = p.standing()
 		case workload.SameShard:
-			if len(s.placement) == 0 {
-				return nil, errors.New("no node gave the round's placement")
-			} else if s.placement[shard%len(s.placement)].Has(round.NodeName(p.Name)) {
+			if s.placement[shard%len(s.placement)].Has(name) {
 				c.rank = 1
 			}
+		}
+		// Rot needs ciphertext, and a small round leaves some nodes without any.
+		if f.Action == workload.Bitrot && f.Target != workload.Leader && !slices.ContainsFunc(s.placement, func(rs round.ReplicaSet) bool { return rs.Has(name) }) {
+			c.rank = -1
 		}
 		candidates = append(candidates, c)
 	}
