@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -32,6 +33,24 @@ func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
 	w.apply(workload.Wipe, w.leader(lost...))
 	w.submit(1, 2, 3)
 	w.check(1)
+}
+
+// A restart of all needs every voter, so a dead one must not stay a voter until
+// its shards move, which here they never do.
+func TestRestartOfAllWhileANodeIsDead(t *testing.T) {
+	for _, nodes := range []int{3, 6} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			w := newWorldWith(t, nodes, time.Hour, workload.Kill)
+			w.submit(1, 0)
+			victim := w.leader()
+			w.apply(workload.Kill, victim)
+			w.untilLogged(`"move":"remove","node":"` + victim + `"`)
+			w.submit(1, 1)
+			w.apply(workload.Kill)()
+			w.submit(1, 2, 3)
+			w.check(1)
+		})
+	}
 }
 
 func TestPowerLossOnAllNodes(t *testing.T) {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,9 +36,13 @@ type world struct {
 }
 
 func newWorld(t *testing.T, nodes int, actions ...workload.Action) *world {
+	return newWorldWith(t, nodes, 3*time.Second, actions...)
+}
+
+func newWorldWith(t *testing.T, nodes int, replaceAfter time.Duration, actions ...workload.Action) *world {
 	t.Parallel()
 	spec := clustertest.Small()
-	spec.Nodes, spec.Federation.Model, spec.Federation.ReplaceAfter = nodes, model.Flat(parameters), 3*time.Second
+	spec.Nodes, spec.Federation.Model, spec.Federation.ReplaceAfter = nodes, model.Flat(parameters), replaceAfter
 	w := &world{T: t, rig: fault.NewRig(1, actions...)}
 	w.rig.Shim(&spec.Options)
 	w.cluster = clustertest.Create(t, spec)
@@ -146,6 +152,16 @@ func (w *world) until(what string, isTrue func(*api.Status) bool) *api.Status {
 			last += fmt.Sprintf("\n%+v %+v", n.Address, n.Health)
 		}
 	}
+}
+
+func (w *world) untilLogged(text string) {
+	w.Helper()
+	w.until("a node logs "+text, func(*api.Status) bool {
+		return slices.ContainsFunc(w.cluster.Nodes(), func(n devcluster.Node) bool {
+			log, _ := os.ReadFile(n.LogPath())
+			return strings.Contains(string(log), text)
+		})
+	})
 }
 
 // withRole lists the nodes that have one of some roles in the ledger.
