@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/sealedsum/sealedsum/internal/ckks"
@@ -45,6 +47,10 @@ type stage struct {
 	giveUp   context.CancelFunc
 
 	uploading, stalled atomic.Int64
+	// downloads has a place for each bank that this process has the sockets to
+	// download for. shortOfFiles is set if its limit on those held a bank up.
+	downloads    *semaphore.Weighted
+	shortOfFiles atomic.Bool
 	// lasting ends with the round, and so does all that is lingering.
 	lasting   context.Context
 	lingering sync.WaitGroup
@@ -203,7 +209,7 @@ func (g *generator) prepare(ctx context.Context, n int, parts []workload.Part, r
 // play runs the banks' turns until each is over or the round is given up.
 func (s *stage) play(ctx context.Context, parts []workload.Part, r *RoundRecord) {
 	ctx, s.giveUp = context.WithCancel(ctx)
-	s.lasting = ctx
+	s.lasting, s.downloads = ctx, semaphore.NewWeighted(downloadPlaces(len(s.banks)))
 	s.uploading.Store(int64(len(s.banks)))
 	s.playing.Store(s)
 	cpuBefore := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
@@ -223,7 +229,18 @@ func (s *stage) play(ctx context.Context, parts []workload.Part, r *RoundRecord)
 	for _, t := range turns {
 		r.Banks = append(r.Banks, t.finish())
 	}
-	r.Aggregate = s.result.digest()
+	r.Aggregate, r.ShortOfFiles = s.result.digest(), s.shortOfFiles.Load()
+}
+
+// downloadPlaces keeps thousands of banks from each getting some of the sockets
+// that they need, and none finishing. A waiting bank takes one socket.
+func downloadPlaces(banks int) int64 {
+	const socketsPerDownload, minPlaces = 16, 8
+	var files unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
+		return int64(banks)
+	}
+	return max((int64(min(files.Cur, math.MaxInt32))-int64(banks))/socketsPerDownload, minPlaces)
 }
 
 // beat tells the coordinator how far the banks are, and hears when to give up.

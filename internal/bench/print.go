@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -36,7 +37,10 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "VIOLATION: %s\n", violation)
 	}
 	if r.OK {
-		fmt.Fprintf(w, "\n%s passed every check. The p99 round time was %.2f s in the worst round.\n", r.Name, worst)
+		fmt.Fprintf(w, "\n%s passed every check.\n", cmp.Or(r.Name, "The run"))
+	}
+	if r.OK && worst > 0 {
+		fmt.Fprintf(w, "The p99 round time was %.2f s in the worst round.\n", worst)
 	}
 }
 
@@ -66,7 +70,7 @@ func (r RoundReport) print(w io.Writer) {
 		fmt.Fprintf(w, "  unfinished    %d uploads, with %.1f MB acked\n", r.Unfinished, float64(r.UnfinishedBytes)/workload.MB)
 	}
 	if len(r.LeftOut) > 0 {
-		fmt.Fprintf(w, "  left out      %s\n", strings.Join(r.LeftOut, " "))
+		fmt.Fprintf(w, "  left out      %d banks: %s\n", len(r.LeftOut), strings.Join(r.LeftOut, " "))
 	}
 	if r.Elections > 0 {
 		fmt.Fprintf(w, "  elections     %d in the ledger\n", r.Elections)
@@ -79,6 +83,9 @@ func (r RoundReport) print(w io.Writer) {
 
 func (r RoundReport) printSlowest(w io.Writer) {
 	const shown = 3
+	if len(r.SlowestReceipts)+len(r.SlowestReaders) == 0 {
+		return
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	fmt.Fprintln(table, "  slowest\tbank\t\tstart\tfirst byte\tlast byte\treceipt\tmanifest\tdone")

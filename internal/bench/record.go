@@ -59,6 +59,8 @@ type RoundRecord struct {
 	// BusyCores is the generator's mean CPU use while the clock ran.
 	BusyCores float64 `json:"busy_cores"`
 	Cores     int     `json:"cores"`
+	// ShortOfFiles says that its limit on open files held a bank up.
+	ShortOfFiles bool `json:"short_of_files,omitempty"`
 	// Stalled is the mean number of added stalled connections while banks were sending.
 	Stalled float64 `json:"stalled,omitempty"`
 }

@@ -143,6 +143,9 @@ func (t *trial) measure() RoundReport {
 	if r.GeneratorCPU > busyShare {
 		t.notes = append(t.notes, fmt.Sprintf("round %d: a generator used %.0f%% of its cores, and may have been the bottleneck", t.n, 100*r.GeneratorCPU))
 	}
+	if slices.ContainsFunc(t.generators, func(g RoundRecord) bool { return g.ShortOfFiles }) {
+		t.notes = append(t.notes, fmt.Sprintf("round %d: banks waited for a generator's sockets: raise 'ulimit -n', or use more generators", t.n))
+	}
 	t.countBanks(&r)
 	t.measureIngest(&r)
 	t.measureWaits(&r)

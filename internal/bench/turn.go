@@ -185,12 +185,7 @@ func (t *turn) read(ctx context.Context) {
 		hash := t.result.announce(p)
 		t.sawPublished(t.number)
 		t.note(func(r *BankRecord) { r.ManifestAt, r.Manifest = at, hash })
-		err = t.cluster.Download(ctx, p, api.Aggregate, func(shard int, data []byte) error {
-			if !t.result.matches(shard, data) {
-				t.note(func(r *BankRecord) { r.Differs = true })
-			}
-			return nil
-		})
+		err = t.download(ctx, p)
 	}
 	t.note(func(r *BankRecord) {
 		if err != nil {
@@ -198,5 +193,22 @@ func (t *turn) read(ctx context.Context) {
 		} else {
 			r.DoneAt = t.clock.seconds()
 		}
+	})
+}
+
+func (t *turn) download(ctx context.Context, p *remote.Publication) error {
+	if !t.downloads.TryAcquire(1) {
+		t.shortOfFiles.Store(true)
+		t.cluster.Rest()
+		if err := t.downloads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
+	defer t.downloads.Release(1)
+	return t.cluster.Download(ctx, p, api.Aggregate, func(shard int, data []byte) error {
+		if !t.result.matches(shard, data) {
+			t.note(func(r *BankRecord) { r.Differs = true })
+		}
+		return nil
 	})
 }

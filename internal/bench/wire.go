@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/refusal"
@@ -58,6 +59,8 @@ func (w wire) RoundTrip(req *http.Request) (*http.Response, error) {
 	answer := unanswered
 	if err == nil {
 		answer = w.receive(req, resp)
+	} else if errors.Is(err, syscall.EMFILE) {
+		w.turn.shortOfFiles.Store(true)
 	}
 	if m != nil && m.heard(req, answer, damaged) {
 		resp.Body.Close()
