@@ -363,6 +363,9 @@ func (t *trial) checkSafeguards() {
 func (t *trial) checkPublished() {
 	excuse := t.Doomed
 	switch {
+	case t.manifest != nil && t.Doomed != "":
+		t.notes = append(t.notes, fmt.Sprintf("round %d published, but reading and auditing it were not required: %s", t.n, t.Doomed))
+		return
 	case t.manifest != nil:
 		return
 	case t.OpenedAt.IsZero():
