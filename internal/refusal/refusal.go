@@ -81,7 +81,10 @@ type Error struct {
 	Shards []int `json:"shards,omitempty"`
 }
 
-const defaultRetryAfter = 250 * time.Millisecond
+const (
+	defaultRetryAfter = 250 * time.Millisecond
+	maxRetryAfter     = time.Minute
+)
 
 // New returns a refusal with a formatted message.
 func New(code Code, format string, args ...any) *Error {
@@ -94,9 +97,10 @@ func New(code Code, format string, args ...any) *Error {
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
-// RetryAfter is the time to wait before trying again.
+// RetryAfter is the time to wait before trying again. It comes from the
+// network, so it is bounded.
 func (e *Error) RetryAfter() time.Duration {
-	return time.Duration(e.RetryAfterS * float64(time.Second))
+	return time.Duration(min(max(e.RetryAfterS, 0), maxRetryAfter.Seconds()) * float64(time.Second))
 }
 
 // Is reports whether err is a refusal with one of the codes.
