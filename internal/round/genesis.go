@@ -29,11 +29,29 @@ func (g Genesis) Head() (*Head, error) {
 	if len(g.Nodes) < Replicas {
 		return nil, fmt.Errorf("a cluster needs at least %d nodes, not %d", Replicas, len(g.Nodes))
 	}
+	if err := cmp.Or(
+		checkNames(g.Nodes, func(n Node) string { return string(n.Name) }),
+		checkNames(g.Members, func(m Member) string { return string(m.Bank) }),
+	); err != nil {
+		return nil, err
+	}
 	h := &Head{Settings: g.Settings, Nodes: slices.Clone(g.Nodes)}
 	h.Settings.RetainRounds = cmp.Or(h.Settings.RetainRounds, DefaultRetainRounds)
 	h.Settings.ReplaceAfter = cmp.Or(h.Settings.ReplaceAfter, DefaultReplaceAfter)
 	slices.SortFunc(h.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
 	return h, h.Settings.Check(g.Members)
+}
+
+func checkNames[T any](list []T, nameOf func(T) string) error {
+	seen := map[string]bool{}
+	for _, item := range list {
+		name := nameOf(item)
+		if name == "" || len(name) > MaxNameBytes || seen[name] {
+			return fmt.Errorf("the name %q is empty, longer than %d bytes or used twice; choose another", name, MaxNameBytes)
+		}
+		seen[name] = true
+	}
+	return nil
 }
 
 // Check refuses settings under which a round with this roster could overflow
