@@ -99,7 +99,7 @@ func (e Etcd) Watch(ctx context.Context, prefix string, after int64, apply func(
 	}()
 	for resp := range client.Watch(clientv3.WithRequireLeader(ctx), prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1)) {
 		if resp.CompactRevision != 0 {
-			return ErrCompacted
+			return Compacted{resp.CompactRevision}
 		}
 		if err := resp.Err(); err != nil {
 			return err

@@ -17,6 +17,14 @@ type KV interface {
 	Watch(ctx context.Context, prefix string, after int64, apply func([]Entry) error) error
 }
 
+// Compacted is the error of a watch that is too far behind, and must list again.
+type Compacted struct {
+	// Before is the oldest revision that can still be watched.
+	Before int64
+}
+
+func (Compacted) Error() string { return "the ledger's history has been compacted" }
+
 // Entry is a key's value, or its deletion.
 type Entry struct {
 	Key      string

@@ -36,11 +36,9 @@ const (
 )
 
 var (
-	// ErrCompacted means that a watch is too far behind, and must list again.
-	ErrCompacted = errors.New("the ledger's history has been compacted")
-	errSkipped   = errors.New("the watch skipped a transaction")
-	errDamaged   = errors.New("the ledger holds a record that this version cannot read")
-	errRewound   = errors.New("the ledger has gone back in time; it was restored or overridden")
+	errSkipped = errors.New("the watch skipped a transaction")
+	errDamaged = errors.New("the ledger holds a record that this version cannot read")
+	errRewound = errors.New("the ledger has gone back in time; it was restored or overridden")
 )
 
 // Ledger is one node's access to the ledger.
@@ -196,6 +194,7 @@ func (l *Ledger) Actions(ctx context.Context) ([]round.Action, error) {
 // follow lists the state and then watches it, for ever.
 func (l *Ledger) follow(ctx context.Context) error {
 	var version int64 // of the tick in the view
+	var compacted Compacted
 	for mustList := true; ctx.Err() == nil; sleep(ctx, retryPause) {
 		var err error
 		if mustList {
@@ -203,8 +202,11 @@ func (l *Ledger) follow(ctx context.Context) error {
 			mustList = err != nil
 		}
 		if err == nil {
-			err = l.watch(ctx, &version)
-			mustList = errors.Is(err, ErrCompacted) || errors.Is(err, errSkipped)
+			// A list covers every revision that was compacted before it. In an etcd
+			// that serves others too, those can be newer than the ledger's last change.
+			err = l.watch(ctx, &version, compacted.Before-1)
+			compacted = Compacted{}
+			mustList = errors.As(err, &compacted) || errors.Is(err, errSkipped)
 		}
 		if errors.Is(err, errDamaged) || errors.Is(err, errRewound) {
 			return err
@@ -229,12 +231,12 @@ func (l *Ledger) list(ctx context.Context) (version int64, err error) {
 	return version, l.advance(&round.State{}, entries)
 }
 
-func (l *Ledger) watch(ctx context.Context, version *int64) error {
+func (l *Ledger) watch(ctx context.Context, version *int64, listed int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l.mu.Lock()
 	l.stopWatch = cancel
-	after := l.state.Revision
+	after := max(l.state.Revision, listed)
 	l.mu.Unlock()
 	return l.kv.Watch(ctx, statePrefix, after, func(entries []Entry) error {
 		next := *version

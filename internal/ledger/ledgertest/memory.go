@@ -110,7 +110,7 @@ func (m *Memory) Since(prefix string, after int64) ([][]ledger.Entry, <-chan str
 	defer m.mu.Unlock()
 	after = max(after, 1) // revision 1 changed nothing
 	if after < m.forgotten {
-		return nil, nil, ledger.ErrCompacted
+		return nil, nil, ledger.Compacted{Before: m.forgotten + 1}
 	}
 	var revisions [][]ledger.Entry
 	for _, changes := range m.history[min(after, m.revision())-m.forgotten:] {
