@@ -16,7 +16,7 @@ import (
 
 // sendBanks sends every bank to every round.
 func (w *world) sendBanks() {
-	var seen round.Number
+	seen := w.UsedRounds
 	for w.await(time.Hour, func() bool { return w.oracle.state.Newest > seen }) {
 		seen = w.oracle.state.Newest
 		r := w.oracle.state.Rounds[seen]

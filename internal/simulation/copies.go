@@ -1,9 +1,9 @@
 package simulation
 
 import (
-	"bytes"
-	"cmp"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -11,6 +11,7 @@ import (
 
 // item is something that the cluster stores. The oracle knows it by its hash.
 type item struct {
+	hash   round.Hash
 	kind   string
 	round  round.Number
 	update *update // of a piece
@@ -24,36 +25,36 @@ const (
 	aManifest = "manifest"
 )
 
-func (o *oracle) register(hash round.Hash, it item) { o.items[hash] = &it }
+func (o *oracle) register(it item) { o.items[it.hash] = &it }
 
 // expect tells the oracle of an update before it is sent.
 func (o *oracle) expect(u *update) {
 	o.updates[u.digest()] = u
 	for _, p := range u.pieces {
-		o.register(p.Hash, item{kind: aPiece, round: u.header.Round, update: u})
+		o.register(item{hash: p.Hash, kind: aPiece, round: u.header.Round, update: u})
 	}
 }
 
-// written learns which files are manifests: those that a node ends with one.
-func (o *oracle) written(data []byte) *content {
-	for _, h := range o.rounds {
-		if h.manifest != nil && bytes.HasSuffix(data, h.manifest) {
-			o.archived[round.HashOf(data)] = round.HashOf(h.manifest)
-		}
-	}
-	return o.identify(data)
-}
-
-// identify names a file's content by the hash of the item in it.
+// identify finds the items in a file. It is one piece, one result, or a bundle
+// of the archive: records of a round, a length, a hash and a manifest.
 func (o *oracle) identify(data []byte) *content {
-	hash := round.HashOf(data)
-	return &content{data, cmp.Or(o.archived[hash], hash)}
-}
-
-func (o *oracle) stored(v *drive, hash round.Hash) {
-	if it := o.items[hash]; it != nil && !slices.Contains(it.keepers, v) {
-		it.keepers = append(it.keepers, v)
+	c := &content{data: data}
+	if it := o.items[round.HashOf(data)]; it != nil {
+		c.items = []*item{it}
 	}
+	const headerBytes = 8 + 8 + len(round.Hash{})
+	for len(data) > headerBytes {
+		header, rest := data[:headerBytes], data[headerBytes:]
+		number, size := round.Number(binary.BigEndian.Uint64(header)), binary.BigEndian.Uint64(header[8:])
+		if size > uint64(len(rest)) {
+			break
+		}
+		if it := o.items[round.Hash(header[16:])]; it != nil && it.round == number && it.hash == round.HashOf(rest[:size]) {
+			c.items = append(c.items, it)
+		}
+		data = rest[size:]
+	}
+	return c
 }
 
 // promised counts the nodes on which something is durable, or was until a fault
@@ -113,17 +114,27 @@ func (o *oracle) isNeeded(it *item) bool {
 	return !h.closed && !hasAnother
 }
 
-func (o *oracle) deleted(node, name string, hash round.Hash) {
-	if it := o.items[hash]; it != nil && o.isNeeded(it) {
-		o.w.violate("deleted what is needed: %s removed %s, a %s of round %d", node, name, it.kind, it.round)
+// checkDeletion checks a file that has just been removed or replaced. What was
+// in it may live on in its replacement, or in another file that is durable.
+func (o *oracle) checkDeletion(m *machine, name string, old *content) {
+	left := maps.Clone(m.drive.visible)
+	maps.DeleteFunc(left, func(other string, c *content) bool { return other != name && m.drive.durable[other] != c })
+	for _, it := range old.items {
+		if o.isNeeded(it) && !left.holds(it.hash) {
+			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
+		}
 	}
 }
 
 // isIrreplaceable says whether a drive has the last copy of something that the
 // cluster may be counting on. It counts on nothing that only one node ever had.
-func (o *oracle) isIrreplaceable(v *drive, hash round.Hash) bool {
-	it := o.items[hash]
-	return it != nil && len(it.keepers) > 1 && o.isNeeded(it) && o.intact(hash, v) == 0 && !(it.kind == aPiece && o.w.Reckless)
+// A scenario may lose pieces, which banks can send again, or results that some
+// replica has yet to fold, but not both.
+func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
+	if it.kind == aPiece && o.w.Reckless || it.kind == aResult && !o.w.Reckless && len(it.keepers) < 3 {
+		return false
+	}
+	return len(it.keepers) > 1 && o.isNeeded(it) && o.intact(it.hash, v) == 0
 }
 
 func (o *oracle) updatesWithLostPieces(n round.Number) []*update {
@@ -165,8 +176,11 @@ func (o *oracle) unrepaired() string {
 		}
 	}
 	for _, m := range o.w.machines {
+		if !m.lost && !m.process.node.Joined() {
+			return fmt.Sprintf("%s has not joined", m.name)
+		}
 		for _, name := range m.drive.visible.names() {
-			if it := o.items[m.drive.visible[name].hash]; it != nil && !o.isNeeded(it) {
+			if slices.ContainsFunc(m.drive.visible[name].items, func(it *item) bool { return !o.isNeeded(it) }) {
 				return fmt.Sprintf("%s still has %s", m.name, name)
 			}
 		}

@@ -47,7 +47,14 @@ func (w *world) mishap(d dice) bool { return d.chance(w.MishapRate) && w.stormy 
 // latency is the time of one leg of an operation.
 func (w *world) latency(d dice) time.Duration {
 	if w.mishap(d) {
-		return d.upTo(pick(d, 200*time.Millisecond, time.Second, 6*time.Second))
+		return w.delay(d.upTo(pick(d, 200*time.Millisecond, time.Second, 6*time.Second)))
 	}
 	return d.upTo(w.Latency)
+}
+
+// delay notes that a fault holds an operation up, so that the cluster does not
+// count as healed before it is over.
+func (w *world) delay(length time.Duration) time.Duration {
+	w.extend(&w.healedAt, length)
+	return length
 }

@@ -19,8 +19,8 @@ var (
 // content is a file's bytes. The oracle knows files by what they hold, not by
 // their names.
 type content struct {
-	data []byte
-	hash round.Hash
+	data  []byte
+	items []*item
 }
 
 type files map[string]*content
@@ -29,7 +29,7 @@ func (f files) names() []string { return slices.Sorted(maps.Keys(f)) }
 
 func (f files) holds(hash round.Hash) bool {
 	for _, c := range f {
-		if c.hash == hash {
+		if slices.ContainsFunc(c.items, func(it *item) bool { return it.hash == hash }) {
 			return true
 		}
 	}
@@ -52,27 +52,31 @@ func newDrive() *drive {
 	return &drive{visible: files{}, durable: files{}, backup: files{}, destroyed: map[round.Hash]bool{}}
 }
 
-func (v *drive) sync(o *oracle, name string) {
+func (v *drive) sync(name string) {
 	if c := v.visible[name]; c != nil {
 		v.durable[name] = c
-		o.stored(v, c.hash)
+		for _, it := range c.items {
+			if !slices.Contains(it.keepers, v) {
+				it.keepers = append(it.keepers, v)
+			}
+		}
 	} else {
 		delete(v.durable, name)
 	}
 }
 
-func (v *drive) syncAll(o *oracle) {
+func (v *drive) syncAll() {
 	v.durable = files{}
 	for name := range v.visible {
-		v.sync(o, name)
+		v.sync(name)
 	}
 }
 
 // cutPower keeps or drops each write and each removal that was not synced.
-func (v *drive) cutPower(o *oracle, d dice) {
+func (v *drive) cutPower(d dice) {
 	for _, name := range append(v.visible.names(), v.durable.names()...) {
 		if v.visible[name] != v.durable[name] && d.chance(0.3) {
-			v.sync(o, name)
+			v.sync(name)
 		}
 	}
 	v.visible = maps.Clone(v.durable)
@@ -84,7 +88,7 @@ type disk struct{ *process }
 func (k disk) wait(kind string, d dice) error {
 	length := k.w.latency(d)
 	if time.Now().Before(k.drive.slowUntil) {
-		length += d.upTo(3 * time.Second)
+		length = k.w.delay(length + d.upTo(3*time.Second))
 	}
 	return k.leg(k.ctx, kind, d, length)
 }
@@ -108,9 +112,9 @@ func (k disk) Put(name string, data []byte) error {
 		k.w.note("disk put failed", k.name, name)
 		return errIO
 	}
-	c, old := k.w.oracle.written(slices.Clone(data)), v.visible[name]
-	if v.visible[name] = c; old != nil && old.hash != c.hash {
-		k.w.oracle.deleted(k.name, name, old.hash)
+	c, old := k.w.oracle.identify(slices.Clone(data)), v.visible[name]
+	if v.visible[name] = c; old != nil {
+		k.w.oracle.checkDeletion(k.machine, name, old)
 	}
 	if err := k.wait(opPut, d); err != nil {
 		return err
@@ -119,7 +123,7 @@ func (k disk) Put(name string, data []byte) error {
 		k.w.note("disk sync failed", k.name, name)
 		return errIO
 	}
-	v.sync(k.w.oracle, name)
+	v.sync(name)
 	k.w.note(opPut, k.name, name)
 	return k.wait(opPut, d)
 }
@@ -178,9 +182,10 @@ func (k disk) Remove(path string) error {
 			return errIO
 		}
 		k.w.note(opRemove, k.name, name)
-		k.w.oracle.deleted(k.name, name, k.drive.visible[name].hash)
-		if delete(k.drive.visible, name); d.chance(0.5) {
-			k.drive.sync(k.w.oracle, name)
+		old := k.drive.visible[name]
+		delete(k.drive.visible, name)
+		if k.w.oracle.checkDeletion(k.machine, name, old); d.chance(0.5) {
+			k.drive.sync(name)
 		}
 	}
 	return k.wait(opRemove, d)

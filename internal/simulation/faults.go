@@ -83,7 +83,7 @@ func (w *world) restart(m *machine, length time.Duration) {
 
 func (w *world) losePower(m *machine, d dice, length time.Duration) {
 	w.restart(m, length)
-	m.drive.cutPower(w.oracle, d)
+	m.drive.cutPower(d)
 }
 
 func (w *world) blackOut(_ *machine, d dice, length time.Duration) {
@@ -92,25 +92,24 @@ func (w *world) blackOut(_ *machine, d dice, length time.Duration) {
 		if m.process != nil {
 			w.restart(m, d.upTo(length))
 		}
-		m.drive.cutPower(w.oracle, d)
+		m.drive.cutPower(d)
 	}
 }
 
 // destroy leaves a drive with other files, unless that would take the last
 // copy of something that no system could then get back.
 func (w *world) destroy(v *drive, left files) bool {
-	var gone []*content
+	var gone []*item
 	for _, c := range v.durable {
-		if !left.holds(c.hash) {
-			gone = append(gone, c)
-		}
+		gone = append(gone, c.items...)
 	}
-	if slices.ContainsFunc(gone, func(c *content) bool { return w.oracle.isIrreplaceable(v, c.hash) }) {
+	gone = slices.DeleteFunc(gone, func(it *item) bool { return left.holds(it.hash) })
+	if slices.ContainsFunc(gone, func(it *item) bool { return w.oracle.isIrreplaceable(v, it) }) {
 		w.note("fault withheld", "", "")
 		return false
 	}
-	for _, c := range gone {
-		v.destroyed[c.hash] = true
+	for _, it := range gone {
+		v.destroyed[it.hash] = true
 	}
 	v.durable = maps.Clone(left)
 	return true

@@ -17,7 +17,7 @@ type kv struct{ *process }
 // travel takes a message to the ledger or back.
 func (k kv) travel(ctx context.Context, kind string, d dice, l link) error {
 	if k.w.loses(l, d) {
-		return errors.Join(errLost, k.leg(ctx, kind, d, d.upTo(callTimeout)))
+		return errors.Join(errLost, k.leg(ctx, kind, d, k.w.delay(d.upTo(callTimeout))))
 	}
 	return k.leg(ctx, kind, d, k.w.latency(d))
 }

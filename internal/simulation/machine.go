@@ -80,7 +80,7 @@ func (w *world) newProcess(m *machine) *process {
 // boot wires a node together as package daemon does.
 func (w *world) boot(m *machine) {
 	w.note("start", m.name, "")
-	m.drive.syncAll(w.oracle) // as opening the store does
+	m.drive.syncAll() // as opening the store does
 	p := w.newProcess(m)
 	log := slog.New(slog.DiscardHandler)
 	if w.log != nil {

@@ -28,8 +28,6 @@ type oracle struct {
 	rounds  map[round.Number]*history
 	updates map[round.Hash]*update // by digest
 	items   map[round.Hash]*item
-	// archived maps the hash of a file of the archive to that of its manifest.
-	archived map[round.Hash]round.Hash
 }
 
 // history is what has happened in a round, including what the ledger forgets.
@@ -47,7 +45,7 @@ func (h *history) abandoned() bool { return h.dropped && h.manifest == nil }
 
 func (o *oracle) history(n round.Number) *history {
 	if o.rounds[n] == nil {
-		o.rounds[n] = &history{entries: map[round.Bank]round.Entry{}}
+		o.rounds[n] = &history{entries: map[round.Bank]round.Entry{}, dropped: 0 < n && n <= o.w.UsedRounds}
 	}
 	return o.rounds[n]
 }
@@ -72,7 +70,6 @@ func newOracle(w *world) *oracle {
 	o := &oracle{
 		w: w, tap: tap{KV: w.store, ready: make(chan struct{})},
 		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{},
-		archived: map[round.Hash]round.Hash{},
 	}
 	o.view = ledger.New(&o.tap, slog.New(slog.DiscardHandler))
 	if err := o.view.Create(w.ctx, w.genesis()); err != nil {
@@ -81,6 +78,14 @@ func newOracle(w *world) *oracle {
 	w.tasks.Go(func() { _ = o.view.Run(w.ctx) }) // follow reports what goes wrong
 	<-o.tap.ready
 	o.state, o.changed = o.view.State()
+	if n := w.UsedRounds; n > 0 {
+		head := o.state.Head
+		head.Newest, head.Gaps = n, []round.Gap{{First: 1, Last: n}}
+		if _, err := o.view.Update(w.ctx, func(*round.State) (*round.Change, error) { return &round.Change{Head: &head}, nil }); err != nil {
+			panic(err)
+		}
+		o.follow()
+	}
 	return o
 }
 
@@ -104,7 +109,7 @@ func (o *oracle) follow() {
 			clear(o.w.machine(node.Name).drive.destroyed)
 		}
 	}
-	for n := round.Number(1); n <= o.state.Newest && o.w.ctx.Err() == nil; n++ {
+	for n := o.w.UsedRounds + 1; n <= o.state.Newest && o.w.ctx.Err() == nil; n++ {
 		o.checkReceipts(before, n)
 		if was, is := before.Rounds[n], o.state.Rounds[n]; was != is {
 			o.checkStep(before, was, is)
@@ -191,8 +196,8 @@ func (o *oracle) checkClose(r *round.Round) {
 			o.w.violate("round %d: %v", r.Number, err)
 		}
 		h.results = append(h.results, map[api.Part][]byte{api.Sum: sum, api.Aggregate: aggregate})
-		o.register(round.HashOf(sum), item{kind: aResult, round: r.Number})
-		o.register(round.HashOf(aggregate), item{kind: aResult, round: r.Number})
+		o.register(item{hash: round.HashOf(sum), kind: aResult, round: r.Number})
+		o.register(item{hash: round.HashOf(aggregate), kind: aResult, round: r.Number})
 	}
 }
 
@@ -220,7 +225,7 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 	if round.HashOf(h.manifest) != r.Manifest || o.state.Latest != r.Number || o.state.LatestManifest != r.Manifest {
 		o.w.violate("round %d published a manifest that is not that of its receipts", r.Number)
 	}
-	o.register(r.Manifest, item{kind: aManifest, round: r.Number})
+	o.register(item{hash: r.Manifest, kind: aManifest, round: r.Number})
 }
 
 func (o *oracle) checkDrop(r *round.Round) {

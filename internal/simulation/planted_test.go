@@ -93,6 +93,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"report outlives restart", "with too few copies"},
 		{"retire on two copies", "retired with too few copies"},
 		{"early sweep", "deleted what is needed"},
+		{"careless merge", "deleted what is needed"},
 		{"stale refusal", "false refusal"},
 		{"unverified read", "that was not published"},
 		{"no scrub", "no repair"},

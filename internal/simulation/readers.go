@@ -19,7 +19,7 @@ func (w *world) read(name string) {
 	c := w.newClient(name)
 	for w.wait(w.ctx, w.oracle.changed, c.upTo(4*time.Second)) && w.sleep(w.ctx, c.upTo(w.Latency)) {
 		newest := w.oracle.state.Newest
-		switch n := pick(c.dice, newest, newest, w.oracle.state.Latest, round.Number(c.IntN(int(newest)+2))); c.IntN(3) {
+		switch n := pick(c.dice, newest, newest, w.oracle.state.Latest, max(newest+1, 5)-round.Number(c.IntN(6))); c.IntN(3) {
 		case 0:
 			c.readLatest(c.anyNode())
 		case 1:

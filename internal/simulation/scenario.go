@@ -14,6 +14,8 @@ type Scenario struct {
 	Nodes, Zones int
 	Workers      int
 	Settings     round.Settings
+	// UsedRounds are round numbers that were used up before the run.
+	UsedRounds round.Number
 	// Weights has the weight of each bank, which is also its cap.
 	Weights []uint64
 	// Mischief is the chance that a bank does more in a round than upload once.
@@ -61,6 +63,10 @@ func NewScenario(seed uint64) Scenario {
 		Key: round.Key{ID: round.KeyID(d.bytes(len(round.KeyID{}))), Residue: format}, Quorum: 1 + d.IntN(banks),
 		Deadline: 200*time.Millisecond + d.upTo(3*time.Second), Cadence: pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
 		RetainRounds: pick(d, 1, 2, 12), ReplaceAfter: pick[time.Duration](d, 1, 3, 20) * time.Second,
+	}
+	if d.chance(0.15) {
+		// The run sees the archive merge its files and move to other nodes.
+		s.UsedRounds, s.StormRounds = round.ArchiveRun-3, 3+round.Number(d.IntN(2))
 	}
 	share := pick(d, 0.15, 0.4, 1)
 	for _, f := range Faults {

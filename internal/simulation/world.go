@@ -104,7 +104,7 @@ func (w *world) direct() {
 
 	w.stormy = true
 	w.spawn(w.storm)
-	w.await(w.StormLength, func() bool { return w.oracle.state.Newest > w.StormRounds })
+	w.await(w.StormLength, func() bool { return w.oracle.state.Newest > w.UsedRounds+w.StormRounds })
 	w.stormy = false
 	for time.Now().Before(w.healedAt) && w.sleep(w.ctx, time.Until(w.healedAt)) {
 	}
