@@ -384,6 +384,7 @@ components:
         ledger_role: {type: string, enum: [leader, voter, learner, waiting, none]}
         ledger_term: {type: integer}
         ledger_bytes: {type: integer}
+        ledger_voters: {type: array, items: {type: string}}
         revision: {type: integer}
         unfinished: {type: integer}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}

@@ -171,6 +171,8 @@ type Health struct {
 	LedgerRole  string `json:"ledger_role"`
 	LedgerTerm  uint64 `json:"ledger_term,omitempty"`
 	LedgerBytes int64  `json:"ledger_bytes,omitempty"`
+	// LedgerVoters lists the nodes that have a vote, dead ones included.
+	LedgerVoters []string `json:"ledger_voters,omitempty"`
 	// Revision is how far the node has followed the ledger.
 	Revision int64 `json:"revision"`
 	// Unfinished counts the shards for which it has yet to fetch or fold something.

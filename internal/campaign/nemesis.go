@@ -138,6 +138,13 @@ func withRole(status *api.Status, roles ...string) (nodes []string) {
 	return nodes
 }
 
+// hasVote reports whether any node still counts the named one as a voter.
+func hasVote(status *api.Status, name string) bool {
+	return slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool {
+		return node.Health != nil && slices.Contains(node.Health.LedgerVoters, name)
+	})
+}
+
 // awaitReceipt returns the moment that a bank gets a receipt.
 func (n *nemesis) awaitReceipt(limit time.Duration) {
 	select {
@@ -231,7 +238,7 @@ func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
 	n.nodes = append(slices.Clone(n.nodes), added.Name)
 	n.add(e)
 	recovered := n.settle(ctx) && n.expect(ctx, "the shards and the vote of "+lost+" to move", func(s *api.Status) bool {
-		return isWhole(s, n.nodes) && len(withRole(s, "leader", "voter")) >= voters
+		return isWhole(s, n.nodes) && len(withRole(s, "leader", "voter")) >= voters && !hasVote(s, lost)
 	})
 	n.must(n.rig.Snapshot(added.Name))
 	return recovered

@@ -42,6 +42,7 @@ func (d *daemon) health() *api.Health {
 	if d.voter != nil {
 		status := d.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes
+		h.LedgerVoters = status.Voters
 		if h.Problem != "" && status.Reason != "" {
 			h.Problem += " (" + status.Reason + ")"
 		}

@@ -126,7 +126,10 @@ func Add(spec Spec, out, name string) (string, error) {
 	for _, node := range spec.Nodes {
 		if node.Config.Name == name {
 			node.Config.Ledger.Seeds = spec.seeds()
-			return NodeDir(out, name), d.NodeKit(NodeDir(out, name), node)
+			if err := d.NodeKit(NodeDir(out, name), node); err != nil {
+				return "", err
+			}
+			return NodeDir(out, name), Introduce(out, node.Config)
 		}
 	}
 	for _, operator := range spec.operators() {

@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -278,21 +277,8 @@ func (c *Cluster) AddNode(zone string) (Node, error) {
 	if err := d.NodeKit(dealer.NodeDir(c.Dir, config.Name), dealer.Node{Config: config}); err != nil {
 		return Node{}, err
 	}
-	if err := errors.Join(c.introduce(config), c.readNodes()); err != nil {
+	if err := errors.Join(dealer.Introduce(c.Dir, config), c.readNodes()); err != nil {
 		return Node{}, err
 	}
 	return c.nodes[len(c.nodes)-1], nil
-}
-
-// introduce names a new node in every kit, so that the cluster can still be
-// found when all of its founders have been replaced.
-func (c *Cluster) introduce(node kit.NodeConfig) error {
-	var errs []error
-	for _, depth := range []string{"*", "*/*"} {
-		files, _ := fs.Glob(os.DirFS(c.Dir), depth+"/"+kit.FederationFile)
-		for _, file := range files {
-			errs = append(errs, dealer.Introduce(filepath.Join(c.Dir, filepath.Dir(file)), node))
-		}
-	}
-	return errors.Join(errs...)
 }

@@ -148,8 +148,9 @@ func (s situation) evictDamaged() move {
 	return move{}
 }
 
-// placeVotes returns one step towards the wanted voters. A replacement is added
-// and promoted before the voter that it replaces is removed.
+// placeVotes returns one step towards the wanted voters. A voter that still works
+// is removed only after its replacement is promoted. A dead one goes first: while
+// it has a seat, one restart of another voter could need an operator.
 func (s situation) placeVotes() move {
 	var keep []Peer
 	var unfit seats
@@ -167,6 +168,8 @@ func (s situation) placeVotes() move {
 			return move{}
 		case s.fit(seat.Name):
 			keep = append(keep, n.Peer)
+		case !s.isLive(seat.Name) && s.canLose(seat):
+			return move{remove, seat}
 		default:
 			unfit = append(unfit, seat)
 		}

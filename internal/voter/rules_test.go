@@ -111,7 +111,7 @@ func TestFounders(t *testing.T) {
 func TestMoves(t *testing.T) {
 	for _, tc := range []struct{ name, seats, zones, down, silent, draining, want string }{
 		{name: "nothing to do", seats: "abc", zones: "xxxx"},
-		{name: "replace before removing", seats: "abc", zones: "xxxx", down: "c", silent: "c", want: "+d ^d -c"},
+		{name: "a dead voter goes first", seats: "abc", zones: "xxxx", down: "c", silent: "c", want: "-c +d ^d"},
 		{name: "no spare", seats: "abc", zones: "xxx", down: "c", silent: "c", want: "-c"},
 		{name: "never one voter", seats: "ab", zones: "xx", draining: "b"},
 		{name: "seen by the leader is not down", seats: "abc", zones: "xxxx", down: "abc"},
@@ -122,7 +122,7 @@ func TestMoves(t *testing.T) {
 		{name: "a drained leader", seats: "abc", zones: "xxxx", draining: "a", want: "+d ^d >b -a"},
 		{name: "spread over zones", seats: "abc", zones: "xxyz", want: "+d ^d -b"},
 		{name: "a dead learner", seats: "abD", zones: "xxxx", down: "d", silent: "d", want: "-d +c ^c"},
-		{name: "a whole zone", seats: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "+f ^f -d +g ^g -e"},
+		{name: "a whole zone", seats: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "-d -e +f ^f +g ^g"},
 	} {
 		s := situation{leader: "a", seats: seatsNamed(tc.seats), live: map[string]report{}}
 		for i, zone := range tc.zones {
