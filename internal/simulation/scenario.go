@@ -61,7 +61,7 @@ func NewScenario(seed uint64) Scenario {
 	}
 	s.Settings = round.Settings{
 		Key: round.Key{ID: round.KeyID(d.bytes(len(round.KeyID{}))), Residue: format}, Quorum: 1 + d.IntN(banks),
-		Deadline: 200*time.Millisecond + d.upTo(3*time.Second), Cadence: pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
+		Deadline: 200*time.Millisecond + d.upTo(pick[time.Duration](d, 1, 3, 3, 12)*time.Second), Cadence: pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
 		RetainRounds: pick(d, 1, 2, 12), ReplaceAfter: pick[time.Duration](d, 1, 3, 20) * time.Second,
 	}
 	if d.chance(0.15) {
