@@ -33,10 +33,10 @@ type Decryptor struct {
 }
 
 type workspace struct {
-	body         []uint64
-	mask, secret ring.Poly
-	values       []float64
-	slots        []complex128
+	bodies        []uint64
+	mask, product ring.Poly
+	values        []float64
+	slots         []complex128
 }
 
 // NewDecryptor returns a Decryptor for the aggregate of the given banks.
@@ -94,42 +94,51 @@ func (d *Decryptor) workspace() *workspace {
 	if w, ok := d.workspaces.Get().(*workspace); ok {
 		return w
 	}
-	r := d.key.liftRing
+	r, count := d.key.liftRing, d.key.plan.ValuesPerCiphertext+1
 	return &workspace{
-		body: make([]uint64, r.N()), mask: r.NewPoly(), secret: r.NewPoly(),
-		values: make([]float64, r.N()), slots: make([]complex128, r.N()/2),
+		bodies: make([]uint64, count), mask: r.NewPoly(), product: r.NewPoly(),
+		values: make([]float64, count), slots: make([]complex128, r.N()/2),
 	}
 }
 
 // open sets w.values to the decrypted values, noise and all.
 func (d *Decryptor) open(w *workspace, index int, shrunk []byte) error {
 	k, r, lit := d.key, d.key.liftRing, d.key.plan.Residue
-	if err := k.params.UnpackShrunk(w.body, w.mask.Coeffs[0], shrunk); err != nil {
+	if err := k.params.UnpackShrunk(w.bodies, w.mask.Coeffs[0], shrunk); err != nil {
 		return err
 	}
-	k.secretKey(r, w.secret, d.round, index)
 	r.NTT(w.mask, w.mask)
-	r.MulCoeffsMontgomery(w.mask, w.secret, w.mask)
-	r.INTT(w.mask, w.mask)
-	for i, product := range w.mask.Coeffs[0] {
-		if product > liftPrime/2 {
-			product -= liftPrime
+	for n := range lit.Bodies {
+		k.secretKey(r, w.product, d.round, index, n)
+		r.MulCoeffsMontgomery(w.mask, w.product, w.product)
+		r.INTT(w.product, w.product)
+		body, values := w.bodies[n*lit.Degree:], w.values[n*lit.Degree:]
+		for i, product := range w.product.Coeffs[0] {
+			product -= liftPrime * ((liftPrime/2 - product) >> 63) // centred, without a branch on a secret
+			// At the top of a word, arithmetic wraps as the download's modulus does.
+			turn := body[i]<<(64-lit.BodyBits) + product<<(64-lit.MaskBits)
+			values[i] = float64(int64(turn)>>(64-lit.MaskBits)) * d.unit
 		}
-		// At the top of a word, arithmetic wraps as the download's modulus does.
-		turn := w.body[i]<<(64-lit.BodyBits) + product<<(64-lit.MaskBits)
-		w.values[i] = float64(int64(turn)>>(64-lit.MaskBits)) * d.unit
 	}
-	if k.plan.Profile != plan.Standard {
-		return nil
+	if k.plan.Profile == plan.Standard {
+		return d.decodeSlots(w, index)
 	}
+	return nil
+}
+
+// decodeSlots turns coefficients into values. The first of a pair is in the
+// slots' real parts and the second in their imaginary parts.
+func (d *Decryptor) decodeSlots(w *workspace, index int) error {
+	low, high := w.values[:len(w.slots)], w.values[len(w.slots):]
 	for i := range w.slots {
-		w.slots[i] = complex(w.values[i], w.values[i+len(w.slots)])
+		w.slots[i] = complex(low[i], high[i])
 	}
-	if err := k.encoder.FFT(w.slots, k.scheme.LogMaxSlots()); err != nil {
+	if err := d.key.encoder.FFT(w.slots, d.key.scheme.LogMaxSlots()); err != nil {
 		return fmt.Errorf("decoding ciphertext %d: %w", index, err)
 	}
 	for i, slot := range w.slots {
-		w.values[i] = real(slot)
+		low[i], high[i] = real(slot), imag(slot)
 	}
+	d.key.flipSigns(w.values, d.round, index)
 	return nil
 }

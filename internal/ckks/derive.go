@@ -6,6 +6,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 )
@@ -15,6 +16,7 @@ const (
 	idLabel     = "sealedsum id"
 	keyLabel    = "sealedsum key"
 	markerLabel = "sealedsum marker"
+	signLabel   = "sealedsum signs"
 )
 
 // derive returns 32 bytes that only the secret's holders can compute.
@@ -49,9 +51,10 @@ func (s keystream) Read(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// secretKey sets s to the CKKS secret key for one position of one round, in
+// secretKey sets s to the CKKS secret key for one body of one round, in
 // r's transformed Montgomery form, which is how Lattigo keeps keys.
-func (k *Key) secretKey(r *ring.Ring, s ring.Poly, round uint64, position int) {
+func (k *Key) secretKey(r *ring.Ring, s ring.Poly, round uint64, index, body int) {
+	position := index*k.plan.Residue.Bodies + body
 	digits := s.Coeffs[0]
 	sampleDigits(digits, newKeystream(k.derive(keyLabel, round, binary.BigEndian.AppendUint64(nil, uint64(position)))))
 	for level := len(r.SubRings) - 1; level >= 0; level-- { // digits are overwritten last
@@ -65,21 +68,29 @@ func (k *Key) secretKey(r *ring.Ring, s ring.Poly, round uint64, position int) {
 }
 
 // sampleDigits fills digits uniformly from {0, 1, 2}. Each byte below 3^5 gives
-// five, and the others are skipped.
+// five, least significant first, and the other bytes are skipped.
 func sampleDigits(digits []uint64, random keystream) {
 	buffer := make([]byte, 1024)
 	for len(digits) > 0 {
 		random.fill(buffer)
 		for _, b := range buffer {
-			if b >= 243 {
-				continue
+			if b < 243 {
+				five := [5]uint64{uint64(b % 3), uint64(b / 3 % 3), uint64(b / 9 % 3), uint64(b / 27 % 3), uint64(b / 81)}
+				digits = digits[copy(digits, five[:]):]
 			}
-			n := min(5, len(digits))
-			for i := range digits[:n] {
-				digits[i], b = uint64(b%3), b/3
-			}
-			digits = digits[n:]
 		}
+	}
+}
+
+// flipSigns negates a secret random half of one ciphertext's values, the same
+// half for every bank. Doing it again undoes it. Without it, a constant vector
+// would pile into a single coefficient, and every coefficient of the download
+// would need the bits to hold that.
+func (k *Key) flipSigns(values []float64, round uint64, index int) {
+	random := make([]byte, len(values)/8)
+	newKeystream(k.derive(signLabel, round, binary.BigEndian.AppendUint64(nil, uint64(index)))).fill(random)
+	for i, v := range values {
+		values[i] = math.Float64frombits(math.Float64bits(v) ^ uint64(random[i/8]>>(i%8))<<63)
 	}
 }
 

@@ -26,6 +26,7 @@ type Encryptor struct {
 	plaintext  *rlwe.Plaintext
 	ciphertext *rlwe.Ciphertext
 	secret     *rlwe.SecretKey
+	rows       [][]uint64         // the upload, before packing
 	public     *rlwe.PublicKey    // standard only
 	generator  *rlwe.KeyGenerator // standard only
 }
@@ -45,9 +46,12 @@ func (k *Key) NewEncryptor(round uint64, bank string) *Encryptor {
 	e.plaintext.Scale = rlwe.NewScale(k.plan.Scale)
 	e.plaintext.IsNTT = false
 	e.plaintext.IsBatched = k.plan.Profile == plan.Standard
+	rows := k.plan.Residue.Bodies
 	if k.plan.Profile == plan.Standard {
 		e.public, e.generator = rlwe.NewPublicKey(k.scheme), rlwe.NewKeyGenerator(k.scheme)
+		rows = 2 * 2 * len(k.plan.Residue.Primes) // a pair, each a body and a mask
 	}
+	e.rows = slices.Collect(slices.Chunk(make([]uint64, rows*k.scheme.N()), k.scheme.N()))
 	return e
 }
 
@@ -74,48 +78,64 @@ func (e *Encryptor) Encrypt(dst []byte, index int, values []float32) error {
 	clear(e.message[len(values):])
 	e.message[k.plan.ValuesPerCiphertext] = e.markers[index]
 
-	if err := k.encoder.Encode(e.message, e.plaintext); err != nil {
-		return fmt.Errorf("encoding ciphertext %d: %w", index, err)
-	}
-	k.secretKey(k.scheme.RingQ(), e.secret.Value.Q, e.round, index)
 	if k.plan.Profile == plan.Standard {
-		return e.encryptPublic(dst)
+		return e.encryptPair(dst, index)
 	}
-	e.encryptSeeded(dst)
-	return nil
+	return e.encryptSeeded(dst, index)
 }
 
-// encryptPublic is Lattigo's public-key encryption.
-func (e *Encryptor) encryptPublic(dst []byte) error {
+// encryptPair is Lattigo's public-key encryption, of each half of the message.
+func (e *Encryptor) encryptPair(dst []byte, index int) error {
+	k, r := e.key, e.key.scheme.RingQ()
+	k.flipSigns(e.message, e.round, index)
+	k.secretKey(r, e.secret.Value.Q, e.round, index, 0)
 	e.generator.GenPublicKey(e.secret, e.public)
-	if err := e.generator.WithKey(e.public).Encrypt(e.plaintext, e.ciphertext); err != nil {
-		return fmt.Errorf("encrypting: %w", err)
+	encryptor := e.generator.WithKey(e.public)
+
+	rows := e.rows
+	for slots := range slices.Chunk(e.message, k.scheme.MaxSlots()) {
+		if err := k.encoder.Encode(slots, e.plaintext); err != nil {
+			return fmt.Errorf("encoding ciphertext %d: %w", index, err)
+		}
+		if err := encryptor.Encrypt(e.plaintext, e.ciphertext); err != nil {
+			return fmt.Errorf("encrypting ciphertext %d: %w", index, err)
+		}
+		for _, polynomial := range e.ciphertext.Value {
+			r.Reduce(polynomial, ring.Poly{Coeffs: rows}) // Lattigo may leave q for zero
+			rows = rows[len(polynomial.Coeffs):]
+		}
 	}
-	body, mask := e.ciphertext.Value[0], e.ciphertext.Value[1]
-	r := e.key.scheme.RingQ()
-	r.Reduce(body, body) // Lattigo may leave q for zero
-	r.Reduce(mask, mask)
-	e.key.params.PackUpload(dst, nil, slices.Concat(body.Coeffs, mask.Coeffs))
+	k.params.PackUpload(dst, nil, e.rows)
 	return nil
 }
 
-// encryptSeeded is secret-key encryption, body = message + noise - mask*key.
-// Lattigo's own Encryptor cannot be given a mask, so this uses its ring.
-func (e *Encryptor) encryptSeeded(dst []byte) {
+// encryptSeeded is secret-key encryption: body = message + noise - mask*key.
+// The bodies can share a mask only because each has its own key. Lattigo's
+// Encryptor cannot be given a mask, so this uses its ring and its sampler.
+func (e *Encryptor) encryptSeeded(dst []byte, index int) error {
+	k, r := e.key, e.key.scheme.RingQ()
 	// The seed is public. The noise must never be drawn from it.
 	var seed, noiseKey [residue.SeedBytes]byte
 	rand.Read(seed[:])
 	rand.Read(noiseKey[:])
+	noise := ring.NewGaussianSampler(newKeystream(noiseKey[:]), r,
+		ring.DiscreteGaussian{Sigma: plan.NoiseDeviation, Bound: plan.NoiseBound}, false)
 
-	r := e.key.scheme.RingQ()
-	body, mask := e.ciphertext.Value[0], e.ciphertext.Value[1]
-	e.key.params.ExpandSeed(mask.Coeffs[0], seed[:])
+	product, mask := e.ciphertext.Value[0], e.ciphertext.Value[1]
+	k.params.ExpandSeed(mask.Coeffs[0], seed[:])
 	r.NTT(mask, mask)
-	r.MulCoeffsMontgomery(mask, e.secret.Value.Q, body)
-	r.INTT(body, body)
-	r.Sub(e.plaintext.Value, body, body)
-	noise := ring.DiscreteGaussian{Sigma: plan.NoiseDeviation, Bound: plan.NoiseBound}
-	ring.NewGaussianSampler(newKeystream(noiseKey[:]), r, noise, false).ReadAndAdd(body)
-	r.Reduce(body, body)
-	e.key.params.PackUpload(dst, seed[:], body.Coeffs)
+	for n := range e.rows {
+		if err := k.encoder.Encode(e.message[n*r.N():][:r.N()], e.plaintext); err != nil {
+			return fmt.Errorf("encoding ciphertext %d: %w", index, err)
+		}
+		k.secretKey(r, e.secret.Value.Q, e.round, index, n)
+		r.MulCoeffsMontgomery(mask, e.secret.Value.Q, product)
+		r.INTT(product, product)
+		body := ring.Poly{Coeffs: e.rows[n : n+1]}
+		r.Sub(e.plaintext.Value, product, body)
+		noise.ReadAndAdd(body)
+		r.Reduce(body, body)
+	}
+	k.params.PackUpload(dst, seed[:], e.rows)
+	return nil
 }

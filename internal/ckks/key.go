@@ -1,7 +1,7 @@
 // Package ckks is the banks' side of the cryptography: keys, encryption and
 // decryption. It is the only importer of Lattigo, and no server links it.
 //
-// The banks share one 32-byte secret. Every ciphertext position of every round
+// The banks share one 32-byte secret. Every body of every round's aggregate
 // has its own CKKS key, derived from that secret, because approximate
 // decryption leaks a little about its key each time. SECURITY.md gives the
 // argument and docs/ciphertexts.md the formats.

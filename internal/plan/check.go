@@ -36,20 +36,19 @@ func (p Plan) Check() error {
 	if used, limit := p.ModulusBits(); used > limit {
 		return fmt.Errorf("a modulus of %d bits at degree %d is not known to have 128-bit security", used, lit.Degree)
 	}
-	slots := lit.Degree
-	if p.Profile == Standard {
-		slots /= 2
-	}
 	// Floating point may differ in its last bits between the CPU that made
 	// the plan and this one.
 	const lastBits = 1 + 1e-9
 	switch {
-	case lit.Seeded != (p.Profile == Compact) || p.ValuesPerCiphertext != slots-1:
+	case lit.Seeded != (p.Profile == Compact) || lit.Paired != (p.Profile == Standard) ||
+		lit.Bodies < 1 || p.ValuesPerCiphertext != lit.Bodies*lit.Degree-1:
 		return fmt.Errorf("the plan's ciphertext format is not that of the %s profile", p.Profile)
 	case lit.Ciphertexts != (p.Parameters-1)/p.ValuesPerCiphertext+1:
 		return fmt.Errorf("%d ciphertexts do not hold exactly %d parameters", lit.Ciphertexts, p.Parameters)
 	case !(p.Scale > 0) || lit.MaxWeight < p.TotalWeight || lit.FullWeight < lit.MaxWeight || float64(lit.FullWeight) > float64(p.fullWeight())*lastBits+1:
 		return errors.New("the plan's modulus cannot hold its total weight")
+	case lit.Seeded && float64(uint64(1)<<bits.Len64(lit.Primes[0])-lit.Primes[0])*float64(lit.Degree) > p.Modulus()/8:
+		return errors.New("the plan's prime is too far below a power of two for its masks to be uniform")
 	case !(p.Grid >= p.ErrorBound/8):
 		return errors.New("the plan's rounding is too fine to protect the key")
 	case !(p.errorBound() <= p.ErrorBound*lastBits && p.ErrorBound <= p.Tolerance):

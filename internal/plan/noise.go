@@ -23,20 +23,45 @@ const (
 // nor their weights appear. journal/parameters.md derives the terms.
 func (p Plan) errorBound() float64 {
 	lit := p.Residue
-	degree := float64(lit.Degree)
 	// What one turn of the modulus is worth in values, for the total weight
 	// that the shrink's whole-number gain suits worst.
 	filled := max(float64(lit.FullWeight)/2, float64(lit.FullWeight-lit.MaxWeight))
 	turn := p.Modulus() / (filled * p.Scale)
-	bodyStep, maskStep := math.Ldexp(turn, -lit.BodyBits), math.Ldexp(turn, -lit.MaskBits)
-	maskVariance := maskStep * maskStep * roundingVariance * degree * secretVariance
-
 	if p.Profile == Compact {
-		return p.outputError() + (NoiseBound+0.5)/p.Scale + bodyStep/2 + math.Sqrt(2*p.tailExponent()*maskVariance)
+		return p.compactUploadNoise()/p.Scale + p.compactDownloadError(turn)
 	}
-	// The real part of a slot has degree/2 times a coefficient's variance.
-	products := freshSlotVariance(lit.Degree)/(p.Scale*p.Scale) + maskVariance*degree/2
-	return p.outputError() + p.slotTail(products, bodyStep*bodyStep*roundingVariance*degree/2)
+	// The real or imaginary part of a slot has Degree/2 times a coefficient's variance.
+	spread := float64(lit.Degree) / 2
+	bodyStep := math.Ldexp(turn, -lit.BodyBits)
+	products := freshSlotVariance(lit.Degree)/(p.Scale*p.Scale) + p.maskVariance(turn)*spread
+	return p.outputError() + p.slotTail(products, bodyStep*bodyStep*roundingVariance*spread)
+}
+
+// reach is the largest coefficient of an averaged message, in units of values.
+func (p Plan) reach() float64 {
+	if p.Profile == Compact {
+		return p.Bound * margin
+	}
+	// Slots are given secret random signs, so whatever the values, a coefficient
+	// is a sum of small independent terms, and Hoeffding's inequality bounds it.
+	return p.Bound * margin * math.Sqrt(2*p.tailExponent()*2/float64(p.Residue.Degree))
+}
+
+// compactUploadNoise is the most that encoding, noise and dropped bits can add
+// to a coefficient, before division by the scale.
+func (p Plan) compactUploadNoise() float64 {
+	return 0.5 + NoiseBound + math.Ldexp(0.5, p.Residue.DroppedBits)
+}
+
+// compactDownloadError is all of the error that arises after the sum.
+func (p Plan) compactDownloadError(turn float64) float64 {
+	return math.Ldexp(turn/2, -p.Residue.BodyBits) + math.Sqrt(2*p.tailExponent()*p.maskVariance(turn)) + p.outputError()
+}
+
+// maskVariance is that of one coefficient of the key times the mask's rounding.
+func (p Plan) maskVariance(turn float64) float64 {
+	step := math.Ldexp(turn, -p.Residue.MaskBits)
+	return step * step * roundingVariance * float64(p.Residue.Degree) * secretVariance
 }
 
 // outputError is the cost of rounding a value to the grid, and then to float32
@@ -51,15 +76,16 @@ func (p Plan) outputError() float64 {
 
 // tailExponent is L such that, if each value errs in each direction with
 // probability e^-L, a round fails with probability below 2^-(failureBits+1).
+// A round can fail in two ways: by noise, and by a coefficient beyond its reach.
 func (p Plan) tailExponent() float64 {
 	return (failureBits+2)*math.Ln2 + math.Log(float64(p.Parameters)+float64(p.ValuesPerCiphertext))
 }
 
-// freshSlotVariance is the variance of the real part of a slot's noise after
-// public-key encryption, before division by the scale.
+// freshSlotVariance is the variance of the real or imaginary part of a slot's
+// noise after public-key encryption of a pair, before division by the scale.
 func freshSlotVariance(degree int) float64 {
 	n := float64(degree)
-	return (noiseVariance*(2*n*secretVariance+1) + roundingVariance) * n / 2
+	return (noiseVariance*(2*n*secretVariance+1) + roundingVariance) * n
 }
 
 // slotTail is the Chernoff bound on a slot's noise. In a slot, a product of two

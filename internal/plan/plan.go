@@ -5,9 +5,13 @@
 package plan
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"math/big"
+	"math/bits"
 
 	"github.com/sealedsum/sealedsum/internal/residue"
 )
@@ -17,8 +21,9 @@ type Profile string
 
 const (
 	// Standard is public-key CKKS with 4,096 slots: 40 bytes a parameter.
+	// Its ring ciphertexts travel in pairs, and a pair counts as one ciphertext.
 	Standard Profile = "standard"
-	// Compact is secret-key CKKS with seeded masks and the smallest modulus that fits.
+	// Compact is secret-key CKKS with seeded, shared masks and the smallest modulus that fits.
 	Compact Profile = "compact"
 )
 
@@ -35,10 +40,18 @@ const (
 	margin = 1 + 1.0/1024
 
 	minBound, maxBound = 1e-12, 1e12
+	minBodyBits        = 12 // fewer cannot reach the coarsest error
 
 	standardDegree    = 8192
 	standardPrimeBits = 40
 	compactDegree     = 4096
+	// compactDroppedBits makes the encryption noise small beside the rounding
+	// of an upload, so that no uploaded bit is spent on noise.
+	compactDroppedBits = 8
+	// Up to compactMaxBodies share a mask, but a small model is still cut into
+	// compactMinCiphertexts, so that little is padding.
+	compactMaxBodies      = 16
+	compactMinCiphertexts = 32
 	// compactMinPrimeBits keeps the prime so close to a power of two, in
 	// proportion, that masks can be expanded without rejection.
 	compactMinPrimeBits = 36
@@ -88,16 +101,19 @@ func New(req Request) (Plan, error) {
 	if req.Profile == Standard {
 		p.shapeStandard(budget)
 	} else {
-		p.shapeCompact(budget)
+		// Dropped bits widen the prime, so the largest weights must do with fewer.
+		for dropped := compactDroppedBits; dropped >= 0 && p.Residue.MaxWeight < req.TotalWeight; dropped-- {
+			p.shapeCompact(budget, dropped)
+		}
+	}
+	if p.ErrorBound == 0 {
+		return Plan{}, fmt.Errorf("the %s profile cannot reach a tolerance of %g at a bound of %g: lower the bound or raise the tolerance",
+			req.Profile, req.Tolerance, req.Bound)
 	}
 	if p.Residue.MaxWeight < req.TotalWeight {
 		return Plan{}, fmt.Errorf("the %s profile takes a total weight of at most %d at a bound of %g and a tolerance of %g, not %d: "+
 			"divide the weight caps by a common factor, lower the bound or raise the tolerance",
 			req.Profile, p.Residue.MaxWeight, req.Bound, req.Tolerance, req.TotalWeight)
-	}
-	p.Residue.Ciphertexts = (req.Parameters-1)/p.ValuesPerCiphertext + 1
-	if !p.chooseWidths(budget) {
-		return Plan{}, fmt.Errorf("no download format reaches a tolerance of %g at a bound of %g: lower the bound or raise the tolerance", req.Tolerance, req.Bound)
 	}
 	if err := p.Check(); err != nil {
 		return Plan{}, err
@@ -116,47 +132,87 @@ func (req Request) check() error {
 	case !(req.Tolerance > 0) || math.IsInf(req.Tolerance, 0):
 		return fmt.Errorf("the tolerance must be a positive number, not %g", req.Tolerance)
 	case req.TotalWeight < 1:
-		return fmt.Errorf("the total weight must be at least 1: give the sum of the banks' weight caps")
+		return errors.New("the total weight must be at least 1: give the sum of the banks' weight caps")
 	}
 	return nil
 }
 
-// shapeStandard fixes everything but the download. The modulus is given, so
-// what it has to spare goes into precision and headroom.
+// shapeStandard has a given modulus, which it spends on precision and headroom.
+// It picks the smallest download whose error is within budget.
 func (p *Plan) shapeStandard(budget float64) {
-	p.Residue = residue.Literal{Degree: standardDegree, Primes: primesBelow(standardPrimeBits, standardDegree, 2)}
-	p.ValuesPerCiphertext = standardDegree/2 - 1
-	p.Scale = p.slotTail(freshSlotVariance(standardDegree), 0) / (budget / 16)
+	p.setFormat(residue.Literal{Degree: standardDegree, Primes: primesBelow(standardPrimeBits, standardDegree, 2), Bodies: 1, Paired: true})
+	p.Scale = p.slotTail(freshSlotVariance(standardDegree), 0) / (budget / 32)
 	p.Residue.FullWeight = p.fullWeight()
-	p.Residue.MaxWeight = min(p.Residue.FullWeight/16, p.Residue.Primes[1]-1)
-}
+	p.Residue.MaxWeight = min(p.Residue.FullWeight/32, p.Residue.Primes[1]-1)
 
-// shapeCompact fixes everything but the download, with the smallest prime that
-// holds the total weight, or else the largest there is.
-func (p *Plan) shapeCompact(budget float64) {
-	p.ValuesPerCiphertext = compactDegree - 1
-	p.Scale = (NoiseBound + 0.5) / ((budget - p.outputError()) / 2)
-	for width := compactMinPrimeBits; width <= residue.MaxPrimeBits && p.Residue.MaxWeight < p.TotalWeight; width++ {
-		p.Residue = residue.Literal{Degree: compactDegree, Primes: primesBelow(width, compactDegree, 1), Seeded: true}
-		p.Residue.FullWeight = p.fullWeight()
-		p.Residue.MaxWeight = p.Residue.FullWeight
+	for trial := range p.downloads() {
+		if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.beats(*p) {
+			*p = trial
+		}
 	}
 }
 
-// chooseWidths picks the smallest download whose error is within budget.
-func (p *Plan) chooseWidths(budget float64) bool {
-	best, trial := math.MaxInt, *p
-	for body := 1; body <= residue.MaxShrunkBits; body++ {
-		for mask := body; mask <= residue.MaxShrunkBits; mask++ {
-			trial.Residue.BodyBits, trial.Residue.MaskBits = body, mask
-			trial.ErrorBound = trial.errorBound()
-			size := body + mask
-			if trial.ErrorBound <= budget && (size < best || size == best && trial.ErrorBound < p.ErrorBound) {
-				best, *p = size, trial
+// shapeCompact shares the budget between the rounding of the upload and that of
+// the download, so that the two together are as small as they can be. If no
+// prime holds the total weight, it leaves the plan that holds the most.
+func (p *Plan) shapeCompact(budget float64, dropped int) {
+	bodies := max(1, min(p.Parameters/(compactDegree*compactMinCiphertexts), compactMaxBodies))
+	p.setFormat(residue.Literal{Degree: compactDegree, Seeded: true, Bodies: bodies, DroppedBits: dropped})
+	downloads := p.downloads()
+	for width := compactMinPrimeBits; width <= residue.MaxPrimeBits; width++ {
+		primes := primesBelow(width, compactDegree, 1)
+		for trial := range downloads {
+			// A gain fills at least half of the modulus. The hair of extra room is
+			// for rounding the full weight down to a whole number.
+			spare := budget - trial.compactDownloadError(4*trial.reach()*1.001)
+			if spare <= 0 {
+				continue
+			}
+			trial.Scale, trial.Residue.Primes = trial.compactUploadNoise()/spare, primes
+			trial.Residue.FullWeight = trial.fullWeight()
+			trial.Residue.MaxWeight = trial.Residue.FullWeight
+			if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.beats(*p) {
+				*p = trial
 			}
 		}
 	}
-	return best < math.MaxInt
+}
+
+func (p *Plan) setFormat(lit residue.Literal) {
+	p.ValuesPerCiphertext = lit.Bodies*lit.Degree - 1
+	lit.Ciphertexts = (p.Parameters-1)/p.ValuesPerCiphertext + 1
+	p.Residue, p.ErrorBound = lit, 0
+}
+
+// downloads yields p as it is now, with every pair of download widths.
+func (p Plan) downloads() iter.Seq[Plan] {
+	return func(yield func(Plan) bool) {
+		for body := minBodyBits; body <= residue.MaxShrunkBits; body++ {
+			for mask := body; mask <= residue.MaxShrunkBits; mask++ {
+				p.Residue.BodyBits, p.Residue.MaskBits = body, mask
+				if !yield(p) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// beats orders plans that are within budget: first by holding the total weight,
+// then by bits up and down, then by bits down, then by error.
+func (p Plan) beats(other Plan) bool {
+	if other.ErrorBound == 0 {
+		return true // other is unfinished
+	}
+	a, b := p.Residue, other.Residue
+	down := func(lit residue.Literal) int { return lit.Bodies*lit.BodyBits + lit.MaskBits }
+	up := func(lit residue.Literal) int { return lit.Bodies * bits.Len64(lit.Primes[0]) }
+	return cmp.Or(
+		cmp.Compare(min(b.MaxWeight, p.TotalWeight), min(a.MaxWeight, p.TotalWeight)),
+		cmp.Compare(up(a)+down(a), up(b)+down(b)),
+		cmp.Compare(down(a), down(b)),
+		cmp.Compare(p.ErrorBound, other.ErrorBound),
+	) < 0
 }
 
 // Modulus is the product of the primes.
@@ -170,7 +226,7 @@ func (p Plan) Modulus() float64 {
 
 // fullWeight is the total weight at which the sum's coefficients fill the modulus.
 func (p Plan) fullWeight() uint64 {
-	return uint64(min(p.Modulus()/(2*p.Bound*margin*p.Scale), 1<<62))
+	return uint64(min(p.Modulus()/(2*p.reach()*p.Scale), 1<<62))
 }
 
 // primesBelow returns the count largest primes of the given width that support

@@ -24,10 +24,19 @@ func mustPlan(t *testing.T, req Request) (Plan, *residue.Params) {
 }
 
 func TestSizesForFiveMillion(t *testing.T) {
-	for profile, limits := range map[Profile][2]int{Standard: {200e6, 201e6}, Compact: {20e6, 36e6}} {
+	for profile, limits := range map[Profile][2]int{Standard: {200e6, 201e6}, Compact: {20e6, 30e6}} {
 		_, params := mustPlan(t, Request{Profile: profile, Parameters: 5e6, Bound: 8, TotalWeight: 1 << 32})
 		if size := params.Ciphertexts() * params.UploadBytes(); size < limits[0] || size > limits[1] {
 			t.Errorf("%s: an update takes %d bytes, want %d to %d", profile, size, limits[0], limits[1])
+		}
+	}
+}
+
+func TestDownloadsForFiveMillion(t *testing.T) {
+	for profile, limit := range map[Profile]int{Standard: 31e6, Compact: 12e6} {
+		_, params := mustPlan(t, Request{Profile: profile, Parameters: 5e6, Bound: 8, TotalWeight: 1 << 32})
+		if size := params.Ciphertexts() * params.ShrunkBytes(); size > limit {
+			t.Errorf("%s: an aggregate takes %d bytes, want at most %d", profile, size, limit)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (p *Params) Check(first int, upload []byte) (Fingerprint, error) {
 	scratch := p.seedScratch()
 	for index := first; len(upload) > 0; index, upload = index+1, upload[p.uploadBytes:] {
 		for i, r := range p.rows {
-			if largest := p.absorb(&f, index, i, p.uploadRow(r, upload, scratch)); largest >= r.q && !r.seeded {
+			if !p.absorb(&f, index, i, r.parts, upload, scratch) {
 				return Fingerprint{}, errBeyondModulus(index)
 			}
 		}
@@ -84,7 +84,8 @@ func (p *Params) SumFingerprint(first int, sum []byte) (Fingerprint, error) {
 	var f Fingerprint
 	for index := first; len(sum) > 0; index, sum = index+1, sum[p.sumBytes:] {
 		for i, r := range p.rows {
-			if largest := p.absorb(&f, index, i, sum[r.sumAt:][:p.rowBytes(r.width)]); largest >= r.q {
+			whole := part{at: r.at, size: p.rowBytes(r.width), width: r.width, limit: r.q, count: p.lit.Degree, factor: 1}
+			if !p.absorb(&f, index, i, []part{whole}, sum, nil) {
 				return Fingerprint{}, errBeyondModulus(index)
 			}
 		}
@@ -96,20 +97,26 @@ func errBeyondModulus(index int) error {
 	return fmt.Errorf("ciphertext %d has a residue beyond the modulus", index)
 }
 
-// absorb adds row i of a ciphertext to f, and returns the row's largest value.
-func (p *Params) absorb(f *Fingerprint, index, i int, packed []byte) (largest uint64) {
-	r := p.rows[i]
-	for n := range p.lanes {
-		l := &p.lanes[n]
-		if l.q != r.q {
-			continue
+// absorb adds to f what the parts of a ciphertext contribute to its row i. It
+// reports whether all their values are within their limits.
+func (p *Params) absorb(f *Fingerprint, index, i int, parts []part, ciphertext, scratch []byte) bool {
+	q := p.rows[i].q
+	for _, pt := range parts {
+		packed := pt.packed(ciphertext, scratch)
+		for n := range p.lanes {
+			l := &p.lanes[n]
+			if l.q != q {
+				continue
+			}
+			product, largest := dot(packed, pt.width, l.columns[pt.column:][:pt.count], q)
+			if largest >= pt.limit {
+				return false
+			}
+			c := l.coefficient(rowLabel, uint64(index)*uint64(len(p.rows))+uint64(i))
+			f[n] = reduceOnce(f[n]+mulMod(mulMod(product, pt.factor, q), c, q), q)
 		}
-		var product uint64
-		product, largest = dot(packed, r.width, l.columns, l.q)
-		c := l.coefficient(rowLabel, uint64(index)*uint64(len(p.rows))+uint64(i))
-		f[n] = reduceOnce(f[n]+mulMod(product, c, l.q), l.q)
 	}
-	return largest
+	return true
 }
 
 // AddScaled returns acc + weight*f. It accepts any input.

@@ -8,14 +8,21 @@ import (
 )
 
 // PackUpload writes one ciphertext into dst, which holds UploadBytes. The rows
-// are the body's and then the mask's, each in the order of the primes and fully
-// reduced. A seeded format takes a seed and no mask rows; any other, no seed.
+// are fully reduced, and in the order of the upload: each body's and then the
+// mask's, prime by prime, and the same again for the second of a pair. A seeded
+// format takes a seed and no mask; any other, no seed. Dropped bits are rounded
+// off the rows in place.
 func (p *Params) PackUpload(dst, seed []byte, rows [][]uint64) {
-	copy(dst, seed)
-	for i, r := range p.rows {
-		if !r.seeded {
-			pack(dst[r.uploadAt:], rows[i], r.width)
+	dst = dst[copy(dst, seed):]
+	for i, values := range rows {
+		if dropped := p.lit.DroppedBits; dropped > 0 {
+			for j, x := range values {
+				values[j] = (x + 1<<(dropped-1)) >> dropped
+			}
 		}
+		whole := p.rows[i%len(p.rows)].parts[0]
+		pack(dst[:whole.size], values, whole.width)
+		dst = dst[whole.size:]
 	}
 }
 
@@ -30,28 +37,33 @@ func (p *Params) ExpandSeed(mask []uint64, seed []byte) {
 	}
 }
 
-// UnpackShrunk splits one downloaded ciphertext into its body and its mask.
-func (p *Params) UnpackShrunk(body, mask []uint64, shrunk []byte) error {
+// UnpackShrunk splits one downloaded ciphertext into its bodies, one after
+// another, and its mask.
+func (p *Params) UnpackShrunk(bodies, mask []uint64, shrunk []byte) error {
 	if len(shrunk) != p.ShrunkBytes() {
 		return fmt.Errorf("a shrunk ciphertext has %d bytes, not %d", p.ShrunkBytes(), len(shrunk))
 	}
-	unpack(body, shrunk, p.lit.BodyBits)
-	unpack(mask, shrunk[p.rowBytes(p.lit.BodyBits):], p.lit.MaskBits)
+	unpack(bodies, shrunk, p.lit.BodyBits)
+	unpack(mask, shrunk[p.rowBytes(p.lit.Bodies*p.lit.BodyBits):], p.lit.MaskBits)
 	return nil
 }
 
-// uploadRow returns the packed row r of an uploaded ciphertext. A seeded row is
-// expanded into scratch, and its values are not reduced: they are below 2q.
-func (p *Params) uploadRow(r row, ciphertext, scratch []byte) []byte {
-	size := p.rowBytes(r.width)
-	if !r.seeded {
-		return ciphertext[r.uploadAt : r.uploadAt+size]
+// packed returns the part's bytes of an uploaded ciphertext. A seeded part is
+// expanded into scratch.
+func (pt *part) packed(ciphertext, scratch []byte) []byte {
+	if !pt.seeded {
+		return ciphertext[pt.at : pt.at+pt.size]
 	}
-	keystream(scratch[:size], ciphertext[:SeedBytes])
-	return scratch[:size]
+	keystream(scratch, ciphertext[:SeedBytes])
+	return scratch
 }
 
-// seedScratch allocates what uploadRow needs.
+// packedRow returns the bytes of row r in one ciphertext of a sum.
+func (p *Params) packedRow(r row, ciphertext []byte) []byte {
+	return ciphertext[r.at:][:p.rowBytes(r.width)]
+}
+
+// seedScratch allocates what part.packed needs.
 func (p *Params) seedScratch() []byte {
 	if !p.lit.Seeded {
 		return nil

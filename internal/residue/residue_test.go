@@ -13,6 +13,8 @@ import (
 var formats = map[string]Literal{
 	"two primes": {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, BodyBits: 23, MaskBits: 31, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 42},
 	"seeded":     {Degree: 64, Primes: []uint64{70368743669761}, Seeded: true, BodyBits: 17, MaskBits: 25, Ciphertexts: 5, MaxWeight: 1 << 33},
+	"paired":     {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, BodyBits: 20, MaskBits: 28, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 45},
+	"shared":     {Degree: 64, Primes: []uint64{281474976694273}, Seeded: true, Bodies: 3, DroppedBits: 8, BodyBits: 16, MaskBits: 27, Ciphertexts: 5, MaxWeight: 1 << 33},
 	"widest":     {Degree: 32, Primes: []uint64{72057594037641217}, Seeded: true, BodyBits: 46, MaskBits: 46, Ciphertexts: 5, MaxWeight: 1 << 55},
 	"narrowest":  {Degree: 16, Primes: []uint64{40961}, Seeded: true, BodyBits: 4, MaskBits: 4, Ciphertexts: 5, MaxWeight: 40960},
 }
@@ -40,25 +42,54 @@ func randomUpdate(p *Params, random *rand.Rand) update {
 	var u update
 	for range p.Ciphertexts() {
 		var seed []byte
-		var rows [][]uint64
+		var sent [][]uint64
 		for _, r := range p.rows {
-			values := make([]uint64, p.lit.Degree)
-			for i := range values {
-				values[i] = []uint64{0, r.q - 1, random.Uint64N(r.q), random.Uint64N(r.q)}[random.IntN(4)]
-			}
-			if r.seeded {
+			values := randomRow(p, r.q, random)
+			if r.parts[0].seeded {
 				for range SeedBytes {
 					seed = append(seed, byte(random.Uint32()))
 				}
 				p.ExpandSeed(values, seed)
+			} else {
+				sent = append(sent, slices.Clone(values))
+				step := uint64(1) << p.lit.DroppedBits
+				for i, x := range values {
+					values[i] = (x + step/2) / step * step
+				}
 			}
-			rows = append(rows, values)
+			u.rows = append(u.rows, values)
+		}
+		if p.lit.Paired {
+			for n, merged := range u.rows[len(u.rows)-len(p.rows):] {
+				partner := randomRow(p, p.rows[n].q, random)
+				sent = append(sent, partner)
+				addHalfTurned(merged, partner, p.rows[n].q)
+			}
 		}
 		ciphertext := make([]byte, p.UploadBytes())
-		p.PackUpload(ciphertext, seed, rows)
-		u.upload, u.rows = append(u.upload, ciphertext...), append(u.rows, rows...)
+		p.PackUpload(ciphertext, seed, sent)
+		u.upload = append(u.upload, ciphertext...)
 	}
 	return u
+}
+
+func randomRow(p *Params, q uint64, random *rand.Rand) []uint64 {
+	values := make([]uint64, p.lit.Degree)
+	for i := range values {
+		values[i] = []uint64{0, q - 1, random.Uint64N(q), random.Uint64N(q)}[random.IntN(4)]
+	}
+	return values
+}
+
+// addHalfTurned adds b*X^(N/2) to a, modulo X^N + 1.
+func addHalfTurned(a, b []uint64, q uint64) {
+	for i, x := range b {
+		power := i + len(b)/2
+		if power >= len(b) {
+			power, x = power-len(b), q-x
+		}
+		a[power] = (a[power] + x) % q
+	}
 }
 
 // sumRows unpacks a sum, row after row.
@@ -66,7 +97,7 @@ func sumRows(p *Params, sum []byte) (rows [][]uint64) {
 	for ciphertext := range slices.Chunk(sum, p.SumBytes()) {
 		for _, r := range p.rows {
 			values := make([]uint64, p.lit.Degree)
-			unpack(values, ciphertext[r.sumAt:], r.width)
+			unpack(values, ciphertext[r.at:], r.width)
 			rows = append(rows, values)
 		}
 	}
@@ -121,14 +152,17 @@ func TestShrinkMatchesBigIntegers(t *testing.T) {
 		sum := p.NewSum(0, 1)
 		sum.Add(randomUpdate(p, random).upload[:p.UploadBytes()], 12345)
 		for _, total := range []uint64{1, 300, p.MaxWeight()} {
-			body, mask := make([]uint64, p.lit.Degree), make([]uint64, p.lit.Degree)
+			body, mask := make([]uint64, p.lit.Bodies*p.lit.Degree), make([]uint64, p.lit.Degree)
 			if err := p.UnpackShrunk(body, mask, must(p.Shrink(sum.Bytes(), total))); err != nil {
 				t.Fatal(err)
 			}
 			polynomials := slices.Collect(slices.Chunk(sumRows(p, sum.Bytes()), len(p.lit.Primes)))
 			gain := must(p.Gain(total))
-			if !slices.Equal(body, exactShrink(p, polynomials[0], gain, p.lit.BodyBits)) ||
-				!slices.Equal(mask, exactShrink(p, polynomials[1], gain, p.lit.MaskBits)) {
+			var want []uint64
+			for _, rows := range polynomials[:p.lit.Bodies] {
+				want = append(want, exactShrink(p, rows, gain, p.lit.BodyBits)...)
+			}
+			if !slices.Equal(body, want) || !slices.Equal(mask, exactShrink(p, polynomials[p.lit.Bodies], gain, p.lit.MaskBits)) {
 				t.Errorf("total weight %d: the download is not the rounded sum", total)
 			}
 		}
@@ -180,7 +214,7 @@ func TestShardsMakeTheWhole(t *testing.T) {
 
 // No tolerance could see these: the bank has one part in 2^32 of the weight.
 func TestFingerprintSeesTheLightestBank(t *testing.T) {
-	for _, name := range []string{"two primes", "seeded"} {
+	for _, name := range []string{"paired", "shared"} {
 		p, random := must(New(formats[name])), rand.New(rand.NewPCG(3, 4))
 		giant, light := randomUpdate(p, random).upload, randomUpdate(p, random).upload
 		size := p.UploadBytes()
@@ -222,25 +256,30 @@ func TestEveryResidueIsChecked(t *testing.T) {
 	forFormats(t, func(t *testing.T, p *Params, _ *rand.Rand) {
 		for _, r := range p.rows {
 			for i := range p.lit.Degree {
-				values := make([]uint64, p.lit.Degree)
-				values[i] = r.q
 				sum := make([]byte, p.SumBytes())
-				pack(sum[r.sumAt:], values, r.width)
+				setField(sum[r.at:], i, r.width, r.q)
 				_, fingerprintErr := p.SumFingerprint(0, sum)
 				if _, err := p.Shrink(sum, 1); err == nil || fingerprintErr == nil {
 					t.Fatalf("a sum with q in column %d was accepted", i)
 				}
-				if r.seeded {
-					continue
-				}
-				upload := make([]byte, p.UploadBytes())
-				pack(upload[r.uploadAt:], values, r.width)
-				if _, err := p.Check(0, upload); err == nil {
-					t.Fatalf("an upload with q in column %d was accepted", i)
+			}
+			for _, pt := range r.parts {
+				for i := 0; i < pt.count && !pt.seeded; i++ {
+					upload := make([]byte, p.UploadBytes())
+					setField(upload[pt.at:], i, pt.width, (r.q-1)>>p.lit.DroppedBits+1)
+					if _, err := p.Check(0, upload); err == nil {
+						t.Fatalf("an upload beyond q in column %d was accepted", i)
+					}
 				}
 			}
 		}
 	})
+}
+
+func setField(packed []byte, i, width int, value uint64) {
+	for bit := range width {
+		packed[(i*width+bit)/8] |= byte(value>>bit&1) << ((i*width + bit) % 8)
+	}
 }
 
 func TestBadRunsAreRefused(t *testing.T) {
@@ -267,6 +306,8 @@ func TestBadFormatsAreRefused(t *testing.T) {
 		"equal primes": func(l *Literal) { l.Primes = []uint64{l.Primes[0], l.Primes[0]} },
 		"wide prime":   func(l *Literal) { l.Primes = []uint64{1<<61 - 1} },
 		"two seeded":   func(l *Literal) { l.Seeded = true },
+		"bodies":       func(l *Literal) { l.Bodies = 2 },
+		"dropped":      func(l *Literal) { l.Primes, l.Seeded, l.DroppedBits = l.Primes[:1], true, 20 },
 		"widths":       func(l *Literal) { l.BodyBits = l.MaskBits + 1 },
 		"empty":        func(l *Literal) { l.Ciphertexts = 0 },
 		"weight":       func(l *Literal) { l.MaxWeight = 1 << 41 },
@@ -280,7 +321,7 @@ func TestBadFormatsAreRefused(t *testing.T) {
 }
 
 func FuzzCheck(f *testing.F) {
-	params := []*Params{must(New(formats["two primes"])), must(New(formats["seeded"])), must(New(formats["narrowest"]))}
+	params := []*Params{must(New(formats["paired"])), must(New(formats["shared"])), must(New(formats["narrowest"]))}
 	for i, p := range params {
 		f.Add(uint8(i), 1, uint64(7), randomUpdate(p, rand.New(rand.NewPCG(5, 6))).upload[:p.UploadBytes()])
 		f.Add(uint8(i), 0, uint64(1), make([]byte, p.SumBytes()))

@@ -39,7 +39,9 @@ func (s *Sum) fold(upload []byte, weight uint64, negate bool) {
 			if negate {
 				w = (r.q - w) % r.q
 			}
-			mulAdd(acc[:p.lit.Degree], p.uploadRow(r, upload, s.scratch), r.width, w, r.q)
+			for _, pt := range r.parts {
+				mulAdd(acc[pt.column:][:pt.count], pt.packed(upload, s.scratch), pt.width, mulMod(w, pt.factor, r.q), r.q)
+			}
 			acc = acc[p.lit.Degree:]
 		}
 	}
@@ -55,7 +57,7 @@ func (s *Sum) Bytes() []byte {
 			for i, x := range values {
 				values[i] = reduceOnce(x, r.q)
 			}
-			pack(dst[r.sumAt:], values, r.width)
+			pack(dst[r.at:], values, r.width)
 			acc = acc[p.lit.Degree:]
 		}
 	}
