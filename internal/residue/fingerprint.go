@@ -108,12 +108,12 @@ func (p *Params) absorb(f *Fingerprint, index, i int, parts []part, ciphertext, 
 			if l.q != q {
 				continue
 			}
-			product, largest := dot(packed, pt.width, l.columns[pt.column:][:pt.count], q)
-			if largest >= pt.limit {
+			product, ok := p.kernel.dot(l.columns[pt.column:][:pt.count], packed, pt.width, pt.limit)
+			if !ok {
 				return false
 			}
 			c := l.coefficient(rowLabel, uint64(index)*uint64(len(p.rows))+uint64(i))
-			f[n] = reduceOnce(f[n]+mulMod(mulMod(product, pt.factor, q), c, q), q)
+			f[n] = reduceOnce(f[n]+mulMod(mulMod(product.mod(q), pt.factor, q), c, q), q)
 		}
 	}
 	return true

@@ -70,6 +70,7 @@ type Params struct {
 	uploadBytes int
 	sumBytes    int
 	lanes       [2]lane
+	kernel      kernel
 }
 
 // row is one polynomial of a sum, modulo one prime.
@@ -105,7 +106,7 @@ func New(lit Literal) (*Params, error) {
 	if err := lit.check(); err != nil {
 		return nil, fmt.Errorf("ciphertext format: %w", err)
 	}
-	p := &Params{lit: lit}
+	p := &Params{lit: lit, kernel: fastestKernel(slices.Max(lit.Primes))}
 	if lit.Seeded {
 		p.uploadBytes = SeedBytes
 	}
@@ -208,6 +209,9 @@ func (p *Params) SumBytes() int { return p.sumBytes }
 func (p *Params) ShrunkBytes() int {
 	return p.rowBytes(p.lit.Bodies*p.lit.BodyBits + p.lit.MaskBits)
 }
+
+// Kernel names the instructions that Check and Add use on this CPU.
+func (p *Params) Kernel() string { return p.kernel.name }
 
 func (p *Params) rowBytes(width int) int { return p.lit.Degree / 8 * width }
 

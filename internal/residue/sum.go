@@ -40,7 +40,7 @@ func (s *Sum) fold(upload []byte, weight uint64, negate bool) {
 				w = (r.q - w) % r.q
 			}
 			for _, pt := range r.parts {
-				mulAdd(acc[pt.column:][:pt.count], pt.packed(upload, s.scratch), pt.width, mulMod(w, pt.factor, r.q), r.q)
+				p.kernel.mulAdd(acc[pt.column:][:pt.count], pt.packed(upload, s.scratch), pt.width, mulMod(w, pt.factor, r.q), r.q)
 			}
 			acc = acc[p.lit.Degree:]
 		}

@@ -1,0 +1,216 @@
+//go:build !purego
+
+#include "textflag.h"
+#include "go_asm.h"
+
+// Everywhere: AX is the layout, SI the packed group, DI its 8 coefficients or
+// accumulators, CX the values that remain (never zero on entry), DX the width.
+
+// K1 selects a group's bytes, so that no load passes the end of the input.
+#define SETUP512 \
+	MOVQ         layout_width(AX), DX \
+	VMOVDQU64    layout_permute(AX), Z13 \
+	VMOVDQU64    layout_shifts(AX), Z14 \
+	VPBROADCASTQ layout_mask(AX), Z15 \
+	KMOVQ        layout_mask(AX), K1
+
+#define UNPACK512(x) \
+	VMOVDQU8.Z (SI), K1, x \
+	VPERMB     x, Z13, x \
+	VPSRLVQ    Z14, x, x \
+	VPANDQ     Z15, x, x
+
+#define NEXT(loop) \
+	ADDQ DX, SI \
+	ADDQ $64, DI \
+	SUBQ $8, CX \
+	JNZ  loop
+
+TEXT ·dotGroupsIFMA(SB), NOSPLIT, $0-57
+	MOVQ   coefficients_base+8(FP), DI
+	MOVQ   coefficients_len+16(FP), CX
+	MOVQ   packed+32(FP), SI
+	MOVQ   l+40(FP), AX
+	SETUP512
+	VPXORQ Z2, Z2, Z2 // low halves
+	VPXORQ Z3, Z3, Z3 // high halves
+	VPXORQ Z4, Z4, Z4 // largest values
+
+loop:
+	PREFETCHT0  2048(SI)
+	UNPACK512(Z0)
+	VMOVDQU64   (DI), Z1
+	VPMADD52LUQ Z0, Z1, Z2
+	VPMADD52HUQ Z0, Z1, Z3
+	VPMAXUQ     Z0, Z4, Z4
+	NEXT(loop)
+
+	MOVQ         sums+0(FP), AX
+	VMOVDQU64    Z2, (AX)
+	VMOVDQU64    Z3, 64(AX)
+	VPBROADCASTQ limit+48(FP), Z5
+	VPCMPUQ      $5, Z5, Z4, K2 // largest >= limit
+	KORTESTW     K2, K2
+	SETEQ        ok+56(FP)
+	VZEROUPPER
+	RET
+
+// Shoup's multiplication, modulo 2^52.
+TEXT ·mulAddGroupsIFMA(SB), NOSPLIT, $0-64
+	MOVQ         acc_base+0(FP), DI
+	MOVQ         acc_len+8(FP), CX
+	MOVQ         packed+24(FP), SI
+	MOVQ         l+32(FP), AX
+	SETUP512
+	VPBROADCASTQ w+40(FP), Z8
+	VPBROADCASTQ ratio+48(FP), Z9
+	MOVQ         q+56(FP), BX
+	VPBROADCASTQ BX, Z11
+	VPADDQ       Z11, Z11, Z11 // 2q
+	NEGQ         BX
+	VPBROADCASTQ BX, Z10       // -q
+	MOVQ         $(1<<52-1), BX
+	VPBROADCASTQ BX, Z12
+
+loop:
+	PREFETCHT0  2048(SI)
+	PREFETCHT0  2048(DI)
+	UNPACK512(Z0)
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z0, Z9, Z1  // quotient
+	VMOVDQU64   (DI), Z2
+	VPMADD52LUQ Z0, Z8, Z2  // + x*w
+	VPMADD52LUQ Z1, Z10, Z2 // - quotient*q
+	VPANDQ      Z12, Z2, Z2
+	VPSUBQ      Z11, Z2, Z3
+	VPMINUQ     Z2, Z3, Z2
+	VMOVDQU64   Z2, (DI)
+	NEXT(loop)
+
+	VZEROUPPER
+	RET
+
+// R8 to R11 are where the four pairs of lanes start. Y14 masks a value and Y15 a limb.
+#define SETUP256 \
+	MOVQ         layout_width(AX), DX \
+	MOVQ         layout_pairs+0(AX), R8 \
+	MOVQ         layout_pairs+8(AX), R9 \
+	MOVQ         layout_pairs+16(AX), R10 \
+	MOVQ         layout_pairs+24(AX), R11 \
+	VPBROADCASTQ layout_mask(AX), Y14 \
+	VPCMPEQQ     Y15, Y15, Y15 \
+	VPSRLQ       $(64-const_limbBits), Y15, Y15
+
+// Leaves four values in Y0. half is 0 or 32.
+#define UNPACK256(first, second, half) \
+	VMOVDQU     (SI)(first*1), X0 \
+	VINSERTI128 $1, (SI)(second*1), Y0, Y0 \
+	VPSHUFB     (layout_shuffle+half)(AX), Y0, Y0 \
+	VPSRLVQ     (layout_shifts+half)(AX), Y0, Y0 \
+	VPAND       Y14, Y0, Y0
+
+#define SPLIT(low, high) \
+	VPSRLQ $const_limbBits, low, high \
+	VPAND  Y15, low, low
+
+// Y8, Y9 and Y10 collect the limbs' products. Y11 turns negative if a value is
+// above Y12.
+#define DOT256(half) \
+	VPSUBQ   Y0, Y12, Y4 \
+	VPOR     Y4, Y11, Y11 \
+	VMOVDQU  half(DI), Y2 \
+	SPLIT(Y0, Y1) \
+	SPLIT(Y2, Y3) \
+	VPMULUDQ Y0, Y2, Y4 \
+	VPMULUDQ Y0, Y3, Y5 \
+	VPMULUDQ Y1, Y2, Y6 \
+	VPMULUDQ Y1, Y3, Y7 \
+	VPADDQ   Y5, Y6, Y5 \
+	VPADDQ   Y4, Y8, Y8 \
+	VPADDQ   Y5, Y9, Y9 \
+	VPADDQ   Y7, Y10, Y10
+
+TEXT ·dotGroupsAVX2(SB), NOSPLIT, $0-57
+	MOVQ         coefficients_base+8(FP), DI
+	MOVQ         coefficients_len+16(FP), CX
+	MOVQ         packed+32(FP), SI
+	MOVQ         l+40(FP), AX
+	SETUP256
+	MOVQ         limit+48(FP), BX
+	DECQ         BX
+	VMOVQ        BX, X12
+	VPBROADCASTQ X12, Y12
+	VPXOR        Y8, Y8, Y8
+	VPXOR        Y9, Y9, Y9
+	VPXOR        Y10, Y10, Y10
+	VPXOR        Y11, Y11, Y11
+
+loop:
+	PREFETCHT0 2048(SI)
+	UNPACK256(R8, R9, 0)
+	DOT256(0)
+	UNPACK256(R10, R11, 32)
+	DOT256(32)
+	NEXT(loop)
+
+	MOVQ    sums+0(FP), AX
+	VMOVDQU Y8, (AX)
+	VMOVDQU Y9, 32(AX)
+	VMOVDQU Y10, 64(AX)
+	VTESTPD Y11, Y11
+	SETEQ   ok+56(FP)
+	VZEROUPPER
+	RET
+
+// Shoup's multiplication of both limbs at once, modulo 2^64. The quotient is
+// short by less than 1 + 2*2^28/2^32, so the remainder is below 2q.
+#define MULADD256(half) \
+	SPLIT(Y0, Y1) \
+	VPMULUDQ  Y0, Y5, Y2 \
+	VPMULUDQ  Y1, Y6, Y3 \
+	VPADDQ    Y2, Y3, Y2 \
+	VPSRLQ    $32, Y2, Y2 /* quotient */ \
+	VPMULUDQ  Y0, Y8, Y3 \
+	VPMULUDQ  Y1, Y10, Y4 \
+	VPADDQ    Y4, Y3, Y3 \
+	VPMULUDQ  Y2, Y12, Y4 \
+	VPSUBQ    Y4, Y3, Y3 \
+	VPSLLQ    $32, Y3, Y3 /* with the constants' high words */ \
+	VPMULUDQ  Y0, Y7, Y0 \
+	VPMULUDQ  Y1, Y9, Y1 \
+	VPMULUDQ  Y2, Y11, Y2 \
+	VPADDQ    half(DI), Y0, Y0 \
+	VPSUBQ    Y2, Y1, Y1 \
+	VPADDQ    Y1, Y0, Y0 \
+	VPADDQ    Y3, Y0, Y0 /* and their low words */ \
+	VPSUBQ    Y13, Y0, Y1 \
+	VBLENDVPD Y1, Y0, Y1, Y0 /* less 2q, unless that is negative */ \
+	VMOVDQU   Y0, half(DI)
+
+TEXT ·mulAddGroupsAVX2(SB), NOSPLIT, $0-80
+	MOVQ         acc_base+0(FP), DI
+	MOVQ         acc_len+8(FP), CX
+	MOVQ         packed+24(FP), SI
+	MOVQ         l+32(FP), AX
+	SETUP256
+	VPBROADCASTQ ratioLow+56(FP), Y5
+	VPBROADCASTQ ratioHigh+64(FP), Y6
+	VPBROADCASTQ wLow+40(FP), Y7
+	VPSRLQ       $32, Y7, Y8
+	VPBROADCASTQ wHigh+48(FP), Y9
+	VPSRLQ       $32, Y9, Y10
+	VPBROADCASTQ q+72(FP), Y11
+	VPSRLQ       $32, Y11, Y12
+	VPADDQ       Y11, Y11, Y13
+
+loop:
+	PREFETCHT0 2048(SI)
+	PREFETCHT0 2048(DI)
+	UNPACK256(R8, R9, 0)
+	MULADD256(0)
+	UNPACK256(R10, R11, 32)
+	MULADD256(32)
+	NEXT(loop)
+
+	VZEROUPPER
+	RET
