@@ -1,8 +1,6 @@
 package ckks
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
@@ -29,57 +27,10 @@ func (k *Key) derive(label string, round uint64, subject []byte) []byte {
 	return derived
 }
 
-// keystream is AES-256-CTR, counting from zero, as an endless reader.
-type keystream struct{ ctr cipher.Stream }
-
-func newKeystream(key []byte) keystream {
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		panic(err) // only for a key of the wrong length
-	}
-	return keystream{cipher.NewCTR(block, make([]byte, aes.BlockSize))}
-}
-
-func (s keystream) fill(p []byte) {
-	clear(p)
-	s.ctr.XORKeyStream(p, p)
-}
-
-// Read implements io.Reader for Lattigo's samplers, and never fails.
-func (s keystream) Read(p []byte) (int, error) {
-	s.fill(p)
-	return len(p), nil
-}
-
-// secretKey sets s to the CKKS secret key for one body of one round, in
-// r's transformed Montgomery form, which is how Lattigo keeps keys.
+// secretKey sets s to the CKKS secret key for one body of one round.
 func (k *Key) secretKey(r *ring.Ring, s ring.Poly, round uint64, index, body int) {
 	position := index*k.plan.Residue.Bodies + body
-	digits := s.Coeffs[0]
-	sampleDigits(digits, newKeystream(k.derive(keyLabel, round, binary.BigEndian.AppendUint64(nil, uint64(position)))))
-	for level := len(r.SubRings) - 1; level >= 0; level-- { // digits are overwritten last
-		q, row := r.SubRings[level].Modulus, s.Coeffs[level]
-		for i, digit := range digits {
-			row[i] = min(digit-1, digit-1+q)
-		}
-	}
-	r.NTT(s, s)
-	r.MForm(s, s)
-}
-
-// sampleDigits fills digits uniformly from {0, 1, 2}. Each byte below 3^5 gives
-// five, least significant first, and the other bytes are skipped.
-func sampleDigits(digits []uint64, random keystream) {
-	buffer := make([]byte, 1024)
-	for len(digits) > 0 {
-		random.fill(buffer)
-		for _, b := range buffer {
-			if b < 243 {
-				five := [5]uint64{uint64(b % 3), uint64(b / 3 % 3), uint64(b / 9 % 3), uint64(b / 27 % 3), uint64(b / 81)}
-				digits = digits[copy(digits, five[:]):]
-			}
-		}
-	}
+	sampleTernary(r, s, newKeystream(k.derive(keyLabel, round, binary.BigEndian.AppendUint64(nil, uint64(position)))))
 }
 
 // flipSigns negates a secret random half of one ciphertext's values, the same

@@ -4,11 +4,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
-	"slices"
 
-	"github.com/tuneinsight/lattigo/v6/core/rlwe"
 	"github.com/tuneinsight/lattigo/v6/ring"
-	lattigo "github.com/tuneinsight/lattigo/v6/schemes/ckks"
 
 	"github.com/sealedsum/sealedsum/internal/plan"
 	"github.com/sealedsum/sealedsum/internal/residue"
@@ -22,36 +19,39 @@ type Encryptor struct {
 	markers []float64
 
 	// Buffers, reused from one ciphertext to the next.
-	message    []float64
-	plaintext  *rlwe.Plaintext
-	ciphertext *rlwe.Ciphertext
-	secret     *rlwe.SecretKey
-	rows       [][]uint64         // the upload, before packing
-	public     *rlwe.PublicKey    // standard only
-	generator  *rlwe.KeyGenerator // standard only
+	message []float64
+	slots   []complex128
+	terms   []int64 // noise, then noise plus message
+	scratch []byte
+	secret  ring.Poly
+	public  [2]ring.Poly // a public key; compact keeps its mask in the second
+	upload  []ring.Poly  // before packing
+	rows    [][]uint64   // the same memory, row by row
 }
 
 // NewEncryptor returns an Encryptor for the named bank.
 func (k *Key) NewEncryptor(round uint64, bank string) *Encryptor {
+	r := k.scheme.RingQ()
 	e := &Encryptor{
-		key:        k,
-		round:      round,
-		markers:    make([]float64, k.params.Ciphertexts()),
-		message:    make([]float64, k.plan.ValuesPerCiphertext+1),
-		plaintext:  lattigo.NewPlaintext(k.scheme, k.scheme.MaxLevel()),
-		ciphertext: lattigo.NewCiphertext(k.scheme, 1, k.scheme.MaxLevel()),
-		secret:     rlwe.NewSecretKey(k.scheme),
+		key:     k,
+		round:   round,
+		markers: make([]float64, k.params.Ciphertexts()),
+		message: make([]float64, k.plan.ValuesPerCiphertext+1),
+		slots:   make([]complex128, r.N()/2),
+		terms:   make([]int64, r.N()),
+		scratch: make([]byte, 8*r.N()),
+		secret:  r.NewPoly(),
+		public:  [2]ring.Poly{r.NewPoly(), r.NewPoly()},
 	}
 	k.addMarkers(e.markers, round, bank, 1)
-	e.plaintext.Scale = rlwe.NewScale(k.plan.Scale)
-	e.plaintext.IsNTT = false
-	e.plaintext.IsBatched = k.plan.Profile == plan.Standard
-	rows := k.plan.Residue.Bodies
-	if k.plan.Profile == plan.Standard {
-		e.public, e.generator = rlwe.NewPublicKey(k.scheme), rlwe.NewKeyGenerator(k.scheme)
-		rows = 2 * 2 * len(k.plan.Residue.Primes) // a pair, each a body and a mask
+	polynomials := k.plan.Residue.Bodies
+	if k.plan.Residue.Paired {
+		polynomials = 4 // two bodies and two masks
 	}
-	e.rows = slices.Collect(slices.Chunk(make([]uint64, rows*k.scheme.N()), k.scheme.N()))
+	for range polynomials {
+		polynomial := r.NewPoly()
+		e.upload, e.rows = append(e.upload, polynomial), append(e.rows, polynomial.Coeffs...)
+	}
 	return e
 }
 
@@ -81,61 +81,87 @@ func (e *Encryptor) Encrypt(dst []byte, index int, values []float32) error {
 	if k.plan.Profile == plan.Standard {
 		return e.encryptPair(dst, index)
 	}
-	return e.encryptSeeded(dst, index)
+	e.encryptSeeded(dst, index)
+	return nil
 }
 
-// encryptPair is Lattigo's public-key encryption, of each half of the message.
-func (e *Encryptor) encryptPair(dst []byte, index int) error {
-	k, r := e.key, e.key.scheme.RingQ()
-	k.flipSigns(e.message, e.round, index)
-	k.secretKey(r, e.secret.Value.Q, e.round, index, 0)
-	e.generator.GenPublicKey(e.secret, e.public)
-	encryptor := e.generator.WithKey(e.public)
+// Lattigo's Encryptor takes neither a mask nor a source of randomness, and was
+// too slow (journal/encryption-speed.md). So the functions below state its
+// equations over its ring, and a test has Lattigo decrypt and decode the result.
 
-	rows := e.rows
-	for slots := range slices.Chunk(e.message, k.scheme.MaxSlots()) {
-		if err := k.encoder.Encode(slots, e.plaintext); err != nil {
+// encryptPair is public-key encryption of each half of the message:
+// (body, mask) = ephemeral*(public key) + (message + noise, noise).
+func (e *Encryptor) encryptPair(dst []byte, index int) error {
+	k, r, random := e.key, e.key.scheme.RingQ(), freshKeystream()
+	e.makePublicKey(index, random)
+	k.flipSigns(e.message, e.round, index)
+
+	ephemeral, n := e.secret, len(e.slots) // the secret key is no longer needed
+	for half := range 2 {
+		for i, v := range e.message[half*n:][:n] {
+			e.slots[i] = complex(v, 0)
+		}
+		if err := k.encoder.IFFT(e.slots, k.scheme.LogMaxSlots()); err != nil {
 			return fmt.Errorf("encoding ciphertext %d: %w", index, err)
 		}
-		if err := encryptor.Encrypt(e.plaintext, e.ciphertext); err != nil {
-			return fmt.Errorf("encrypting ciphertext %d: %w", index, err)
+		body, mask := e.upload[2*half], e.upload[2*half+1]
+		sampleTernary(r, ephemeral, random)
+
+		sampleNoise(e.terms, random, e.scratch)
+		for i, c := range e.slots {
+			e.terms[i] += e.scaled(real(c))
+			e.terms[i+n] += e.scaled(imag(c))
 		}
-		for _, polynomial := range e.ciphertext.Value {
-			r.Reduce(polynomial, ring.Poly{Coeffs: rows}) // Lattigo may leave q for zero
-			rows = rows[len(polynomial.Coeffs):]
-		}
+		e.productPlusTerms(body, e.public[0], ephemeral)
+		sampleNoise(e.terms, random, e.scratch)
+		e.productPlusTerms(mask, e.public[1], ephemeral)
 	}
 	k.params.PackUpload(dst, nil, e.rows)
 	return nil
 }
 
+// makePublicKey sets e.public to (noise - a*key, a) for a uniform a, transformed.
+func (e *Encryptor) makePublicKey(index int, random keystream) {
+	r := e.key.scheme.RingQ()
+	e.key.secretKey(r, e.secret, e.round, index, 0)
+	ring.NewUniformSampler(random, r).Read(e.public[1])
+	sampleNoise(e.terms, random, e.scratch)
+	e.public[0].Zero()
+	addIntegers(r, e.public[0], e.terms)
+	r.NTT(e.public[0], e.public[0])
+	r.MulCoeffsMontgomeryThenSub(e.public[1], e.secret, e.public[0])
+}
+
 // encryptSeeded is secret-key encryption: body = message + noise - mask*key.
-// The bodies can share a mask only because each has its own key. Lattigo's
-// Encryptor cannot be given a mask, so this uses its ring and its sampler.
-func (e *Encryptor) encryptSeeded(dst []byte, index int) error {
+// The bodies can share a mask only because each has its own key.
+func (e *Encryptor) encryptSeeded(dst []byte, index int) {
 	k, r := e.key, e.key.scheme.RingQ()
 	// The seed is public. The noise must never be drawn from it.
-	var seed, noiseKey [residue.SeedBytes]byte
-	rand.Read(seed[:])
-	rand.Read(noiseKey[:])
-	noise := ring.NewGaussianSampler(newKeystream(noiseKey[:]), r,
-		ring.DiscreteGaussian{Sigma: plan.NoiseDeviation, Bound: plan.NoiseBound}, false)
+	seed, random := make([]byte, residue.SeedBytes), freshKeystream()
+	rand.Read(seed)
 
-	product, mask := e.ciphertext.Value[0], e.ciphertext.Value[1]
-	k.params.ExpandSeed(mask.Coeffs[0], seed[:])
-	r.NTT(mask, mask)
-	for n := range e.rows {
-		if err := k.encoder.Encode(e.message[n*r.N():][:r.N()], e.plaintext); err != nil {
-			return fmt.Errorf("encoding ciphertext %d: %w", index, err)
+	negatedMask := e.public[1]
+	k.params.ExpandSeed(negatedMask.Coeffs[0], seed)
+	r.Neg(negatedMask, negatedMask)
+	r.NTT(negatedMask, negatedMask)
+	for n, body := range e.upload {
+		k.secretKey(r, e.secret, e.round, index, n)
+		sampleNoise(e.terms, random, e.scratch)
+		for i, v := range e.message[n*r.N():][:r.N()] {
+			e.terms[i] += e.scaled(v)
 		}
-		k.secretKey(r, e.secret.Value.Q, e.round, index, n)
-		r.MulCoeffsMontgomery(mask, e.secret.Value.Q, product)
-		r.INTT(product, product)
-		body := ring.Poly{Coeffs: e.rows[n : n+1]}
-		r.Sub(e.plaintext.Value, product, body)
-		noise.ReadAndAdd(body)
-		r.Reduce(body, body)
+		e.productPlusTerms(body, negatedMask, e.secret)
 	}
-	k.params.PackUpload(dst, seed[:], e.rows)
-	return nil
+	k.params.PackUpload(dst, seed, e.rows)
+}
+
+func (e *Encryptor) scaled(v float64) int64 { return int64(math.RoundToEven(v * e.key.plan.Scale)) }
+
+// productPlusTerms sets out to the coefficients of a*ternary + e.terms. Both
+// factors are transformed.
+func (e *Encryptor) productPlusTerms(out, a, ternary ring.Poly) {
+	r := e.key.scheme.RingQ()
+	r.MulCoeffsMontgomeryLazy(a, ternary, out)
+	r.INTTLazy(out, out)
+	addIntegers(r, out, e.terms)
 }

@@ -102,8 +102,6 @@ func (k *Key) build() (err error) {
 	k.scheme, err = lattigo.NewParametersFromLiteral(lattigo.ParametersLiteral{
 		LogN: bits.TrailingZeros(uint(lit.Degree)),
 		Q:    lit.Primes,
-		Xs:   ring.Ternary{P: 2.0 / 3},
-		Xe:   ring.DiscreteGaussian{Sigma: plan.NoiseDeviation, Bound: plan.NoiseBound},
 	})
 	if err != nil {
 		return err

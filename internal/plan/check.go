@@ -9,7 +9,7 @@ import (
 )
 
 // secureModulusBits is the widest modulus with 128-bit classical security for
-// a uniform ternary secret and Gaussian noise of deviation 3.2, by ring degree
+// a uniform ternary secret and noise of deviation 3.2, by ring degree
 // (Bossuat et al., Security Guidelines for Implementing Homomorphic Encryption,
 // September 2024).
 var secureModulusBits = map[int]int{4096: 106, 8192: 214}
@@ -47,6 +47,8 @@ func (p Plan) Check() error {
 		return fmt.Errorf("%d ciphertexts do not hold exactly %d parameters", lit.Ciphertexts, p.Parameters)
 	case !(p.Scale > 0) || lit.MaxWeight < p.TotalWeight || lit.FullWeight < lit.MaxWeight || float64(lit.FullWeight) > float64(p.fullWeight())*lastBits+1:
 		return errors.New("the plan's modulus cannot hold its total weight")
+	case p.Scale*p.Bound > 1<<52:
+		return errors.New("the plan's scaled values do not fit a float64")
 	case lit.Seeded && float64(uint64(1)<<bits.Len64(lit.Primes[0])-lit.Primes[0])*float64(lit.Degree) > p.Modulus()/8:
 		return errors.New("the plan's prime is too far below a power of two for its masks to be uniform")
 	case !(p.Grid >= p.ErrorBound/8):

@@ -5,12 +5,11 @@ import "math"
 // The distributions that the error bound assumes, and package ckks samples.
 // Secrets are uniform over {-1, 0, 1}.
 const (
-	// NoiseDeviation is that of the Gaussian encryption noise.
-	NoiseDeviation = 3.2
-	// NoiseBound is where that noise is cut off.
-	NoiseBound = 19.0
+	// NoiseBound is the largest encryption noise. The noise is the number of
+	// heads among twice as many coins, less NoiseBound: a deviation of 3.24.
+	NoiseBound = 21
 
-	noiseVariance    = NoiseDeviation*NoiseDeviation + roundingVariance
+	noiseVariance    = NoiseBound / 2.0
 	secretVariance   = 2.0 / 3
 	roundingVariance = 1.0 / 12
 

@@ -15,9 +15,9 @@ import (
 func (p *Params) PackUpload(dst, seed []byte, rows [][]uint64) {
 	dst = dst[copy(dst, seed):]
 	for i, values := range rows {
-		if dropped := p.lit.DroppedBits; dropped > 0 {
+		if dropped := p.lit.DroppedBits & 63; dropped > 0 {
 			for j, x := range values {
-				values[j] = (x + 1<<(dropped-1)) >> dropped
+				values[j] = (x + 1<<dropped>>1) >> dropped
 			}
 		}
 		whole := p.rows[i%len(p.rows)].parts[0]
