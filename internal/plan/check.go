@@ -51,7 +51,7 @@ func (p Plan) Check() error {
 		return errors.New("the plan's scaled values do not fit a float64")
 	case lit.Seeded && float64(uint64(1)<<bits.Len64(lit.Primes[0])-lit.Primes[0])*float64(lit.Degree) > p.Modulus()/8:
 		return errors.New("the plan's prime is too far below a power of two for its masks to be uniform")
-	case !(p.Grid >= p.ErrorBound/8):
+	case !p.gridHidesKey():
 		return errors.New("the plan's rounding is too fine to protect the key")
 	case !(p.errorBound() <= p.ErrorBound*lastBits && p.ErrorBound <= p.Tolerance):
 		return errors.New("the plan does not keep its error bound")

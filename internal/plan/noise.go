@@ -22,10 +22,7 @@ const (
 // nor their weights appear. journal/parameters.md derives the terms.
 func (p Plan) errorBound() float64 {
 	lit := p.Residue
-	// What one turn of the modulus is worth in values, for the total weight
-	// that the shrink's whole-number gain suits worst.
-	filled := max(float64(lit.FullWeight)/2, float64(lit.FullWeight-lit.MaxWeight))
-	turn := p.Modulus() / (filled * p.Scale)
+	turn := p.turn()
 	if p.Profile == Compact {
 		return p.compactUploadNoise()/p.Scale + p.compactDownloadError(turn)
 	}
@@ -34,6 +31,27 @@ func (p Plan) errorBound() float64 {
 	bodyStep := math.Ldexp(turn, -lit.BodyBits)
 	products := freshSlotVariance(lit.Degree)/(p.Scale*p.Scale) + p.maskVariance(turn)*spread
 	return p.outputError() + p.slotTail(products, bodyStep*bodyStep*roundingVariance*spread)
+}
+
+// turn is what the whole modulus is worth in values, at the total weight that
+// the shrink's whole-number gain suits worst.
+func (p Plan) turn() float64 {
+	lit := p.Residue
+	filled := max(float64(lit.FullWeight)/2, float64(lit.FullWeight-lit.MaxWeight))
+	return p.Modulus() / (filled * p.Scale)
+}
+
+// gridHidesKey reports whether the grid is at least 8 deviations of the noise
+// that depends on the key. Then a rounded value says about one bit of that
+// noise at most, which is what the argument in SECURITY.md needs.
+func (p Plan) gridHidesKey() bool {
+	variance := p.maskVariance(p.turn())
+	if p.Profile == Compact {
+		variance += noiseVariance / (p.Scale * p.Scale)
+	} else {
+		variance = variance*float64(p.Residue.Degree)/2 + freshSlotVariance(p.Residue.Degree)/(p.Scale*p.Scale)
+	}
+	return p.Grid >= 8*math.Sqrt(variance)
 }
 
 // reach is the largest coefficient of an averaged message, in units of values.

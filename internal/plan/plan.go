@@ -146,7 +146,7 @@ func (p *Plan) shapeStandard(budget float64) {
 	p.Residue.MaxWeight = min(p.Residue.FullWeight/32, p.Residue.Primes[1]-1)
 
 	for trial := range p.downloads() {
-		if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.beats(*p) {
+		if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.gridHidesKey() && trial.beats(*p) {
 			*p = trial
 		}
 	}
@@ -171,7 +171,7 @@ func (p *Plan) shapeCompact(budget float64, dropped int) {
 			trial.Scale, trial.Residue.Primes = trial.compactUploadNoise()/spare, primes
 			trial.Residue.FullWeight = trial.fullWeight()
 			trial.Residue.MaxWeight = trial.Residue.FullWeight
-			if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.beats(*p) {
+			if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.gridHidesKey() && trial.beats(*p) {
 				*p = trial
 			}
 		}
