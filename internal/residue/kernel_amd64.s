@@ -6,7 +6,8 @@
 // Everywhere: AX is the layout, SI the packed group, DI its 8 coefficients or
 // accumulators, CX the values that remain (never zero on entry), DX the width.
 
-// K1 selects a group's bytes, so that no load passes the end of the input.
+// K1 selects a group's bytes, as many as a value has bits, so that no load
+// passes the end of the input.
 #define SETUP512 \
 	MOVQ         layout_width(AX), DX \
 	VMOVDQU64    layout_permute(AX), Z13 \
