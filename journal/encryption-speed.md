@@ -6,7 +6,7 @@ both on a busy machine. Four versions, timed alternately on one core of an AMD E
 | | standard | compact |
 | --- | --- | --- |
 | Lattigo's encoder, sampler and, in standard, its Encryptor (6e838fb) | 5.44 s | 0.61 s |
-| one public key for a pair, one mask for 16 bodies (SHARED) | 4.40 s | 0.52 s |
+| one public key for a pair, one mask for 16 bodies (2eb22db) | 4.40 s | 0.52 s |
 | the same equations over Lattigo's ring, its samplers fed by AES-CTR (not kept) | 3.36 s | 0.50 s |
 | **binomial noise, and rounding fused with adding** | **2.29 s** | **0.27 s** |
 

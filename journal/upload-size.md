@@ -18,7 +18,7 @@ So a federation reaches 20 MB if its caps add up to 180,000 or less, for instanc
 ## The other side: banks apply their own weights
 
 Then 32 bits hold any roster, but the noise is sized for the whole roster's weight, and is divided by the weight that turns up.
-Built in PREWEIGHT and removed in the next commit. Largest error over 65,520 values:
+Built in 2f473c1 and removed in ec73eb2. Largest error over 65,520 values:
 
 | 300 banks | pre-weighted, 32 bits | weighted by the servers |
 | --- | --- | --- |

@@ -10,8 +10,8 @@ import (
 // PackUpload writes one ciphertext into dst, which holds UploadBytes. The rows
 // are fully reduced, and in the order of the upload: each body's and then the
 // mask's, prime by prime, and the same again for the second of a pair. A seeded
-// format takes a seed and ignores the mask. Dropped bits are rounded
-// off the rows in place.
+// format takes a seed and ignores the mask. Dropped bits are rounded off the
+// rows in place.
 func (p *Params) PackUpload(dst, seed []byte, rows [][]uint64) {
 	if p.lit.Seeded {
 		dst, rows = dst[copy(dst, seed):], rows[:p.lit.Bodies]
