@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	dialTimeout     = 10 * time.Second
 	idleTimeout     = 20 * time.Second
 	maxIdleConns    = 64
 	maxProblemBytes = 1 << 20
@@ -43,9 +42,9 @@ type Wrap func(http.RoundTripper) http.RoundTripper
 // Dial returns a Conn, which connects when it is first used. wrap may be nil.
 func Dial(url string, config *tls.Config, wrap Wrap) *Conn {
 	c := &Conn{url: url, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: dialTimeout,
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dialLink(ctx, address, config)
+		},
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
