@@ -97,12 +97,14 @@ func (n *Node) check(ctx context.Context, p Piece) (*round.Round, round.Header, 
 }
 
 // keep makes a checked piece durable, and only then acks it.
-func (n *Node) keep(h round.Header, p Piece) (round.Ack, error) {
+func (n *Node) keep(r *round.Round, h round.Header, p Piece) (round.Ack, error) {
 	s := n.shard(shardID{p.Round, h.Shard})
 	held, err := s.reserve(h, p.Hash)
 	if err == nil && !held {
 		// A crash here leaves a file that no receipt names, or none at all.
-		err = n.put(s.piece(p.Hash).name(), p.Data)
+		if err = n.put(s.piece(p.Hash).name(), p.Data); err == nil {
+			s.tally.add(r.Params, p.Hash, p.Data)
+		}
 		s.settle(h, p.Hash, err == nil)
 	}
 	if err != nil {
@@ -113,12 +115,12 @@ func (n *Node) keep(h round.Header, p Piece) (round.Ack, error) {
 
 // KeepCopy takes a piece from another replica. It trusts none of its checks.
 func (n *Node) KeepCopy(ctx context.Context, p Piece) (round.Ack, error) {
-	_, h, err := n.check(ctx, p)
+	r, h, err := n.check(ctx, p)
 	if err != nil {
 		return round.Ack{}, err
 	}
 	n.ingestBytes.Add(int64(len(p.Data)))
-	return n.keep(h, p)
+	return n.keep(r, h, p)
 }
 
 // Accept takes a piece from its bank and sends it to the other replicas. It
@@ -167,7 +169,7 @@ func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p 
 		go func() {
 			var o copyOutcome
 			if peer, _ := state.Node(name); name == n.name {
-				o.ack, o.err = n.keep(h, p)
+				o.ack, o.err = n.keep(r, h, p)
 			} else {
 				o.ack, o.err = n.Peers.KeepCopy(copyCtx, peer, p)
 			}

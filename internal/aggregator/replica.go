@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/api"
-	"github.com/sealedsum/sealedsum/internal/residue"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
@@ -22,23 +21,28 @@ const (
 	fetchesPerStep = 4
 	lackingPause   = time.Second
 	maxLacksShown  = 4
+	// Once a round is this near its close, pieces that have waited longer than
+	// staleGuess for a receipt are subtracted. They are most likely a straggler's,
+	// and every bank would wait for that work if it were left until the close.
+	tidyAhead  = 10 * time.Second
+	staleGuess = 3 * time.Second
 )
 
 // replica brings one shard in line with the ledger. One goroutine runs it.
-//
-// Its sum is only a cache. Each receipt enters it once, when the cursor passes
-// or when its debt is paid, and a crash at any point just loses the cache.
 type replica struct {
 	node *Node
 	*shard
 
-	sum    *residue.Sum
-	cursor int // receipts seen so far
+	cursor int // receipts seen so far; each is confirmed in the tally or is a debt
 	debts  []debt
-	// expected is the fingerprint that the sum should have.
-	expected residue.Fingerprint
 	// folded is the finished sum, once the round is closed and nothing is owed.
 	folded *outcome
+}
+
+// restart throws away all that was folded.
+func (r *replica) restart() {
+	r.tally.clear(false)
+	*r = replica{node: r.node, shard: r.shard}
 }
 
 // debt is a receipt whose piece is not folded yet.
@@ -83,17 +87,26 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 		if err == nil || record.Phase == round.Retired {
 			return 0, err
 		}
-	} else if r.folded != nil && r.holds(r.folded.Result) {
-		return idle, nil
+	}
+	if r.folded != nil {
+		return idle, r.store(r.folded)
 	}
 	r.foldReceipts(ctx, state.Receipts[r.round].All(), record)
+	tidyIn, err := r.tidy(ctx, state, record)
+	if err != nil {
+		r.restart()
+		return 0, err
+	}
 	if len(r.debts) > 0 {
-		return time.Until(slices.MinFunc(r.debts, func(a, b debt) int { return a.fetchAt.Compare(b.fetchAt) }).fetchAt), nil
+		return min(time.Until(r.debts[0].fetchAt), tidyIn), nil
 	}
 	if record.Phase == round.Open {
-		return idle, nil
+		return tidyIn, nil
 	}
-	if err := r.finish(ctx, state, record); err != nil {
+	if err := r.finish(ctx, state, record); errors.Is(err, errGuessesLeft) {
+		return 0, nil // a piece came in just now
+	} else if err != nil {
+		r.restart()
 		return 0, err
 	}
 	return idle, r.store(r.folded)
@@ -102,7 +115,7 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 // foldReceipts folds the pieces that are here, and fetches a few that are not.
 func (r *replica) foldReceipts(ctx context.Context, receipts []*round.Receipt, record *round.Round) {
 	for ; r.cursor < len(receipts); r.cursor++ {
-		if d := (debt{Receipt: receipts[r.cursor], fetchAt: time.Now().Add(arrivalGrace)}); !r.foldFromDisk(ctx, d, record) {
+		if d := (debt{Receipt: receipts[r.cursor], fetchAt: time.Now().Add(arrivalGrace)}); !r.foldLocal(ctx, d, record) {
 			r.debts = append(r.debts, d)
 		}
 	}
@@ -110,7 +123,7 @@ func (r *replica) foldReceipts(ctx context.Context, receipts []*round.Receipt, r
 	var unpaid []debt
 	for _, d := range r.debts {
 		held, arriving := r.has(d.Pieces[r.index])
-		if held && r.foldFromDisk(ctx, d, record) {
+		if held && r.foldLocal(ctx, d, record) {
 			continue
 		}
 		if due := !time.Now().Before(d.fetchAt); due && arriving {
@@ -152,7 +165,11 @@ func (n *Node) work(ctx context.Context, f func(buf []byte) []byte) {
 	}
 }
 
-func (r *replica) foldFromDisk(ctx context.Context, d debt, record *round.Round) (folded bool) {
+// foldLocal confirms a piece that was folded on arrival, or folds it from disk.
+func (r *replica) foldLocal(ctx context.Context, d debt, record *round.Round) (folded bool) {
+	if r.tally.confirm(d.Pieces[r.index]) {
+		return true
+	}
 	r.node.work(ctx, func(buf []byte) []byte {
 		piece, err := r.node.load(r.piece(d.Pieces[r.index]), buf)
 		if err != nil {
@@ -184,43 +201,70 @@ func (r *replica) foldFromPeer(ctx context.Context, d debt, record *round.Round)
 // very bytes before they acked them.
 func (r *replica) fold(d debt, record *round.Round, piece []byte) {
 	h, _ := round.ParseHeader(piece)
-	if r.sum == nil {
-		r.sum = record.Params.NewSum(h.First, h.Count)
-	}
-	r.sum.Add(piece[round.HeaderBytes:], d.Weight)
-	r.expected = record.Params.AddScaled(r.expected, h.Fingerprint, d.Weight)
+	r.tally.add(record.Params, d.Pieces[r.index], piece)
+	r.tally.confirm(d.Pieces[r.index])
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.held[d.Pieces[r.index]] = h.Fingerprint
 }
 
+// tidy subtracts the guesses that are wrong or look it, and says when to look again.
+func (r *replica) tidy(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
+	receipts := state.Receipts[r.round]
+	tidyIn := record.Deadline - tidyAhead - r.node.Clock(state).SinceOpening
+	closing := tidyIn <= 0 && receipts.Len() >= record.Quorum
+	for _, g := range r.tally.guesses(func(g guess) bool {
+		if receipt := receipts.Of(g.bank); receipt != nil {
+			return receipt.Pieces[r.index] != g.hash
+		}
+		return record.Phase != round.Open || closing && time.Since(g.at) > staleGuess
+	}) {
+		if err := r.subtract(ctx, g.hash); err != nil {
+			return 0, fmt.Errorf("cannot subtract a piece, so folding again without it: %w", err)
+		}
+	}
+	return max(tidyIn, staleGuess/4), nil
+}
+
+func (r *replica) subtract(ctx context.Context, hash round.Hash) (err error) {
+	r.node.work(ctx, func(buf []byte) []byte {
+		var piece []byte
+		if piece, err = r.node.load(r.piece(hash), buf); err != nil {
+			return buf
+		}
+		r.tally.subtract(hash, piece)
+		return piece
+	})
+	return err
+}
+
 // finish turns the sum of a closed round into its result.
-func (r *replica) finish(ctx context.Context, state *round.State, record *round.Round) (err error) {
-	if r.folded != nil {
-		return nil
+func (r *replica) finish(ctx context.Context, state *round.State, record *round.Round) error {
+	receipts := state.Receipts[r.round].All()
+	sum, expected, err := r.tally.seal(record.Params, r.index, receipts)
+	if err != nil {
+		return err
 	}
 	var totalWeight uint64
-	for _, receipt := range state.Receipts[r.round].All() {
+	for _, receipt := range receipts {
 		totalWeight += receipt.Weight
 	}
 	o := &outcome{}
 	r.node.work(ctx, func(buf []byte) []byte {
 		var errs [2]error
-		o.sum = r.sum.Bytes()
+		o.sum = sum.Bytes()
 		o.Fingerprint, errs[0] = record.Params.SumFingerprint(record.Span(r.index).First, o.sum)
 		o.aggregate, errs[1] = record.Params.Shrink(o.sum, totalWeight)
 		o.Sum, o.Aggregate, err = round.HashOf(o.sum), round.HashOf(o.aggregate), errors.Join(errs[:]...)
 		return buf
 	})
-	if err == nil && (o.Fingerprint != r.expected || record.IsPublished() && o.Result != record.Results[r.index]) {
+	if err == nil && (o.Fingerprint != expected || record.IsPublished() && o.Result != record.Results[r.index]) {
 		err = errors.New("the sum is not that of the receipted pieces; folding it again")
 	}
-	if err != nil {
-		*r = replica{node: r.node, shard: r.shard}
-		return err
+	if err == nil {
+		r.folded = o
 	}
-	r.folded, r.sum = o, nil
-	return nil
+	return err
 }
 
 // adopt makes the published result this replica's own, wherever it comes from.
@@ -229,8 +273,8 @@ func (r *replica) adopt(ctx context.Context, record *round.Round) error {
 	if r.holds(want) {
 		return nil
 	}
-	if r.folded != nil {
-		*r = replica{node: r.node, shard: r.shard}
+	if r.folded != nil && (r.folded.Result != want || r.folded.sum == nil) {
+		r.restart()
 	}
 	files := r.resultFiles(want)
 	if record.Phase == round.Retired {
@@ -256,6 +300,9 @@ func (r *replica) adopt(ctx context.Context, record *round.Round) error {
 
 // store makes a result durable, and only then lets it be reported.
 func (r *replica) store(o *outcome) error {
+	if r.holds(o.Result) {
+		return nil
+	}
 	var g errgroup.Group
 	for i, f := range r.resultFiles(o.Result) {
 		g.Go(func() error { return r.node.put(f.name(), [][]byte{o.aggregate, o.sum}[i]) })
@@ -272,6 +319,7 @@ func (r *replica) store(o *outcome) error {
 }
 
 func (r *replica) setResult(result round.Result, aggregate []byte) {
+	r.tally.clear(true)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.result, r.cached, r.behind, r.lacking = &result, aggregate, false, nil

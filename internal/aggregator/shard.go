@@ -26,6 +26,7 @@ func (id shardID) piece(hash round.Hash) file { return file{id, pieces, hash} }
 type shard struct {
 	shardID
 	arrived signal
+	tally   tally
 
 	mu       sync.Mutex
 	held     map[round.Hash]residue.Fingerprint // pieces known to be durable here
