@@ -9,7 +9,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -118,7 +117,7 @@ func (s *Store) write(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil {
+	if err = transfer(f, data, f.WriteAt); err == nil {
 		// A failed fsync is never retried: Linux marks the pages clean, and a
 		// second call would succeed with the data lost.
 		err = f.Sync()
@@ -186,7 +185,7 @@ func (s *Store) Get(name string, buf []byte) ([]byte, error) {
 		buf = make([]byte, info.Size())
 	}
 	buf = buf[:info.Size()]
-	if _, err := io.ReadFull(f, buf); err != nil {
+	if err := transfer(f, buf, f.ReadAt); err != nil {
 		return nil, fmt.Errorf("reading %s: %w", name, err)
 	}
 	return buf, nil
