@@ -10,15 +10,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
-const (
-	// maxVersions bounds the different pieces that one bank may store for one
-	// shard of a round. Each fresh encryption after a restart is one.
-	maxVersions = 8
-	// thirdCopyGrace is how long the third copy may lag behind the second. After
-	// that its replica fetches the piece for itself, if it gets a receipt.
-	thirdCopyGrace = 2 * time.Second
-	copyTimeout    = time.Minute
-)
+// maxVersions bounds the different pieces that one bank may store for one
+// shard of a round. Each fresh encryption after a restart is one.
+const maxVersions = 8
 
 // Piece is a piece on its way in.
 type Piece struct {
@@ -153,60 +147,6 @@ func (n *Node) AckAgain(ctx context.Context, bank round.Bank, number round.Numbe
 		return nil, refusal.New(refusal.NotHeld, "%s does not hold that piece; send it", n.name)
 	}
 	return n.Accept(ctx, bank, Piece{Round: number, Hash: hash, Data: data}, func() {})
-}
-
-type copyOutcome struct {
-	ack round.Ack
-	err error
-}
-
-func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
-	state, _ := n.Ledger.State()
-	// The copies outlive the bank's request, which is answered after two.
-	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyTimeout)
-	outcomes := make(chan copyOutcome, round.Replicas)
-	for _, name := range r.Placement[h.Shard] {
-		go func() {
-			var o copyOutcome
-			if peer, _ := state.Node(name); name == n.name {
-				o.ack, o.err = n.keep(r, h, p)
-			} else {
-				o.ack, o.err = n.Peers.KeepCopy(copyCtx, peer, p)
-			}
-			outcomes <- o
-		}()
-	}
-	var acks []round.Ack
-	var failures []error
-	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
-		if o := <-outcomes; o.err == nil {
-			acks = append(acks, o.ack)
-		} else {
-			failures = append(failures, o.err)
-		}
-	}
-	go func(pending int) {
-		grace := time.AfterFunc(thirdCopyGrace, cancel)
-		for range pending {
-			<-outcomes
-		}
-		grace.Stop()
-		cancel()
-		release()
-	}(round.Replicas - len(acks) - len(failures))
-	if len(acks) == round.AcksNeeded {
-		return acks, nil
-	}
-	// The likeliest reason is that the round has just closed.
-	if _, err := n.Expect(ctx, p.Round, h, p.Hash); err != nil {
-		return nil, err
-	}
-	for _, err := range failures {
-		if refusal.Is(err, refusal.Forbidden, refusal.Overloaded) {
-			return nil, err
-		}
-	}
-	return nil, refusal.New(refusal.Unavailable, "%s could not get %d copies of the piece (%v); try another replica", n.name, round.AcksNeeded, errors.Join(failures...))
 }
 
 // Commit turns a bank's acks into its receipt, in one ledger transaction.

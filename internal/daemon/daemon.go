@@ -30,6 +30,7 @@ import (
 const (
 	defaultBufferMB  = 256
 	defaultReserveMB = 512
+	minWorkers       = 4 // a worker may be waiting for the disk
 	maxWorkers       = 8
 	maxConnections   = 8192
 	headerTimeout    = 15 * time.Second
@@ -118,7 +119,7 @@ func (d *daemon) makeNode() error {
 			LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
 		},
 		AckKey: ackKey, Ledger: d.ledger, Disk: d.disk, Peers: server.NewPeers(d.kit.Credentials, d.health),
-		Workers: min(max(runtime.GOMAXPROCS(0), 2), maxWorkers), Log: d.log,
+		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
 	})
 	return nil
 }

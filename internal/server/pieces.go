@@ -20,6 +20,10 @@ const (
 	// maxStallWhenBusy is how long a silent sender may keep a buffer that
 	// another is waiting for.
 	maxStallWhenBusy = 2 * time.Second
+	// turns is how many banks' pieces a node works on at once: enough to keep
+	// its disk and its links busy.
+	turns          = 16
+	maxTurnReading = 100 * time.Millisecond
 )
 
 func (s *Server) putPiece(c *call) error {
@@ -27,16 +31,40 @@ func (s *Server) putPiece(c *call) error {
 		return err
 	}
 	defer s.uploads.give(c.bank())
-	p, release, err := s.receive(c, s.fromBanks)
+	p, head, err := s.announce(c)
 	if err != nil {
 		return err
+	}
+	// Only a few pieces are worked on at once, the earliest uploads' first. The
+	// rest wait unread, so that a busy node finishes updates instead of
+	// advancing all of them a little.
+	endTurn, err := s.turns.take(c.Context(), 1, p.Ticket)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
+	// A slow sender gives up its turn while it sends, and then queues again.
+	slow := time.AfterFunc(maxTurnReading, endTurn)
+	release, err := c.readPiece(&p, head, s.fromBanks)
+	if kept := slow.Stop(); err != nil {
+		return err
+	} else if !kept {
+		if endTurn, err = s.turns.take(c.Context(), 1, p.Ticket); err != nil {
+			release()
+			return err
+		}
+		defer endTurn()
 	}
 	acks, err := s.Node.Accept(c.Context(), c.bank(), p, release)
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
 
 func (s *Server) copyPiece(c *call) error {
-	p, release, err := s.receive(c, s.fromPeers)
+	p, head, err := s.announce(c)
+	if err != nil {
+		return err
+	}
+	release, err := c.readPiece(&p, head, s.fromPeers)
 	if err != nil {
 		return err
 	}
@@ -54,14 +82,14 @@ func (s *Server) ackAgain(c *call) error {
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
 
-// receive reads a piece into memory. It checks the header first, so that a
-// piece which will be refused takes no buffer and is not read.
-func (s *Server) receive(c *call, pool *buffers) (p aggregator.Piece, release func(), err error) {
-	var header [round.HeaderBytes]byte
-	if err := c.readFull(header[:], nil); err != nil {
+// announce reads and checks a piece's header, so that a piece which will be
+// refused takes no buffer and is not read.
+func (s *Server) announce(c *call) (p aggregator.Piece, header []byte, err error) {
+	header = make([]byte, round.HeaderBytes)
+	if err := c.readFull(header, nil); err != nil {
 		return p, nil, err
 	}
-	h, err := round.ParseHeader(header[:])
+	h, err := round.ParseHeader(header)
 	if err != nil {
 		return p, nil, err
 	}
@@ -81,15 +109,19 @@ func (s *Server) receive(c *call, pool *buffers) (p aggregator.Piece, release fu
 	if err != nil {
 		ticket = time.Now().UnixMilli()
 	}
-	p = aggregator.Piece{Round: c.round, Hash: c.hash, Ticket: max(ticket, r.OpenedAt.UnixMilli())}
-	if p.Data, release, err = pool.take(c.Context(), size, p.Ticket); err != nil {
-		return p, nil, err
+	return aggregator.Piece{Round: c.round, Hash: c.hash, Ticket: max(ticket, r.OpenedAt.UnixMilli())}, header, nil
+}
+
+// readPiece reads the rest of an announced piece into p.Data.
+func (c *call) readPiece(p *aggregator.Piece, header []byte, pool *buffers) (release func(), err error) {
+	if p.Data, release, err = pool.borrow(c.Context(), int(c.ContentLength), p.Ticket); err != nil {
+		return nil, err
 	}
-	if err := c.readFull(p.Data[copy(p.Data, header[:]):], pool); err != nil {
+	if err := c.readFull(p.Data[copy(p.Data, header):], pool); err != nil {
 		release()
-		return p, nil, err
+		return nil, err
 	}
-	return p, release, nil
+	return release, nil
 }
 
 // readFull waits for a slow sender but not for a silent one, least of all

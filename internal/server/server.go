@@ -47,6 +47,7 @@ type Server struct {
 	// A piece from a bank waits for its copies, so copies have memory of their
 	// own: two nodes full of banks' pieces would wait for each other for ever.
 	fromBanks, fromPeers *buffers
+	turns                *queue
 	uploads              *quota
 }
 
@@ -95,7 +96,7 @@ var Routes = []Route{
 // New returns the server of a node.
 func New(c Config) *Server {
 	s := &Server{
-		Config: c, mux: http.NewServeMux(), uploads: newQuota(),
+		Config: c, mux: http.NewServeMux(), uploads: newQuota(), turns: &queue{size: turns},
 		fromBanks: newBuffers(c.BufferBytes * 2 / 3), fromPeers: newBuffers(c.BufferBytes / 3),
 	}
 	for _, route := range Routes {
