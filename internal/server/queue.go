@@ -88,10 +88,12 @@ func (q *queue) contended() bool {
 	return len(q.waiters) > 0
 }
 
-// buffers is a queue for memory.
+// buffers is a queue for memory. It keeps what comes back, because memory that
+// the kernel must map afresh costs more than the piece that is read into it.
 type buffers struct {
 	queue
-	pool sync.Pool
+	spareMu sync.Mutex
+	spare   [][]byte
 }
 
 func newBuffers(bytes int) *buffers { return &buffers{queue: queue{size: bytes}} }
@@ -101,13 +103,18 @@ func (b *buffers) borrow(ctx context.Context, bytes int, ticket int64) (buf []by
 	if err != nil {
 		return nil, nil, err
 	}
-	pooled, _ := b.pool.Get().(*[]byte)
-	if pooled == nil || cap(*pooled) < bytes {
-		fresh := make([]byte, bytes)
-		pooled = &fresh
+	b.spareMu.Lock()
+	if last := len(b.spare) - 1; last >= 0 {
+		buf, b.spare = b.spare[last], slices.Delete(b.spare, last, last+1)
 	}
-	return (*pooled)[:bytes], func() {
-		b.pool.Put(pooled)
+	b.spareMu.Unlock()
+	if cap(buf) < bytes || cap(buf) > 2*bytes {
+		buf = make([]byte, bytes)
+	}
+	return buf[:bytes], func() {
+		b.spareMu.Lock()
+		b.spare = append(b.spare, buf)
+		b.spareMu.Unlock()
 		giveBack()
 	}, nil
 }
