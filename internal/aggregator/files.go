@@ -21,6 +21,8 @@ const (
 	// The scrub reads about 20 MB/s, and rests between passes.
 	scrubBytesPerSecond = 20e6
 	scrubRest           = 10 * time.Second
+	// scrubYield slows it down while pieces come in faster than it reads.
+	scrubYield = 10
 )
 
 // file is a piece or a result. Either is named by its hash, and is checked
@@ -155,8 +157,8 @@ func (n *Node) fetch(ctx context.Context, f file) ([]byte, error) {
 
 // obtain returns a file from the disk or else from a peer, in which case it
 // also mends the disk. A disk that will not take it costs the caller nothing.
-func (n *Node) obtain(ctx context.Context, f file) ([]byte, error) {
-	data, err := n.load(f, nil)
+func (n *Node) obtain(ctx context.Context, f file, buf []byte) ([]byte, error) {
+	data, err := n.load(f, buf)
 	if err == nil && !n.isDoubted(f.name()) {
 		return data, nil
 	}
@@ -196,6 +198,7 @@ func (n *Node) sweep(ctx context.Context) {
 // scrub reads everything that the node is meant to hold, slowly and for ever,
 // and replaces what has rotted.
 func (n *Node) scrub(ctx context.Context) {
+	var buf []byte
 	for sleep(ctx, scrubRest); ctx.Err() == nil; sleep(ctx, scrubRest) {
 		for _, s := range n.sortedShards() {
 			for _, f := range s.files() {
@@ -203,13 +206,23 @@ func (n *Node) scrub(ctx context.Context) {
 				if r := state.Rounds[f.round]; ctx.Err() != nil || r == nil || (f.kind == pieces && r.IsPublished()) {
 					continue
 				}
-				data, err := n.obtain(ctx, f)
+				data, err := n.obtain(ctx, f, buf)
 				if err != nil {
 					n.Log.Error("cannot repair a file", "error", err)
 				}
-				sleep(ctx, time.Duration(float64(len(data))/scrubBytesPerSecond*float64(time.Second)))
+				if cap(data) > cap(buf) {
+					buf = data
+				}
+				n.scrubPause(ctx, len(data))
 			}
 		}
 		n.scrubArchive(ctx)
+	}
+}
+
+func (n *Node) scrubPause(ctx context.Context, bytesRead int) {
+	pause, before := time.Duration(float64(bytesRead)/scrubBytesPerSecond*float64(time.Second)), n.ingestBytes.Load()
+	if sleep(ctx, pause); n.ingestBytes.Load()-before > int64(bytesRead) {
+		sleep(ctx, scrubYield*pause)
 	}
 }
