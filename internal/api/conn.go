@@ -49,9 +49,9 @@ func Dial(url string, config *tls.Config, wrap Wrap) *Conn {
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
 	}}
-	c.sender = c.transport
+	c.sender = linkTransport{c.transport}
 	if wrap != nil {
-		c.sender = wrap(c.transport)
+		c.sender = wrap(c.sender)
 	}
 	c.liveness.ping = c.ping
 	return c

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -109,6 +111,24 @@ func dialLink(ctx context.Context, address string, config *tls.Config) (net.Conn
 		return nil, err
 	}
 	return l, nil
+}
+
+// linkTransport fills in a response's TLS state, which net/http does only for
+// a bare tls.Conn.
+type linkTransport struct{ *http.Transport }
+
+func (t linkTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	var state tls.ConnectionState
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if l, ok := got.Conn.(link); ok {
+			state = l.Conn.ConnectionState()
+		}
+	}}
+	resp, err := t.Transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
+	if err == nil && state.HandshakeComplete {
+		resp.TLS = &state
+	}
+	return resp, err
 }
 
 // Listen returns the listener for a node's API.
