@@ -45,7 +45,7 @@ func (s *Server) putPiece(c *call) error {
 	defer endTurn()
 	// A slow sender gives up its turn while it sends, and then queues again.
 	slow := time.AfterFunc(maxTurnReading, endTurn)
-	release, err := c.readPiece(&p, head, s.fromBanks)
+	release, err := s.readPiece(c, &p, head, s.fromBanks)
 	if kept := slow.Stop(); err != nil {
 		return err
 	} else if !kept {
@@ -64,7 +64,7 @@ func (s *Server) copyPiece(c *call) error {
 	if err != nil {
 		return err
 	}
-	release, err := c.readPiece(&p, head, s.fromPeers)
+	release, err := s.readPiece(c, &p, head, s.fromPeers)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (s *Server) ackAgain(c *call) error {
 // refused takes no buffer and is not read.
 func (s *Server) announce(c *call) (p aggregator.Piece, header []byte, err error) {
 	header = make([]byte, round.HeaderBytes)
-	if err := c.readFull(header, nil); err != nil {
+	if err := c.readFull(header, func(time.Duration) error { return nil }); err != nil {
 		return p, nil, err
 	}
 	h, err := round.ParseHeader(header)
@@ -113,48 +113,69 @@ func (s *Server) announce(c *call) (p aggregator.Piece, header []byte, err error
 }
 
 // readPiece reads the rest of an announced piece into p.Data.
-func (c *call) readPiece(p *aggregator.Piece, header []byte, pool *buffers) (release func(), err error) {
+func (s *Server) readPiece(c *call, p *aggregator.Piece, header []byte, pool *buffers) (release func(), err error) {
 	if p.Data, release, err = pool.borrow(c.Context(), int(c.ContentLength), p.Ticket); err != nil {
 		return nil, err
 	}
-	if err := c.readFull(p.Data[copy(p.Data, header):], pool); err != nil {
+	h, _ := round.ParseHeader(header) // announce has checked it
+	number, hash := p.Round, p.Hash
+	err = c.readFull(p.Data[copy(p.Data, header):], func(silence time.Duration) error {
+		if silence > maxStallWhenBusy && pool.contended() {
+			return errStalled()
+		}
+		// A straggler hears of the close now, not when its piece ends.
+		if _, err := s.Node.Expect(c.Context(), number, h, hash); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
 		release()
 		return nil, err
 	}
 	return release, nil
 }
 
-// readFull waits for a slow sender but not for a silent one, least of all
-// while others wait for the pool that buf came from.
-func (c *call) readFull(buf []byte, pool *buffers) error {
+func errStalled() error {
+	return refusal.New(refusal.Overloaded, "the piece stopped arriving; send it again")
+}
+
+// readFull waits for a slow sender but not for a silent one. Now and then it
+// tells check how long the sender has been silent, and stops at its refusal.
+func (c *call) readFull(buf []byte, check func(silence time.Duration) error) error {
 	var reads atomic.Int64
-	done, stopped := make(chan struct{}), make(chan bool)
+	done, stopped := make(chan struct{}), make(chan error)
 	go func() {
 		ticker := time.NewTicker(maxStallWhenBusy / 4)
 		defer ticker.Stop()
 		for seen, movedAt := int64(0), time.Now(); ; {
 			select {
 			case <-done:
-				stopped <- false
+				stopped <- nil
 				return
 			case <-ticker.C:
 			}
 			if now := reads.Load(); now != seen {
 				seen, movedAt = now, time.Now()
-			} else if still := time.Since(movedAt); still > maxStall || still > maxStallWhenBusy && pool != nil && pool.contended() {
+			}
+			err := check(time.Since(movedAt))
+			if err == nil && time.Since(movedAt) > maxStall {
+				err = errStalled()
+			}
+			if err != nil {
 				c.setReadDeadline(time.Now())
-				stopped <- true
+				stopped <- err
 				return
 			}
 		}
 	}()
 	_, err := io.ReadFull(countingReader{c.Body, &reads}, buf)
 	close(done)
-	switch {
-	case <-stopped:
+	if refused := <-stopped; refused != nil {
 		c.w.Header().Set("Connection", "close")
-		return refusal.New(refusal.Overloaded, "the piece stopped arriving; send it again")
-	case err != nil:
+		return refused
+	}
+	if err != nil {
 		return refusal.New(refusal.BadUpdate, "the piece is truncated (%v); send it again", err)
 	}
 	return nil
