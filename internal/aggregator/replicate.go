@@ -18,7 +18,6 @@ const (
 	// replica is passed over, so that a slow disk cannot fill this node's memory.
 	maxLagging  = 24
 	copyTimeout = time.Minute
-	hedgeAfter  = time.Second
 )
 
 type copyOutcome struct {
@@ -27,9 +26,8 @@ type copyOutcome struct {
 	err  error
 }
 
-// replicate writes a checked piece on two of its replicas, and on the third only
-// if one of them fails or is slow. It returns the first two acks. Otherwise the
-// third replica fetches the piece for itself once it has a receipt.
+// replicate writes a checked piece on all of its replicas at once, and returns
+// the first two acks.
 func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
 	state, _ := n.Ledger.State()
 	// The copies outlive the bank's request.
@@ -51,25 +49,11 @@ func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p 
 		}
 	}
 	now, reserve := n.splitLagging(r.Placement[h.Shard])
-	if reserve == nil {
-		other := (slices.Index(now, n.name) + 2) % round.Replicas
-		reserve = []round.NodeName{now[other]}
-		now = slices.Delete(now, other, other+1)
-	}
 	start(now)
-	hedge := time.NewTimer(hedgeAfter)
-	defer hedge.Stop()
 	var acks []round.Ack
 	var failures []error
 	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
-		var o copyOutcome
-		select {
-		case o = <-outcomes:
-		case <-hedge.C:
-			start(reserve)
-			reserve = nil
-			continue
-		}
+		o := <-outcomes
 		pending = slices.DeleteFunc(pending, func(name round.NodeName) bool { return name == o.node })
 		if o.err == nil {
 			acks = append(acks, o.ack)
