@@ -35,15 +35,15 @@ func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
 	w.check(1)
 }
 
-// A restart of all needs every voter, so a dead one must not stay a voter until
+// A restart of all needs every voter, so a missing one must not stay a voter until
 // its shards move, which here they never do.
-func TestRestartOfAllWhileANodeIsDead(t *testing.T) {
-	for _, nodes := range []int{3, 6} {
-		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			w := newWorldWith(t, nodes, time.Hour, workload.Kill)
+func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
+	for nodes, loss := range map[int]workload.Action{3: workload.Kill, 4: workload.Partition, 6: workload.Kill} {
+		t.Run(fmt.Sprint(loss, " one of ", nodes), func(t *testing.T) {
+			w := newWorldWith(t, nodes, time.Hour, workload.Kill, loss)
 			w.submit(1, 0)
 			victim := w.leader()
-			w.apply(workload.Kill, victim)
+			w.apply(loss, victim)
 			w.untilLogged(`"move":"remove","node":"` + victim + `"`)
 			w.submit(1, 1)
 			w.apply(workload.Kill)()

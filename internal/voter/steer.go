@@ -17,10 +17,10 @@ const (
 
 // helm is the leader's memory between moves. Losing it only restarts the waits.
 type helm struct {
-	listed   map[uint64]time.Time // when each seat was first seen, or last in the node list
-	seated   map[uint64]time.Time // when each seat was first seen
-	shunned  map[string]time.Time
-	refusing map[string]time.Time // since when each dead node's host has refused calls
+	listed  map[uint64]time.Time // when each seat was first seen, or last in the node list
+	seated  map[uint64]time.Time // when each seat was first seen
+	shunned map[string]time.Time
+	missing map[string]time.Time // since when each node has failed to answer
 }
 
 // steer moves votes while this member leads.
@@ -40,7 +40,7 @@ func (v *Voter) steer(ctx context.Context, m *member) {
 			continue
 		}
 		s.live = v.liveMembers(ctx, m, s.seats)
-		v.markDead(ctx, h, &s)
+		v.markMissing(ctx, h, &s)
 		if next := s.nextMove(); next.kind != stay {
 			if err := v.apply(ctx, m, s, next); err != nil && ctx.Err() == nil {
 				v.log.Warn("could not move a ledger vote", "move", next.kind, "node", next.seat.Name, "error", err)
