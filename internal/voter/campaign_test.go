@@ -119,7 +119,7 @@ func (k *campaign) restart(nodes ...*node) {
 func (k *campaign) strike() {
 	several := k.some(1 + k.rand.IntN(len(k.nodes)))
 	one := several[0]
-	switch k.rand.IntN(16) {
+	switch k.rand.IntN(17) {
 	case 0:
 		kill(one)
 	case 1:
@@ -167,9 +167,27 @@ func (k *campaign) strike() {
 			one.signal(syscall.SIGCONT)
 			one.close()
 		}
+	case 13:
+		k.ambush()
 	default:
 		k.loseDisk(several)
 	}
+}
+
+// ambush leaves the last writes on a bare majority, takes one of its disks, and
+// lets that node meet only the voters that missed the writes.
+func (k *campaign) ambush() {
+	k.recover()
+	voters := slices.DeleteFunc(k.some(len(k.nodes)), func(n *node) bool { return !n.votes() })
+	if len(voters) < 3 {
+		return
+	}
+	forgetful, ignorant := voters[0], voters[len(voters)/2+1:]
+	kill(ignorant...)
+	time.Sleep(time.Second + k.moment(2*time.Second))
+	k.isolate(append(ignorant, forgetful)...)
+	k.loseDisk(append([]*node{forgetful}, ignorant...))
+	time.Sleep(k.moment(4 * time.Second))
 }
 
 func (k *campaign) keepCopy(n *node) {

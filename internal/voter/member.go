@@ -84,6 +84,7 @@ func (v *Voter) serve(ctx context.Context) error {
 	users.Go(func() { v.tidy(ctx, m) })
 	users.Go(func() { m.timeDisk(ctx, v.disk.path(pulseFile)) })
 	users.Go(func() { m.nudge(ctx) })
+	users.Go(func() { m.keepHeadroom(ctx) })
 	release := sync.OnceFunc(func() {
 		cancel()
 		users.Wait()

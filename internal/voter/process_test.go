@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -28,6 +29,8 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	// These tests mostly wait for elections, so the number of cores is no guide.
+	flag.Set("test.parallel", "8")
 	os.Exit(m.Run())
 }
 

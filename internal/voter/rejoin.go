@@ -110,17 +110,27 @@ func (v *Voter) catchUp(ctx context.Context, c comparison, reports []report, wai
 			return err
 		}
 	}
-	var heard []Peer
-	for _, r := range reports {
-		heard = append(heard, r.from)
+	return v.confirm(ctx, c, reports)
+}
+
+// confirm asks the voters a second time, now that this node holds the newest
+// log, and records their highest term.
+func (v *Voter) confirm(ctx context.Context, first comparison, before []report) error {
+	before = slices.DeleteFunc(before, func(r report) bool {
+		_, votes := first.newest.Log.Seats.voters().named(r.Name)
+		return !votes
+	})
+	var peers []Peer
+	for _, r := range before {
+		peers = append(peers, r.from)
 	}
-	again := v.survey(ctx, heard, true)
-	c = compare(v.idleReport(), again)
-	if c.obstacle != "" || c.newest.Name != v.cfg.Self.Name || !sameRuns(reports, again) {
+	again := v.survey(ctx, peers, true)
+	c := compare(v.idleReport(), again)
+	if c.obstacle != "" || c.newest.Name != v.cfg.Self.Name || !sameRuns(before, again) {
 		return errors.New("the voters changed while their logs were being compared")
 	}
 	v.log.Info("all ledger voters have compared logs", "term", c.newest.Log.Last.Term, "index", c.newest.Log.Last.Index)
-	return v.adopt(v.idleLog(), c.term)
+	return v.adopt(v.idleLog(), max(first.term, c.term))
 }
 
 // quorumMember picks the leader, or else a voter that follows another node.

@@ -3,13 +3,11 @@ package voter
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -25,9 +23,6 @@ const (
 	// largest round. Shrinking it blocks the member, and is worth it only if
 	// this much is free and little is left to copy.
 	wastedBytes = 128 << 20
-
-	ballastBytes = 64 << 20
-	ballastStep  = 16 << 20
 )
 
 // tidy keeps the database small.
@@ -121,51 +116,4 @@ func (m *member) timeDisk(ctx context.Context, path string) {
 			recent = recent[1:]
 		}
 	}
-}
-
-// keepBallast holds disk space in reserve on a node with a seat, and gives it
-// back a step at a time when the disk is all but full.
-func (v *Voter) keepBallast(ctx context.Context) {
-	path := v.disk.path(ballastFile)
-	for sleep(ctx, heartbeat) {
-		var held int64
-		if info, err := os.Stat(path); err == nil {
-			held = info.Size()
-		}
-		var wanted int64
-		if _, seated := v.knownRoster().Seats.named(v.cfg.Self.Name); seated {
-			wanted = ballastFor(held, freeBytes(v.cfg.Dir))
-		}
-		if wanted == held {
-			continue
-		}
-		if wanted > 0 && wanted < held {
-			v.log.Warn("the disk is full; giving the ledger some of its reserve", "bytes_left", wanted)
-		}
-		if err := resize(path, held, wanted); err != nil {
-			v.log.Warn("could not resize the ledger's reserve of disk space", "error", err)
-			sleep(ctx, time.Minute)
-		}
-	}
-}
-
-func ballastFor(held, free int64) int64 {
-	switch {
-	case free < ballastStep:
-		return max(0, held-ballastStep)
-	case free > 4*ballastBytes:
-		return ballastBytes
-	}
-	return held
-}
-
-func resize(path string, from, to int64) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	if to < from {
-		return errors.Join(f.Truncate(to), f.Close())
-	}
-	return errors.Join(fileutil.Preallocate(f, to, true), f.Close())
 }
