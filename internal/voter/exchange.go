@@ -28,6 +28,7 @@ const (
 const (
 	surveyTimeout  = 2 * time.Second
 	barrierTimeout = 3 * time.Second
+	mostSlack      = 6 * time.Second
 	stallTimeout   = 10 * time.Second // a transfer that moves nothing for this long is dead
 )
 
@@ -89,9 +90,7 @@ func (v *Voter) serveCommitted(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "it is not voting", http.StatusServiceUnavailable)
 		return
 	}
-	ctx, cancel := context.WithTimeout(req.Context(), barrierTimeout)
-	defer cancel()
-	if err := m.barrier(ctx); err != nil {
+	if err := m.barrier(req.Context()); err != nil {
 		http.Error(w, "it has no quorum", http.StatusServiceUnavailable)
 		return
 	}
@@ -142,7 +141,7 @@ func sendCopy(w io.Writer, log raftLog, db io.WriterTo) {
 func newAsker(config *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config.Clone(),
-		DialContext:         (&net.Dialer{Timeout: surveyTimeout}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: stallTimeout}).DialContext,
 		TLSHandshakeTimeout: stallTimeout,
 		IdleConnTimeout:     stallTimeout,
 	}}
@@ -198,7 +197,7 @@ func (v *Voter) survey(ctx context.Context, peers []Peer, withLog bool) []report
 	answers := make(chan *report, len(peers))
 	for _, p := range peers {
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout+time.Duration(v.slack.Load()))
 			defer cancel()
 			if r, err := v.ask(ctx, p, withLog); err == nil {
 				answers <- &r
@@ -224,7 +223,7 @@ func (v *Voter) survey(ctx context.Context, peers []Peer, withLog bool) []report
 func (v *Voter) fetch(ctx context.Context, p Peer, path string) (*stored, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(barrierTimeout+surveyTimeout, cancel)
+	watchdog := time.AfterFunc(barrierTimeout+2*time.Duration(v.slack.Load()), cancel)
 	defer watchdog.Stop()
 	body, err := v.get(ctx, p, path)
 	if err != nil {

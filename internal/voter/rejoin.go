@@ -46,14 +46,17 @@ func (v *Voter) readDisk() error {
 func (v *Voter) rejoin(ctx context.Context) bool {
 	const shortest, longest = 50 * time.Millisecond, 500 * time.Millisecond
 	since, pause := time.Now(), shortest
+	defer v.slack.Store(0)
 	var further seats // voters known only from other nodes' logs
 	for ctx.Err() == nil {
 		own := v.idleReport()
 		if _, seated := own.Roster.Seats.named(own.Name); !seated && own.Log.Last.Index == 0 && !own.Override {
+			v.slack.Store(0)
 			v.standBy(ctx, own.Roster)
 			since, pause = time.Now(), shortest
 			continue
 		}
+		v.slack.Store(int64(min(time.Since(since)/4, mostSlack)))
 		reports := v.survey(ctx, v.others(slices.Concat(own.Log.Seats, further)), true)
 		c := compare(v.idleReport(), reports)
 		further = c.newest.Log.Seats

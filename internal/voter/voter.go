@@ -26,6 +26,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -96,6 +97,10 @@ type Voter struct {
 	failOnce  sync.Once
 	closeOnce sync.Once
 	news      chan struct{} // signalled when the roster's seats change
+
+	// slack, a time.Duration, lengthens the wait for peers' answers as a rejoin
+	// drags on. Peers too busy to answer in time would otherwise never count.
+	slack atomic.Int64
 
 	// files is held for reading while the log is being sent to a peer, and for
 	// writing while it is replaced, or etcd is started or stopped on it.
@@ -188,7 +193,7 @@ func (v *Voter) Status() Status {
 	s = Status{Role: RoleVoter, Leader: m.leaderName(), Term: r.At.Term, Voters: r.voterNames(), DBBytes: m.dbBytes.Load()}
 	switch self, _ := r.Seats.named(v.cfg.Self.Name); {
 	case !m.serving.Load():
-		s.Role, s.Reason = RoleWaiting, "its log is up to date; waiting for a leader"
+		s.Role, s.Reason = RoleWaiting, "its log can be trusted; waiting to hear from a leader"
 	case m.leads():
 		s.Role = RoleLeader
 	case self.Learner:
