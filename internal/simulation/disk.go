@@ -45,7 +45,7 @@ type drive struct {
 	// it joins again, the cluster cannot know better than to count on those.
 	destroyed map[round.Hash]bool
 
-	fullUntil, failingUntil, slowUntil time.Time
+	fullUntil, failingUntil, slowUntil, hungUntil time.Time
 }
 
 func newDrive() *drive {
@@ -89,6 +89,8 @@ func (k disk) wait(kind string, d dice) error {
 	length := k.w.latency(d)
 	if time.Now().Before(k.drive.slowUntil) {
 		length = k.w.delay(length + d.upTo(3*time.Second))
+	}
+	for time.Now().Before(k.drive.hungUntil) && k.w.sleep(k.ctx, time.Until(k.drive.hungUntil)) {
 	}
 	return k.leg(k.ctx, kind, d, length)
 }

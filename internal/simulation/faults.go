@@ -24,10 +24,11 @@ var Faults = []Fault{
 	{"old disk", func(w *world, m *machine, d dice, length time.Duration) { w.swapDisk(m, m.drive.backup, length) }},
 	{"bit rot", (*world).rot},
 	{"lost node", (*world).loseNode},
-	{"pause", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.process.pausedUntil, length) }},
-	{"full disk", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.drive.fullUntil, length) }},
-	{"failing disk", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.drive.failingUntil, length) }},
-	{"slow disk", func(w *world, m *machine, _ dice, length time.Duration) { w.extend(&m.drive.slowUntil, length) }},
+	{"pause", pause},
+	{"full disk", fillDisk},
+	{"failing disk", failDisk},
+	{"slow disk", slowDisk},
+	{"hung disk", hangDisk},
 	{"partition", (*world).partition},
 	{"one-way partition", (*world).cutOneWay},
 	{"ledger outage", (*world).stopLedger},
@@ -73,6 +74,26 @@ func (w *world) extend(until *time.Time, length time.Duration) {
 			*t = end
 		}
 	}
+}
+
+func pause(w *world, m *machine, _ dice, length time.Duration) {
+	w.extend(&m.process.pausedUntil, length)
+}
+
+func fillDisk(w *world, m *machine, _ dice, length time.Duration) {
+	w.extend(&m.drive.fullUntil, length)
+}
+
+func failDisk(w *world, m *machine, _ dice, length time.Duration) {
+	w.extend(&m.drive.failingUntil, length)
+}
+
+func slowDisk(w *world, m *machine, _ dice, length time.Duration) {
+	w.extend(&m.drive.slowUntil, length)
+}
+
+func hangDisk(w *world, m *machine, _ dice, length time.Duration) {
+	w.extend(&m.drive.hungUntil, length)
 }
 
 func (w *world) restart(m *machine, length time.Duration) {

@@ -127,7 +127,7 @@ func TestFingerprintStopsMiscounts(t *testing.T) {
 			plant(t, c.bugs)
 			for seed := range uint64(4) {
 				s := NewScenario(seed)
-				s.Faults, s.MishapRate, s.Mischief = nil, 0, 0
+				s.Faults, s.Handicap, s.MishapRate, s.Mischief = nil, nil, 0, 0
 				s.Weights, s.Settings.Quorum = []uint64{1, 1 << 31, 1<<31 - 1}, 3
 				s.Settings.Deadline = time.Second
 				o := play(t, s, nil)

@@ -30,6 +30,8 @@ type Scenario struct {
 	FaultGap    time.Duration
 	StormRounds round.Number
 	StormLength time.Duration
+	// Handicap, if not nil, outlasts the other faults on one node.
+	Handicap *Fault
 	// Reckless lets faults destroy the last copy of a receipted piece.
 	Reckless bool
 }
@@ -73,6 +75,9 @@ func NewScenario(seed uint64) Scenario {
 		if d.chance(share) {
 			s.Faults = append(s.Faults, f)
 		}
+	}
+	if d.chance(0.4) {
+		s.Handicap = &Handicaps[d.IntN(len(Handicaps))]
 	}
 	return s
 }

@@ -106,15 +106,17 @@ func (w *world) direct() {
 	w.spawn(w.storm)
 	w.await(w.StormLength, func() bool { return w.oracle.state.Newest > w.UsedRounds+w.StormRounds })
 	w.stormy = false
-	for time.Now().Before(w.healedAt) && w.sleep(w.ctx, time.Until(w.healedAt)) {
-	}
-	w.note("healed", "", "")
+	w.heal()
 
 	w.lastRound = w.oracle.state.Newest + 1
 	w.spawn(w.rescue)
+	if w.Handicap != nil {
+		w.spawn(func() { w.handicap(*w.Handicap) })
+	}
 	if !w.await(patience, func() bool { return w.oracle.state.Latest >= w.lastRound }) {
 		w.violate("no progress: round %d has not published %s after the faults healed (%s)", w.lastRound, patience, w.Why)
 	}
+	w.heal()
 	for until := time.Now().Add(patience); w.ctx.Err() == nil; w.sleep(w.ctx, time.Second) {
 		flaw := w.oracle.unrepaired()
 		if flaw == "" {
@@ -125,6 +127,13 @@ func (w *world) direct() {
 	}
 	w.readEverything()
 	w.Counts["simulated seconds"] = int(time.Since(w.began).Seconds())
+}
+
+// heal waits until every fault that has been struck is over.
+func (w *world) heal() {
+	for time.Now().Before(w.healedAt) && w.sleep(w.ctx, time.Until(w.healedAt)) {
+	}
+	w.note("healed", "", "")
 }
 
 // spawn runs f in a goroutine of its own, under the lock.
