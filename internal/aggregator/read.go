@@ -87,16 +87,18 @@ func (n *Node) Manifest(ctx context.Context, number round.Number, wait time.Dura
 func (n *Node) Shard(ctx context.Context, number round.Number, index int, part api.Part) ([]byte, error) {
 	var r *round.Round
 	err := n.decide(ctx, func(s *round.State) (err error) {
-		r, err = retained(s, number)
-		return err
+		switch r, err = retained(s, number); {
+		case err != nil:
+			return err
+		case index < 0 || index >= len(r.Results):
+			return refusal.New(refusal.BadRequest, "round %d has no shard %d", number, index)
+		case !r.Placement[index].Has(n.name):
+			return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", n.name, index)
+		}
+		return nil
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case index < 0 || index >= len(r.Results):
-		return nil, refusal.New(refusal.BadRequest, "round %d has no shard %d", number, index)
-	case !r.Placement[index].Has(n.name):
-		return nil, refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", n.name, index)
 	}
 	s, result := n.shard(shardID{number, index}), r.Results[index]
 	if part == api.Sum {
