@@ -21,11 +21,16 @@ const (
 	// form a quorum. So it does not apply in the smallest cluster.
 	silentGrace     = 3 * time.Second
 	smallestCluster = 3
+	// knockTimeout is short, because every move waits for it while a node is silent.
+	knockTimeout = 400 * time.Millisecond
 )
 
-// markMissing marks as down those nodes of s that have been failing to answer.
-func (v *Voter) markMissing(ctx context.Context, h *helm, s *situation) {
-	ctx, cancel := context.WithTimeout(ctx, steerEvery)
+// look fills in who is live, and marks as down the nodes that have been failing
+// to answer.
+func (v *Voter) look(ctx context.Context, m *member, h *helm, s *situation) {
+	start := time.Now()
+	s.live = v.liveMembers(ctx, m, s.seats, h.missing)
+	ctx, cancel := context.WithTimeout(ctx, knockTimeout)
 	defer cancel()
 	s.nodes = slices.Clone(s.nodes)
 	errs := make([]error, len(s.nodes))
@@ -44,7 +49,7 @@ func (v *Voter) markMissing(ctx context.Context, h *helm, s *situation) {
 		}
 		since, known := h.missing[n.Name]
 		if !known {
-			since = time.Now()
+			since = start
 		}
 		missing[n.Name] = since
 		// Behind a proxy, a refusal arrives as a reset.

@@ -39,8 +39,7 @@ func (v *Voter) steer(ctx context.Context, m *member) {
 		if !h.observe(&s, time.Now()) {
 			continue
 		}
-		s.live = v.liveMembers(ctx, m, s.seats)
-		v.markMissing(ctx, h, &s)
+		v.look(ctx, m, h, &s)
 		if next := s.nextMove(); next.kind != stay {
 			if err := v.apply(ctx, m, s, next); err != nil && ctx.Err() == nil {
 				v.log.Warn("could not move a ledger vote", "move", next.kind, "node", next.seat.Name, "error", err)
@@ -81,12 +80,13 @@ func (h *helm) observe(s *situation, now time.Time) bool {
 	return settled
 }
 
-// liveMembers returns the reports of the members that follow this one, and its own.
-func (v *Voter) liveMembers(ctx context.Context, m *member, ss seats) map[string]report {
+// liveMembers returns the reports of the members that follow this one, and its
+// own. It does not wait for those that are known to be missing.
+func (v *Voter) liveMembers(ctx context.Context, m *member, ss seats, missing map[string]time.Time) map[string]report {
 	own := report{Name: v.cfg.Self.Name}
 	var peers []Peer
 	for _, s := range ss {
-		if s.Name != own.Name {
+		if _, missed := missing[s.Name]; s.Name != own.Name && !missed {
 			peers = append(peers, s.peer())
 		}
 	}
