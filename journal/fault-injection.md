@@ -51,10 +51,10 @@ wrong, but 4 of 60 random workloads hung, and so did "kill one for good; next ro
 
 | the leader takes a seat away | random workloads that hung |
 | --- | --- |
-| when the node is marked down | 4 of 60 |
+| when the node is marked down | 4 of 60 (the end of that run already had the next change) |
 | also after 1.5 s of refused connections | 3 of 105, each with a voter paused or cut off for good |
 | also after 3 s of silence, with more than three nodes | of those three, 1: each step of the move waited 2 s for the silent voter |
-| and without waiting for it at each step | CAMPAIGN |
+| and without waiting for it at each step | none of the six that had hung before |
 
 The window is now a few seconds, and cannot be closed: a restarted voter cannot know that its disk is current. Lose one
 voter for good and the quorum by restarts at nearly the same moment, and an operator must override.
@@ -63,7 +63,7 @@ voter for good and the quorum by restarts at nearly the same moment, and an oper
 fired. It now draws among nodes that hold one. A `leader` without a shard is still reported as not fired.
 
 **A wrong first campaign.** Its faults had no limit, and 9 of 40 workloads failed. One was the rot above and two were the
-missing voter. In the other six the faults destroyed more than three copies can survive. The instructive one: with one of
+missing voter. In the other six the faults took every copy of something, or a majority for good. The instructive one: with one of
 three voters isolated, both others were rolled back. A receipt that only those two held was gone, no node could know, and
 the round published without it. Bench reported it, as the bank's client would: a manifest must hold the bank's own
 receipt. The campaign now destroys at most one node's data in a round, and in return excuses no round from publishing.
