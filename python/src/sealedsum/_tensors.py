@@ -28,14 +28,21 @@ def shape(tensor: Any) -> tuple[int, ...]:
     return tuple(np.shape(tensor))
 
 
+def to_numpy(tensor: Any) -> NDArray[Any]:
+    if hasattr(tensor, "detach"):  # PyTorch, on any device
+        tensor = tensor.detach().cpu()
+        if str(tensor.dtype) == "torch.bfloat16":  # which NumPy lacks
+            tensor = tensor.float()
+        tensor = tensor.numpy()
+    return np.asarray(tensor)
+
+
 def to_float32(tensors: Tensors) -> Arrays:
     arrays = {}
     for name, tensor in tensors.items():
         if not is_floating(tensor):
             raise BadUpdate(f'tensor "{name}" is not floating-point, so it cannot be averaged: leave it out')
-        if hasattr(tensor, "detach"):  # PyTorch, on any device; NumPy has no bfloat16
-            tensor = tensor.detach().cpu().float().numpy()
-        arrays[name] = np.asarray(tensor, dtype=np.float32, order="C")
+        arrays[name] = np.asarray(to_numpy(tensor), dtype=np.float32, order="C")
     return arrays
 
 

@@ -1,0 +1,1 @@
+"""A Flower app whose averaging happens in SealedSum."""

@@ -1,0 +1,36 @@
+"""The FLARE example, in FLARE's simulator."""
+
+import pickle
+from pathlib import Path
+
+import pytest
+from nvflare.apis.dxo import from_shareable
+from nvflare.client.config import TransferType
+from nvflare.recipe import SimEnv
+
+from example_apps import load, plaintext_bases
+from flare_spy import Spy
+from support import assert_close
+
+
+@pytest.mark.parametrize("transfer", [TransferType.FULL, TransferType.DIFF])
+def test_training_matches_plaintext_and_the_server_sees_only_receipts(
+    transfer: TransferType, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+    example = load("flare/job.py", monkeypatch)
+    expected = plaintext_bases(example.task, example.BANKS, example.ROUNDS)
+    (seen := tmp_path / "seen").mkdir()
+    with example.start_cluster() as cluster:
+        recipe = example.make_recipe(cluster, params_transfer_type=transfer)
+        recipe.add_server_input_filter(Spy(str(seen)), tasks=["train"])
+        recipe.add_server_output_filter(Spy(str(seen)), tasks=["train"])
+        recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=str(tmp_path)))
+        for round, base in enumerate(expected, start=1):
+            assert_close(cluster.banks()[0].fetch(round, wait=60).tensors, base)
+
+    messages = [path.read_bytes() for path in seen.iterdir()]
+    entries = [name for message in messages for name in from_shareable(pickle.loads(message)).data]
+    assert entries.count("sealedsum_receipt") == example.BANKS * example.ROUNDS
+    assert set(entries) == {"sealedsum_receipt", "sealedsum_round"}
+    assert not any(b"numpy" in message or b"torch" in message for message in messages)

@@ -1,0 +1,145 @@
+"""Personalization, against real clusters."""
+
+from collections import OrderedDict
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import sealedsum
+from sealedsum.torch import SharedBase, shared_tensors
+from support import PATIENCE_S, assert_close, average, command, eventually
+
+
+def make_model(seed: int) -> nn.Module:
+    torch.manual_seed(seed)
+    base = nn.Sequential(nn.Linear(8, 16), nn.BatchNorm1d(16), nn.ReLU())
+    model = nn.Sequential(OrderedDict(base=base, base_head=nn.Linear(16, 1)))
+    for _ in range(seed):
+        model(torch.randn(32, 8))  # moves the statistics, and counts batches
+    return model
+
+
+def copy_of(model: nn.Module, part: str = "base") -> dict[str, np.ndarray]:
+    return {name: tensor.double().numpy() for name, tensor in shared_tensors(model, part).items()}
+
+
+def test_one_call_averages_the_base_and_spares_the_rest() -> None:
+    dtypes, weights = [torch.float32, torch.float16, torch.bfloat16], [5, 300, 70]
+    models = [make_model(seed).to(dtype) for seed, dtype in enumerate(dtypes, start=1)]
+    expected = average([copy_of(model) for model in models], weights)
+    heads = [copy_of(model, "base_head") for model in models]
+    parameters = [list(model.parameters()) for model in models]
+    with sealedsum.local_cluster(expected, banks=3) as cluster, ThreadPoolExecutor(3) as pool:
+        bases = [SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)]
+        assert bases[0].catch_up() is None
+        results = list(pool.map(lambda base, weight: base.exchange(weight=weight), bases, weights))
+
+    assert [result.receipt and result.receipt.weight for result in results] == weights
+    assert_close(copy_of(models[0]), expected)
+    for i, (model, dtype) in enumerate(zip(models, dtypes, strict=True)):
+        for name, tensor in shared_tensors(models[0], "base").items():
+            assert torch.equal(model.state_dict()[name], tensor.to(dtype))
+        np.testing.assert_equal(copy_of(model, "base_head"), heads[i])
+        assert model.state_dict()["base.1.num_batches_tracked"] == i + 1
+        assert all(
+            a is b and a.dtype == dtype for a, b in zip(model.parameters(), parameters[i], strict=True)
+        )
+
+
+def test_a_decrypted_upload_holds_nothing_private() -> None:
+    """The aggregate of a round with one bank in it is that bank's upload, which a second bank decrypts."""
+    model = make_model(1)
+    for private in shared_tensors(model, ["base_head", "*.running_var"]).values():
+        private.fill_(7)
+    base = {name: array for name, array in copy_of(model).items() if not name.endswith("running_var")}
+    with sealedsum.local_cluster(base, banks=2, quorum=1, deadline=0.1) as cluster:
+        owner, spy = cluster.banks()
+        SharedBase(owner, model, shared="base", private="*.running_var").exchange(weight=1)
+        upload = spy.fetch(1)
+    assert list(upload.manifest.banks) == [owner.name]
+    assert_close(upload.tensors, base)
+    assert max(np.abs(array).max() for array in upload.tensors.values()) < 2
+
+
+def test_banks_that_miss_rounds_or_join_late_catch_up() -> None:
+    models = [make_model(seed) for seed in range(3)]
+    with sealedsum.local_cluster(copy_of(models[0]), banks=3, quorum=1, deadline=0.1) as cluster:
+        steady, slow, late = (
+            SharedBase(bank, model, shared="base")
+            for bank, model in zip(cluster.banks(), models, strict=True)
+        )
+        for round in (1, 2):
+            assert steady.exchange(weight=1).manifest.round == round
+
+        missed = slow.exchange(weight=1)
+        assert (missed.receipt, missed.manifest.round, slow.round) == (None, 2, 2)
+        np.testing.assert_equal(copy_of(models[1]), copy_of(models[0]))
+        assert list(slow.exchange(weight=1).manifest.banks) == [slow.bank.name]
+
+        assert late.catch_up() is not None
+        np.testing.assert_equal(copy_of(models[2]), copy_of(models[1]))
+        assert late.exchange(weight=1).receipt is not None
+
+        lenient = SharedBase(steady.bank, models[0], shared="base", round=steady.round, max_lag=2)
+        assert lenient.exchange(weight=1).manifest.banks == {steady.bank.name: 1}
+
+
+def test_an_exchange_survives_a_timeout_and_an_abandoned_round() -> None:
+    models = [make_model(1), make_model(2)]
+    expected = average([copy_of(model) for model in models], [1, 1])
+    with ThreadPoolExecutor() as pool, sealedsum.local_cluster(expected, banks=2) as cluster:
+        first, second = (
+            SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)
+        )
+        with pytest.raises(sealedsum.NotPublished):
+            first.exchange(weight=1, wait=0)
+        np.testing.assert_equal(copy_of(models[0]), copy_of(make_model(1)))
+
+        again = pool.submit(first.exchange, weight=1, wait=PATIENCE_S)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
+        eventually(lambda: second.bank.status().open_round == 2)
+        second.exchange(weight=1)
+        receipt = again.result().receipt
+    assert receipt is not None
+    assert receipt.round == 2
+    assert_close(copy_of(models[0]), expected)
+
+
+def test_a_value_beyond_the_bound_is_an_error_unless_clipped() -> None:
+    model = make_model(1)
+    model.state_dict()["base.1.running_var"][3] = 40
+    with sealedsum.local_cluster(copy_of(model), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        with pytest.raises(sealedsum.BadUpdate, match=r'"base.1.running_var" has 40 at \[3\]'):
+            SharedBase(bank, model, shared="base").exchange(weight=1)
+        with pytest.raises(sealedsum.BadUpdate, match=r'"base_head.weight" is not in'):
+            SharedBase(bank, model, shared="*")
+        SharedBase(bank, model, shared="base", clip=True).exchange(weight=1)
+    assert model.state_dict()["base.1.running_var"][3].item() == pytest.approx(8, abs=1e-3)
+
+
+def test_marking_mistakes_are_refused() -> None:
+    with pytest.raises(sealedsum.BadRequest, match='"haed" matches no tensor'):
+        shared_tensors(make_model(1), "*", private="haed")
+    embedding, head = nn.Embedding(4, 4), nn.Linear(4, 4)
+    head.weight = embedding.weight
+    with pytest.raises(sealedsum.BadUpdate, match=r'private "1.weight" is tied to shared "0.weight"'):
+        shared_tensors(nn.Sequential(embedding, head), "0")
+
+
+@pytest.mark.filterwarnings("ignore:.*(fork|worker processes).*")
+def test_forked_data_loaders() -> None:
+    model = make_model(1)
+    data = torch.utils.data.TensorDataset(torch.randn(64, 8))
+    loader = torch.utils.data.DataLoader(
+        data, batch_size=16, num_workers=2, multiprocessing_context="fork", persistent_workers=True
+    )
+    with sealedsum.local_cluster(copy_of(model), banks=1) as cluster:
+        base = SharedBase(cluster.banks()[0], model, shared="base")
+        for (batch,) in loader:
+            model(batch)
+            base.exchange(weight=len(batch))
+    assert base.round == 4
