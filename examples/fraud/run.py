@@ -1,0 +1,81 @@
+"""Trains a fraud model at many banks in four ways, one of them through a real local cluster."""
+
+import argparse
+import multiprocessing
+import os
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+import report
+import training
+import transactions
+from training import Case, Settings
+from transactions import Book
+
+WIDTH, LARGE_WIDTH = 128, 2188
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--banks", type=int, default=20, help="number of banks")
+    parser.add_argument("--seeds", type=int, default=3, help="runs of each case")
+    parser.add_argument("--rounds", type=int, default=50, help="rounds in each run")
+    parser.add_argument("--steps", type=int, default=20, help="each bank's training steps in a round")
+    parser.add_argument("--bound", type=float, default=2, help="the federation's bound on values")
+    parser.add_argument("--large", action="store_true", help="use a base of 5 million parameters")
+    parser.add_argument("--data", type=Path, help="use this .csv or .parquet file, not synthetic data")
+    parser.add_argument("--label", default="is_fraud", help="the file's column that is 1 for fraud")
+    parser.add_argument("--bank-column", help="the file's column that names a row's bank or branch")
+    parser.add_argument("--cores", type=int, default=os.cpu_count(), help="cores to train on")
+    parser.add_argument("--plot", type=Path, default=Path("fraud.png"), help="the plot to write")
+    return parser.parse_args()
+
+
+def load(args: argparse.Namespace, seed: int) -> list[Book]:
+    if args.data is None:
+        return transactions.generate(args.banks, seed)
+    return transactions.read(args.data, args.label, args.bank_column, args.banks, seed)
+
+
+def run_one(args: argparse.Namespace, case: Case, seed: int, threads: int) -> NDArray[np.float64]:
+    torch.set_num_threads(threads)
+    settings = Settings(args.rounds, args.steps, LARGE_WIDTH if args.large else WIDTH, args.bound)
+    areas = training.run(case, load(args, seed), settings, seed)
+    print(f"seed {seed}, {case.value}: {np.nanmean(areas[-1]):.3f}", file=sys.stderr)
+    return areas
+
+
+def main() -> None:
+    args = parse_arguments()
+    try:
+        sizes = [len(book.train) for book in load(args, seed=0)]
+    except (OSError, ValueError) as error:
+        sys.exit(str(error))
+    source = "synthetic data" if args.data is None else args.data.name
+    print(f"{len(sizes)} banks of {sizes[0]:,} to {sizes[-1]:,} transactions; {source}", file=sys.stderr)
+
+    # Small runs go side by side. A large one needs the memory, and can use every core.
+    workers, threads = (1, args.cores) if args.large else (min(args.cores, len(Case) * args.seeds), 1)
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
+        runs = {
+            case: [pool.submit(run_one, args, case, seed, threads) for seed in range(args.seeds)]
+            for case in reversed(Case)  # the slowest first
+        }
+        try:
+            areas = {case: np.array([run.result() for run in runs[case]]) for case in Case}
+        finally:
+            pool.shutdown(cancel_futures=True)
+    report.plot(areas, sizes, source, args.plot)
+    print(f"Precision-recall area on held-out transactions ({source})\n")
+    print(f"{report.table(areas)}\nPlot: {args.plot}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,111 @@
+"""The banks' data: synthetic transactions, or the rows of a file."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+from numpy.typing import NDArray
+
+FEATURES = 32
+PATTERNS = 12
+SIGNS_PER_PATTERN = 4
+FRAUD_PATTERNS_PER_BANK = 4
+HONEST_PATTERNS_PER_BANK = 2
+SMALLEST, LARGEST = 2_000, 200_000
+HELD_OUT = 10_000
+
+
+@dataclass(frozen=True)
+class Rows:
+    features: NDArray[np.float32]
+    fraud: NDArray[np.float32]
+
+    def __len__(self) -> int:
+        return len(self.fraud)
+
+    def take(self, index: NDArray[np.intp]) -> "Rows":
+        return Rows(self.features[index], self.fraud[index])
+
+
+@dataclass(frozen=True)
+class Book:
+    """One bank's transactions."""
+
+    train: Rows
+    held_out: Rows
+
+
+def generate(banks: int, seed: int) -> list[Book]:
+    """Returns the books of banks whose sizes span a factor of 100, the smallest first.
+
+    A feature stands for a standardized quantity such as the amount or the distance from home.
+    A pattern pushes four features far from normal, two of them together in either direction,
+    so that no linear model finds it. Each bank suffers four of the twelve patterns as fraud,
+    in 0.5% to 1.5% of its transactions. Two others are honest business at that bank, and just as
+    frequent: one bank's money mule looks like another's importer.
+    """
+    rng = np.random.default_rng(seed)
+    signs = np.array([rng.choice(FEATURES, SIGNS_PER_PATTERN, replace=False) for _ in range(PATTERNS)])
+    pushes = rng.choice([-1, 1], signs.shape) * rng.uniform(2, 3, signs.shape)
+
+    def book(size: int) -> Book:
+        patterns = rng.permutation(PATTERNS)[: FRAUD_PATTERNS_PER_BANK + HONEST_PATTERNS_PER_BANK]
+        share = rng.uniform(0.005, 0.015) / FRAUD_PATTERNS_PER_BANK
+        customers = rng.normal(0, 0.2, FEATURES)
+        count = size + HELD_OUT
+        features = rng.normal(customers, 1, (count, FEATURES))
+        kind = (rng.random(count) / share).astype(int)
+        for k, pattern in enumerate(patterns):
+            rows = np.flatnonzero(kind == k)
+            push = np.tile(pushes[pattern], (len(rows), 1))
+            push[:, :2] *= rng.choice([-1, 1], (len(rows), 1))
+            features[np.ix_(rows, signs[pattern])] = rng.normal(push, 0.5)
+        every = Rows(features.astype(np.float32), (kind < FRAUD_PATTERNS_PER_BANK).astype(np.float32))
+        return Book(every.take(np.arange(size)), every.take(np.arange(size, count)))
+
+    return [book(int(size)) for size in np.geomspace(SMALLEST, LARGEST, banks)]
+
+
+def read(path: Path, label: str, bank_column: str | None, banks: int, seed: int) -> list[Book]:
+    """Returns books made of a CSV or Parquet file's rows, the smallest first.
+
+    Every other numeric column is a feature. Without a bank column, rows are dealt at random to
+    banks of uneven size. The last quarter of each bank's rows, in the file's order, is held out.
+    """
+    table = pyarrow.parquet.read_table(path) if path.suffix == ".parquet" else pyarrow.csv.read_csv(path)
+    for name in filter(None, [label, bank_column]):
+        if name not in table.column_names:
+            raise ValueError(f'{path} has no column "{name}": choose from {", ".join(table.column_names)}')
+    names = [f.name for f in table.schema if is_numeric(f.type) and f.name not in (label, bank_column)]
+    if not names or not is_numeric(table[label].type) or not np.isin(numbers(table, label), (0, 1)).all():
+        raise ValueError(f'{path} needs numeric features, and only 0 and 1 in "{label}"')
+    every = Rows(np.column_stack([numbers(table, name) for name in names]), numbers(table, label))
+
+    if bank_column is None:
+        sizes = np.geomspace(SMALLEST, LARGEST, banks)
+        owners = np.random.default_rng(seed).choice(banks, len(every), p=sizes / sizes.sum())
+    else:
+        owners = table[bank_column].cast(pa.string()).fill_null("").to_numpy()
+    groups = sorted((np.flatnonzero(owners == owner) for owner in np.unique(owners)), key=len)
+    splits = [np.split(rows, [len(rows) * 3 // 4]) for rows in groups if len(rows) >= 4]
+    every = standardized(every, np.concatenate([train for train, _ in splits]))
+    return [Book(every.take(train), every.take(held_out)) for train, held_out in splits]
+
+
+def is_numeric(kind: pa.DataType) -> bool:
+    checks = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean)
+    return any(check(kind) for check in checks)
+
+
+def numbers(table: pa.Table, name: str) -> NDArray[np.float32]:
+    return np.asarray(table[name].cast(pa.float64(), safe=False).to_numpy(), np.float32)
+
+
+def standardized(rows: Rows, train: NDArray[np.intp]) -> Rows:
+    """Scales by the training rows' statistics. A missing value becomes the mean."""
+    known = np.ma.masked_invalid(rows.features)
+    scaled = (known - known[train].mean(axis=0)) / known[train].std(axis=0)
+    return Rows(scaled.filled(0).clip(-10, 10).astype(np.float32), rows.fraud)
