@@ -18,7 +18,7 @@ const module = "github.com/sealedsum/sealedsum/"
 // layers lists every package, top first, without its "internal/" prefix. A
 // package may import only from the lines below its own.
 var layers = [][]string{
-	{"cmd/sealedsum", "cmd/sealedsumd", "examples/demo"},
+	{"cmd/sealedsum", "cmd/sealedsumd", "examples/demo", "benchmarks/flare/banks"},
 	{"simulation", "bench", "campaign"},
 	{"devcluster/clustertest", "fault"},
 	{"devcluster", "history", "workload", "floor", "fault/disk", "fault/wire"},

@@ -1,14 +1,17 @@
 # make wheel            dist/sealedsum-*.whl, which needs no Go; GOOS and GOARCH choose the platform
 # make test-python      the package with only its core dependencies: ruff, mypy and pytest
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
+# make example-fraud    a personalized fraud model at 20 banks; also example-flower and example-flare
+# make compare-flare    time FLARE's homomorphic aggregation against SealedSum
 #
-# Everything is installed in .venv, inside the checkout.
+# The last two take options in ARGS. Everything is installed in .venv, inside the checkout.
 
 PYTHON ?= python3
 VENV   := $(CURDIR)/.venv
 PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
 
 .PHONY: wheel python-package python-frameworks test-python test-frameworks
+.PHONY: example-fraud example-flower example-flare compare-flare
 
 $(VENV)/pyvenv.cfg:
 	$(PYTHON) -m venv $(VENV)
@@ -35,3 +38,15 @@ test-python: python-package
 test-frameworks: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests
 	$(VENV)/bin/pytest python/tests/frameworks
+
+example-fraud: python-frameworks
+	@$(VENV)/bin/python examples/fraud/run.py $(ARGS)
+
+example-flower: python-frameworks
+	@$(VENV)/bin/python examples/flower/run.py
+
+example-flare: python-frameworks
+	@$(VENV)/bin/python examples/flare/job.py
+
+compare-flare: python-frameworks
+	@$(VENV)/bin/python benchmarks/flare/compare.py $(ARGS)
