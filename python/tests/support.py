@@ -1,5 +1,6 @@
 """What several test files share."""
 
+import re
 import subprocess
 import sys
 import time
@@ -46,3 +47,11 @@ def eventually(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, "the condition never held"
         time.sleep(0.05)
+
+
+def run_guide(until: str | None = None) -> None:
+    """Runs the Python of the bank's guide as one program, up to a heading or to its end."""
+    text = (REPOSITORY / "docs/bank-guide.md").read_text()
+    snippets = re.findall(r"```python\n(.*?)```", text[: text.index(until) if until else None], re.DOTALL)
+    assert snippets
+    subprocess.run([sys.executable, "-c", "\n".join(snippets)], cwd=REPOSITORY, check=True)

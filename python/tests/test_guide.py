@@ -1,0 +1,5 @@
+from support import run_guide
+
+
+def test_the_guides_snippets_that_need_no_framework() -> None:
+    run_guide(until="## Personalization in PyTorch")
