@@ -198,6 +198,7 @@ func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
 	defer func() {
 		if !recovered {
 			e.Note = l.status.Load().Why
+			l.add(history.Event{Op: history.Stall, Start: e.Start, Note: "a whole round, and then an answer from every node"})
 		}
 		l.add(e)
 	}()
