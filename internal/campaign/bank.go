@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/history"
 	"github.com/sealedsum/sealedsum/internal/kit"
@@ -25,7 +25,8 @@ type bank struct {
 	round.Member
 	kit     *kit.Kit
 	cluster *remote.Cluster
-	reader  *client.Bank
+	// stateDir is for package client, through which the bank fetches.
+	stateDir string
 }
 
 // update is one encryption, in memory.
@@ -34,6 +35,8 @@ type update struct {
 	id     round.UploadID
 	params *residue.Params
 	bytes  []byte
+	// beforeCommit, if set, holds back the request for the receipt.
+	beforeCommit func() error
 }
 
 // Ciphertexts implements remote.Source.
@@ -55,9 +58,16 @@ func plaintext(key *ckks.Key, seed uint64) []float32 {
 // turn is one bank's part in one round.
 type turn struct {
 	*load
+	*play
 	bank   *bank
-	number round.Number
 	random *rand.Rand
+}
+
+// play is what the banks of one round share.
+type play struct {
+	number   round.Number
+	began    time.Time
+	receipts atomic.Int64
 	// over ends when the round is seen published.
 	over context.Context
 }
@@ -98,10 +108,18 @@ func (t *turn) restart(ctx context.Context) {
 	t.behave(ctx)
 }
 
-// raceClose aims its commit at the planned close.
+// raceClose sends its pieces early, and its commit at about the moment when the
+// round can close: the deadline has passed, and the quorum is all but reached.
 func (t *turn) raceClose(ctx context.Context) {
 	u := t.encrypt(t.number)
-	sleep(t.over, t.deadline-time.Duration(3*t.random.Float64()*float64(t.uploadTook.Load())))
+	u.beforeCommit = func() error {
+		const spread = 30 * time.Millisecond
+		sleep(t.over, time.Until(t.began.Add(t.deadline-spread)))
+		for t.receipts.Load() < int64(t.terms.Quorum)-1 && sleep(t.over, time.Millisecond) {
+		}
+		t.wait(spread)
+		return nil
+	}
 	t.submit(ctx, u)
 }
 
@@ -158,11 +176,12 @@ func (t *turn) submit(ctx context.Context, u *update) {
 func (t *turn) submitOnce(ctx context.Context, limit time.Duration, n round.Number, u *update) history.Outcome {
 	began := time.Now()
 	return t.call(ctx, limit, history.Event{Op: history.Submit, Round: n, Sent: &u.Update}, func(ctx context.Context, e *history.Event) error {
-		receipt, err := t.bank.cluster.Send(ctx, remote.Upload{Round: n, Key: t.key.ID(), ID: u.id, Weight: u.Weight, Source: u})
+		receipt, err := t.bank.cluster.Send(ctx, remote.Upload{Round: n, Key: t.key.ID(), ID: u.id, Weight: u.Weight, Source: u, BeforeCommit: u.beforeCommit})
 		if err == nil {
 			t.uploadTook.Store(int64(min(time.Since(began), t.deadline/3)))
+			t.receipts.Add(1)
 			select {
-			case t.receipts <- struct{}{}:
+			case t.receipted <- struct{}{}:
 			default:
 			}
 		} else if first, ok := remote.ReceiptIn(err); ok && first.Round == n && first.Verify(t.bank.kit.Credentials) == nil {

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/dealer"
@@ -49,7 +48,7 @@ type load struct {
 	uploadTook atomic.Int64               // the latest upload, in nanoseconds
 	status     atomic.Pointer[api.Status] // the latest answer from any node
 	seeds      sync.Map                   // the plaintext of each history.Update
-	receipts   chan struct{}              // wakes whoever waits for the next receipt
+	receipted  chan struct{}              // wakes whoever waits for the next receipt
 }
 
 // open reads the kits of a deal. stateDir is for the banks' own records.
@@ -64,11 +63,8 @@ func (l *load) open(kits, stateDir string) error {
 	}
 	l.operator = remote.New(operator, nil)
 	for _, member := range genesis.Members {
-		b, dir := &bank{Member: member}, dealer.BankDir(kits, string(member.Bank))
-		if b.kit, err = kit.Open(dir); err != nil {
-			return err
-		}
-		if b.reader, err = client.Open(dir, client.Options{StateDir: filepath.Join(stateDir, string(b.Bank))}); err != nil {
+		b := &bank{Member: member, stateDir: filepath.Join(stateDir, string(member.Bank))}
+		if b.kit, err = kit.Open(dealer.BankDir(kits, string(b.Bank))); err != nil {
 			return err
 		}
 		b.cluster = remote.New(b.kit, nil)
@@ -160,6 +156,7 @@ func (l *load) playRounds(ctx context.Context) {
 		if !l.playRound(ctx, n, &turns) {
 			return
 		}
+		l.probeEveryNode(ctx, n, &turns)
 		l.current.Store(uint64(n + 1))
 		readers.Wait()
 		readers.Add(1)
@@ -175,8 +172,9 @@ func (l *load) playRounds(ctx context.Context) {
 func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGroup) bool {
 	over, end := context.WithCancel(ctx)
 	defer end()
+	p := &play{number: n, began: time.Now(), over: over}
 	for rank, i := range l.random(n, "parts").Perm(len(l.banks)) {
-		t := &turn{load: l, bank: l.banks[i], number: n, random: l.random(n, string(l.banks[i].Bank)), over: over}
+		t := &turn{load: l, play: p, bank: l.banks[i], random: l.random(n, string(l.banks[i].Bank))}
 		turns.Go(func() {
 			parts := wayward
 			if rank < l.terms.Quorum {

@@ -148,7 +148,7 @@ func hasVote(status *api.Status, name string) bool {
 // awaitReceipt returns the moment that a bank gets a receipt.
 func (n *nemesis) awaitReceipt(limit time.Duration) {
 	select {
-	case <-n.receipts:
+	case <-n.receipted:
 	case <-time.After(limit):
 	}
 }

@@ -37,6 +37,15 @@ func (l *load) probeNodes(ctx context.Context) {
 	}
 }
 
+// probeEveryNode asks about round n the moment that one node has shown it
+// published, which is when another is likeliest to be behind.
+func (l *load) probeEveryNode(ctx context.Context, n round.Number, probes *sync.WaitGroup) {
+	for _, node := range l.nodeNames() {
+		probes.Go(func() { e, ask := l.askLatest(node); l.call(ctx, probeLimit, e, ask) })
+		probes.Go(func() { e, ask := l.askManifest(node, n); l.call(ctx, probeLimit, e, ask) })
+	}
+}
+
 type question = func(context.Context, *history.Event) error
 
 func (l *load) drawProbe(random *rand.Rand, node string) (history.Event, question) {
@@ -52,18 +61,7 @@ func (l *load) drawProbe(random *rand.Rand, node string) (history.Event, questio
 	case draw < 8:
 		return l.askStatus(node)
 	case draw < 14:
-		e.Op = history.Manifest
-		return e, func(ctx context.Context, e *history.Event) error {
-			signed, err := conn.Manifest(ctx, e.Round, 0)
-			if err != nil {
-				return err
-			}
-			m, err := signed.Verify(b.kit.Credentials, e.Round)
-			if err == nil {
-				noteManifest(e, m, signed.Bytes)
-			}
-			return err
-		}
+		return l.askManifest(node, e.Round)
 	case draw < 19:
 		e.Op, e.Shard = history.Shard, shard
 		return e, func(ctx context.Context, e *history.Event) error {
@@ -91,6 +89,21 @@ func (l *load) askLatest(node string) (history.Event, question) {
 		info, err := l.banks[0].cluster.Conn(round.NodeName(node)).Round(ctx, 0)
 		if err == nil {
 			e.Round = info.Round
+		}
+		return err
+	}
+}
+
+func (l *load) askManifest(node string, n round.Number) (history.Event, question) {
+	b := l.banks[0]
+	return history.Event{Op: history.Manifest, Round: n, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
+		signed, err := b.cluster.Conn(round.NodeName(node)).Manifest(ctx, n, 0)
+		if err != nil {
+			return err
+		}
+		m, err := signed.Verify(b.kit.Credentials, n)
+		if err == nil {
+			noteManifest(e, m, signed.Bytes)
 		}
 		return err
 	}
@@ -125,7 +138,13 @@ func (l *load) verify(ctx context.Context, n round.Number) {
 	for _, i := range l.random(n, "readers").Perm(len(l.banks))[:min(2, len(l.banks))] {
 		readers.Go(func() {
 			l.persist(ctx, history.Event{Op: history.Fetch, Round: n}, func(ctx context.Context, e *history.Event) error {
-				aggregate, err := l.banks[i].reader.Fetch(ctx, uint64(n), 0)
+				// Opened afresh, as by the command, it finds the nodes that its kit has gained.
+				reader, err := client.Open(l.banks[i].kit.Dir, client.Options{StateDir: l.banks[i].stateDir})
+				if err != nil {
+					l.abort(err)
+					return err
+				}
+				aggregate, err := reader.Fetch(ctx, uint64(n), 0)
 				if err == nil {
 					noteManifest(e, aggregate.Manifest, aggregate.Manifest.Bytes())
 					e.MaxError = l.maxError(aggregate)
