@@ -40,22 +40,64 @@ func (n *Node) Health() *api.Health {
 
 // Status describes the cluster. Its round numbers are linearizable.
 func (n *Node) Status(ctx context.Context) (*api.Status, error) {
-	if _, err := n.Fresh(ctx); err != nil {
+	state, err := n.Fresh(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return n.Describe(ctx), nil
+	return n.Describe(state, n.survey(ctx, state)), nil
 }
 
-// Describe is Status from the node's own view, however old that is.
-func (n *Node) Describe(ctx context.Context) *api.Status {
-	state, _ := n.Ledger.State()
-	nodes := n.survey(ctx, state)
+// StatusForBanks is Status with no survey. So it names no bank, says no more of
+// a node than an upload would learn, and costs the other nodes nothing.
+func (n *Node) StatusForBanks(ctx context.Context) (*api.Status, error) {
+	state, err := n.Fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := Unsurveyed(state.Nodes)
+	for i, node := range nodes {
+		nodes[i] = api.NodeStatus{Address: node.Address}
+	}
+	return n.Describe(state, nodes), nil
+}
+
+// OutOfTouch returns the age of the node's view, and whether it is too old to believe.
+func (n *Node) OutOfTouch() (time.Duration, bool) {
+	age := n.Ledger.Staleness()
+	return age, !n.Joined() || age > maxStaleness
+}
+
+// Miscount returns why the closed round must not publish, or nil.
+func (n *Node) Miscount() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.miscount
+}
+
+// Unsurveyed describes nodes from their records alone.
+func Unsurveyed(records []round.Node) []api.NodeStatus {
+	nodes := make([]api.NodeStatus, len(records))
+	for i, node := range records {
+		nodes[i] = api.NodeStatus{
+			Address: api.Address{Name: node.Name, URL: node.URL, Down: node.Down},
+			Zone:    node.Zone, Draining: node.Draining, Incarnation: node.Incarnation,
+		}
+	}
+	return nodes
+}
+
+// Describe makes a status of a view, however old, and of what is known of the nodes.
+func (n *Node) Describe(state *round.State, nodes []api.NodeStatus) *api.Status {
 	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes}
 	for _, r := range state.SortedRounds() {
 		status.Rounds = append(status.Rounds, api.RoundSummary{
 			Round: r.Number, Phase: r.Phase, OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, PublishedAt: r.PublishedAt,
 			BanksIn: max(r.BanksIn, state.Receipts[r.Number].Len()), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
 		})
+	}
+	// Until the node has recalled when the round opened, Clock would start it anew.
+	if !n.Joined() {
+		return status
 	}
 	if r := state.Rounds[state.Newest]; r != nil {
 		status.Phase, status.Quorum, status.Banks = r.Phase, r.Quorum, r.Banks
@@ -65,7 +107,10 @@ func (n *Node) Describe(ctx context.Context) *api.Status {
 			status.OpenRound = r.Number
 		}
 	}
-	status.Why = n.why(state, status)
+	status.Why = n.obstacle(state.Current(), nodes)
+	if status.Blocked = status.Why != ""; !status.Blocked {
+		status.Why = n.why(state, status)
+	}
 	return status
 }
 
@@ -74,13 +119,9 @@ func (n *Node) survey(ctx context.Context, s *round.State) []api.NodeStatus {
 	nodes, _, _ := n.building.Do("survey", func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healthTimeout)
 		defer cancel()
-		nodes := make([]api.NodeStatus, len(s.Nodes))
+		nodes := Unsurveyed(s.Nodes)
 		var wg sync.WaitGroup
 		for i, node := range s.Nodes {
-			nodes[i] = api.NodeStatus{
-				Address: api.Address{Name: node.Name, URL: node.URL, Down: node.Down},
-				Zone:    node.Zone, Draining: node.Draining, Incarnation: node.Incarnation,
-			}
 			wg.Go(func() {
 				if health, err := n.Peers.Health(ctx, node); err == nil {
 					nodes[i].Health = health
@@ -93,32 +134,33 @@ func (n *Node) survey(ctx context.Context, s *round.State) []api.NodeStatus {
 	return nodes.([]api.NodeStatus)
 }
 
+// obstacle says what keeps a round from ever publishing by itself, or returns "".
+func (n *Node) obstacle(r *round.Round, nodes []api.NodeStatus) string {
+	if r == nil {
+		return ""
+	}
+	if miscount := n.Miscount(); miscount != nil {
+		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)
+	}
+	return lostPieces(r, nodes)
+}
+
 // why says what the cluster is waiting for.
 func (n *Node) why(s *round.State, status *api.Status) string {
-	n.mu.Lock()
-	miscount := n.miscount
-	n.mu.Unlock()
-	r := s.Current()
-	switch {
+	switch r := s.Current(); {
 	case r == nil && s.Settings.Manual:
 		return fmt.Sprintf("Round %d opens when an operator opens it.", s.Newest+1)
 	case r == nil:
 		return fmt.Sprintf("Round %d opens in %s.", s.Newest+1, max(s.Settings.Cadence-n.Clock(s).SinceOpening, 0).Round(time.Second))
-	case miscount != nil:
-		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)
-	}
-	if lost := lostPieces(r, status.Nodes); lost != "" {
-		return lost
-	}
-	switch {
 	case r.Phase == round.Closed:
 		return whyUnpublished(s, r)
 	case status.Receipts >= r.Quorum:
 		return fmt.Sprintf("Round %d has its quorum, and closes at its deadline or when the last %d banks are in.", r.Number, r.Banks-status.Receipts)
 	case status.DeadlineInS < 0:
 		return fmt.Sprintf("Round %d is delayed: it has %d receipts and needs %d. It takes uploads until it has them.", r.Number, status.Receipts, r.Quorum)
+	default:
+		return fmt.Sprintf("Round %d is open, and needs %d more receipts for its quorum.", r.Number, r.Quorum-status.Receipts)
 	}
-	return fmt.Sprintf("Round %d is open, and needs %d more receipts for its quorum.", r.Number, r.Quorum-status.Receipts)
 }
 
 // lostPieces describes a receipted piece that no replica can get, if there is one.

@@ -137,9 +137,11 @@ type Status struct {
 	// DeadlineInS is negative once the planned close has passed.
 	DeadlineInS float64 `json:"deadline_in_s"`
 	// Why says in plain words what the round is waiting for.
-	Why    string         `json:"why"`
-	Nodes  []NodeStatus   `json:"nodes"`
-	Rounds []RoundSummary `json:"rounds"`
+	Why string `json:"why"`
+	// Blocked means that it will not publish until someone acts.
+	Blocked bool           `json:"blocked,omitempty"`
+	Nodes   []NodeStatus   `json:"nodes"`
+	Rounds  []RoundSummary `json:"rounds"`
 }
 
 // RoundSummary describes a retained round. Its times are the nodes' own.
@@ -155,11 +157,12 @@ type RoundSummary struct {
 }
 
 // NodeStatus is the ledger's record of a node and, if it answered, its health.
+// A bank is told only its Address.
 type NodeStatus struct {
 	Address
 	Zone        string  `json:"zone,omitempty"`
 	Draining    bool    `json:"draining,omitempty"`
-	Incarnation uint64  `json:"incarnation"`
+	Incarnation uint64  `json:"incarnation,omitempty"`
 	Health      *Health `json:"health,omitempty"`
 }
 
