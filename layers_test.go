@@ -24,6 +24,7 @@ var layers = [][]string{
 	{"devcluster", "history", "workload", "floor", "fault/disk", "fault/wire"},
 	{"dealer", "client", "daemon"},
 	{"server"},
+	{"overview", "metrics", "statuspage"},
 	{"aggregator", "ledger/ledgertest"},
 	{"ledger", "remote"},
 	{"voter", "store", "api"},
@@ -34,9 +35,10 @@ var layers = [][]string{
 
 // onlyImporters confines the libraries that matter to the packages that wrap them.
 var onlyImporters = map[string][]string{
-	"github.com/tuneinsight/lattigo": {"ckks"},
-	"go.etcd.io/":                    {"voter", "ledger"},
-	"github.com/spf13/cobra":         {"cmd/sealedsum", "cmd/sealedsumd"},
+	"github.com/tuneinsight/lattigo":      {"ckks"},
+	"go.etcd.io/":                         {"voter", "ledger"},
+	"github.com/prometheus/client_golang": {"metrics"},
+	"github.com/spf13/cobra":              {"cmd/sealedsum", "cmd/sealedsumd"},
 }
 
 // pure packages touch no socket or disk.

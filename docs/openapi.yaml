@@ -18,9 +18,20 @@ paths:
     get:
       operationId: status
       summary: The open round, the latest published one and the nodes
+      description: A bank is told only the address of each node, and nothing of any other bank.
       x-roles: [bank, operator]
       responses:
         '200': {$ref: '#/components/responses/Status'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: All that the status page shows; one node's view, which may be old
+      x-roles: [operator]
+      responses:
+        '200':
+          description: The overview.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Overview'}}}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/latest:
     get:
@@ -181,6 +192,16 @@ paths:
         - $ref: '#/components/parameters/round'
       responses:
         '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/activity:
+    get:
+      operationId: activity
+      summary: One node's share of an overview
+      x-roles: [node]
+      responses:
+        '200':
+          description: Its health, the unfinished uploads that it has seen, and its recent ingest.
+          content: {application/json: {schema: {type: object, required: [health, round, uploads, ingest]}}}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/peer/health:
     get:
@@ -351,8 +372,25 @@ components:
         banks: {type: integer}
         deadline_in_s: {type: number}
         why: {type: string}
+        blocked: {type: boolean}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/NodeStatus'}}
         rounds: {type: array, nullable: true, items: {$ref: '#/components/schemas/RoundSummary'}}
+    Overview:
+      allOf:
+        - $ref: '#/components/schemas/Status'
+        - type: object
+          required: [node, outlook, deadline_s, progress, ingest, ingest_step_s, roster, shards]
+          properties:
+            node: {type: string}
+            outlook: {type: string, enum: [unknown, idle, waiting, on_track, at_risk, delayed, publishing, blocked]}
+            forecast: {type: string}
+            deadline_s: {type: number}
+            progress: {type: array, nullable: true, items: {type: object, required: [at_s, receipts]}}
+            ingest: {type: array, description: 'Bytes a second, oldest first.', items: {type: integer}}
+            ingest_step_s: {type: number}
+            roster: {type: array, nullable: true, items: {type: object, required: [bank, state]}}
+            shards: {type: array, nullable: true, items: {type: array, items: {type: object, required: [node, state]}}}
+            gaps: {type: array, items: {type: object, required: [first, last, reason]}}
     RoundSummary:
       type: object
       required: [round, phase, opened_at, banks_in, total_weight]
@@ -367,7 +405,7 @@ components:
         manifest: {$ref: '#/components/schemas/Hash'}
     NodeStatus:
       type: object
-      required: [name, url, incarnation]
+      required: [name, url]
       properties:
         name: {type: string}
         url: {type: string}

@@ -1,26 +1,53 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/procfs"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/metrics"
+	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/statuspage"
+	"github.com/sealedsum/sealedsum/internal/store"
 	"github.com/sealedsum/sealedsum/internal/voter"
 )
 
 func (d *daemon) adminHandler() http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle("GET /", statuspage.New(d.watcher.Overview, d.manifest))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", d.ready)
-	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.Handle("GET /metrics", d.metrics.Handler())
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	return mux
+}
+
+func (d *daemon) manifest(ctx context.Context, n round.Number) (*round.Manifest, error) {
+	m, err := d.node.Manifest(ctx, n, 0)
+	if err != nil {
+		return nil, err
+	}
+	return m.Manifest, nil
+}
+
+// timedDisk times the store's writes.
+type timedDisk struct {
+	*store.Store
+	metrics *metrics.Metrics
+}
+
+func (d timedDisk) Put(name string, data []byte) error {
+	began := time.Now()
+	err := d.Store.Put(name, data)
+	d.metrics.Wrote(time.Since(began), err)
+	return err
 }
 
 func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {

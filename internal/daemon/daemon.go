@@ -21,6 +21,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/ledger"
+	"github.com/sealedsum/sealedsum/internal/metrics"
+	"github.com/sealedsum/sealedsum/internal/overview"
 	"github.com/sealedsum/sealedsum/internal/round"
 	"github.com/sealedsum/sealedsum/internal/server"
 	"github.com/sealedsum/sealedsum/internal/store"
@@ -52,6 +54,9 @@ type daemon struct {
 	voter  *voter.Voter // nil with an existing etcd cluster
 	ledger *ledger.Ledger
 	node   *aggregator.Node
+
+	watcher *overview.Watcher
+	metrics *metrics.Metrics
 }
 
 // Run runs the node of a kit until ctx ends, and then drains it.
@@ -60,7 +65,7 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	d := &daemon{kit: k, config: config, log: log.With("node", config.Name)}
+	d := &daemon{kit: k, config: config, log: log.With("node", config.Name), metrics: metrics.New()}
 	// The ports come first: they keep a second process away from the data.
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
@@ -112,21 +117,23 @@ func (d *daemon) makeNode() error {
 	if err != nil {
 		return err
 	}
-	c := d.config
+	c, peers := d.config, server.NewPeers(d.kit.Credentials, d.health)
 	d.node = aggregator.New(aggregator.Config{
 		Self: round.Node{
 			Name: round.NodeName(c.Name), Zone: c.Zone, URL: c.URL, PeerURL: c.PeerURL,
 			LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
 		},
-		AckKey: ackKey, Ledger: d.ledger, Disk: d.disk, Peers: server.NewPeers(d.kit.Credentials, d.health),
+		AckKey: ackKey, Ledger: d.ledger, Disk: timedDisk{d.disk, d.metrics}, Peers: peers,
 		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
 	})
+	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: peers.Activity}}
+	d.metrics.Watch(d.node, d.health, d.kit.Credentials)
 	return nil
 }
 
 func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
 	public := d.httpServer(server.New(server.Config{
-		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Log: d.log,
+		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
 		BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
 	}))
 	admin := d.httpServer(d.adminHandler())
@@ -139,6 +146,8 @@ func (d *daemon) run(stop context.Context, listener, adminListener net.Listener)
 	g.Go(func() error { return d.createLedger(work) })
 	g.Go(func() error { return d.guideVoter(work) })
 	g.Go(func() error { d.node.Run(work); return nil })
+	g.Go(func() error { d.watcher.Run(work); return nil })
+	g.Go(func() error { d.metrics.TimeRounds(work, d.ledger); return nil })
 	g.Go(func() error { return served(public.Serve(api.Listen(listener, d.kit.Credentials.ServerTLS()))) })
 	g.Go(func() error { return served(admin.Serve(adminListener)) })
 	d.log.Info("started", "url", d.config.URL, "admin", d.config.AdminListen)

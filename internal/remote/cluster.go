@@ -202,6 +202,21 @@ func (c *Cluster) Status(ctx context.Context) (status *api.Status, err error) {
 	return status, err
 }
 
+// Overview returns an operator's overview, from a node that is in touch with
+// the ledger if one of the first few is.
+func (c *Cluster) Overview(ctx context.Context) (overview *api.Overview, err error) {
+	doubtful := 0
+	err = c.Any(ctx, func(conn *api.Conn) error {
+		if overview, err = conn.Overview(ctx); err == nil && overview.Outlook == api.Unknown {
+			if doubtful++; doubtful < triesPerPause {
+				return refusal.New(refusal.Unavailable, "%s", overview.Why)
+			}
+		}
+		return err
+	})
+	return overview, err
+}
+
 // Round tells where round n's shards are. Round 0 is the latest published.
 func (c *Cluster) Round(ctx context.Context, n round.Number) (*api.RoundInfo, error) {
 	return c.roundInfo(ctx, func(conn *api.Conn) (*api.RoundInfo, error) { return conn.Round(ctx, n) })

@@ -18,7 +18,6 @@ func (s *Server) ping(c *call) error {
 	return nil
 }
 
-func (s *Server) status(c *call) error { return c.sendJSON(s.Node.Status(c.Context())) }
 func (s *Server) latest(c *call) error { return c.sendJSON(s.Node.Latest(c.Context())) }
 func (s *Server) round(c *call) error  { return c.sendJSON(s.Node.Round(c.Context(), c.round)) }
 func (s *Server) health(c *call) error { return c.sendJSON(s.Health(), nil) }

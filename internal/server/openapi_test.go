@@ -106,9 +106,10 @@ func TestTrafficMatchesOpenAPI(t *testing.T) {
 	must(operator.Await(ctx, 1, clustertest.Patience))
 	must(0, operator.Audit(ctx, must(operator.Await(ctx, 0, 0))))
 	must(operator.Status(ctx))
+	must(operator.Overview(ctx))
 	must(0, operator.OpenRound(ctx, 2))
 	must(0, operator.Abandon(ctx, 2, "a test"))
-	for _, id := range strings.Fields("status latest round manifest aggregate begin putPiece ackAgain commit sum open abandon") {
+	for _, id := range strings.Fields("status overview latest round manifest aggregate begin putPiece ackAgain commit sum open abandon") {
 		if _, ok := seen.Load(id); !ok {
 			t.Errorf("%s was not exercised", id)
 		}

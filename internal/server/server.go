@@ -17,6 +17,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/aggregator"
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/metrics"
+	"github.com/sealedsum/sealedsum/internal/overview"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -34,7 +36,9 @@ type Config struct {
 	Node        *aggregator.Node
 	Credentials *identity.Credentials
 	// Health is the node's account of itself.
-	Health func() *api.Health
+	Health  func() *api.Health
+	Watcher *overview.Watcher
+	Metrics *metrics.Metrics
 	// BufferBytes bounds the memory of pieces in flight.
 	BufferBytes int
 	Log         *slog.Logger
@@ -78,11 +82,12 @@ var Routes = []Route{
 	{"GET /v1/rounds/{round}/manifest", members, (*Server).manifest},
 	{"GET /v1/rounds/{round}/shards/{shard}/aggregate", members, shard(api.Aggregate)},
 
-	{"POST /v1/rounds/{round}/begin", banks, (*Server).begin},
-	{"PUT /v1/rounds/{round}/pieces/{hash}", banks, (*Server).putPiece},
+	{"POST /v1/rounds/{round}/begin", banks, tracked((*Server).begin)},
+	{"PUT /v1/rounds/{round}/pieces/{hash}", banks, tracked((*Server).putPiece)},
 	{"POST /v1/rounds/{round}/shards/{shard}/acks/{hash}", banks, (*Server).ackAgain},
 	{"POST /v1/rounds/{round}/commit", banks, (*Server).commit},
 
+	{"GET /v1/overview", operators, (*Server).overview},
 	{"GET /v1/rounds/{round}/shards/{shard}/sum", operators, shard(api.Sum)},
 	{"POST /v1/rounds/{round}/open", operators, (*Server).open},
 	{"POST /v1/rounds/{round}/abandon", operators, (*Server).abandon},
@@ -91,6 +96,7 @@ var Routes = []Route{
 	{"GET /v1/peer/rounds/{round}/shards/{shard}/files/{hash}", nodes, (*Server).peerFile},
 	{"GET /v1/peer/rounds/{round}/manifest", nodes, (*Server).peerManifest},
 	{"GET /v1/peer/health", nodes, (*Server).health},
+	{"GET /v1/peer/activity", nodes, (*Server).activity},
 }
 
 // New returns the server of a node.
@@ -100,12 +106,7 @@ func New(c Config) *Server {
 		fromBanks: newBuffers(c.BufferBytes * 2 / 3), fromPeers: newBuffers(c.BufferBytes / 3),
 	}
 	for _, route := range Routes {
-		s.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) {
-			c := &call{w: w, Request: r}
-			if err := s.serve(route, c); err != nil {
-				s.refuse(c, err)
-			}
-		})
+		s.mux.HandleFunc(route.Pattern, s.counted(route))
 	}
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		s.refuse(&call{w: w, Request: r}, refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version"))
@@ -150,6 +151,7 @@ func (s *Server) refuse(c *call, err error) {
 			refused = *refusal.From(err)
 		}
 	}
+	s.Metrics.Refused(refused.Code)
 	s.Log.Debug("refused", "caller", c.caller.Name, "path", c.URL.Path, "code", refused.Code, "message", refused.Message)
 	if refused.Retry {
 		c.w.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(refused.RetryAfterS))))
