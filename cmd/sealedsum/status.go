@@ -13,14 +13,18 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var flags kitFlags
+	var watching bool
 	cmd := &cobra.Command{
-		Use:   "status --kit KIT",
+		Use:   "status --kit KIT [--watch]",
 		Short: "Show the open round, the latest published one and the nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cluster, err := flags.cluster()
 			if err != nil {
 				return err
+			}
+			if watching {
+				return watch(cmd, cluster)
 			}
 			status, err := cluster.Status(cmd.Context())
 			if err != nil {
@@ -30,21 +34,58 @@ func newStatusCommand() *cobra.Command {
 		},
 	}
 	flags.add(cmd, 10*time.Second)
+	cmd.Flags().BoolVar(&watching, "watch", false, "keep showing it; with an operator's kit, all that the status page has")
 	return cmd
 }
 
 func printStatus(w io.Writer, s *api.Status) {
 	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %d\n\n", s.Why, s.Receipts, s.Banks, s.Quorum, s.LatestPublished)
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tZONE\tLEDGER\tSTATE")
+	printNodes(w, s.Nodes, isSurveyed(s))
+}
+
+// isSurveyed is false of a bank's status. An operator's has the health of at
+// least the node that answered.
+func isSurveyed(s *api.Status) bool {
 	for _, n := range s.Nodes {
-		role, state := "?", "not answering"
 		if n.Health != nil {
-			if role, state = n.Health.LedgerRole, n.Health.Problem; state == "" {
-				state = "ok"
-			}
+			return true
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", n.Name, n.Zone, role, state)
 	}
-	table.Flush()
+	return false
+}
+
+func printNodes(w io.Writer, nodes []api.NodeStatus, surveyed bool) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	if !surveyed {
+		fmt.Fprintln(table, "NODE\tURL\tSTATE")
+		for _, n := range nodes {
+			fmt.Fprintf(table, "%s\t%s\t%s\n", n.Name, n.URL, map[bool]string{false: "up", true: "down"}[n.Down])
+		}
+		return
+	}
+	fmt.Fprintln(table, "NODE\tZONE\tLEDGER\tFREE\tSTATE")
+	for _, n := range nodes {
+		role, free := "?", "?"
+		if n.Health != nil {
+			role, free = n.Health.LedgerRole, fmt.Sprintf("%.1f GB", float64(n.Health.FreeBytes)/1e9)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", n.Name, n.Zone, role, free, nodeState(n))
+	}
+}
+
+const nodeOK = "ok"
+
+func nodeState(n api.NodeStatus) string {
+	switch {
+	case n.Health == nil && n.Down:
+		return "not answering; marked down"
+	case n.Health == nil:
+		return "not answering"
+	case n.Health.Problem != "":
+		return n.Health.Problem
+	case n.Draining:
+		return "draining"
+	}
+	return nodeOK
 }
