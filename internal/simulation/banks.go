@@ -135,7 +135,11 @@ func (u *upload) sendPieces() error {
 }
 
 func (u *upload) sendPiece(c client, shard int) ([]round.Ack, error) {
-	to, bank := u.w.machine(pick(c.dice, u.placement[shard][:]...)), round.Bank(u.name)
+	var replicas []*machine
+	for _, name := range u.placement[shard] {
+		replicas = append(replicas, u.w.machine(name))
+	}
+	to, bank := c.oneOf(replicas), round.Bank(u.name)
 	piece, release := lend(u.pieces[shard])
 	if c.chance(0.3) {
 		acks, err := ask(c, to, "ack again "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {

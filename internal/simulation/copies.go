@@ -120,7 +120,8 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content) {
 	left := maps.Clone(m.drive.visible)
 	maps.DeleteFunc(left, func(other string, c *content) bool { return other != name && m.drive.durable[other] != c })
 	for _, it := range old.items {
-		if o.isNeeded(it) && !left.holds(it.hash) {
+		// A bundle may rot between its write and the removal of what went into it.
+		if o.isNeeded(it) && !left.holds(it.hash) && !(it.kind == aManifest && m.drive.destroyed[it.hash]) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
 		}
 	}

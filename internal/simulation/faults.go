@@ -121,11 +121,12 @@ func (w *world) blackOut(_ *machine, d dice, length time.Duration) {
 // copy of something that no system could then get back.
 func (w *world) destroy(v *drive, left files) bool {
 	var gone []*item
-	for _, c := range v.durable {
-		gone = append(gone, c.items...)
+	for name, c := range v.durable {
+		if left[name] != c {
+			gone = append(gone, c.items...)
+		}
 	}
-	gone = slices.DeleteFunc(gone, func(it *item) bool { return left.holds(it.hash) })
-	if slices.ContainsFunc(gone, func(it *item) bool { return w.oracle.isIrreplaceable(v, it) }) {
+	if slices.ContainsFunc(gone, func(it *item) bool { return !left.holds(it.hash) && w.oracle.isIrreplaceable(v, it) }) {
 		w.note("fault withheld", "", "")
 		return false
 	}

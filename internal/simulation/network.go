@@ -162,7 +162,16 @@ type client struct {
 
 func (w *world) newClient(name string) client { return client{w, name, w.dice(name)} }
 
-func (c client) anyNode() *machine { return pick(c.dice, c.w.machines...) }
+func (c client) anyNode() *machine { return c.oneOf(c.w.machines) }
+
+// oneOf picks a node. Like the real client, it avoids one that has just hung.
+func (c client) oneOf(machines []*machine) *machine {
+	for {
+		if m := pick(c.dice, machines...); m != c.w.hung[c.name] || c.chance(0.1) {
+			return m
+		}
+	}
+}
 
 // rest waits before another attempt, and reports whether the world goes on.
 func (c client) rest() bool { return c.w.sleep(c.w.ctx, c.upTo(500*time.Millisecond)) }
@@ -172,6 +181,9 @@ func ask[T any](c client, to *machine, what string, h handler[T]) (T, error) {
 	ctx, cancel := context.WithTimeout(c.w.ctx, 2*callTimeout+c.upTo(callTimeout))
 	defer cancel()
 	value, err := call(ctx, c.w, theClients, to, c.name+what, h)
+	if ctx.Err() != nil {
+		c.w.hung[c.name] = to
+	}
 	c.w.note("request", c.name, fmt.Sprintf("%s at %s: %s", what, to.name, codeOf(err)))
 	return value, err
 }

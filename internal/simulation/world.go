@@ -55,7 +55,8 @@ type world struct {
 	// committed is told of each transaction before anything else happens.
 	committed func()
 	machines  []*machine
-	cuts      map[link]time.Time // until when each link loses everything
+	cuts      map[link]time.Time  // until when each link loses everything
+	hung      map[string]*machine // the last node that each client gave up waiting for
 	// stormy is true while new faults may begin, and healedAt is when the last
 	// of them is over.
 	stormy   bool
@@ -84,7 +85,7 @@ func Run(s Scenario, log io.Writer) Outcome {
 func newWorld(s Scenario, log io.Writer) *world {
 	w := &world{
 		Scenario: s, Outcome: Outcome{Counts: map[string]int{}}, log: log, began: time.Now(),
-		store: ledgertest.NewMemory(), cuts: map[link]time.Time{}, committed: func() {},
+		store: ledgertest.NewMemory(), cuts: map[link]time.Time{}, hung: map[string]*machine{}, committed: func() {},
 	}
 	w.ctx, w.end = context.WithCancel(context.Background())
 	return w
