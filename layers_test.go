@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"dealer", "client", "daemon"},
 	{"server"},
 	{"overview", "metrics", "statuspage"},
-	{"aggregator", "ledger/ledgertest"},
+	{"aggregator", "backup", "ledger/ledgertest"},
 	{"ledger", "remote"},
 	{"voter", "store", "api"},
 	{"round", "kit", "ckks"},

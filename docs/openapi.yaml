@@ -158,6 +158,80 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Done'}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/banks/{name}/cap:
+    put:
+      operationId: setCap
+      summary: Enrol a bank, change its cap or, with 0, suspend it, from the next round
+      x-roles: [operator]
+      parameters:
+        - $ref: '#/components/parameters/name'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Cap'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Done'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/revocations:
+    post:
+      operationId: revoke
+      summary: Bar a certificate, or all those of one holder, at once and for good
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Revocation'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Done'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/settings:
+    patch:
+      operationId: amend
+      summary: Change settings or rotate the key, from the next round
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Done'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/nodes/{name}/draining:
+    put:
+      operationId: drain
+      summary: Start or stop moving a node's shards and vote to others
+      x-roles: [operator]
+      parameters:
+        - $ref: '#/components/parameters/name'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Draining'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Done'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/nodes/{name}:
+    delete:
+      operationId: remove
+      summary: Remove a drained node for good, or learn why it is still needed
+      x-roles: [operator]
+      parameters:
+        - $ref: '#/components/parameters/name'
+      responses:
+        '200': {$ref: '#/components/responses/Done'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/ledger:
+    get:
+      operationId: snapshot
+      summary: The settings, roster, revocations and published rounds; linearizable
+      x-roles: [operator]
+      responses:
+        '200': {$ref: '#/components/responses/Snapshot'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/log:
+    get:
+      operationId: log
+      summary: What operators did, oldest first
+      x-roles: [operator]
+      responses:
+        '200': {$ref: '#/components/responses/Log'}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/peer/rounds/{round}/pieces/{hash}:
     put:
       operationId: copyPiece
@@ -211,8 +285,17 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Health'}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/holding:
+    get:
+      operationId: holding
+      summary: What a node holds whole, asked before another is removed
+      x-roles: [node]
+      responses:
+        '200': {$ref: '#/components/responses/Holding'}
+        default: {$ref: '#/components/responses/Refusal'}
 components:
   parameters:
+    name: {name: name, in: path, required: true, schema: {type: string, pattern: '^[a-z0-9-]{1,48}$'}}
     round: {name: round, in: path, required: true, schema: {type: integer, minimum: 0}}
     shard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
     hash: {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/Hash'}}
@@ -248,7 +331,16 @@ components:
       content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
     Done:
       description: The ledger has the change.
-      content: {application/json: {schema: {type: object}}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Outcome'}}}
+    Snapshot:
+      description: What a backup keeps of the ledger.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Snapshot'}}}
+    Log:
+      description: The operators' actions.
+      content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/Action'}}}}
+    Holding:
+      description: The shards and manifests that are durable on the node.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Holding'}}}
     Bytes:
       description: The file. Check it against its hash.
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
@@ -293,6 +385,72 @@ components:
       required: [reason]
       properties:
         reason: {type: string, minLength: 1, maxLength: 200}
+    Cap:
+      type: object
+      required: [cap]
+      properties:
+        cap: {type: integer, minimum: 0}
+    Draining:
+      type: object
+      required: [draining]
+      properties:
+        draining: {type: boolean}
+    Revocation:
+      type: object
+      description: Either a serial number, in hexadecimal, or a role and a name.
+      properties:
+        role: {type: string, enum: [bank, node, operator]}
+        name: {type: string}
+        serial: {type: string}
+    Settings:
+      type: object
+      properties:
+        key: {$ref: '#/components/schemas/Key'}
+        quorum: {type: integer}
+        deadline_ns: {type: integer}
+        cadence_ns: {type: integer}
+        manual: {type: boolean}
+        retain_rounds: {type: integer}
+        replace_after_ns: {type: integer}
+    Outcome:
+      type: object
+      required: [revision, next_round]
+      properties:
+        revision: {type: integer, description: A node whose health shows this revision knows of the change.}
+        next_round: {type: integer, description: The first round that had not opened.}
+        warning: {type: string, description: Set while a quorum is out of reach.}
+        waiting: {type: string, description: Why the node has not been removed yet.}
+    Action:
+      type: object
+      required: [sequence, time, operator, what]
+      properties:
+        sequence: {type: integer}
+        time: {type: string, format: date-time}
+        operator: {type: string}
+        what: {type: string}
+    Snapshot:
+      type: object
+      required: [head, members, revoked, rounds]
+      properties:
+        head:
+          type: object
+          required: [settings, nodes, newest, latest, latest_manifest]
+          properties:
+            settings: {$ref: '#/components/schemas/Settings'}
+            nodes: {type: array, items: {type: object}}
+            newest: {type: integer}
+            latest: {type: integer}
+            latest_manifest: {$ref: '#/components/schemas/Hash'}
+        members: {type: array, items: {type: object, required: [bank, cap]}}
+        revoked: {type: array, nullable: true, items: {$ref: '#/components/schemas/Revocation'}}
+        rounds: {type: array, items: {type: object, required: [number, key, results, manifest]}}
+    Holding:
+      type: object
+      required: [incarnation, shards, archived_among]
+      properties:
+        incarnation: {type: integer}
+        shards: {type: object, additionalProperties: {type: array, items: {type: integer}}}
+        archived_among: {type: array, nullable: true, items: {type: string}}
     Key:
       type: object
       required: [id, residue]

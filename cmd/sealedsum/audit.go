@@ -1,12 +1,17 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/backup"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
@@ -19,14 +24,22 @@ type auditResult struct {
 
 func newAuditCommand() *cobra.Command {
 	var flags kitFlags
-	var number uint64
+	var number, first, last uint64
+	var export string
 	cmd := &cobra.Command{
-		Use:   "audit --kit KIT --round R",
+		Use:   "audit --kit KIT (--round R | --export DIR [--from R] [--to R])",
 		Short: "Check a published sum against its receipts, without any key",
 		Long: "Check a published sum against its receipts' fingerprints, and redo its shrink.\n" +
-			"It needs an operator's kit, which holds no secret key.",
+			"It needs an operator's kit, which holds no secret key.\n\n" +
+			"With --export, check a range of rounds and their hash chain with no network, in a\n" +
+			"folder that 'export' or 'backup' wrote. The kit then says only whose signatures to trust.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("export") {
+				return auditExport(cmd, flags.dir, export, round.Number(cmp.Or(number, first)), round.Number(cmp.Or(number, last)))
+			} else if first+last > 0 {
+				return errors.New("--from and --to need --export; make one with 'sealedsum export'")
+			}
 			cluster, err := flags.cluster()
 			if err != nil {
 				return err
@@ -47,5 +60,37 @@ func newAuditCommand() *cobra.Command {
 	}
 	flags.add(cmd, client.DefaultPatience)
 	cmd.Flags().Uint64Var(&number, "round", client.Latest, "the round (default: the latest published)")
+	cmd.Flags().StringVar(&export, "export", "", "audit this `folder` instead of the cluster")
+	cmd.Flags().Uint64Var(&first, "from", 0, "the first round (default: the export's)")
+	cmd.Flags().Uint64Var(&last, "to", 0, "the last round (default: the export's)")
 	return cmd
+}
+
+func auditExport(cmd *cobra.Command, kitDir, dir string, first, last round.Number) error {
+	k, err := kit.Open(kitDir)
+	if err != nil {
+		return err
+	}
+	export, err := backup.Open(dir, k.Credentials)
+	if err != nil {
+		return err
+	}
+	var result struct {
+		OK bool `json:"ok"`
+		backup.Findings
+	}
+	if result.Findings, err = export.Audit(first, last); err == nil && result.Manifests == 0 {
+		err = refusal.New(refusal.NotPublished, "%s has no published round in that range; choose another", dir)
+	}
+	if err != nil {
+		return failedResult{err, result}
+	}
+	result.OK = true
+	return printResult(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "ok: the %d manifests of rounds %d to %d form one chain, which ends in %s\n", result.Manifests, result.First, result.Last, result.LastManifest)
+		fmt.Fprintf(w, "%d of the rounds came with their ciphertext, and each is exactly the weighted sum of its receipts\n", result.Sums)
+		for _, gap := range result.Unpublished {
+			fmt.Fprintf(w, "rounds %d to %d are not in the chain; 'sealedsum log' says why\n", gap[0], gap[1])
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 func newDealCommand() *cobra.Command {
 	var out, add string
+	var refound bool
 	cmd := &cobra.Command{
 		Use:   "deal CLUSTER.toml --out DIR",
 		Short: "Turn a cluster file into a kit for every node, bank and operator",
@@ -27,11 +28,16 @@ func newDealCommand() *cobra.Command {
 			if add != "" {
 				return dealOne(cmd, spec, out, add)
 			}
+			if refound {
+				return dealFounders(cmd, spec, out)
+			}
 			return deal(cmd, spec, out)
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "folder for the kits")
-	cmd.Flags().StringVar(&add, "add", "", "deal only this new node or operator, under the authority already in --out")
+	cmd.Flags().StringVar(&add, "add", "", "deal only this new bank, node or operator, under the authority already in --out")
+	cmd.Flags().BoolVar(&refound, "refound", false, "deal only the nodes, under the authority already in --out, to restore a backup on")
+	cmd.MarkFlagsMutuallyExclusive("add", "refound")
 	require(cmd, "out")
 	return cmd
 }
@@ -43,6 +49,17 @@ func dealOne(cmd *cobra.Command, spec dealer.Spec, out, name string) error {
 	}
 	return printResult(cmd, map[string]string{"dir": dir}, func(w io.Writer) {
 		fmt.Fprintf(w, "Dealt %s. A new node joins when it is run; do not init it.\n", dir)
+		fmt.Fprintln(w, "A new bank has yet to get the secret key ('sealedsum key install') and be enrolled ('sealedsum bank enrol').")
+	})
+}
+
+func dealFounders(cmd *cobra.Command, spec dealer.Spec, out string) error {
+	if err := dealer.Refound(spec, out); err != nil {
+		return err
+	}
+	return printResult(cmd, map[string]any{"dir": dealer.NodeDir(out, ""), "nodes": len(spec.Nodes)}, func(w io.Writer) {
+		fmt.Fprintf(w, "Dealt %d kits in %s. On each node, run 'sealedsumd restore' once, then 'sealedsumd run'.\n", len(spec.Nodes), dealer.NodeDir(out, ""))
+		fmt.Fprintf(w, "If the addresses have changed, copy federation.json from %s into every other kit.\n", dealer.AuthorityDir(out))
 	})
 }
 

@@ -49,6 +49,14 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newCampaignCommand(),
 		newRoundCommand(),
+		newBankCommand(),
+		newRevokeCommand(),
+		newSettingsCommand(),
+		newKeyCommand(),
+		newNodeCommand(),
+		newLogCommand(),
+		newBackupCommand(),
+		newExportCommand(),
 	)
 	return root
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/daemon"
+	"github.com/sealedsum/sealedsum/internal/round"
 )
 
 // version is set by the build.
@@ -54,7 +55,7 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	run.Flags().StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
-	root.AddCommand(run, &cobra.Command{
+	root.AddCommand(run, newRestoreCommand(&kitDir), &cobra.Command{
 		Use: "init", Short: "Prepare a founding node of a new cluster, once", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return daemon.Init(kitDir) },
 	}, &cobra.Command{
@@ -64,4 +65,21 @@ func newRootCommand() *cobra.Command {
 		RunE: func(*cobra.Command, []string) error { return daemon.Override(kitDir) },
 	})
 	return root
+}
+
+func newRestoreCommand(kitDir *string) *cobra.Command {
+	var first uint64
+	cmd := &cobra.Command{
+		Use: "restore --first-round N BACKUP", Short: "Prepare a founding node of a cluster that carries on from a backup, once", Args: cobra.ExactArgs(1),
+		Long: "Prepare a founding node of a cluster that carries on from a backup. Run it in place of\n" +
+			"init, with the same backup and first round on every founder.\n\n" +
+			"A backup cannot know which rounds opened after it, and a round's number must never be\n" +
+			"used twice. Work out the highest from the banks' receipts or the cadence, and add plenty.",
+		RunE: func(_ *cobra.Command, args []string) error {
+			return daemon.Restore(*kitDir, args[0], round.Number(first))
+		},
+	}
+	cmd.Flags().Uint64Var(&first, "first-round", 0, "the next round: above any that the lost cluster ever opened")
+	cobra.CheckErr(cmd.MarkFlagRequired("first-round"))
+	return cmd
 }

@@ -115,7 +115,9 @@ func (n *Node) keepArchive(ctx context.Context) {
 			}
 		}
 		n.mu.Lock()
-		n.owed = owed
+		if n.owed, n.wholeAmid = owed, nil; owed == 0 {
+			n.wholeAmid = state.UsableNodes()
+		}
 		n.mu.Unlock()
 		pause := time.Minute
 		if owed > 0 {

@@ -92,6 +92,7 @@ type Node struct {
 	archived  map[round.Number]bool  // unretired rounds whose manifest is on this disk
 	doubted   map[string]bool        // files whose last write failed
 	owed      int                    // manifests that the archive should have and lacks
+	wholeAmid []round.NodeName       // the usable nodes when the archive last lacked none
 	opening   opening
 	miscount  error // why the closed round must not publish
 	diskError error // the last write's failure
@@ -266,8 +267,13 @@ func (n *Node) awaitHead(ctx context.Context, s *round.State, d time.Duration) {
 	}
 }
 
-// Authorize refuses a caller whom the ledger does not know.
+// Authorize refuses a caller whom the ledger has revoked or does not know.
 func (n *Node) Authorize(ctx context.Context, caller identity.Identity) error {
+	// A revocation is for good, so a view of any age is right to refuse.
+	state, _ := n.Ledger.State()
+	if err := state.CheckRevoked(string(caller.Role), caller.Name, caller.Serial); err != nil {
+		return err
+	}
 	if caller.Role != identity.Bank {
 		return nil
 	}

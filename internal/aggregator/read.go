@@ -15,8 +15,8 @@ func (n *Node) Latest(ctx context.Context) (*api.RoundInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	if state.Latest == 0 {
-		return nil, refusal.New(refusal.NotPublished, "no round is published yet; wait for the first")
+	if err := state.CheckLatest(); err != nil {
+		return nil, err
 	}
 	r, err := retained(state, state.Latest)
 	if err != nil {

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -107,9 +108,13 @@ func (n *Node) Describe(state *round.State, nodes []api.NodeStatus) *api.Status 
 			status.OpenRound = r.Number
 		}
 	}
-	status.Why = n.obstacle(state.Current(), nodes)
+	status.Why = cmp.Or(state.Shortfall(), n.obstacle(state.Current(), nodes))
 	if status.Blocked = status.Why != ""; !status.Blocked {
 		status.Why = n.why(state, status)
+	}
+	if state.Latest < state.RestoredAt {
+		status.LatestPublished = 0
+		status.Why += " The cluster was restored from a backup, and has no latest round until a new one publishes."
 	}
 	return status
 }

@@ -50,12 +50,20 @@ type Key struct {
 
 // GenerateKey draws a new secret for p.
 func GenerateKey(p plan.Plan) (*Key, error) {
+	secret := make([]byte, secretBytes)
+	rand.Read(secret)
+	return ImportKey(p, secret)
+}
+
+// ImportKey makes the key for p from the secret that a ceremony agreed on.
+func ImportKey(p plan.Plan, secret []byte) (*Key, error) {
+	if len(secret) != secretBytes {
+		return nil, fmt.Errorf("a secret has %d bytes, not %d: check the ceremony's output", secretBytes, len(secret))
+	}
 	planJSON, err := json.Marshal(p)
 	if err != nil {
 		return nil, fmt.Errorf("encoding the plan: %w", err)
 	}
-	secret := make([]byte, secretBytes)
-	rand.Read(secret)
 	return newKey(slices.Concat([]byte{keyVersion}, secret, planJSON))
 }
 

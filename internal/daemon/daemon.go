@@ -54,6 +54,7 @@ type daemon struct {
 	voter  *voter.Voter // nil with an existing etcd cluster
 	ledger *ledger.Ledger
 	node   *aggregator.Node
+	peers  *server.Peers
 
 	watcher *overview.Watcher
 	metrics *metrics.Metrics
@@ -117,16 +118,17 @@ func (d *daemon) makeNode() error {
 	if err != nil {
 		return err
 	}
-	c, peers := d.config, server.NewPeers(d.kit.Credentials, d.health)
+	c := d.config
+	d.peers = server.NewPeers(d.kit.Credentials, d.health)
 	d.node = aggregator.New(aggregator.Config{
 		Self: round.Node{
 			Name: round.NodeName(c.Name), Zone: c.Zone, URL: c.URL, PeerURL: c.PeerURL,
 			LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
 		},
-		AckKey: ackKey, Ledger: d.ledger, Disk: timedDisk{d.disk, d.metrics}, Peers: peers,
+		AckKey: ackKey, Ledger: d.ledger, Disk: timedDisk{d.disk, d.metrics}, Peers: d.peers,
 		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
 	})
-	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: peers.Activity}}
+	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
 	d.metrics.Watch(d.node, d.health, d.kit.Credentials)
 	return nil
 }
@@ -134,6 +136,7 @@ func (d *daemon) makeNode() error {
 func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
 	public := d.httpServer(server.New(server.Config{
 		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
+		Voters: d.voters, Peers: d.peers,
 		BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
 	}))
 	admin := d.httpServer(d.adminHandler())
@@ -145,6 +148,7 @@ func (d *daemon) run(stop context.Context, listener, adminListener net.Listener)
 	g.Go(func() error { return d.ledger.Run(work) })
 	g.Go(func() error { return d.createLedger(work) })
 	g.Go(func() error { return d.guideVoter(work) })
+	g.Go(func() error { return d.awaitRevocation(work) })
 	g.Go(func() error { d.node.Run(work); return nil })
 	g.Go(func() error { d.watcher.Run(work); return nil })
 	g.Go(func() error { d.metrics.TimeRounds(work, d.ledger); return nil })

@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,9 +32,26 @@ func Init(kitDir string) error {
 	if err != nil {
 		return fmt.Errorf("%w; a node that joins a running cluster needs no init", err)
 	}
-	if _, err := os.Stat(filepath.Join(config.DataDir, storeDir)); err == nil {
-		return fmt.Errorf("%s has been used before; init is only for a new cluster, so just run the node", config.DataDir)
+	if genesis.Members == nil {
+		return errors.New("this kit was dealt to carry on from a backup; run 'sealedsumd restore' instead")
 	}
+	if _, err := genesis.Head(); err != nil {
+		return err
+	}
+	if err := checkUnused(config); err != nil {
+		return err
+	}
+	return found(config, genesis)
+}
+
+func checkUnused(config kit.NodeConfig) error {
+	if _, err := os.Stat(filepath.Join(config.DataDir, storeDir)); err == nil {
+		return fmt.Errorf("%s has been used before; init and restore are only for a new cluster, so just run the node", config.DataDir)
+	}
+	return nil
+}
+
+func found(config kit.NodeConfig, genesis round.Genesis) error {
 	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
 		return err
 	}
@@ -62,9 +81,6 @@ func readGenesis(dir string) (g round.Genesis, err error) {
 	data, err := os.ReadFile(filepath.Join(dir, kit.GenesisFile))
 	if err == nil {
 		err = json.Unmarshal(data, &g)
-	}
-	if err == nil {
-		_, err = g.Head()
 	}
 	return g, err
 }
@@ -118,6 +134,9 @@ func (d *daemon) createLedger(ctx context.Context) error {
 	for due := time.After(turn); ctx.Err() == nil; {
 		state, changed := d.ledger.State()
 		if state.HeadRevision != 0 {
+			if err := checkFounded(genesis, state); err != nil {
+				return err
+			}
 			return os.Remove(filepath.Join(d.config.DataDir, kit.GenesisFile))
 		}
 		select {
@@ -133,7 +152,7 @@ func (d *daemon) createLedger(ctx context.Context) error {
 	return nil
 }
 
-// guideVoter tells the embedded ledger which nodes may vote.
+// guideVoter tells the embedded ledger which nodes may vote, and which are revoked.
 func (d *daemon) guideVoter(ctx context.Context) error {
 	for told := int64(0); d.voter != nil && ctx.Err() == nil; {
 		state, changed := d.ledger.State()
@@ -144,7 +163,38 @@ func (d *daemon) guideVoter(ctx context.Context) error {
 				nodes = append(nodes, voter.Node{Peer: peer, Down: n.Down, Draining: n.Draining})
 			}
 			d.voter.SetNodes(nodes)
+			d.voter.SetAdmission(func(cert *x509.Certificate) error {
+				id, err := identity.Of(cert)
+				return cmp.Or(err, state.CheckRevoked(string(id.Role), id.Name, id.Serial))
+			})
 			told = state.HeadRevision
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (d *daemon) voters() []string {
+	if d.voter == nil {
+		return nil
+	}
+	return d.voter.Status().Voters
+}
+
+// awaitRevocation ends the node if it hears that the others no longer listen to
+// it. Otherwise it would take them for dead.
+func (d *daemon) awaitRevocation(ctx context.Context) error {
+	for checked := int64(0); ctx.Err() == nil; {
+		state, changed := d.ledger.State()
+		if state.HeadRevision != checked {
+			self := d.kit.Credentials.Self()
+			if err := state.CheckRevoked(string(self.Role), self.Name, self.Serial); err != nil {
+				return fmt.Errorf("this node is no longer part of the cluster: %w", err)
+			}
+			checked = state.HeadRevision
 		}
 		select {
 		case <-changed:

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/model"
 	"github.com/sealedsum/sealedsum/internal/plan"
+	"github.com/sealedsum/sealedsum/internal/round"
 )
 
 // DefaultPort is a node's first port, unless the cluster file says otherwise.
@@ -22,10 +23,6 @@ const DefaultPort = 7400
 // PortsPerNode is how many ports in a row a node takes: its API, its admin
 // page, and the embedded ledger's client and peer ports.
 const PortsPerNode = 4
-
-// minQuorum is the least quorum that hides anything: of two banks, each can
-// subtract its own update and read the other's.
-const minQuorum = 3
 
 // clusterFile is the TOML form of a Spec. docs/operations.md lists its settings.
 type clusterFile struct {
@@ -157,8 +154,8 @@ func (c *clusterFile) federation() Federation {
 	if t.Deadline == "" {
 		c.refuse(`federation.deadline is missing: say how long a round takes uploads, such as "150s"`)
 	}
-	if f.Quorum < minQuorum {
-		c.refuse("a quorum of %d lets a bank work out another's update: set federation.quorum to at least %d", f.Quorum, minQuorum)
+	if f.Quorum < round.MinQuorum {
+		c.refuse("a quorum of %d lets a bank work out another's update: set federation.quorum to at least %d", f.Quorum, round.MinQuorum)
 	}
 	if f.Cadence > 0 && f.Cadence < f.Deadline {
 		c.refuse("rounds cannot open every %v if each takes %v: raise federation.cadence or lower federation.deadline", f.Cadence, f.Deadline)

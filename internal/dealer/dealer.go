@@ -95,14 +95,7 @@ func write(spec Spec, key *ckks.Key, genesisJSON []byte, out string) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	seeds := spec.seeds()
 	for _, node := range spec.Nodes {
-		node.Config.Ledger.Seeds = seeds
-		dir := NodeDir(out, node.Config.Name)
-		group.Go(func() error {
-			if err := d.NodeKit(dir, node); err != nil {
-				return err
-			}
-			return os.WriteFile(filepath.Join(dir, kit.GenesisFile), genesisJSON, 0o644)
-		})
+		group.Go(func() error { return d.founderKit(out, node, seeds, genesisJSON) })
 	}
 	for _, operator := range spec.operators() {
 		group.Go(func() error { return d.OperatorKit(OperatorDir(out, operator.Name), operator) })
@@ -113,8 +106,9 @@ func write(spec Spec, key *ckks.Key, genesisJSON []byte, out string) error {
 	return group.Wait()
 }
 
-// Add deals the kit of one node or operator that spec has gained since it was
-// dealt into out, and returns its folder. Only the authority need still be there.
+// Add deals the kit of one bank, node or operator that spec has gained since it
+// was dealt into out, and returns its folder. Only the authority need still be
+// there, and it has no secret key to put in a bank's kit.
 func Add(spec Spec, out, name string) (string, error) {
 	if err := spec.check(); err != nil {
 		return "", err
@@ -137,7 +131,12 @@ func Add(spec Spec, out, name string) (string, error) {
 			return OperatorDir(out, name), d.OperatorKit(OperatorDir(out, name), operator)
 		}
 	}
-	return "", fmt.Errorf("no node or operator is called %q: add it to the cluster file first", name)
+	for _, bank := range spec.Banks {
+		if bank.Name == name {
+			return BankDir(out, name), d.BankKit(BankDir(out, name), bank)
+		}
+	}
+	return "", fmt.Errorf("no bank, node or operator is called %q: add it to the cluster file first", name)
 }
 
 // Dealer writes further kits for a federation that exists.

@@ -156,14 +156,19 @@ func (s Spec) genesis(key *ckks.Key) round.Genesis {
 	for _, bank := range s.Banks {
 		g.Members = append(g.Members, round.Member{Bank: round.Bank(bank.Name), Cap: bank.Cap})
 	}
+	g.Nodes = s.founders()
+	return g
+}
+
+func (s Spec) founders() (nodes []round.Node) {
 	for _, node := range s.Nodes {
 		c := node.Config
-		g.Nodes = append(g.Nodes, round.Node{
+		nodes = append(nodes, round.Node{
 			Name: round.NodeName(c.Name), Zone: c.Zone, URL: c.URL, PeerURL: c.PeerURL,
 			LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
 		})
 	}
-	return g
+	return nodes
 }
 
 func (s Spec) public() kit.Federation {

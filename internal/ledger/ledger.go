@@ -32,7 +32,7 @@ const (
 	retryPause    = 50 * time.Millisecond
 	readTimeout   = 10 * time.Second
 	listTimeout   = 2 * time.Minute
-	membersPerTxn = 100
+	recordsPerTxn = 100
 )
 
 var (
@@ -166,8 +166,19 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 		return err
 	}
 	var changes []*round.Change
-	for members := range slices.Chunk(g.Members, membersPerTxn) {
+	for members := range slices.Chunk(g.Members, recordsPerTxn) {
 		changes = append(changes, &round.Change{Members: members})
+	}
+	if past := g.Past; past != nil {
+		for revoked := range slices.Chunk(past.Revoked, recordsPerTxn) {
+			changes = append(changes, &round.Change{Revoked: revoked})
+		}
+		for rounds := range slices.Chunk(past.Rounds, 1) {
+			changes = append(changes, &round.Change{Rounds: rounds})
+		}
+		if err := l.restoreLog(ctx, past.Log); err != nil {
+			return err
+		}
 	}
 	for _, change := range append(changes, &round.Change{Head: head}) {
 		guards, ops, err := transaction(&round.State{}, change)
@@ -175,6 +186,24 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 			return err
 		}
 		if done, err := l.kv.Txn(ctx, guards, ops); err != nil || !done {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreLog writes a restored cluster's log, unless the ledger has a genesis.
+func (l *Ledger) restoreLog(ctx context.Context, log []round.Action) error {
+	for actions := range slices.Chunk(log[max(len(log)-KeptActions, 0):], recordsPerTxn) {
+		var ops []Op
+		for _, a := range actions {
+			value, err := json.Marshal(a)
+			if err != nil {
+				return err
+			}
+			ops = append(ops, Op{actionKey(a.Sequence), value})
+		}
+		if done, err := l.kv.Txn(ctx, []Guard{{headKey, 0}}, ops); err != nil || !done {
 			return err
 		}
 	}

@@ -25,11 +25,12 @@ const (
 	KeptActions = 100_000
 )
 
-func memberKey(bank round.Bank) string    { return statePrefix + "member/" + string(bank) }
-func roundKey(n round.Number) string      { return fmt.Sprintf("%sround/%020d", statePrefix, n) }
-func receiptPrefix(n round.Number) string { return fmt.Sprintf("%sreceipt/%020d/", statePrefix, n) }
-func reportPrefix(n round.Number) string  { return fmt.Sprintf("%sreport/%020d/", statePrefix, n) }
-func actionKey(sequence uint64) string    { return fmt.Sprintf("%s%020d", actionPrefix, sequence) }
+func memberKey(bank round.Bank) string     { return statePrefix + "member/" + string(bank) }
+func revokedKey(r round.Revocation) string { return statePrefix + "revoked/" + r.String() }
+func roundKey(n round.Number) string       { return fmt.Sprintf("%sround/%020d", statePrefix, n) }
+func receiptPrefix(n round.Number) string  { return fmt.Sprintf("%sreceipt/%020d/", statePrefix, n) }
+func reportPrefix(n round.Number) string   { return fmt.Sprintf("%sreport/%020d/", statePrefix, n) }
+func actionKey(sequence uint64) string     { return fmt.Sprintf("%s%020d", actionPrefix, sequence) }
 
 // transaction turns a change made against s into guards and operations. Each
 // one changes a key that it is guarded by, so none can take effect twice.
@@ -49,6 +50,9 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 	}
 	for _, m := range c.Members {
 		put(memberKey(m.Bank), m)
+	}
+	for _, r := range c.Revoked {
+		put(revokedKey(r), r)
 	}
 	if r := c.Receipt; r != nil {
 		key := receiptPrefix(r.Round) + string(r.Bank)
@@ -78,6 +82,7 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 type builder struct {
 	*round.State
 	ownsMembers bool
+	ownsRevoked bool
 	ownsReports map[round.Number]bool
 }
 
@@ -108,6 +113,8 @@ func (b *builder) apply(e Entry) error {
 		return json.Unmarshal(e.Value, &b.Head)
 	case "member":
 		return b.applyMember(e)
+	case "revoked":
+		return b.applyRevocation(e)
 	case "round":
 		return b.applyRound(n, e)
 	case "receipt":
@@ -125,6 +132,16 @@ func (b *builder) applyMember(e Entry) error {
 	var m round.Member
 	err := json.Unmarshal(e.Value, &m)
 	b.Members[m.Bank] = m
+	return err
+}
+
+func (b *builder) applyRevocation(e Entry) error {
+	if !b.ownsRevoked {
+		b.Revoked, b.ownsRevoked = clone(b.Revoked), true
+	}
+	var r round.Revocation
+	err := json.Unmarshal(e.Value, &r)
+	b.Revoked[r] = true
 	return err
 }
 

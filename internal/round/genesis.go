@@ -22,6 +22,8 @@ type Genesis struct {
 	Settings Settings `json:"settings"`
 	Members  []Member `json:"members"`
 	Nodes    []Node   `json:"nodes"`
+	// Past is set only in a cluster that is restored from a backup.
+	Past *Past `json:"past,omitempty"`
 }
 
 // Head checks the genesis and returns the head that it starts with.
@@ -35,10 +37,17 @@ func (g Genesis) Head() (*Head, error) {
 	); err != nil {
 		return nil, err
 	}
-	h := &Head{Settings: g.Settings, Nodes: slices.Clone(g.Nodes)}
+	h := &Head{}
+	if g.Past != nil {
+		*h = g.Past.Head
+	}
+	h.Settings, h.Nodes = g.Settings, slices.Clone(g.Nodes)
 	h.Settings.RetainRounds = cmp.Or(h.Settings.RetainRounds, DefaultRetainRounds)
 	h.Settings.ReplaceAfter = cmp.Or(h.Settings.ReplaceAfter, DefaultReplaceAfter)
 	slices.SortFunc(h.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	if g.Past != nil {
+		return h, h.Settings.checkCaps(g.Members) // revocations may have left too few banks for the quorum
+	}
 	return h, h.Settings.Check(g.Members)
 }
 
@@ -57,16 +66,8 @@ func checkNames[T any](list []T, nameOf func(T) string) error {
 // Check refuses settings under which a round with this roster could overflow
 // the modulus or could never reach its quorum.
 func (s Settings) Check(roster []Member) error {
-	params, err := residue.New(s.Key.Residue)
-	if err != nil {
-		return err
-	}
-	var total, carry uint64
 	banks := 0
 	for _, m := range roster {
-		if total, carry = bits.Add64(total, m.Cap, 0); carry != 0 || total > params.MaxWeight() {
-			return fmt.Errorf("the banks' caps add up to more than %d, which could overflow this key's modulus; lower the caps or rotate to a key planned for more", params.MaxWeight())
-		}
 		if m.Cap > 0 {
 			banks++
 		}
@@ -78,6 +79,20 @@ func (s Settings) Check(roster []Member) error {
 		return errors.New("the deadline and the time to replace a node must be positive, and the cadence not negative")
 	case s.RetainRounds < 1:
 		return errors.New("at least one published round must be retained")
+	}
+	return s.checkCaps(roster)
+}
+
+func (s Settings) checkCaps(roster []Member) error {
+	params, err := residue.New(s.Key.Residue)
+	if err != nil {
+		return err
+	}
+	var total, carry uint64
+	for _, m := range roster {
+		if total, carry = bits.Add64(total, m.Cap, 0); carry != 0 || total > params.MaxWeight() {
+			return fmt.Errorf("the banks' caps add up to more than %d, which could overflow this key's modulus; lower the caps or rotate to a key planned for more", params.MaxWeight())
+		}
 	}
 	return nil
 }

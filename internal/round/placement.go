@@ -41,7 +41,11 @@ func (rs ReplicaSet) Has(node NodeName) bool { return slices.Contains(rs[:], nod
 func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
 	ring := ringOf(nodes)
 	perNode := (ciphertexts*ciphertextBytes-1)/(len(ring)*targetPieceBytes) + 1
-	placement := make([]ReplicaSet, min(len(ring)*perNode, ciphertexts, MaxShards))
+	return placeOn(ring, min(len(ring)*perNode, ciphertexts, MaxShards))
+}
+
+func placeOn(ring []Node, shards int) []ReplicaSet {
+	placement := make([]ReplicaSet, shards)
 	for shard := range placement {
 		// With fewer shards than nodes, the shards spread out over the ring.
 		start := shard * max(len(ring), len(placement)) / len(placement)

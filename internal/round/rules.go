@@ -50,12 +50,13 @@ func (s *State) Next(clock Clock) (*Change, error) {
 }
 
 func (s *State) isOpeningDue(clock Clock) bool {
-	return !s.Settings.Manual && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence)
+	return !s.Settings.Manual && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
+		s.banksIn(s.Newest+1) >= s.Settings.Quorum
 }
 
 func (s *State) isCloseDue(r *Round, clock Clock) bool {
 	in := s.Receipts[r.Number].Len()
-	return in >= r.Quorum && (in >= r.Banks || clock.SinceOpening >= r.Deadline)
+	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline)
 }
 
 // open adds the opening of the next round to c.
@@ -71,11 +72,7 @@ func (s *State) open(c *Change, now time.Time) error {
 		Placement: Place(c.Head.Nodes, params.Ciphertexts(), params.UploadBytes()),
 		Previous:  c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
-	for _, m := range s.Members {
-		if m.CapIn(r.Number) > 0 {
-			r.Banks++
-		}
-	}
+	r.Banks = s.banksIn(r.Number)
 	c.Rounds = append(c.Rounds, r)
 	return nil
 }
@@ -223,6 +220,9 @@ func (s *State) Report(report Report) *Change {
 // Join starts a new incarnation of a node, which voids its earlier acks and
 // reports. The node's ack key tells a repeated attempt from a new start.
 func (s *State) Join(node Node) *Change {
+	if s.Revoked[Revocation{Role: nodeRole, Name: string(node.Name)}] {
+		return nil
+	}
 	c := s.edit()
 	i, known := s.findNode(node.Name)
 	if !known {
@@ -286,6 +286,8 @@ func (s *State) OpenRound(o Order, n Number) (*Change, error) {
 		return nil, refusal.New(refusal.BadRequest, "the next round is %d, not %d", s.Newest+1, n)
 	case s.Current() != nil:
 		return nil, refusal.New(refusal.NotPublished, "round %d has not published; wait for it or abandon it", s.Newest)
+	case s.Shortfall() != "":
+		return nil, refusal.New(refusal.BadRequest, "%s", s.Shortfall())
 	}
 	c := s.act(o, "open round %d", n)
 	return c, s.open(c, o.Now)

@@ -18,6 +18,7 @@ type State struct {
 	// Rounds has every round that is not yet past retention.
 	Rounds  map[Number]*Round
 	Members map[Bank]Member
+	Revoked map[Revocation]bool
 	// Receipts and Reports cover the rounds that are not yet retired.
 	Receipts map[Number]Receipts
 	Reports  map[Number]map[NodeName]*Report
@@ -36,6 +37,10 @@ type Head struct {
 	LatestManifest Hash   `json:"latest_manifest"`
 	// Gaps are the rounds up to Newest that will never have a manifest.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// FormerKeys have been rotated out, and are never used again.
+	FormerKeys []KeyID `json:"former_keys,omitempty"`
+	// RestoredAt is the first round after the last restore from a backup.
+	RestoredAt Number `json:"restored_at,omitempty"`
 	// Actions counts the operators' actions.
 	Actions uint64 `json:"actions"`
 }
@@ -136,6 +141,8 @@ type Round struct {
 	Placement []ReplicaSet `json:"placement"`
 	// Former lists the nodes that have been replaced. They keep what they had.
 	Former []NodeName `json:"former,omitempty"`
+	// Barred lists those of Banks that have been revoked since the opening.
+	Barred []Bank `json:"barred,omitempty"`
 	// Previous and PreviousManifest chain this round to the last one published.
 	Previous         Number `json:"previous"`
 	PreviousManifest Hash   `json:"previous_manifest"`
@@ -208,6 +215,7 @@ type Change struct {
 	Head    *Head
 	Rounds  []*Round
 	Members []Member
+	Revoked []Revocation
 	Receipt *Receipt
 	Report  *Report
 	Action  *Action

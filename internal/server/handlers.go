@@ -11,8 +11,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
-const maxReasonBytes = 200
-
 func (s *Server) ping(c *call) error {
 	c.w.WriteHeader(http.StatusNoContent)
 	return nil
@@ -52,6 +50,9 @@ func (s *Server) signReceipt(n round.Number, entry round.Entry) (*api.Receipt, e
 func (s *Server) manifest(c *call) error {
 	waitMs, _ := strconv.ParseUint(c.URL.Query().Get("wait_ms"), 10, 32)
 	m, err := s.Node.Manifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait))
+	if err == nil {
+		err = s.Node.Authorize(c.Context(), c.caller) // it may have been revoked while it waited
+	}
 	if err != nil {
 		return err
 	}
@@ -68,29 +69,12 @@ func shard(part api.Part) func(*Server, *call) error {
 	return func(s *Server, c *call) error { return c.sendBytes(s.Node.Shard(c.Context(), c.round, c.shard, part)) }
 }
 
-func (s *Server) peerFile(c *call) error     { return c.sendBytes(s.Node.File(c.round, c.shard, c.hash)) }
+// peerFile waits for the node to know the ledger, and so who has been revoked.
+func (s *Server) peerFile(c *call) error {
+	if !s.Node.Joined() {
+		return refusal.New(refusal.Unavailable, "this node is starting; try another")
+	}
+	return c.sendBytes(s.Node.File(c.round, c.shard, c.hash))
+}
+
 func (s *Server) peerManifest(c *call) error { return c.sendBytes(s.Node.ArchivedManifest(c.round)) }
-
-// order commits an operator's rule.
-func (s *Server) order(c *call, rule func(*round.State, round.Order) (*round.Change, error)) error {
-	o := round.Order{Operator: c.caller.Name, Now: time.Now().UTC()}
-	_, err := s.Node.Update(c.Context(), func(state *round.State) (*round.Change, error) { return rule(state, o) })
-	return c.sendJSON(struct{}{}, err)
-}
-
-func (s *Server) open(c *call) error {
-	return s.order(c, func(state *round.State, o round.Order) (*round.Change, error) { return state.OpenRound(o, c.round) })
-}
-
-func (s *Server) abandon(c *call) error {
-	var a api.Abandon
-	if err := c.readJSON(&a); err != nil {
-		return err
-	}
-	if a.Reason == "" || len(a.Reason) > maxReasonBytes {
-		return refusal.New(refusal.BadRequest, "give a reason of 1 to %d bytes", maxReasonBytes)
-	}
-	return s.order(c, func(state *round.State, o round.Order) (*round.Change, error) {
-		return state.Abandon(o, c.round, a.Reason)
-	})
-}

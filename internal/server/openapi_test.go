@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -19,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/round"
 	"github.com/sealedsum/sealedsum/internal/server"
 )
 
@@ -109,7 +111,17 @@ func TestTrafficMatchesOpenAPI(t *testing.T) {
 	must(operator.Overview(ctx))
 	must(0, operator.OpenRound(ctx, 2))
 	must(0, operator.Abandon(ctx, 2, "a test"))
-	for _, id := range strings.Fields("status overview latest round manifest aggregate begin putPiece ackAgain commit sum open abandon") {
+	must(operator.SetCap(ctx, "bank-0001", 5))
+	must(operator.Amend(ctx, round.Amendment{Cadence: new(time.Second)}))
+	must(operator.Revoke(ctx, round.Revocation{Serial: "1f"}))
+	must(operator.SetDraining(ctx, "node-1", false))
+	if _, err := operator.Remove(ctx, "node-1"); !refusal.Is(err, refusal.BadRequest) {
+		t.Errorf("removing a node that is not drained: %v", err)
+	}
+	must(operator.Snapshot(ctx))
+	must(operator.Log(ctx))
+	const ids = "status overview latest round manifest aggregate begin putPiece ackAgain commit sum open abandon setCap amend revoke drain remove snapshot log"
+	for _, id := range strings.Fields(ids) {
 		if _, ok := seen.Load(id); !ok {
 			t.Errorf("%s was not exercised", id)
 		}

@@ -39,6 +39,9 @@ type Config struct {
 	Health  func() *api.Health
 	Watcher *overview.Watcher
 	Metrics *metrics.Metrics
+	// Voters names the nodes that have a vote in the embedded ledger.
+	Voters func() []string
+	Peers  *Peers
 	// BufferBytes bounds the memory of pieces in flight.
 	BufferBytes int
 	Log         *slog.Logger
@@ -91,12 +94,20 @@ var Routes = []Route{
 	{"GET /v1/rounds/{round}/shards/{shard}/sum", operators, shard(api.Sum)},
 	{"POST /v1/rounds/{round}/open", operators, (*Server).open},
 	{"POST /v1/rounds/{round}/abandon", operators, (*Server).abandon},
+	{"PUT /v1/banks/{name}/cap", operators, (*Server).setCap},
+	{"POST /v1/revocations", operators, (*Server).revoke},
+	{"PATCH /v1/settings", operators, (*Server).amend},
+	{"PUT /v1/nodes/{name}/draining", operators, (*Server).drain},
+	{"DELETE /v1/nodes/{name}", operators, (*Server).remove},
+	{"GET /v1/ledger", operators, (*Server).snapshot},
+	{"GET /v1/log", operators, (*Server).actions},
 
 	{"PUT /v1/peer/rounds/{round}/pieces/{hash}", nodes, (*Server).copyPiece},
 	{"GET /v1/peer/rounds/{round}/shards/{shard}/files/{hash}", nodes, (*Server).peerFile},
 	{"GET /v1/peer/rounds/{round}/manifest", nodes, (*Server).peerManifest},
 	{"GET /v1/peer/health", nodes, (*Server).health},
 	{"GET /v1/peer/activity", nodes, (*Server).activity},
+	{"GET /v1/peer/holding", nodes, (*Server).holding},
 }
 
 // New returns the server of a node.
@@ -187,6 +198,9 @@ func (c *call) parsePath() error {
 		if c.shard = int(n); err != nil {
 			return err
 		}
+	}
+	if name := c.PathValue("name"); name != "" {
+		return identity.CheckName(name)
 	}
 	if text := c.PathValue("hash"); text != "" {
 		return c.hash.UnmarshalText([]byte(text))

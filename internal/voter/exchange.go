@@ -60,7 +60,7 @@ func (v *Voter) servePeers() error {
 		ErrorLog: slog.NewLogLogger(v.log.Handler(), slog.LevelDebug),
 	}
 	go func() {
-		if err := v.server.Serve(tls.NewListener(listener, config)); !errors.Is(err, http.ErrServerClosed) {
+		if err := v.server.Serve(tls.NewListener(v.guests.guard(listener, config))); !errors.Is(err, http.ErrServerClosed) {
 			v.fail(fmt.Errorf("serving ledger peers: %w", err))
 		}
 	}()

@@ -141,11 +141,11 @@ func (v *Voter) serveClients(ctx context.Context, m *member) {
 		v.fail(fmt.Errorf("reading the node's certificate: %w", err))
 		return
 	}
+	listener, tlsConfig := v.guests.guard(v.door.open(), tlsConfig)
 	server := v3rpc.Server(m.srv, tlsConfig, nil, grpc.WaitForHandlers(true), grpc.ConnectionTimeout(stallTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveTime / 2, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveTime, Timeout: keepaliveTime}))
 	defer server.Stop()
-	listener := v.door.open()
 	go func() { _ = server.Serve(listener) }() // it fails only when stopped
 	m.dbBytes.Store(m.srv.Backend().Size())
 	m.serving.Store(true)

@@ -89,6 +89,7 @@ type Voter struct {
 	asker  *http.Client
 	server *http.Server
 	door   *door
+	guests guests
 
 	stop      context.CancelFunc
 	done      chan struct{} // closed when the background work has ended

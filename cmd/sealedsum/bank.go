@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+func newBankCommand() *cobra.Command {
+	return newGroup("bank", "An operator's changes to the roster, each from the next round on",
+		newBankEnrolCommand(), newBankSuspendCommand(), newBankListCommand())
+}
+
+func newBankEnrolCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "enrol --kit KIT --cap CAP NAME", Aliases: []string{"enroll", "cap"}, Args: cobra.ExactArgs(1),
+		Short: "Enrol a bank, change its cap, or end its suspension",
+	}
+	limit := cmd.Flags().Uint64("cap", 0, "the highest weight that the bank may declare")
+	require(cmd, "cap")
+	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+		if *limit == 0 {
+			return errors.New("--cap must be at least 1; to keep a bank out, use 'sealedsum bank suspend'")
+		}
+		outcome, err := c.SetCap(ctx, round.Bank(args[0]), *limit)
+		if err != nil {
+			return err
+		}
+		return printOutcome(cmd, outcome, fmt.Sprintf("%s takes part with a cap of %d", args[0], *limit))
+	})
+}
+
+func newBankSuspendCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "suspend --kit KIT NAME", Short: "Stop a bank from submitting; it can still fetch", Args: cobra.ExactArgs(1)}
+	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+		outcome, err := c.SetCap(ctx, round.Bank(args[0]), 0)
+		if err != nil {
+			return err
+		}
+		return printOutcome(cmd, outcome, args[0]+" is suspended")
+	})
+}
+
+type bankListing struct {
+	Bank  round.Bank `json:"bank"`
+	State string     `json:"state"`
+	Cap   uint64     `json:"cap"`
+}
+
+func newBankListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list --kit KIT", Short: "Show the roster of the next round", Args: cobra.NoArgs}
+	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		ledger, err := c.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		result := struct {
+			Banks     []bankListing `json:"banks"`
+			Caps      uint64        `json:"sum_of_caps"`
+			MaxWeight uint64        `json:"max_total_weight"`
+		}{MaxWeight: ledger.Head.Settings.Key.Residue.MaxWeight}
+		for _, m := range ledger.Members {
+			state := "suspended"
+			if m.Cap > 0 {
+				state = "active"
+			} else if slices.Contains(ledger.Revoked, round.Revocation{Role: string(identity.Bank), Name: string(m.Bank)}) {
+				state = "revoked"
+			}
+			result.Banks, result.Caps = append(result.Banks, bankListing{m.Bank, state, m.Cap}), result.Caps+m.Cap
+		}
+		return printResult(cmd, result, func(w io.Writer) {
+			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "BANK\tSTATE\tCAP")
+			for _, b := range result.Banks {
+				fmt.Fprintf(table, "%s\t%s\t%d\n", b.Bank, b.State, b.Cap)
+			}
+			table.Flush()
+			fmt.Fprintf(w, "\nThe caps add up to %d of the %d that the key takes.\n", result.Caps, result.MaxWeight)
+		})
+	})
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+func newRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke --kit KIT (--bank NAME | --operator NAME | --node NAME | --serial HEX)",
+		Short: "Refuse a certificate, or all those of one holder, at once and for good",
+		Long: "Refuse a certificate, or all those of one holder, at once and for good.\n\n" +
+			"Use --serial for a private key that has leaked: its holder can go on with a new\n" +
+			"certificate. A name that is revoked can never be used again.",
+		Args: cobra.NoArgs,
+	}
+	var r round.Revocation
+	kinds := []string{string(identity.Bank), string(identity.Operator), string(identity.Node), "serial"}
+	roles := kinds[:3]
+	for _, role := range roles {
+		cmd.Flags().StringVar(&r.Name, role, "", "every certificate of the "+role+" with this `name`")
+	}
+	cmd.Flags().StringVar(&r.Serial, "serial", "", "the certificate with this serial `number`, as 'cert show' prints it")
+	cmd.MarkFlagsOneRequired(kinds...)
+	cmd.MarkFlagsMutuallyExclusive(kinds...)
+	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait for every node to confirm")
+	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		for _, role := range roles {
+			if cmd.Flags().Changed(role) {
+				r.Role = role
+			}
+		}
+		outcome, err := c.Revoke(ctx, r)
+		if err != nil {
+			return err
+		}
+		warn(cmd, outcome)
+		unconfirmed, err := c.Spread(ctx, outcome.Revision, *wait)
+		if err != nil {
+			return err
+		}
+		return printRevocation(cmd, r, outcome, unconfirmed)
+	})
+}
+
+func printRevocation(cmd *cobra.Command, r round.Revocation, o *api.Outcome, unconfirmed []round.NodeName) error {
+	result := struct {
+		*api.Outcome
+		Unconfirmed []round.NodeName `json:"unconfirmed"`
+	}{o, unconfirmed}
+	return printResult(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Revoked %s.\n", r)
+		if len(unconfirmed) > 0 {
+			fmt.Fprintf(w, "Not confirmed by %v: a node that is cut off still serves what it holds, until it hears of this.\n", unconfirmed)
+		}
+		if r.Role == string(identity.Bank) {
+			fmt.Fprintln(w, "It still knows the secret key: see 'sealedsum key --help' to rotate it.")
+		}
+	})
+}

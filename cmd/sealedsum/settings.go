@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+func newSettingsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "settings --kit KIT [--quorum N] [--cadence D] ...", Args: cobra.NoArgs,
+		Short: "Show the rules of the next round, or change them",
+	}
+	flags := cmd.Flags()
+	quorum := flags.Int("quorum", 0, "banks needed to publish")
+	deadline := flags.Duration("deadline", 0, "from a round's opening to its planned close")
+	cadence := flags.Duration("cadence", 0, "from one opening to the next; 0 is as soon as the last publishes")
+	manual := flags.Bool("manual", false, "an operator opens each round; --manual=false ends that")
+	retain := flags.Int("retain-rounds", 0, "published aggregates to keep; lowering it deletes the others at once")
+	replaceAfter := flags.Duration("replace-after", 0, "how long a node may be silent before its shards move")
+	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		a := round.Amendment{
+			Quorum: given(cmd, "quorum", quorum), Deadline: given(cmd, "deadline", deadline), Cadence: given(cmd, "cadence", cadence),
+			Manual: given(cmd, "manual", manual), RetainRounds: given(cmd, "retain-rounds", retain), ReplaceAfter: given(cmd, "replace-after", replaceAfter),
+		}
+		if a == (round.Amendment{}) {
+			return showSettings(cmd, c)
+		}
+		outcome, err := c.Amend(ctx, a)
+		if err != nil {
+			return err
+		}
+		return printOutcome(cmd, outcome, "The new settings apply")
+	})
+}
+
+// given returns a flag's value, or nil if the flag was left out.
+func given[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if !cmd.Flags().Changed(flag) {
+		return nil
+	}
+	return value
+}
+
+func showSettings(cmd *cobra.Command, c *remote.Cluster) error {
+	ledger, err := c.Snapshot(cmd.Context())
+	if err != nil {
+		return err
+	}
+	s := ledger.Head.Settings
+	return printResult(cmd, s, func(w io.Writer) {
+		fmt.Fprintf(w, "key            %s\nquorum         %d\ndeadline       %s\ncadence        %s\n", s.Key.ID, s.Quorum, s.Deadline, s.Cadence)
+		fmt.Fprintf(w, "manual         %t\nretain-rounds  %d\nreplace-after  %s\n", s.Manual, s.RetainRounds, s.ReplaceAfter)
+	})
+}

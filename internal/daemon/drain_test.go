@@ -1,0 +1,156 @@
+package daemon_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/backup"
+	"github.com/sealedsum/sealedsum/internal/devcluster"
+	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+// must is for steps whose failure would leave nothing to test.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func operate(t *testing.T, c *devcluster.Cluster, args ...string) {
+	t.Helper()
+	program := filepath.Join(clustertest.Binaries(t), "sealedsum")
+	output, err := exec.CommandContext(clustertest.Context(t), program, append(args, "--kit", c.OperatorKit())...).CombinedOutput()
+	if t.Logf("%v:\n%s", args, output); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func destroy(c *devcluster.Cluster, name string) {
+	must(0, c.Kill(name))
+	must(0, os.RemoveAll(must(c.Node(name)).DataDir))
+}
+
+// Every founder is replaced while rounds go on, and its disk is destroyed the
+// moment that the drain returns, so whatever a drain left behind is lost.
+func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Federation.RetainRounds = 3
+	c := clustertest.Up(t, spec)
+	tr := startTraffic(t, c, len(spec.Caps))
+	for tr.rounds.Load() <= int64(spec.Federation.RetainRounds) {
+		tr.awaitRound()
+	}
+	operator := remote.New(must(kit.Open(c.OperatorKit())), nil)
+	if _, err := operator.SetDraining(clustertest.Context(t), "node-1", true); !refusal.Is(err, refusal.BadRequest) {
+		t.Fatalf("draining one of three nodes: %v", err)
+	}
+	for _, founder := range c.Nodes() {
+		must(0, c.Start(clustertest.Context(t), must(c.AddNode("")).Name))
+		operate(t, c, "node", "drain", founder.Name)
+		destroy(c, founder.Name)
+	}
+	operate(t, c, "node", "drain", "node-1") // it is safe to repeat
+	tr.awaitRound()
+
+	operator = remote.New(must(kit.Open(c.OperatorKit())), nil)
+	ctx, dir := clustertest.Context(t), t.TempDir()
+	index := must(backup.From(operator).Backup(ctx, dir))
+	if nodes := index.Ledger.Head.UsableNodes(); len(index.Ledger.Head.Nodes) != 3 || nodes[0] != "node-4" {
+		t.Errorf("the nodes are %v", index.Ledger.Head.Nodes)
+	}
+	if found := must(must(backup.Open(dir, operator.Credentials())).Audit(0, 0)); found.Manifests != int(index.Last) {
+		t.Errorf("of %d rounds: %+v", index.Last, found)
+	}
+}
+
+// With an open round and retained ones, a drain changes only the drained
+// node's places. When it returns, the successor has the files.
+func TestDrainMovesOnlyWhatItMust(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Nodes = 4
+	c := clustertest.Up(t, spec)
+	tr := startTraffic(t, c, len(spec.Caps))
+	tr.awaitRound()
+	tr.last.Store(true)
+	<-tr.ended
+	ctx, operator := clustertest.Context(t), remote.New(must(kit.Open(c.OperatorKit())), nil)
+	open := round.Number(tr.rounds.Load() + 1)
+	values := make([]float32, tr.banks[0].Layout().Parameters())
+	must(tr.banks[0].Submit(ctx, uint64(open), 1, values))
+	before := must(operator.Round(ctx, 1)).Placement
+	leaving := before[0][0]
+
+	operate(t, c, "node", "drain", string(leaving))
+	destroy(c, string(leaving))
+	after := must(operator.Round(ctx, 1)).Placement
+	for shard, replicas := range before {
+		for i, name := range replicas {
+			if moved := after[shard][i] != name; moved != (name == leaving) {
+				t.Errorf("shard %d went from %v to %v", shard, replicas, after[shard])
+			}
+		}
+	}
+	successor := must(c.Node(string(after[0][0])))
+	for _, dir := range []string{"1/results/0", fmt.Sprint(open, "/pieces/0")} {
+		if files, _ := os.ReadDir(filepath.Join(successor.DataDir, "store/rounds", dir)); len(files) == 0 {
+			t.Errorf("%s has nothing in %s", successor.Name, dir)
+		}
+	}
+}
+
+// A revoked node loses the connections that it has to the ledger, gets no new
+// ones, and can be replaced as if it had died.
+func TestRevokedNodeIsShutOutOfTheLedger(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Nodes = 4
+	c := clustertest.Up(t, spec)
+	tr := startTraffic(t, c, len(spec.Caps))
+	voter, thief := must(c.Node("node-1")), must(kit.Open(must(c.Node("node-2")).Dir)).Credentials
+	dial := func(address, protocol string) (*tls.Conn, error) {
+		config := thief.ClientTLS(voter.Name)
+		config.NextProtos = []string{protocol}
+		return tls.Dial("tcp", address, config)
+	}
+	// ask returns nil if the peer port answers.
+	ask := func(conn *tls.Conn) error {
+		conn.SetDeadline(time.Now().Add(clustertest.Patience))
+		io.WriteString(conn, "HEAD /version HTTP/1.1\r\nHost: node\r\n\r\n")
+		_, err := conn.Read(make([]byte, 4096))
+		return err
+	}
+	open := must(dial(voter.Ledger.ListenPeer, "http/1.1"))
+	defer open.Close()
+	must(0, ask(open))
+
+	operate(t, c, "revoke", "--node", "node-2")
+	for ctx := clustertest.Context(t); ask(open) == nil; time.Sleep(50 * time.Millisecond) {
+		must(0, ctx.Err())
+	}
+	for address, protocol := range map[string]string{voter.Ledger.ListenPeer: "http/1.1", voter.Ledger.ListenClient: "h2"} {
+		if conn, err := dial(address, protocol); err == nil {
+			if ask(conn) == nil {
+				t.Errorf("%s answers a revoked node", address)
+			}
+			conn.Close()
+		}
+	}
+	operate(t, c, "node", "drain", "node-2")
+	tr.awaitRound()
+	status := must(remote.New(must(kit.Open(c.OperatorKit())), nil).Status(clustertest.Context(t)))
+	if slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == "node-2" }) {
+		t.Errorf("node-2 is still listed: %+v", status.Nodes)
+	}
+}
