@@ -22,7 +22,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	out := cmd.Flags().String("out", "", "the folder")
 	require(cmd, "out")
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		index, err := backup.From(c).Backup(ctx, *out)
 		if err != nil {
 			return err
@@ -41,7 +41,7 @@ func newExportCommand() *cobra.Command {
 	first := cmd.Flags().Uint64("from", 1, "the first round")
 	last := cmd.Flags().Uint64("to", 0, "the last round (default: the highest published)")
 	require(cmd, "out")
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		index, err := backup.From(c).Export(ctx, *out, round.Number(*first), round.Number(*last))
 		if err != nil {
 			return err

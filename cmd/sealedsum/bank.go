@@ -27,7 +27,7 @@ func newBankEnrolCommand() *cobra.Command {
 	}
 	limit := cmd.Flags().Uint64("cap", 0, "the highest weight that the bank may declare")
 	require(cmd, "cap")
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		if *limit == 0 {
 			return errors.New("--cap must be at least 1; to keep a bank out, use 'sealedsum bank suspend'")
 		}
@@ -41,7 +41,7 @@ func newBankEnrolCommand() *cobra.Command {
 
 func newBankSuspendCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "suspend --kit KIT NAME", Short: "Stop a bank from submitting; it can still fetch", Args: cobra.ExactArgs(1)}
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.SetCap(ctx, round.Bank(args[0]), 0)
 		if err != nil {
 			return err
@@ -58,7 +58,7 @@ type bankListing struct {
 
 func newBankListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list --kit KIT", Short: "Show the roster of the next round", Args: cobra.NoArgs}
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		ledger, err := c.Snapshot(ctx)
 		if err != nil {
 			return err

@@ -139,7 +139,7 @@ func newKeyRotateCommand() *cobra.Command {
 		Short: "Have the rounds from the next one on use another key",
 		Long:  "Have the rounds from the next one on use another key, once the banks have installed it.\nFACTS.json is what 'sealedsum key show --json' printed.",
 	}
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		facts, err := readFacts(args[0])
 		if err != nil {
 			return err

@@ -7,12 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/dealer"
+	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
 func newNodeCommand() *cobra.Command {
-	return newGroup("node", "Take a node out of the cluster; a new one joins by being run", newNodeDrainCommand(), newNodeKeepCommand())
+	return newGroup("node", "Take a node out of the cluster; a new one joins by being run",
+		newNodeDrainCommand(), newNodeKeepCommand(), newNodeRefreshCommand())
 }
 
 func newNodeDrainCommand() *cobra.Command {
@@ -23,7 +26,7 @@ func newNodeDrainCommand() *cobra.Command {
 			"Rounds go on meanwhile, and the node may be dead already. If this is interrupted, the\n" +
 			"node stays draining: run it again, or run 'sealedsum node keep'.",
 	}
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.Drain(ctx, round.NodeName(args[0]), func(reason string) { cmd.PrintErrln("Waiting:", reason) })
 		if err != nil {
 			return err
@@ -36,11 +39,33 @@ func newNodeDrainCommand() *cobra.Command {
 
 func newNodeKeepCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "keep --kit KIT NAME", Short: "Call off a drain that has not finished", Args: cobra.ExactArgs(1)}
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.SetDraining(ctx, round.NodeName(args[0]), false)
 		if err != nil {
 			return err
 		}
 		return printOutcome(cmd, outcome, args[0]+" takes shards")
+	})
+}
+
+func newNodeRefreshCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "refresh --kit KIT", Args: cobra.NoArgs,
+		Short: "Write the cluster's present nodes into a bank's or an operator's kit",
+		Long:  "Write the cluster's present nodes into a bank's or an operator's kit. A kit finds the\ncluster only while one of the nodes that it names is there.",
+	}
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		var nodes []kit.Address
+		for _, n := range status.Nodes {
+			nodes = append(nodes, kit.Address{Name: string(n.Name), URL: n.URL})
+		}
+		if err := dealer.SetNodes(cmd.Flag("kit").Value.String(), nodes); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string][]kit.Address{"nodes": nodes}, func(w io.Writer) { fmt.Fprintf(w, "The kit names %d nodes.\n", len(nodes)) })
 	})
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
-// operatorCommand gives cmd the flags of a kit, and has it run on that kit's cluster.
-func operatorCommand(cmd *cobra.Command, run func(ctx context.Context, c *remote.Cluster, args []string) error) *cobra.Command {
+// clusterCommand gives cmd the flags of a kit, and has it run on that kit's cluster.
+func clusterCommand(cmd *cobra.Command, run func(ctx context.Context, c *remote.Cluster, args []string) error) *cobra.Command {
 	var flags kitFlags
 	flags.add(cmd, client.DefaultPatience)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -43,7 +43,7 @@ func warn(cmd *cobra.Command, o *api.Outcome) {
 
 func newLogCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "log --kit KIT", Short: "Show what operators have done, and who", Args: cobra.NoArgs}
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		log, err := c.Log(ctx)
 		if err != nil {
 			return err

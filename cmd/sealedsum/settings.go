@@ -23,7 +23,7 @@ func newSettingsCommand() *cobra.Command {
 	manual := flags.Bool("manual", false, "an operator opens each round; --manual=false ends that")
 	retain := flags.Int("retain-rounds", 0, "published aggregates to keep; lowering it deletes the others at once")
 	replaceAfter := flags.Duration("replace-after", 0, "how long a node may be silent before its shards move")
-	return operatorCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		a := round.Amendment{
 			Quorum: given(cmd, "quorum", quorum), Deadline: given(cmd, "deadline", deadline), Cadence: given(cmd, "cadence", cadence),
 			Manual: given(cmd, "manual", manual), RetainRounds: given(cmd, "retain-rounds", retain), ReplaceAfter: given(cmd, "replace-after", replaceAfter),

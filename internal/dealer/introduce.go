@@ -45,6 +45,16 @@ func introduceTo(dir string, node kit.NodeConfig) error {
 	return rewrite(filepath.Join(dir, kit.NodeFile), config.Encode)
 }
 
+// SetNodes replaces the addresses of the nodes in the kit in dir.
+func SetNodes(dir string, nodes []kit.Address) error {
+	federation, err := kit.ReadFederation(dir)
+	if err != nil {
+		return err
+	}
+	federation.Nodes = nodes
+	return rewrite(filepath.Join(dir, kit.FederationFile), federation.Encode)
+}
+
 // rewrite replaces a file in one step, since its holder may be reading it.
 func rewrite(path string, encode func() ([]byte, error)) error {
 	text, err := encode()

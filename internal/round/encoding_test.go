@@ -188,8 +188,12 @@ func FuzzGenesis(f *testing.F) {
 		if json.Unmarshal(data, &g) != nil {
 			return
 		}
-		if head, err := g.Head(); err == nil {
-			if _, err := (&round.State{Head: *head}).OpenRound(round.Order{}, 1); err != nil {
+		if head, err := g.Head(); err == nil && g.Past == nil {
+			members := map[round.Bank]round.Member{}
+			for i, m := range g.Members {
+				members[round.Bank(rune('0'+i))] = round.Member{Cap: m.Cap}
+			}
+			if _, err := (&round.State{Head: *head, Members: members}).OpenRound(round.Order{}, 1); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"os"
@@ -72,6 +73,8 @@ type federation struct {
 	starts int
 	keys   map[round.NodeName]ed25519.PrivateKey
 	claims map[round.Bank]*round.Claim
+
+	holdings map[round.NodeName]round.Holding
 }
 
 func newFederation(t testing.TB) *federation {
@@ -83,9 +86,11 @@ func newFederation(t testing.TB) *federation {
 	f := &federation{
 		State: &round.State{
 			Head: *head, Rounds: map[round.Number]*round.Round{}, Members: map[round.Bank]round.Member{},
+			Revoked:  map[round.Revocation]bool{},
 			Receipts: map[round.Number]round.Receipts{}, Reports: map[round.Number]map[round.NodeName]*round.Report{},
 		},
 		keys: map[round.NodeName]ed25519.PrivateKey{}, claims: map[round.Bank]*round.Claim{},
+		holdings: map[round.NodeName]round.Holding{},
 	}
 	f.apply(&round.Change{Members: g.Members}, nil)
 	for _, node := range g.Nodes {
@@ -130,9 +135,52 @@ func (f *federation) do(command string, args []string) string {
 	case "report": // NODE ROUND, and any of: manifest, miscounted, different
 		return f.apply(f.Report(f.report(node, round.Number(number(1)), args[2:])), nil)
 	default:
+		return f.administer(command, args)
+	}
+	return "ok"
+}
+
+func (f *federation) administer(command string, args []string) string {
+	var o round.Order
+	name, node := args[0], round.NodeName(args[0])
+	number := func(i int) uint64 { n, _ := strconv.ParseUint(args[i], 10, 64); return n }
+	switch command {
+	case "cap": // BANK CAP
+		return f.apply(f.SetCap(o, round.Bank(name), number(1)))
+	case "revoke": // NAME ROLE
+		return f.apply(f.Revoke(o, round.Revocation{Role: args[1], Name: name}))
+	case "quorum": // BANKS
+		return f.apply(f.Amend(o, round.Amendment{Quorum: new(int(number(0)))}))
+	case "rotate": // ID MAX_WEIGHT
+		key := testKey
+		key.ID[0], key.Residue.MaxWeight = byte(number(0)), number(1)
+		return f.apply(f.Amend(o, round.Amendment{Key: &key}))
+	case "shortfall":
+		advice, _, _ := strings.Cut(cmp.Or(f.Shortfall(), "none"), " with ")
+		return advice
+	case "drain", "keep": // NODE
+		return f.apply(f.Drain(o, node, command == "drain"))
+	case "holds": // NODE: it says that it has all that it should
+		f.holdings[node] = f.holding(node)
+	case "remove": // NODE, and then the voters
+		h := round.Handover{Holdings: f.holdings}
+		for _, voter := range args[1:] {
+			h.Voters = append(h.Voters, round.NodeName(voter))
+		}
+		return f.apply(f.Remove(o, node, h))
+	default:
 		return "no such command"
 	}
 	return "ok"
+}
+
+func (f *federation) holding(name round.NodeName) round.Holding {
+	node, _ := f.Node(name)
+	h := round.Holding{Incarnation: node.Incarnation, Shards: map[round.Number][]int{}, ArchivedAmong: f.UsableNodes()}
+	for n, r := range f.Rounds {
+		h.Shards[n] = r.ShardsOf(name)
+	}
+	return h
 }
 
 func (f *federation) restart(name round.NodeName) string {
@@ -207,9 +255,14 @@ func (f *federation) apply(c *round.Change, err error) string {
 	for _, m := range c.Members {
 		f.Members[m.Bank] = m
 	}
+	for _, r := range c.Revoked {
+		f.Revoked[r] = true
+	}
 	for _, r := range c.Rounds {
 		what := string(r.Phase)
-		if was := f.Rounds[r.Number]; was != nil && was.Phase == r.Phase {
+		if was := f.Rounds[r.Number]; was != nil && len(was.Barred) < len(r.Barred) {
+			what = fmt.Sprint("without ", r.Barred)
+		} else if was != nil && was.Phase == r.Phase {
 			what = "moved"
 		} else if r.Phase == round.Published {
 			what += fmt.Sprintf(" with weight %d after %d", r.TotalWeight, r.Previous)

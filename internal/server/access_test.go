@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ type caller struct {
 	identity.Identity
 	url       string
 	transport *http.Transport
-	redialled bool
+	redialled atomic.Bool
 }
 
 // newCaller issues a certificate. It trusts the cluster, whoever issued that.
@@ -86,7 +87,7 @@ func newCaller(t *testing.T, c *devcluster.Cluster, by *identity.Authority, s id
 func (c *caller) call(ctx context.Context, pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
 	path = strings.NewReplacer("{round}", "1", "{shard}", "0", "{hash}", round.Hash{}.String(), "{name}", "nobody").Replace(path)
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeStart: func() { c.redialled = true }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeStart: func() { c.redialled.Store(true) }})
 	resp, err := c.transport.RoundTrip(must(http.NewRequestWithContext(ctx, method, c.url+path, nil)))
 	if err != nil {
 		return noHandshake
@@ -139,8 +140,8 @@ func TestAccess(t *testing.T) {
 	revoke := func(holder *caller, r round.Revocation) {
 		holder.expect(ctx, t, "valid", admitted)
 		must(operator.Spread(ctx, must(operator.Revoke(ctx, r)).Revision, clustertest.Patience))
-		holder.redialled = false
-		if holder.expect(ctx, t, "revoked, on its old connection", forbidden); holder.redialled {
+		holder.redialled.Store(false)
+		if holder.expect(ctx, t, "revoked, on its old connection", forbidden); holder.redialled.Load() {
 			t.Logf("the connection of %s did not last until its revocation", holder.Identity)
 		}
 		holder.transport.CloseIdleConnections()

@@ -139,10 +139,14 @@ func (s *Server) serve(route Route, c *call) (err error) {
 		return refusal.New(refusal.Forbidden, "a %s may not call %s; use a kit of the right role", c.caller.Role, route.Pattern)
 	}
 	// A ping says only that the process runs, and must wait for nothing.
-	if route.Pattern != pingPattern {
-		if err := s.Node.Authorize(c.Context(), c.caller); err != nil {
-			return err
-		}
+	if route.Pattern == pingPattern {
+		state, _ := s.Node.Ledger.State()
+		err = c.checkRevoked(state)
+	} else {
+		err = s.Node.Authorize(c.Context(), c.caller)
+	}
+	if err != nil {
+		return err
 	}
 	if err := c.parsePath(); err != nil {
 		return refusal.New(refusal.BadRequest, "the path is malformed: %v", err)
