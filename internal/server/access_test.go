@@ -48,11 +48,13 @@ var access = map[string]string{
 	"PUT /v1/nodes/{name}/draining":                           "operator",
 	"DELETE /v1/nodes/{name}":                                 "operator",
 	"GET /v1/ledger":                                          "operator",
+	"GET /v1/overview":                                        "operator",
 	"GET /v1/log":                                             "operator",
 	"PUT /v1/peer/rounds/{round}/pieces/{hash}":               "node",
 	"GET /v1/peer/rounds/{round}/shards/{shard}/files/{hash}": "node",
 	"GET /v1/peer/rounds/{round}/manifest":                    "node",
 	"GET /v1/peer/health":                                     "node",
+	"GET /v1/peer/activity":                                   "node",
 	"GET /v1/peer/holding":                                    "node",
 }
 
