@@ -33,8 +33,11 @@ type file struct {
 	hash round.Hash
 }
 
+// PiecesFolder holds a round's pieces. It is never listed, and is removed as a whole.
+const PiecesFolder = "pieces"
+
 const (
-	pieces  = "pieces"
+	pieces  = PiecesFolder
 	results = "results"
 )
 

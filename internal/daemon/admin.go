@@ -39,13 +39,13 @@ func (d *daemon) manifest(ctx context.Context, n round.Number) (*round.Manifest,
 
 // timedDisk times the store's writes.
 type timedDisk struct {
-	*store.Store
+	*store.Packed
 	metrics *metrics.Metrics
 }
 
 func (d timedDisk) Put(name string, data []byte) error {
 	began := time.Now()
-	err := d.Store.Put(name, data)
+	err := d.Packed.Put(name, data)
 	d.metrics.Wrote(time.Since(began), err)
 	return err
 }

@@ -125,7 +125,7 @@ func (d *daemon) makeNode() error {
 			Name: round.NodeName(c.Name), Zone: c.Zone, URL: c.URL, PeerURL: c.PeerURL,
 			LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
 		},
-		AckKey: ackKey, Ledger: d.ledger, Disk: timedDisk{d.disk, d.metrics}, Peers: d.peers,
+		AckKey: ackKey, Ledger: d.ledger, Disk: timedDisk{d.disk.Pack(aggregator.PiecesFolder), d.metrics}, Peers: d.peers,
 		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
 	})
 	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}

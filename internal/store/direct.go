@@ -19,7 +19,7 @@ const (
 // the disk. Go aligns large allocations as direct transfers need.
 func transfer(f *os.File, data []byte, at func([]byte, int64) (int, error)) error {
 	done := 0
-	if len(data) >= minDirectBytes && reflect.ValueOf(data).Pointer()%blockBytes == 0 && setDirect(f, true) == nil {
+	if len(data) >= minDirectBytes && misalignment(data) == 0 && setDirect(f, true) == nil {
 		n, err := at(data[:len(data)/blockBytes*blockBytes], 0)
 		// EINVAL is a file system that wants larger blocks, and gets the plain way.
 		if err != nil && !errors.Is(err, syscall.EINVAL) {
@@ -33,3 +33,5 @@ func transfer(f *os.File, data []byte, at func([]byte, int64) (int, error)) erro
 	_, err := at(data[done:], int64(done))
 	return err
 }
+
+func misalignment(data []byte) int { return int(reflect.ValueOf(data).Pointer() % blockBytes) }

@@ -89,13 +89,18 @@ func (s *Store) Put(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	size := int64(len(data))
+	return s.withRoom(name, len(data), func() error { return s.write(path, data) })
+}
+
+// withRoom calls write unless that would eat into the reserve.
+func (s *Store) withRoom(name string, bytes int, write func() error) error {
+	size := int64(bytes)
 	writing := s.writingBytes.Add(size)
 	defer s.writingBytes.Add(-size)
 	if writing > s.Free() {
 		return fmt.Errorf("storing %s: %w", name, ErrFull)
 	}
-	err = s.write(path, data)
+	err := write()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("storing %s: %w: %w", name, ErrFull, err)
 	} else if err != nil {

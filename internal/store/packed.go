@@ -1,0 +1,168 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// Packed is a Store in which folders of one name are packs: all the files
+// under such a folder are records in a few segments. A record costs one write
+// and one fsync, where a file also costs an inode, a rename and a second fsync.
+//
+// A pack is removed as a whole, and List does not see into it.
+type Packed struct {
+	*Store
+	element string // the folders' name, between slashes
+
+	mu    sync.Mutex
+	packs map[string]*pack
+}
+
+// Pack returns s with every folder of the given name as a pack.
+func (s *Store) Pack(folder string) *Packed {
+	return &Packed{Store: s, element: "/" + folder + "/", packs: map[string]*pack{}}
+}
+
+// pack is the index of one folder.
+type pack struct {
+	dir string
+
+	mu       sync.Mutex
+	records  map[string]record // nil until the segments have been scanned
+	sequence uint64
+	// idle has the end of each segment that may be written to and is not being.
+	// A segment has one writer at a time, so one write's failure is no other's.
+	idle []record
+}
+
+// find returns the pack that name is in, if any, and the name within it.
+func (p *Packed) find(name string) (k *pack, within string, err error) {
+	before, within, packed := strings.Cut(name, p.element)
+	if !packed {
+		return nil, "", nil
+	}
+	folder := before + p.element
+	dir, err := p.path(strings.TrimSuffix(folder, "/"))
+	if err != nil || len(within) > maxNameBytes {
+		return nil, "", fmt.Errorf("%q is not a name in the store: %w", name, fs.ErrInvalid)
+	}
+	p.mu.Lock()
+	if k = p.packs[folder]; k == nil {
+		k = &pack{dir: dir}
+		p.packs[folder] = k
+	}
+	p.mu.Unlock()
+	return k, within, k.load()
+}
+
+// load indexes what earlier processes wrote. Their segments are never written to again.
+func (k *pack) load() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.records != nil {
+		return nil
+	}
+	entries, err := os.ReadDir(k.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	k.records = map[string]record{}
+	for _, entry := range entries {
+		// What an unreadable segment held is missing, and is fetched like any loss.
+		_ = scan(filepath.Join(k.dir, entry.Name()), k.index)
+	}
+	return nil
+}
+
+func (k *pack) index(name string, r record) {
+	if r.sequence > k.records[name].sequence {
+		k.records[name] = r
+	}
+	k.sequence = max(k.sequence, r.sequence)
+}
+
+// Put is Store.Put.
+func (p *Packed) Put(name string, data []byte) error {
+	k, within, err := p.find(name)
+	if err != nil {
+		return err
+	}
+	if k == nil {
+		return p.Store.Put(name, data)
+	}
+	return p.withRoom(name, len(data), func() error { return p.append(k, within, data) })
+}
+
+func (p *Packed) append(k *pack, name string, data []byte) error {
+	var r record
+	k.mu.Lock()
+	if last := len(k.idle) - 1; last >= 0 {
+		r, k.idle = k.idle[last], k.idle[:last]
+	}
+	k.sequence++
+	r.sequence, r.size = k.sequence, int64(len(data))
+	k.mu.Unlock()
+	if r.path == "" {
+		r.path = filepath.Join(k.dir, rand.Text())
+		if err := p.write(r.path, nil); err != nil {
+			os.Remove(r.path)
+			return err
+		}
+	}
+	synced, err := r.write(name, data)
+	if synced {
+		p.fsyncs.Add(1)
+	}
+	// After a failure the segment is left for good, since a second fsync would
+	// succeed with the data lost.
+	if err != nil && r.offset == 0 {
+		os.Remove(r.path)
+	}
+	if err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.index(name, r)
+	k.idle = append(k.idle, record{path: r.path, offset: r.end()})
+	return nil
+}
+
+// Get is Store.Get.
+func (p *Packed) Get(name string, buf []byte) ([]byte, error) {
+	if before, _, packed := strings.Cut(name, p.element); !packed {
+		return p.Store.Get(name, buf)
+	} else if _, err := os.Stat(filepath.Join(p.root, filepath.FromSlash(before+p.element))); err != nil {
+		return nil, err // so that asking for nothing takes no memory
+	}
+	k, within, err := p.find(name)
+	if err != nil {
+		return nil, err
+	}
+	k.mu.Lock()
+	r, ok := k.records[within]
+	k.mu.Unlock()
+	if !ok {
+		return nil, fmt.Errorf("reading %s: %w", name, fs.ErrNotExist)
+	}
+	return r.read(buf)
+}
+
+// Remove is Store.Remove, for anything but part of a pack.
+func (p *Packed) Remove(name string) error {
+	if strings.Contains(name, p.element) {
+		return fmt.Errorf("%s is part of a pack: %w", name, fs.ErrInvalid)
+	}
+	err := p.Store.Remove(name)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.packs, func(folder string, _ *pack) bool { return strings.HasPrefix(folder, name+"/") })
+	return err
+}

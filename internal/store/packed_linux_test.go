@@ -1,0 +1,111 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func random(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func mustPut(t *testing.T, p *Packed, name string, data []byte) {
+	t.Helper()
+	if err := p.Put(name, data); err != nil {
+		t.Error(err)
+	}
+}
+
+// wantPacked checks p, and also what a new process would find. Nil means absent.
+func wantPacked(t *testing.T, p *Packed, name string, want []byte) {
+	t.Helper()
+	for _, p := range []*Packed{p, open(t, p.root).Pack("p")} {
+		got, err := p.Get(name, nil)
+		if want == nil && !errors.Is(err, fs.ErrNotExist) || want != nil && (err != nil || !bytes.Equal(got, want)) {
+			t.Errorf("%s: got %d bytes and %v, want %d bytes", name, len(got), err, len(want))
+		}
+	}
+}
+
+func onlySegment(t *testing.T, p *Packed) string {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(p.root, "r/p/*"))
+	if len(paths) != 1 {
+		t.Fatalf("segments: %v", paths)
+	}
+	return paths[0]
+}
+
+func TestPackKeepsEverySizeAndAlignment(t *testing.T) {
+	p := open(t, t.TempDir()).Pack("p")
+	files := map[string][]byte{"r/plain": random(10), "r/p/unaligned": random(200_001)[1:]}
+	for _, size := range []int{0, 1, 3840, 3841, 4095, 4096, 4097, 1 << 20, 1<<20 + 128} {
+		files[fmt.Sprint("r/p/0/", size)] = random(size)
+	}
+	var wg sync.WaitGroup
+	for name, data := range files {
+		wg.Go(func() { mustPut(t, p, name, random(5000)); mustPut(t, p, name, data) })
+	}
+	wg.Wait()
+	for name, data := range files {
+		wantPacked(t, p, name, data)
+	}
+	// A repair by a later process wins over what it repairs.
+	later := open(t, p.root).Pack("p")
+	mustPut(t, later, "r/p/0/1", []byte("repaired"))
+	wantPacked(t, later, "r/p/0/1", []byte("repaired"))
+	if err := later.Remove("r/p"); err != nil {
+		t.Fatal(err)
+	}
+	wantPacked(t, later, "r/p/0/1", nil)
+	mustPut(t, later, "r/p/0/1", []byte("again"))
+	wantPacked(t, later, "r/p/0/1", []byte("again"))
+}
+
+func TestTornRecordHidesNothing(t *testing.T) {
+	for name, tear := range map[string]func([]byte) []byte{
+		"cut short":     func(b []byte) []byte { return b[:len(b)-blockBytes] },
+		"a block lost":  func(b []byte) []byte { clear(b[len(b)-2*blockBytes:][:blockBytes]); return b },
+		"its head lost": func(b []byte) []byte { clear(b[len(b)/2:][:blockBytes]); return b },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, durable := open(t, t.TempDir()).Pack("p"), random(50_000)
+			mustPut(t, p, "r/p/a", durable)
+			mustPut(t, p, "r/p/a", random(50_000))
+			content, _ := os.ReadFile(onlySegment(t, p))
+			if err := os.WriteFile(onlySegment(t, p), tear(content), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			wantPacked(t, open(t, p.root).Pack("p"), "r/p/a", durable)
+		})
+	}
+}
+
+func TestSegmentIsLeftAfterAFailure(t *testing.T) {
+	for _, call := range []uint32{unix.SYS_FSYNC, unix.SYS_PWRITEV} {
+		p := open(t, t.TempDir()).Pack("p")
+		mustPut(t, p, "r/p/kept", []byte("durable"))
+		failed := onlySegment(t, p)
+		if err := failing(t, call, unix.EIO, func() error { return p.Put("r/p/lost", []byte("x")) }); !errors.Is(err, unix.EIO) {
+			t.Errorf("got %v", err)
+		}
+		if _, err := p.Get("r/p/lost", nil); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("a failed record can be read: %v", err)
+		}
+		wantPacked(t, p, "r/p/kept", []byte("durable"))
+		mustPut(t, p, "r/p/next", []byte("saved"))
+		os.Remove(failed)
+		wantPacked(t, p, "r/p/next", []byte("saved"))
+	}
+}

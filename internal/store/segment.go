@@ -1,0 +1,154 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A segment is a file that only grows, by whole records. A record is a header,
+// the bytes of the data that do not fill a block, padding to a whole block, and
+// then the data's whole blocks, which can so be written from where they lie.
+const (
+	headerBytes  = 256
+	maxNameBytes = headerBytes - 28
+)
+
+var (
+	recordMagic = [4]byte{'S', 'S', 'L', '1'}
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// header is the start of a record, big-endian.
+type header struct {
+	Magic [4]byte
+	// Sequence rises through a pack. Of two records with one name, the later counts.
+	Sequence uint64
+	Size     int64
+	DataCRC  uint32
+	Name     [maxNameBytes]byte
+	CRC      uint32 // of the fields above
+}
+
+// record is where a record lies.
+type record struct {
+	path     string
+	offset   int64
+	size     int64
+	sequence uint64
+}
+
+func (r record) bodyBytes() int64 { return r.size / blockBytes * blockBytes }
+
+func (r record) headBytes() int64 {
+	return (headerBytes + r.size%blockBytes + blockBytes - 1) / blockBytes * blockBytes
+}
+
+func (r record) end() int64 { return r.offset + r.headBytes() + r.bodyBytes() }
+
+// headBuffer returns an aligned buffer for a record's head.
+func (r record) headBuffer() []byte {
+	buf := make([]byte, r.headBytes()+blockBytes)
+	return buf[(blockBytes-misalignment(buf))%blockBytes:][:r.headBytes()]
+}
+
+// write writes the record and syncs it, and returns whether it got as far as the sync.
+func (r record) write(name string, data []byte) (synced bool, err error) {
+	h := header{Magic: recordMagic, Sequence: r.sequence, Size: r.size, DataCRC: crc32.Checksum(data, castagnoli)}
+	copy(h.Name[:], name)
+	head := r.headBuffer()
+	if _, err := binary.Encode(head, binary.BigEndian, &h); err != nil {
+		return false, err
+	}
+	binary.BigEndian.PutUint32(head[headerBytes-4:], crc32.Checksum(head[:headerBytes-4], castagnoli))
+	copy(head[headerBytes:], data[r.bodyBytes():])
+
+	// The file is opened each time, so a segment that was deleted takes no record.
+	f, err := os.OpenFile(r.path, os.O_WRONLY, 0)
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	if err := r.transfer(f, head, data, unix.Pwritev); err != nil {
+		return false, err
+	}
+	return true, f.Sync()
+}
+
+func (r record) read(buf []byte) ([]byte, error) {
+	f, err := os.Open(r.path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if int64(cap(buf)) < r.size {
+		buf = make([]byte, r.size)
+	}
+	head, data := r.headBuffer(), buf[:r.size]
+	if err := r.transfer(f, head, data, unix.Preadv); err != nil {
+		return nil, err
+	}
+	copy(data[r.bodyBytes():], head[headerBytes:])
+	return data, nil
+}
+
+// transfer moves the record's head and the whole blocks of data in one call,
+// around the page cache if it can.
+func (r record) transfer(f *os.File, head, data []byte, call func(int, [][]byte, int64) (int, error)) error {
+	direct := (r.bodyBytes() == 0 || misalignment(data) == 0) && setDirect(f, true) == nil
+	for {
+		n, err := call(int(f.Fd()), [][]byte{head, data[:r.bodyBytes()]}, r.offset)
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case errors.Is(err, syscall.EINVAL) && direct:
+			direct = false
+			if err := setDirect(f, false); err != nil {
+				return err
+			}
+		case err == nil && int64(n) != r.end()-r.offset:
+			return io.ErrUnexpectedEOF
+		default:
+			return err
+		}
+	}
+}
+
+// scan calls found for each record of a segment, up to the first that is damaged.
+func scan(path string, found func(name string, r record)) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// A process that was killed may have written a record and not synced it.
+	info, err := f.Stat()
+	if err = errors.Join(err, f.Sync()); err != nil {
+		return err
+	}
+	for offset := int64(0); ; {
+		var h header
+		raw := make([]byte, headerBytes)
+		if _, err := f.ReadAt(raw, offset); err != nil {
+			return nil
+		}
+		if _, err := binary.Decode(raw, binary.BigEndian, &h); err != nil || h.Magic != recordMagic ||
+			h.CRC != crc32.Checksum(raw[:headerBytes-4], castagnoli) || h.Size < 0 || h.Size > info.Size() {
+			return nil
+		}
+		r := record{path, offset, h.Size, h.Sequence}
+		// A record is written only once the one before is durable, so only the
+		// last can be torn. It must not hide an earlier record of its name.
+		if offset = r.end(); offset >= info.Size() {
+			if data, err := r.read(nil); err != nil || crc32.Checksum(data, castagnoli) != h.DataCRC {
+				return nil
+			}
+		}
+		found(string(bytes.TrimRight(h.Name[:], "\x00")), r)
+	}
+}
