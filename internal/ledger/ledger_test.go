@@ -131,6 +131,19 @@ func banksOf(s *round.State) string {
 	return strings.Join(banks, " ")
 }
 
+// withoutParams makes rounds comparable: parameters hold functions, which never are.
+func withoutParams(t *testing.T, rounds map[round.Number]*round.Round) map[round.Number]*round.Round {
+	bare := map[round.Number]*round.Round{}
+	for n, r := range rounds {
+		if r.Params.Ciphertexts() != r.Key.Residue.Ciphertexts {
+			t.Errorf("round %d has another key's parameters", n)
+		}
+		bare[n] = new(*r)
+		bare[n].Params = nil
+	}
+	return bare
+}
+
 func TestListingAndWatchingGiveOneView(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
 		opened := watcher.sync()
@@ -140,6 +153,7 @@ func TestListingAndWatchingGiveOneView(t *testing.T) {
 			if banksOf(&watched) != banksOf(&listed) || i == 2 && banksOf(&listed) != "z a m" {
 				t.Errorf("after step %d, the receipts are %q watched and %q listed", i, banksOf(&watched), banksOf(&listed))
 			}
+			watched.Rounds, listed.Rounds = withoutParams(t, watched.Rounds), withoutParams(t, listed.Rounds)
 			if watched.Receipts, listed.Receipts = nil, nil; !reflect.DeepEqual(watched, listed) {
 				t.Errorf("after step %d, the views differ:\n%+v\n%+v", i, watched, listed)
 			}
