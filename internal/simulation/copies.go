@@ -177,6 +177,9 @@ func (o *oracle) unrepaired() string {
 		}
 	}
 	for _, m := range o.w.machines {
+		if m.leaving && !m.removed {
+			return fmt.Sprintf("%s has not been removed", m.name)
+		}
 		if !m.lost && !m.process.node.Joined() {
 			return fmt.Sprintf("%s has not joined", m.name)
 		}

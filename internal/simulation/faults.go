@@ -33,6 +33,7 @@ var Faults = []Fault{
 	{"one-way partition", (*world).cutOneWay},
 	{"ledger outage", (*world).stopLedger},
 	{"compaction", func(w *world, _ *machine, _ dice, _ time.Duration) { w.store.Compact() }},
+	{"drain", (*world).drain},
 	{"abandon", (*world).abandonNewest},
 }
 
@@ -170,13 +171,11 @@ func (w *world) rot(m *machine, d dice, _ time.Duration) {
 
 // loseNode takes a machine away for good, and adds one if too few are left.
 func (w *world) loseNode(m *machine, d dice, _ time.Duration) {
-	const maxMachines = 8
 	if len(w.machines) >= maxMachines || !w.destroy(m.drive, files{}) {
 		return
 	}
-	m.kill()
-	m.lost, m.drive.visible = true, files{}
-	if left := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.lost }); len(left) < 3 || d.chance(0.3) {
+	m.scrap()
+	if left := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.lost || m.leaving }); len(left) < 3 || d.chance(0.3) {
 		w.addMachine()
 	}
 }

@@ -32,7 +32,7 @@ func cutFrom(matches func(end string) bool) func(*world, *machine, dice, time.Du
 func (w *world) handicap(f Fault) {
 	d := w.dice("handicap")
 	m := pick(d, w.machines...)
-	if m.lost {
+	if m.lost || m.leaving {
 		return
 	}
 	for _, it := range w.oracle.items {

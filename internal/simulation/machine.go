@@ -21,6 +21,9 @@ type machine struct {
 	drive   *drive
 	process *process // nil while it is down
 	lost    bool     // for good
+	// leaving is set when an operator starts to drain it, and removed when the
+	// ledger has let it go.
+	leaving, removed bool
 }
 
 // process is one run of a node, from its start to its death. It may compute
@@ -41,6 +44,8 @@ type trap struct {
 	legs   int
 	spring func()
 }
+
+const maxMachines = 8
 
 // The kinds of operation.
 const (
@@ -79,6 +84,9 @@ func (w *world) newProcess(m *machine) *process {
 
 // boot wires a node together as package daemon does.
 func (w *world) boot(m *machine) {
+	if m.lost {
+		return
+	}
 	w.note("start", m.name, "")
 	m.drive.syncAll() // as opening the store does
 	p := w.newProcess(m)
@@ -105,6 +113,14 @@ func (w *world) boot(m *machine) {
 func (m *machine) kill() {
 	m.process.stop()
 	m.process = nil
+}
+
+// scrap takes a machine away for good.
+func (m *machine) scrap() {
+	if m.process != nil {
+		m.kill()
+	}
+	m.lost, m.drive.visible, m.drive.durable = true, files{}, files{}
 }
 
 func (p *process) dead() bool { return p.ctx.Err() != nil }

@@ -109,6 +109,11 @@ func (o *oracle) follow() {
 			clear(o.w.machine(node.Name).drive.destroyed)
 		}
 	}
+	for _, node := range before.Nodes {
+		if _, known := o.state.Node(node.Name); !known {
+			o.checkRemoval(o.w.machine(node.Name))
+		}
+	}
 	for n := o.w.UsedRounds + 1; n <= o.state.Newest && o.w.ctx.Err() == nil; n++ {
 		o.checkReceipts(before, n)
 		if was, is := before.Rounds[n], o.state.Rounds[n]; was != is {

@@ -94,6 +94,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"retire on two copies", "retired with too few copies"},
 		{"early sweep", "deleted what is needed"},
 		{"careless merge", "deleted what is needed"},
+		{"hasty removal", "removed too early"},
 		{"stale refusal", "false refusal"},
 		{"unverified read", "that was not published"},
 		{"no scrub", "no repair"},

@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/aggregator"
+	"github.com/sealedsum/sealedsum/internal/round"
+)
+
+// drain replaces a machine in good order, while the other faults go on.
+func (w *world) drain(m *machine, _ dice, _ time.Duration) {
+	if len(w.machines) >= maxMachines || m.leaving {
+		return
+	}
+	m.leaving = true
+	w.addMachine()
+	c, name := w.newClient("drainer"), m.record.Name
+	drain := func(s *round.State, o round.Order) (*round.Change, error) { return s.Drain(o, name, true) }
+	w.spawn(func() {
+		for c.order(c.anyNode(), "drain "+m.name, drain) != nil && c.rest() {
+			if _, known := w.oracle.state.Node(name); m.lost && !known {
+				m.removed = true // it was lost before it ever joined
+				return
+			}
+		}
+		for !m.removed && c.rest() {
+			h := c.handover()
+			remove := func(s *round.State, o round.Order) (*round.Change, error) { return s.Remove(o, name, h) }
+			_ = c.order(c.anyNode(), "remove "+m.name, remove) // the oracle sees whether it worked
+		}
+	})
+}
+
+func (c client) handover() round.Handover {
+	h := round.Handover{Holdings: map[round.NodeName]round.Holding{}}
+	for _, name := range c.w.oracle.state.UsableNodes() {
+		holding, err := ask(c, c.w.machine(name), "holding", func(_ context.Context, n *aggregator.Node) (round.Holding, error) {
+			return n.Holding()
+		})
+		if err == nil {
+			h.Holdings[name] = holding
+		}
+	}
+	return h
+}
+
+// checkRemoval checks that the other nodes hold all that a removed one was
+// trusted with, and then throws its disk away.
+func (o *oracle) checkRemoval(m *machine) {
+	var others []round.NodeName
+	for _, node := range o.state.Nodes {
+		others = append(others, node.Name)
+	}
+	for _, name := range m.drive.durable.names() {
+		for _, it := range m.drive.durable[name].items {
+			h := o.history(it.round)
+			// A round's truth is its receipted pieces, and from publication on its results.
+			trusted := h.manifest != nil
+			if it.kind == aPiece {
+				trusted = !trusted && slices.Contains(h.updates, it.update)
+			}
+			if copies := o.promised(it.hash, others); trusted && o.isNeeded(it) && copies < 2 {
+				o.w.violate("removed too early: %s has %s, of which the others have %d copies", m.name, name, copies)
+			}
+		}
+	}
+	o.w.note("node removed", m.name, fmt.Sprint(len(others), " left"))
+	m.removed = true
+	m.scrap()
+}
