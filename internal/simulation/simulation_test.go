@@ -121,20 +121,24 @@ func TestReplay(t *testing.T) {
 	events, tries := replay(t, s, *trace)
 	fmt.Printf("%+v\n%s", s, events)
 	if tries > maxTries {
-		t.Errorf("%d runs did not have trace %s; the last is shown", maxTries, *trace)
+		t.Errorf("%d runs did not have trace %s; another failing run is shown, if there was one", maxTries, *trace)
 	}
 }
 
 const maxTries = 100
 
+// replay returns the events of the run with a trace, or else those of the last
+// run that ended in a violation, if any did.
 func replay(t *testing.T, s Scenario, trace string) (events []byte, tries int) {
-	var log bytes.Buffer
 	for tries = 1; tries <= maxTries; tries++ {
-		if log.Reset(); traceOf(play(t, s, &log)) == trace {
-			break
+		var log bytes.Buffer
+		if o := play(t, s, &log); traceOf(o) == trace {
+			return log.Bytes(), tries
+		} else if o.Violation != "" {
+			events = log.Bytes()
 		}
 	}
-	return log.Bytes(), tries
+	return events, tries
 }
 
 func traceOf(o Outcome) string { return fmt.Sprintf("%016x", o.Trace) }
