@@ -19,7 +19,7 @@ import (
 
 // Cluster calls a cluster with one kit's identity. It is safe for concurrent
 // use. Its methods retry through outages until their context ends, and then
-// return the refusal Unavailable.
+// return the refusal Unavailable or Overloaded.
 type Cluster struct {
 	// Patience, if not 0, is how long one step may keep failing before the
 	// method gives up early. Set it before the first call.
@@ -163,6 +163,7 @@ func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 type backoff struct {
 	patience time.Duration
 	since    time.Time // of the first failure
+	resumed  time.Time // after the last pause
 	pause    time.Duration
 	cause    error
 }
@@ -172,8 +173,12 @@ func (c *Cluster) backoff() *backoff { return &backoff{patience: c.Patience} }
 // after waits before the next attempt. If ctx ends first, it returns the
 // refusal that explains the failure.
 func (b *backoff) after(ctx context.Context, failure error) error {
-	if b.cause == nil || refusal.Is(failure, refusal.Overloaded) {
-		b.since = time.Now() // a busy cluster is not a failing one
+	if b.cause == nil {
+		b.since = time.Now()
+	} else if refusal.Is(failure, refusal.Overloaded) {
+		// Time spent in a busy node's queue is not an outage. A node that
+		// refuses at once, as with a full disk, uses patience up.
+		b.since = b.since.Add(time.Since(b.resumed))
 	}
 	if ctx.Err() == nil || b.cause == nil {
 		b.cause = failure
@@ -186,9 +191,13 @@ func (b *backoff) after(ctx context.Context, failure error) error {
 	if b.patience == 0 || time.Since(b.since) < b.patience {
 		select {
 		case <-time.After(pause):
+			b.resumed = time.Now()
 			return nil
 		case <-ctx.Done():
 		}
+	}
+	if refusal.Is(b.cause, refusal.Overloaded) {
+		return b.cause
 	}
 	return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", b.cause)
 }
