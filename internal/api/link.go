@@ -86,15 +86,6 @@ func (l link) ReadFrom(r io.Reader) (int64, error) {
 // frames its own messages, so it needs no closing record from TLS.
 func (l link) Close() error { return l.wire.Close() }
 
-// ConnectionState is where net/http first needs a served link's handshake. If
-// that fails, so does its first read.
-func (l link) ConnectionState() tls.ConnectionState {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-	defer cancel()
-	_ = l.HandshakeContext(ctx)
-	return l.Conn.ConnectionState()
-}
-
 const handshakeTimeout = 15 * time.Second
 
 func dialLink(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
@@ -131,19 +122,74 @@ func (t linkTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return resp, err
 }
 
+// maxLinksPerCaller keeps one caller from taking all of a node's connections.
+const maxLinksPerCaller = 256
+
 // Listen returns the listener for a node's API.
-func Listen(inner net.Listener, config *tls.Config) net.Listener { return listener{inner, config} }
+func Listen(inner net.Listener, config *tls.Config) net.Listener {
+	return &listener{Listener: inner, config: config, links: map[string]map[*servedLink]bool{}}
+}
 
 type listener struct {
 	net.Listener
 	config *tls.Config
+
+	mu    sync.Mutex
+	links map[string]map[*servedLink]bool // by the subject of the caller's certificate
 }
 
-func (l listener) Accept() (net.Conn, error) {
+func (l *listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	w := &wire{Conn: conn}
-	return link{tls.Server(w, l.config), w}, nil
+	return &servedLink{link: link{tls.Server(w, l.config), w}, listener: l}, nil
+}
+
+// servedLink is a link that a listener accepted.
+type servedLink struct {
+	link
+	listener *listener
+	// These are guarded by the listener's mutex.
+	caller string
+	closed bool
+}
+
+// ConnectionState is where net/http first needs the handshake. If that fails,
+// or the caller has too many links, so does its first read.
+func (s *servedLink) ConnectionState() tls.ConnectionState {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	err := s.HandshakeContext(ctx)
+	state := s.Conn.ConnectionState()
+	if err == nil && len(state.PeerCertificates) > 0 && !s.count(string(state.PeerCertificates[0].RawSubject)) {
+		s.Close()
+	}
+	return state
+}
+
+func (s *servedLink) count(caller string) bool {
+	l := s.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.closed || len(l.links[caller]) >= maxLinksPerCaller {
+		return false
+	}
+	if l.links[caller] == nil {
+		l.links[caller] = map[*servedLink]bool{}
+	}
+	s.caller, l.links[caller][s] = caller, true
+	return true
+}
+
+func (s *servedLink) Close() error {
+	l := s.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.closed = true
+	if delete(l.links[s.caller], s); len(l.links[s.caller]) == 0 {
+		delete(l.links, s.caller)
+	}
+	return s.link.Close()
 }
