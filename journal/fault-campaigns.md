@@ -1,0 +1,104 @@
+# Fault campaigns, checked from outside
+
+## The problem
+
+Tests written beside the code share its author's blind spots. So the promises were listed, and the checker written, by
+someone who had read the design and the client side but not the server. It sees only what clients sent and got back.
+`docs/guarantees.md` lists the checks.
+
+## Choices
+
+**The recorded banks never repair anything.** The real client answers `duplicate` by resending pieces that the cluster
+has lost, which would hide a broken receipt. So uploads go through `internal/remote`, and only fetches through `client`.
+
+**Readers question single nodes.** Failover would hide a stale answer behind a good one. About half of all calls end with
+an unknown outcome, since they are aimed at dead and cut-off nodes on purpose.
+
+**Porcupine gets a thinned record.** Opening, closing and publishing are nobody's calls, so the models take those steps
+when an answer shows them. Nothing in a round is ever undone, so of equal answers only the first to end and the last to
+start can matter. A record of 25,701 lines is checked in 0.5 s.
+
+**Liveness is checked all along.** After eight faults in one round, everything is healed, and a new round must publish
+and every node serve it within two minutes. Every bug below was found this way.
+
+**One destroyed copy at a time.** After a wipe, a rollback or rot, the next waits until a new round has published and every
+node reports itself whole. All other faults overlap freely, except that no node is killed while a lost one still has a vote.
+
+## On one machine
+
+Each run is eight clusters at once, of 3, 5 and 7 nodes, with seeds 1 to 8, 12 banks and a deadline of 1.5 s. The model
+has 40,000 parameters, or 20,000 in the two clusters with the standard profile. The machine had 32 cores, and other work
+kept its load average between 80 and 700.
+
+| run | minutes | rounds | faults | calls | clusters that failed |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 5 | 465 | 780 | 90,965 | 2: bugs 1 and 2 |
+| 2 | 5 | 270 | 567 | 82,465 | 1: bug 3 |
+| 3 | 10 | 477 | 928 | 117,670 | 3: bug 1 again, and two starved of CPU |
+| 4, at 8d9c5a0 | 10 | 866 | 1,642 | 200,250 | **none** |
+
+No run gave a wrong answer: every failure was a stall. Run 4 had 7,984 receipts and a largest error of 5.6e-4. Its faults:
+
+| | | | |
+| --- | --- | --- | --- |
+| kill 220 | power loss 221 | pause 115 | partition 111 |
+| isolate 111 | one-way cuts 356 | full disk 112 | slow disk 108 |
+| failed fsync 135 | wipe 55 | rollback 43 | rot 15 |
+| wipe, with power loss on all 23 | lost for good and replaced 17 | | |
+
+From the last healing until a whole new round had published and every node had served it took 4.9 s at the median of 101
+times, and 75 s at worst.
+
+## On six virtual machines
+
+Five nodes of 2 cores and one client, at 474db03, with 12 banks, 300,000 parameters and a deadline of 3 s. In eight
+minutes: 10 power losses that dropped unsynced writes, 6 of them on all nodes at once and one of those with a disk wiped;
+2 two-way and 2 one-way partitions; 2 pauses; a machine replaced by an empty one; clocks from 8 minutes behind to 8 ahead;
+a disk capped at 5 MB/s; a full disk; and 5% packet loss.
+
+139 rounds, 1,296 receipts, 22,612 calls, a largest error of 5.5e-4, **no violation**, and no node exited by itself. The
+longest gap between two publications was 15 s, during a partition.
+
+## Bugs found
+
+**1. A cluster could not be found once its founders were gone.** Seed 2 replaced all three founders in turn. The third new
+node's kit named only them, so it never joined, and nor could a freshly started client. Adding a node now writes it into
+every kit at hand (57bed2e), and the operations guide says when to hand kits out again. It came back in run 3, where one
+of the campaign's own readers had held its first list of nodes for minutes without a call. The readers now open their kit
+for each fetch, as the command does. A client still does not remember, between runs, the nodes that it has learnt of.
+
+**2. A node whose ledger had failed did not exit.** With two of five disks full, etcd's commit failed on both. They closed
+their ports and then hung in the orderly stop, so nothing restarted them. A third voter restarted, waited to compare logs
+with them, and the cluster stopped for good. The likely cause is that etcd halts with its locks held, and the stop waited
+for something that wanted one. No stack was taken, and four minutes of aimed faults did not bring it back. The node now
+exits at once, with no orderly stop (9d1ad75), and a campaign that stalls has every node dump its stacks.
+
+**3. A dead voter kept its seat until its replacement was promoted, and nothing showed it.** The status had three live
+voters, so the campaign went on, and wiped one. But there were four seats, and two of four is no quorum: the one case
+that needs an operator, reached because nobody could see it coming. A dead voter is now removed first, and the status
+lists the seats (571de98). The campaign now waits for the seat to go, and fails if it does not.
+
+**Not fixed: a starved ledger barely advances.** In run 3, at low priority under a load average of 600, an fsync took 1 to
+1.5 s and a read from memory up to 2 s. Ledger calls timed out and were retried, one slow voter was removed and seated
+again, and two clusters needed more than their two minutes. The same seeds passed in run 4.
+
+**In the checker:** those two stalls were reported only indirectly, because one round had published before the time ran
+out. Running out of time is now a violation in itself.
+
+## Can the campaign fail?
+
+Bugs were planted in a real server, one for each campaign of 150 s on three nodes.
+
+| planted | caught by |
+| --- | --- |
+| a bank of weight 1 folded twice, with the server's own fingerprint checks off | `exactly-once`, `accurate` |
+| a receipt on one replica | `saved`, `recovers` |
+| no fsync of stored files | `saved`, `recovers` |
+| "not published" from a stale view | `reads-in-order`, `one-history` |
+| "latest" from a stale view | missed at first; then `reads-in-order` |
+| a receipt after the close | missed at first; then `saved`, `recovers` |
+| an ack sent while its write and fsync are under way | **missed** |
+
+Random timing rarely hit the two that were missed at first. Now every node is questioned the moment that one shows a round
+published, and some banks hold their commit until the round is about to close. The last bug leaves a window of
+milliseconds, which as a rule has passed before the receipt exists. Only the simulation catches it.
