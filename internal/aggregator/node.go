@@ -259,7 +259,7 @@ func sleep(ctx context.Context, d time.Duration) { await(ctx, nil, nil, d) }
 // awaitHead returns when the head is newer than that of s, d has passed or ctx ends.
 func (n *Node) awaitHead(ctx context.Context, s *round.State, d time.Duration) {
 	for until := time.Now().Add(d); ctx.Err() == nil && time.Now().Before(until); {
-		now, changed := n.Ledger.State()
+		now, changed := n.Ledger.Head()
 		if now.HeadRevision != s.HeadRevision {
 			return
 		}

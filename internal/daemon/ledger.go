@@ -155,7 +155,7 @@ func (d *daemon) createLedger(ctx context.Context) error {
 // guideVoter tells the embedded ledger which nodes may vote, and which are revoked.
 func (d *daemon) guideVoter(ctx context.Context) error {
 	for told := int64(0); d.voter != nil && ctx.Err() == nil; {
-		state, changed := d.ledger.State()
+		state, changed := d.ledger.Head()
 		if state.HeadRevision != told {
 			var nodes []voter.Node
 			for _, n := range state.Nodes {

@@ -50,6 +50,7 @@ type Ledger struct {
 	mu          sync.Mutex
 	state       *round.State
 	changed     chan struct{} // closed when state is replaced
+	headChanged chan struct{} // closed when its head is
 	stopWatch   context.CancelFunc
 	started     Mark // linearizable reads begun
 	confirmed   Mark // the last one that the view has caught up with
@@ -64,7 +65,7 @@ type Mark uint64
 func New(kv KV, log *slog.Logger) *Ledger {
 	return &Ledger{
 		kv: kv, log: log, kick: make(chan struct{}, 1), state: &round.State{},
-		changed: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
+		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
 	}
 }
 
@@ -82,6 +83,14 @@ func (l *Ledger) State() (*round.State, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.state, l.changed
+}
+
+// Head is State for those who wait for a newer head. Thousands of banks may, and
+// should not be woken by each other's receipts.
+func (l *Ledger) Head() (*round.State, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state, l.headChanged
 }
 
 // Now returns a mark for SyncSince.
@@ -300,6 +309,10 @@ func (l *Ledger) advance(base *round.State, entries []Entry) error {
 	defer l.mu.Unlock()
 	if b.Revision < l.state.Revision {
 		return errRewound
+	}
+	if b.HeadRevision != l.state.HeadRevision {
+		close(l.headChanged)
+		l.headChanged = make(chan struct{})
 	}
 	l.state = b.State
 	close(l.changed)
