@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/refusal"
@@ -33,6 +34,8 @@ type Conn struct {
 	transport *http.Transport
 	sender    http.RoundTripper
 	liveness  liveness
+	pace      *Pace
+	resting   atomic.Bool // no call has begun since Rest
 }
 
 // Wrap puts something of the caller's between a Conn and the network, such as
@@ -40,10 +43,18 @@ type Conn struct {
 type Wrap func(http.RoundTripper) http.RoundTripper
 
 // Dial returns a Conn, which connects when it is first used. wrap may be nil.
-func Dial(url string, config *tls.Config, wrap Wrap) *Conn {
-	c := &Conn{url: url, transport: &http.Transport{
+func Dial(url string, config *tls.Config, wrap Wrap) *Conn { return new(Pace).Dial(url, config, wrap) }
+
+// Dial is the function Dial, for one of many Conns that keep the same pace.
+func (p *Pace) Dial(url string, config *tls.Config, wrap Wrap) *Conn {
+	c := &Conn{url: url, pace: p, transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dialLink(ctx, address, config)
+			start := time.Now()
+			conn, err := dialLink(ctx, address, config)
+			if err == nil {
+				p.note(url, time.Since(start))
+			}
+			return conn, err
 		},
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     idleTimeout,
@@ -53,7 +64,7 @@ func Dial(url string, config *tls.Config, wrap Wrap) *Conn {
 	if wrap != nil {
 		c.sender = wrap(c.sender)
 	}
-	c.liveness.ping = c.ping
+	c.liveness.ping, c.liveness.expected = c.ping, func() time.Duration { return p.expected(url) }
 	return c
 }
 
@@ -64,17 +75,25 @@ func (c *Conn) URL() string { return c.url }
 func (c *Conn) Suspect() bool { return c.liveness.suspect() }
 
 // Rest closes the connections that are not in use.
-func (c *Conn) Rest() { c.transport.CloseIdleConnections() }
+func (c *Conn) Rest() {
+	c.resting.Store(true)
+	c.transport.CloseIdleConnections()
+}
 
 func (c *Conn) ping(ctx context.Context) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/v1/ping", nil)
 	if err != nil {
 		return err
 	}
+	// A ping to a node that is not in use must leave no connection behind.
+	req.Close = c.resting.Load()
+	start := time.Now()
 	resp, err := c.sender.RoundTrip(req)
 	if err != nil {
 		return err
 	}
+	c.pace.note(c.url, time.Since(start))
+	c.liveness.heard()
 	return resp.Body.Close()
 }
 
@@ -91,6 +110,7 @@ type Request struct {
 // Do makes a call and hands a successful answer to read. It gives up on a node
 // that has stopped, but not on one that is only slow.
 func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) error) error {
+	c.resting.Store(false)
 	ctx, watch := c.liveness.watch(ctx, r.Quiet)
 	defer watch.stop()
 	err := c.do(ctx, r, watch, read)
@@ -131,6 +151,7 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watch, read func(*http.
 		return err
 	}
 	defer resp.Body.Close()
+	c.liveness.heard()
 	resp.Body = progressReader{resp.Body, watch}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		return readProblem(resp)

@@ -28,12 +28,20 @@ var (
 // liveness is what a Conn believes about its node.
 type liveness struct {
 	ping func(context.Context) error
+	// expected is how long a ping may take without meaning anything.
+	expected func() time.Duration
 
 	mu       sync.Mutex
 	failed   bool
 	pinging  chan struct{} // closed when the ping under way has ended
 	pingedAt time.Time
-	pingTook time.Duration
+	heardAt  time.Time // of the last answer to any call
+}
+
+func (l *liveness) heard() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.heardAt = time.Now()
 }
 
 func (l *liveness) fail() {
@@ -63,32 +71,34 @@ func (l *liveness) startPing() <-chan struct{} {
 		defer close(done)
 		ctx, cancel := context.WithTimeout(context.Background(), maxPingTimeout)
 		defer cancel()
-		start := time.Now()
 		err := l.ping(ctx)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.pinging, l.pingedAt, l.failed = nil, time.Now(), err != nil
-		if err == nil {
-			l.pingTook = time.Since(start)
-		}
 	}()
 	return done
 }
 
-// alive reports whether the node answers a ping. A node whose last ping was
-// slow is given longer.
+// alive reports whether the node has just answered, or answers a ping. Where
+// pings are slow, it sends fewer and waits longer.
 func (l *liveness) alive() bool {
+	expected := l.expected()
 	l.mu.Lock()
-	if !l.failed && time.Since(l.pingedAt) < silenceBeforePing {
+	if !l.failed && time.Since(l.heardAt) < max(silenceBeforePing, expected) {
 		l.mu.Unlock()
 		return true
 	}
-	done, timeout := l.startPing(), min(max(4*l.pingTook, minPingTimeout), maxPingTimeout)
+	done, timeout := l.startPing(), min(max(4*expected, minPingTimeout), maxPingTimeout)
 	l.mu.Unlock()
 	select {
 	case <-done:
 	case <-time.After(timeout):
-		l.fail()
+		// Other nodes may have shown meanwhile that everything is slow.
+		select {
+		case <-done:
+		case <-time.After(min(4*l.expected(), maxPingTimeout) - timeout):
+			l.fail()
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

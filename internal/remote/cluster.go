@@ -5,6 +5,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,6 +28,10 @@ type Cluster struct {
 
 	credentials *identity.Credentials
 	wrap        api.Wrap
+	// lane says which of each shard's replicas is asked first. It stays the same,
+	// so that a download resumes the TLS sessions of the upload.
+	lane int
+	pace api.Pace
 
 	mu    sync.Mutex
 	order []round.NodeName // shuffled, so that banks spread over the nodes
@@ -49,7 +54,7 @@ const (
 
 // New returns the cluster of a kit. wrap may be nil.
 func New(k *kit.Kit, wrap api.Wrap) *Cluster {
-	c := &Cluster{credentials: k.Credentials, wrap: wrap, nodes: map[round.NodeName]*node{}}
+	c := &Cluster{credentials: k.Credentials, wrap: wrap, lane: rand.IntN(round.Replicas), nodes: map[round.NodeName]*node{}}
 	var addresses []api.Address
 	for _, n := range k.Federation.Nodes {
 		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
@@ -97,39 +102,50 @@ func (c *Cluster) Conn(name round.NodeName) *api.Conn {
 		return nil
 	}
 	if n.conn == nil {
-		n.conn = api.Dial(n.URL, c.credentials.ClientTLS(string(name)), c.wrap)
+		n.conn = c.pace.Dial(n.URL, c.credentials.ClientTLS(string(name)), c.wrap)
 	}
 	return n.conn
 }
 
-// preferred returns the known nodes among names, those in good standing first.
-// No names means every node.
-func (c *Cluster) preferred(names ...round.NodeName) []round.NodeName {
+// preferred yields the known nodes among names, those in good standing first.
+// It looks at a node only when its turn comes, because looking may ping it.
+func (c *Cluster) preferred(names []round.NodeName) iter.Seq[round.NodeName] {
+	return func(yield func(round.NodeName) bool) {
+		var doubtful []round.NodeName
+		for _, name := range names {
+			switch known, good := c.standing(name); {
+			case good && !yield(name):
+				return
+			case known && !good:
+				doubtful = append(doubtful, name)
+			}
+		}
+		slices.Values(doubtful)(yield)
+	}
+}
+
+func (c *Cluster) standing(name round.NodeName) (known, good bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(names) == 0 {
-		names = c.order
-	}
-	var good, doubtful []round.NodeName
-	for _, name := range names {
-		switch n := c.nodes[name]; {
-		case n == nil:
-		case n.Down || time.Now().Before(n.shunnedUntil) || (n.conn != nil && n.conn.Suspect()):
-			doubtful = append(doubtful, name)
-		default:
-			good = append(good, name)
-		}
-	}
-	return append(good, doubtful...)
+	n := c.nodes[name]
+	return n != nil, n != nil && !n.Down && time.Now().After(n.shunnedUntil) && (n.conn == nil || !n.conn.Suspect())
+}
+
+func (c *Cluster) names() []round.NodeName {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.order)
 }
 
 // try calls one node, and reports whether another node might do better.
 func (c *Cluster) try(name round.NodeName, call func(*api.Conn) error) (again bool, err error) {
-	err = call(c.Conn(name))
+	conn := c.Conn(name)
+	err = call(conn)
 	var refused *refusal.Error
 	if err == nil || (errors.As(err, &refused) && !refusal.Is(err, refusal.Unavailable, refusal.Overloaded)) {
 		return false, err
 	}
+	conn.Rest()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.nodes[name].shunnedUntil = time.Now().Add(shunFor)
@@ -141,16 +157,16 @@ func (c *Cluster) try(name round.NodeName, call func(*api.Conn) error) (again bo
 func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 	wait := c.backoff()
 	for {
-		names := c.preferred()
+		names, tries := c.names(), 0
 		if len(names) == 0 {
 			return refusal.New(refusal.BadRequest, "the kit lists no nodes; get a new one from the operator")
 		}
-		for i, name := range names {
+		for name := range c.preferred(names) {
 			again, err := c.try(name, call)
 			if !again {
 				return err
 			}
-			if (i+1)%triesPerPause == 0 || i+1 == len(names) || ctx.Err() != nil {
+			if tries++; tries%triesPerPause == 0 || tries == len(names) || ctx.Err() != nil {
 				if err := wait.after(ctx, err); err != nil {
 					return err
 				}

@@ -29,21 +29,17 @@ type stop struct {
 // route picks a replica for each shard and orders the stops. Every bank starts
 // somewhere else, which spreads the load.
 func (c *Cluster) route(info *api.RoundInfo, shards []int) []stop {
-	// Where each node would get only a request or two, prefer nodes that are on
-	// the route already: a third as many handshakes.
-	thrifty := len(info.Placement) < round.Replicas*len(info.Nodes)
-	start, turn := rand.IntN(len(shards)), rand.IntN(round.Replicas)
+	placement := info.Placement
+	// Where each node would get only a request or two, keep to a third of the
+	// nodes, for a third as many handshakes.
+	if len(placement) < round.Replicas*len(info.Nodes) {
+		placement = inLanes(placement)
+	}
+	start := rand.IntN(len(shards))
 	var nodes []round.NodeName
 	byNode := map[round.NodeName][]stop{}
 	for _, shard := range slices.Concat(shards[start:], shards[:start]) {
-		replicas := info.Placement[shard]
-		node := replicas[turn]
-		if thrifty {
-			node = replicas[round.Replicas-1]
-			if i := slices.IndexFunc(replicas[:], func(n round.NodeName) bool { return byNode[n] != nil }); i >= 0 {
-				node = replicas[i]
-			}
-		}
+		node := placement[shard][c.lane]
 		if byNode[node] == nil {
 			nodes = append(nodes, node)
 		}
@@ -62,6 +58,33 @@ func (c *Cluster) route(info *api.RoundInfo, shards []int) []stop {
 		}
 	}
 	return stops
+}
+
+// inLanes reorders each shard's replicas so that a node keeps one position in
+// all its shards, as far as that can be done. A bank that keeps to one position
+// then meets few nodes, and every replica still serves a third of the banks.
+func inLanes(placement []round.ReplicaSet) []round.ReplicaSet {
+	lanes := map[round.NodeName]int{}
+	ordered := make([]round.ReplicaSet, len(placement))
+	for shard, replicas := range placement {
+		set := &ordered[shard]
+		var rest []round.NodeName
+		for _, name := range replicas {
+			if lane, ok := lanes[name]; ok && set[lane] == "" {
+				set[lane] = name
+			} else {
+				rest = append(rest, name)
+			}
+		}
+		for _, name := range rest {
+			lane := slices.Index(set[:], "")
+			set[lane] = name
+			if _, ok := lanes[name]; !ok {
+				lanes[name] = lane
+			}
+		}
+	}
+	return ordered
 }
 
 // tour is one pass over some shards of a round.
@@ -123,7 +146,7 @@ func (t *tour) onReplica(ctx context.Context, s stop, call func(*api.Conn) error
 		replicas := info.Placement[s.shard]
 		first := max(slices.Index(replicas[:], s.node), 0)
 		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", s.shard))
-		for _, name := range t.preferred(slices.Concat(replicas[first:], replicas[:first])...) {
+		for name := range t.preferred(slices.Concat(replicas[first:], replicas[:first])) {
 			var again bool
 			if again, failure = t.try(name, call); !again {
 				return failure
