@@ -26,7 +26,7 @@ node reports itself whole. All other faults overlap freely, except that no node 
 
 ## On one machine
 
-Each run is eight clusters at once, of 3, 5 and 7 nodes, with seeds 1 to 8, 12 banks and a deadline of 1.5 s. The model
+Each of the first four runs is eight clusters at once, of 3, 5 and 7 nodes, with seeds 1 to 8, 12 banks and a deadline of 1.5 s. The model
 has 40,000 parameters, or 20,000 in the two clusters with the standard profile. The machine had 32 cores, and other work
 kept its load average between 80 and 700.
 
@@ -36,6 +36,7 @@ kept its load average between 80 and 700.
 | 2 | 5 | 270 | 567 | 82,465 | 1: bug 3 |
 | 3 | 10 | 477 | 928 | 117,670 | 3: bug 1 again, and two starved of CPU |
 | 4, at 8d9c5a0 | 10 | 866 | 1,642 | 200,250 | **none** |
+| 5, at 49b6687: five clusters, seeds 10 to 14 | 7 | 441 | 796 | 94,142 | **none** |
 
 No run gave a wrong answer: every failure was a stall. Run 4 had 7,984 receipts and a largest error of 5.6e-4. Its faults:
 
@@ -47,7 +48,8 @@ No run gave a wrong answer: every failure was a stall. Run 4 had 7,984 receipts 
 | wipe, with power loss on all 23 | lost for good and replaced 17 | | |
 
 From the last healing until a whole new round had published and every node had served it took 4.9 s at the median of 101
-times, and 75 s at worst.
+times, and 75 s at worst. All 14 that took over 25 s fell within the same two and a half minutes, across all eight clusters, which
+points to the machine's load.
 
 ## On six virtual machines
 
