@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -104,10 +105,15 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 		}
 	}
 	successor := must(c.Node(string(after[0][0])))
-	for _, dir := range []string{"1/results/0", fmt.Sprint(open, "/pieces/0")} {
-		if files, _ := os.ReadDir(filepath.Join(successor.DataDir, "store/rounds", dir)); len(files) == 0 {
-			t.Errorf("%s has nothing in %s", successor.Name, dir)
-		}
+	rounds := filepath.Join(successor.DataDir, "store/rounds")
+	if files, _ := os.ReadDir(filepath.Join(rounds, "1/results/0")); len(files) == 0 {
+		t.Errorf("%s has no result of shard 0", successor.Name)
+	}
+	// A segment's records are named by shard and hash.
+	ofShard0 := regexp.MustCompile(`0/[0-9a-f]{64}`)
+	segments := must(filepath.Glob(filepath.Join(rounds, fmt.Sprint(open), "pieces/*")))
+	if !slices.ContainsFunc(segments, func(path string) bool { return ofShard0.Match(must(os.ReadFile(path))) }) {
+		t.Errorf("%s has no piece of shard 0", successor.Name)
 	}
 }
 
