@@ -16,8 +16,9 @@ const (
 	// settlingS is how old an upload must be before its pace is judged.
 	settlingS = 5
 	// paceWindow is the share of the deadline over which the pace of receipts is
-	// measured, and before which no round is called at risk.
-	paceWindow = 0.2
+	// measured. No round is called at risk before earlyShare of it, when the window
+	// has moved past the first moments, in which nobody can have finished.
+	paceWindow, earlyShare = 0.2, 1.0 / 3
 	// publishPatience is how long a closed round may take before it is delayed.
 	publishPatience = 30 * time.Second
 )
@@ -195,7 +196,7 @@ func forecast(o *api.Overview, count map[api.BankState]int) (api.Outlook, string
 	switch {
 	case expected >= o.Quorum:
 		return api.OnTrack, fmt.Sprintf("At the present pace about %d banks will be in by the deadline.", expected)
-	case elapsedS < windowS:
+	case elapsedS < o.DeadlineS*earlyShare:
 		return api.Waiting, "It is too early to tell whether it will make its deadline."
 	}
 	return api.AtRisk, fmt.Sprintf("At the present pace only about %d banks will be in by the deadline, %d too few.", expected, o.Quorum-expected)
