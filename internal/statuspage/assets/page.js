@@ -5,7 +5,7 @@ import { draw } from './chart.js';
 import { between, bytes, clock, count, rate } from './format.js';
 
 const refreshMs = 2000, timeoutMs = 10000;
-const maxListed = 6, maxRoomyNodes = 12;
+const maxListed = 6, maxRoomyNodes = 12, maxNamedShards = 20;
 
 const outlooks = {
   unknown: ['Ledger unreachable', 'bad'], idle: ['Between rounds', 'none'], waiting: ['Collecting', 'busy'],
@@ -105,8 +105,8 @@ function showBanks(o) {
 }
 
 function judgeNode(n) {
-  const marked = n.down ? '; it is marked down, and its shards move to others where they can' : '';
-  if (!n.health) return { state: 'unreachable', problem: `it does not answer${marked}` };
+  const marked = n.down ? '; marked down, so its shards move to other nodes where they can' : '';
+  if (!n.health) return { state: 'unreachable', problem: `not answering${marked}` };
   if (n.health.problem) return { state: 'unfit', problem: n.health.problem + marked };
   return { state: n.draining ? 'draining' : 'healthy' };
 }
@@ -117,8 +117,8 @@ function showNodes(o) {
   legend('node-legend', nodeTones, nodes.map((n) => n.state));
   $('nodes').className = nodes.length > maxRoomyNodes ? 'many' : '';
   update($('nodes'), nodes.map((n) => {
-    const h = n.health, role = h && h.ledger_role !== 'none' && `ledger ${h.ledger_role}`;
-    const lines = [[n.zone && `zone ${n.zone}`, role], h ? [`${bytes(h.free_bytes)} free`, `${bytes(h.rss_bytes)} RAM`] : ['not answering']]
+    const h = n.health, role = h && (h.ledger_role === 'none' ? 'no vote' : `ledger ${h.ledger_role}`);
+    const lines = [[n.zone && `zone ${n.zone}`, role], h ? [`${bytes(h.free_bytes)} free`, `${bytes(h.rss_bytes)} RAM`] : [n.down ? 'marked down' : 'not answering']]
       .map((parts) => parts.filter(Boolean).join(' · ')).filter(Boolean);
     const tile = make('div', { className: nodeTones[n.state], title: [n.name, ...lines].join('\n') },
       make('b', {}, n.name), ...lines.map((line) => make('small', {}, line)));
@@ -138,9 +138,11 @@ function showShards(o) {
   const shards = o.shards ?? [], pointedAt = $('nodes').querySelector('div:hover')?.dataset.node;
   legend('shard-legend', replicaTones, shards.flat().map((r) => r.state));
   fitCells($('shards'), shards.length * 4, 150, 22);
+  const named = shards.length <= maxNamedShards;
+  $('shards').className = named ? 'named' : '';
   update($('shards'), shards.map((replicas, shard) => make('div',
     { title: [`shard ${shard}`, ...replicas.map((r) => `${r.node}: ${r.state}`)].join('\n') },
-    ...replicas.map((r) => make('i', { className: replicaTones[r.state] + (pointedAt && r.node !== pointedAt ? ' dim' : '') })))));
+    ...replicas.map((r) => make('i', { className: replicaTones[r.state] + (pointedAt && r.node !== pointedAt ? ' dim' : '') }, named ? r.node : '')))));
 }
 
 function showRounds(o) {
