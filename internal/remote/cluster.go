@@ -230,16 +230,24 @@ func (c *Cluster) Status(ctx context.Context) (status *api.Status, err error) {
 // Overview returns an operator's overview, from a node that is in touch with
 // the ledger if one of the first few is.
 func (c *Cluster) Overview(ctx context.Context) (overview *api.Overview, err error) {
-	doubtful := 0
+	tries := 0
 	err = c.Any(ctx, func(conn *api.Conn) error {
-		if overview, err = conn.Overview(ctx); err == nil && overview.Outlook == api.Unknown {
-			if doubtful++; doubtful < triesPerPause {
-				return refusal.New(refusal.Unavailable, "%s", overview.Why)
+		answer, err := conn.Overview(ctx)
+		if tries++; err == nil {
+			if overview = answer; answer.Outlook != api.Unknown {
+				return nil
 			}
+			err = refusal.New(refusal.Unavailable, "%s", answer.Why)
+		}
+		if overview != nil && tries >= triesPerPause {
+			return nil
 		}
 		return err
 	})
-	return overview, err
+	if overview != nil {
+		return overview, nil
+	}
+	return nil, err
 }
 
 // Round tells where round n's shards are. Round 0 is the latest published.
