@@ -1,0 +1,162 @@
+# Each alert has an entry in docs/runbook.md, and a test in alerts_test.yml.
+# Alerts about the whole cluster take the worst of the nodes' views, by job.
+groups:
+  - name: sealedsum-rounds
+    rules:
+      - alert: SealedSumRoundAtRisk
+        expr: |
+          max by (job) (
+            sealedsum_round_receipts + deriv(sealedsum_round_receipts[2m]) * sealedsum_round_remaining_seconds < sealedsum_round_quorum
+            and sealedsum_round_receipts < sealedsum_round_quorum
+            and sealedsum_round_remaining_seconds > 0
+            and sealedsum_round_remaining_seconds < sealedsum_round_deadline_seconds / 2
+            and changes(sealedsum_round_newest[2m]) == 0
+          )
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: At its present pace the open round will miss its quorum.
+          runbook: docs/runbook.md#sealedsumroundatrisk
+
+      - alert: SealedSumRoundDelayed
+        expr: max by (job) (sealedsum_round_remaining_seconds < -30 and sealedsum_round_receipts < sealedsum_round_quorum)
+        labels: {severity: critical}
+        annotations:
+          summary: The open round is past its deadline without a quorum.
+          runbook: docs/runbook.md#sealedsumrounddelayed
+
+      - alert: SealedSumRoundNotPublishing
+        expr: max by (job) (sealedsum_round_closed_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: A round closed over a minute ago and has not published.
+          runbook: docs/runbook.md#sealedsumroundnotpublishing
+
+      - alert: SealedSumRoundMiscounted
+        expr: max by (job) (sealedsum_round_miscounted) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A round's sum does not match its receipts, and is being withheld.
+          runbook: docs/runbook.md#sealedsumroundmiscounted
+
+      - alert: SealedSumPiecesLacking
+        expr: sealedsum_lacking_pieces > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} can get some receipted pieces from nowhere."
+          runbook: docs/runbook.md#sealedsumpieceslacking
+
+      - alert: SealedSumShardsDegraded
+        expr: max by (job) (sealedsum_round_degraded_shards) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some shards have a replica on a node that is down, and have not moved.
+          runbook: docs/runbook.md#sealedsumshardsdegraded
+
+  - name: sealedsum-nodes
+    rules:
+      - alert: SealedSumNoMetrics
+        expr: absent(up{job="sealedsum"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node can be scraped.
+          runbook: docs/runbook.md#sealedsumnometrics
+
+      - alert: SealedSumNodeDown
+        expr: up{job="sealedsum"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          runbook: docs/runbook.md#sealedsumnodedown
+
+      - alert: SealedSumNodeUnfit
+        expr: sealedsum_fit == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but is unfit to hold shards."
+          runbook: docs/runbook.md#sealedsumnodeunfit
+
+      - alert: SealedSumDiskLow
+        expr: sealedsum_disk_free_bytes < 1.5 * sealedsum_round_pending_bytes or sealedsum_disk_free_bytes < 1e9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk."
+          runbook: docs/runbook.md#sealedsumdisklow
+
+      - alert: SealedSumDiskFailing
+        expr: increase(sealedsum_failed_writes_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Writes have failed on {{ $labels.instance }}.
+          runbook: docs/runbook.md#sealedsumdiskfailing
+
+      - alert: SealedSumDiskSlow
+        expr: histogram_quantile(0.9, rate(sealedsum_fsync_seconds_bucket[5m])) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 2 s to make a file durable."
+          runbook: docs/runbook.md#sealedsumdiskslow
+
+      - alert: SealedSumCertificateExpiring
+        expr: sealedsum_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within three weeks.
+          runbook: docs/runbook.md#sealedsumcertificateexpiring
+
+  - name: sealedsum-ledger
+    rules:
+      - alert: SealedSumLedgerUnavailable
+        expr: max by (job) (sealedsum_ledger_in_touch) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node can reach a majority of the ledger.
+          runbook: docs/runbook.md#sealedsumledgerunavailable
+
+      - alert: SealedSumLedgerUnstable
+        expr: max by (job) (sealedsum_ledger_term) - max by (job) (sealedsum_ledger_term offset 15m > 0) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger has had more than five elections in 15 minutes.
+          runbook: docs/runbook.md#sealedsumledgerunstable
+
+      - alert: SealedSumLedgerLarge
+        expr: max by (job) (sealedsum_ledger_size_bytes) > 2 * 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger is over half of its 4 GiB quota.
+          runbook: docs/runbook.md#sealedsumledgerlarge
+
+      - alert: SealedSumCommitsSlow
+        expr: histogram_quantile(0.9, sum by (job, le) (rate(sealedsum_request_seconds_bucket{route="POST /v1/rounds/{round}/commit"}[5m]))) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: One receipt in ten takes over a second to commit.
+          runbook: docs/runbook.md#sealedsumcommitsslow
+
+  - name: sealedsum-banks
+    rules:
+      - alert: SealedSumOverloaded
+        expr: sum by (job) (rate(sealedsum_refusals_total{code="overloaded"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Banks keep being told to wait.
+          runbook: docs/runbook.md#sealedsumoverloaded
+
+      - alert: SealedSumBadUploads
+        expr: sum by (job, code) (increase(sealedsum_refusals_total{code=~"bad_update|wrong_key|forbidden"}[15m])) > 50
+        labels: {severity: warning}
+        annotations:
+          summary: Many requests are refused as {{ $labels.code }}.
+          runbook: docs/runbook.md#sealedsumbaduploads

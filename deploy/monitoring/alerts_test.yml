@@ -1,0 +1,241 @@
+# Run by `promtool test rules`. Each check lists every alert that is firing.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: healthy rounds back to back raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_round_receipts{job="sealedsum", instance="node-1"}', values: '0+30x9 0+30x9 0+30x9'}
+      - {series: 'sealedsum_round_quorum{job="sealedsum", instance="node-1"}', values: '240x30'}
+      - {series: 'sealedsum_round_remaining_seconds{job="sealedsum", instance="node-1"}', values: '600-60x9 600-60x9 600-60x9'}
+      - {series: 'sealedsum_round_deadline_seconds{job="sealedsum", instance="node-1"}', values: '600x30'}
+      - {series: 'sealedsum_round_newest{job="sealedsum", instance="node-1"}', values: '1x9 2x9 3x9'}
+      - {series: 'sealedsum_round_closed_seconds{job="sealedsum", instance="node-1"}', values: '0x9 2 0x20'}
+      - {series: 'sealedsum_lacking_pieces{job="sealedsum", instance="node-1"}', values: '0x5 1 0x20'}
+      - {series: 'sealedsum_fit{job="sealedsum", instance="node-1"}', values: '0 1x30'}
+      - {series: 'sealedsum_disk_free_bytes{job="sealedsum", instance="node-1"}', values: '5e10x30'}
+      - {series: 'sealedsum_round_pending_bytes{job="sealedsum", instance="node-1"}', values: '6e9x30'}
+      - {series: 'sealedsum_ledger_in_touch{job="sealedsum", instance="node-1"}', values: '1x30'}
+      - {series: 'sealedsum_ledger_term{job="sealedsum", instance="node-1"}', values: '2x30'}
+      - {series: 'sealedsum_certificate_expiry_timestamp_seconds{job="sealedsum", instance="node-1"}', values: '3e7x30'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 7m
+        expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: []
+      - eval_time: 10m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 11m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 19m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 26m
+        expr: *firing
+        exp_samples: []
+
+  - name: receipts come too slowly
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_round_receipts{job="sealedsum", instance="node-1"}', values: '0+10x30'}
+      - {series: 'sealedsum_round_quorum{job="sealedsum", instance="node-1"}', values: '240x30'}
+      - {series: 'sealedsum_round_remaining_seconds{job="sealedsum", instance="node-1"}', values: '600-60x30'}
+      - {series: 'sealedsum_round_deadline_seconds{job="sealedsum", instance="node-1"}', values: '600x30'}
+      - {series: 'sealedsum_round_newest{job="sealedsum", instance="node-1"}', values: '1x30'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 8m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumRoundAtRisk"}', value: 1}
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumRoundDelayed"}', value: 1}
+      - eval_time: 25m
+        expr: *firing
+        exp_samples: []
+
+  - name: a closed round is stuck
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_round_closed_seconds{job="sealedsum", instance="node-1"}', values: '0+50x10'}
+      - {series: 'sealedsum_round_miscounted{job="sealedsum", instance="node-1"}', values: '0x3 1x5'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumRoundNotPublishing"}', value: 1}
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumRoundNotPublishing"}', value: 1}
+          - {labels: '{alertname="SealedSumRoundMiscounted"}', value: 1}
+
+  - name: copies are lost
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_lacking_pieces{job="sealedsum", instance="node-1"}', values: '0 2x10'}
+      - {series: 'sealedsum_round_degraded_shards{job="sealedsum", instance="node-1"}', values: '0 4x10'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumPiecesLacking"}', value: 1}
+      - eval_time: 7m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumPiecesLacking"}', value: 1}
+          - {labels: '{alertname="SealedSumShardsDegraded"}', value: 1}
+
+  - name: nodes die one after the other
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1 0x20'}
+      - {series: 'up{job="sealedsum", instance="node-2"}', values: '1x9 0x10'}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumNodeDown"}', value: 1}
+      - eval_time: 11m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumNodeDown"}', value: 1}
+          - {labels: '{alertname="SealedSumNoMetrics"}', value: 1}
+
+  - name: one node is cut off, and then all are
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_fit{job="sealedsum", instance="node-1"}', values: '1 0x20'}
+      - {series: 'sealedsum_ledger_in_touch{job="sealedsum", instance="node-1"}', values: '1 0x20'}
+      - {series: 'sealedsum_ledger_in_touch{job="sealedsum", instance="node-2"}', values: '1x9 0x10'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumNodeUnfit"}', value: 1}
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumNodeUnfit"}', value: 1}
+          - {labels: '{alertname="SealedSumLedgerUnavailable"}', value: 1}
+
+  - name: a disk fills up
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_disk_free_bytes{job="sealedsum", instance="node-1"}', values: '2e10x3 7e9x10'}
+      - {series: 'sealedsum_round_pending_bytes{job="sealedsum", instance="node-1"}', values: '6e9x20'}
+      - {series: 'sealedsum_failed_writes_total{job="sealedsum", instance="node-1"}', values: '0x7 1x5'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumDiskLow"}', value: 1}
+      - eval_time: 9m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumDiskLow"}', value: 1}
+          - {labels: '{alertname="SealedSumDiskFailing"}', value: 1}
+
+  - name: a slow disk slows commits
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_fsync_seconds_bucket{job="sealedsum", instance="node-1", le="1.024"}', values: '0+1x20'}
+      - {series: 'sealedsum_fsync_seconds_bucket{job="sealedsum", instance="node-1", le="4.096"}', values: '0+9x20'}
+      - {series: 'sealedsum_fsync_seconds_bucket{job="sealedsum", instance="node-1", le="+Inf"}', values: '0+9x20'}
+      - {series: 'sealedsum_request_seconds_bucket{job="sealedsum", instance="node-1", route="POST /v1/rounds/{round}/commit", le="1.024"}', values: '0+1x20'}
+      - {series: 'sealedsum_request_seconds_bucket{job="sealedsum", instance="node-1", route="POST /v1/rounds/{round}/commit", le="4.096"}', values: '0+9x20'}
+      - {series: 'sealedsum_request_seconds_bucket{job="sealedsum", instance="node-1", route="POST /v1/rounds/{round}/commit", le="+Inf"}', values: '0+9x20'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 10m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumDiskSlow"}', value: 1}
+          - {labels: '{alertname="SealedSumCommitsSlow"}', value: 1}
+
+  - name: a certificate nears its end
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_certificate_expiry_timestamp_seconds{job="sealedsum", instance="node-1"}', values: '1814700x10'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumCertificateExpiring"}', value: 1}
+
+  - name: a restart of the whole cluster is not a run of elections
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_ledger_term{job="sealedsum", instance="node-1"}', values: '0x5 40x20'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 17m
+        expr: *firing
+        exp_samples: []
+
+  - name: the ledger flaps and grows
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_ledger_term{job="sealedsum", instance="node-1"}', values: '2+1x30'}
+      - {series: 'sealedsum_ledger_size_bytes{job="sealedsum", instance="node-1"}', values: '1e6 3e9x30'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumLedgerUnstable"}', value: 1}
+          - {labels: '{alertname="SealedSumLedgerLarge"}', value: 1}
+
+  - name: refusals pile up
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_refusals_total{job="sealedsum", instance="node-1", code="overloaded"}', values: '0+600x30'}
+      - {series: 'sealedsum_refusals_total{job="sealedsum", instance="node-1", code="wrong_key"}', values: '0+5x30'}
+      - {series: 'sealedsum_refusals_total{job="sealedsum", instance="node-1", code="not_published"}', values: '0+999x30'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 15m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumOverloaded"}', value: 1}
+          - {labels: '{alertname="SealedSumBadUploads"}', value: 1}

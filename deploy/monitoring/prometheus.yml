@@ -1,0 +1,12 @@
+# One Prometheus for one cluster. docs/monitoring.md says how to reach the admin ports.
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: sealedsum
+    static_configs:
+      - targets: [node-1.example.org:7401, node-2.example.org:7401, node-3.example.org:7401]
