@@ -23,7 +23,7 @@ forecast is tested in Go.
 The first forecast measured the pace over the last fifth of the deadline, and gave its verdict as soon as a fifth had
 passed. On `workloads/busy-round.toml`, two rounds of four showed "At risk" for one sample, at 38 and at 46 receipts, and
 both closed with 274 against a quorum of 240. The window still covered the first seconds, in which no upload can have
-finished. No round is now called at risk in its first third.
+finished. No round is now called at risk in its first third, and a repeat of three rounds showed no false alarm.
 
 ## What banks were told
 
