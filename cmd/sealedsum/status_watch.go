@@ -75,6 +75,10 @@ func look(ctx context.Context, cluster *remote.Cluster) (frame any, text func(io
 func printOverview(w io.Writer, o *api.Overview) {
 	verdict := strings.ToUpper(strings.ReplaceAll(string(o.Outlook), "_", " "))
 	fmt.Fprintf(w, "Round %d: %s  (as %s sees it)\n%s\n\n", o.NewestRound, verdict, o.Node, strings.TrimSpace(o.Why+"\n"+o.Forecast))
+	if o.NewestRound == 0 {
+		printNodes(w, o.Nodes[:min(len(o.Nodes), watchNodes)], true)
+		return
+	}
 	fmt.Fprintf(w, "receipts  %s  %d of %d, quorum %d\n", bar(float64(o.Receipts), float64(o.Banks)), o.Receipts, o.Banks, o.Quorum)
 	if o.OpenRound != 0 {
 		left := time.Duration(o.DeadlineInS) * time.Second

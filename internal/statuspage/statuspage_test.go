@@ -76,6 +76,8 @@ func TestPageFollowsACluster(t *testing.T) {
 	}
 	b.shows("#forecast", "It has heard nothing since it started")
 	b.has(1, "#lost[hidden]")
+	b.await("!document.body.innerText.includes('No round')")
+	b.shows("#node-problems", "it is starting")
 	b.photograph("alone")
 	b.await("performance.getEntriesByType('resource').every((r) => r.name.startsWith(%q))", url)
 }

@@ -50,7 +50,7 @@ function fitCells(grid, n, height, largest) {
 function showVerdict(o) {
   const [label, tone] = outlooks[o.outlook];
   $('verdict').className = `wide ${tone}`;
-  $('round').textContent = o.newest_round ? `Round ${o.newest_round}` : 'No round yet';
+  $('round').textContent = o.newest_round ? `Round ${o.newest_round}` : o.outlook === 'unknown' ? 'Round unknown' : 'No round yet';
   $('outlook').textContent = label;
   $('why').textContent = o.why;
   $('forecast').textContent = o.forecast ?? '';
@@ -164,7 +164,9 @@ let overview, heardAt;
 
 function show() {
   if (!overview) return;
-  Object.assign(document.querySelector('main'), { hidden: false, className: overview.outlook === 'unknown' ? 'doubtful' : '' });
+  // A node that has heard nothing must not seem to say that there are no rounds.
+  const doubt = overview.newest_round ? 'doubtful' : 'ignorant';
+  Object.assign(document.querySelector('main'), { hidden: false, className: overview.outlook === 'unknown' ? doubt : '' });
   $('source').textContent = `as ${overview.node} saw it at ${heardAt}`;
   for (const part of [showVerdict, showCharts, showBanks, showNodes, showShards, showRounds]) part(overview);
 }
