@@ -3,6 +3,7 @@
 Run it with `make example-flare`. In a real job, only the recipe differs from plain FedAvg.
 """
 
+import os
 import tempfile
 from pathlib import Path
 from typing import Any
@@ -34,6 +35,7 @@ def make_recipe(cluster: sealedsum.LocalCluster, **options: Any) -> SealedSumRec
 
 
 def main() -> None:
+    os.environ["OMP_NUM_THREADS"] = "1"  # the sites share this machine
     with start_cluster() as cluster, tempfile.TemporaryDirectory() as workspace:
         sites = SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=workspace)
         make_recipe(cluster).execute(sites)

@@ -1,9 +1,13 @@
+import os
 from collections.abc import Iterator
 
 import pytest
 
 import sealedsum
 from support import make_base
+
+# The models are tiny, and on a busy machine PyTorch's threads would spend minutes waiting for each other.
+os.environ["OMP_NUM_THREADS"] = "1"
 
 
 @pytest.fixture

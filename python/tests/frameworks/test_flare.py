@@ -17,7 +17,6 @@ from support import assert_close
 def test_training_matches_plaintext_and_the_server_sees_only_receipts(
     transfer: TransferType, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setenv("OMP_NUM_THREADS", "1")
     example = load("flare/job.py", monkeypatch)
     expected = plaintext_bases(example.task, example.BANKS, example.ROUNDS)
     (seen := tmp_path / "seen").mkdir()
