@@ -88,12 +88,6 @@ func (n *Node) isDoubted(name string) bool {
 	return n.doubted[name]
 }
 
-// list returns the names of the durable files in a folder.
-func (n *Node) list(dir string) ([]string, error) {
-	names, err := n.Disk.List(dir)
-	return slices.DeleteFunc(names, func(name string) bool { return n.isDoubted(dir + "/" + name) }), err
-}
-
 // remove deletes a folder.
 func (n *Node) remove(dir string) error {
 	n.mu.Lock()

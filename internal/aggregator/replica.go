@@ -277,13 +277,9 @@ func (r *replica) adopt(ctx context.Context, record *round.Round) error {
 		r.restart()
 	}
 	files := r.resultFiles(want)
-	if record.Phase == round.Retired {
-		// No deletion waits on this copy, so its bytes can be left to the scrub.
-		names, _ := r.node.list(files[0].dir())
-		if slices.Contains(names, want.Aggregate.String()) && slices.Contains(names, want.Sum.String()) {
-			r.setResult(want, nil)
-			return nil
-		}
+	if record.Phase == round.Retired && r.areIntact(ctx, files) {
+		r.setResult(want, nil)
+		return nil
 	}
 	var data [2][]byte
 	for i, f := range files {
@@ -296,6 +292,23 @@ func (r *replica) adopt(ctx context.Context, record *round.Round) error {
 		}
 	}
 	return r.store(&outcome{want, data[0], data[1]})
+}
+
+// areIntact reads files that an earlier process wrote. Their names are not
+// enough: a draining node is let go on this one's word that it has them.
+func (r *replica) areIntact(ctx context.Context, files []file) bool {
+	intact := 0
+	for _, f := range files {
+		r.node.work(ctx, func(buf []byte) []byte {
+			data, err := r.node.load(f, buf)
+			if err != nil || r.node.isDoubted(f.name()) {
+				return buf
+			}
+			intact++
+			return data
+		})
+	}
+	return intact == len(files)
 }
 
 // store makes a result durable, and only then lets it be reported.
