@@ -68,10 +68,11 @@ func (o *oracle) promised(hash round.Hash, nodes []round.NodeName) (copies int) 
 	return copies
 }
 
-// intact counts the drives other than except on which something is durable now.
+// intact counts the drives other than except on which something is durable now,
+// and has not been removed.
 func (o *oracle) intact(hash round.Hash, except *drive) (copies int) {
 	for _, m := range o.w.machines {
-		if m.drive != except && m.drive.durable.holds(hash) {
+		if m.drive != except && m.drive.durable.holds(hash) && m.drive.visible.holds(hash) {
 			copies++
 		}
 	}

@@ -162,7 +162,9 @@ func (w *world) rot(m *machine, d dice, _ time.Duration) {
 		if v.durable[name] == nil || v.visible[name] != v.durable[name] {
 			continue
 		}
+		// A file whose removal is not synced yet is no copy to fall back on.
 		left := maps.Clone(v.durable)
+		maps.DeleteFunc(left, func(name string, _ *content) bool { return v.visible[name] == nil })
 		if left[name] = w.oracle.identify(flipBit(left[name].data, d)); w.destroy(v, left) {
 			v.visible[name] = left[name]
 		}
