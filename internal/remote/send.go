@@ -173,6 +173,13 @@ func (s *sending) sendPiece(ctx context.Context, at stop) error {
 	claim := &s.claim.Pieces[at.shard]
 	claim.Hash, claim.Fingerprint = round.Hash(hasher.Sum(nil)), fingerprint
 
+	// A replica that has just taken a dead one's place lacks the piece, and
+	// asking there first would cost a slow bank the piece's upload.
+	for _, ack := range claim.Acks {
+		if info.Placement[at.shard].Has(ack.Node) {
+			at.node = ack.Node
+		}
+	}
 	mayBeHeld := s.Resume
 	deliver := func(conn *api.Conn) (err error) {
 		if mayBeHeld {
