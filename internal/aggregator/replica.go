@@ -26,6 +26,7 @@ const (
 	// and every bank would wait for that work if it were left until the close.
 	tidyAhead  = 10 * time.Second
 	staleGuess = 3 * time.Second
+	tidyEvery  = staleGuess / 4
 )
 
 // replica brings one shard in line with the ledger. One goroutine runs it.
@@ -33,8 +34,9 @@ type replica struct {
 	node *Node
 	*shard
 
-	cursor int // receipts seen so far; each is confirmed in the tally or is a debt
-	debts  []debt
+	cursor   int // receipts seen so far; each is confirmed in the tally or is a debt
+	debts    []debt
+	tidiedAt time.Time
 	// folded is the finished sum, once the round is closed and nothing is owed.
 	folded *outcome
 }
@@ -210,6 +212,11 @@ func (r *replica) fold(d debt, record *round.Round, piece []byte) {
 
 // tidy subtracts the guesses that are wrong or look it, and says when to look again.
 func (r *replica) tidy(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
+	// With thousands of banks, looking at every receipt would cost more than folding it.
+	if left := tidyEvery - time.Since(r.tidiedAt); record.Phase == round.Open && left > 0 {
+		return left, nil
+	}
+	r.tidiedAt = time.Now()
 	receipts := state.Receipts[r.round]
 	tidyIn := record.Deadline - tidyAhead - r.node.Clock(state).SinceOpening
 	closing := tidyIn <= 0 && receipts.Len() >= record.Quorum
@@ -223,7 +230,7 @@ func (r *replica) tidy(ctx context.Context, state *round.State, record *round.Ro
 			return 0, fmt.Errorf("cannot subtract a piece, so folding again without it: %w", err)
 		}
 	}
-	return max(tidyIn, staleGuess/4), nil
+	return max(tidyIn, tidyEvery), nil
 }
 
 func (r *replica) subtract(ctx context.Context, hash round.Hash) (err error) {
