@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"voter", "store", "api"},
 	{"round", "kit", "ckks"},
 	{"plan", "identity", "model", "refusal"},
-	{"residue"},
+	{"residue", "clock", "durable", "must"},
 }
 
 // onlyImporters confines the libraries that matter to the packages that wrap them.
@@ -39,6 +39,7 @@ var onlyImporters = map[string][]string{
 	"go.etcd.io/":                         {"voter", "ledger"},
 	"github.com/prometheus/client_golang": {"metrics"},
 	"github.com/spf13/cobra":              {"cmd/sealedsum", "cmd/sealedsumd"},
+	module + "internal/must":              {},
 }
 
 // pure packages touch no socket or disk.

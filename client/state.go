@@ -1,16 +1,17 @@
 package client
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/durable"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
@@ -34,24 +35,26 @@ func receiptName(n round.Number) string { return fmt.Sprintf("receipts/%d.json",
 
 func (d stateDir) path(name string) string { return filepath.Join(string(d), filepath.FromSlash(name)) }
 
-func (d stateDir) create(name string) (*os.File, error) {
+func (d stateDir) makeFolderFor(name string) error {
 	if err := os.MkdirAll(filepath.Dir(d.path(name)), 0o700); err != nil {
-		return nil, fmt.Errorf("%w; name a state folder that can be written", err)
+		return fmt.Errorf("%w; name a state folder that can be written", err)
+	}
+	return nil
+}
+
+func (d stateDir) create(name string) (*os.File, error) {
+	if err := d.makeFolderFor(name); err != nil {
+		return nil, err
 	}
 	return os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 }
 
-// write replaces a file in one step, with its content already on disk.
+// write replaces a file durably and in one step.
 func (d stateDir) write(name string, v any) error {
-	temp, err := d.create(name + "." + rand.Text())
-	if err != nil {
+	if err := d.makeFolderFor(name); err != nil {
 		return err
 	}
-	defer os.Remove(temp.Name())
-	if err := errors.Join(json.NewEncoder(temp).Encode(v), temp.Sync(), temp.Close()); err != nil {
-		return err
-	}
-	return os.Rename(temp.Name(), d.path(name))
+	return durable.Replace(d.path(name), 0o600, func(w io.Writer) error { return json.NewEncoder(w).Encode(v) })
 }
 
 // read leaves v alone if the file does not exist.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 )
@@ -54,9 +55,7 @@ func watch(cmd *cobra.Command, cluster *remote.Cluster) error {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-time.After(watchEvery):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, watchEvery) {
 			return nil
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -196,7 +197,7 @@ func (n *Node) sweep(ctx context.Context) {
 // and replaces what has rotted.
 func (n *Node) scrub(ctx context.Context) {
 	var buf []byte
-	for sleep(ctx, scrubRest); ctx.Err() == nil; sleep(ctx, scrubRest) {
+	for clock.Sleep(ctx, scrubRest); ctx.Err() == nil; clock.Sleep(ctx, scrubRest) {
 		for _, s := range n.sortedShards() {
 			for _, f := range s.files() {
 				state, _ := n.Ledger.State()
@@ -219,7 +220,7 @@ func (n *Node) scrub(ctx context.Context) {
 
 func (n *Node) scrubPause(ctx context.Context, bytesRead int) {
 	pause, before := time.Duration(float64(bytesRead)/scrubBytesPerSecond*float64(time.Second)), n.ingestBytes.Load()
-	if sleep(ctx, pause); n.ingestBytes.Load()-before > int64(bytesRead) {
-		sleep(ctx, scrubYield*pause)
+	if clock.Sleep(ctx, pause); n.ingestBytes.Load()-before > int64(bytesRead) {
+		clock.Sleep(ctx, scrubYield*pause)
 	}
 }

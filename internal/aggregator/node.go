@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/ledger"
 	"github.com/sealedsum/sealedsum/internal/refusal"
@@ -130,7 +131,7 @@ func (n *Node) Run(ctx context.Context) {
 func (n *Node) join(ctx context.Context) error {
 	self := n.Self
 	self.AckKey = n.AckKey.Public().(ed25519.PublicKey)
-	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, retryPause) {
 		_, err := n.Ledger.Update(ctx, func(s *round.State) (*round.Change, error) {
 			if s.HeadRevision == 0 {
 				return nil, errors.New("the ledger is empty; run `sealedsumd init` on the founding nodes")
@@ -253,8 +254,6 @@ func await(ctx context.Context, changed <-chan struct{}, s signal, d time.Durati
 	case <-ctx.Done():
 	}
 }
-
-func sleep(ctx context.Context, d time.Duration) { await(ctx, nil, nil, d) }
 
 // awaitHead returns when the head is newer than that of s, d has passed or ctx ends.
 func (n *Node) awaitHead(ctx context.Context, s *round.State, d time.Duration) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
@@ -70,7 +71,7 @@ func (r *replica) run(ctx context.Context) {
 		pause, err := r.step(ctx, state, record)
 		if err != nil && ctx.Err() == nil {
 			r.node.Log.Warn("shard is held up", "round", r.round, "shard", r.index, "error", err)
-			sleep(ctx, lackingPause)
+			clock.Sleep(ctx, lackingPause)
 			continue
 		}
 		if record.IsPublished() && r.holds(record.Results[r.index]) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
@@ -165,7 +166,7 @@ func (n *Node) reportOf(r *round.Round) (report round.Report, complete bool) {
 // copying, and nothing else.
 func (n *Node) watchNeighbours(ctx context.Context) {
 	unfitSince := map[round.NodeName]time.Time{}
-	for last := time.Now(); ctx.Err() == nil; sleep(ctx, probeEvery) {
+	for last := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, probeEvery) {
 		n.probeDisk()
 		state, _ := n.Ledger.State()
 		if me, _ := state.Node(n.name); me.Down && n.problem() == "" {

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/durable"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
@@ -91,25 +92,11 @@ func (f folder) write(path string, data []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	for top := filepath.Clean(string(f)); err == nil && path != top; {
-		path = filepath.Dir(path)
-		err = syncFolder(path)
+	err := durable.WriteFile(path, data, 0o600)
+	// The folders above it may be new too.
+	for top, dir := filepath.Clean(string(f)), filepath.Dir(path); err == nil && dir != top; {
+		dir = filepath.Dir(dir)
+		err = durable.Sync(dir)
 	}
 	return err
-}
-
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
@@ -50,7 +51,7 @@ func (t *turn) placement(ctx context.Context) *api.RoundInfo {
 		if info, err := t.cluster.Round(ctx, t.number); err == nil {
 			return info
 		}
-		if sleep(ctx, retryPause) != nil {
+		if !clock.Sleep(ctx, retryPause) {
 			return nil
 		}
 	}
@@ -60,7 +61,7 @@ func (t *turn) placement(ctx context.Context) *api.RoundInfo {
 func (t *turn) onReplica(ctx context.Context, info *api.RoundInfo, shard int, call func(*api.Conn) error) error {
 	for i := rand.IntN(round.Replicas); ; i++ {
 		err := call(t.cluster.Conn(info.Placement[shard][i%round.Replicas]))
-		if err == nil || !refusal.Is(refusal.From(err), refusal.Unavailable, refusal.Overloaded) || sleep(ctx, retryPause) != nil {
+		if err == nil || !refusal.Is(refusal.From(err), refusal.Unavailable, refusal.Overloaded) || !clock.Sleep(ctx, retryPause) {
 			return err
 		}
 		if info = t.placement(ctx); info == nil {

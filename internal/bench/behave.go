@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -93,7 +94,7 @@ func (t *turn) stall() {
 }
 
 func (t *turn) resume(ctx context.Context) {
-	if t.sendFraction(ctx, nil) && sleep(ctx, t.part.Delay) == nil {
+	if t.sendFraction(ctx, nil) && clock.Sleep(ctx, t.part.Delay) {
 		u := t.uploadOf(t.first)
 		u.Resume = true
 		t.submit(ctx, u)
@@ -101,7 +102,7 @@ func (t *turn) resume(ctx context.Context) {
 }
 
 func (t *turn) restart(ctx context.Context) {
-	if t.sendFraction(ctx, nil) && sleep(ctx, t.part.Delay) == nil {
+	if t.sendFraction(ctx, nil) && clock.Sleep(ctx, t.part.Delay) {
 		t.submit(ctx, t.uploadOf(t.second))
 	}
 }
@@ -148,7 +149,7 @@ func (t *turn) equivocate(ctx context.Context) {
 func (t *turn) corrupt(ctx context.Context) {
 	m := &mishap{}
 	m.damage.Store(true)
-	begunAt := t.clock.seconds()
+	begunAt := t.stopwatch.seconds()
 	t.submit(m.in(ctx), t.uploadOf(t.first))
 	if m.toDamaged != "" {
 		t.noteAnswer("damaged piece", begunAt, m.toDamaged, refusal.BadUpdate, refusal.RoundClosed)
@@ -158,7 +159,7 @@ func (t *turn) corrupt(ctx context.Context) {
 func (t *turn) loseReceipt(ctx context.Context) {
 	m := &mishap{}
 	m.loseReceipt.Store(true)
-	begunAt := t.clock.seconds()
+	begunAt := t.stopwatch.seconds()
 	if t.submit(m.in(ctx), t.uploadOf(t.first)) != nil {
 		return
 	}
@@ -171,7 +172,7 @@ func (t *turn) loseReceipt(ctx context.Context) {
 
 // noteAnswer records an answer that the client dealt with by itself.
 func (t *turn) noteAnswer(what string, begunAt float64, answer refusal.Code, want ...refusal.Code) {
-	a := Attempt{What: what, BegunAt: begunAt, EndedAt: t.clock.seconds(), Answer: answer, Want: want}
+	a := Attempt{What: what, BegunAt: begunAt, EndedAt: t.stopwatch.seconds(), Answer: answer, Want: want}
 	t.note(func(r *BankRecord) { r.Attempts = append(r.Attempts, a) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/dealer"
 	"github.com/sealedsum/sealedsum/internal/fault"
 	"github.com/sealedsum/sealedsum/internal/kit"
@@ -240,7 +241,7 @@ func (c *coordinator) longestFault() (longest time.Duration) {
 
 // follow stays with a round until every generator has played it.
 func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) ([]RoundRecord, *remote.Publication, error) {
-	clock := clock{r.OpenedAt}
+	stopwatch := stopwatch{r.OpenedAt}
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	var publication *remote.Publication
@@ -251,19 +252,19 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) ([]Rou
 			r.Placement = info.Placement
 		}
 		if p, err := c.operator.Await(waiting, r.Number, forever); err == nil {
-			publication, r.Manifest, r.ManifestAt = p, p.Signed.Bytes, clock.seconds()
+			publication, r.Manifest, r.ManifestAt = p, p.Signed.Bytes, stopwatch.seconds()
 		}
 	}()
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		if c.watch(waiting, n, clock, awaited) {
-			c.logf("round %d: giving up after %.0f s", n, clock.seconds())
+		if c.watch(waiting, n, stopwatch, awaited) {
+			c.logf("round %d: giving up after %.0f s", n, stopwatch.seconds())
 			c.hub.giveUp(n)
 			stopWaiting()
 		}
 	})
 	played, err := collect[RoundRecord](ctx, c.hub, stepPlayed, n)
-	r.EndedAt = clock.seconds()
+	r.EndedAt = stopwatch.seconds()
 	<-awaited
 	stopWaiting()
 	watcher.Wait()
@@ -275,15 +276,15 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) ([]Rou
 }
 
 // watch tells the faults how the round is going, and returns true if it is time to give up.
-func (c *coordinator) watch(ctx context.Context, n int, clock clock, awaited <-chan struct{}) bool {
+func (c *coordinator) watch(ctx context.Context, n int, stopwatch stopwatch, awaited <-chan struct{}) bool {
 	ideal := idealOf(c.w, n, updateBytes(c.params))
 	limit := patience + c.longestFault()
 	if math.IsInf(ideal.close, 1) {
 		limit = hopelessPatience
 	}
 	var last Progress
-	for movedAt := workload.Seconds(ideal.lastEvent).Duration(); sleep(ctx, tick) == nil; {
-		now, p := clock.elapsed(), c.observe(n)
+	for movedAt := workload.Seconds(ideal.lastEvent).Duration(); clock.Sleep(ctx, tick); {
+		now, p := stopwatch.elapsed(), c.observe(n)
 		if p.Sent = 0; p != last { // bytes that are sent again and again are no progress
 			last, movedAt = p, max(movedAt, now)
 		}

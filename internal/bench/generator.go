@@ -38,13 +38,13 @@ type generator struct {
 // A stage is what a generator's banks share during one round.
 type stage struct {
 	*generator
-	n        int // within the run
-	number   round.Number
-	clock    clock
-	deadline time.Duration
-	tally    tally
-	result   result
-	giveUp   context.CancelFunc
+	n         int // within the run
+	number    round.Number
+	stopwatch stopwatch
+	deadline  time.Duration
+	tally     tally
+	result    result
+	giveUp    context.CancelFunc
 
 	uploading, stalled atomic.Int64
 	// downloads has a place for each bank that this process has the sockets to
@@ -153,7 +153,7 @@ func (g *generator) round(ctx context.Context, n int, r *RoundRecord) (more bool
 	if err := meet(ctx, g.meeting, stepReady, n, nil, &opened); err != nil || opened.IsZero() {
 		return false, err
 	}
-	s := &stage{generator: g, n: n, number: r.Number, clock: clockFrom(opened), deadline: g.w.Federation.Deadline.Duration()}
+	s := &stage{generator: g, n: n, number: r.Number, stopwatch: stopwatchFrom(opened), deadline: g.w.Federation.Deadline.Duration()}
 	s.play(ctx, parts, r)
 	g.beat(ctx)
 	var o outcome
@@ -222,7 +222,7 @@ func (s *stage) play(ctx context.Context, parts []workload.Part, r *RoundRecord)
 	}
 	s.lingering.Go(func() { r.Stalled = s.addStalled(turns, round.SpanOf(s.Share.Index, s.Share.Of, s.Stalled).Count) })
 	banks.Wait()
-	r.BusyCores = (cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - cpuBefore).Seconds() / s.clock.seconds()
+	r.BusyCores = (cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - cpuBefore).Seconds() / s.stopwatch.seconds()
 	s.giveUp()
 	s.lingering.Wait()
 

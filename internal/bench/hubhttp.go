@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 // Generators on other machines reach the hub over plain HTTP. Only times,
@@ -123,7 +125,7 @@ func (v visitor) post(ctx context.Context, path string, body []byte, patience ti
 		case time.Since(failingSince) > patience:
 			return nil, fmt.Errorf("generator 0 cannot be reached (%w): see its output, and check --coordinator", err)
 		}
-		if sleep(ctx, retryPause) != nil {
+		if !clock.Sleep(ctx, retryPause) {
 			return nil, context.Cause(ctx)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 const (
@@ -52,19 +54,6 @@ func (l *link) carry(ctx context.Context, n int) error {
 	if wait <= linkLead {
 		return nil
 	}
-	return sleep(ctx, wait)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	clock.Sleep(ctx, wait)
+	return ctx.Err()
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/fault"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -33,14 +34,14 @@ type lookout struct {
 // A vigil is the lookout's work in one round.
 type vigil struct {
 	*lookout
-	ctx      context.Context
-	cancel   context.CancelFunc
-	n        int
-	clock    clock
-	before   map[round.NodeName]api.NodeStatus // the nodes that were fit at the opening
-	progress atomic.Pointer[fault.Progress]
-	ending   atomic.Bool
-	tasks    sync.WaitGroup
+	ctx       context.Context
+	cancel    context.CancelFunc
+	n         int
+	stopwatch stopwatch
+	before    map[round.NodeName]api.NodeStatus // the nodes that were fit at the opening
+	progress  atomic.Pointer[fault.Progress]
+	ending    atomic.Bool
+	tasks     sync.WaitGroup
 
 	mu sync.Mutex
 	// blamed has the nodes whose trouble has been put down to a fault already.
@@ -63,7 +64,7 @@ func (l *lookout) BeginRound(n int) error {
 
 func (l *lookout) Opened() {
 	v := l.current
-	v.clock = clock{time.Now()}
+	v.stopwatch = stopwatch{time.Now()}
 	for i, f := range l.w.Faults {
 		if f.Rounds.Has(v.n) {
 			strike := &fault.Strike{Round: v.n, Fault: f.String(), Why: "its moment never came"}
@@ -101,12 +102,12 @@ func (v *vigil) follow(index int, f workload.Fault, strike *fault.Strike) {
 		return
 	}
 	for last := false; !v.isDue(f.At, info.Round); last = v.ending.Load() {
-		if last || sleep(v.ctx, tick) != nil {
+		if last || !clock.Sleep(v.ctx, tick) {
 			return
 		}
 	}
 	named := v.aim(index, f, info.Placement)
-	strike.At, strike.AfterS = time.Now(), v.clock.seconds()
+	strike.At, strike.AfterS = time.Now(), v.stopwatch.seconds()
 	strike.Why = fmt.Sprintf("it fell due for %v after %.1f s, but no node showed its effect", named, strike.AfterS)
 	for _, node := range named {
 		n := notice{v.n, node, f}
@@ -114,7 +115,7 @@ func (v *vigil) follow(index int, f workload.Fault, strike *fault.Strike) {
 		v.logf("fault due: %v", n)
 	}
 	// An operator may have chosen other nodes. They count too, and are reported.
-	for len(named) > 0 && sleep(v.ctx, retryPause) == nil {
+	for len(named) > 0 && clock.Sleep(v.ctx, retryPause) {
 		for _, node := range v.struck(f.Action, named) {
 			if len(strike.Nodes) < len(named) && !slices.Contains(strike.Nodes, string(node)) && v.blame(node, named) {
 				strike.Nodes = append(strike.Nodes, string(node))
@@ -133,7 +134,7 @@ func (v *vigil) isDue(at workload.Trigger, number round.Number) bool {
 	p := v.progress.Load()
 	switch at.Kind {
 	case workload.AtTime:
-		return v.clock.elapsed() >= at.Time.Duration()
+		return v.stopwatch.elapsed() >= at.Time.Duration()
 	case workload.AtReceipts:
 		return p.Receipts+rounding >= at.Fraction
 	case workload.AtBytes:
@@ -143,7 +144,7 @@ func (v *vigil) isDue(at workload.Trigger, number round.Number) bool {
 	}
 	// The cluster is asked only once the close can be near.
 	f := v.w.Federation
-	if v.clock.elapsed() < f.Deadline.Duration() && p.Receipts*float64(f.Banks) < float64(f.Quorum)-rounding {
+	if v.stopwatch.elapsed() < f.Deadline.Duration() && p.Receipts*float64(f.Banks) < float64(f.Quorum)-rounding {
 		return false
 	}
 	info, err := v.operator.Round(v.ctx, number)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
 	"github.com/sealedsum/sealedsum/internal/workload"
@@ -91,14 +92,14 @@ func (m *monitor) until(ctx context.Context, patience time.Duration, wanted func
 		if status, err := m.look(ctx); err == nil && wanted(status) {
 			return true
 		}
-		if sleep(ctx, retryPause) != nil {
+		if !clock.Sleep(ctx, retryPause) {
 			return false
 		}
 	}
 }
 
 func every(ctx context.Context, pause time.Duration, do func()) {
-	for sleep(ctx, pause) == nil {
+	for clock.Sleep(ctx, pause) {
 		do()
 	}
 }

@@ -5,32 +5,26 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/plan"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestComparisonSeesAWrongAggregate(t *testing.T) {
 	w := parse(t, 1, 2, 2, 1, "")
-	key := must(ckks.GenerateKey(must(plan.New(plan.Request{Profile: plan.Compact, Parameters: w.Federation.Parameters, Bound: 8, TotalWeight: 2}))))
+	key := must.Get(ckks.GenerateKey(must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: w.Federation.Parameters, Bound: 8, TotalWeight: 2}))))
 	params := key.Params()
 	sum, manifest := params.NewSum(0, params.Ciphertexts()), &round.Manifest{Round: 1}
-	update := must(newSealed(params))
+	update := must.Get(newSealed(params))
 	defer update.free()
 	for bank := range 2 {
 		name := round.Bank(devcluster.BankName(bank))
-		must(seal(t.Context(), []sealing{{update, key, 1, name, w.Update(1, bank, bank), bank}}))
+		must.Get(seal(t.Context(), []sealing{{update, key, 1, name, w.Update(1, bank, bank), bank}}))
 		sum.Add(update.bytes, 1)
 		manifest.Banks = append(manifest.Banks, round.Entry{Bank: name, Weight: 1})
 	}
 	r := &result{manifest: manifest, shards: make([]keptShard, 1)}
-	aggregate := must(params.Shrink(sum.Bytes(), 2))
+	aggregate := must.Get(params.Shrink(sum.Bytes(), 2))
 	r.matches(0, aggregate)
 
 	compared := 0

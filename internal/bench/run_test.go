@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
 	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/floor"
@@ -178,7 +179,7 @@ func TestInterruptionCleansUp(t *testing.T) {
 // operate is an operator's loop: it kills each node that the board names.
 func operate(ctx context.Context, address string, cluster *devcluster.Cluster) error {
 	resp, err := http.Get("http://" + address + "/faults?follow")
-	for ; err != nil && sleep(ctx, retryPause) == nil; resp, err = http.Get("http://" + address + "/faults?follow") {
+	for ; err != nil && clock.Sleep(ctx, retryPause); resp, err = http.Get("http://" + address + "/faults?follow") {
 	}
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -31,13 +32,13 @@ func (s *stage) addStalled(turns []*turn, count int) (mean float64) {
 	for range count {
 		stallers.Go(func() {
 			// One that the node closes or refuses is replaced.
-			for ok := true; ok; ok = sleep(ctx, retryPause) == nil {
+			for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
 				s.stallOnce(ctx, turns[mathrand.IntN(len(turns))])
 			}
 		})
 	}
 	var samples float64
-	for s.uploading.Load() > 0 && sleep(ctx, retryPause) == nil {
+	for s.uploading.Load() > 0 && clock.Sleep(ctx, retryPause) {
 		samples++
 		mean += (float64(s.stalled.Load()) - mean) / samples
 	}
@@ -54,7 +55,7 @@ func (s *stage) stallOnce(ctx context.Context, t *turn) {
 	defer cluster.Rest()
 	info, err := cluster.Begin(ctx, s.number, api.Begin{Key: t.first.key, Weight: t.weight})
 	if err != nil {
-		sleep(ctx, time.Second)
+		clock.Sleep(ctx, time.Second)
 		return
 	}
 	cluster.Rest()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
@@ -31,20 +32,21 @@ type bank struct {
 }
 
 // A clock counts from a round's opening.
-type clock struct{ opened time.Time }
+type stopwatch struct{ opened time.Time }
 
-// clockFrom takes a time from another machine, and counts from it steadily.
-func clockFrom(opened time.Time) clock {
+// stopwatchFrom takes a time from another machine, and counts from it steadily.
+func stopwatchFrom(opened time.Time) stopwatch {
 	now := time.Now()
-	return clock{now.Add(opened.Sub(now))}
+	return stopwatch{now.Add(opened.Sub(now))}
 }
 
 // elapsed is never 0, which records keep for "never".
-func (c clock) elapsed() time.Duration { return max(time.Since(c.opened), 1) }
-func (c clock) seconds() float64       { return c.elapsed().Seconds() }
+func (c stopwatch) elapsed() time.Duration { return max(time.Since(c.opened), 1) }
+func (c stopwatch) seconds() float64       { return c.elapsed().Seconds() }
 
-func (c clock) sleepUntil(ctx context.Context, at time.Duration) error {
-	return sleep(ctx, at-c.elapsed())
+func (c stopwatch) sleepUntil(ctx context.Context, at time.Duration) error {
+	clock.Sleep(ctx, at-c.elapsed())
+	return ctx.Err()
 }
 
 // A turn is one bank's play in one round.
@@ -56,7 +58,7 @@ type turn struct {
 	up, down link
 
 	upBytes, downBytes, ackedBytes atomic.Int64
-	firstByte, lastByte            atomic.Int64 // on the clock
+	firstByte, lastByte            atomic.Int64 // on the stopwatch
 
 	mu     sync.Mutex
 	record BankRecord
@@ -80,13 +82,13 @@ func (t *turn) play(ctx context.Context) {
 	uploading, uploaded := context.WithCancel(ctx)
 	var reader sync.WaitGroup
 	reader.Go(func() {
-		t.clock.sleepUntil(uploading, t.deadline)
+		t.stopwatch.sleepUntil(uploading, t.deadline)
 		t.read(ctx)
 	})
 	if t.part.Behaviour == workload.Poll {
 		t.lingering.Go(t.poll)
 	}
-	if t.clock.sleepUntil(ctx, t.part.Start) == nil {
+	if t.stopwatch.sleepUntil(ctx, t.part.Start) == nil {
 		t.behave(ctx)
 	}
 	t.uploading.Add(-1)
@@ -116,16 +118,16 @@ func (t *turn) sending(n int, isPiece bool) {
 	if isPiece {
 		t.tally.sent.Add(int64(n))
 		if t.firstByte.Load() == 0 {
-			t.firstByte.CompareAndSwap(0, int64(t.clock.elapsed()))
+			t.firstByte.CompareAndSwap(0, int64(t.stopwatch.elapsed()))
 		}
 	}
 }
 
 // attempt records what came of ask, and which answers would be right.
 func (t *turn) attempt(what string, ask func() error, want ...refusal.Code) error {
-	a := Attempt{What: what, BegunAt: t.clock.seconds(), Answer: accepted, Want: want}
+	a := Attempt{What: what, BegunAt: t.stopwatch.seconds(), Answer: accepted, Want: want}
 	err := ask()
-	a.EndedAt = t.clock.seconds()
+	a.EndedAt = t.stopwatch.seconds()
 	if errors.Is(err, errCut) {
 		return err
 	}
@@ -161,7 +163,7 @@ func (t *turn) send(ctx context.Context, u remote.Upload) error {
 }
 
 func (t *turn) keep(receipt *api.Receipt, s *sealed) {
-	held := Held{Entry: receipt.Entry, At: t.clock.seconds(), Version: s.version, Sent: s.fingerprint(round.Span{Count: len(s.fingerprints)})}
+	held := Held{Entry: receipt.Entry, At: t.stopwatch.seconds(), Version: s.version, Sent: s.fingerprint(round.Span{Count: len(s.fingerprints)})}
 	t.note(func(r *BankRecord) {
 		if len(r.Receipts) == 0 {
 			t.tally.receipts.Add(1)
@@ -181,7 +183,7 @@ func (t *turn) submit(ctx context.Context, u remote.Upload) error {
 func (t *turn) read(ctx context.Context) {
 	p, err := t.cluster.Await(ctx, t.number, forever)
 	if err == nil {
-		at := t.clock.seconds()
+		at := t.stopwatch.seconds()
 		hash := t.result.announce(p)
 		t.sawPublished(t.number)
 		t.note(func(r *BankRecord) { r.ManifestAt, r.Manifest = at, hash })
@@ -191,7 +193,7 @@ func (t *turn) read(ctx context.Context) {
 		if err != nil {
 			r.ReadProblem = err.Error()
 		} else {
-			r.DoneAt = t.clock.seconds()
+			r.DoneAt = t.stopwatch.seconds()
 		}
 	})
 }

@@ -132,8 +132,8 @@ func (m *cpuMeter) measure(work func() error) error {
 
 func (m *cpuMeter) total() time.Duration { return time.Duration(m.nanoseconds.Load()) }
 
-func cpuTime(clock int32) time.Duration {
+func cpuTime(clockID int32) time.Duration {
 	var t unix.Timespec
-	unix.ClockGettime(clock, &t) // fails only for an unknown clock
+	unix.ClockGettime(clockID, &t) // fails only for an unknown clock
 	return time.Duration(t.Nano())
 }

@@ -119,7 +119,7 @@ func (o *outgoing) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	if o.isPiece && n > 0 {
-		o.turn.lastByte.Store(int64(o.turn.clock.elapsed()))
+		o.turn.lastByte.Store(int64(o.turn.stopwatch.elapsed()))
 	}
 	return n, err
 }

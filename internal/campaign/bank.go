@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/ckks"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/history"
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/refusal"
@@ -114,8 +115,8 @@ func (t *turn) raceClose(ctx context.Context) {
 	u := t.encrypt(t.number)
 	u.beforeCommit = func() error {
 		const spread = 30 * time.Millisecond
-		sleep(t.over, time.Until(t.began.Add(t.deadline-spread)))
-		for t.receipts.Load() < int64(t.terms.Quorum)-1 && sleep(t.over, time.Millisecond) {
+		clock.Sleep(t.over, time.Until(t.began.Add(t.deadline-spread)))
+		for t.receipts.Load() < int64(t.terms.Quorum)-1 && clock.Sleep(t.over, time.Millisecond) {
 		}
 		t.wait(spread)
 		return nil
@@ -135,7 +136,7 @@ func (t *turn) beEarly(ctx context.Context) {
 }
 
 func (t *turn) wait(atMost time.Duration) {
-	sleep(t.over, time.Duration(t.random.Float64()*float64(atMost)))
+	clock.Sleep(t.over, time.Duration(t.random.Float64()*float64(atMost)))
 }
 
 // encrypt draws new values, and a weight from 1 to the bank's cap, evenly on a
@@ -167,7 +168,7 @@ func (t *turn) encrypt(n round.Number) *update {
 func (t *turn) submit(ctx context.Context, u *update) {
 	for {
 		outcome := t.submitOnce(ctx, callLimit, t.number, u)
-		if (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !sleep(ctx, retryPause) {
+		if (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !clock.Sleep(ctx, retryPause) {
 			return
 		}
 	}

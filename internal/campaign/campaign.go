@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/dealer"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
 	"github.com/sealedsum/sealedsum/internal/fault"
@@ -48,7 +49,7 @@ type Cluster struct {
 // dealt for. Whoever injects faults must have healed them within o.Duration.
 func Against(ctx context.Context, kits string, o Options) (*history.Report, error) {
 	return run(ctx, kits, o, func(ctx context.Context, l *load) bool {
-		sleep(ctx, o.Duration)
+		clock.Sleep(ctx, o.Duration)
 		return l.calm(ctx, l.nodeNames())
 	})
 }
@@ -121,7 +122,7 @@ func run(ctx context.Context, kits string, o Options, faults func(context.Contex
 	if faults(playing, l) {
 		l.last.Store(l.current.Load())
 		e := history.Event{Op: history.Stall, Start: l.now(), Note: "the last round, or the reading of earlier ones"}
-		if sleep(playing, o.Patience) {
+		if clock.Sleep(playing, o.Patience) {
 			l.add(e)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/ckks"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/dealer"
 	"github.com/sealedsum/sealedsum/internal/history"
 	"github.com/sealedsum/sealedsum/internal/kit"
@@ -106,7 +107,7 @@ func (l *load) findRound(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, l.Patience)
 	defer cancel()
 	status, err := l.operator.Status(ctx)
-	for err == nil && status.OpenRound == 0 && sleep(ctx, retryPause) {
+	for err == nil && status.OpenRound == 0 && clock.Sleep(ctx, retryPause) {
 		status, err = l.operator.Status(ctx)
 	}
 	if err != nil {
@@ -203,7 +204,7 @@ func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
 	if !l.awaitFreshRound(ctx) {
 		return false
 	}
-	for left := slices.Clone(nodes); len(left) > 0 && sleep(ctx, retryPause); {
+	for left := slices.Clone(nodes); len(left) > 0 && clock.Sleep(ctx, retryPause); {
 		left = slices.DeleteFunc(left, func(node string) bool {
 			e, ask := l.askLatest(node)
 			return slices.Contains(l.nodeNames(), node) && l.call(ctx, probeLimit, e, ask).Outcome == history.OK
@@ -215,7 +216,7 @@ func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
 // awaitFreshRound returns once a round that has not yet begun is published.
 func (l *load) awaitFreshRound(ctx context.Context) bool {
 	for now := l.current.Load(); l.current.Load() < now+2; {
-		if !sleep(ctx, retryPause) {
+		if !clock.Sleep(ctx, retryPause) {
 			return false
 		}
 	}

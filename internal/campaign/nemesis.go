@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
 	"github.com/sealedsum/sealedsum/internal/fault"
 	"github.com/sealedsum/sealedsum/internal/history"
@@ -67,7 +68,7 @@ func (n *nemesis) strikeAtRandom(ctx context.Context) bool {
 	defer cancel()
 	n.must(n.rig.Snapshot())
 	number, inRound := n.current.Load(), 0
-	for n.now() < n.Duration && sleep(ctx, time.Duration(n.draw.ExpFloat64()*float64(meanGap))) {
+	for n.now() < n.Duration && clock.Sleep(ctx, time.Duration(n.draw.ExpFloat64()*float64(meanGap))) {
 		if now := n.current.Load(); now != number {
 			number, inRound = now, 0
 		}
@@ -167,7 +168,7 @@ func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []
 		n.damaged.Store(true)
 	}
 	n.healing.Go(func() {
-		sleep(ctx, lasts)
+		clock.Sleep(ctx, lasts)
 		n.must(heal())
 		if n.add(e); destroys {
 			go n.awaitRepair(ctx, action, nodes)
@@ -188,7 +189,7 @@ func (n *nemesis) apply(action workload.Action, targets []string) (heal func() e
 // and the status shows every node whole.
 func (n *nemesis) awaitRepair(ctx context.Context, action workload.Action, nodes []string) {
 	if action == workload.Bitrot {
-		sleep(ctx, scrubTime)
+		clock.Sleep(ctx, scrubTime)
 	}
 	if n.awaitFreshRound(ctx) && n.awaitStatus(ctx, func(s *api.Status) bool { return isWhole(s, nodes) }) {
 		n.damaged.Store(false)
@@ -207,7 +208,7 @@ func isWhole(status *api.Status, nodes []string) bool {
 }
 
 func (n *nemesis) awaitStatus(ctx context.Context, good func(*api.Status) bool) bool {
-	for sleep(ctx, 5*retryPause) {
+	for clock.Sleep(ctx, 5*retryPause) {
 		if status, err := n.operator.Status(ctx); err == nil && good(status) {
 			n.status.Store(status)
 			return true
@@ -270,7 +271,7 @@ func (n *nemesis) settle(ctx context.Context) bool {
 	defer reviver.Wait()
 	defer cancel()
 	reviver.Go(func() {
-		for sleep(ctx, time.Second) {
+		for clock.Sleep(ctx, time.Second) {
 			n.must(n.rig.Revive())
 		}
 	})

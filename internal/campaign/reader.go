@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/history"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -26,7 +27,7 @@ func (l *load) probeNodes(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	slots, random := make(chan struct{}, maxProbes), l.random(0, "probes")
-	for sleep(ctx, probeEvery) {
+	for clock.Sleep(ctx, probeEvery) {
 		nodes := l.nodeNames()
 		e, ask := l.drawProbe(random, nodes[random.IntN(len(nodes))])
 		select {

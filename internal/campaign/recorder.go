@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/history"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -70,7 +71,7 @@ func (r *recorder) call(ctx context.Context, limit time.Duration, e history.Even
 func (r *recorder) persist(ctx context.Context, e history.Event, f func(context.Context, *history.Event) error) history.Event {
 	for {
 		answered := r.call(ctx, callLimit, e, f)
-		if !answered.Outcome.Kind().Retry || answered.Outcome == history.OK || !sleep(ctx, retryPause) {
+		if !answered.Outcome.Kind().Retry || answered.Outcome == history.OK || !clock.Sleep(ctx, retryPause) {
 			return answered
 		}
 	}
@@ -89,14 +90,4 @@ func noteManifest(e *history.Event, m *round.Manifest, bytes []byte) {
 
 func updateOf(e round.Entry) *history.Update {
 	return &history.Update{Bank: e.Bank, Weight: e.Weight, Fingerprint: e.Fingerprint}
-}
-
-// sleep reports whether it slept to the end.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

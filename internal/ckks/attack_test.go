@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/plan"
 	"github.com/sealedsum/sealedsum/internal/residue"
 )
@@ -132,7 +133,7 @@ func TestOnlyRawOutputSolvesForTheKey(t *testing.T) {
 				continue
 			}
 			output := slices.Clone(raw.values) // the attacker may keep the raw marker
-			for i, v := range must(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
+			for i, v := range must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
 				output[i] = float64(v)
 			}
 			fromOurs, _ := solveForKey(d, a.shrunk, output)
@@ -153,12 +154,12 @@ func TestOnlyRawOutputSolvesForTheKey(t *testing.T) {
 func correlate(k *Key, exact *residue.Params, a aggregate, evidence ring.Poly) {
 	r, lit, d := k.liftRing, k.plan.Residue, k.NewDecryptor(testRound, a.banks)
 	body, mask := unpackShrunk(k.params, lit.Degree, a.shrunk)
-	exactBody, exactMask := unpackShrunk(exact, lit.Degree, must(exact.Shrink(a.sum, a.banks[0].Weight)))
+	exactBody, exactMask := unpackShrunk(exact, lit.Degree, must.Get(exact.Shrink(a.sum, a.banks[0].Weight)))
 	roundedOff := func(x uint64, width int, exactX uint64) int64 { // in 2^-64 of a turn
 		return int64(x<<(64-width) - exactX<<(64-residue.MaxShrunkBits))
 	}
 	errs := make([]float64, lit.Degree)
-	for i, v := range must(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
+	for i, v := range must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
 		errs[i] = float64(v) - a.average[i]
 	}
 	residual, mirrored := encodeAgain(d, errs), make([]int64, lit.Degree)
@@ -191,7 +192,7 @@ func TestOnlyAReusedKeyFallsToStatistics(t *testing.T) {
 	k := oneCiphertextKey(plan.Compact)
 	lit := k.Plan().Residue
 	lit.BodyBits, lit.MaskBits = residue.MaxShrunkBits, residue.MaxShrunkBits
-	exact, evidence := must(residue.New(lit)), k.liftRing.NewPoly()
+	exact, evidence := must.Get(residue.New(lit)), k.liftRing.NewPoly()
 	shareAfter := func(uses int) float64 {
 		for range uses {
 			correlate(k, exact, runRound(k, []uint64{lit.MaxWeight/2 + 1}, smallValues), evidence)

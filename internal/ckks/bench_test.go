@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/plan"
 )
 
@@ -18,7 +19,7 @@ func BenchmarkUpdate(b *testing.B) {
 		sum := p.NewSum(0, p.Ciphertexts())
 		sum.Add(upload, 1000)
 		packed := sum.Bytes()
-		shrunk := must(p.Shrink(packed, 1000))
+		shrunk := must.Get(p.Shrink(packed, 1000))
 		crowd := make([]Contributor, 10_000)
 		for i := range crowd {
 			crowd[i] = Contributor{fmt.Sprint(i), 1}
@@ -29,11 +30,11 @@ func BenchmarkUpdate(b *testing.B) {
 			run   func()
 		}{
 			{"encrypt", len(upload), func() { encryptInto(scratch, k, testRound, "bank", values) }},
-			{"check", len(upload), func() { must(p.Check(0, upload)) }},
+			{"check", len(upload), func() { must.Get(p.Check(0, upload)) }},
 			{"add", len(upload), func() { sum.Add(upload, 1000) }},
 			{"bytes", len(packed), func() { sum.Bytes() }},
-			{"shrink", len(packed), func() { must(p.Shrink(packed, 1000)) }},
-			{"decrypt", len(shrunk), func() { must(decryptUpdate(k, testRound, []Contributor{{"bank", 1000}}, shrunk)) }},
+			{"shrink", len(packed), func() { must.Get(p.Shrink(packed, 1000)) }},
+			{"decrypt", len(shrunk), func() { must.Get(decryptUpdate(k, testRound, []Contributor{{"bank", 1000}}, shrunk)) }},
 			{"markers", 0, func() { k.NewDecryptor(testRound, crowd) }},
 		}
 		for _, step := range steps {

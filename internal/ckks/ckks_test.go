@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/plan"
 )
 
@@ -23,9 +24,9 @@ func TestEveryBankGetsTheSameFloats(t *testing.T) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
 		k := smallKey(profile)
 		a := runRound(k, []uint64{5, 7}, uniform)
-		want := must(decryptUpdate(k, testRound, a.banks, a.shrunk))
+		want := must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk))
 
-		other := must(ParseKey(k.Marshal()))
+		other := must.Get(ParseKey(k.Marshal()))
 		if other.ID() != k.ID() || smallKey(profile).ID() == k.ID() {
 			t.Error("the id does not name the key")
 		}
@@ -128,7 +129,7 @@ func TestParseKeyRefusesAnInsecurePlan(t *testing.T) {
 	k := smallKey(plan.Compact)
 	weak := k.Plan()
 	weak.Residue.Degree = 1024
-	file := slices.Concat(k.file[:1+secretBytes], must(json.Marshal(weak)))
+	file := slices.Concat(k.file[:1+secretBytes], must.Get(json.Marshal(weak)))
 	if _, err := ParseKey(pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: file})); err == nil || !strings.Contains(err.Error(), "128-bit") {
 		t.Errorf("got %v", err)
 	}

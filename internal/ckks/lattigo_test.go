@@ -8,6 +8,7 @@ import (
 	"github.com/tuneinsight/lattigo/v6/core/rlwe"
 	lattigo "github.com/tuneinsight/lattigo/v6/schemes/ckks"
 
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/plan"
 )
 
@@ -30,7 +31,7 @@ func TestLattigoDecryptsOurCiphertexts(t *testing.T) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
 		p := oneCiphertextKey(profile).Plan()
 		p.Residue.DroppedBits = 0 // their rounding would hide the noise
-		k := must(GenerateKey(p))
+		k := must.Get(GenerateKey(p))
 		a := runRound(k, []uint64{1}, uniform)
 
 		ciphertext := lattigo.NewCiphertext(k.scheme, 1, k.scheme.MaxLevel())

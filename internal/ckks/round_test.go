@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/plan"
 )
 
@@ -14,14 +15,7 @@ const testRound = 7
 
 var profiles = []plan.Profile{plan.Standard, plan.Compact}
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func newTestKey(req plan.Request) *Key { return must(GenerateKey(must(plan.New(req)))) }
+func newTestKey(req plan.Request) *Key { return must.Get(GenerateKey(must.Get(plan.New(req)))) }
 
 func forProfiles(t *testing.T, test func(*testing.T, plan.Profile)) {
 	for _, profile := range profiles {
@@ -109,7 +103,7 @@ func runSharedRound(k *Key, weights []uint64, values pattern, sharers int) aggre
 		if i%sharers == 0 {
 			bank, update = fmt.Sprintf("bank-%d", i), values(i, k.plan)
 			upload = encryptUpdate(k, testRound, bank, update)
-			must(k.params.Check(0, upload))
+			must.Get(k.params.Check(0, upload))
 		}
 		sum.Add(upload, w)
 		a.banks = append(a.banks, Contributor{bank, w})
@@ -118,7 +112,7 @@ func runSharedRound(k *Key, weights []uint64, values pattern, sharers int) aggre
 		}
 	}
 	a.sum = sum.Bytes()
-	a.shrunk = must(k.params.Shrink(a.sum, total))
+	a.shrunk = must.Get(k.params.Shrink(a.sum, total))
 	return a
 }
 

@@ -10,13 +10,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/residue"
 )
 
 // readVectors decodes the nth JSON block of the specification.
 func readVectors(t *testing.T, n int, vectors any) {
 	t.Helper()
-	blocks := regexp.MustCompile("(?s)```json(.*?)```").FindAllSubmatch(must(os.ReadFile("../../docs/ciphertexts.md")), -1)
+	blocks := regexp.MustCompile("(?s)```json(.*?)```").FindAllSubmatch(must.Get(os.ReadFile("../../docs/ciphertexts.md")), -1)
 	if err := json.Unmarshal(blocks[n][1], vectors); err != nil {
 		t.Fatal(err)
 	}
@@ -32,8 +33,8 @@ func TestDocumentedArithmetic(t *testing.T) {
 	}
 	readVectors(t, 0, &vectors)
 	for i, v := range vectors {
-		p, upload := must(residue.New(v.Format)), must(hex.DecodeString(v.Upload))
-		if got := must(p.Check(v.Index, upload)); got != v.Fingerprint {
+		p, upload := must.Get(residue.New(v.Format)), must.Get(hex.DecodeString(v.Upload))
+		if got := must.Get(p.Check(v.Index, upload)); got != v.Fingerprint {
 			t.Errorf("vector %d: fingerprint %v", i, got)
 		}
 		sum := p.NewSum(v.Index, 1)
@@ -41,7 +42,7 @@ func TestDocumentedArithmetic(t *testing.T) {
 		if got := hex.EncodeToString(sum.Bytes()); got != v.Sum {
 			t.Errorf("vector %d: sum %s", i, got)
 		}
-		if got := hex.EncodeToString(must(p.Shrink(sum.Bytes(), v.Weight))); got != v.Shrunk {
+		if got := hex.EncodeToString(must.Get(p.Shrink(sum.Bytes(), v.Weight))); got != v.Shrunk {
 			t.Errorf("vector %d: shrunk %s", i, got)
 		}
 	}
@@ -66,7 +67,7 @@ func TestDocumentedKeys(t *testing.T) {
 		if err := json.Compact(file, v.Plan); err != nil {
 			t.Fatal(err)
 		}
-		k := must(newKey(file.Bytes()))
+		k := must.Get(newKey(file.Bytes()))
 		if got := hex.EncodeToString(k.id[:]); got != v.ID {
 			t.Errorf("vector %d: id %s", i, got)
 		}

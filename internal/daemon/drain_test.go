@@ -17,18 +17,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/devcluster"
 	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
-
-// must is for steps whose failure would leave nothing to test.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func operate(t *testing.T, c *devcluster.Cluster, args ...string) {
 	t.Helper()
@@ -40,8 +33,8 @@ func operate(t *testing.T, c *devcluster.Cluster, args ...string) {
 }
 
 func destroy(c *devcluster.Cluster, name string) {
-	must(0, c.Kill(name))
-	must(0, os.RemoveAll(must(c.Node(name)).DataDir))
+	must.Get(0, c.Kill(name))
+	must.Get(0, os.RemoveAll(must.Get(c.Node(name)).DataDir))
 }
 
 // Every founder is replaced while rounds go on, and its disk is destroyed the
@@ -54,25 +47,25 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 	for tr.rounds.Load() <= int64(spec.Federation.RetainRounds) {
 		tr.awaitRound()
 	}
-	operator := remote.New(must(kit.Open(c.OperatorKit())), nil)
+	operator := remote.New(must.Get(kit.Open(c.OperatorKit())), nil)
 	if _, err := operator.SetDraining(clustertest.Context(t), "node-1", true); !refusal.Is(err, refusal.BadRequest) {
 		t.Fatalf("draining one of three nodes: %v", err)
 	}
 	for _, founder := range c.Nodes() {
-		must(0, c.Start(clustertest.Context(t), must(c.AddNode("")).Name))
+		must.Get(0, c.Start(clustertest.Context(t), must.Get(c.AddNode("")).Name))
 		operate(t, c, "node", "drain", founder.Name)
 		destroy(c, founder.Name)
 	}
 	operate(t, c, "node", "drain", "node-1") // it is safe to repeat
 	tr.awaitRound()
 
-	operator = remote.New(must(kit.Open(c.OperatorKit())), nil)
+	operator = remote.New(must.Get(kit.Open(c.OperatorKit())), nil)
 	ctx, dir := clustertest.Context(t), t.TempDir()
-	index := must(backup.From(operator).Backup(ctx, dir))
+	index := must.Get(backup.From(operator).Backup(ctx, dir))
 	if nodes := index.Ledger.Head.UsableNodes(); len(index.Ledger.Head.Nodes) != 3 || nodes[0] != "node-4" {
 		t.Errorf("the nodes are %v", index.Ledger.Head.Nodes)
 	}
-	if found := must(must(backup.Open(dir, operator.Credentials())).Audit(0, 0)); found.Manifests != int(index.Last) {
+	if found := must.Get(must.Get(backup.Open(dir, operator.Credentials())).Audit(0, 0)); found.Manifests != int(index.Last) {
 		t.Errorf("of %d rounds: %+v", index.Last, found)
 	}
 }
@@ -87,16 +80,16 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 	tr.awaitRound()
 	tr.last.Store(true)
 	<-tr.ended
-	ctx, operator := clustertest.Context(t), remote.New(must(kit.Open(c.OperatorKit())), nil)
+	ctx, operator := clustertest.Context(t), remote.New(must.Get(kit.Open(c.OperatorKit())), nil)
 	open := round.Number(tr.rounds.Load() + 1)
 	values := make([]float32, tr.banks[0].Layout().Parameters())
-	must(tr.banks[0].Submit(ctx, uint64(open), 1, values))
-	before := must(operator.Round(ctx, 1)).Placement
+	must.Get(tr.banks[0].Submit(ctx, uint64(open), 1, values))
+	before := must.Get(operator.Round(ctx, 1)).Placement
 	leaving := before[0][0]
 
 	operate(t, c, "node", "drain", string(leaving))
 	destroy(c, string(leaving))
-	after := must(operator.Round(ctx, 1)).Placement
+	after := must.Get(operator.Round(ctx, 1)).Placement
 	for shard, replicas := range before {
 		for i, name := range replicas {
 			if moved := after[shard][i] != name; moved != (name == leaving) {
@@ -104,15 +97,15 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 			}
 		}
 	}
-	successor := must(c.Node(string(after[0][0])))
+	successor := must.Get(c.Node(string(after[0][0])))
 	rounds := filepath.Join(successor.DataDir, "store/rounds")
 	if files, _ := os.ReadDir(filepath.Join(rounds, "1/results/0")); len(files) == 0 {
 		t.Errorf("%s has no result of shard 0", successor.Name)
 	}
 	// A segment's records are named by shard and hash.
 	ofShard0 := regexp.MustCompile(`0/[0-9a-f]{64}`)
-	segments := must(filepath.Glob(filepath.Join(rounds, fmt.Sprint(open), "pieces/*")))
-	if !slices.ContainsFunc(segments, func(path string) bool { return ofShard0.Match(must(os.ReadFile(path))) }) {
+	segments := must.Get(filepath.Glob(filepath.Join(rounds, fmt.Sprint(open), "pieces/*")))
+	if !slices.ContainsFunc(segments, func(path string) bool { return ofShard0.Match(must.Get(os.ReadFile(path))) }) {
 		t.Errorf("%s has no piece of shard 0", successor.Name)
 	}
 }
@@ -124,7 +117,7 @@ func TestRevokedNodeIsShutOutOfTheLedger(t *testing.T) {
 	spec.Nodes = 4
 	c := clustertest.Up(t, spec)
 	tr := startTraffic(t, c, len(spec.Caps))
-	voter, thief := must(c.Node("node-1")), must(kit.Open(must(c.Node("node-2")).Dir)).Credentials
+	voter, thief := must.Get(c.Node("node-1")), must.Get(kit.Open(must.Get(c.Node("node-2")).Dir)).Credentials
 	dial := func(address, protocol string) (*tls.Conn, error) {
 		config := thief.ClientTLS(voter.Name)
 		config.NextProtos = []string{protocol}
@@ -137,13 +130,13 @@ func TestRevokedNodeIsShutOutOfTheLedger(t *testing.T) {
 		_, err := conn.Read(make([]byte, 4096))
 		return err
 	}
-	open := must(dial(voter.Ledger.ListenPeer, "http/1.1"))
+	open := must.Get(dial(voter.Ledger.ListenPeer, "http/1.1"))
 	defer open.Close()
-	must(0, ask(open))
+	must.Get(0, ask(open))
 
 	operate(t, c, "revoke", "--node", "node-2")
 	for ctx := clustertest.Context(t); ask(open) == nil; time.Sleep(50 * time.Millisecond) {
-		must(0, ctx.Err())
+		must.Get(0, ctx.Err())
 	}
 	for address, protocol := range map[string]string{voter.Ledger.ListenPeer: "http/1.1", voter.Ledger.ListenClient: "h2"} {
 		if conn, err := dial(address, protocol); err == nil {
@@ -155,7 +148,7 @@ func TestRevokedNodeIsShutOutOfTheLedger(t *testing.T) {
 	}
 	operate(t, c, "node", "drain", "node-2")
 	tr.awaitRound()
-	status := must(remote.New(must(kit.Open(c.OperatorKit())), nil).Status(clustertest.Context(t)))
+	status := must.Get(remote.New(must.Get(kit.Open(c.OperatorKit())), nil).Status(clustertest.Context(t)))
 	if slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == "node-2" }) {
 		t.Errorf("node-2 is still listed: %+v", status.Nodes)
 	}

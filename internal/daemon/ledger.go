@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/durable"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/ledger"
@@ -65,7 +66,7 @@ func found(config kit.NodeConfig, genesis round.Genesis) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(config.DataDir, kit.GenesisFile), data, 0o600)
+	return durable.WriteFile(filepath.Join(config.DataDir, kit.GenesisFile), data, 0o600)
 }
 
 // Override lets a stopped voter's next start go on without the missing voters.

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/ckks"
+	"github.com/sealedsum/sealedsum/internal/durable"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/kit"
 )
@@ -187,7 +188,7 @@ func AddKey(dir string, key *ckks.Key) error {
 	if err := os.MkdirAll(keys, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(keys, fmt.Sprintf("%x.pem", key.ID())), key.Marshal(), 0o600)
+	return durable.WriteFile(filepath.Join(keys, fmt.Sprintf("%x.pem", key.ID())), key.Marshal(), 0o600)
 }
 
 // OperatorKit writes an operator's kit into dir.

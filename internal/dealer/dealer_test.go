@@ -13,20 +13,14 @@ import (
 	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // dealExample deals the documented cluster file, after replacing pairs of strings.
 func dealExample(t *testing.T, replace ...string) (out string, key *ckks.Key, err error) {
 	t.Helper()
-	text := strings.NewReplacer(replace...).Replace(string(must(os.ReadFile("../../deploy/cluster.toml"))))
+	text := strings.NewReplacer(replace...).Replace(string(must.Get(os.ReadFile("../../deploy/cluster.toml"))))
 	out = t.TempDir()
 	spec, err := ReadClusterFile(save(t, []byte(text)))
 	if err == nil {
@@ -61,7 +55,7 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 		} else if isPrivate {
 			privateKeys[string(data)] = path
 		}
-		if mode := must(entry.Info()).Mode(); (isSecret || isPrivate) && mode.Perm() != 0o600 {
+		if mode := must.Get(entry.Info()).Mode(); (isSecret || isPrivate) && mode.Perm() != 0o600 {
 			t.Errorf("%s has mode %v", path, mode)
 		}
 		return nil
@@ -70,11 +64,11 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 		t.Errorf("%d private keys, want %d", len(privateKeys), want)
 	}
 
-	bank := must(kit.Open(BankDir(out, "alder")))
-	if got := must(ckks.ParseKey(must(bank.SecretKeys())[0])); got.ID() != key.ID() || len(bank.Federation.Nodes) != 3 {
+	bank := must.Get(kit.Open(BankDir(out, "alder")))
+	if got := must.Get(ckks.ParseKey(must.Get(bank.SecretKeys())[0])); got.ID() != key.ID() || len(bank.Federation.Nodes) != 3 {
 		t.Errorf("alder has %v and %+v", got, bank.Federation)
 	}
-	if self := must(kit.Open(OperatorDir(out, DefaultOperator))).Credentials.Self(); self.Role != identity.Operator {
+	if self := must.Get(kit.Open(OperatorDir(out, DefaultOperator))).Credentials.Self(); self.Role != identity.Operator {
 		t.Error(self)
 	}
 	node, config, err := kit.OpenNode(NodeDir(out, "node-2"))
@@ -85,20 +79,20 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 		t.Error(err)
 	}
 	var genesis round.Genesis
-	err = json.Unmarshal(must(os.ReadFile(filepath.Join(node.Dir, kit.GenesisFile))), &genesis)
-	if err != nil || must(genesis.Head()).Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
+	err = json.Unmarshal(must.Get(os.ReadFile(filepath.Join(node.Dir, kit.GenesisFile))), &genesis)
+	if err != nil || must.Get(genesis.Head()).Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
 		t.Errorf("%+v, %v", genesis, err)
 	}
 
-	if _, err := Deal(must(ReadClusterFile("../../deploy/cluster.toml")), out); err == nil {
+	if _, err := Deal(must.Get(ReadClusterFile("../../deploy/cluster.toml")), out); err == nil {
 		t.Error("dealt over existing kits")
 	}
-	must(Open(AuthorityDir(out)))
+	must.Get(Open(AuthorityDir(out)))
 }
 
 func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 	const defaults, third = "[node_defaults]", "[[node]]\nname = \"node-3\"\nhost = \"node-3.example.org\"\nzone = \"c\""
-	wrongRequest := save(t, must(identity.NewRequest(t.TempDir(), "birch")))
+	wrongRequest := save(t, must.Get(identity.NewRequest(t.TempDir(), "birch")))
 	for want, replace := range map[string][]string{
 		`unknown setting "federation.quorom"`: {"quorum", "quorom"},
 		`unknown setting "node.region"`:       {"zone", "region"},
@@ -126,7 +120,7 @@ func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
-		if left := must(os.ReadDir(out)); len(left) > 0 {
+		if left := must.Get(os.ReadDir(out)); len(left) > 0 {
 			t.Errorf("%q left %v", want, left)
 		}
 	}
@@ -145,7 +139,7 @@ func TestImportsACeremonysKey(t *testing.T) {
 
 func TestARequestKeepsThePrivateKeyAtHome(t *testing.T) {
 	home := t.TempDir()
-	request := save(t, must(identity.NewRequest(home, "alder")))
+	request := save(t, must.Get(identity.NewRequest(home, "alder")))
 	out, _, err := dealExample(t, `"alder"`, fmt.Sprintf("'alder'\nrequest = %q", request))
 	if err != nil {
 		t.Fatal(err)
@@ -156,6 +150,6 @@ func TestARequestKeepsThePrivateKeyAtHome(t *testing.T) {
 	if err := os.CopyFS(home, os.DirFS(BankDir(out, "alder"))); err != nil {
 		t.Fatal(err)
 	}
-	must(identity.Install(home, must(os.ReadFile(filepath.Join(home, identity.CertFile)))))
-	must(kit.Open(home))
+	must.Get(identity.Install(home, must.Get(os.ReadFile(filepath.Join(home, identity.CertFile)))))
+	must.Get(kit.Open(home))
 }

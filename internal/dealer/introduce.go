@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/durable"
 	"github.com/sealedsum/sealedsum/internal/kit"
 )
 
@@ -58,11 +59,8 @@ func SetNodes(dir string, nodes []kit.Address) error {
 // rewrite replaces a file in one step, since its holder may be reading it.
 func rewrite(path string, encode func() ([]byte, error)) error {
 	text, err := encode()
-	if err == nil {
-		err = os.WriteFile(path+".new", text, 0o644)
-	}
 	if err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	return durable.WriteFile(path, text, 0o644)
 }

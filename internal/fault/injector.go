@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/round"
 	"github.com/sealedsum/sealedsum/internal/workload"
 )
@@ -237,7 +238,7 @@ func (in *Injector) follow(a *attack, p *plan) {
 	}
 	if p.For != nil {
 		in.tasks.Go(func() {
-			if sleep(in.ctx, p.For.Duration()-time.Since(at)) {
+			if clock.Sleep(in.ctx, p.For.Duration()-time.Since(at)) {
 				in.fail(heal())
 				in.note(func() { p.strike.HealedAt = time.Now() })
 			}
@@ -252,7 +253,7 @@ func (in *Injector) strike(ctx context.Context, action workload.Action, nodes []
 	}
 	return func() error { return nil }, in.each(nodes, func(n *node) error {
 		for {
-			if err := n.rot(); !errors.Is(err, ErrNothingStored) || !sleep(ctx, retryPause) {
+			if err := n.rot(); !errors.Is(err, ErrNothingStored) || !clock.Sleep(ctx, retryPause) {
 				return err
 			}
 		}
@@ -284,7 +285,7 @@ func (in *Injector) EndRound() {
 }
 
 func (in *Injector) keepReviving() {
-	for sleep(in.ctx, reviveEvery) {
+	for clock.Sleep(in.ctx, reviveEvery) {
 		in.fail(in.Revive())
 	}
 }
@@ -325,14 +326,4 @@ func (in *Injector) Close() {
 	in.EndRound()
 	in.tasks.Wait()
 	in.Rig.Close()
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/round"
 	"github.com/sealedsum/sealedsum/internal/workload"
@@ -133,7 +134,7 @@ func (s *scout) askRound(ctx context.Context, turn *int) round.Phase {
 	info, err := posts[i].asOperator.Round(ctx, s.number)
 	if err != nil {
 		*turn += i + 1
-		sleep(ctx, retryPause)
+		clock.Sleep(ctx, retryPause)
 		return ""
 	}
 	s.mu.Lock()
@@ -157,7 +158,7 @@ func (a *attack) keepScouting() {
 		if a.waits((*plan).needsHealth) {
 			a.scout.askHealth(a.ctx, scoutEvery)
 		}
-		if !sleep(a.ctx, scoutEvery) {
+		if !clock.Sleep(a.ctx, scoutEvery) {
 			return
 		}
 	}
@@ -179,7 +180,7 @@ func (a *attack) watchPhase(watcher int, deadline time.Duration) {
 		case <-a.closing.c:
 		case <-time.After(watchIdly):
 		}
-		if !sleep(a.ctx, watchClosely) {
+		if !clock.Sleep(a.ctx, watchClosely) {
 			return
 		}
 	}
@@ -198,7 +199,7 @@ func (s *scout) aim(ctx context.Context, p *plan, random *rand.Rand) ([]string, 
 			s.askHealth(ctx, wait)
 		}
 		names, err := s.choose(p, order, shard)
-		if err == nil || !sleep(ctx, retryPause) {
+		if err == nil || !clock.Sleep(ctx, retryPause) {
 			return names, err
 		}
 		if p.needsPlacement() {

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/durable"
 )
 
 const (
@@ -91,7 +93,7 @@ func (a *Authority) Save(dir string) error {
 		if err != nil {
 			return err
 		}
-		if err := replaceFile(filepath.Join(dir, keyFileOf(file)), keyPEM, 0o600); err != nil {
+		if err := durable.WriteFile(filepath.Join(dir, keyFileOf(file)), keyPEM, 0o600); err != nil {
 			return err
 		}
 	}

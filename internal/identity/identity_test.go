@@ -9,14 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"github.com/sealedsum/sealedsum/internal/must"
+)
 
 func issue(t *testing.T, a *Authority, s Subject) *Credentials {
 	t.Helper()
@@ -24,22 +19,22 @@ func issue(t *testing.T, a *Authority, s Subject) *Credentials {
 	if err := a.Issue(dir, s); err != nil {
 		t.Fatal(err)
 	}
-	return must(Load(dir))
+	return must.Get(Load(dir))
 }
 
 // connect runs a handshake over loopback and returns the server's view of it.
 func connect(t *testing.T, server, client *tls.Config) (*tls.ConnectionState, error) {
 	t.Helper()
-	listener := must(tls.Listen("tcp", "127.0.0.1:0", server))
+	listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", server))
 	defer listener.Close()
 	dialled := make(chan error)
 	go func() {
-		conn := tls.Client(must(net.Dial("tcp", listener.Addr().String())), client)
+		conn := tls.Client(must.Get(net.Dial("tcp", listener.Addr().String())), client)
 		_, err := conn.Read(make([]byte, 1)) // also receives the session ticket
 		conn.Close()
 		dialled <- err
 	}()
-	conn := must(listener.Accept()).(*tls.Conn)
+	conn := must.Get(listener.Accept()).(*tls.Conn)
 	defer conn.Close()
 	_, err := conn.Write([]byte{0})
 	state := conn.ConnectionState()
@@ -47,12 +42,12 @@ func connect(t *testing.T, server, client *tls.Config) (*tls.ConnectionState, er
 }
 
 func TestWhoGetsIn(t *testing.T) {
-	ours, theirs := must(NewAuthority("ours")), must(NewAuthority("theirs"))
+	ours, theirs := must.Get(NewAuthority("ours")), must.Get(NewAuthority("theirs"))
 	node := issue(t, ours, Subject{Role: Node, Name: "node-1"})
 	for _, role := range []Role{Bank, Node, Operator} {
 		client := issue(t, ours, Subject{Role: role, Name: "caller"})
-		state := must(connect(t, node.ServerTLS(), client.ClientTLS("node-1")))
-		if peer := must(node.Peer(state)); peer != client.Self() || peer.Role != role {
+		state := must.Get(connect(t, node.ServerTLS(), client.ClientTLS("node-1")))
+		if peer := must.Get(node.Peer(state)); peer != client.Self() || peer.Role != role {
 			t.Errorf("the node saw %v, not %v", peer, client.Self())
 		}
 	}
@@ -75,7 +70,7 @@ func TestWhoGetsIn(t *testing.T) {
 }
 
 func TestClientAcceptsOnlyTheNamedNode(t *testing.T) {
-	ours, theirs := must(NewAuthority("ours")), must(NewAuthority("theirs"))
+	ours, theirs := must.Get(NewAuthority("ours")), must.Get(NewAuthority("theirs"))
 	bank := issue(t, ours, Subject{Role: Bank, Name: "bank-1"})
 	for name, server := range map[string]*Credentials{
 		"another node":                issue(t, ours, Subject{Role: Node, Name: "node-2"}),
@@ -92,46 +87,46 @@ func TestClientAcceptsOnlyTheNamedNode(t *testing.T) {
 }
 
 func TestMemberAuthorityCannotMakeANode(t *testing.T) {
-	a := must(NewAuthority("ours"))
+	a := must.Get(NewAuthority("ours"))
 	node := issue(t, a, Subject{Role: Node, Name: "node-1"})
 	forged := issue(t, &Authority{nodes: a.members, members: a.members}, Subject{Role: Node, Name: "node-2"})
 
 	client := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{forged.current().cert}}
-	if peer, err := node.Peer(must(connect(t, node.ServerTLS(), client))); err == nil {
+	if peer, err := node.Peer(must.Get(connect(t, node.ServerTLS(), client))); err == nil {
 		t.Errorf("accepted as %v", peer)
 	}
-	if by, err := node.VerifyNode("ack", nil, must(forged.Sign("ack", nil))); err == nil {
+	if by, err := node.VerifyNode("ack", nil, must.Get(forged.Sign("ack", nil))); err == nil {
 		t.Errorf("signature accepted as that of %v", by)
 	}
 }
 
 func TestPeerNoticesExpiryAfterTheHandshake(t *testing.T) {
-	a := must(NewAuthority("ours"))
+	a := must.Get(NewAuthority("ours"))
 	node := issue(t, a, Subject{Role: Node, Name: "node-1"})
 	bank := issue(t, a, Subject{Role: Bank, Name: "bank-1", NotAfter: time.Now().Add(-time.Minute)})
 	server := node.ServerTLS()
 	server.Time = func() time.Time { return time.Now().Add(-2 * time.Minute) }
-	state := must(connect(t, server, bank.ClientTLS("node-1")))
+	state := must.Get(connect(t, server, bank.ClientTLS("node-1")))
 	if _, err := node.Peer(state); !errors.Is(err, ErrExpired) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestSignatures(t *testing.T) {
-	a := must(NewAuthority("ours"))
+	a := must.Get(NewAuthority("ours"))
 	node := issue(t, a, Subject{Role: Node, Name: "node-1", NotAfter: time.Now().Add(-time.Minute)})
 	bank := issue(t, a, Subject{Role: Bank, Name: "bank-1"})
-	stranger := issue(t, must(NewAuthority("theirs")), Subject{Role: Node, Name: "node-1"})
+	stranger := issue(t, must.Get(NewAuthority("theirs")), Subject{Role: Node, Name: "node-1"})
 	message := []byte("round 7")
-	good := must(node.Sign("manifest", message))
-	if by := must(bank.VerifyNode("manifest", message, good)); by != node.Self() {
+	good := must.Get(node.Sign("manifest", message))
+	if by := must.Get(bank.VerifyNode("manifest", message, good)); by != node.Self() {
 		t.Errorf("signed by %v", by)
 	}
 	for name, s := range map[string]Signature{
-		"another purpose":    must(node.Sign("receipt", message)),
-		"another message":    must(node.Sign("manifest", []byte("round 8"))),
-		"a bank's":           must(bank.Sign("manifest", message)),
-		"another federation": must(stranger.Sign("manifest", message)),
+		"another purpose":    must.Get(node.Sign("receipt", message)),
+		"another message":    must.Get(node.Sign("manifest", []byte("round 8"))),
+		"a bank's":           must.Get(bank.Sign("manifest", message)),
+		"another federation": must.Get(stranger.Sign("manifest", message)),
 		"cut short":          {good.Certificate, good.Value[1:]},
 		"empty":              {},
 	} {
@@ -143,29 +138,29 @@ func TestSignatures(t *testing.T) {
 
 func TestRenewalReachesOpenConfigurations(t *testing.T) {
 	saved := t.TempDir()
-	if err := must(NewAuthority("ours")).Save(saved); err != nil {
+	if err := must.Get(NewAuthority("ours")).Save(saved); err != nil {
 		t.Fatal(err)
 	}
-	a := must(LoadAuthority(saved))
+	a := must.Get(LoadAuthority(saved))
 	subject := Subject{Role: Bank, Name: "bank-1"}
 	node, bank := issue(t, a, Subject{Role: Node, Name: "node-1"}), issue(t, a, subject)
 	server, client := node.ServerTLS(), bank.ClientTLS("node-1")
-	must(connect(t, server, client))
-	state := must(connect(t, server, client))
-	before := must(node.Peer(state))
+	must.Get(connect(t, server, client))
+	state := must.Get(connect(t, server, client))
+	before := must.Get(node.Peer(state))
 	if !state.DidResume {
 		t.Error("the second connection did not resume the first's session")
 	}
 
-	request := must(NewRequest(bank.dir, "bank-1"))
-	must(NewRequest(bank.dir, "bank-1")) // must not orphan the first
+	request := must.Get(NewRequest(bank.dir, "bank-1"))
+	must.Get(NewRequest(bank.dir, "bank-1")) // must not orphan the first
 	if _, err := a.SignRequest(request, Subject{Role: Bank, Name: "bank-2"}); err == nil {
 		t.Error("signed a request in another name")
 	}
 	for name, cert := range map[string][]byte{
-		"another role":       must(a.SignRequest(request, Subject{Role: Operator, Name: "bank-1"})),
-		"another federation": must(must(NewAuthority("theirs")).SignRequest(request, subject)),
-		"another key":        must(a.SignRequest(must(NewRequest(t.TempDir(), "bank-1")), subject)),
+		"another role":       must.Get(a.SignRequest(request, Subject{Role: Operator, Name: "bank-1"})),
+		"another federation": must.Get(must.Get(NewAuthority("theirs")).SignRequest(request, subject)),
+		"another key":        must.Get(a.SignRequest(must.Get(NewRequest(t.TempDir(), "bank-1")), subject)),
 	} {
 		if _, err := Install(bank.dir, cert); err == nil {
 			t.Errorf("installed a certificate for %s", name)
@@ -173,15 +168,15 @@ func TestRenewalReachesOpenConfigurations(t *testing.T) {
 	}
 
 	// Halfway through an installation, the old pair still serves.
-	cert := must(a.SignRequest(request, subject))
+	cert := must.Get(a.SignRequest(request, subject))
 	if err := os.WriteFile(filepath.Join(bank.dir, CertFile), cert, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if got := must(node.Peer(must(connect(t, server, client)))); got != before {
+	if got := must.Get(node.Peer(must.Get(connect(t, server, client)))); got != before {
 		t.Errorf("halfway, the node saw %+v", got)
 	}
-	after := must(Install(bank.dir, cert))
-	if got := must(node.Peer(must(connect(t, server, client)))); got != after || got == before {
+	after := must.Get(Install(bank.dir, cert))
+	if got := must.Get(node.Peer(must.Get(connect(t, server, client)))); got != after || got == before {
 		t.Errorf("after renewal the node saw %+v, want %+v", got, after)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/durable"
 )
 
 // NextKeyFile holds a key whose certificate has been asked for and not yet
@@ -59,7 +61,7 @@ func nextKey(dir string) ([]byte, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	return keyPEM, replaceFile(path, keyPEM, 0o600)
+	return keyPEM, durable.WriteFile(path, keyPEM, 0o600)
 }
 
 // Install puts into use the certificate that answers a [NewRequest], with the
@@ -91,31 +93,8 @@ func Install(dir string, certPEM []byte) (Identity, error) {
 	}
 	// A crash between these two steps leaves the key waiting, so installing
 	// again finishes the job.
-	if err := replaceFile(filepath.Join(dir, CertFile), certPEM, 0o644); err != nil {
+	if err := durable.WriteFile(filepath.Join(dir, CertFile), certPEM, 0o644); err != nil {
 		return Identity{}, err
 	}
-	return id, renameDurably(filepath.Join(dir, NextKeyFile), filepath.Join(dir, KeyFile))
-}
-
-func replaceFile(path string, data []byte, mode fs.FileMode) error {
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return renameDurably(f.Name(), path)
-}
-
-func renameDurably(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(to))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return id, durable.Rename(filepath.Join(dir, NextKeyFile), filepath.Join(dir, KeyFile))
 }

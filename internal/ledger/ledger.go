@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -158,7 +159,7 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
 				return change, nil
 			}
 			if err != nil {
-				sleep(ctx, retryPause)
+				clock.Sleep(ctx, retryPause)
 			}
 		}
 		if state, err = l.Sync(ctx); err != nil {
@@ -233,7 +234,7 @@ func (l *Ledger) Actions(ctx context.Context) ([]round.Action, error) {
 func (l *Ledger) follow(ctx context.Context) error {
 	var version int64 // of the tick in the view
 	var compacted Compacted
-	for mustList := true; ctx.Err() == nil; sleep(ctx, retryPause) {
+	for mustList := true; ctx.Err() == nil; clock.Sleep(ctx, retryPause) {
 		var err error
 		if mustList {
 			version, err = l.list(ctx)
@@ -336,7 +337,7 @@ func (l *Ledger) poll(ctx context.Context) error {
 			return errRewound
 		}
 		if err != nil || !l.catchUp(ctx, revision) {
-			sleep(ctx, retryPause)
+			clock.Sleep(ctx, retryPause)
 			continue
 		}
 		l.mu.Lock()
@@ -371,12 +372,5 @@ func (l *Ledger) catchUp(ctx context.Context, revision int64) bool {
 		case <-ctx.Done():
 			return false
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -40,7 +41,7 @@ func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome,
 // Spread waits until every node that is not marked down has followed the
 // ledger to a revision, or wait has passed. It returns the nodes that have not.
 func (c *Cluster) Spread(ctx context.Context, revision int64, wait time.Duration) ([]round.NodeName, error) {
-	for until := time.Now().Add(wait); ; pause(ctx) {
+	for until := time.Now().Add(wait); ; clock.Sleep(ctx, askAgainAfter) {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return nil, err
@@ -82,7 +83,7 @@ func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(r
 	if _, err := c.SetDraining(ctx, name, true); err != nil {
 		return nil, err
 	}
-	for told := ""; ; pause(ctx) {
+	for told := ""; ; clock.Sleep(ctx, askAgainAfter) {
 		outcome, err := c.Remove(ctx, name)
 		if err != nil || outcome.Waiting == "" {
 			return outcome, err
@@ -91,13 +92,6 @@ func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(r
 			told = outcome.Waiting
 			waiting(told)
 		}
-	}
-}
-
-func pause(ctx context.Context) {
-	select {
-	case <-time.After(askAgainAfter):
-	case <-ctx.Done():
 	}
 }
 

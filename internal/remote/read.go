@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/residue"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -48,10 +49,7 @@ func (c *Cluster) poll(ctx context.Context, p *Publication, n round.Number, wait
 		case n == 0 && err == nil:
 			n = p.info.Round
 		case n == 0 && refusal.Is(err, refusal.NotPublished) && wait > 0:
-			select {
-			case <-time.After(min(wait, refusal.From(err).RetryAfter())):
-			case <-ctx.Done():
-			}
+			clock.Sleep(ctx, min(wait, refusal.From(err).RetryAfter()))
 			return err
 		case n == 0 || refusal.Is(err, refusal.Unavailable):
 			return err

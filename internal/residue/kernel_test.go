@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/must"
 )
 
 // compareKernels holds every kernel that this CPU has to the portable one. The
@@ -93,13 +95,13 @@ func BenchmarkKernels(b *testing.B) {
 	}
 	for profile, lit := range profiles {
 		lit.BodyBits, lit.MaskBits, lit.MaxWeight = 20, 28, 1<<25
-		p := must(New(lit))
+		p := must.Get(New(lit))
 		whole := randomUpdate(p, rand.New(rand.NewPCG(9, 10))).upload
 		for _, count := range []int{6, lit.Ciphertexts} {
 			upload, sum := whole[:count*p.UploadBytes()], p.NewSum(0, count)
 			sum.Add(upload, 1)
 			for _, p.kernel = range append(vectorKernels(), portable) {
-				for step, run := range map[string]func(){"check": func() { must(p.Check(0, upload)) }, "add": func() { sum.Add(upload, 12345) }} {
+				for step, run := range map[string]func(){"check": func() { must.Get(p.Check(0, upload)) }, "add": func() { sum.Add(upload, 12345) }} {
 					b.Run(fmt.Sprintf("%s/%dMB/%s/%s", profile, (len(upload)+5e5)/1e6, step, p.Kernel()), func(b *testing.B) {
 						b.SetBytes(int64(len(upload)))
 						for b.Loop() {

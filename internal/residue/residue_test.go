@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/must"
 )
 
 var formats = map[string]Literal{
@@ -19,16 +21,9 @@ var formats = map[string]Literal{
 	"narrowest":  {Degree: 16, Primes: []uint64{40961}, Seeded: true, BodyBits: 4, MaskBits: 4, Ciphertexts: 5, MaxWeight: 40960},
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func forFormats(t *testing.T, test func(*testing.T, *Params, *rand.Rand)) {
 	for name, lit := range formats {
-		t.Run(name, func(t *testing.T) { test(t, must(New(lit)), rand.New(rand.NewPCG(1, 2))) })
+		t.Run(name, func(t *testing.T) { test(t, must.Get(New(lit)), rand.New(rand.NewPCG(1, 2))) })
 	}
 }
 
@@ -153,11 +148,11 @@ func TestShrinkMatchesBigIntegers(t *testing.T) {
 		sum.Add(randomUpdate(p, random).upload[:p.UploadBytes()], 12345)
 		for _, total := range []uint64{1, 300, p.MaxWeight()} {
 			body, mask := make([]uint64, p.lit.Bodies*p.lit.Degree), make([]uint64, p.lit.Degree)
-			if err := p.UnpackShrunk(body, mask, must(p.Shrink(sum.Bytes(), total))); err != nil {
+			if err := p.UnpackShrunk(body, mask, must.Get(p.Shrink(sum.Bytes(), total))); err != nil {
 				t.Fatal(err)
 			}
 			polynomials := slices.Collect(slices.Chunk(sumRows(p, sum.Bytes()), len(p.lit.Primes)))
-			gain := must(p.Gain(total))
+			gain := must.Get(p.Gain(total))
 			var want []uint64
 			for _, rows := range polynomials[:p.lit.Bodies] {
 				want = append(want, exactShrink(p, rows, gain, p.lit.BodyBits)...)
@@ -199,14 +194,14 @@ func TestShardsMakeTheWhole(t *testing.T) {
 			piece := upload[run[0]*p.UploadBytes():][:run[1]*p.UploadBytes()]
 			shard := p.NewSum(run[0], run[1])
 			shard.Add(piece, 9)
-			pieces = p.AddScaled(pieces, must(p.Check(run[0], piece)), 1)
-			sums = p.AddScaled(sums, must(p.SumFingerprint(run[0], shard.Bytes())), 1)
-			shrunk = append(shrunk, must(p.Shrink(shard.Bytes(), 9))...)
+			pieces = p.AddScaled(pieces, must.Get(p.Check(run[0], piece)), 1)
+			sums = p.AddScaled(sums, must.Get(p.SumFingerprint(run[0], shard.Bytes())), 1)
+			shrunk = append(shrunk, must.Get(p.Shrink(shard.Bytes(), 9))...)
 		}
-		if pieces != must(p.Check(0, upload)) || sums != p.AddScaled(Fingerprint{}, pieces, 9) {
+		if pieces != must.Get(p.Check(0, upload)) || sums != p.AddScaled(Fingerprint{}, pieces, 9) {
 			t.Error("the shards' fingerprints do not add up")
 		}
-		if !bytes.Equal(shrunk, must(p.Shrink(whole.Bytes(), 9))) {
+		if !bytes.Equal(shrunk, must.Get(p.Shrink(whole.Bytes(), 9))) {
 			t.Error("the shards' downloads do not concatenate")
 		}
 	})
@@ -215,10 +210,10 @@ func TestShardsMakeTheWhole(t *testing.T) {
 // No tolerance could see these: the bank has one part in 2^32 of the weight.
 func TestFingerprintSeesTheLightestBank(t *testing.T) {
 	for _, name := range []string{"paired", "shared"} {
-		p, random := must(New(formats[name])), rand.New(rand.NewPCG(3, 4))
+		p, random := must.Get(New(formats[name])), rand.New(rand.NewPCG(3, 4))
 		giant, light := randomUpdate(p, random).upload, randomUpdate(p, random).upload
 		size := p.UploadBytes()
-		receipts := p.AddScaled(must(p.Check(0, light)), must(p.Check(0, giant)), 1<<32-1)
+		receipts := p.AddScaled(must.Get(p.Check(0, light)), must.Get(p.Check(0, giant)), 1<<32-1)
 
 		halfFolded := slices.Clone(light)
 		clear(halfFolded[len(light)/2:])
@@ -242,7 +237,7 @@ func TestFingerprintSeesTheLightestBank(t *testing.T) {
 			for _, upload := range folded {
 				sum.Add(upload, 1)
 			}
-			got := must(p.SumFingerprint(0, sum.Bytes()))
+			got := must.Get(p.SumFingerprint(0, sum.Bytes()))
 			for n := range got {
 				if (got[n] == receipts[n]) != (miscount == "once") {
 					t.Errorf("%s, %s: scalar %d of %v against %v", name, miscount, n, got, receipts)
@@ -321,7 +316,7 @@ func TestBadFormatsAreRefused(t *testing.T) {
 }
 
 func FuzzCheck(f *testing.F) {
-	params := []*Params{must(New(formats["paired"])), must(New(formats["shared"])), must(New(formats["narrowest"]))}
+	params := []*Params{must.Get(New(formats["paired"])), must.Get(New(formats["shared"])), must.Get(New(formats["narrowest"]))}
 	for i, p := range params {
 		f.Add(uint8(i), 1, uint64(7), randomUpdate(p, rand.New(rand.NewPCG(5, 6))).upload[:p.UploadBytes()])
 		f.Add(uint8(i), 0, uint64(1), make([]byte, p.SumBytes()))
@@ -338,14 +333,14 @@ func FuzzCheck(f *testing.F) {
 		}
 		sum := p.NewSum(first, len(data)/p.UploadBytes())
 		sum.Add(data, weight)
-		if must(p.SumFingerprint(first, sum.Bytes())) != p.AddScaled(Fingerprint{}, fingerprint, weight) {
+		if must.Get(p.SumFingerprint(first, sum.Bytes())) != p.AddScaled(Fingerprint{}, fingerprint, weight) {
 			t.Fatal("an accepted upload folds to another fingerprint")
 		}
 	})
 }
 
 func FuzzFingerprintText(f *testing.F) {
-	p := must(New(formats["seeded"]))
+	p := must.Get(New(formats["seeded"]))
 	f.Add([]byte(`"ffffffffffffffff0123456789abcdef"`))
 	f.Add([]byte(`"00"`))
 	f.Fuzz(func(t *testing.T, text []byte) {
@@ -353,7 +348,7 @@ func FuzzFingerprintText(f *testing.F) {
 		if json.Unmarshal(text, &got) != nil {
 			return
 		}
-		if err := json.Unmarshal(must(json.Marshal(got)), &again); err != nil || again != got {
+		if err := json.Unmarshal(must.Get(json.Marshal(got)), &again); err != nil || again != got {
 			t.Fatalf("%v came back as %v, %v", got, again, err)
 		}
 		if sum := p.AddScaled(got, got, math.MaxUint64); max(sum[0], sum[1]) >= p.lit.Primes[0] {

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -76,27 +77,27 @@ type caller struct {
 // newCaller issues a certificate. It trusts the cluster, whoever issued that.
 func newCaller(t *testing.T, c *devcluster.Cluster, by *identity.Authority, s identity.Subject) *caller {
 	dir, node := t.TempDir(), c.Nodes()[0]
-	must(0, by.Issue(dir, s))
-	pair := must(tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)))
-	config := must(identity.Load(c.OperatorKit())).ClientTLS(node.Name)
+	must.Get(0, by.Issue(dir, s))
+	pair := must.Get(tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)))
+	config := must.Get(identity.Load(c.OperatorKit())).ClientTLS(node.Name)
 	config.ClientSessionCache = nil
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
 	transport := &http.Transport{TLSClientConfig: config}
 	t.Cleanup(transport.CloseIdleConnections)
-	return &caller{Identity: must(identity.Of(pair.Leaf)), url: node.URL, transport: transport}
+	return &caller{Identity: must.Get(identity.Of(pair.Leaf)), url: node.URL, transport: transport}
 }
 
 func (c *caller) call(ctx context.Context, pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
 	path = strings.NewReplacer("{round}", "1", "{shard}", "0", "{hash}", round.Hash{}.String(), "{name}", "nobody").Replace(path)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeStart: func() { c.redialled.Store(true) }})
-	resp, err := c.transport.RoundTrip(must(http.NewRequestWithContext(ctx, method, c.url+path, nil)))
+	resp, err := c.transport.RoundTrip(must.Get(http.NewRequestWithContext(ctx, method, c.url+path, nil)))
 	if err != nil {
 		return noHandshake
 	}
 	defer resp.Body.Close()
 	var problem api.Problem
-	if json.Unmarshal(must(io.ReadAll(resp.Body)), &problem); problem.Code == refusal.Forbidden {
+	if json.Unmarshal(must.Get(io.ReadAll(resp.Body)), &problem); problem.Code == refusal.Forbidden {
 		return forbidden
 	}
 	return admitted
@@ -135,13 +136,13 @@ func TestAccess(t *testing.T) {
 	spec := clustertest.Small()
 	spec.Nodes = 4
 	ctx, c := clustertest.Context(t), clustertest.Up(t, spec)
-	ours, theirs := must(identity.LoadAuthority(c.AuthorityDir())), must(identity.NewAuthority("dev"))
-	operator := remote.New(must(kit.Open(c.OperatorKit())), nil)
+	ours, theirs := must.Get(identity.LoadAuthority(c.AuthorityDir())), must.Get(identity.NewAuthority("dev"))
+	operator := remote.New(must.Get(kit.Open(c.OperatorKit())), nil)
 
 	// revoke checks a connection that was open before, and then a new one.
 	revoke := func(holder *caller, r round.Revocation) {
 		holder.expect(ctx, t, "valid", admitted)
-		must(operator.Spread(ctx, must(operator.Revoke(ctx, r)).Revision, clustertest.Patience))
+		must.Get(operator.Spread(ctx, must.Get(operator.Revoke(ctx, r)).Revision, clustertest.Patience))
 		holder.redialled.Store(false)
 		if holder.expect(ctx, t, "revoked, on its old connection", forbidden); holder.redialled.Load() {
 			t.Logf("the connection of %s did not last until its revocation", holder.Identity)

@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/devcluster"
 	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -25,24 +26,24 @@ func TestBadInputChangesNothing(t *testing.T) {
 	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	liar := newBank(c, 0, 1, nil)
-	info := must(liar.Begin(ctx, 1, api.Begin{Key: liar.key.ID(), Weight: 1}))
+	info := must.Get(liar.Begin(ctx, 1, api.Begin{Key: liar.key.ID(), Weight: 1}))
 
 	t.Run("pieces", func(t *testing.T) { badPieces(ctx, t, liar, info) })
-	if files := must(filepath.Glob(filepath.Join(c.Nodes()[0].DataDir, "store/rounds/*/*/*"))); len(files) > 0 {
+	if files := must.Get(filepath.Glob(filepath.Join(c.Nodes()[0].DataDir, "store/rounds/*/*/*"))); len(files) > 0 {
 		t.Errorf("refused pieces left %v", files)
 	}
 	t.Run("claims", func(t *testing.T) { badClaims(ctx, t, liar, newBank(c, 1, 5, nil), info) })
 	t.Run("unknown bank", func(t *testing.T) { unknownBank(ctx, t, c) })
-	if status := must(liar.Status(ctx)); status.Receipts != 0 {
+	if status := must.Get(liar.Status(ctx)); status.Receipts != 0 {
 		t.Fatalf("%d receipts after nothing but lies", status.Receipts)
 	}
 
 	// Acked pieces of other encryptions are on the disks, and must not count.
 	for i := range 4 {
 		b := newBank(c, i, float32(i), nil)
-		must(b.Send(ctx, b.upload))
+		must.Get(b.Send(ctx, b.upload))
 	}
-	aggregate := must(must(client.Open(c.BankKit(3), client.Options{})).Fetch(ctx, 1, clustertest.Patience))
+	aggregate := must.Get(must.Get(client.Open(c.BankKit(3), client.Options{})).Fetch(ctx, 1, clustertest.Patience))
 	if i := slices.IndexFunc(aggregate.Values, func(v float32) bool { return !(math.Abs(float64(v)-1.5) <= 1e-3) }); i >= 0 {
 		t.Errorf("value %d is %v, want 1.5", i, aggregate.Values[i])
 	}
@@ -128,8 +129,8 @@ func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.Rou
 // unknownBank has a good certificate, and is not on the roster.
 func unknownBank(ctx context.Context, t *testing.T, c *devcluster.Cluster) {
 	dir, node := t.TempDir(), c.Nodes()[0]
-	must(0, must(identity.LoadAuthority(c.AuthorityDir())).Issue(dir, identity.Subject{Role: identity.Bank, Name: "stranger"}))
-	conn := api.Dial(node.URL, must(identity.Load(dir)).ClientTLS(node.Name), nil)
+	must.Get(0, must.Get(identity.LoadAuthority(c.AuthorityDir())).Issue(dir, identity.Subject{Role: identity.Bank, Name: "stranger"}))
+	conn := api.Dial(node.URL, must.Get(identity.Load(dir)).ClientTLS(node.Name), nil)
 	expect(ctx, t, "begin", refusal.Forbidden, func() error { _, err := conn.Begin(ctx, 1, api.Begin{Weight: 1}); return err })
 	expect(ctx, t, "status", refusal.Forbidden, func() error { _, err := conn.Status(ctx); return err })
 }
@@ -140,18 +141,18 @@ func TestRestartedNodesAckAgain(t *testing.T) {
 	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	b := newBank(c, 0, 1, nil)
-	info := must(b.Begin(ctx, 1, api.Begin{Key: b.key.ID(), Weight: 1}))
+	info := must.Get(b.Begin(ctx, 1, api.Begin{Key: b.key.ID(), Weight: 1}))
 	claim := b.claim(ctx, t, info)
 	for _, name := range []string{"node-1", "node-2"} {
-		must(0, c.Kill(name))
-		must(0, c.Start(ctx, name))
+		must.Get(0, c.Kill(name))
+		must.Get(0, c.Start(ctx, name))
 	}
 	conn := b.Conn("node-3")
 	expect(ctx, t, "stale acks", refusal.MissingAcks, func() error { _, err := conn.Commit(ctx, 1, claim); return err })
 	for shard := range claim.Pieces {
 		p := &claim.Pieces[shard]
 		holder := b.Conn(p.Acks[0].Node)
-		must(0, steadily(ctx, func() (err error) { p.Acks, err = holder.AckAgain(ctx, 1, shard, p.Hash); return err }))
+		must.Get(0, steadily(ctx, func() (err error) { p.Acks, err = holder.AckAgain(ctx, 1, shard, p.Hash); return err }))
 	}
 	if err := steadily(ctx, func() error { _, err := conn.Commit(ctx, 1, claim); return err }); err != nil && !refusal.Is(err, refusal.Duplicate) {
 		t.Fatal(err)

@@ -11,19 +11,12 @@ import (
 	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/residue"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
-
-// must is for steps whose failure would leave nothing to test.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // bank is a bank that can speak the protocol by hand, with one encrypted update.
 type bank struct {
@@ -35,14 +28,14 @@ type bank struct {
 
 // newBank encrypts a constant update of weight 1 for round 1.
 func newBank(c *devcluster.Cluster, i int, value float32, wrap api.Wrap) *bank {
-	k := must(kit.Open(c.BankKit(i)))
-	b := &bank{Cluster: remote.New(k, wrap), key: must(ckks.ParseKey(must(k.SecretKeys())[0]))}
+	k := must.Get(kit.Open(c.BankKit(i)))
+	b := &bank{Cluster: remote.New(k, wrap), key: must.Get(ckks.ParseKey(must.Get(k.SecretKeys())[0]))}
 	b.upload = remote.Upload{Round: 1, Key: b.key.ID(), Weight: 1, Source: b}
 	rand.Read(b.upload.ID[:])
 	encryptor, plan := b.key.NewEncryptor(1, string(b.Bank())), b.key.Plan()
 	for index, share := range slices.Collect(slices.Chunk(slices.Repeat([]float32{value}, plan.Parameters), plan.ValuesPerCiphertext)) {
 		ciphertext := make([]byte, b.key.Params().UploadBytes())
-		must(0, encryptor.Encrypt(ciphertext, index, share))
+		must.Get(0, encryptor.Encrypt(ciphertext, index, share))
 		b.ciphertexts = append(b.ciphertexts, ciphertext...)
 	}
 	return b
@@ -61,7 +54,7 @@ func (b *bank) piece(info *api.RoundInfo, shard int) (round.Header, []byte) {
 	return round.Header{
 		Key: b.upload.Key, Round: 1, Bank: b.Bank(), Upload: b.upload.ID, Weight: 1,
 		Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint,
-	}, slices.Clone(must(data, err))
+	}, slices.Clone(must.Get(data, err))
 }
 
 // claim uploads every piece and stops short of the commit.

@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 )
@@ -19,29 +20,29 @@ func TestBanksSeeLessThanOperators(t *testing.T) {
 	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	clustertest.Submit(t, c, 1, 1)
-	bank, operator := remote.New(must(kit.Open(c.BankKit(0))), nil), remote.New(must(kit.Open(c.OperatorKit())), nil)
+	bank, operator := remote.New(must.Get(kit.Open(c.BankKit(0))), nil), remote.New(must.Get(kit.Open(c.OperatorKit())), nil)
 
 	private := regexp.MustCompile(`bank-|health|incarnation|ledger_|_bytes`)
-	status := must(bank.Status(ctx))
-	if text := must(json.Marshal(status)); private.Match(text) || status.Receipts != 1 || len(status.Nodes) != 3 {
+	status := must.Get(bank.Status(ctx))
+	if text := must.Get(json.Marshal(status)); private.Match(text) || status.Receipts != 1 || len(status.Nodes) != 3 {
 		t.Errorf("a bank is told %s", text)
 	}
-	if text := must(json.Marshal(must(operator.Status(ctx)))); !private.Match(text) {
+	if text := must.Get(json.Marshal(must.Get(operator.Status(ctx)))); !private.Match(text) {
 		t.Errorf("an operator is told only %s", text)
 	}
 
 	conn := bank.Conn("node-1")
 	expect(ctx, t, "overview", refusal.Forbidden, func() error { _, err := conn.Overview(ctx); return err })
 	expect(ctx, t, "activity", refusal.Forbidden, func() error { _, err := conn.Activity(ctx); return err })
-	response := must(http.Get(c.Nodes()[0].AdminURL() + "/metrics"))
+	response := must.Get(http.Get(c.Nodes()[0].AdminURL() + "/metrics"))
 	defer response.Body.Close()
-	if !regexp.MustCompile(`sealedsum_refusals_total\{code="forbidden"\} [1-9]`).Match(must(io.ReadAll(response.Body))) {
+	if !regexp.MustCompile(`sealedsum_refusals_total\{code="forbidden"\} [1-9]`).Match(must.Get(io.ReadAll(response.Body))) {
 		t.Error("the refusals were not counted")
 	}
 
 	// A bank cannot wipe the others off the page by naming a round that is far ahead.
 	expect(ctx, t, "begin", refusal.RoundNotOpen, func() error { _, err := conn.Begin(ctx, 99, api.Begin{}); return err })
-	if a := must(api.Dial(c.Nodes()[0].PeerURL, must(identity.Load(c.Nodes()[1].Dir)).ClientTLS("node-1"), nil).Activity(ctx)); a.Round > 1 {
+	if a := must.Get(api.Dial(c.Nodes()[0].PeerURL, must.Get(identity.Load(c.Nodes()[1].Dir)).ClientTLS("node-1"), nil).Activity(ctx)); a.Round > 1 {
 		t.Errorf("node-1 is recording round %d", a.Round)
 	}
 }

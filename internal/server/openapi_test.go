@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -25,7 +26,7 @@ import (
 )
 
 func loadSpec() *openapi3.T {
-	return must(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml"))
+	return must.Get(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml"))
 }
 
 func TestOpenAPIHasEveryRouteAndCode(t *testing.T) {
@@ -58,7 +59,7 @@ func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { retur
 
 // validating checks each call against the specification, and notes it in seen.
 func validating(t *testing.T, seen *sync.Map) api.Wrap {
-	router := must(legacy.NewRouter(loadSpec()))
+	router := must.Get(legacy.NewRouter(loadSpec()))
 	return func(next http.RoundTripper) http.RoundTripper {
 		return roundTripper(func(r *http.Request) (*http.Response, error) {
 			if r.URL.Path == "/v1/ping" {
@@ -99,27 +100,27 @@ func TestTrafficMatchesOpenAPI(t *testing.T) {
 	for i := range 4 {
 		b := newBank(c, i, 1, wrap)
 		b.upload.Resume = true
-		must(b.Send(ctx, b.upload))
+		must.Get(b.Send(ctx, b.upload))
 		if _, err := b.Send(ctx, b.upload); !refusal.Is(err, refusal.Duplicate) {
 			t.Errorf("a second upload: %v", err)
 		}
 	}
-	operator := remote.New(must(kit.Open(c.OperatorKit())), wrap)
-	must(operator.Await(ctx, 1, clustertest.Patience))
-	must(0, operator.Audit(ctx, must(operator.Await(ctx, 0, 0))))
-	must(operator.Status(ctx))
-	must(operator.Overview(ctx))
-	must(0, operator.OpenRound(ctx, 2))
-	must(0, operator.Abandon(ctx, 2, "a test"))
-	must(operator.SetCap(ctx, "bank-0001", 5))
-	must(operator.Amend(ctx, round.Amendment{Cadence: new(time.Second)}))
-	must(operator.Revoke(ctx, round.Revocation{Serial: "1f"}))
-	must(operator.SetDraining(ctx, "node-1", false))
+	operator := remote.New(must.Get(kit.Open(c.OperatorKit())), wrap)
+	must.Get(operator.Await(ctx, 1, clustertest.Patience))
+	must.Get(0, operator.Audit(ctx, must.Get(operator.Await(ctx, 0, 0))))
+	must.Get(operator.Status(ctx))
+	must.Get(operator.Overview(ctx))
+	must.Get(0, operator.OpenRound(ctx, 2))
+	must.Get(0, operator.Abandon(ctx, 2, "a test"))
+	must.Get(operator.SetCap(ctx, "bank-0001", 5))
+	must.Get(operator.Amend(ctx, round.Amendment{Cadence: new(time.Second)}))
+	must.Get(operator.Revoke(ctx, round.Revocation{Serial: "1f"}))
+	must.Get(operator.SetDraining(ctx, "node-1", false))
 	if _, err := operator.Remove(ctx, "node-1"); !refusal.Is(err, refusal.BadRequest) {
 		t.Errorf("removing a node that is not drained: %v", err)
 	}
-	must(operator.Snapshot(ctx))
-	must(operator.Log(ctx))
+	must.Get(operator.Snapshot(ctx))
+	must.Get(operator.Log(ctx))
 	const ids = "status overview latest round manifest aggregate begin putPiece ackAgain commit sum open abandon setCap amend revoke drain remove snapshot log"
 	for _, id := range strings.Fields(ids) {
 		if _, ok := seen.Load(id); !ok {

@@ -18,6 +18,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/sealedsum/sealedsum/internal/durable"
 )
 
 // ErrFull means that the disk has no room for a file.
@@ -46,7 +48,7 @@ func Open(root string, reserveBytes int64) (*Store, error) {
 	if err := s.makeFolder(root); err != nil {
 		return nil, fmt.Errorf("creating the store: %w", err)
 	}
-	if err := errors.Join(settle(root), syncFolder(filepath.Dir(root))); err != nil {
+	if err := errors.Join(settle(root), durable.Sync(filepath.Dir(root))); err != nil {
 		return nil, fmt.Errorf("recovering the store: %w", err)
 	}
 	return s, nil
@@ -70,7 +72,7 @@ func settle(dir string) error {
 			return err
 		}
 	}
-	return syncFolder(dir)
+	return durable.Sync(dir)
 }
 
 func isTemporary(base string) bool { return strings.HasPrefix(base, temporaryPrefix) }
@@ -136,7 +138,7 @@ func (s *Store) write(path string, data []byte) error {
 		return err
 	}
 	// A crash here leaves the whole file or none; nobody has been told of it yet.
-	return syncFolder(dir)
+	return durable.Sync(dir)
 }
 
 // makeFolder creates dir and its parents durably. Callers for one folder share
@@ -153,21 +155,13 @@ func (s *Store) makeFolder(dir string) error {
 		if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
-		if err := syncFolder(parent); err != nil {
+		if err := durable.Sync(parent); err != nil {
 			os.Remove(dir)
 			return nil, err
 		}
 		return nil, nil
 	})
 	return err
-}
-
-func syncFolder(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 // Get returns the named file, in buf if it fits. The error for a missing file

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 var (
@@ -73,7 +75,7 @@ func (k *campaign) load() func() []event {
 	began := time.Now()
 	for worker := range 2 * len(k.nodes) {
 		wg.Go(func() {
-			for i := 0; sleep(ctx, 20*time.Millisecond); i++ {
+			for i := 0; clock.Sleep(ctx, 20*time.Millisecond); i++ {
 				e := event{Sent: time.Since(began)}
 				if rand.N(3) > 0 {
 					e.Key = fmt.Sprint(worker, "/", i)

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/durable"
 )
 
 // The names in a ledger folder.
@@ -70,14 +72,14 @@ func (d disk) open() (override bool, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return true, errors.Join(err, syncPath(string(d)))
+	return true, errors.Join(err, durable.Sync(string(d)))
 }
 
 func (d disk) create() error {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	return syncPath(filepath.Dir(filepath.Clean(string(d))))
+	return durable.Sync(filepath.Dir(filepath.Clean(string(d))))
 }
 
 // found turns what Init left into the ledger's first log. That log is trusted
@@ -183,15 +185,12 @@ func (d disk) install(s *stored, self string) (*stored, error) {
 		return nil, err
 	}
 	for _, p := range []string{db, filepath.Dir(db), filepath.Dir(walPath(scratch)), scratch} {
-		if err := syncPath(p); err != nil {
+		if err := durable.Sync(p); err != nil {
 			return nil, err
 		}
 	}
 	dir := d.dataDir(d.generation() + 1)
-	if err := os.Rename(scratch, dir); err != nil {
-		return nil, err
-	}
-	if err := syncPath(string(d)); err != nil {
+	if err := durable.Rename(scratch, dir); err != nil {
 		return nil, err
 	}
 	return &stored{dbPath(dir), s.applied, s.log}, d.removeLogs(filepath.Base(dir))
@@ -232,10 +231,7 @@ func (d disk) writeJSON(name string, value any) error {
 	if err := writeFile(temp, strings.NewReader(string(data))); err != nil {
 		return err
 	}
-	if err := os.Rename(temp, d.path(name)); err != nil {
-		return err
-	}
-	return syncPath(string(d))
+	return durable.Rename(temp, d.path(name))
 }
 
 func writeFile(path string, content io.Reader) error {
@@ -256,12 +252,4 @@ func copyFile(to, from string) error {
 	}
 	defer f.Close()
 	return writeFile(to, f)
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

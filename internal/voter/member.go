@@ -21,6 +21,8 @@ import (
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 const (
@@ -100,7 +102,7 @@ func (v *Voter) serve(ctx context.Context) error {
 		<-m.srv.StoppingNotify()
 		release()
 	})
-	for sleep(ctx, heartbeat) {
+	for clock.Sleep(ctx, heartbeat) {
 		if r := v.knownRoster(); r.At.after(m.began.log.last()) && r.Seats.index(m.id()) < 0 {
 			break
 		}
@@ -132,7 +134,7 @@ func (v *Voter) startMember() (*member, error) {
 // serveClients opens the client port once the member has caught up with a leader.
 func (v *Voter) serveClients(ctx context.Context, m *member) {
 	for m.srv.Lead() == 0 || m.sync(ctx) != nil {
-		if !sleep(ctx, heartbeat/10) {
+		if !clock.Sleep(ctx, heartbeat/10) {
 			return
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 func (c *Conn) monitor() {
 	defer close(c.done)
 	healthy, wandered := true, time.Now()
-	for sleep(c.life, retryPause/2) {
+	for clock.Sleep(c.life, retryPause/2) {
 		if healthy {
 			select {
 			case <-c.life.Done():
@@ -67,7 +69,7 @@ func (c *Conn) race(first *endpoint, rest []*endpoint, limit time.Duration) bool
 	}
 	answers := make(chan answer, 1+len(rest))
 	probe := func(e *endpoint, delay time.Duration) {
-		for sleep(ctx, delay) {
+		for clock.Sleep(ctx, delay) {
 			resp, err := e.client.MemberList(ctx)
 			if err == nil {
 				answers <- answer{e, resp.Header.RaftTerm}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 // run is the node's whole life: get a log that can be trusted, run etcd on it
@@ -14,7 +16,7 @@ func (v *Voter) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := v.readDisk(); err != nil {
 			v.setReason(fmt.Sprintf("cannot create the ledger: %v", err))
-			sleep(ctx, time.Second)
+			clock.Sleep(ctx, time.Second)
 			continue
 		}
 		if !v.rejoin(ctx) {
@@ -22,7 +24,7 @@ func (v *Voter) run(ctx context.Context) {
 		}
 		if err := v.serve(ctx); err != nil {
 			v.log.Error("could not start the ledger's member", "error", err)
-			sleep(ctx, time.Second)
+			clock.Sleep(ctx, time.Second)
 		}
 	}
 }
@@ -70,7 +72,7 @@ func (v *Voter) rejoin(ctx context.Context) bool {
 		if ctx.Err() == nil {
 			v.setReason(err.Error())
 		}
-		sleep(ctx, pause)
+		clock.Sleep(ctx, pause)
 		pause = min(pause*5/4, longest)
 	}
 	return false

@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 // position names an entry of the Raft log. The zero position is an empty log.
@@ -178,7 +180,7 @@ func (v *Voter) others(extra seats) []Peer {
 // rememberNodes saves the node list, so that after a restart the node can ask
 // nodes that joined after its kit was dealt.
 func (v *Voter) rememberNodes(ctx context.Context) {
-	for saved := v.remembered; sleep(ctx, time.Second); {
+	for saved := v.remembered; clock.Sleep(ctx, time.Second); {
 		var peers []Peer
 		for _, n := range v.nodeList() {
 			peers = append(peers, n.Peer)
@@ -209,7 +211,7 @@ func (v *Voter) followRoster(ctx context.Context) {
 		strangers       = 3
 	)
 	var source []Peer
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		pause = searching
 		if m := v.running(); m != nil && m.serving.Load() && m.votes() && m.leaderName() != "" {
 			v.learn(m.roster())

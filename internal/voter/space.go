@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 // etcd cannot survive a write that finds no room, so space is set aside for it.
@@ -21,7 +23,7 @@ const (
 // The log does this for itself.
 func (m *member) keepHeadroom(ctx context.Context) {
 	var done os.FileInfo
-	for sleep(ctx, heartbeat) {
+	for clock.Sleep(ctx, heartbeat) {
 		info, err := os.Stat(dbPath(m.dir))
 		if err != nil || done != nil && os.SameFile(done, info) && done.Size() == info.Size() {
 			continue
@@ -38,7 +40,7 @@ func (m *member) keepHeadroom(ctx context.Context) {
 // back a step at a time when the disk is all but full.
 func (v *Voter) keepBallast(ctx context.Context) {
 	path := v.disk.path(ballastFile)
-	for sleep(ctx, heartbeat) {
+	for clock.Sleep(ctx, heartbeat) {
 		var held int64
 		if info, err := os.Stat(path); err == nil {
 			held = info.Size()
@@ -55,7 +57,7 @@ func (v *Voter) keepBallast(ctx context.Context) {
 		}
 		if err := resize(path, held, wanted); err != nil {
 			v.log.Warn("could not resize the ledger's reserve of disk space", "error", err)
-			sleep(ctx, time.Minute)
+			clock.Sleep(ctx, time.Minute)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 const (
@@ -26,7 +28,7 @@ type helm struct {
 // steer moves votes while this member leads.
 func (v *Voter) steer(ctx context.Context, m *member) {
 	var h *helm
-	for sleep(ctx, steerEvery) {
+	for clock.Sleep(ctx, steerEvery) {
 		nodes := v.nodeList()
 		if !m.leads() || len(nodes) == 0 {
 			h = nil

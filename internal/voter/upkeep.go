@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 const (
@@ -28,7 +30,7 @@ const (
 // tidy keeps the database small.
 func (v *Voter) tidy(ctx context.Context, m *member) {
 	var revisions []int64 // one for each pass, oldest first
-	for sleep(ctx, tidyEvery) {
+	for clock.Sleep(ctx, tidyEvery) {
 		revisions = append(revisions, m.srv.KV().Rev())
 		revisions = revisions[max(0, len(revisions)-1-int(longHistory/tidyEvery)):]
 		err := v.defragment(m)
@@ -95,7 +97,7 @@ func (m *member) clearAlarms(ctx context.Context) error {
 // After taking the leader's snapshot, etcd 3.7 believes itself far behind and
 // refuses all writes, until it has applied one more entry.
 func (m *member) nudge(ctx context.Context) {
-	for applied := uint64(0); sleep(ctx, time.Second); applied = m.srv.AppliedIndex() {
+	for applied := uint64(0); clock.Sleep(ctx, time.Second); applied = m.srv.AppliedIndex() {
 		if m.leads() && m.srv.AppliedIndex() == applied {
 			_ = m.barrier(ctx) // the next second brings another
 		}
@@ -106,7 +108,7 @@ func (m *member) nudge(ctx context.Context) {
 func (m *member) timeDisk(ctx context.Context, path string) {
 	const samples = 5
 	var recent []time.Duration
-	for sleep(ctx, time.Second) {
+	for clock.Sleep(ctx, time.Second) {
 		began := time.Now()
 		if writeFile(path, strings.NewReader("\n")) != nil {
 			continue

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/must"
 )
 
 // The test's own process plays the node "caller". Nobody plays "other".
@@ -19,17 +21,10 @@ func newNetwork(t *testing.T) *Network {
 	return n
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func listen(t *testing.T, n *Network, node string, forBanks bool) (*net.TCPListener, string) {
-	listener := must(net.Listen("tcp4", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp4", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
-	return listener.(*net.TCPListener), must(n.Relay(node, listener.Addr().String(), forBanks))
+	return listener.(*net.TCPListener), must.Get(n.Relay(node, listener.Addr().String(), forBanks))
 }
 
 // patience is long where something must happen, and short where it must not.
@@ -70,13 +65,13 @@ func TestCutHoldsBytesUntilItHeals(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t)
 			listener, address := listen(t, n, c.callee, c.bank)
-			caller := must(net.Dial("tcp", address))
+			caller := must.Get(net.Dial("tcp", address))
 			defer caller.Close()
-			callee := must(listener.Accept())
+			callee := must.Get(listener.Accept())
 			defer callee.Close()
 			heal := n.Cut(c.cutOff, c.kind)
-			must(caller.Write([]byte{1}))
-			must(callee.Write([]byte{2}))
+			must.Get(caller.Write([]byte{1}))
+			must.Get(callee.Write([]byte{2}))
 			wantByte(t, callee, c.toCallee)
 			wantByte(t, caller, c.toCaller)
 			heal()
@@ -90,7 +85,7 @@ func TestCutHoldsNewCallsAndHangUps(t *testing.T) {
 	n := newNetwork(t)
 	listener, address := listen(t, n, "callee", false)
 	healFirst, healSecond := n.Cut("caller", Partition), n.Cut("caller", Mute)
-	caller := must(net.Dial("tcp", address))
+	caller := must.Get(net.Dial("tcp", address))
 	defer caller.Close()
 	healFirst()
 	listener.SetDeadline(patience(false))
@@ -99,7 +94,7 @@ func TestCutHoldsNewCallsAndHangUps(t *testing.T) {
 	}
 	healSecond()
 	listener.SetDeadline(patience(true))
-	callee := must(listener.Accept())
+	callee := must.Get(listener.Accept())
 
 	heal := n.Cut("callee", Partition)
 	callee.Close()
