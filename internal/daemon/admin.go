@@ -55,6 +55,9 @@ func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 	switch problem := d.health().Problem; {
 	case problem != "":
 		http.Error(w, "not ready: "+problem, http.StatusServiceUnavailable)
+	case d.voter != nil && d.voter.AwaitsVote():
+		// Whoever restarts nodes in turn would otherwise take the ledger's quorum.
+		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
 	case state.Newest == 0 && !state.Settings.Manual:
 		http.Error(w, "not ready: round 1 has not opened", http.StatusServiceUnavailable)
 	default:

@@ -53,6 +53,19 @@ func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
 	}
 }
 
+// Once a node that lost its vote says that it is ready, another may go for good.
+func TestAReadyNodeHasItsVoteBack(t *testing.T) {
+	w := newWorld(t, 3, workload.Kill)
+	w.submit(1, 0)
+	restart := w.apply(workload.Kill, "node-1")
+	w.untilLogged(`"move":"remove","node":"node-1"`)
+	restart()
+	w.must(w.cluster.WaitReady(w.ctx, "node-1"))
+	w.apply(workload.Kill, "node-2")
+	w.submit(1, 1, 2, 3)
+	w.check(1)
+}
+
 func TestPowerLossOnAllNodes(t *testing.T) {
 	w := newWorld(t, 3, fault.PowerLoss)
 	w.submit(1, 0)

@@ -18,6 +18,16 @@ func wantedVoters(nodes int) int {
 	return min(nodes, 3)
 }
 
+func awaitsVote(name string, status Status, nodes []Node) bool {
+	if status.Role != RoleNone {
+		return status.Role == RoleWaiting || status.Role == RoleLearner
+	}
+	s := situation{nodes: nodes}
+	self, listed := s.node(name)
+	_, wanted := s.spares()
+	return !listed || !self.Draining && (len(status.Voters) < wanted || slices.Contains(status.Voters, name))
+}
+
 // Founders chooses a new ledger's voters: three, or five from five nodes up,
 // spread over zones. The order of nodes does not matter.
 func Founders(nodes []Peer) []Peer {

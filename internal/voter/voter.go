@@ -202,6 +202,10 @@ func (v *Voter) Status() Status {
 	return s
 }
 
+// AwaitsVote reports whether the node lacks a vote that it is due. Until it has
+// that, the ledger can lose fewer nodes than it seems to.
+func (v *Voter) AwaitsVote() bool { return awaitsVote(v.cfg.Self.Name, v.Status(), v.nodeList()) }
+
 // Conn returns the node's connection to the ledger. Close closes it.
 func (v *Voter) Conn() *Conn { return v.conn }
 
