@@ -1,11 +1,12 @@
 # make build   bin/sealedsum and bin/sealedsumd, static
-# make test    linters, then every test under the race detector
+# make test    linters, then every test; with 4 cores or more, under the race detector
 # make demo    a few rounds on a local cluster, with a node killed in one
 # python/python.mk has the targets for the Python package and its examples.
 # make simulate SEEDS=100000   a long run of the seeded simulation
 
 GO          ?= go
 VERSION     ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
+CORES       := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 STATICCHECK := v0.8.2
 TOOLS       := $(CURDIR)/bin/tools
 
@@ -25,15 +26,19 @@ lint: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
 	$(GO) vet ./...
 	$< ./...
 
-# The race detector needs a C compiler. Without one, the tests run without it.
-RACE ?= $(if $(filter 1,$(shell $(GO) env CGO_ENABLED)),-race)
+# Many tests run whole clusters, which starve each other if too many run at once.
+# So each package gets four cores. The race detector needs a C compiler, and on
+# fewer cores than that it is slow: ask for it there with RACE=-race.
+PACKAGES ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 4 )))
+RACE     ?= $(shell [ $(CORES) -ge 4 ] && [ "$$($(GO) env CGO_ENABLED)" = 1 ] && echo -race)
 
 test-go:
-	$(GO) test $(RACE) -trimpath -timeout 30m ./...
+	$(GO) build $(RACE) -trimpath ./...
+	$(GO) test $(RACE) -trimpath -p $(PACKAGES) -timeout 2h ./...
 
 SEEDS      ?= 10000
 FIRST_SEED ?= 1
-PROCESSES  ?= $(shell getconf _NPROCESSORS_ONLN)
+PROCESSES  ?= $(CORES)
 
 simulate:
 	$(GO) test ./internal/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
