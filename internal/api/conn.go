@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,6 +128,12 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 }
 
 func (c *Conn) do(ctx context.Context, r Request, watch *watch, read func(*http.Response) error) error {
+	// The end of a handshake is a sign of life, and saves a ping with another.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if !got.Reused {
+			watch.progress()
+		}
+	}})
 	req, err := http.NewRequestWithContext(ctx, r.Method, c.url+r.Path, nil)
 	if err != nil {
 		return err

@@ -137,7 +137,8 @@ func (w *watch) run(quiet time.Duration) {
 			seen, movedAt = moves, time.Now()
 		case time.Since(movedAt) > maxSilence:
 			w.cancel(errSilent)
-		case time.Since(movedAt) >= silenceBeforePing && !w.liveness.alive() && w.moves.Load() == seen:
+		case time.Since(movedAt) < max(silenceBeforePing, min(w.liveness.expected(), maxPingTimeout)):
+		case !w.liveness.alive() && w.moves.Load() == seen:
 			w.cancel(errStopped)
 		}
 	}
