@@ -47,10 +47,10 @@ type stage struct {
 	giveUp    context.CancelFunc
 
 	uploading, stalled atomic.Int64
-	// downloads has a place for each bank that this process has the sockets to
-	// download for. shortOfFiles is set if its limit on those held a bank up.
-	downloads    *semaphore.Weighted
-	shortOfFiles atomic.Bool
+	// waits and transfers have a place for each bank that this process has the
+	// sockets for. shortOfFiles is set if its limit on those held a bank up.
+	waits, transfers *semaphore.Weighted
+	shortOfFiles     atomic.Bool
 	// lasting ends with the round, and so does all that is lingering.
 	lasting   context.Context
 	lingering sync.WaitGroup
@@ -209,7 +209,8 @@ func (g *generator) prepare(ctx context.Context, n int, parts []workload.Part, r
 // play runs the banks' turns until each is over or the round is given up.
 func (s *stage) play(ctx context.Context, parts []workload.Part, r *RoundRecord) {
 	ctx, s.giveUp = context.WithCancel(ctx)
-	s.lasting, s.downloads = ctx, semaphore.NewWeighted(downloadPlaces(len(s.banks)))
+	s.lasting = ctx
+	s.waits, s.transfers = socketsFor(int64(len(s.banks)))
 	s.uploading.Store(int64(len(s.banks)))
 	s.playing.Store(s)
 	cpuBefore := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
@@ -232,15 +233,15 @@ func (s *stage) play(ctx context.Context, parts []workload.Part, r *RoundRecord)
 	r.Aggregate, r.ShortOfFiles = s.result.digest(), s.shortOfFiles.Load()
 }
 
-// downloadPlaces keeps thousands of banks from each getting some of the sockets
-// that they need, and none finishing. A waiting bank takes one socket.
-func downloadPlaces(banks int) int64 {
-	const socketsPerDownload, minPlaces = 16, 8
-	var files unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
-		return int64(banks)
-	}
-	return max((int64(min(files.Cur, math.MaxInt32))-int64(banks))/socketsPerDownload, minPlaces)
+// socketsFor keeps thousands of banks from each getting some of the sockets that
+// they need, and none finishing. A waiting bank takes one, and one for a ping.
+func socketsFor(banks int64) (waits, transfers *semaphore.Weighted) {
+	const perWait, perTransfer, fewest = 2, 18, 8
+	limit := unix.Rlimit{Cur: math.MaxInt32}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
+	files := int64(min(limit.Cur, math.MaxInt32))
+	waiting := max(min(banks, files/(perWait+perTransfer)), fewest)
+	return semaphore.NewWeighted(waiting), semaphore.NewWeighted(max((files-perWait*waiting)/perTransfer, fewest))
 }
 
 // beat tells the coordinator how far the banks are, and hears when to give up.

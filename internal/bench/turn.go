@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/clock"
 	"github.com/sealedsum/sealedsum/internal/kit"
@@ -89,11 +91,31 @@ func (t *turn) play(ctx context.Context) {
 		t.lingering.Go(t.poll)
 	}
 	if t.stopwatch.sleepUntil(ctx, t.part.Start) == nil {
-		t.behave(ctx)
+		t.upload(ctx)
 	}
 	t.uploading.Add(-1)
 	uploaded()
 	reader.Wait()
+}
+
+// upload holds back only ordinary banks: the others may keep a place for the whole round.
+func (t *turn) upload(ctx context.Context) {
+	if t.part.Behaviour == workload.Ordinary {
+		if t.takePlace(ctx, t.transfers) != nil {
+			return
+		}
+		defer t.transfers.Release(1)
+	}
+	t.behave(ctx)
+}
+
+func (t *turn) takePlace(ctx context.Context, places *semaphore.Weighted) error {
+	if places.TryAcquire(1) {
+		return nil
+	}
+	t.shortOfFiles.Store(true)
+	t.cluster.Rest()
+	return places.Acquire(ctx, 1)
 }
 
 // finish returns the turn's record, once nothing of it runs any more.
@@ -181,7 +203,7 @@ func (t *turn) submit(ctx context.Context, u remote.Upload) error {
 
 // read is the real client's wait for the result, and its download.
 func (t *turn) read(ctx context.Context) {
-	p, err := t.cluster.Await(ctx, t.number, forever)
+	p, err := t.await(ctx)
 	if err == nil {
 		at := t.stopwatch.seconds()
 		hash := t.result.announce(p)
@@ -198,15 +220,19 @@ func (t *turn) read(ctx context.Context) {
 	})
 }
 
-func (t *turn) download(ctx context.Context, p *remote.Publication) error {
-	if !t.downloads.TryAcquire(1) {
-		t.shortOfFiles.Store(true)
-		t.cluster.Rest()
-		if err := t.downloads.Acquire(ctx, 1); err != nil {
-			return err
-		}
+func (t *turn) await(ctx context.Context) (*remote.Publication, error) {
+	if err := t.takePlace(ctx, t.waits); err != nil {
+		return nil, err
 	}
-	defer t.downloads.Release(1)
+	defer t.waits.Release(1)
+	return t.cluster.Await(ctx, t.number, forever)
+}
+
+func (t *turn) download(ctx context.Context, p *remote.Publication) error {
+	if err := t.takePlace(ctx, t.transfers); err != nil {
+		return err
+	}
+	defer t.transfers.Release(1)
 	return t.cluster.Download(ctx, p, api.Aggregate, func(shard int, data []byte) error {
 		if !t.result.matches(shard, data) {
 			t.note(func(r *BankRecord) { r.Differs = true })
