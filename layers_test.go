@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"server"},
 	{"overview", "metrics", "statuspage"},
 	{"aggregator", "backup", "ledger/ledgertest"},
-	{"ledger", "remote"},
+	{"ledger", "remote", "sizing"},
 	{"voter", "store", "api"},
 	{"round", "kit", "ckks"},
 	{"plan", "identity", "model", "refusal"},
@@ -43,7 +43,7 @@ var onlyImporters = map[string][]string{
 }
 
 // pure packages touch no socket or disk.
-var pure = []string{"round", "plan", "residue", "ckks", "model"}
+var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing"}
 
 func goList(t *testing.T, args ...string) []string {
 	t.Helper()

@@ -8,18 +8,21 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/plan"
 	"github.com/sealedsum/sealedsum/internal/residue"
+	"github.com/sealedsum/sealedsum/internal/sizing"
 )
 
 func newPlanCommand() *cobra.Command {
 	var req plan.Request
+	var load sizing.Load
 	cmd := &cobra.Command{
 		Use:   "plan --parameters N --total-weight W",
 		Short: "Show the sizes, headroom and error bound that a federation would get",
 		Long: "Show the sizes, headroom and error bound that a federation would get, or why its\n" +
-			"needs cannot be met. The dealer makes the same plan. This needs no kit and no cluster.",
-		Example: "  sealedsum plan --profile compact --parameters 5000000 --bound 8 --total-weight 50000000",
+			"needs cannot be met. The dealer makes the same plan. This needs no kit and no cluster.\n" +
+			"With --banks, also show how many nodes they need, and the disk and bandwidth of each.",
+		Example: "  sealedsum plan --profile compact --parameters 5000000 --bound 8 --total-weight 50000000 --banks 300",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return showPlan(cmd, req) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return showPlan(cmd, req, load) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&req.Profile), "profile", string(plan.Compact), "compact or standard")
@@ -27,6 +30,9 @@ func newPlanCommand() *cobra.Command {
 	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&req.Tolerance, "tolerance", plan.DefaultTolerance, "largest error allowed in any averaged value")
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
+	flags.IntVar(&load.Banks, "banks", 0, "number of banks to size a cluster for")
+	flags.DurationVar(&load.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time in which all banks upload")
+	flags.DurationVar(&load.DownloadWindow, "download-window", sizing.DefaultDownloadWindow, "time in which all banks download")
 	require(cmd, "parameters", "total-weight")
 	return cmd
 }
@@ -40,9 +46,11 @@ type planReport struct {
 	ErrorBound     float64   `json:"error_bound"`
 	ModulusBits    int       `json:"modulus_bits"`
 	SecureBits     int       `json:"secure_modulus_bits"`
+
+	Cluster *sizing.Cluster `json:"cluster,omitempty"`
 }
 
-func showPlan(cmd *cobra.Command, req plan.Request) error {
+func showPlan(cmd *cobra.Command, req plan.Request, load sizing.Load) error {
 	p, err := plan.New(req)
 	if err != nil {
 		return err
@@ -60,6 +68,13 @@ func showPlan(cmd *cobra.Command, req plan.Request) error {
 		ErrorBound:     p.ErrorBound,
 	}
 	report.ModulusBits, report.SecureBits = p.ModulusBits()
+	if load.Params = params; cmd.Flags().Changed("banks") {
+		cluster, err := sizing.For(load)
+		if err != nil {
+			return err
+		}
+		report.Cluster = &cluster
+	}
 	return printResult(cmd, report, report.write)
 }
 
@@ -75,4 +90,14 @@ func (r planReport) write(w io.Writer) {
 	fmt.Fprintf(w, "total weight  up to %d, %.2f times the %d asked for\n", r.MaxWeight, r.Headroom, p.TotalWeight)
 	fmt.Fprintf(w, "error         at most %.2e, against a tolerance of %.2e\n", p.ErrorBound, p.Tolerance)
 	fmt.Fprintf(w, "security      a %d-bit modulus at degree %d, where 128-bit security allows %d\n", r.ModulusBits, p.Residue.Degree, r.SecureBits)
+	c := r.Cluster
+	if c == nil {
+		return
+	}
+	fmt.Fprintf(w, "nodes         %d, of 2 cores and 4 GB, for %d shards\n", c.Nodes, c.Shards)
+	fmt.Fprintf(w, "node's disk   %.0f GB, and %.2f GB a year for manifests\n", c.DiskBytes/1e9, c.ArchiveBytes/1e9)
+	fmt.Fprintf(w, "node's link   %.2f Gbit/s in, %.2f Gbit/s out\n", c.InRate*8/1e9, c.OutRate*8/1e9)
+	if !c.Enough {
+		fmt.Fprintln(w, "warning       these are too few, and more would hold no shard; use larger machines or longer windows")
+	}
 }
