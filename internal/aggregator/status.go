@@ -170,18 +170,22 @@ func (n *Node) why(s *round.State, status *api.Status) string {
 
 // lostPieces describes a receipted piece that no replica can get, if there is one.
 func lostPieces(r *round.Round, nodes []api.NodeStatus) string {
-	lackedBy, silent := map[api.Lack]int{}, map[round.NodeName]bool{}
+	// Two replicas that each lack a piece hold up their shard, even if the pieces differ.
+	stuck, silent := map[int]int{}, map[round.NodeName]bool{}
 	var lacks []api.Lack
 	for _, node := range nodes {
 		if silent[node.Name] = node.Health == nil; node.Health != nil {
+			counted := map[int]bool{}
 			for _, lack := range node.Health.Lacking {
-				lackedBy[lack]++
-				lacks = append(lacks, lack)
+				if lack.Round == r.Number && !counted[lack.Shard] {
+					stuck[lack.Shard]++
+					lacks, counted[lack.Shard] = append(lacks, lack), true
+				}
 			}
 		}
 	}
 	for _, lack := range lacks {
-		if lack.Round != r.Number || lackedBy[lack] < round.AcksNeeded {
+		if stuck[lack.Shard] < round.AcksNeeded {
 			continue
 		}
 		var hopes []string
