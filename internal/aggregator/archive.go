@@ -158,8 +158,16 @@ func (n *Node) archiveUnretired(ctx context.Context, s *round.State) (owed int) 
 
 func (n *Node) archiveRun(ctx context.Context, s *round.State, first, last round.Number) error {
 	bundles, err := n.durableBundles(first)
+	// Names are not enough: a draining node is let go on this one's word.
+	sound := map[round.Number]bool{}
+	for _, b := range slices.DeleteFunc(bundles, func(b bundle) bool { return b.last < first }) {
+		records, _ := n.Disk.Get(b.name(), nil)
+		for number := max(b.first, first); number <= min(b.last, last); number++ {
+			sound[number] = sound[number] || findRecord(records, number) != nil
+		}
+	}
 	for number := first; number <= last && ctx.Err() == nil; number++ {
-		if s.Readable(number) == nil && !slices.ContainsFunc(bundles, func(b bundle) bool { return b.covers(number) }) {
+		if s.Readable(number) == nil && !sound[number] {
 			err = errors.Join(err, n.archive(ctx, s, number))
 		}
 	}
