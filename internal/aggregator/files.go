@@ -137,7 +137,10 @@ func (n *Node) fetch(ctx context.Context, f file) ([]byte, error) {
 	if f.hash[0]%2 == 1 {
 		slices.Reverse(replicas)
 	}
-	for _, name := range append(replicas, r.Former...) {
+	// A node that is down goes last, since asking it may take the whole timeout.
+	holders := append(replicas, r.Former...)
+	up := slices.DeleteFunc(slices.Clone(holders), func(name round.NodeName) bool { peer, _ := state.Node(name); return peer.Down })
+	for _, name := range append(up, slices.DeleteFunc(holders, func(name round.NodeName) bool { return slices.Contains(up, name) })...) {
 		peer, known := state.Node(name)
 		if !known || name == n.name {
 			continue
