@@ -25,6 +25,8 @@ const (
 	// largest round. Shrinking it blocks the member, and is worth it only if
 	// this much is free and little is left to copy.
 	wastedBytes = 128 << 20
+	// Once the quota has stopped writes, they resume when the file is this small.
+	resumeBytes = quotaBytes * 9 / 10
 )
 
 // tidy keeps the database small.
@@ -69,10 +71,21 @@ func (m *member) compact(ctx context.Context, revision int64) error {
 	return err
 }
 
+// worthShrinking disregards the cost if that is the only way back under the quota.
+func worthShrinking(size, used int64) bool {
+	return size-used >= max(wastedBytes, 3*used) || size > resumeBytes && used <= resumeBytes-wastedBytes
+}
+
 func (v *Voter) defragment(m *member) error {
-	size, used := m.srv.Backend().Size(), m.srv.Backend().SizeInUse()
+	if m.srv.Backend().Size() < wastedBytes {
+		return nil
+	}
+	// Pages count as free only after further commits to the file, and a ledger
+	// that is idle, or stopped by its quota, makes none.
+	m.srv.KV().Commit()
+	m.srv.KV().Commit()
 	// While a copy is being sent, defragmenting would block until it ends.
-	if size-used < max(wastedBytes, 3*used) || !v.files.TryLock() {
+	if !worthShrinking(m.srv.Backend().Size(), m.srv.Backend().SizeInUse()) || !v.files.TryLock() {
 		return nil
 	}
 	defer v.files.Unlock()
@@ -82,7 +95,7 @@ func (v *Voter) defragment(m *member) error {
 // clearAlarms lets writes resume once the database is back under its quota.
 func (m *member) clearAlarms(ctx context.Context) error {
 	for _, alarm := range m.srv.Alarms() {
-		if alarm.Alarm != pb.AlarmType_NOSPACE || m.srv.Backend().Size() > quotaBytes*9/10 {
+		if alarm.Alarm != pb.AlarmType_NOSPACE || m.srv.Backend().Size() > resumeBytes {
 			continue
 		}
 		request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
