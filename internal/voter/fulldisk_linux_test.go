@@ -68,6 +68,9 @@ func TestLedgerLivesOnFullDisk(t *testing.T) {
 		return syscall.Fallocate(int(filler.Fd()), 0, 0, freeBytes(small)) == nil
 	})
 	must(t, full.churn(churn{Keys: 3000, Bytes: 3000, Keep: true, Timeout: patience}))
+	if ballast, err := os.Stat(disk(full.cfg.Dir).path(ballastFile)); err == nil && ballast.Size() == ballastBytes {
+		t.Fatal("the reserve is untouched, so the disk was never full")
+	}
 	c.verify(c.nodes...)
 
 	kill(full)

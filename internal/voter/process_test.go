@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -29,8 +30,8 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	// These tests mostly wait for elections, so the number of cores is no guide.
-	flag.Set("test.parallel", "8")
+	// Each test runs up to six nodes, which need about a core between them.
+	flag.Set("test.parallel", fmt.Sprint(min(8, runtime.GOMAXPROCS(0))))
 	os.Exit(m.Run())
 }
 

@@ -42,8 +42,8 @@ func TestWriteOnBareMajoritySurvivesLostDisk(t *testing.T) {
 			}
 			start(forgetful)
 
-			c.refuses(ignorant[0])
 			c.awaitReason(forgetful, "no answer from "+holders[0].name)
+			c.refuses(ignorant[0])
 			c.heal()
 			c.awaitVoters(c.nodes...)
 			c.verify(c.nodes...)
@@ -61,8 +61,8 @@ func TestOnlyTheNewestLogLeads(t *testing.T) {
 	kill(wiped, holder)
 	wiped.restoreDisk("")
 	start(wiped, ignorant)
-	c.refuses(ignorant)
 	c.awaitReason(ignorant, "no answer from "+holder.name)
+	c.refuses(ignorant)
 	start(holder)
 	c.awaitVoters(c.nodes...)
 	kill(holder)
