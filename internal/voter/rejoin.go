@@ -157,18 +157,34 @@ func (v *Voter) copyFromQuorum(ctx context.Context, source Peer) error {
 	v.setReason("catching up from " + source.Name)
 	s, err := v.fetch(ctx, source, committedPath+"?for="+v.cfg.Self.Name)
 	if errors.Is(err, errNoSeat) {
-		v.files.Lock()
-		defer v.files.Unlock()
-		v.mu.Lock()
-		v.stored, v.override = &stored{}, false
-		v.mu.Unlock()
-		return errors.Join(err, v.disk.removeLogs(""))
+		return errors.Join(err, v.giveUpLog())
 	}
 	if err != nil {
 		return fmt.Errorf("catching up from %s: %w", source.Name, err)
 	}
 	v.log.Info("caught up from the ledger's quorum", "from", source.Name, "index", s.applied.At.Index)
 	return v.adopt(s, 0)
+}
+
+// giveUpLog deletes the log of a node that has lost its seat, but only once a
+// roster without that seat is on disk. With neither, the node would pass for a
+// voter with an empty disk, and help the old voters to bring their ledger back.
+func (v *Voter) giveUpLog() error {
+	v.saving.Lock()
+	defer v.saving.Unlock()
+	r := v.knownRoster()
+	if _, seated := r.Seats.named(v.cfg.Self.Name); seated || len(r.Seats) == 0 {
+		return nil // the next survey brings a newer one
+	}
+	if err := v.disk.saveRoster(r); err != nil {
+		return fmt.Errorf("saving the list of ledger voters: %w", err)
+	}
+	v.files.Lock()
+	defer v.files.Unlock()
+	v.mu.Lock()
+	v.stored, v.override = &stored{}, false
+	v.mu.Unlock()
+	return v.disk.removeLogs("")
 }
 
 func (v *Voter) fetchNewest(ctx context.Context, c comparison) (*stored, error) {

@@ -3,6 +3,7 @@ package voter
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -201,5 +202,25 @@ func TestCompactionPoint(t *testing.T) {
 		if got := compactionPoint(tc.revisions); got != tc.want {
 			t.Errorf("%v: %d, want %d", tc.revisions, got, tc.want)
 		}
+	}
+}
+
+func TestLogIsKeptUntilItsWitnessIsOnDisk(t *testing.T) {
+	v := &Voter{cfg: Config{Self: Peer{Name: "c"}}, disk: disk(t.TempDir())}
+	must(t, os.Mkdir(v.disk.dataDir(1), 0o700))
+	v.roster = roster{position{2, 10}, seatsNamed("abc")}
+	if err := v.giveUpLog(); err != nil || v.disk.generation() == 0 {
+		t.Fatalf("the log went while the node knew only of a roster that seats it: %v", err)
+	}
+	v.roster = roster{position{2, 20}, seatsNamed("abd")}
+	obstacle := v.disk.path(rosterFile + ".tmp")
+	must(t, os.Mkdir(obstacle, 0o700))
+	if v.giveUpLog() == nil || v.disk.generation() == 0 {
+		t.Fatal("the log went though the roster could not be saved")
+	}
+	must(t, os.Remove(obstacle))
+	must(t, v.giveUpLog())
+	if v.disk.generation() != 0 || v.disk.roster().At != v.roster.At {
+		t.Errorf("log %d is left, beside the roster %+v", v.disk.generation(), v.disk.roster())
 	}
 }
