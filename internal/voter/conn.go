@@ -22,7 +22,10 @@ import (
 )
 
 const (
-	firstAttempt   = time.Second // doubled after each timeout
+	// A call's first attempt gets three times as long as calls have lately
+	// taken, within these bounds. The limit is doubled after each timeout.
+	shortestAttempt, longestFirstAttempt = time.Second, 8 * time.Second
+
 	longestAttempt = 32 * time.Second
 	retryPause     = 100 * time.Millisecond
 	// patientFailures is how many times a call fails before another member is
@@ -49,6 +52,7 @@ type Conn struct {
 	current   *endpoint
 	moved     chan struct{} // closed when current changes
 	term      uint64
+	lately    time.Duration // how long the slower of the recent attempts took to succeed
 	// spell ends when current or its leader changes. A request sent before that
 	// may never be answered.
 	spell    context.Context
@@ -160,7 +164,7 @@ func (c *Conn) newSpell() {
 // error that is not about reaching the ledger, or ctx ends. A failed attempt may
 // have taken effect, so f must be safe to repeat.
 func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.Client) error) error {
-	for limit, failures := firstAttempt, 1; ; failures++ {
+	for limit, failures := c.firstLimit(), 1; ; failures++ {
 		c.mu.Lock()
 		e, spell := c.current, c.spell
 		c.mu.Unlock()
@@ -169,10 +173,14 @@ func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.C
 		}
 		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), limit)
 		unhook := context.AfterFunc(spell, cancel)
+		began := time.Now()
 		err := f(attempt, e.client)
 		cut := attempt.Err()
 		unhook()
 		cancel()
+		if err == nil {
+			c.succeededAfter(time.Since(began))
+		}
 		if err == nil || !transient(err) {
 			return err
 		}
@@ -193,6 +201,20 @@ func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.C
 			return fmt.Errorf("the ledger did not answer (%v): %w", err, ctx.Err())
 		}
 	}
+}
+
+// firstLimit follows the ledger's pace. An attempt that is given up is still
+// carried out, so a fixed limit would multiply the load just when it is too high.
+func (c *Conn) firstLimit() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return min(max(shortestAttempt, 3*c.lately), longestFirstAttempt)
+}
+
+func (c *Conn) succeededAfter(took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lately = max(took, c.lately-c.lately/16)
 }
 
 // transient reports whether another attempt, perhaps at another member, could succeed.

@@ -4,9 +4,12 @@ package voter
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
+	"log/slog"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -77,5 +80,45 @@ func TestStrangersAreRefused(t *testing.T) {
 	if resp, err := newAsker(conn.tls).Get("https://" + addrs.Peer + logPath); err == nil {
 		resp.Body.Close()
 		t.Error("a stranger was answered on the peer port")
+	}
+}
+
+func TestAttemptsFollowTheLedgersPace(t *testing.T) {
+	t.Parallel()
+	conn, err := Dial([]string{"http://127.0.0.1:1"}, "", "", "")
+	must(t, err)
+	defer conn.Close()
+	must(t, conn.Do(t.Context(), func(context.Context, *clientv3.Client) error {
+		time.Sleep(shortestAttempt)
+		return nil
+	}))
+	sent := time.Now()
+	must(t, conn.Do(t.Context(), func(ctx context.Context, _ *clientv3.Client) error {
+		if deadline, _ := ctx.Deadline(); deadline.Sub(sent) < 2*shortestAttempt {
+			t.Errorf("after a call that took %v, the next was given %v", shortestAttempt, deadline.Sub(sent))
+		}
+		return nil
+	}))
+}
+
+func TestRevokedNodeIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	revoked, cfg := c.nodes[0], c.nodes[1].cfg
+	start(revoked)
+	cfg.Seeds, cfg.Logger = nil, slog.New(slog.DiscardHandler)
+	v, err := startOnFreePorts(&cfg)
+	must(t, err)
+	defer v.Close()
+	_, err = v.ask(t.Context(), revoked.cfg.Self, false)
+	must(t, err)
+
+	refusal := errors.New("revoked")
+	v.SetAdmission(func(*x509.Certificate) error { return refusal })
+	for _, connection := range []string{"an open", "a new"} {
+		if _, err := v.ask(t.Context(), revoked.cfg.Self, false); !errors.Is(err, refusal) {
+			t.Errorf("on %s connection: %v", connection, err)
+		}
+		v.asker.CloseIdleConnections()
 	}
 }

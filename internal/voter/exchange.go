@@ -16,6 +16,9 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/sealedsum/sealedsum/internal/clock"
 )
 
 // What a node serves on its peer port besides Raft, whether or not etcd runs.
@@ -48,13 +51,7 @@ func (v *Voter) servePeers() error {
 	mux.HandleFunc("GET "+reportPath, v.serveReport)
 	mux.HandleFunc("GET "+committedPath, v.serveCommitted)
 	mux.HandleFunc("GET "+logPath, v.serveLog)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if m := v.running(); m != nil {
-			m.raft.ServeHTTP(w, r)
-			return
-		}
-		http.Error(w, "this node is not voting", http.StatusServiceUnavailable)
-	})
+	mux.HandleFunc("/", v.serveRaft)
 	v.server = &http.Server{
 		Handler: mux, ReadHeaderTimeout: stallTimeout, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(v.log.Handler(), slog.LevelDebug),
@@ -65,6 +62,23 @@ func (v *Voter) servePeers() error {
 		}
 	}()
 	return nil
+}
+
+// serveRaft keeps a request for a stream waiting while there is no member. Each
+// voter would repeat a refused one twenty times a second, every time with a new
+// TLS handshake, and so slow down the very node that it is waiting for.
+func (v *Voter) serveRaft(w http.ResponseWriter, req *http.Request) {
+	if strings.HasPrefix(req.URL.Path, rafthttp.RaftStreamPrefix) {
+		ctx, cancel := context.WithTimeout(req.Context(), rafthttp.DefaultConnReadTimeout/2)
+		for v.running() == nil && clock.Sleep(ctx, heartbeat/4) {
+		}
+		cancel()
+	}
+	if m := v.running(); m != nil {
+		m.raft.ServeHTTP(w, req)
+		return
+	}
+	http.Error(w, "this node is not voting", http.StatusServiceUnavailable)
 }
 
 func (v *Voter) serveReport(w http.ResponseWriter, req *http.Request) {
@@ -155,6 +169,9 @@ func (v *Voter) get(ctx context.Context, p Peer, path string) (io.ReadCloser, er
 	resp, err := v.asker.Do(req)
 	if err != nil {
 		return nil, err
+	}
+	if err := v.guests.checkHost(*resp.TLS); err != nil { // the connection may be older than a revocation
+		return nil, errors.Join(err, resp.Body.Close())
 	}
 	if resp.StatusCode == http.StatusOK {
 		return resp.Body, nil

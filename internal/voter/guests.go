@@ -7,8 +7,9 @@ import (
 	"sync"
 )
 
-// guests keeps revoked nodes away from the ledger's two ports. etcd asks only
-// who signed a certificate, and only when a connection is made.
+// guests keeps revoked nodes away from the ledger's two ports, and this node
+// away from theirs. etcd asks only who signed a certificate, and only when a
+// connection is made.
 type guests struct {
 	mu     sync.Mutex
 	check  func(*x509.Certificate) error
@@ -57,6 +58,17 @@ func (g *guests) admit(conn *guest, cert *x509.Certificate) error {
 	}
 	g.inside[conn] = cert
 	return nil
+}
+
+// checkHost refuses a revoked node that this one has called. Its answer could
+// pass for the newest membership, or the newest log.
+func (g *guests) checkHost(state tls.ConnectionState) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.check == nil {
+		return nil
+	}
+	return g.check(state.PeerCertificates[0])
 }
 
 type guestListener struct {

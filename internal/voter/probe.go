@@ -13,7 +13,7 @@ import (
 const (
 	probeEvery   = 500 * time.Millisecond
 	probeTimeout = time.Second
-	// headStart favours the current member when all are probed.
+	// headStart favours the current member when all are probed at once.
 	headStart = 50 * time.Millisecond
 	// wanderEvery is how often a connection may leave a member that answers
 	// probes: for its preferred one, or because calls keep failing.
@@ -40,16 +40,22 @@ func (c *Conn) monitor() {
 		if len(all) == 0 {
 			continue
 		}
-		healthy = healthy && c.race(current, nil, probeTimeout) || c.race(current, all, 2*probeTimeout)
+		// Moving cancels every call under way, so a member that has been working
+		// is left only if it fails, or is slower than another by a whole timeout.
+		var lead time.Duration
+		if healthy {
+			lead = probeTimeout
+		}
+		healthy = c.race(current, all, lead, lead+2*probeTimeout)
 		if !healthy || time.Since(wandered) < wanderEvery {
 			continue
 		}
 		if spell := c.distrusted.Swap(nil); spell != nil && (*spell).Err() == nil {
 			wandered = time.Now()
-			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), probeTimeout/2)
+			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), 0, probeTimeout/2)
 		} else if current != all[0] {
 			wandered = time.Now()
-			c.race(all[0], nil, probeTimeout/4)
+			c.race(all[0], nil, 0, probeTimeout/4)
 		}
 	}
 }
@@ -58,18 +64,20 @@ func without(all []*endpoint, e *endpoint) []*endpoint {
 	return slices.DeleteFunc(slices.Clone(all), func(each *endpoint) bool { return each == e })
 }
 
-// race probes first and, a moment later, the rest. It settles on whichever
-// answers soonest, and reports whether any did.
-func (c *Conn) race(first *endpoint, rest []*endpoint, limit time.Duration) bool {
+// race probes first and, once that has failed or lead has passed, the rest. It
+// settles on whichever answers soonest, and reports whether any did.
+func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(c.life), limit)
 	defer cancel()
+	ahead, endLead := context.WithTimeout(ctx, lead)
+	defer endLead()
 	type answer struct {
 		from *endpoint
 		term uint64
 	}
 	answers := make(chan answer, 1+len(rest))
-	probe := func(e *endpoint, delay time.Duration) {
-		for clock.Sleep(ctx, delay) {
+	probe := func(e *endpoint, pause time.Duration) {
+		for again := ctx.Err() == nil; again; again = clock.Sleep(ctx, pause) {
 			resp, err := e.client.MemberList(ctx)
 			if err == nil {
 				answers <- answer{e, resp.Header.RaftTerm}
@@ -78,17 +86,16 @@ func (c *Conn) race(first *endpoint, rest []*endpoint, limit time.Duration) bool
 			if len(rest) == 0 {
 				cancel()
 			}
-			delay = headStart
-			if e != first {
-				delay *= 2
-			}
+			endLead()
 		}
 	}
-	go probe(first, 0)
-	for _, e := range rest {
-		if e != first {
-			go probe(e, headStart)
-		}
+	go probe(first, headStart)
+	for _, e := range without(rest, first) {
+		context.AfterFunc(ahead, func() {
+			if clock.Sleep(ctx, headStart) { // a change of leader fails one probe of a sound member
+				probe(e, 2*headStart)
+			}
+		})
 	}
 	select {
 	case a := <-answers:

@@ -15,6 +15,11 @@ const (
 	// learnerPatience is how long a learner has to catch up before another node
 	// is tried, and then how long it is passed over.
 	learnerPatience = time.Minute
+	// moveTimeout covers two commits and a read, on a ledger that may be overloaded.
+	moveTimeout = 10 * time.Second
+	// handOverPause follows an offer of leadership that was not taken up. The
+	// leader drops all writes while an offer stands.
+	handOverPause = 5 * time.Second
 )
 
 // helm is the leader's memory between moves. Losing it only restarts the waits.
@@ -23,6 +28,8 @@ type helm struct {
 	seated  map[uint64]time.Time // when each seat was first seen
 	shunned map[string]time.Time
 	missing map[string]time.Time // since when each node has failed to answer
+	knocks  map[string]*knock    // those not yet answered
+	offered time.Time            // when leadership last was
 }
 
 // steer moves votes while this member leads.
@@ -42,10 +49,15 @@ func (v *Voter) steer(ctx context.Context, m *member) {
 			continue
 		}
 		v.look(ctx, m, h, &s)
-		if next := s.nextMove(); next.kind != stay {
-			if err := v.apply(ctx, m, s, next); err != nil && ctx.Err() == nil {
-				v.log.Warn("could not move a ledger vote", "move", next.kind, "node", next.seat.Name, "error", err)
-			}
+		next := s.nextMove()
+		if next.kind == stay || next.kind == handOver && time.Since(h.offered) < handOverPause {
+			continue
+		}
+		if err := v.apply(ctx, m, s, next); err != nil && ctx.Err() == nil {
+			v.log.Warn("could not move a ledger vote", "move", next.kind, "node", next.seat.Name, "error", err)
+		}
+		if next.kind == handOver {
+			h.offered = time.Now()
 		}
 	}
 }
@@ -82,30 +94,10 @@ func (h *helm) observe(s *situation, now time.Time) bool {
 	return settled
 }
 
-// liveMembers returns the reports of the members that follow this one, and its
-// own. It does not wait for those that are known to be missing.
-func (v *Voter) liveMembers(ctx context.Context, m *member, ss seats, missing map[string]time.Time) map[string]report {
-	own := report{Name: v.cfg.Self.Name}
-	var peers []Peer
-	for _, s := range ss {
-		if _, missed := missing[s.Name]; s.Name != own.Name && !missed {
-			peers = append(peers, s.peer())
-		}
-	}
-	_ = m.describe(&own, false) // only reading the log can fail
-	live := map[string]report{own.Name: own}
-	for _, r := range v.survey(ctx, peers, false) {
-		if r.Leader == own.Name && ss.index(r.Seat) >= 0 {
-			live[r.Name] = r
-		}
-	}
-	return live
-}
-
 // apply first makes sure that no earlier move, which may have timed out, has
 // changed what this one was decided on.
 func (v *Voter) apply(ctx context.Context, m *member, s situation, next move) error {
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
 	err := m.barrier(ctx)
 	if err != nil || !m.leads() || !slices.Equal(m.roster().Seats, s.seats) {

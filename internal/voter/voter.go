@@ -147,6 +147,7 @@ func Start(cfg Config) (*Voter, error) {
 	}
 	v.roster = v.disk.roster()
 	v.remembered = readHint[[]Peer](v.disk, nodesFile)
+	clientTLS.VerifyConnection = v.guests.checkHost
 	v.asker = newAsker(clientTLS)
 	v.conn = newConn(clientTLS)
 	v.pointConn(v.roster)
