@@ -101,3 +101,17 @@ func TestLeaderWithSlowDiskStepsAside(t *testing.T) {
 	c.await("another node leads", func() bool { return c.leader() != slow })
 	c.verify(c.nodes...)
 }
+
+func TestMeasureWritesOnSlowDisks(t *testing.T) {
+	measuring(t)
+	c := startCluster(t, 3)
+	c.write(c.nodes[0])
+	for _, n := range c.nodes {
+		n.inflict(syncFault{Delay: 700 * time.Millisecond})
+	}
+	began := time.Now()
+	must(t, c.nodes[0].churn(churn{Keys: 1000, Bytes: 1, Keep: true, Timeout: 2 * patience}))
+	took := time.Since(began).Round(time.Second)
+	c.write(c.nodes[0])
+	t.Logf("1000 writes took %v, and were carried out %d times", took, c.written["key1"]-c.written["key0"]-1)
+}
