@@ -59,6 +59,11 @@ func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p 
 			acks = append(acks, o.ack)
 			continue
 		}
+		if o.node != n.name && refusal.Is(o.err, refusal.Forbidden) {
+			// It may be this node that is forbidden: a revoked one is the last to
+			// hear. If it is the bank, that replica will tell it so itself.
+			o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
+		}
 		failures = append(failures, o.err)
 		start(reserve)
 		reserve = nil
