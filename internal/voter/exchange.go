@@ -158,6 +158,7 @@ func newAsker(config *tls.Config) *http.Client {
 		DialContext:         (&net.Dialer{Timeout: stallTimeout}).DialContext,
 		TLSHandshakeTimeout: stallTimeout,
 		IdleConnTimeout:     stallTimeout,
+		MaxIdleConnsPerHost: 4, // surveys overlap, and a connection not kept costs a handshake
 	}}
 }
 

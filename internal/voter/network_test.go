@@ -87,14 +87,16 @@ func (w *network) front(t *testing.T, name, protocol string, target func() strin
 	return "https://" + l.Addr().String()
 }
 
+// relay greets the caller only once the node has let it in. A node with no
+// member hangs up before any handshake, and its proxy must be as cheap to refuse at.
 func (w *network) relay(in *tls.Conn, name, protocol string, target func() string) {
 	defer in.Close()
-	if target() == "" || in.Handshake() != nil {
+	if target() == "" {
 		return
 	}
-	caller := in.ConnectionState().PeerCertificates[0].Subject.CommonName
 	out, err := tls.Dial("tcp", target(), &tls.Config{
-		Certificates: w.cert(caller), InsecureSkipVerify: true, NextProtos: []string{protocol},
+		Certificates: w.cert(name), InsecureSkipVerify: true, NextProtos: []string{protocol},
+		CurvePreferences: []tls.CurveID{tls.CurveP256}, // the cheapest under the race detector
 	})
 	if err != nil {
 		return
@@ -103,6 +105,10 @@ func (w *network) relay(in *tls.Conn, name, protocol string, target func() strin
 	if out.ConnectionState().PeerCertificates[0].Subject.CommonName != name {
 		return // the node has died, and another has its port
 	}
+	if in.Handshake() != nil {
+		return
+	}
+	caller := in.ConnectionState().PeerCertificates[0].Subject.CommonName
 	go w.pump(out, in, caller, name)
 	w.pump(in, out, name, caller)
 }
