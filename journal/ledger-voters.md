@@ -41,7 +41,7 @@ founder. A damaged log is an old disk, and a damaged database an empty one.
 
 Every node, voter or not, remembers the newest membership it has heard of and where in the log that
 was. If that is beyond every voter's log, the voters wait. This keeps nodes that were once the voters
-from bringing their old ledger back.
+from bringing their old ledger back. A node that loses its seat deletes its log only once that is on disk.
 
 **The override** is for a voter that stays missing when there is no quorum. The node takes the newest
 log among those that answer, commits all of it, becomes the only voter and hands out votes again. Terms
@@ -104,8 +104,8 @@ growing waits (both below) and the early removal of dead voters were added.
   and lost a write to that bug at one size of three.
 - With the machine at a load average of 400 to 600, a fourth seed and half of the scripted tests missed
   their deadline for recovery. Counting a few keys took over a second, and restarted nodes went on
-  timing out on each other's answers after a fixed 2 s. That wait now grows to 8 s. The scripted tests
-  have passed since, at a load of 140 to 300; the fourth seed has not been run again.
+  timing out on each other's answers after a fixed 2 s. That wait now grows to 8 s. That was not the whole
+  cause: see [the ledger under load](ledger-under-load.md).
 
 ## Limits
 
@@ -117,6 +117,10 @@ growing waits (both below) and the early removal of dead voters were added.
 - A restart beside a quorum copies the whole database file, free pages included. At 5 MB/s that would be
   about 35 s for the 177 MB above. The ledger works meanwhile.
 - A value that rots on disk can be served until the next compaction, up to about a minute, and with only
-  two voters there is no majority to tell which is wrong.
+  two voters there is no majority to tell which is wrong. Voters that restart within that minute may copy
+  it, and if that makes a majority, it is the sound copy that is replaced.
+- A restarted node learns of revocations from the ledger, so until it has rejoined it believes any node of
+  the federation. And etcd goes on reading a revoked voter's messages until its seat is removed. Keep a
+  revoked node off its old address.
 - A full disk is met with a 64 MB reserve. A writer that takes the reserve too will stop the node.
 - A renewed certificate is picked up at the next handshake, but a new authority needs a restart.
