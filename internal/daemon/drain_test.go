@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/aggregator"
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/backup"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
@@ -21,6 +23,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/store"
 )
 
 func operate(t *testing.T, c *devcluster.Cluster, args ...string) {
@@ -84,29 +87,45 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 	open := round.Number(tr.rounds.Load() + 1)
 	values := make([]float32, tr.banks[0].Layout().Parameters())
 	must.Get(tr.banks[0].Submit(ctx, uint64(open), 1, values))
-	before := must.Get(operator.Round(ctx, 1)).Placement
-	leaving := before[0][0]
+	placements := func() [][]round.ReplicaSet {
+		return [][]round.ReplicaSet{must.Get(operator.Round(ctx, 1)).Placement, must.Get(operator.Round(ctx, open)).Placement}
+	}
+	before, result := placements(), must.Get(operator.Await(ctx, 1, 0)).Manifest.Shards[0]
+	leaving := before[0][0][slices.IndexFunc(before[0][0][:], before[1][0].Has)] // it holds shard 0 of both
 
 	operate(t, c, "node", "drain", string(leaving))
 	destroy(c, string(leaving))
-	after := must.Get(operator.Round(ctx, 1)).Placement
-	for shard, replicas := range before {
-		for i, name := range replicas {
-			if moved := after[shard][i] != name; moved != (name == leaving) {
-				t.Errorf("shard %d went from %v to %v", shard, replicas, after[shard])
+	after := placements()
+	must.Get(0, c.Kill())
+	var successors []string // of shard 0 in each round, as the folders of their stores
+	for r, placement := range before {
+		for shard, replicas := range placement {
+			for i, name := range replicas {
+				if moved := after[r][shard][i] != name; moved != (name == leaving) {
+					t.Fatalf("shard %d went from %v to %v", shard, replicas, after[r][shard])
+				}
 			}
 		}
+		successor := after[r][0][slices.Index(placement[0][:], leaving)]
+		successors = append(successors, filepath.Join(must.Get(c.Node(string(successor))).DataDir, "store"))
 	}
-	successor := must.Get(c.Node(string(after[0][0])))
-	rounds := filepath.Join(successor.DataDir, "store/rounds")
-	if files, _ := os.ReadDir(filepath.Join(rounds, "1/results/0")); len(files) == 0 {
-		t.Errorf("%s has no result of shard 0", successor.Name)
+	for _, hash := range []round.Hash{result.Aggregate, result.Sum} {
+		requireWhole(t, successors[0], "rounds/1/results/0/"+hash.String())
 	}
 	// A segment's records are named by shard and hash.
-	ofShard0 := regexp.MustCompile(`0/[0-9a-f]{64}`)
-	segments := must.Get(filepath.Glob(filepath.Join(rounds, fmt.Sprint(open), "pieces/*")))
-	if !slices.ContainsFunc(segments, func(path string) bool { return ofShard0.Match(must.Get(os.ReadFile(path))) }) {
-		t.Errorf("%s has no piece of shard 0", successor.Name)
+	pack, name := fmt.Sprintf("rounds/%d/%s/", open, aggregator.PiecesFolder), ""
+	for _, segment := range must.Get(filepath.Glob(filepath.Join(successors[1], pack, "*"))) {
+		name = cmp.Or(name, string(regexp.MustCompile(`0/[0-9a-f]{64}`).Find(must.Get(os.ReadFile(segment)))))
+	}
+	requireWhole(t, successors[1], pack+name)
+}
+
+// requireWhole wants a stopped node's store to have a file with the hash that ends its name.
+func requireWhole(t *testing.T, dir, name string) {
+	t.Helper()
+	data, err := must.Get(store.Open(dir, 0)).Pack(aggregator.PiecesFolder).Get(name, nil)
+	if err != nil || round.HashOf(data).String() != filepath.Base(name) {
+		t.Errorf("%s lacks a whole %s: %v", dir, name, err)
 	}
 }
 

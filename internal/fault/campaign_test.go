@@ -15,7 +15,7 @@ import (
 const rounds = 4
 
 var (
-	campaignRuns = flag.Int("campaign", 0, "how many random workloads TestCampaign runs")
+	campaignRuns = flag.Int("campaign", 0, "how many random workloads each campaign runs")
 	campaignSeed = flag.Int("campaign.seed", 1, "the seed of the first of them")
 )
 
@@ -23,11 +23,29 @@ var (
 //
 //	go test ./internal/fault -run Campaign -v -timeout 0 -parallel 8 -campaign 100
 func TestCampaign(t *testing.T) {
+	runCampaign(t, randomWorkload, rounds)
+}
+
+// TestCampaignBeyondTheLimits also rots two disks at once in the last round.
+// That round may then wait for ever, if bench finds that every copy of a piece
+// is gone, but no answer may be wrong.
+func TestCampaignBeyondTheLimits(t *testing.T) {
+	runCampaign(t, func(seed int) string {
+		r := rand.New(rand.NewPCG(uint64(seed), 1))
+		return randomWorkload(seed) + fmt.Sprintf("[[fault]]\naction = 'bitrot'\ntarget = 'same-shard'\ncount = 2\nrounds = [%d]\nat = %q\n",
+			rounds, pick(r, "receipts:10%", "receipts:60%", "close"))
+	}, rounds-1)
+}
+
+func runCampaign(t *testing.T, workloadOf func(seed int) string, mustPublish int) {
+	if *campaignRuns == 0 {
+		t.Skip("run with -campaign N")
+	}
 	for i := range *campaignRuns {
 		seed := *campaignSeed + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			path, text := filepath.Join(t.TempDir(), "random.toml"), randomWorkload(seed)
+			path, text := filepath.Join(t.TempDir(), "random.toml"), workloadOf(seed)
 			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 				t.Fatal(err)
 			}
@@ -44,7 +62,7 @@ func TestCampaign(t *testing.T) {
 				}
 			}
 			t.Logf("%d rounds of %d published; %d faults fired", published, len(report.Rounds), fired)
-			if !report.OK || published != rounds {
+			if !report.OK || published < mustPublish {
 				t.Errorf("%s\n%s\n%s", report.Error.Message, strings.Join(report.Violations, "\n"), text)
 			}
 		})

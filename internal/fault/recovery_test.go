@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/fault"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -19,20 +21,25 @@ import (
 // Three nodes go in one round, each the leader of the ledger's five voters. The
 // round can publish only if their votes have moved.
 func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
-	w := newWorld(t, 7, workload.Wipe)
-	var lost []string
-	for bank := range 2 {
-		w.submit(1, bank)
-		victim := w.leader(lost...)
-		w.apply(workload.Wipe, victim)
-		lost = append(lost, victim)
-		w.until("its shards have moved", func(*api.Status) bool {
-			return !slices.ContainsFunc(w.placement(1), func(rs round.ReplicaSet) bool { return rs.Has(round.NodeName(victim)) })
+	t.Parallel()
+	for _, nodes := range []int{6, 7} { // with six, there are spares for only one of the votes
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			w := newWorld(t, nodes, workload.Wipe)
+			var lost []string
+			for bank := range 2 {
+				w.submit(1, bank)
+				victim := w.leader(lost...)
+				w.apply(workload.Wipe, victim)
+				lost = append(lost, victim)
+				w.until("its shards have moved", func(*api.Status) bool {
+					return !slices.ContainsFunc(w.placement(1), func(rs round.ReplicaSet) bool { return rs.Has(round.NodeName(victim)) })
+				})
+			}
+			w.apply(workload.Wipe, w.leader(lost...))
+			w.submit(1, 2, 3)
+			w.check(1)
 		})
 	}
-	w.apply(workload.Wipe, w.leader(lost...))
-	w.submit(1, 2, 3)
-	w.check(1)
 }
 
 // A restart of all needs every voter, so a missing one must not stay a voter until
@@ -207,6 +214,36 @@ func TestFailedFsyncIsNeverAnAck(t *testing.T) {
 	w.wholeRound(2)
 	mend()
 	w.settled()
+}
+
+// A false ack does no harm while two other replicas have the piece, so this test
+// leaves only one, and asks for the acks itself.
+func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
+	w := newWorldWith(t, 4, time.Hour, fault.FailFsync, workload.Kill)
+	failing := round.NodeName(withRole(w.settled(), "none")[0]) // a voter would just exit
+	bankKit := must.Get(kit.Open(w.cluster.BankKit(0)))
+	bank, key := remote.New(bankKit, nil), must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0]))
+	n, heldBy := round.Number(1), func(rs round.ReplicaSet) bool { return rs.Has(failing) }
+	for ; !slices.ContainsFunc(w.placement(n), heldBy); n++ {
+		w.must(w.operator.Abandon(w.ctx, n, "to get another placement"))
+		w.until("the next round is open", func(s *api.Status) bool { return s.OpenRound == n+1 })
+	}
+	info := must.Get(w.operator.Round(w.ctx, n))
+	h := round.Header{Key: key.ID(), Round: n, Bank: bank.Bank(), Weight: 1, Shard: slices.IndexFunc(info.Placement, heldBy)}
+	h.Span = info.Span(h.Shard)
+	zeros := make([]byte, h.Count*key.Params().UploadBytes())
+	h.Fingerprint = must.Get(key.Params().Check(h.First, zeros))
+
+	w.apply(fault.FailFsync, string(failing))
+	healthy := slices.DeleteFunc(slices.Clone(info.Placement[h.Shard][:]), func(name round.NodeName) bool { return name == failing })
+	w.apply(workload.Kill, string(healthy[0]))
+	w.until("the ledger has a leader", func(s *api.Status) bool { return len(withRole(s, "leader")) == 1 })
+	piece := append(h.Bytes(), zeros...)
+	for range 3 { // a second fsync of the same bytes may succeed, and means nothing
+		if acks, err := bank.Conn(healthy[1]).PutPiece(w.ctx, n, round.HashOf(piece), 0, piece); !strings.Contains(fmt.Sprint(err), "cannot write") {
+			t.Fatalf("got the acks %+v, and %v", acks, err)
+		}
+	}
 }
 
 func TestEveryCopyOfAPieceIsGone(t *testing.T) {

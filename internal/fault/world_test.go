@@ -191,7 +191,7 @@ func (w *world) settled(lost ...string) *api.Status {
 		}
 		voters := 3
 		if len(s.Nodes) >= 5 {
-			voters = 5
+			voters = min(5, len(s.Nodes)-len(lost))
 		}
 		return slices.Min(revisions) == slices.Max(revisions) && len(withRole(s, "leader")) == 1 && len(withRole(s, "voter")) == voters-1
 	})

@@ -113,6 +113,8 @@ func TestMoves(t *testing.T) {
 	for _, tc := range []struct{ name, seats, zones, down, silent, draining, want string }{
 		{name: "nothing to do", seats: "abc", zones: "xxxx"},
 		{name: "a dead voter goes first", seats: "abc", zones: "xxxx", down: "c", silent: "c", want: "-c +d ^d"},
+		{name: "a working voter goes last", seats: "abc", zones: "xxxx", draining: "c", want: "+d ^d -c"},
+		{name: "a dead voter stays while the rest could not vote without it", seats: "abc", zones: "xxx", down: "c", silent: "bc"},
 		{name: "no spare", seats: "abc", zones: "xxx", down: "c", silent: "c", want: "-c"},
 		{name: "never one voter", seats: "ab", zones: "xx", draining: "b"},
 		{name: "seen by the leader is not down", seats: "abc", zones: "xxxx", down: "abc"},
