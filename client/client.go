@@ -91,9 +91,6 @@ func Open(kitDir string, o Options) (*Bank, error) {
 		}
 		b.keys = append(b.keys, key)
 	}
-	if len(b.keys) == 0 {
-		return nil, refusal.New(refusal.WrongKey, "the kit has no key; put the federation's key file in its folder %s", kit.KeysDir)
-	}
 	return b, nil
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/refusal"
 )
 
 // The files of a kit, besides those that package identity reads.
@@ -121,7 +122,7 @@ func (k *Kit) SecretKeys() ([][]byte, error) {
 		keys = append(keys, key)
 	}
 	if len(keys) == 0 {
-		return nil, fmt.Errorf("%s holds no key: put the federation's key file there, with a name that ends in .pem", dir)
+		return nil, refusal.New(refusal.WrongKey, "%s holds no key: put the federation's key file there, with a name that ends in .pem", dir)
 	}
 	return keys, nil
 }
