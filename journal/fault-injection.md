@@ -67,3 +67,9 @@ missing voter. In the other six the faults took every copy of something, or a ma
 three voters isolated, both others were rolled back. A receipt that only those two held was gone, no node could know, and
 the round published without it. Bench reported it, as the bank's client would: a manifest must hold the bank's own
 receipt. The campaign now destroys at most one node's data in a round, and in return excuses no round from publishing.
+
+**What an independent check of these tests found.** With a bug planted so that a node acks a piece whose fsync failed, the
+test aimed at just that still passed: the two healthy replicas had the piece anyway. `TestNodeWhoseFsyncFailsSignsNothing`
+leaves only one, and fails on that bug. The campaign had also stopped checking that answers stay right when two disks rot at
+once, which `TestCampaignBeyondTheLimits` now does. And a restarted node of three said that it was ready before it had its
+vote back, so that stopping the next one stopped the ledger. `/readyz` now waits for the vote.

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/identity"
@@ -142,6 +143,16 @@ type Status struct {
 	Blocked bool           `json:"blocked,omitempty"`
 	Nodes   []NodeStatus   `json:"nodes"`
 	Rounds  []RoundSummary `json:"rounds"`
+}
+
+// WithLedgerRole names the nodes that say they have one of some roles in the ledger.
+func (s *Status) WithLedgerRole(roles ...string) (names []string) {
+	for _, n := range s.Nodes {
+		if n.Health != nil && slices.Contains(roles, n.Health.LedgerRole) {
+			names = append(names, string(n.Name))
+		}
+	}
+	return names
 }
 
 // RoundSummary describes a retained round. Its times are the nodes' own.

@@ -115,7 +115,7 @@ func (n *nemesis) aim() []string {
 	nodes := slices.Clone(n.nodes)
 	n.draw.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	if atLeader := n.draw.IntN(3) == 0; atLeader {
-		for _, node := range withRole(n.status.Load(), "leader") {
+		for _, node := range n.status.Load().WithLedgerRole("leader") {
 			if i := slices.Index(nodes, node); i >= 0 {
 				nodes[0], nodes[i] = nodes[i], nodes[0]
 			}
@@ -128,15 +128,6 @@ func (n *nemesis) aim() []string {
 		return nodes[:2]
 	}
 	return nodes[:1]
-}
-
-func withRole(status *api.Status, roles ...string) (nodes []string) {
-	for _, node := range status.Nodes {
-		if node.Health != nil && slices.Contains(roles, node.Health.LedgerRole) {
-			nodes = append(nodes, string(node.Name))
-		}
-	}
-	return nodes
 }
 
 // hasVote reports whether any node still counts the named one as a voter.
@@ -223,7 +214,7 @@ func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
 	if !n.settle(ctx) || !n.expectWhole(ctx) {
 		return false
 	}
-	voters := len(withRole(n.status.Load(), "leader", "voter"))
+	voters := len(n.status.Load().WithLedgerRole("leader", "voter"))
 	n.awaitReceipt(n.deadline)
 	e := history.Event{Op: history.Fault, Start: n.now(), Note: string(replace), Nodes: []string{lost}}
 	n.logf("%s %s", replace, lost)
@@ -239,7 +230,7 @@ func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
 	n.nodes = append(slices.Clone(n.nodes), added.Name)
 	n.add(e)
 	recovered := n.settle(ctx) && n.expect(ctx, "the shards and the vote of "+lost+" to move", func(s *api.Status) bool {
-		return isWhole(s, n.nodes) && len(withRole(s, "leader", "voter")) >= voters && !hasVote(s, lost)
+		return isWhole(s, n.nodes) && len(s.WithLedgerRole("leader", "voter")) >= voters && !hasVote(s, lost)
 	})
 	n.must(n.rig.Snapshot(added.Name))
 	return recovered

@@ -199,10 +199,10 @@ func TestFullDisksRefuseEarlyAndTheLedgerLives(t *testing.T) {
 	w.wholeRound(last)
 }
 
-func TestFailedFsyncIsNeverAnAck(t *testing.T) {
+func TestRoundsSurviveFailedFsyncs(t *testing.T) {
 	w := newWorld(t, 7, fault.FailFsync, fault.PowerLoss)
-	// A voter would just exit. These two carry on, and must ack nothing.
-	mend := w.apply(fault.FailFsync, withRole(w.settled(), "none")...)
+	// A voter would just exit. These two carry on.
+	mend := w.apply(fault.FailFsync, w.settled().WithLedgerRole("none")...)
 	w.submit(1, 0, 1)
 	restart := w.apply(fault.PowerLoss)
 	mend()
@@ -220,7 +220,7 @@ func TestFailedFsyncIsNeverAnAck(t *testing.T) {
 // leaves only one, and asks for the acks itself.
 func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
 	w := newWorldWith(t, 4, time.Hour, fault.FailFsync, workload.Kill)
-	failing := round.NodeName(withRole(w.settled(), "none")[0]) // a voter would just exit
+	failing := round.NodeName(w.settled().WithLedgerRole("none")[0]) // a voter would just exit
 	bankKit := must.Get(kit.Open(w.cluster.BankKit(0)))
 	bank, key := remote.New(bankKit, nil), must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0]))
 	n, heldBy := round.Number(1), func(rs round.ReplicaSet) bool { return rs.Has(failing) }
@@ -237,7 +237,7 @@ func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
 	w.apply(fault.FailFsync, string(failing))
 	healthy := slices.DeleteFunc(slices.Clone(info.Placement[h.Shard][:]), func(name round.NodeName) bool { return name == failing })
 	w.apply(workload.Kill, string(healthy[0]))
-	w.until("the ledger has a leader", func(s *api.Status) bool { return len(withRole(s, "leader")) == 1 })
+	w.until("the ledger has a leader", func(s *api.Status) bool { return len(s.WithLedgerRole("leader")) == 1 })
 	piece := append(h.Bytes(), zeros...)
 	for range 3 { // a second fsync of the same bytes may succeed, and means nothing
 		if acks, err := bank.Conn(healthy[1]).PutPiece(w.ctx, n, round.HashOf(piece), 0, piece); !strings.Contains(fmt.Sprint(err), "cannot write") {

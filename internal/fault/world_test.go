@@ -164,16 +164,6 @@ func (w *world) untilLogged(text string) {
 	})
 }
 
-// withRole lists the nodes that have one of some roles in the ledger.
-func withRole(s *api.Status, roles ...string) (names []string) {
-	for _, n := range s.Nodes {
-		if n.Health != nil && slices.Contains(roles, n.Health.LedgerRole) {
-			names = append(names, string(n.Name))
-		}
-	}
-	return names
-}
-
 // settled waits until the ledger has all its voters, and every node but the lost
 // ones is fit and holds all that it should.
 func (w *world) settled(lost ...string) *api.Status {
@@ -193,11 +183,11 @@ func (w *world) settled(lost ...string) *api.Status {
 		if len(s.Nodes) >= 5 {
 			voters = min(5, len(s.Nodes)-len(lost))
 		}
-		return slices.Min(revisions) == slices.Max(revisions) && len(withRole(s, "leader")) == 1 && len(withRole(s, "voter")) == voters-1
+		return slices.Min(revisions) == slices.Max(revisions) && len(s.WithLedgerRole("leader")) == 1 && len(s.WithLedgerRole("voter")) == voters-1
 	})
 }
 
-func (w *world) leader(lost ...string) string { return withRole(w.settled(lost...), "leader")[0] }
+func (w *world) leader(lost ...string) string { return w.settled(lost...).WithLedgerRole("leader")[0] }
 
 func repairs(s *api.Status, node string) int64 {
 	for _, n := range s.Nodes {

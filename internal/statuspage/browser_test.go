@@ -38,8 +38,7 @@ func openTab(t *testing.T) tab {
 	if path == "" {
 		t.Skip("there is no Chromium to test the page in; install the package chromium")
 	}
-	// The sandbox cannot start in most containers, and the page is our own.
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox, chromedp.WSURLReadTimeout(clustertest.Patience))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WSURLReadTimeout(clustertest.Patience))
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	var reading sync.WaitGroup
