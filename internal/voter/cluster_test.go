@@ -71,6 +71,7 @@ func newCluster(t *testing.T, size int) *cluster {
 	must(t, err)
 	c := &cluster{t: t, written: map[string]int64{}}
 	c.network = &network{certs: map[string]tls.Certificate{}, cut: map[[2]string]bool{}, lives: map[string]int{}}
+	c.network.changed.L = &c.network.mu
 	c.log, err = os.OpenFile(filepath.Join(dir, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	must(t, err)
 	for i := range size {

@@ -7,16 +7,17 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"time"
 )
 
 // network stands between the nodes. It holds every node's key, so it can tell
 // who is calling and cut single links, in one direction or both.
 type network struct {
-	mu    sync.Mutex
-	certs map[string]tls.Certificate
-	cut   map[[2]string]bool // from, to
-	lives map[string]int     // how often each node has died
+	certs map[string]tls.Certificate // filled in before the first proxy starts
+
+	mu      sync.Mutex
+	changed sync.Cond          // a link was restored, or a node died
+	cut     map[[2]string]bool // from, to
+	lives   map[string]int     // how often each node has died
 }
 
 func (w *network) block(from, to string) {
@@ -31,42 +32,36 @@ func (w *network) mend(a, b string) {
 	defer w.mu.Unlock()
 	delete(w.cut, [2]string{a, b})
 	delete(w.cut, [2]string{b, a})
+	w.changed.Broadcast()
 }
 
 func (w *network) heal() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	clear(w.cut)
+	w.changed.Broadcast()
 }
 
 func (w *network) died(name string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.lives[name]++
+	w.changed.Broadcast()
 }
 
 // pass holds bytes back while their link is cut, as TCP would. It reports false
 // if their sender dies meanwhile.
 func (w *network) pass(from, to string) bool {
-	for life := -1; ; {
-		w.mu.Lock()
-		cut, now := w.cut[[2]string{from, to}], w.lives[from]
-		w.mu.Unlock()
-		if life >= 0 && life != now {
-			return false
-		}
-		if life = now; !cut {
-			return true
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-}
-
-func (w *network) cert(name string) []tls.Certificate {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return []tls.Certificate{w.certs[name]}
+	life := w.lives[from]
+	for w.cut[[2]string{from, to}] && w.lives[from] == life {
+		w.changed.Wait()
+	}
+	return w.lives[from] == life
 }
+
+func (w *network) cert(name string) []tls.Certificate { return []tls.Certificate{w.certs[name]} }
 
 // front returns the URL of a proxy for one of a node's ports.
 func (w *network) front(t *testing.T, name, protocol string, target func() string) string {
