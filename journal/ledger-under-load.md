@@ -15,7 +15,10 @@ dump of the test's own process did: 347 goroutines were waiting for the CPU, 287
 process is the proxy between all nodes, and it ran eight clusters at once whatever the machine. Callers gave up
 and called again faster than it could greet them. It now runs no more tests than there are cores.
 That left one failure, with two clusters of five at once. The proxy also shook hands with callers that the node
-behind it would have turned away before any handshake. It now asks the node first.
+behind it would have turned away before any handshake. It now asks the node first. That was not enough
+either: the next dump had 650 goroutines queued on the proxy's one lock, which every connection held by a
+partition took fifty times a second. They now wait to be woken. Two clusters of five on under one core remain
+close to the edge, and took 77 s where a less crowded pair of cores takes 31.
 
 Part of that storm was the system's. etcd asks a waiting node for its two streams ten times a second each, and
 never reuses the connection. The node now holds such a request for up to 2.5 s instead of refusing it.
@@ -33,7 +36,10 @@ With every fsync delayed by 700 ms (`-run SlowDisks -measure`, one run each):
 The failure itself was not seen again. On two cores the old code took 87 s over a similar burst, where 90 are allowed.
 
 **Seed 4 of the campaign.** In the log of the failed run all three clusters had a leader and all their voters.
-What never came was a read from every node within 1 s, because counting the keys took longer than that.
+What never came was a read from every node within 1 s, because counting the keys took longer than that. The
+machine's load average was 500 then, and the miss was not seen again. With the changes to timeouts described here,
+at a load of 100 to 280, the seed passed at all three sizes: 1,200 faults, 278 lost disks, 60,497 answers checked,
+and 11 s for the slowest recovery. One other run of it is void: a node was ended by a hang-up signal from outside.
 
 Reading for more fixed timeouts found four. None has a measurement of its own.
 
