@@ -36,8 +36,6 @@ type Upload struct {
 
 const (
 	firstUploadWindow = 4
-	// An upload's first lead is this much, or minLead pieces.
-	leadBytes, minLead = 6 << 20, 3
 	// maxDamaged is how often a piece may be refused as bad before the client
 	// stops blaming the network.
 	maxDamaged = 3
@@ -111,7 +109,6 @@ func (s *sending) start(ctx context.Context) error {
 		return err
 	}
 	s.info.Store(info)
-	s.lead.Store(minLead)
 	s.claim = round.Claim{Key: s.Key, Upload: s.ID, Weight: s.Weight, Pieces: make([]round.PieceClaim, len(info.Placement))}
 	// The first ticket is kept, so that a retry does not lose its place.
 	refresh := s.refresh
@@ -166,7 +163,6 @@ func (s *sending) sendPiece(ctx context.Context, at stop) error {
 	if err != nil {
 		return err
 	}
-	s.lead.Store(int64(max(leadBytes/(len(ciphertexts)+1), minLead)))
 	header := round.Header{
 		Key: s.Key, Round: s.Round, Bank: s.Bank(), Upload: s.ID, Weight: s.Weight,
 		Shard: at.shard, Span: span, Fingerprint: fingerprint,

@@ -94,8 +94,6 @@ type tour struct {
 	// refresh asks for the placement again, after a shard's replicas all failed.
 	refresh    func(context.Context) (*api.RoundInfo, error)
 	refreshing sync.Mutex
-	// lead, if not 0, limits how far a new tour gets ahead of its oldest stop.
-	lead atomic.Int64
 }
 
 // run calls visit for every shard, and stops at the first error.
@@ -103,9 +101,9 @@ func (t *tour) run(ctx context.Context, shards []int, window int, visit func(con
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
-		index int
-		took  time.Duration
-		err   error
+		stop
+		took time.Duration
+		err  error
 	}
 	stops := t.route(t.info.Load(), shards)
 	left := map[round.NodeName]int{}
@@ -113,43 +111,30 @@ func (t *tour) run(ctx context.Context, shards []int, window int, visit func(con
 		left[s.node]++
 	}
 	var failure error
-	done, ended := make(chan outcome), make([]bool, len(stops))
-	for next, oldest, running := 0, 0, 0; oldest < len(stops); running-- {
-		for ; running < window && next < len(stops) && t.mayLead(next, oldest); next, running = next+1, running+1 {
-			go func(index int, s stop) {
+	done := make(chan outcome)
+	for running := 0; running > 0 || len(stops) > 0; running-- {
+		for ; running < window && len(stops) > 0; running, stops = running+1, stops[1:] {
+			go func(s stop) {
 				start := time.Now()
 				err := visit(ctx, s)
-				done <- outcome{index, time.Since(start), err}
-			}(next, stops[next])
+				done <- outcome{s, time.Since(start), err}
+			}(stops[0])
 		}
 		o := <-done
 		switch {
 		case o.err != nil && failure == nil:
-			failure, stops = o.err, stops[:next]
+			failure, stops = o.err, nil
 			cancel()
 		case o.took < quickVisit:
 			window = min(window+1, maxWindow)
 		case o.took > slowVisit:
 			window = max(window-1, 2)
 		}
-		for ended[o.index] = true; oldest < next && ended[oldest]; {
-			oldest++
-		}
-		node := stops[o.index].node
-		if left[node]--; left[node] == 0 && t.Conn(node) != nil {
-			t.Conn(node).Rest()
+		if left[o.node]--; left[o.node] == 0 && t.Conn(o.node) != nil {
+			t.Conn(o.node).Rest()
 		}
 	}
 	return failure
-}
-
-// mayLead reports whether a stop may start while an earlier one has not ended.
-// An upload that is queued at one busy node must not go on to the others: its
-// copies would load that same node, for an update that may never finish. The
-// further it has come, the more it may run ahead.
-func (t *tour) mayLead(next, oldest int) bool {
-	lead := int(t.lead.Load())
-	return lead == 0 || next-oldest < lead+oldest/2
 }
 
 // onReplica makes a call on one replica of a shard after another, until one

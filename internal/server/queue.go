@@ -12,7 +12,7 @@ import (
 
 const (
 	maxWaiters   = 4096
-	maxQueueWait = 45 * time.Second
+	maxQueueWait = 20 * time.Second
 )
 
 // queue lends a bounded amount of something, to the lowest ticket first.
