@@ -18,7 +18,9 @@ const (
 	maxWindow = 12
 	// The window grows after a quick visit and shrinks after a slow one. On a
 	// slow link more requests would not be faster, and each holds a node's buffer.
-	quickVisit, slowVisit = 500 * time.Millisecond, 2 * time.Second
+	// Both are longer than a visit to a saturated node: if that shrank the window,
+	// the earliest uploads would leave their buffers to later ones.
+	quickVisit, slowVisit = 3 * time.Second, 6 * time.Second
 )
 
 type stop struct {

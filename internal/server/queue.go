@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	maxWaiters   = 4096
-	maxQueueWait = 20 * time.Second
+	maxWaiters = 4096
+	// maxQueueWait is short because another replica may be free, and a bank
+	// that is turned away keeps its ticket.
+	maxQueueWait = 4 * time.Second
 )
 
 // queue lends a bounded amount of something, to the lowest ticket first.
