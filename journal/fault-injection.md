@@ -62,6 +62,9 @@ voter for good and the quorum by restarts at nearly the same moment, and an oper
 **The injector's own fault:** bit rot drawn at random hit a node that held no shard of a very small round, and never
 fired. It now draws among nodes that hold one. A `leader` without a shard is still reported as not fired.
 
+Once pieces were packed into segments, rot could also land in a record's padding and harm nothing. A test that rots every
+copy of a piece failed once because a copy had survived, most likely so. Rot now passes over zeros.
+
 **A wrong first campaign.** Its faults had no limit, and 9 of 40 workloads failed. One was the rot above and two were the
 missing voter. In the other six the faults took every copy of something, or a majority for good. The instructive one: with one of
 three voters isolated, both others were rolled back. A receipt that only those two held was gone, no node could know, and

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -116,6 +117,9 @@ func copySparse(from, to string, size int64) error {
 // however they are packed into files.
 const rotEveryBytes = 1 << 20
 
+// mostPaddingBytes is the longest run of zeros that the store puts before a record's data.
+const mostPaddingBytes = 4096
+
 // Rot changes a byte in every megabyte of each file of the rounds that a node
 // stores, and returns how many files that was. The node may be running. Sizes
 // and times stay as they were, as with a real disk.
@@ -139,12 +143,14 @@ func rotFile(path string, info fs.FileInfo, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	b := make([]byte, 1)
+	buf := make([]byte, 2*mostPaddingBytes)
 	for start := int64(0); start < info.Size() && err == nil; start += rotEveryBytes {
 		at := start + random.Int64N(min(rotEveryBytes, info.Size()-start))
-		if _, err = f.ReadAt(b, at); err == nil {
-			b[0] ^= 1 << random.IntN(8)
-			_, err = f.WriteAt(b, at)
+		window := buf[:min(int64(len(buf)), info.Size()-at)]
+		if _, err = f.ReadAt(window, at); err == nil {
+			// Rot in a record's padding would harm nothing, so it moves on to what follows.
+			i := max(0, slices.IndexFunc(window, func(b byte) bool { return b != 0 }))
+			_, err = f.WriteAt([]byte{window[i] ^ 1<<random.IntN(8)}, at+int64(i))
 		}
 	}
 	return errors.Join(err, f.Close(), os.Chtimes(path, info.ModTime(), info.ModTime()))
