@@ -17,8 +17,12 @@ and called again faster than it could greet them. It now runs no more tests than
 That left one failure, with two clusters of five at once. The proxy also shook hands with callers that the node
 behind it would have turned away before any handshake. It now asks the node first. That was not enough
 either: the next dump had 650 goroutines queued on the proxy's one lock, which every connection held by a
-partition took fifty times a second. They now wait to be woken. Two clusters of five on under one core remain
-close to the edge, and took 77 s where a less crowded pair of cores takes 31.
+partition took fifty times a second. They now wait to be woken.
+
+The whole package has since passed on two cores with the race detector. **One case is still open.** On a more
+crowded pair of cores, two clusters of five at once passed twice, in 77 and 55 s, and then both missed the 90 s
+allowed after a partition heals. Their voters had no leader. No answer was wrong. The proxy is the likely cause
+again, but no dump was taken of that run.
 
 Part of that storm was the system's. etcd asks a waiting node for its two streams ten times a second each, and
 never reuses the connection. The node now holds such a request for up to 2.5 s instead of refusing it.
