@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -37,6 +38,7 @@ type pack struct {
 	mu       sync.Mutex
 	records  map[string]record // nil until the segments have been scanned
 	sequence uint64
+	unread   []string // segments that could not be scanned yet
 	// idle has the end of each segment that may be written to and is not being.
 	// A segment has one writer at a time, so one write's failure is no other's.
 	idle []record
@@ -75,10 +77,27 @@ func (k *pack) load() error {
 	}
 	k.records = map[string]record{}
 	for _, entry := range entries {
-		// What an unreadable segment held is missing, and is fetched like any loss.
-		_ = scan(filepath.Join(k.dir, entry.Name()), k.index)
+		k.unread = append(k.unread, filepath.Join(k.dir, entry.Name()))
 	}
+	k.scanUnread()
 	return nil
+}
+
+// scanUnread keeps the segments that fail for another try: the process may only
+// be short of file descriptors, and one of them may hold a piece's last copy.
+// Meanwhile what they hold is missing, and is fetched like any loss.
+func (k *pack) scanUnread() {
+	k.unread = slices.DeleteFunc(k.unread, func(path string) bool { return scan(path, k.index) == nil })
+}
+
+func (k *pack) lookUp(name string) (record, bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if _, ok := k.records[name]; !ok {
+		k.scanUnread()
+	}
+	r, ok := k.records[name]
+	return r, ok
 }
 
 func (k *pack) index(name string, r record) {
@@ -121,9 +140,12 @@ func (p *Packed) append(k *pack, name string, data []byte) error {
 		p.fsyncs.Add(1)
 	}
 	// After a failure the segment is left for good, since a second fsync would
-	// succeed with the data lost.
+	// succeed with the data lost. For the same reason the record is cut off, or
+	// the next process would take it to be durable.
 	if err != nil && r.offset == 0 {
 		os.Remove(r.path)
+	} else if err != nil {
+		_ = os.Truncate(r.path, r.offset)
 	}
 	if err != nil {
 		return err
@@ -146,9 +168,7 @@ func (p *Packed) Get(name string, buf []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	k.mu.Lock()
-	r, ok := k.records[within]
-	k.mu.Unlock()
+	r, ok := k.lookUp(within)
 	if !ok {
 		return nil, fmt.Errorf("reading %s: %w", name, fs.ErrNotExist)
 	}

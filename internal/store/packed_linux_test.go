@@ -103,9 +103,20 @@ func TestSegmentIsLeftAfterAFailure(t *testing.T) {
 		if _, err := p.Get("r/p/lost", nil); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("a failed record can be read: %v", err)
 		}
+		wantPacked(t, open(t, p.root).Pack("p"), "r/p/lost", nil)
 		wantPacked(t, p, "r/p/kept", []byte("durable"))
 		mustPut(t, p, "r/p/next", []byte("saved"))
 		os.Remove(failed)
 		wantPacked(t, p, "r/p/next", []byte("saved"))
 	}
+}
+
+func TestSegmentThatFailedToScanIsTriedAgain(t *testing.T) {
+	p := open(t, t.TempDir()).Pack("p")
+	mustPut(t, p, "r/p/a", []byte("the last copy"))
+	later := open(t, p.root).Pack("p")
+	if failing(t, unix.SYS_FSYNC, unix.EIO, func() error { _, err := later.Get("r/p/a", nil); return err }) == nil {
+		t.Error("a record that may not be durable was read")
+	}
+	wantPacked(t, later, "r/p/a", []byte("the last copy"))
 }
