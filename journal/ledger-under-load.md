@@ -43,7 +43,8 @@ The failure itself was not seen again. On two cores the old code took 87 s over 
 What never came was a read from every node within 1 s, because counting the keys took longer than that. The
 machine's load average was 500 then, and the miss was not seen again. With the changes to timeouts described here,
 at a load of 100 to 280, the seed passed at all three sizes: 1,200 faults, 278 lost disks, 60,497 answers checked,
-and 11 s for the slowest recovery. One other run of it is void: a node was ended by a hang-up signal from outside.
+and 11 s for the slowest recovery. It passed again with all of the changes to the nodes: 111,487 answers, and 23 s.
+One other run of it is void: a node was ended by a hang-up signal from outside.
 
 Reading for more fixed timeouts found four. None has a measurement of its own.
 
