@@ -38,6 +38,7 @@ func newCampaignCommand() *cobra.Command {
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "how long faults go on")
 	flags.DurationVar(&f.options.Patience, "patience", 2*time.Minute, "how long the cluster may take to recover once all faults are healed")
 	flags.Int64Var(&f.options.Seed, "seed", 1, "fixes values, weights and the draws of faults")
+	flags.IntVar(&f.options.AbandonOneIn, "abandon-one-in", 12, "have an operator try to abandon one round in so many; 0 for none")
 	flags.StringVar(&f.record, "record", "", "write the record to this `file`, as JSON lines")
 	flags.StringVar(&f.kits, "kits", "", "the `folder` that 'sealedsum deal' wrote for a running cluster")
 	flags.StringVar(&f.cluster.Dir, "dir", "", "`folder` for the local cluster (default: a temporary one, kept only after a failure)")
@@ -109,7 +110,7 @@ func checkRecord(cmd *cobra.Command, args []string) error {
 
 func printVerdict(cmd *cobra.Command, report *history.Report) error {
 	text := func(w io.Writer) {
-		fmt.Fprintf(w, "%d rounds, %d receipts, largest error %.1e\n", report.Rounds, report.Receipts, report.MaxError)
+		fmt.Fprintf(w, "%d rounds, %d more abandoned, %d receipts, largest error %.1e\n", report.Rounds, report.Abandoned, report.Receipts, report.MaxError)
 		fmt.Fprintf(w, "calls:  %v\nfaults: %v\n", report.Calls, report.Faults)
 		for _, v := range report.Violations {
 			fmt.Fprintf(w, "%s: %s\n", v.Check, v.Detail)

@@ -56,7 +56,7 @@ func plaintext(key *ckks.Key, seed uint64) []float32 {
 	return values
 }
 
-// turn is one bank's part in one round.
+// turn is one bank's part in one round, or the operator's.
 type turn struct {
 	*load
 	*play
@@ -69,7 +69,7 @@ type play struct {
 	number   round.Number
 	began    time.Time
 	receipts atomic.Int64
-	// over ends when the round is seen published.
+	// over ends when the round is seen published or abandoned.
 	over context.Context
 }
 
@@ -133,6 +133,21 @@ func (t *turn) beLate(ctx context.Context) {
 func (t *turn) beEarly(ctx context.Context) {
 	const never = math.MaxUint32
 	t.submitOnce(ctx, callLimit, never, t.encrypt(never))
+}
+
+// abandon gives the round up among its uploads, or races its publication.
+func (t *turn) abandon(ctx context.Context) {
+	if t.random.IntN(2) == 0 {
+		t.wait(t.deadline)
+	} else {
+		clock.Sleep(t.over, time.Until(t.began.Add(t.deadline)))
+		for t.receipts.Load() < int64(t.terms.Quorum) && clock.Sleep(t.over, time.Millisecond) {
+		}
+		t.wait(time.Duration(t.uploadTook.Load()))
+	}
+	t.persist(ctx, history.Event{Op: history.Abandon, Round: t.number}, func(ctx context.Context, _ *history.Event) error {
+		return t.operator.Abandon(ctx, t.number, "a drill")
+	})
 }
 
 func (t *turn) wait(atMost time.Duration) {

@@ -33,6 +33,8 @@ type Options struct {
 	Duration time.Duration
 	// Patience is how long a cluster with every fault healed may take to publish.
 	Patience time.Duration
+	// AbandonOneIn has an operator try to abandon one round in so many, if not 0.
+	AbandonOneIn int
 	// Record takes the events, and Log a line now and then.
 	Record, Log io.Writer
 }

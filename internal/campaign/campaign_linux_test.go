@@ -25,7 +25,7 @@ func requireSound(t *testing.T, report *history.Report, err error) {
 	} else if err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("%d rounds, calls %v, faults %v", report.Rounds, report.Calls, report.Faults)
+	t.Logf("%d rounds, %d abandoned, calls %v, faults %v", report.Rounds, report.Abandoned, report.Calls, report.Faults)
 	for _, v := range report.Violations {
 		t.Errorf("%s: %s", v.Check, v.Detail)
 	}
@@ -48,6 +48,13 @@ func runLocal(t *testing.T, o Options, script func(*nemesis, context.Context) bo
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	runLocal(t, options(t, 40*time.Second), (*nemesis).strikeAtRandom)
+}
+
+func TestAbandonedRoundsUnderFaults(t *testing.T) {
+	t.Parallel()
+	o := options(t, 20*time.Second)
+	o.Seed, o.AbandonOneIn = 2, 2
+	runLocal(t, o, (*nemesis).strikeAtRandom)
 }
 
 // The moment that a bank has its receipt, every node loses power and one its

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/dealer"
 	"github.com/sealedsum/sealedsum/internal/history"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
@@ -45,6 +46,7 @@ type load struct {
 	shards   int
 
 	current    atomic.Uint64              // the round being played
+	published  atomic.Uint64              // the newest round that was played and published
 	last       atomic.Uint64              // the round to stop after, once that is known
 	uploadTook atomic.Int64               // the latest upload, in nanoseconds
 	status     atomic.Pointer[api.Status] // the latest answer from any node
@@ -154,23 +156,30 @@ func (l *load) playRounds(ctx context.Context) {
 	defer readers.Wait()
 	n := l.terms.First
 	for ; l.last.Load() == 0 || uint64(n) <= l.last.Load(); n++ {
-		if !l.playRound(ctx, n, &turns) {
+		outcome := l.playRound(ctx, n, &turns)
+		if !isOver(outcome) {
 			return
 		}
 		l.probeEveryNode(ctx, n, &turns)
-		l.current.Store(uint64(n + 1))
+		if l.current.Store(uint64(n + 1)); outcome == refusal.Abandoned {
+			continue
+		}
+		l.published.Store(uint64(n))
 		readers.Wait()
 		readers.Add(1)
 		go func(n round.Number) { defer readers.Done(); l.verify(ctx, n) }(n)
 	}
-	for old := l.terms.First; old < n && l.awaitManifest(ctx, old); old++ {
-		if int(n-old) <= l.terms.Retained {
+	for old, retained := n-1, l.terms.Retained; old >= l.terms.First && ctx.Err() == nil; old-- {
+		if l.awaitManifest(ctx, old) == history.OK && retained > 0 {
+			retained--
 			l.verify(ctx, old)
 		}
 	}
 }
 
-func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGroup) bool {
+func isOver(o history.Outcome) bool { return o == history.OK || o == refusal.Abandoned }
+
+func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGroup) history.Outcome {
 	over, end := context.WithCancel(ctx)
 	defer end()
 	p := &play{number: n, began: time.Now(), over: over}
@@ -184,6 +193,10 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 			}
 			parts[t.random.IntN(len(parts))](t, ctx)
 		})
+	}
+	// The seed chooses these rounds, so that none is given up because it is stuck.
+	if random := l.random(n, "abandon"); l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {
+		turns.Go(func() { (&turn{load: l, play: p, random: random}).abandon(ctx) })
 	}
 	return l.awaitManifest(ctx, n)
 }
@@ -215,7 +228,7 @@ func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
 
 // awaitFreshRound returns once a round that has not yet begun is published.
 func (l *load) awaitFreshRound(ctx context.Context) bool {
-	for now := l.current.Load(); l.current.Load() < now+2; {
+	for now := l.current.Load(); l.published.Load() <= now; {
 		if !clock.Sleep(ctx, retryPause) {
 			return false
 		}

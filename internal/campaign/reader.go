@@ -122,9 +122,9 @@ func (l *load) askStatus(node string) (history.Event, question) {
 	}
 }
 
-// awaitManifest returns once round n is published.
-func (l *load) awaitManifest(ctx context.Context, n round.Number) bool {
-	return history.OK == l.persist(ctx, history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) error {
+// awaitManifest returns once round n is published or abandoned.
+func (l *load) awaitManifest(ctx context.Context, n round.Number) history.Outcome {
+	return l.persist(ctx, history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) error {
 		p, err := l.operator.Await(ctx, n, time.Second)
 		if err == nil {
 			noteManifest(e, p.Manifest, p.Signed.Bytes)

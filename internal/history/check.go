@@ -25,6 +25,7 @@ var checks = []struct {
 	{"refused", checkRefused},
 	{"quorum", checkQuorum},
 	{"sealed", checkSealed},
+	{"abandoned", checkAbandoned},
 	{"one-history", checkOneHistory},
 	{"recovers", checkRecovers},
 }
@@ -42,6 +43,7 @@ type Report struct {
 	OK         bool        `json:"ok"`
 	Violations []Violation `json:"violations"`
 	Rounds     int         `json:"rounds"`
+	Abandoned  int         `json:"abandoned"`
 	Receipts   int         `json:"receipts"`
 	MaxError   float64     `json:"max_error"`
 	// Calls counts by outcome, and Faults by action.
@@ -120,6 +122,11 @@ func (r *record) tally() *Report {
 		report.Rounds++
 		report.Receipts += len(n.manifest.Banks)
 	}
+	for _, n := range r.rounds {
+		if n.isAbandoned() {
+			report.Abandoned++
+		}
+	}
 	for _, e := range r.events {
 		report.MaxError = max(report.MaxError, e.MaxError)
 		if e.Op == Fault {
@@ -145,6 +152,14 @@ func only(events []Event, op Op, outcomes ...Outcome) (found []Event) {
 		}
 	}
 	return found
+}
+
+func (n *roundRecord) isAbandoned() bool { return slices.ContainsFunc(n.events, Event.showsAbandoned) }
+
+// showsAbandoned reports whether a client could conclude from e that e.Round
+// will never publish.
+func (e Event) showsAbandoned() bool {
+	return e.Outcome == refusal.Abandoned || (e.Op == Abandon && e.Outcome == OK)
 }
 
 // showsPublished reports whether a client could conclude from e that e.Round is

@@ -25,7 +25,7 @@ var (
 type story map[string]*Event
 
 // soundStory has round 1, in which birch never hears of its receipt and cedar is
-// late, and round 2, which publishes once a node is back.
+// late; round 2, which publishes once a node is back; and round 3, abandoned.
 func soundStory() story {
 	first := &Contents{Banks: []Update{alder, birch}, TotalWeight: 1_000_001, Shards: []round.Hash{{10}, {11}}}
 	second := &Contents{Banks: []Update{birch, cedar}, TotalWeight: 3, Shards: []round.Hash{{20}, {21}}, Previous: 1, PreviousManifest: round.Hash{1}}
@@ -52,6 +52,11 @@ func soundStory() story {
 		"audit 2":     {Op: Audit, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Sum: residue.Fingerprint{33, 45}},
 		"latest 2":    {Op: Latest, Start: 80, End: 81, Outcome: OK, Round: 2, Nodes: node},
 		"slow reader": {Op: Latest, Start: 60, End: 90, Outcome: OK, Round: 1},
+		"order 2":     {Op: Abandon, Start: 67, End: 77, Outcome: refusal.BadRequest, Round: 2},
+		"alder 3":     {Op: Submit, Start: 101, End: 105, Outcome: OK, Round: 3, Sent: &alder, Receipt: &alder},
+		"order":       {Op: Abandon, Start: 110, End: 112, Outcome: OK, Round: 3},
+		"again 3":     {Op: Submit, Start: 115, End: 116, Outcome: refusal.RoundClosed, Round: 3, Sent: &alder},
+		"gone":        {Op: Manifest, Start: 120, End: 121, Outcome: refusal.Abandoned, Round: 3},
 	}
 }
 
@@ -88,8 +93,8 @@ func TestSoundRecordsPass(t *testing.T) {
 		"two copies of one upload both succeed": func(s story) {
 			s["twin"] = &Event{Op: Submit, Start: 12, End: 22, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder}
 		},
-		"a rotted node serves bad bytes": func(s story) { s["fault"].Note, s["shard"].Hash = BitRot, round.Hash{99} },
-		"an old aggregate expires":       func(s story) { s["shard"].Outcome = refusal.Expired; s.move("shard", 80, 81) },
+		"an order to abandon lands after its timeout": func(s story) { s["order"].Outcome = Unknown; s.move("order", 106, 107) },
+		"an old aggregate expires":                    func(s story) { s["shard"].Outcome = refusal.Expired; s.move("shard", 80, 81) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := soundStory()
@@ -106,7 +111,7 @@ var badRecords = []struct {
 }{
 	{"saved", "a receipt is left out", func(s story) { s["lost"].Outcome, s["lost"].Receipt = OK, &alder }},
 	{"saved", "a receipt's round never publishes", func(s story) {
-		s["next"] = &Event{Op: Submit, Start: 90, End: 91, Outcome: OK, Round: 3, Sent: &alder, Receipt: &alder}
+		s["next"] = &Event{Op: Submit, Start: 90, End: 91, Outcome: OK, Round: 4, Sent: &alder, Receipt: &alder}
 	}},
 	{"exactly-once", "a bank of weight 1 is folded twice", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_014, 5_000_022} }},
 	{"exactly-once", "it is not folded", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_000, 5_000_000} }},
@@ -118,6 +123,7 @@ var badRecords = []struct {
 	{"same-banks", "the total is wrong", func(s story) { s["manifest"].Contents.TotalWeight-- }},
 	{"immutable", "a round has two manifests", func(s story) { s["fetch"].Hash = round.Hash{9} }},
 	{"immutable", "a shard is another round's", func(s story) { s["shard"].Hash = round.Hash{21} }},
+	{"immutable", "a node serves its rot", func(s story) { s["fault"].Note, s["shard"].Hash = "bitrot", round.Hash{99} }},
 	{"immutable", "the chain is broken", func(s story) { s["fetch 2"].Contents.PreviousManifest = round.Hash{9} }},
 	{"immutable", "an aggregate expires too soon", func(s story) { s["shard"].Outcome = refusal.Expired }},
 	{"reads-in-order", "the latest round is stale", func(s story) { s.move("slow reader", 76, 90) }},
@@ -134,6 +140,16 @@ var badRecords = []struct {
 	{"quorum", "one bank is a round", func(s story) { s["manifest"].Contents.Banks = []Update{alder} }},
 	{"quorum", "a shard is served of a round that never publishes", func(s story) { s["shard"].Round = 3 }},
 	{"sealed", "a bank reads the sum", func(s story) { s["pry"].Outcome = OK }},
+	{"abandoned", "a round is given up unasked", func(s story) { delete(s, "order") }},
+	{"abandoned", "a published round is given up", func(s story) { s["order 2"].Outcome = OK }},
+	{"abandoned", "an order is refused for no reason", func(s story) { s["order"].Outcome = refusal.BadRequest; delete(s, "gone") }},
+	{"refused", "an abandoned round takes an upload", func(s story) { s.move("alder 3", 113, 114) }},
+	{"one-history", "an abandoned round is said to be on its way", func(s story) { s["gone"].Outcome = refusal.NotPublished }},
+	{"one-history", "a receipt is forgotten before the order", func(s story) {
+		s.move("again 3", 106, 107)
+		s["gone"].Outcome = refusal.NotPublished
+		s.move("gone", 108, 109)
+	}},
 	{"one-history", "both of a bank's racing updates get a receipt", func(s story) {
 		s["again"].Outcome, s["again"].Receipt = OK, &otherAlder
 		s.move("again", 10, 20)

@@ -89,6 +89,7 @@ const (
 	open
 	closed
 	published
+	abandoned
 )
 
 // roundState is the model of one round.
@@ -130,6 +131,8 @@ func (n *roundRecord) answers() timeline[answer] {
 		switch {
 		case e.showsPublished():
 			t.add(answer{outcome: OK}, e.Start, e.End)
+		case e.showsAbandoned():
+			t.add(answer{outcome: refusal.Abandoned}, e.Start, e.End)
 		case e.Outcome == refusal.NotPublished:
 			t.add(answer{outcome: e.Outcome}, e.Start, e.End)
 		case e.Op != Submit:
@@ -160,10 +163,13 @@ func (n *roundRecord) step(s roundState, a answer) (bool, roundState) {
 		return s.phase < published, s
 	case a.outcome == refusal.RoundNotOpen:
 		return s.phase == unopened, s
+	case a.outcome == refusal.Abandoned, a.outcome == refusal.RoundClosed && has && n.isAbandoned():
+		// Its receipts go with it, so a bank that had one is then only late.
+		return s.phase != published, roundState{abandoned, s.receipts}
 	case a.outcome == refusal.RoundClosed:
 		return !has && n.isFinal(s), roundState{max(s.phase, closed), s.receipts}
 	case a.update == Update{}:
-		return n.isFinal(s), roundState{published, s.receipts}
+		return s.phase != abandoned && n.isFinal(s), roundState{published, s.receipts}
 	case has || a.outcome == refusal.Duplicate || s.phase > open:
 		// An accepted upload may have found its own receipt, from a retry.
 		return held == a.update || a.outcome == Unknown, s

@@ -15,7 +15,7 @@ func checkSaved(r *record, complain complain) {
 	for _, n := range r.rounds {
 		for _, e := range only(n.events, Submit, OK, refusal.Duplicate) {
 			switch {
-			case e.Receipt == nil: // checkRefused's concern
+			case e.Receipt == nil || n.isAbandoned(): // the concern of checkRefused, or of checkAbandoned
 			case n.manifest == nil:
 				complain("the %s has a receipt, but the round never published", e)
 			case !slices.Contains(n.manifest.Banks, *e.Receipt):
@@ -85,7 +85,7 @@ func checkImmutable(r *record, complain complain) {
 			case e.Outcome != OK || e.Hash == round.Hash{}:
 			case e.Op != Shard && e.Hash != n.hash:
 				complain("the %s gave manifest %s, and an earlier read %s", e, e.Hash, n.hash)
-			case e.Op == Shard && (e.Shard >= len(n.manifest.Shards) || e.Hash != n.manifest.Shards[e.Shard]) && !r.rotted(e):
+			case e.Op == Shard && (e.Shard >= len(n.manifest.Shards) || e.Hash != n.manifest.Shards[e.Shard]):
 				complain("the %s gave bytes for shard %d that are not the manifest's", e, e.Shard)
 			}
 		}
@@ -95,20 +95,13 @@ func checkImmutable(r *record, complain complain) {
 // mayHaveExpired reports whether enough later rounds can have published before
 // e ended. None can before a bank has begun to submit to it.
 func (r *record) mayHaveExpired(e Event) bool {
-	return slices.ContainsFunc(r.published(), func(n *roundRecord) bool {
-		return n.number >= e.Round+round.Number(r.Retained) &&
-			slices.ContainsFunc(only(n.events, Submit), func(s Event) bool { return s.Start < e.End })
-	})
-}
-
-// BitRot is the Note of the one fault that excuses a node for serving damaged
-// bytes. A bank checks every shard against the manifest, and tries elsewhere.
-const BitRot = "bitrot"
-
-func (r *record) rotted(read Event) bool {
-	return slices.ContainsFunc(only(r.events, Fault), func(f Event) bool {
-		return f.Note == BitRot && f.Start < read.End && len(read.Nodes) == 1 && slices.Contains(f.Nodes, read.Nodes[0])
-	})
+	later := 0
+	for _, n := range r.published() {
+		if n.number > e.Round && slices.ContainsFunc(only(n.events, Submit), func(s Event) bool { return s.Start < e.End }) {
+			later++
+		}
+	}
+	return later >= r.Retained
 }
 
 // checkAccurate requires that every round was decrypted, and never badly.
@@ -155,7 +148,7 @@ func checkRefused(r *record, complain complain) {
 
 func (e Event) rulesOut(submit Event) bool {
 	hasReceipt := e.Receipt != nil && e.Receipt.Bank == submit.Sent.Bank
-	return e.End < submit.Start && (hasReceipt || e.Outcome == refusal.RoundClosed || e.showsPublished())
+	return e.End < submit.Start && (hasReceipt || e.Outcome == refusal.RoundClosed || e.showsPublished() || e.showsAbandoned())
 }
 
 // checkQuorum requires a quorum of banks in every round that anyone saw any
@@ -176,6 +169,26 @@ func checkSealed(r *record, complain complain) {
 	for _, e := range only(r.events, Pry) {
 		if e.Outcome != refusal.Forbidden && e.Outcome != Unknown {
 			complain("%s, where it should be forbidden", e)
+		}
+	}
+}
+
+// checkAbandoned requires that only an operator's order ends a round unpublished,
+// that such a round never publishes, and that the order is refused only for a
+// round that had published or not opened.
+func checkAbandoned(r *record, complain complain) {
+	for _, n := range r.rounds {
+		for _, e := range n.events {
+			ordered := func(order Event) bool { return order.Start < e.End }
+			opened := func(submit Event) bool { return submit.End < e.Start }
+			switch {
+			case e.showsAbandoned() && n.manifest != nil:
+				complain("the %s, but the round published", e)
+			case e.Outcome == refusal.Abandoned && !slices.ContainsFunc(only(n.events, Abandon, OK, Unknown), ordered):
+				complain("the %s, but nobody had ordered that", e)
+			case e.Op == Abandon && e.Outcome != OK && e.Outcome != Unknown && n.manifest == nil && slices.ContainsFunc(only(n.events, Submit, OK), opened):
+				complain("the %s, though the round had opened and never published", e)
+			}
 		}
 	}
 }

@@ -30,6 +30,7 @@ const (
 	Fetch    Op = "fetch"    // download, verify and decrypt an aggregate
 	Audit    Op = "audit"    // fingerprint the unshrunk sum, and redo its shrink
 	Pry      Op = "pry"      // a bank asks for something that no bank may read
+	Abandon  Op = "abandon"  // an operator gives up a round
 )
 
 // What went on around them.
