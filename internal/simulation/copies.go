@@ -68,11 +68,13 @@ func (o *oracle) promised(hash round.Hash, nodes []round.NodeName) (copies int) 
 	return copies
 }
 
-// intact counts the drives other than except on which something is durable now,
-// and has not been removed.
+// keeps reports whether something is durable now, and has not been removed.
+func (v *drive) keeps(hash round.Hash) bool { return v.durable.holds(hash) && v.visible.holds(hash) }
+
+// intact counts the drives other than except that keep something.
 func (o *oracle) intact(hash round.Hash, except *drive) (copies int) {
 	for _, m := range o.w.machines {
-		if m.drive != except && m.drive.durable.holds(hash) && m.drive.visible.holds(hash) {
+		if m.drive != except && m.drive.keeps(hash) {
 			copies++
 		}
 	}
@@ -122,7 +124,7 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content) {
 	maps.DeleteFunc(left, func(other string, c *content) bool { return other != name && m.drive.durable[other] != c })
 	for _, it := range old.items {
 		// A bundle may rot between its write and the removal of what went into it.
-		if o.isNeeded(it) && !left.holds(it.hash) && !(it.kind == aManifest && m.drive.destroyed[it.hash]) {
+		if o.isNeeded(it) && !left.holds(it.hash) && !m.wroteRotten(it) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
 		}
 	}
@@ -136,7 +138,9 @@ func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
 	if it.kind == aPiece && o.w.Reckless || it.kind == aResult && !o.w.Reckless && len(it.keepers) < 3 {
 		return false
 	}
-	return len(it.keepers) > 1 && o.isNeeded(it) && o.intact(it.hash, v) == 0
+	return len(it.keepers) > 1 && o.isNeeded(it) && !slices.ContainsFunc(o.w.machines, func(m *machine) bool {
+		return m.drive != v && m.drive.keeps(it.hash) && !m.wroteRotten(it)
+	})
 }
 
 func (o *oracle) updatesWithLostPieces(n round.Number) []*update {

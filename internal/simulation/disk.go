@@ -21,6 +21,9 @@ var (
 type content struct {
 	data  []byte
 	items []*item
+	// rotted has the items that it held until it rotted.
+	rotted []*item
+	writer *process
 }
 
 type files map[string]*content
@@ -30,6 +33,17 @@ func (f files) names() []string { return slices.Sorted(maps.Keys(f)) }
 func (f files) holds(hash round.Hash) bool {
 	for _, c := range f {
 		if slices.ContainsFunc(c.items, func(it *item) bool { return it.hash == hash }) {
+			return true
+		}
+	}
+	return false
+}
+
+// wroteRotten reports whether m's process wrote a file that has since lost a
+// manifest to rot. It may be a new bundle, whose parts are about to be removed.
+func (m *machine) wroteRotten(it *item) bool {
+	for _, c := range m.drive.visible {
+		if it.kind == aManifest && c.writer == m.process && slices.Contains(c.rotted, it) {
 			return true
 		}
 	}
@@ -115,6 +129,7 @@ func (k disk) Put(name string, data []byte) error {
 		return errIO
 	}
 	c, old := k.w.oracle.identify(slices.Clone(data)), v.visible[name]
+	c.writer = k.process
 	if v.visible[name] = c; old != nil {
 		k.w.oracle.checkDeletion(k.machine, name, old)
 	}

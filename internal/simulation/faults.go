@@ -165,8 +165,15 @@ func (w *world) rot(m *machine, d dice, _ time.Duration) {
 		// A file whose removal is not synced yet is no copy to fall back on.
 		left := maps.Clone(v.durable)
 		maps.DeleteFunc(left, func(name string, _ *content) bool { return v.visible[name] == nil })
-		if left[name] = w.oracle.identify(flipBit(left[name].data, d)); w.destroy(v, left) {
-			v.visible[name] = left[name]
+		old, c := left[name], w.oracle.identify(flipBit(left[name].data, d))
+		c.writer = old.writer
+		c.rotted = slices.DeleteFunc(slices.Concat(old.rotted, old.items), func(it *item) bool { return slices.Contains(c.items, it) })
+		// Nor are the parts of a bundle, which its node may be about to remove.
+		isLast := func(it *item) bool { return it.kind == aManifest && w.oracle.isIrreplaceable(v, it) }
+		if left[name] = c; len(old.items) > 1 && slices.ContainsFunc(c.rotted, isLast) {
+			w.note("fault withheld", "", "")
+		} else if w.destroy(v, left) {
+			v.visible[name] = c
 		}
 	}
 }

@@ -118,9 +118,10 @@ func (w *world) direct() {
 		w.violate("no progress: round %d has not published %s after the faults healed (%s)", w.lastRound, patience, w.Why)
 	}
 	w.heal()
+	until := time.Now().Add(patience)
 	// A verdict on a neighbour, or a call, may be under way from before the healing.
 	w.sleep(w.ctx, time.Until(w.healedAt.Add(2*callTimeout)))
-	for until := time.Now().Add(patience); w.ctx.Err() == nil; w.sleep(w.ctx, time.Second) {
+	for ; w.ctx.Err() == nil; w.sleep(w.ctx, time.Second) {
 		flaw := w.oracle.unrepaired()
 		if flaw == "" {
 			break
