@@ -158,3 +158,30 @@ func TestRestartedNodesAckAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A bank that keeps starting afresh cannot fill the disks. It can still finish
+// an upload that it began, and other banks are not held up.
+func TestOneBanksUnfinishedUploadsAreBounded(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
+	b := newBank(c, 0, 1, nil)
+	info := must.Get(b.Begin(ctx, 1, api.Begin{Key: b.key.ID(), Weight: 1}))
+	h, data := b.piece(info, 0)
+	// Any two replicas may be the ones that ack, and the third may miss a piece.
+	const allowed, mostAcked = 8, 8 * round.Replicas / round.AcksNeeded
+	for acked := 0; ; acked++ {
+		err := steadily(ctx, func() error {
+			_, err := b.Conn(info.Placement[0][0]).PutPiece(ctx, 1, round.HashOf(append(h.Bytes(), data...)), 0, h.Bytes(), data)
+			return err
+		})
+		if refusal.Is(err, refusal.Forbidden) && acked >= allowed {
+			break
+		} else if err != nil || acked == mostAcked {
+			t.Fatalf("after %d uploads: %v", acked, err)
+		}
+		h.Upload[0]++
+	}
+	for _, b := range []*bank{b, newBank(c, 1, 1, nil)} {
+		must.Get(b.Send(ctx, b.upload))
+	}
+}
