@@ -102,7 +102,7 @@ func BenchmarkKernels(b *testing.B) {
 			sum.Add(upload, 1)
 			for _, p.kernel = range append(vectorKernels(), portable) {
 				for step, run := range map[string]func(){"check": func() { must.Get(p.Check(0, upload)) }, "add": func() { sum.Add(upload, 12345) }} {
-					b.Run(fmt.Sprintf("%s/%dMB/%s/%s", profile, (len(upload)+5e5)/1e6, step, p.Kernel()), func(b *testing.B) {
+					b.Run(fmt.Sprintf("%s/%dMB/%s/%s", profile, (len(upload)+5e5)/1e6, step, p.kernel.name), func(b *testing.B) {
 						b.SetBytes(int64(len(upload)))
 						for b.Loop() {
 							run()

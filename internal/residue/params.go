@@ -210,9 +210,6 @@ func (p *Params) ShrunkBytes() int {
 	return p.rowBytes(p.lit.Bodies*p.lit.BodyBits + p.lit.MaskBits)
 }
 
-// Kernel names the instructions that Check and Add use on this CPU.
-func (p *Params) Kernel() string { return p.kernel.name }
-
 func (p *Params) rowBytes(width int) int { return p.lit.Degree / 8 * width }
 
 // checkRun reports whether length bytes are whole ciphertexts of the given
