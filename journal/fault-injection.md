@@ -62,8 +62,10 @@ voter for good and the quorum by restarts at nearly the same moment, and an oper
 **The injector's own fault:** bit rot drawn at random hit a node that held no shard of a very small round, and never
 fired. It now draws among nodes that hold one. A `leader` without a shard is still reported as not fired.
 
-Once pieces were packed into segments, rot could also land in a record's padding and harm nothing. A test that rots every
-copy of a piece failed once because a copy had survived, most likely so. Rot now passes over zeros.
+Once pieces were packed into segments, a test that rots every copy of a piece failed now and then, because the round
+published. The first guess was rot that landed in a record's padding. That could happen, and rot now passes over zeros, but
+the test failed again. Its three pieces shared a segment, and one changed byte a megabyte hit a different one on each node,
+which the cluster rightly repaired. Rot now changes a byte in every 64 KiB.
 
 **A wrong first campaign.** Its faults had no limit, and 9 of 40 workloads failed. One was the rot above and two were the
 missing voter. In the other six the faults took every copy of something, or a majority for good. The instructive one: with one of

@@ -113,5 +113,5 @@ func TestRot(t *testing.T) {
 	if files, err := Rot(d.dir, rand.New(rand.NewPCG(1, 2))); files != 1 || err != nil {
 		t.Errorf("%d files, %v", files, err)
 	}
-	want(t, d, `printf changed=; cat store/rounds/1/a store/manifest | tr -d '\0' | wc -c`, "changed=3")
+	want(t, d, `printf changed=; cat store/rounds/1/a store/manifest | tr -d '\0' | wc -c`, "changed=48")
 }

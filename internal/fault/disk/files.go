@@ -113,14 +113,14 @@ func copySparse(from, to string, size int64) error {
 	return errors.Join(err, out.Truncate(size), out.Close())
 }
 
-// rotEveryBytes is less than a full-sized piece, so that rot finds most pieces
-// however they are packed into files.
-const rotEveryBytes = 1 << 20
+// rotEveryBytes lets rot find every piece of twice this size, however pieces are
+// packed into files.
+const rotEveryBytes = 64 << 10
 
 // mostPaddingBytes is the longest run of zeros that the store puts before a record's data.
 const mostPaddingBytes = 4096
 
-// Rot changes a byte in every megabyte of each file of the rounds that a node
+// Rot changes a byte in every 64 KiB of each file of the rounds that a node
 // stores, and returns how many files that was. The node may be running. Sizes
 // and times stay as they were, as with a real disk.
 func Rot(dataDir string, random *rand.Rand) (files int, err error) {

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
@@ -10,17 +11,23 @@ import (
 	"github.com/sealedsum/sealedsum/internal/store"
 )
 
-// The piece is one block long, so that its record is nearly half padding.
-func TestRotAlwaysHarmsAPackedPiece(t *testing.T) {
-	const name = "rounds/1/pieces/0/piece"
-	piece := bytes.Repeat([]byte{1}, 4096)
-	for seed := range uint64(30) {
-		dir := t.TempDir()
-		open := func() *store.Packed { return must.Get(store.Open(filepath.Join(dir, storeDir), 0)).Pack("pieces") }
-		must.Get(0, open().Put(name, piece))
-		must.Get(Rot(dir, rand.New(rand.NewPCG(seed, 0))))
-		if data, err := open().Get(name, nil); err == nil && bytes.Equal(data, piece) {
-			t.Errorf("with seed %d the piece is whole", seed)
+func TestRotHarmsEveryPackedPiece(t *testing.T) {
+	// A piece of one block is nearly half padding. The others share a segment.
+	for size, pieces := range map[int]int{4096: 1, 2 * rotEveryBytes: 3} {
+		piece := bytes.Repeat([]byte{1}, size)
+		for seed := range uint64(20) {
+			dir := t.TempDir()
+			packed := must.Get(store.Open(filepath.Join(dir, storeDir), 0)).Pack("pieces")
+			for i := range pieces {
+				must.Get(0, packed.Put(fmt.Sprint("rounds/1/pieces/", i), piece))
+			}
+			must.Get(Rot(dir, rand.New(rand.NewPCG(seed, 0))))
+			packed = must.Get(store.Open(filepath.Join(dir, storeDir), 0)).Pack("pieces")
+			for i := range pieces {
+				if data, err := packed.Get(fmt.Sprint("rounds/1/pieces/", i), nil); err == nil && bytes.Equal(data, piece) {
+					t.Errorf("with seed %d, piece %d of %d bytes is whole", seed, i, size)
+				}
+			}
 		}
 	}
 }
