@@ -18,6 +18,7 @@ import (
 
 const (
 	fetchTimeout = 30 * time.Second
+	hungMemory   = 5 * time.Minute
 	sweepEvery   = 10 * time.Second
 	// The scrub reads about 20 MB/s, and rests between passes.
 	scrubBytesPerSecond = 20e6
@@ -137,23 +138,46 @@ func (n *Node) fetch(ctx context.Context, f file) ([]byte, error) {
 	if f.hash[0]%2 == 1 {
 		slices.Reverse(replicas)
 	}
-	// A node that is down goes last, since asking it may take the whole timeout.
-	holders := append(replicas, r.Former...)
-	up := slices.DeleteFunc(slices.Clone(holders), func(name round.NodeName) bool { peer, _ := state.Node(name); return peer.Down })
-	for _, name := range append(up, slices.DeleteFunc(holders, func(name round.NodeName) bool { return slices.Contains(up, name) })...) {
+	for _, name := range n.promptFirst(state, append(replicas, r.Former...)) {
 		peer, known := state.Node(name)
 		if !known || name == n.name {
 			continue
 		}
-		peerCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
-		data, err := n.Peers.File(peerCtx, peer, f.round, f.index, f.hash)
-		cancel()
+		data, err := n.fetchFrom(ctx, peer, f)
 		if err == nil && round.HashOf(data) == f.hash {
 			n.repairs.Add(1)
 			return data, nil
 		}
 	}
 	return nil, fmt.Errorf("no node that answers holds %s", f.name())
+}
+
+func (n *Node) fetchFrom(ctx context.Context, peer round.Node, f file) ([]byte, error) {
+	peerCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	data, err := n.Peers.File(peerCtx, peer, f.round, f.index, f.hash)
+	if peerCtx.Err() != nil && ctx.Err() == nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.hungAt[peer.Name] = time.Now()
+	}
+	return data, err
+}
+
+// promptFirst puts last the nodes that may take the whole timeout: those that are
+// down, and those that lately did. A node whose disk hangs is not marked down.
+func (n *Node) promptFirst(state *round.State, names []round.NodeName) []round.NodeName {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var prompt, tardy []round.NodeName
+	for _, name := range names {
+		if peer, _ := state.Node(name); peer.Down || time.Since(n.hungAt[name]) < hungMemory {
+			tardy = append(tardy, name)
+		} else {
+			prompt = append(prompt, name)
+		}
+	}
+	return append(prompt, tardy...)
 }
 
 // obtain returns a file from the disk or else from a peer, in which case it

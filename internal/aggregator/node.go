@@ -88,12 +88,13 @@ type Node struct {
 
 	mu        sync.Mutex
 	shards    map[shardID]*shard
-	lagging   map[round.NodeName]int // third copies under way
-	manifests []*Manifest            // the last few that were asked for
-	archived  map[round.Number]bool  // unretired rounds whose manifest is on this disk
-	doubted   map[string]bool        // files whose last write failed
-	owed      int                    // manifests that the archive should have and lacks
-	wholeAmid []round.NodeName       // the usable nodes when the archive last lacked none
+	lagging   map[round.NodeName]int       // third copies under way
+	hungAt    map[round.NodeName]time.Time // when a fetch from each peer last timed out
+	manifests []*Manifest                  // the last few that were asked for
+	archived  map[round.Number]bool        // unretired rounds whose manifest is on this disk
+	doubted   map[string]bool              // files whose last write failed
+	owed      int                          // manifests that the archive should have and lacks
+	wholeAmid []round.NodeName             // the usable nodes when the archive last lacked none
 	opening   opening
 	miscount  error // why the closed round must not publish
 	diskError error // the last write's failure
@@ -105,7 +106,7 @@ func New(c Config) *Node {
 	n := &Node{
 		Config: c, name: c.Self.Name, workers: make(chan []byte, c.Workers), fetches: make(chan struct{}, maxFetches),
 		reportDue: newSignal(), shards: map[shardID]*shard{}, archived: map[round.Number]bool{}, doubted: map[string]bool{},
-		lagging: map[round.NodeName]int{},
+		lagging: map[round.NodeName]int{}, hungAt: map[round.NodeName]time.Time{},
 	}
 	for range c.Workers {
 		n.workers <- nil

@@ -29,7 +29,7 @@ import (
 var (
 	first     = flag.Uint64("first", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 60, "how many seeds to run")
-	trace     = flag.String("trace", "", "the trace that TestReplay should show")
+	trace     = flag.String("replay", "", "the trace that TestReplay should show") // go test keeps -trace for itself
 	processes = flag.Int("processes", 0, "run TestCampaign in this many processes")
 )
 
@@ -63,7 +63,7 @@ func TestSeeds(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		o := play(t, NewScenario(seed), nil)
 		if o.Violation != "" {
-			t.Errorf("seed %d: %s\nto see why: go test ./internal/simulation -v -run TestReplay -first %d -trace %s", seed, o.Violation, seed, traceOf(o))
+			t.Errorf("seed %d: %s\nto see why: go test ./internal/simulation -v -run TestReplay -first %d -replay %s", seed, o.Violation, seed, traceOf(o))
 		}
 		counts["seeds"]++
 		for kind, n := range o.Counts {
@@ -114,7 +114,7 @@ func TestCampaign(t *testing.T) {
 // select at random, which sometimes matters, so it tries until the trace is the one.
 func TestReplay(t *testing.T) {
 	if *trace == "" {
-		t.Skip("give -first and -trace, as a failing seed says")
+		t.Skip("give -first and -replay, as a failing seed says")
 	}
 	oneThread(t)
 	s := NewScenario(*first)
