@@ -104,3 +104,35 @@ Bugs were planted in a real server, one for each campaign of 150 s on three node
 Random timing rarely hit the two that were missed at first. Now every node is questioned the moment that one shows a round
 published, and some banks hold their commit until the round is about to close. The last bug leaves a window of
 milliseconds, which as a rule has passed before the receipt exists. Only the simulation catches it.
+
+## A second independent check, on the finished code
+
+Someone else again listed the promises from the documents, and compared them with the checks.
+
+- **Nothing abandoned a round under faults.** An operator now tries to in one round of twelve, often racing its publication. The seed
+  chooses the rounds, so a stuck one cannot get itself excused. The check is `abandoned`. The documents had not said that a
+  bank's receipt goes with the round.
+- **A node that had once had rot was excused any bad shard from then on.** Nodes check what they serve, so the excuse is gone.
+- The limits on one bank's uploads had no test. `docs/guarantees.md` now lists the smaller promises, with what checks each.
+
+Reading the store found two bugs, each then shown by a test (`fcb1951`). A record whose fsync had failed stayed in its segment,
+and the next process took it to be durable. And one passing error at start-up hid a whole segment until the next restart.
+
+Each run below is eight clusters of 3, 5 and 7 nodes as before, with new seeds. The second follows the last fix, which the
+[simulation](simulation.md) led to. Other work kept the load average between 80 and 460.
+
+| commit | seeds | minutes | published | abandoned | receipts | faults | calls | largest error | recovery, median and worst | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `d245c0c` | 21 to 28 | 10 | 361 | 26 | 3,266 | 847 | 124,394 | 5.6e-4 | 23 s, 115 s | **none** |
+| `560f848` | 31 to 38 | 9 | 473 | 32 | 4,323 | 1,173 | 141,048 | 5.7e-4 | 12 s, 39 s | **none** |
+
+115 s is close to the two minutes allowed: an overloaded machine is still the weak spot.
+
+Random `bench` workloads all passed: 30 at `d245c0c` (120 rounds, 282 faults) and 15 new ones at `560f848` (60 rounds, 150 faults).
+Of 30 that also rot two disks at once, at `d245c0c`, **2 failed** (seeds 13 and 21), through the test. It allows their last round to
+stay unpublished, yet demanded a fault that was to strike at that round's publication. It now excuses that one complaint and no other.
+Run again, both seeds happened to publish all four rounds, so that run did not use the excuse.
+
+Three changes to fault tests were judged too. Rot that skips padding, and later strikes every 64 KiB, is stricter than before. The
+voters' test proxy holds and drops the same bytes as it did; it no longer passes on the caller's certificate, but no test through
+it depended on that. Running no more of those tests at once than there are cores changes no deadline or check.

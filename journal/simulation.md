@@ -82,16 +82,39 @@ retry (`b46fe81`).
 
 ## Where the harness was wrong
 
-All but the last were mended in the model. No seed was dropped, and the 3 minutes allowed for progress stayed; the wait for
-repairs now starts 8 s after the healing.
+All were mended in the model. No seed was dropped, and the 3 minutes allowed for progress stayed; the search for
+missing repairs now starts 8 s after the healing.
 
 - The final reads began while a delayed operation, or a verdict on a neighbour, was still under way (5 seeds of earlier runs).
 - The operator tried for ever to drain a machine that was lost before it joined (1).
 - A simulated bank kept asking a paused node, which the real client does not (1).
 - The oracle blamed a node for a bundle that rotted between its write and the removal of its parts (2).
 - A removal that was not yet synced counted as a copy, so a fault could take the last real one (4 of the 14).
-- Not mended (1 of the 14): rot can hit a bundle on every node at once while the last of them is merging it. That loses a manifest,
+- Mended only later, see below (1 of the 14): rot can hit a bundle on every node at once while the last of them is merging it. That loses a manifest,
   as losing all three copies must, but the fault should have been withheld.
+
+## An independent check of those changes, and the last run
+
+Someone who had written none of this judged each change above.
+
+- **The excuse for a rotten bundle was too wide.** Any earlier loss of a manifest on a disk excused every later deletion of it
+  there. Now the same process must have written a file that rotted and is still there (`d245c0c`). That commit also withholds rot
+  that would take a manifest's last copy from a bundle.
+- **The 8 s had been added to the time for repairs.** The 3 minutes count from the healing again.
+- The others stand. The real client leaves a hung node too, and the simulated one still asks it now and then. A removed file is no
+  copy. A machine that never joined cannot be drained.
+- `TestReplay`'s retries only look for a trace, and decide no verdict. But **the replay command that a failure printed never
+  worked**, since `go test` keeps `-trace` for itself. The flag is now `-replay`.
+- The ordinary tests are not fully deterministic, as measured above. A seed that fails in them once is a finding, not noise.
+
+A run at `d245c0c` was stopped, after more than 7,000 seeds, for its one failure:
+
+7. **Repair waited 30 s for every piece at a node whose disk hung** (seed 3350). Such a node passes its health check, so it is
+   never marked down, and the fix for bug 6 missed it. A peer that has timed out is now asked last for five minutes (`560f848`).
+   It still keeps its shards, which is a weakness.
+
+At `560f848`, seeds 1 to 48,000 **all passed**: 828,438 faults, 428,192 receipts and 188,913 published rounds.
+The aim was 100,000, but the machine was overloaded and time ran out.
 
 ## What it does not cover
 

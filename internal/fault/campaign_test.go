@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +39,10 @@ func TestCampaignBeyondTheLimits(t *testing.T) {
 	}, rounds-1)
 }
 
+// afterLastRound matches a fault that was to follow the last round's publication.
+// If that round may stay unpublished, which bench judges, the fault cannot fire.
+var afterLastRound = regexp.MustCompile(fmt.Sprintf(`^round %d: the fault "[^"]* at (publish|download:\d+%%)" did not fire: its moment never came$`, rounds))
+
 func runCampaign(t *testing.T, workloadOf func(seed int) string, mustPublish int) {
 	if *campaignRuns == 0 {
 		t.Skip("run with -campaign N")
@@ -62,7 +68,9 @@ func runCampaign(t *testing.T, workloadOf func(seed int) string, mustPublish int
 				}
 			}
 			t.Logf("%d rounds of %d published; %d faults fired", published, len(report.Rounds), fired)
-			if !report.OK || published < mustPublish {
+			unfired := func(v string) bool { return published < rounds && afterLastRound.MatchString(v) }
+			onlyUnfired := len(report.Violations) > 0 && len(slices.DeleteFunc(slices.Clone(report.Violations), unfired)) == 0
+			if !(report.OK || onlyUnfired) || published < mustPublish {
 				t.Errorf("%s\n%s\n%s", report.Error.Message, strings.Join(report.Violations, "\n"), text)
 			}
 		})
