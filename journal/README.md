@@ -1,0 +1,39 @@
+# The journal
+
+One file for each decision: the problem and how it showed, the options with their numbers, the choice, and what went wrong.
+Entries are not updated when later work changes a figure. [targets.md](targets.md) is the state at the end.
+
+| | |
+| --- | --- |
+| **The design** | |
+| [exactly-once](exactly-once.md) | why the sum is only a cache |
+| [ledger](ledger.md) | what etcd holds, and how nodes follow it |
+| [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
+| [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
+| [identity](identity.md) | two certificate authorities |
+| **The cryptography** | |
+| [parameters](parameters.md) | the two profiles, and the error bound |
+| [key-recovery](key-recovery.md) | two attacks on decrypted output, and a key for each ciphertext |
+| [download-size](download-size.md), [upload-size](upload-size.md) | how small each can be |
+| [encryption-speed](encryption-speed.md) | a bank's processor time |
+| **Faults** | |
+| [fault-injection](fault-injection.md) | harming real processes without root |
+| [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |
+| [simulation](simulation.md) | the seeded simulation, and planted bugs |
+| **Speed** | |
+| [baseline](baseline.md) | the commit that later ones are measured against |
+| [load-generator](load-generator.md), [floor](floor.md) | the instrument and its yardstick |
+| [copies](copies.md) | three at once, or two and a hedge |
+| [fold-on-arrival](fold-on-arrival.md) | folding before the receipt, and subtracting |
+| [fold-kernels](fold-kernels.md) | portable against vectorised |
+| [storing-pieces](storing-pieces.md) | from the socket to the disk |
+| [overload](overload.md) | three designs, and a miss |
+| **Scale** | |
+| [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
+| [placement](placement.md) | rings, triples and random sets |
+| **Using it** | |
+| [python-package](python-package.md) | the package and its integrations |
+| [administration](administration.md) | membership, rotation, backup |
+| [status-page](status-page.md) | the page and the metrics |
+| **The end** | |
+| [targets](targets.md) | every target, met or missed, and what is known to be weak |
