@@ -136,3 +136,17 @@ Run again, both seeds happened to publish all four rounds, so that run did not u
 Three changes to fault tests were judged too. Rot that skips padding, and later strikes every 64 KiB, is stricter than before. The
 voters' test proxy holds and drops the same bytes as it did; it no longer passes on the caller's certificate, but no test through
 it depended on that. Running no more of those tests at once than there are cores changes no deadline or check.
+
+## On separate machines again, with the final node
+
+The first run on virtual machines came before folding on arrival, direct writes and segments, so it was repeated at ad90c4e.
+Five nodes of 2 cores and a recorder, for 490 s: 10 real power losses with unsynced writes dropped, 6 of them on all nodes
+at once; two-way, one-way and three-way partitions; pauses of one node and of all; clocks from 8 minutes slow to 8 fast; a disk at
+5 MB/s; a full disk; a machine replaced by an empty one; a wiped disk; and 5% packet loss.
+
+136 rounds published and 8 were abandoned on purpose, with 1,362 receipts and 24,202 calls, 3,836 of them of unknown outcome.
+The largest error was 6.7e-4. **No violation**, and no node exited by itself. The replacement took longer than planned,
+so the faults after it came closer together than in the first run.
+
+One more change to the node followed (560f848), so a shorter campaign ran on that: 330 s, 8 power losses, 5 of them on all nodes,
+and the same partitions, skew, slow disk, full disk and wiped disk, but no replaced machine. 92 rounds, 929 receipts, no violation.

@@ -16,7 +16,7 @@ thought that this alone would do.
 | design | banks in, two rounds | receipted | sent for updates that never finished |
 | --- | --- | --- | --- |
 | tickets (1f916dd) | 63, 63 | 210, 226 MB/s | 13.6, 13.2 GB |
-| and an upload may not run ahead of its oldest piece (3250311, removed in e5935cc) | 67, 40 | | 15.1 GB in round 2 |
+| and an upload may not run ahead of its oldest piece (3250311, removed in e5935cc) | 67, 40 | 222, 138 MB/s | 10.2, 15.1 GB |
 | and instead, windows stay open under load (a26c317, on main) | 90, 99 | 302, 328 MB/s | 6.6, 5.6 GB |
 
 **The wrong guess.** More than half of the bytes were wasted, so late uploads were getting through somewhere. We blamed
@@ -38,6 +38,11 @@ same ticket. At 10,000 banks, one slow node among 100 had given a p99 receipt wa
 **The target is missed: 80 to 87% of the mean of those two best rounds.** The 40 uploads under way at the close are the loss, so
 it shrinks with a longer round. The ledger's leader changed once in those two rounds, where the target is never; we did
 not find out whether that was an election or the deliberate move off a slow disk. Publication took 5.5 s. No run had an answer wrong.
+
+**Stragglers are starved, which is a second miss.** Five banks had 5 MB/s links, and needed 40 of the 60 s. One of them
+got in, in one of the two rounds, where a third of the ordinary banks did. All 300 begin at the same instant, so a straggler's ticket is
+no better than anyone's, and it cannot make up for 20 s in a queue. Serving slow links first would cost little capacity, but
+a node cannot tell a slow link from its own saturation.
 
 The next thing to try is admission at `begin`, so that late uploads do not start at all. It needs a measure of
 saturation that all nodes share, and that slow links do not trip.

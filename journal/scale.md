@@ -115,3 +115,16 @@ In the order in which they would break, for a round of two minutes:
 
 Groups of banks cure 1 and 2 together if each group has a ledger of its own: ten clusters like today's, and a step that adds
 their ten sums.
+
+## On 100 virtual machines
+
+[docs/performance.md](../docs/performance.md) has the figures. Nothing new broke outright, and two things showed.
+
+**One slow machine.** In the first run of `network.toml`, p99 receipt wait was 2.3 s in round 1 and 23 s in rounds 2 and 3.
+One node of the 100 had given nearly all the `overloaded` answers, and banks sat in its queue for the full 20 s although the
+shard's other replicas were free. With a 4 s queue the worst round had 6.9 s, at the price of a higher median (up to 4.7 s, from
+1.6 s). That first run did not count in any case: its kill never fired.
+
+**The download is the added wait.** 10,000 banks fetch 119 GB at the same instant, which takes 13 to 18 s, or about 80 MB/s from
+each node. That is under half of what a node serves to 300 banks. Each bank makes about 30 handshakes for 11 MB, and we suspect
+those, but did not profile it. The sum itself is ready 0.2 s after the close.

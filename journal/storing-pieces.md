@@ -13,9 +13,10 @@ that was the kernel and the machines' network tunnels, which the floor pays for 
 | baseline | | 1,200 s | 1,186 and 1,276 MB/s |
 | TLS records written 256 KB at a time; fold on arrival; no page cache | one system call and one packet for each 16 KB; a second read and hash of every piece | 770 s | 1,496 and 1,340 |
 | vector kernels; buffers kept; the scrub yields | fingerprint and fold were 26% of the profile, and then 4%; the scrub read 18 MB/s at the peak | 660 s | 1,500, 1,506 and 1,471 |
-| pieces as records in growing files | creating files was 15% | see the final run in docs/performance.md | |
+| pieces as records in growing files | creating files was 15% | 720 s, on busier hosts | 1,304, 1,171 and 1,206, but 83% of that run's floor, up from 74% |
 
-Each row is one run, and changes were measured in groups, so the table does not say what each is worth alone.
+The last row's hosts were shared with four other clusters, so it does not show that records helped; they were never timed against
+files alone. Each row is one run, and changes were measured in groups, so the table does not say what each is worth alone.
 
 **Records, not files.** A file for each piece costs an inode, a rename and two fsyncs. On these machines' ext4, which has
 no journal, finding a free inode soon after the last round's were deleted was the largest system call. Now each writer

@@ -14,11 +14,17 @@ def report(name: str) -> dict:
 
 
 def waits() -> None:
-    runs = {"harrowgate": "A kill at the peak of even rounds", "harrowgate-endgame": "Faults at close or publication"}
+    runs = {
+        "harrowgate": "A kill at the peak of even rounds",
+        "harrowgate-endgame": "Faults at close or publication",
+    }
     figure, axes = plt.subplots(1, 2, figsize=(9, 3.2), sharey=True, layout="constrained")
     for axis, (name, title), target in zip(axes, runs.items(), (5, 10), strict=True):
         rounds = report(name)["rounds"]
-        for offset, key, label in ((-0.2, "added_wait_s", "added wait"), (0.2, "receipt_wait_s", "receipt wait")):
+        for offset, key, label in (
+            (-0.2, "added_wait_s", "added wait"),
+            (0.2, "receipt_wait_s", "receipt wait"),
+        ):
             axis.bar([r["round"] + offset for r in rounds], [r[key]["p99"] for r in rounds], 0.4, label=label)
         axis.axhline(target, color="grey", linestyle="--", label="target")
         axis.set(title=title, xlabel="round")
