@@ -1,0 +1,69 @@
+# Every target, and what is weak
+
+The figures and their runs are in [docs/performance.md](../docs/performance.md). Waits are p99, in the worst round.
+
+## Correctness
+
+| target | result |
+| --- | --- |
+| both one-machine workloads pass at full size, under 2 GB a node | met; [baseline.md](baseline.md) |
+| 300 rounds and 1,000 random faults on real processes, with no violation | met on the final node: 473 rounds, 1,173 faults |
+| a campaign on separate machines, with real power loss | met, three times; the last, on the final node, had no replaced machine |
+| 100,000 simulated seeds | run once, on earlier code: 14 failed, 9 of them through bugs since fixed. On the final node 48,000 were run, and all passed |
+| a failing seed replays | **partly**: of 300 seeds, 262 replayed at once, 32 within 36 tries, and 6 not in 100 |
+| planted bugs are caught | met: all 16 in the simulation. The campaign on real processes misses one of its 7 |
+
+## Speed
+
+| target | result |
+| --- | --- |
+| Harrowgate: added and receipt wait at most 5 s, with kills | met: 2.8 s and 1.9 s |
+| close to publish at most 1 s; at most 1 GB a node; flat | met: under 0.1 s, 225 MB. Memory rose 31 MB over six rounds |
+| a fault at the close or publication: added wait at most 10 s | 5.0 s, but **both runs failed one check**: the generator did not observe one of the six faults |
+| stampede at 75% of the floor | met at the end, 83%; an earlier commit on quieter hosts had 74% |
+| 1,000 stalled connections cost at most 10% | met: 2%, with 520 to 660 open at a time |
+| overload keeps 90% of the best rate | **missed**: 80 to 87%; [overload.md](overload.md) |
+| overload starves no straggler, and holds no election | **missed**: 9 of 10 left out, and one change of leader |
+| the fewest nodes | compact: 5. Standard: more than 16 and at most 30; **not narrowed down** |
+| one machine at 80% of the floor | met, 92 to 98%; but 40 to 46% in earlier runs whose floor caught the disk in a fast spell |
+| faster than the baseline | added wait 1.0 s against 1.8 s on the steady workload. **No gain on the one-machine stampede** |
+| 10 times FLARE with compact; faster with standard | met in the median, 12.9 and 2.0 times, on a busy machine; **one compact run of three had 7.0** |
+| encrypt in 0.5 and 3 core-seconds | met: 0.2 and 1.5 |
+| a 20 MB upload | **missed**: 25.2 MB; [upload-size.md](upload-size.md) |
+
+## Scale
+
+| target | result |
+| --- | --- |
+| 10,000 banks and the large model on 100 nodes: round time at most 240 s, 2 GB a node | met: 168 s and 136 s; 508 MB |
+| a bank needs at most 1 GB beyond its model | met: 0.53 GB |
+| the ratio to the floor stays at 80% of what it is on 6 nodes | met: 73 or 87% on 6, then 91, 83 and 113% |
+| one node down costs at most 5 s, the leader 10 s | met: 1.0 s and 4.9 s, from one round each |
+| a zone lost; nodes added and drained under load | met, on one machine with small models only |
+| bounded over 2,000 rounds | met: 3,000 rounds; [docs/sizing.md](../docs/sizing.md) |
+
+## Use
+
+| target | result |
+| --- | --- |
+| Python package, personalization, Flower, FLARE | met. On synthetic fraud, 0.783 through SealedSum against 0.782 in plaintext |
+| deployment, status page, alerts, membership, rotation, backup | met. The systemd unit, the Kubernetes manifests and the Grafana dashboard were validated and **never run** |
+| `make test` near 10 minutes on 32 cores, and passing on 2 | the whole of CI passed in 26 minutes on a busy machine. **`make test` has not been seen to pass on 2 cores** |
+
+## Known to be weak
+
+- **A node whose disk hangs** still answers its health check, so it keeps its shards. Its neighbours route around it.
+- **Rot in a record's header** hides the rest of that segment on that node after a restart.
+- **The ledger barely advances when fsync takes a second**, as on a badly overloaded machine. One recovery took 115 s.
+- **A voter lost for good, and the others restarted within seconds**, needs an operator's override.
+- **Under overload**, publication takes 5 s, and a disk-bound cluster answers with many refusals that banks must retry.
+- **At 10,000 banks the download takes 13 to 18 s**, and we did not find out why it is slower for each byte than at 300.
+- **Every node reads every receipt's hashes.** That is the first thing to break beyond this size; see [scale.md](scale.md).
+- **Repair** fetches one piece at a time for each shard.
+- **The error bound is nearly used up on purpose**: up to 9.5e-4 of 1e-3, to make downloads small. A smaller bound or tolerance buys it back.
+- **The defence against key recovery ends in judgement**, and no lattice estimator was run. One key file must never serve two clusters.
+- The certificate authorities cannot be rotated. Banks do not learn of a revoked node.
+- No campaign mixes revocation, rotation or restore with random faults. Nothing was run on macOS.
+- **The simulation is too lenient about rot in the manifest archive**, an independent check found. It excuses a deletion for as long as the
+  process that wrote a rotten bundle lives, and withholds rot from a bundle whose parts survive a crash. Both should apply only
+  while a merge is under way.
