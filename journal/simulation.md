@@ -114,7 +114,7 @@ A run at `d245c0c` was stopped, after more than 7,000 seeds, for its one failure
    It still keeps its shards, which is a weakness.
 
 At `560f848`, seeds 1 to 48,000 **all passed**: 828,438 faults, 428,192 receipts and 188,913 published rounds.
-The aim was 100,000, but the machine was overloaded and time ran out.
+Seeds 48,001 to 100,000 were then run on the same code, and **all passed** too, with 203,751 published rounds.
 
 ## What it does not cover
 
