@@ -449,11 +449,13 @@ components:
         rounds: {type: array, items: {type: object, required: [number, key, results, manifest]}}
     Holding:
       type: object
-      required: [incarnation, shards, archived_among]
+      required: [incarnation, shards, archived_among, reread_for]
       properties:
         incarnation: {type: integer}
         shards: {type: object, additionalProperties: {type: array, items: {type: integer}}}
         archived_among: {type: array, nullable: true, items: {type: string}}
+        reread_for: {type: array, nullable: true, items: {type: string}}
+        unreadable: {type: integer}
     Key:
       type: object
       required: [id, residue]

@@ -239,12 +239,7 @@ func (n *Node) scrub(ctx context.Context) {
 				if r := state.Rounds[f.round]; ctx.Err() != nil || r == nil || (f.kind == pieces && r.IsPublished()) {
 					continue
 				}
-				data, mend, err := n.find(ctx, f, buf)
-				if err != nil {
-					n.Log.Error("cannot repair a file", "error", err)
-				} else if mend {
-					_ = n.put(f.name(), data) // put has noted the failure, and the next pass tries again
-				}
+				data := n.verify(ctx, s, f, buf)
 				if cap(data) > cap(buf) {
 					buf = data
 				}
@@ -253,6 +248,25 @@ func (n *Node) scrub(ctx context.Context) {
 		}
 		n.scrubArchive(ctx)
 	}
+}
+
+// verify reads one of a shard's files, and replaces it if it has rotted. The node
+// does not vouch for a shard with a result that it could not replace.
+func (n *Node) verify(ctx context.Context, s *shard, f file, buf []byte) []byte {
+	data, mend, err := n.find(ctx, f, buf)
+	if mend {
+		err = n.put(f.name(), data)
+	}
+	if err != nil {
+		n.Log.Error("cannot repair a file", "error", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rotten = slices.DeleteFunc(s.rotten, func(other file) bool { return other == f })
+	if err != nil && f.kind == results {
+		s.rotten = append(s.rotten, f)
+	}
+	return data
 }
 
 func (n *Node) scrubPause(ctx context.Context, bytesRead int) {

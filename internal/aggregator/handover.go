@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"context"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -17,19 +18,32 @@ func (n *Node) Holding() (round.Holding, error) {
 		for _, index := range r.ShardsOf(n.name) {
 			s := n.shard(shardID{r.Number, index})
 			s.mu.Lock()
-			if !s.behind {
+			if !s.behind && len(s.rotten) == 0 {
 				h.Shards[r.Number] = append(h.Shards[r.Number], index)
 			}
 			s.mu.Unlock()
 		}
 	}
-	if len(n.damagedManifests(state)) > 0 {
+	if damaged := n.damagedManifests(state); len(damaged) > 0 {
+		h.Unreadable = damaged[0]
 		return h, nil // the node that is to go may have the last sound copy
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	h.ArchivedAmong = n.wholeAmid
+	h.ArchivedAmong, h.RereadFor = n.wholeAmid, n.rereadFor
 	return h, nil
+}
+
+// rereadResults verifies every result that this node holds.
+func (n *Node) rereadResults(ctx context.Context) {
+	var buf []byte
+	for _, s := range n.sortedShards() {
+		for _, f := range s.files() {
+			if f.kind == results && ctx.Err() == nil {
+				buf = n.verify(ctx, s, f, buf)
+			}
+		}
+	}
 }
 
 // Backup is a source of published rounds that have been checked.

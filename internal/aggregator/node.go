@@ -103,6 +103,7 @@ type Node struct {
 	damaged   map[round.Number]bool        // manifests whose copy here could not be read
 	owed      int                          // manifests that the archive should have and lacks
 	wholeAmid []round.NodeName             // the usable nodes when the archive last lacked none
+	rereadFor []round.NodeName             // the draining nodes, once every file has been read since they began
 	opening   opening
 	miscount  error // why the closed round must not publish
 	diskError error // the last write's failure

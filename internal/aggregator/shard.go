@@ -34,6 +34,7 @@ type shard struct {
 	versions map[round.Bank][]round.Hash
 	result   *round.Result // once both of its files are durable here
 	cached   []byte        // the aggregate, while the round is the latest
+	rotten   []file        // those of its files that could be neither read nor replaced
 	behind   bool          // something that should be here is not
 	lacking  []api.Lack    // what could be had from nowhere
 }

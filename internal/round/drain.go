@@ -31,10 +31,15 @@ func (s *State) Drain(o Order, name NodeName, draining bool) (*Change, error) {
 }
 
 // UsableNodes returns the names of the nodes that may be given shards, sorted.
-func (h *Head) UsableNodes() []NodeName {
+func (h *Head) UsableNodes() []NodeName { return h.namesOf(Node.Usable) }
+
+// DrainingNodes returns the names of the nodes that are being taken out of service, sorted.
+func (h *Head) DrainingNodes() []NodeName { return h.namesOf(func(n Node) bool { return n.Draining }) }
+
+func (h *Head) namesOf(chosen func(Node) bool) []NodeName {
 	var names []NodeName
 	for _, n := range h.Nodes {
-		if n.Usable() {
+		if chosen(n) {
 			names = append(names, n.Name)
 		}
 	}
@@ -50,6 +55,10 @@ type Holding struct {
 	// ArchivedAmong is the usable nodes as they were when it last had every
 	// manifest that it should. They alone decide who keeps which.
 	ArchivedAmong []NodeName `json:"archived_among"`
+	// RereadFor is the nodes that were draining before it last read all its manifests and results.
+	RereadFor []NodeName `json:"reread_for"`
+	// Unreadable, if not 0, explains an empty ArchivedAmong: this round's manifest has rotted.
+	Unreadable Number `json:"unreadable,omitempty"`
 }
 
 // Handover is what is known of the nodes that take over from a draining one.
@@ -65,10 +74,16 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 		return fmt.Sprintf("only %d other nodes are working", len(usable))
 	}
 	for _, other := range usable {
-		if node, _ := s.Node(other); h.Holdings[other].Incarnation != node.Incarnation {
+		node, _ := s.Node(other)
+		switch holding := h.Holdings[other]; {
+		case holding.Incarnation != node.Incarnation:
 			return fmt.Sprintf("%s has not said what it holds", other)
-		} else if !slices.Equal(h.Holdings[other].ArchivedAmong, usable) {
+		case holding.Unreadable != 0:
+			return fmt.Sprintf("%s cannot read the manifest of round %d, and is looking for a sound copy", other, holding.Unreadable)
+		case !slices.Equal(holding.ArchivedAmong, usable):
 			return fmt.Sprintf("%s is copying manifests", other)
+		case !slices.Contains(holding.RereadFor, name):
+			return fmt.Sprintf("%s is reading its files again", other)
 		}
 	}
 	for _, r := range s.SortedRounds() {
