@@ -34,11 +34,7 @@ func (n *Node) Begin(ctx context.Context, number round.Number, bank round.Bank, 
 	if err != nil {
 		return nil, n.explain(ctx, err, number, bank)
 	}
-	needed := 0
-	for _, shard := range r.ShardsOf(n.name) {
-		needed += r.PieceBytes(shard)
-	}
-	if err := n.checkRoom(needed); err != nil {
+	if err := n.checkRoom(n.shareOf(r)); err != nil {
 		return nil, err
 	}
 	info := infoOf(state, r)
@@ -111,6 +107,7 @@ func (n *Node) keep(r *round.Round, h round.Header, p Piece) (round.Ack, error) 
 	if err == nil && !held {
 		// A crash here leaves a file that no receipt names, or none at all.
 		if err = n.put(s.piece(p.Hash).name(), p.Data); err == nil {
+			n.stored.add(len(p.Data))
 			s.tally.add(r.Params, p.Hash, p.Data)
 		}
 		s.settle(h, p.Hash, err == nil)

@@ -92,6 +92,7 @@ type Node struct {
 	scrubbed    round.Number // the last manifest that the scrub checked
 
 	ingestBytes, repairs atomic.Int64
+	stored               meter // of pieces made durable
 
 	mu        sync.Mutex
 	shards    map[shardID]*shard

@@ -40,15 +40,16 @@ type gate struct {
 func newGate(busy func(ticket int64) bool) *gate { return &gate{busy: busy, line: queue{size: 1}} }
 
 // pass returns when an upload may start, or the refusal Overloaded when ctx
-// ends. It gives way to uploads that start while it waits, too.
-func (g *gate) pass(ctx context.Context, ticket int64, waited time.Duration, updateBytes int64) error {
+// ends. It gives way to uploads that start while it waits, too. While there is
+// time for all there is no overload to guard against, and it holds nobody.
+func (g *gate) pass(ctx context.Context, ticket int64, waited time.Duration, updateBytes int64, timeForAll func() bool) error {
 	arrived := time.Now()
 	leave, err := g.line.take(ctx, 1, ticket-waited.Milliseconds())
 	if err != nil {
 		return err
 	}
 	defer leave()
-	for {
+	for !timeForAll() {
 		if g.busy(ticket + time.Since(arrived).Milliseconds()) {
 			g.busyAt = time.Now()
 		} else if time.Since(g.passedAt) >= g.pause {
@@ -59,6 +60,7 @@ func (g *gate) pass(ctx context.Context, ticket int64, waited time.Duration, upd
 			return errBusy()
 		}
 	}
+	return nil
 }
 
 func (g *gate) nextPause(updateBytes int64) time.Duration {

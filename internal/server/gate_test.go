@@ -15,16 +15,18 @@ import (
 
 const largeUpdate = 200e6
 
+func never() bool { return false }
+
 func TestIdleGateHoldsNobodyForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, start := newGate(func(int64) bool { return false }), time.Now()
-		if err := g.pass(t.Context(), 0, 0, largeUpdate); err != nil || time.Since(start) > 0 {
+		if err := g.pass(t.Context(), 0, 0, largeUpdate, never); err != nil || time.Since(start) > 0 {
 			t.Fatalf("the first upload waited %v: %v", time.Since(start), err)
 		}
 		var rush sync.WaitGroup
 		for range 500 {
 			rush.Go(func() {
-				if err := g.pass(t.Context(), 0, 0, largeUpdate); err != nil {
+				if err := g.pass(t.Context(), 0, 0, largeUpdate, never); err != nil {
 					t.Error(err)
 				}
 			})
@@ -42,14 +44,14 @@ func TestBusyGateRefusesAndThenServesTheLongestWaitFirst(t *testing.T) {
 		g := newGate(func(int64) bool { return busy.Load() })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if err := g.pass(ctx, 0, 0, largeUpdate); !refusal.Is(err, refusal.Overloaded) {
+		if err := g.pass(ctx, 0, 0, largeUpdate, never); !refusal.Is(err, refusal.Overloaded) {
 			t.Fatalf("a busy gate said %v", err)
 		}
 		passed := make(chan time.Duration, 3)
 		var line sync.WaitGroup
 		for _, waited := range []time.Duration{time.Hour, time.Second, time.Minute} {
 			line.Go(func() {
-				if g.pass(t.Context(), 0, waited, largeUpdate/10) == nil {
+				if g.pass(t.Context(), 0, waited, largeUpdate/10, never) == nil {
 					passed <- waited
 				}
 			})
@@ -61,6 +63,22 @@ func TestBusyGateRefusesAndThenServesTheLongestWaitFirst(t *testing.T) {
 		if order := []time.Duration{<-passed, <-passed, <-passed}; !slices.Equal(order, []time.Duration{time.Hour, time.Minute, time.Second}) {
 			t.Errorf("let in %v", order)
 		}
+	})
+}
+
+func TestBusyGateOpensOnceThereIsTimeForAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, start := newGate(func(int64) bool { return true }), time.Now()
+		timeForAll := func() bool { return time.Since(start) >= time.Second }
+		var line sync.WaitGroup
+		for range 100 {
+			line.Go(func() {
+				if err := g.pass(t.Context(), 0, 0, largeUpdate, timeForAll); err != nil || time.Since(start) != time.Second {
+					t.Errorf("after %v: %v", time.Since(start), err)
+				}
+			})
+		}
+		line.Wait()
 	})
 }
 

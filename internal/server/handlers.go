@@ -32,8 +32,8 @@ func (s *Server) begin(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), min(time.Duration(b.WaitMS)*time.Millisecond, maxQueueWait))
 	defer cancel()
-	arrived := time.Now()
-	if err := s.gate.pass(ctx, info.Ticket, time.Duration(b.WaitedMS)*time.Millisecond, info.UpdateBytes); err != nil {
+	arrived, timeForAll := time.Now(), func() bool { return s.Node.HasTimeForAll(c.round) }
+	if err := s.gate.pass(ctx, info.Ticket, time.Duration(b.WaitedMS)*time.Millisecond, info.UpdateBytes, timeForAll); err != nil {
 		return err
 	}
 	if time.Since(arrived) > gateLook {
