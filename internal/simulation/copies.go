@@ -60,8 +60,14 @@ func (o *oracle) identify(data []byte) *content {
 // promised counts the nodes on which something is durable, or was until a fault
 // that the cluster cannot know of yet.
 func (o *oracle) promised(hash round.Hash, nodes []round.NodeName) (copies int) {
+	return o.promisedSince(0, hash, nodes)
+}
+
+// promisedSince leaves out the nodes that lost their copy before a revision of the ledger.
+func (o *oracle) promisedSince(revision int64, hash round.Hash, nodes []round.NodeName) (copies int) {
 	for _, m := range o.w.machines {
-		if slices.Contains(nodes, m.record.Name) && (m.drive.durable.holds(hash) || m.drive.destroyed[hash]) {
+		struckAt, struck := m.drive.destroyed[hash]
+		if slices.Contains(nodes, m.record.Name) && (m.drive.durable.holds(hash) || struck && struckAt >= revision) {
 			copies++
 		}
 	}

@@ -47,7 +47,8 @@ type drive struct {
 	visible, durable, backup files
 	// destroyed has what faults have taken since the node last joined. Until
 	// it joins again, the cluster cannot know better than to count on those.
-	destroyed map[round.Hash]bool
+	// With each is the ledger's revision when a sound copy was last struck.
+	destroyed map[round.Hash]int64
 
 	fullUntil, failingUntil, slowUntil, hungUntil time.Time
 	// silentSince is when the hang began, or zero if the node cannot notice it.
@@ -55,7 +56,7 @@ type drive struct {
 }
 
 func newDrive() *drive {
-	return &drive{visible: files{}, durable: files{}, backup: files{}, destroyed: map[round.Hash]bool{}}
+	return &drive{visible: files{}, durable: files{}, backup: files{}, destroyed: map[round.Hash]int64{}}
 }
 
 func (v *drive) sync(name string) {

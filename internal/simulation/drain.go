@@ -49,7 +49,8 @@ func (c client) handover() round.Handover {
 }
 
 // checkRemoval checks that the other nodes hold all that a removed one was
-// trusted with, and then throws its disk away.
+// trusted with, and then throws its disk away. A copy that was lost before the
+// drain began does not count: its node has had to read it since.
 func (o *oracle) checkRemoval(m *machine) {
 	var others []round.NodeName
 	for _, node := range o.state.Nodes {
@@ -65,6 +66,8 @@ func (o *oracle) checkRemoval(m *machine) {
 			}
 			if copies := o.promised(it.hash, others); trusted && o.isNeeded(it) && copies < 2 {
 				o.w.violate("removed too early: %s has %s, of which the others have %d copies", m.name, name, copies)
+			} else if copies := o.promisedSince(m.drainedAt, it.hash, others); trusted && o.isNeeded(it) && copies < 2 {
+				o.w.violate("removed despite older damage: %s has %s, of which the others have had %d copies since its drain began", m.name, name, copies)
 			}
 		}
 	}
@@ -76,14 +79,15 @@ func (o *oracle) checkRemoval(m *machine) {
 
 // spareLastCopies keeps the rule that faults never take the last copy. They may have
 // taken all but a removed machine's, from three others that the cluster was right to
-// count on. If none of them could know, one gets its file back, as if the fault had missed.
+// count on, since each had a sound copy after the drain began. If none of them could
+// know, one gets its file back, as if the fault had missed.
 func (w *world) spareLastCopies(m *machine, others []round.NodeName) {
 	for _, name := range m.drive.durable.names() {
 		c := m.drive.durable[name]
 		for _, other := range others {
 			v := w.machine(other).drive
 			isLast := func(it *item) bool {
-				return v.destroyed[it.hash] && w.oracle.promised(it.hash, others) >= round.Replicas &&
+				return v.destroyed[it.hash] >= m.drainedAt && w.oracle.promisedSince(m.drainedAt, it.hash, others) >= round.Replicas &&
 					w.oracle.isIrreplaceable(m.drive, it) && !w.hasReadRotten(it, others)
 			}
 			if w.machine(other).lost || !slices.ContainsFunc(c.items, isLast) {

@@ -142,7 +142,7 @@ func (w *world) destroy(v *drive, left files) bool {
 		return false
 	}
 	for _, it := range gone {
-		v.destroyed[it.hash] = true
+		v.destroyed[it.hash] = w.oracle.state.Revision
 	}
 	v.durable = maps.Clone(left)
 	return true

@@ -26,6 +26,8 @@ type machine struct {
 	// leaving is set when an operator starts to drain it, and removed when the
 	// ledger has let it go.
 	leaving, removed bool
+	// drainedAt is the revision of the ledger that began its drain.
+	drainedAt int64
 }
 
 // process is one run of a node, from its start to its death. It may compute

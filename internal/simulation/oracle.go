@@ -105,8 +105,12 @@ func (o *oracle) follow() {
 		o.w.violate("the newest or the latest round went backwards")
 	}
 	for _, node := range o.state.Nodes {
-		if was, _ := before.Node(node.Name); was.Incarnation != node.Incarnation {
+		was, _ := before.Node(node.Name)
+		if was.Incarnation != node.Incarnation {
 			clear(o.w.machine(node.Name).drive.destroyed)
+		}
+		if node.Draining && !was.Draining {
+			o.w.machine(node.Name).drainedAt = o.state.Revision
 		}
 	}
 	for _, node := range before.Nodes {
