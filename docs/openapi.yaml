@@ -454,7 +454,7 @@ components:
         incarnation: {type: integer}
         shards: {type: object, additionalProperties: {type: array, items: {type: integer}}}
         archived_among: {type: array, nullable: true, items: {type: string}}
-        reread_for: {type: array, nullable: true, items: {type: string}}
+        reread_for: {type: integer}
         unreadable: {type: integer}
     Key:
       type: object

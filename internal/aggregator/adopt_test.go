@@ -42,22 +42,3 @@ func TestReplicaVouchesOnlyForSoundCopiesOfARetiredRound(t *testing.T) {
 		}
 	}
 }
-
-func TestRereadingTakesBackTheWordForARottenResult(t *testing.T) {
-	disk, err := store.Open(t.TempDir(), 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	log := slog.New(slog.DiscardHandler)
-	n := New(Config{Ledger: ledger.New(nil, log), Disk: disk, Log: log})
-	s, hash := n.shard(shardID{1, 0}), round.HashOf([]byte("a result"))
-	s.result = &round.Result{Sum: hash, Aggregate: hash}
-	for _, written := range []string{"a result", "a resulT", "a result"} {
-		if err := disk.Put(s.files()[0].name(), []byte(written)); err != nil {
-			t.Fatal(err)
-		}
-		if n.rereadResults(t.Context()); (len(s.rotten) == 0) != (written == "a result") {
-			t.Errorf("with %q on its disk, it knows of %d rotten files", written, len(s.rotten))
-		}
-	}
-}

@@ -118,19 +118,18 @@ func (n *Node) damagedManifests(s *round.State) []round.Number {
 }
 
 // keepArchive makes this node hold every manifest that it is an archivist of.
-// It never deletes one. When a drain begins it reads them all again, and the
-// results too: the node that is to go may have the last copy of what has rotted.
+// It never deletes one. When a drain begins it reads them all again: the
+// node that is to go may have the last copy of what has rotted.
 func (n *Node) keepArchive(ctx context.Context) {
 	// upTo has, for each run of rounds, the last round known to be complete here.
 	upTo := map[round.Number]round.Number{}
-	var draining []round.NodeName
+	var drain uint64
 	for ctx.Err() == nil {
 		state, _ := n.Ledger.State()
 		owed := n.archiveUnretired(ctx, state)
-		before := draining
-		if draining = state.DrainingNodes(); slices.ContainsFunc(draining, func(name round.NodeName) bool { return !slices.Contains(before, name) }) {
+		if state.LastDrain() > drain {
+			drain = state.LastDrain()
 			clear(upTo)
-			n.rereadResults(ctx)
 		}
 		for first := round.Number(0); first <= state.Latest; first += round.ArchiveRun {
 			last := min(first+round.ArchiveRun-1, state.Latest)
@@ -145,7 +144,7 @@ func (n *Node) keepArchive(ctx context.Context) {
 			}
 		}
 		n.mu.Lock()
-		if n.owed, n.wholeAmid, n.rereadFor = owed, nil, draining; owed == 0 {
+		if n.owed, n.wholeAmid, n.rereadFor = owed, nil, drain; owed == 0 {
 			n.wholeAmid = state.UsableNodes()
 		}
 		n.mu.Unlock()

@@ -108,6 +108,9 @@ func (n *Node) load(f file, buf []byte) ([]byte, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.Log.Warn("damaged file", "file", f.name(), "error", err)
 	}
+	if err != nil {
+		n.noteRead(f, 0)
+	}
 	return data, err
 }
 
@@ -239,7 +242,7 @@ func (n *Node) scrub(ctx context.Context) {
 				if r := state.Rounds[f.round]; ctx.Err() != nil || r == nil || (f.kind == pieces && r.IsPublished()) {
 					continue
 				}
-				data := n.verify(ctx, s, f, buf)
+				data, _ := n.verify(ctx, f, buf) // the next pass tries again
 				if cap(data) > cap(buf) {
 					buf = data
 				}
@@ -250,9 +253,8 @@ func (n *Node) scrub(ctx context.Context) {
 	}
 }
 
-// verify reads one of a shard's files, and replaces it if it has rotted. The node
-// does not vouch for a shard with a result that it could not replace.
-func (n *Node) verify(ctx context.Context, s *shard, f file, buf []byte) []byte {
+// verify reads a file, replaces it if it has rotted, and reports whether it is sound now.
+func (n *Node) verify(ctx context.Context, f file, buf []byte) (data []byte, sound bool) {
 	data, mend, err := n.find(ctx, f, buf)
 	if mend {
 		err = n.put(f.name(), data)
@@ -260,13 +262,7 @@ func (n *Node) verify(ctx context.Context, s *shard, f file, buf []byte) []byte 
 	if err != nil {
 		n.Log.Error("cannot repair a file", "error", err)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.rotten = slices.DeleteFunc(s.rotten, func(other file) bool { return other == f })
-	if err != nil && f.kind == results {
-		s.rotten = append(s.rotten, f)
-	}
-	return data
+	return data, err == nil
 }
 
 func (n *Node) scrubPause(ctx context.Context, bytesRead int) {

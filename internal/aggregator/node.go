@@ -104,7 +104,7 @@ type Node struct {
 	damaged   map[round.Number]bool        // manifests whose copy here could not be read
 	owed      int                          // manifests that the archive should have and lacks
 	wholeAmid []round.NodeName             // the usable nodes when the archive last lacked none
-	rereadFor []round.NodeName             // the draining nodes, once every file has been read since they began
+	rereadFor uint64                       // the last order to drain since which every manifest has been read
 	opening   opening
 	miscount  error // why the closed round must not publish
 	diskError error // the last write's failure
@@ -132,7 +132,7 @@ func (n *Node) Run(ctx context.Context) {
 		return
 	}
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){n.supervise, n.report, n.steer, n.watchNeighbours, n.keepArchive, n.sweep, n.scrub} {
+	for _, loop := range []func(context.Context){n.supervise, n.report, n.steer, n.watchNeighbours, n.keepArchive, n.reread, n.sweep, n.scrub} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

@@ -368,7 +368,7 @@ func (r *replica) setResult(result round.Result, aggregate []byte) {
 	r.tally.clear(true)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.result, r.cached, r.behind, r.lacking, r.rotten = &result, aggregate, false, nil, nil
+	r.result, r.cached, r.behind, r.lacking = &result, aggregate, false, nil
 	r.node.reportDue.raise()
 }
 

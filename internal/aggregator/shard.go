@@ -31,10 +31,10 @@ type shard struct {
 	mu       sync.Mutex
 	held     map[round.Hash]residue.Fingerprint // pieces known to be durable here
 	arriving map[round.Hash]int                 // pieces being written
+	readFor  map[file]uint64                    // the last order to drain since which each was found sound
 	versions map[round.Bank][]round.Hash
 	result   *round.Result // once both of its files are durable here
 	cached   []byte        // the aggregate, while the round is the latest
-	rotten   []file        // those of its files that could be neither read nor replaced
 	behind   bool          // something that should be here is not
 	lacking  []api.Lack    // what could be had from nowhere
 }
@@ -46,7 +46,7 @@ func (n *Node) shard(id shardID) *shard {
 	if n.shards[id] == nil {
 		n.shards[id] = &shard{
 			shardID: id, arrived: newSignal(), behind: true, held: map[round.Hash]residue.Fingerprint{},
-			arriving: map[round.Hash]int{}, versions: map[round.Bank][]round.Hash{},
+			arriving: map[round.Hash]int{}, versions: map[round.Bank][]round.Hash{}, readFor: map[file]uint64{},
 		}
 	}
 	return n.shards[id]

@@ -26,24 +26,32 @@ func (s *State) Drain(o Order, name NodeName, draining bool) (*Change, error) {
 		verb = "stop draining"
 	}
 	c := s.act(o, "%s %s", verb, name)
-	c.Head.Nodes[i].Draining = draining
+	if c.Head.Nodes[i].Draining = draining; draining {
+		c.Head.Nodes[i].DrainOrder = c.Action.Sequence
+	}
 	return c, nil
 }
 
 // UsableNodes returns the names of the nodes that may be given shards, sorted.
-func (h *Head) UsableNodes() []NodeName { return h.namesOf(Node.Usable) }
-
-// DrainingNodes returns the names of the nodes that are being taken out of service, sorted.
-func (h *Head) DrainingNodes() []NodeName { return h.namesOf(func(n Node) bool { return n.Draining }) }
-
-func (h *Head) namesOf(chosen func(Node) bool) []NodeName {
+func (h *Head) UsableNodes() []NodeName {
 	var names []NodeName
 	for _, n := range h.Nodes {
-		if chosen(n) {
+		if n.Usable() {
 			names = append(names, n.Name)
 		}
 	}
 	return names
+}
+
+// LastDrain returns the order that began the newest drain under way, or 0. A
+// name would not do: a drain can be called off and begun again unobserved.
+func (h *Head) LastDrain() (order uint64) {
+	for _, n := range h.Nodes {
+		if n.Draining {
+			order = max(order, n.DrainOrder)
+		}
+	}
+	return order
 }
 
 // Holding is one incarnation's word on what is durable on its disk. It names
@@ -55,8 +63,8 @@ type Holding struct {
 	// ArchivedAmong is the usable nodes as they were when it last had every
 	// manifest that it should. They alone decide who keeps which.
 	ArchivedAmong []NodeName `json:"archived_among"`
-	// RereadFor is the nodes that were draining before it last read all its manifests and results.
-	RereadFor []NodeName `json:"reread_for"`
+	// RereadFor is an order to drain. It has since read its manifests, and the files of Shards.
+	RereadFor uint64 `json:"reread_for"`
 	// Unreadable, if not 0, explains an empty ArchivedAmong: this round's manifest has rotted.
 	Unreadable Number `json:"unreadable,omitempty"`
 }
@@ -73,6 +81,7 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 	if len(usable) < Replicas {
 		return fmt.Sprintf("only %d other nodes are working", len(usable))
 	}
+	leaving, _ := s.Node(name)
 	for _, other := range usable {
 		node, _ := s.Node(other)
 		switch holding := h.Holdings[other]; {
@@ -82,7 +91,7 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 			return fmt.Sprintf("%s cannot read the manifest of round %d, and is looking for a sound copy", other, holding.Unreadable)
 		case !slices.Equal(holding.ArchivedAmong, usable):
 			return fmt.Sprintf("%s is copying manifests", other)
-		case !slices.Contains(holding.RereadFor, name):
+		case holding.RereadFor < leaving.DrainOrder:
 			return fmt.Sprintf("%s is reading its files again", other)
 		}
 	}

@@ -98,6 +98,7 @@ func (s *State) Revoke(o Order, r Revocation) (*Change, error) {
 		// Its acks and reports are void, and its shards and its vote move.
 		node := &c.Head.Nodes[i]
 		node.Incarnation, node.AckKey, node.Down, node.Draining = node.Incarnation+1, nil, true, true
+		node.DrainOrder = c.Action.Sequence
 	}
 	return c, nil
 }

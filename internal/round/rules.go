@@ -232,7 +232,7 @@ func (s *State) Join(node Node) *Change {
 	if slices.Equal(before.AckKey, node.AckKey) {
 		return nil
 	}
-	node.Incarnation, node.Draining = before.Incarnation+1, before.Draining
+	node.Incarnation, node.Draining, node.DrainOrder = before.Incarnation+1, before.Draining, before.DrainOrder
 	c.Head.Nodes[i] = node
 	return c
 }

@@ -91,6 +91,8 @@ type Node struct {
 	// operator's. Either way the node's shards move, if they can.
 	Down     bool `json:"down,omitempty"`
 	Draining bool `json:"draining,omitempty"`
+	// DrainOrder is the sequence number of the action that last began to drain it.
+	DrainOrder uint64 `json:"drain_order,omitempty"`
 }
 
 // Usable reports whether the node may be given shards.

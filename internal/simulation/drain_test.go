@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// rotThenDrain has a node cut off until it is replaced. When it is back, all others'
+// copies of what it has of one kind rot, and it is drained at once.
+func rotThenDrain(seed uint64, kind string) Scenario {
+	s := NewScenario(seed)
+	s.Nodes, s.UsedRounds, s.Handicap, s.MishapRate, s.Mischief, s.Reckless = 4, 0, nil, 0, 0, false
+	s.Latency, s.StormRounds, s.StormLength = 2*time.Millisecond, 1, time.Minute
+	s.Settings.Manual, s.Settings.Quorum, s.Settings.Deadline, s.Settings.RetainRounds = false, len(s.Weights), 30*time.Second, 12
+	s.Settings.ReplaceAfter = time.Second
+	filesOf := func(m *machine) []string {
+		return slices.DeleteFunc(m.drive.durable.names(), func(name string) bool {
+			return !slices.ContainsFunc(m.drive.durable[name].items, func(it *item) bool { return it.kind == kind })
+		})
+	}
+	play := func(w *world, d dice) {
+		m := w.machines[0]
+		for len(filesOf(m)) == 0 && w.sleep(w.ctx, time.Second) {
+			m = pick(d, w.machines...)
+		}
+		cutFrom(func(string) bool { return true })(w, m, d, 10*time.Second)
+		w.sleep(w.ctx, 13*time.Second)
+		for _, name := range filesOf(m) {
+			for _, other := range w.machines {
+				if other != m {
+					w.rotFile(other, name, d)
+				}
+			}
+		}
+		w.drain(m, d, 0)
+	}
+	var once sync.Once
+	s.Faults = []Fault{{"rot, then drain", func(w *world, _ *machine, d dice, _ time.Duration) {
+		once.Do(func() { w.spawn(func() { play(w, d) }) })
+	}}}
+	return s
+}
+
+const drainSeeds = 8
+
+func TestRotBeforeADrainLosesNothing(t *testing.T) {
+	for _, kind := range []string{aPiece, aResult, aManifest} {
+		removals := 0
+		for seed := range uint64(drainSeeds) {
+			o := play(t, rotThenDrain(seed, kind), nil)
+			if removals += o.Counts["node removed"]; o.Violation != "" || o.Counts["fault undone"] > 0 {
+				t.Errorf("a %s, seed %d: the verdict is %q, with %d files given back", kind, seed, o.Violation, o.Counts["fault undone"])
+			}
+		}
+		if removals == 0 {
+			t.Errorf("a %s: no node was removed", kind)
+		}
+	}
+}
+
+func TestPlantedSkipOfARereadIsCaught(t *testing.T) {
+	for _, kind := range []string{aPiece, aResult, aManifest} {
+		t.Run(kind, func(t *testing.T) {
+			plant(t, "no reread of "+kind+"s")
+			for seed := range uint64(drainSeeds) {
+				if o := play(t, rotThenDrain(seed, kind), nil); strings.HasPrefix(o.Violation, "removed despite older damage") {
+					t.Logf("seed %d: %s", seed, o.Violation)
+					return
+				}
+			}
+			t.Error("no seed caught it")
+		})
+	}
+}
