@@ -36,6 +36,7 @@ func rotThenDrain(seed uint64, kind string) Scenario {
 			}
 		}
 		w.drain(m, d, 0)
+		w.machines[len(w.machines)-1].scrap() // a newcomer would find the rot by asking for the files
 	}
 	var once sync.Once
 	s.Faults = []Fault{{"rot, then drain", func(w *world, _ *machine, d dice, _ time.Duration) {
