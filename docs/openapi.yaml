@@ -449,10 +449,11 @@ components:
         rounds: {type: array, items: {type: object, required: [number, key, results, manifest]}}
     Holding:
       type: object
-      required: [incarnation, shards, archived_among, reread_for]
+      required: [incarnation, shards, receipts, archived_among, reread_for]
       properties:
         incarnation: {type: integer}
         shards: {type: object, additionalProperties: {type: array, items: {type: integer}}}
+        receipts: {type: object, additionalProperties: {type: integer}}
         archived_among: {type: array, nullable: true, items: {type: string}}
         reread_for: {type: integer}
         unreadable: {type: integer}

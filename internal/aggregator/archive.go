@@ -220,9 +220,14 @@ func (n *Node) scrubArchive(ctx context.Context) {
 		if state.Readable(number) != nil || !n.isArchivist(state, number) {
 			continue
 		}
-		_, err := n.ArchivedManifest(number)
-		if (err != nil || n.isDoubted(bundle{number, number}.name())) && n.archive(ctx, state, number) == nil {
+		if !n.hasDurableManifest(number) && n.archive(ctx, state, number) == nil {
 			n.repairs.Add(1)
 		}
 	}
+}
+
+func (n *Node) hasDurableManifest(number round.Number) bool {
+	bundles, _ := n.durableBundles(number)
+	_, err := n.readManifest(bundles, number)
+	return err == nil
 }

@@ -81,20 +81,24 @@ func (n *Node) durableBundles(number round.Number) ([]bundle, error) {
 // ArchivedManifest reads a manifest from this node's archive.
 func (n *Node) ArchivedManifest(number round.Number) ([]byte, error) {
 	bundles, _ := n.bundles(number)
+	return n.readManifest(bundles, number)
+}
+
+// readManifest looks in some bundles, and notes all the damage that it comes across.
+func (n *Node) readManifest(bundles []bundle, number round.Number) ([]byte, error) {
 	for _, b := range bundles {
 		if !b.covers(number) {
 			continue
 		}
 		records, err := n.Disk.Get(b.name(), nil)
+		for other := b.first; err == nil && other <= b.last; other++ {
+			if other != number && !slices.Contains(bundles, bundle{other, other}) && b.find(records, other) == nil {
+				n.noteDamage(other, true)
+			}
+		}
 		if manifest := b.find(records, number); manifest != nil {
 			n.noteDamage(number, false)
 			return manifest, nil
-		}
-		// What has rotted in one record may have in others.
-		for other := b.first; err == nil && other <= b.last; other++ {
-			if b.find(records, other) == nil && !slices.Contains(bundles, bundle{other, other}) {
-				n.noteDamage(other, true)
-			}
 		}
 	}
 	if slices.ContainsFunc(bundles, func(b bundle) bool { return b.covers(number) }) {

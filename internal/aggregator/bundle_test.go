@@ -123,11 +123,33 @@ func TestArchivistNotesEveryRottenRecordOfABundle(t *testing.T) {
 	if err := disk.Put(bundle{1, 3}.name(), records); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := n.ArchivedManifest(1); err == nil {
-		t.Fatal("it served a rotten manifest")
-	}
 	state := &round.State{Head: round.Head{Latest: 3, Nodes: []round.Node{self}}}
-	if got := n.damagedManifests(state); !slices.Equal(got, []round.Number{1, 3}) {
-		t.Errorf("it knows of damage in rounds %v, not 1 and 3", got)
+	for _, wanted := range []round.Number{1, 2} {
+		clear(n.damaged)
+		if _, err := n.ArchivedManifest(wanted); (err == nil) != (wanted == 2) {
+			t.Fatalf("round %d: %v", wanted, err)
+		}
+		if got := n.damagedManifests(state); !slices.Equal(got, []round.Number{1, 3}) {
+			t.Errorf("after reading round %d it knows of damage in rounds %v, not 1 and 3", wanted, got)
+		}
+	}
+}
+
+func TestUnsyncedBundleDoesNotHideARottenPart(t *testing.T) {
+	disk, err := store.Open(t.TempDir(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := New(Config{Disk: unsyncedDisk{disk}, Log: slog.New(slog.DiscardHandler)})
+	part := appendRecord(nil, 1, []byte("first"))
+	_ = n.put(bundle{1, 2}.name(), appendRecord(slices.Clone(part), 2, []byte("second"))) // it is meant to fail
+	for _, want := range []bool{false, true} {
+		part[len(part)-1] ^= 1 // rotten, and then sound again
+		if err := disk.Put(bundle{1, 1}.name(), part); err != nil {
+			t.Fatal(err)
+		}
+		if got := n.hasDurableManifest(1); got != want {
+			t.Errorf("its part is sound: %t, and the scrub finds a durable copy: %t", want, got)
+		}
 	}
 }

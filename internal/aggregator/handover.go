@@ -14,8 +14,9 @@ func (n *Node) Holding() (round.Holding, error) {
 	if err != nil {
 		return round.Holding{}, err
 	}
-	h := round.Holding{Incarnation: n.incarnation.Load(), Shards: map[round.Number][]int{}}
+	h := round.Holding{Incarnation: n.incarnation.Load(), Shards: map[round.Number][]int{}, Receipts: map[round.Number]int{}}
 	for _, r := range state.SortedRounds() {
+		h.Receipts[r.Number] = state.Receipts[r.Number].Len()
 		for _, index := range r.ShardsOf(n.name) {
 			if unread, behind := n.shard(shardID{r.Number, index}).unread(state); !behind && len(unread) == 0 {
 				h.Shards[r.Number] = append(h.Shards[r.Number], index)

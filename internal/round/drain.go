@@ -60,6 +60,8 @@ type Holding struct {
 	Incarnation uint64 `json:"incarnation"`
 	// Shards lists, by round, the shards of which it has everything receipted.
 	Shards map[Number][]int `json:"shards"`
+	// Receipts is how many receipts of each round that covers.
+	Receipts map[Number]int `json:"receipts"`
 	// ArchivedAmong is the usable nodes as they were when it last had every
 	// manifest that it should. They alone decide who keeps which.
 	ArchivedAmong []NodeName `json:"archived_among"`
@@ -104,7 +106,8 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 		}
 		for shard, replicas := range r.Placement {
 			for _, replica := range replicas {
-				if !slices.Contains(usable, replica) || !slices.Contains(h.Holdings[replica].Shards[r.Number], shard) {
+				holding := h.Holdings[replica]
+				if !slices.Contains(usable, replica) || !slices.Contains(holding.Shards[r.Number], shard) || holding.Receipts[r.Number] < s.Receipts[r.Number].Len() {
 					return fmt.Sprintf("%s does not have all of shard %d of round %d", replica, shard, r.Number)
 				}
 			}

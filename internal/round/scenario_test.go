@@ -176,9 +176,9 @@ func (f *federation) administer(command string, args []string) string {
 
 func (f *federation) holding(name round.NodeName) round.Holding {
 	node, _ := f.Node(name)
-	h := round.Holding{Incarnation: node.Incarnation, Shards: map[round.Number][]int{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
+	h := round.Holding{Incarnation: node.Incarnation, Shards: map[round.Number][]int{}, Receipts: map[round.Number]int{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
 	for n, r := range f.Rounds {
-		h.Shards[n] = r.ShardsOf(name)
+		h.Shards[n], h.Receipts[n] = r.ShardsOf(name), f.Receipts[n].Len()
 	}
 	return h
 }
