@@ -92,7 +92,8 @@ func (n *Node) readManifest(bundles []bundle, number round.Number) ([]byte, erro
 		}
 		records, err := n.Disk.Get(b.name(), nil)
 		for other := b.first; err == nil && other <= b.last; other++ {
-			if other != number && !slices.Contains(bundles, bundle{other, other}) && b.find(records, other) == nil {
+			elsewhere := slices.ContainsFunc(bundles, func(c bundle) bool { return c != b && c.covers(other) })
+			if other != number && !elsewhere && b.find(records, other) == nil {
 				n.noteDamage(other, true)
 			}
 		}

@@ -133,6 +133,17 @@ func TestArchivistNotesEveryRottenRecordOfABundle(t *testing.T) {
 			t.Errorf("after reading round %d it knows of damage in rounds %v, not 1 and 3", wanted, got)
 		}
 	}
+	// A sound bundle that overlaps it clears both marks; neither read renews the other's.
+	records = nil
+	for number := round.Number(1); number <= 4; number++ {
+		records = appendRecord(records, number, []byte("manifest"))
+	}
+	if err := disk.Put(bundle{1, 4}.name(), records); err != nil {
+		t.Fatal(err)
+	}
+	if !n.hasDurableManifest(1) || !n.hasDurableManifest(3) || len(n.damagedManifests(state)) > 0 {
+		t.Errorf("it still knows of damage in rounds %v", n.damagedManifests(state))
+	}
 }
 
 func TestUnsyncedBundleDoesNotHideARottenPart(t *testing.T) {
