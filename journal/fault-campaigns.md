@@ -284,12 +284,13 @@ The virtual machines again had 10 power losses, 6 of them on all nodes, and a ma
 No cluster reached the 256 rounds at which manifests are merged into a bundle. So these runs show that the change does no harm, and do not exercise it.
 
 **The fix is correct as far as it goes.** Its test fails without it, and 300 simulated seeds pass with it. It only adds to what a node knows to be damaged,
-and the scrub clears any mark that was wrong. A node can still vouch for a bundle that it has read and that has rotted, until the scrub gets there:
+and the scrub clears any mark that was wrong. A node could still vouch for a bundle that it has read and that has rotted, until the scrub gets there:
 
 - if the record that it wanted was sound, since it then looks at no other;
 - if the other rotten record also has a file of its own, which is taken to be sound without being read. A variant of the test, with that file rotten too, showed this.
 
-Either loses a manifest only if all three archivists' copies are bad during a removal. Neither is mended.
+Either loses a manifest only if all three archivists' copies are bad during a removal. The first has since been mended, and the second now needs rot that comes
+after the drain began; see [the simulation](simulation.md#rot-before-a-drain). The campaigns above were run before those changes.
 
 **The simulation's change is no less strict.** A second rot used to clear the mark that a rotten file had been read. Keeping it can only make a removal spare fewer
 copies. It may be a little too strict, since it takes a node to know of a record that rotted after the read.

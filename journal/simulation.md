@@ -102,6 +102,8 @@ the test. The first ordinary seed that caught each, at `fc51a51` (any change of 
 \* With the fingerprint checks off too. With a bank of weight 1 among 2^32, and all replicas wrong alike, no miscounted
 round publishes: the replicas' own check stops it, and with that off, the rule for publishing does.
 
+Three more, each a skipped re-read during a drain, are caught by [a directed scenario](#rot-before-a-drain).
+
 Planting measures the faults as well. The unverified read first took 688 seeds, so a reader now often follows bit rot.
 
 ## The long run
@@ -213,9 +215,8 @@ Of 20,000 new seeds under the new rule, **one failed, through the system**. It f
 
 At `998fd02`, seeds 205,001 to 220,000 all passed, with 8,505 removals. So did 4,000 altered ones, with 11,237 removals and 25 files given back.
 
-**The window is still wider than those 62 ms.** A node reads its files once after a start, and then only as the scrub comes round. And a replica that finds a result
-rotten, and can reach no sound copy, still vouches for it. That loses nothing unless all three copies are bad, which is beyond what is promised.
-[The limits](../docs/guarantees.md#the-limits) say so, and the simulation fails a run in which all three knew.
+**The window was then wider than those 62 ms.** A node read its files once after a start, and then only as the scrub came round. And a replica that found a result
+rotten, and could reach no sound copy, still vouched for it. Both were [mended later](#rot-before-a-drain).
 
 **A further independent check** found the new rule sound for ordinary use, but not quite as strict as the first. A removal that waits for nothing fails the same
 20 of seeds 1 to 399 under both, and without `998fd02` seed 219974 still fails. But one node that has not read its file excuses two that have, so the rule can hide
@@ -224,8 +225,8 @@ its rotten copy 3 to 4 s before the removal. With the fix, the first rule failed
 that has the same name as the removed node's, so it would miss rot that was read in a merged bundle. The direct test, more than the seeds, is what guards that fix.
 
 Reading the fix showed no way to lose data, and two ways to wait. A manifest with no sound copy anywhere holds up every removal, even a dead node's, and nothing
-overrides that. The operator is told only that a node "is copying manifests": the failed repair is neither logged nor counted in the node's health. And one
-passing read error counts as damage, which may hold up a drain until the scrub has been through all of that node's shards. Neither is mended.
+overrides that; the operator is now told which manifest it is. And one passing read error counts as damage, which may hold up a drain until the scrub
+has been through all of that node's shards. Neither wait is mended.
 
 ## What it does not cover
 
@@ -241,7 +242,44 @@ new rule. It also found that a second rot made the rule forget a read, which is 
 
 - Two of the 3 lost a manifest. A node read a bundle with two rotten records, repaired the one that it wanted, and vouched for the rest. It now notes every
   rotten record of a bundle in which it finds one. Both seeds pass.
-- The third still fails, and we take it for the oracle's mistake. A part had rotted before it was removed, so the oracle did not see that removal as a step of
+- The third still fails, and we take it for the oracle's mistake ([confirmed below](#rot-before-a-drain)). A part had rotted before it was removed, so the oracle did not see that removal as a step of
   the merge. It then blamed the node for removing the next part 42 ms after the bundle's copy had rotted. That is one node's copy of three. We left the oracle as it is.
 
 Those harsher settings are not among the seeds that `make simulate` draws.
+
+## Rot before a drain
+
+Since `ca16498` the other nodes read their files again when a drain begins. An independent check made the oracle demand that, and tried to break it.
+
+**The rule.** A copy counts for a removal only if it was sound at some time after the drain was committed. With fewer than two such copies the run fails at once,
+and a file is given back only if there were three. To blame any older rot on any remaining node would be wrong: a former replica keeps files that it never reads,
+and a rotten record stays in its bundle after it has been repaired beside it. `drain_test.go` rots all other copies of a piece, a result or a manifest, and then drains.
+For each there is a planted bug that skips the re-read, and the first seed catches it.
+
+| seeds 1 to 5,000, altered to have only rot and drains, 300 ms apart | fail | of those, by the new rule at a removal |
+| --- | --- | --- |
+| `ca16498` undone | 156 | 147: 64 results, 53 pieces, 30 manifests |
+| `ca16498` | 67 | 54, all pieces |
+| **with the fixes below** | **8** | **0**, in 15,584 removals with 56 files given back |
+
+With the fixes, ordinary seeds 1 to 6,000 all pass (3,270 removals). So do 2,000 altered ones that also have kills, pauses and partitions (5,827).
+
+10. **Receipted pieces were not read again.** A replica now vouches file by file, and only for rounds that the draining node had a part in.
+11. **A drain was known by the node's name** (seen by reading). One that was called off and begun again, while a node was busy or cut off, caused no new read.
+    It is now known by the number of its order.
+12. **A result that was being adopted as the pass went by was never read**, and rot that a reader or a peer met did not take the word back (by reading).
+    A failed repair also waited for the scrub. It is now tried every second, and no longer holds up the archive.
+13. **A removal relied on word that was older than a receipt** (altered seed 4071). The word now says how many receipts it covers.
+14. **A bundle whose sync had failed hid a rotten part from the scrub** (4054), which left two durable copies for good.
+15. **A bundle's rotten records were passed over if the wanted one was sound** (2192). And two of them could renew each other's mark, and so hold up every drain,
+    if an overlapping bundle had both (by reading).
+
+**The 8 that still fail** were each traced. None comes from rot before a drain that went unread. We loosened no rule for them.
+
+- Two (3107, 4821) are the failure at the end of the last section, and **it is the oracle's mistake**. The node does exactly what it does in a merge that is excused. The oracle knows a part
+  by its sound content, so the removal of one that rotted after it was read ends the merge in its eyes.
+- In five, all three archivists' copies rotted after the drain began, unread, and the manifest was lost. That is the stated limit. The oracle gives nothing back because
+  some node had read rot: in another record of that bundle (1062, 1560, 3714), in a copy that it then repaired (1506), or in one that it need not keep (4792).
+- In one (4324), a piece rotted on both remaining nodes that had acked it, and got its receipt only after the removal. A receipt does not read the pieces again.
+
+The simulated disk has no cache. The real store reads a file under 128 KiB through the page cache, which may answer for a copy that has rotted on the disk.

@@ -59,8 +59,8 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 - **Hundreds of very slow banks on a few nodes** can use up the buffers; see [docs/sizing.md](../docs/sizing.md).
 - **Admission slows a stampede on fast hardware**: 30% less ingest with data in memory; [overload.md](overload.md#what-it-costs-on-fast-hardware).
 - **Two slow replicas of one shard** set the pace of a whole round. Shards move off a node that is down, not off one that is slow.
-- **A drain can lose an old manifest if all three of its other copies have rotted unseen.** Keep the disk until an audit has passed.
-- **A manifest with no sound copy anywhere blocks the removal of nodes**, and the operator is told only that a node is copying manifests.
+- **A drain can lose an old manifest or a sum if all three of its other copies rot during the drain**, or if the page cache hides older rot in a small file. Keep the disk until an audit has passed.
+- **A manifest with no sound copy anywhere blocks the removal of nodes**, and so does such a sum until its round expires. The operator is told which, and cannot override it.
 - A disk that hangs only on reads is not noticed.
 - **At 10,000 banks the download takes 13 to 18 s**, and we did not find out why it is slower for each byte than at 300.
 - **Every node reads every receipt's hashes.** That is the first thing to break beyond this size; see [scale.md](scale.md).
