@@ -13,6 +13,9 @@ const (
 	meterMemory = 2 * time.Second
 	// ampleTime is a wide margin because a disk's first burst can be several times its real speed.
 	ampleTime = 4
+	// nearlyThrough is as much work as may be let in at once. More would wait in
+	// the nodes' queues for so long that pieces are turned away and sent again.
+	nearlyThrough = 10 * time.Second
 )
 
 // meter gives a recent rate. After a rest it starts from zero, so it errs low.
@@ -32,7 +35,7 @@ func (m *meter) add(bytes int) float64 {
 }
 
 // HasTimeForAll reports whether this node, at the rate at which it has lately been
-// storing pieces, would have its share of every missing update long before the deadline.
+// storing pieces, would have its share of every missing update soon, and long before the deadline.
 func (n *Node) HasTimeForAll(number round.Number) bool {
 	state, _ := n.Ledger.State()
 	r := state.Rounds[number]
@@ -44,7 +47,7 @@ func (n *Node) HasTimeForAll(number round.Number) bool {
 }
 
 func isAmple(left time.Duration, bytes, bytesPerS float64) bool {
-	return ampleTime*bytes < bytesPerS*left.Seconds()
+	return bytes < bytesPerS*min(left/ampleTime, nearlyThrough).Seconds()
 }
 
 // shareOf returns how many bytes of each update this node keeps.

@@ -23,3 +23,21 @@ func TestMeterRisesToTheRateFromBelowAndForgetsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeIsAmpleOnlyForLittleWorkFarFromTheDeadline(t *testing.T) {
+	for _, tc := range []struct {
+		left             time.Duration
+		bytes, bytesPerS float64
+		want             bool
+	}{
+		{time.Minute, 900e6, 100e6, true},
+		{time.Hour, 1100e6, 100e6, false},
+		{20 * time.Second, 600e6, 100e6, false},
+		{-time.Second, 1, 100e6, false},
+		{time.Minute, 0, 0, false}, // a node without shards knows nothing of the others' speed
+	} {
+		if got := isAmple(tc.left, tc.bytes, tc.bytesPerS); got != tc.want {
+			t.Errorf("%+v: %t", tc, got)
+		}
+	}
+}
