@@ -294,3 +294,34 @@ after the drain began; see [the simulation](simulation.md#rot-before-a-drain). T
 
 **The simulation's change is no less strict.** A second rot used to clear the mark that a rotten file had been read. Keeping it can only make a removal spare fewer
 copies. It may be a little too strict, since it takes a node to know of a record that rotted after the read.
+
+## After the drain's re-read and the wider gate
+
+Someone who had written none of it listed the promises again, and ran the campaigns at `19af11c`, on one machine at a load average of about 50 to 80.
+The [promises that no record is checked for](#a-last-independent-check-on-the-final-code) are the same, with two more: the campaign's rot never strikes a manifest, and
+nothing in it aims rot at the start of a drain. Its updates are small, so it says little about admission.
+
+| run | seeds | minutes | published | abandoned | receipts | faults | calls | drains | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3, 5 and 7 nodes | 301 to 308 | 10 | 815 | 61 | 7,648 | 2,089 | 221,648 | | **none** |
+| `--administer` | 309 to 312 | 10 | 670 | 37 | 5,775 | 750 | 116,984 | 68 | **none** |
+| `--administer`, 3 nodes | 313 | 25 | 367 | 18 | 3,166 | 501 | 69,979 | 39 | **none** |
+| `--administer` | 314 and 316 | 9 | 373 | 11 | 3,276 | 380 | 57,070 | 41 | **none** |
+| `--administer`, nodes under the race detector | 317 | 9 | 142 | 6 | 1,251 | 183 | 26,362 | 17 | **none**, and no race |
+
+The largest error was 5.7e-4, and the slowest recovery 12 s. A separate script read the records too, for receipts, the chain, the shards' hashes and stale reads, and agreed.
+
+**Every drain finished, and they are no slower.** The longest took 49 s. That includes a pause before the order and up to 30 s of faults, during which it may rightly wait.
+No earlier run had been timed, so seeds 314 and 316 were also run on `570fec2`, at the same time: a median of 13.0 s for 42 drains before, and 12.6 s for 41 after.
+The files are small here. The re-read is not paced, and its cost with gigabytes of pieces in an open round was not measured.
+
+**Bundles, on real processes.** Seed 313 passed round 256 after 17 minutes. Then came 170 faults and 13 drains, and 1,111 reads of manifests from before that round, all right.
+At the end, each of three nodes had all 367 manifests on its disk, with the hashes that readers had seen. Abandoned rounds had cut the first run into 14 bundles.
+
+Rot in a bundle was tried by hand, once: on four nodes, after 262 rounds, the same 7 records were spoilt at two archivists, and the third was drained.
+The drain waited, named a round, and returned after 5 s with three sound copies of each. With that node's disk gone, an export of all 262 passed its audit.
+
+**Reading the change found no way to lose data or to hang**, and two things that cost only time. Neither is mended here.
+
+- A node with no shard in a round finds that it has time for all, if it has stored a piece lately, and so stops pacing the uploads that begin there.
+- Reading one old manifest now hashes its whole bundle, of up to 16 MB. An export does that for each round.

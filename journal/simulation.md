@@ -283,3 +283,7 @@ With the fixes, ordinary seeds 1 to 6,000 all pass (3,270 removals). So do 2,000
 - In one (4324), a piece rotted on both remaining nodes that had acked it, and got its receipt only after the removal. A receipt does not read the pieces again.
 
 The simulated disk has no cache. The real store reads a file under 128 KiB through the page cache, which may answer for a copy that has rotted on the disk.
+
+**A further independent check, at `19af11c`.** Seeds 1 to 100,000 **all passed**, in 16 minutes on 13 cores: 902,115 receipts, 396,712 published rounds, and 55,141 removals
+with 2 files given back. All 20 planted bugs are caught. The oracle is stricter than before: it keeps the old rule for a removal and adds one, and gives a file back in fewer cases.
+The one unit test that was replaced had a sum go sound, rotten and sound. Its successor has those steps for pieces too, and rot that only a second reading can find is in `drain_test.go`.
