@@ -120,9 +120,33 @@ fast disk, the stampede took 16.7 s against the baseline's 13.6. To find the cau
 | with no gate | 1,587, 1,622, 1,622, 1,829, 1,770, 993 | 1,622 |
 | with 800 MB at a time to the disk | 619, 1,232, 1,382, 1,113, 1,145, 636 | 1,129 |
 
-So it is the gate. The likely part is its pauses, of 0.4 to 2 s for a 200 MB update, which are long where 40 updates take 5 s in all. This is not mended.
-The next thing to try is to skip the gate while all the banks without a receipt could finish well before the deadline at the rate that receipts are
-coming, since there is then no overload to guard against.
+So it is the gate. The likely part is its pauses, of 0.4 to 2 s for a 200 MB update, which are long where 40 updates take 5 s in all. Banks pick their
+gates at random, so at the end one gate may still be letting its line through singly, on an idle cluster.
+
+### When the gate is not needed
+
+We did not tune the pauses. A node knows its share of the updates that the round still lacks, and how fast it has stored pieces in the last 2 s or so. If that
+work fits easily, no overload threatens, and the gate can stand open. The rate starts from zero, so a rush meets a shut gate until the node has shown its speed.
+The margin is fourfold, because one disk's first burst was over four times its real speed. We built two rules, and timed them alternately with the old gate.
+The cells are p99 round times in seconds, for the worse round of each run, and then the median number of `overloaded` answers in a round.
+
+| stampede | always a gate (570fec2) | open if the rest fits in a quarter of the time left (74e7d81) | **and in 10 s** (19af11c) |
+| --- | --- | --- | --- |
+| one machine, data in memory, 40 banks | 8.8, 8.1, 8.5, 8.6; 13 | 5.7, 5.5, 5.9, 6.0, 5.5; 0 | 6.3, 6.1, 6.2; 0 |
+| 6 virtual machines, 60 banks | 27.8, 28.4, 27.7; 95 | 30.0, 28.2, 28.0; 309 | 28.9, 30.0, 26.2; 108 |
+| 6 virtual machines, 180 banks | | 71.9, 79.7; 2,661 | 74.0, 80.4; 1,153 |
+| 30 virtual machines, 300 banks | 33.8, 34.1, 32.2, 31.1; 670 | 34.1, 33.1, 32.6, 31.3; 1,773 | 32.4, 35.3, 31.7, 30.1; 692 |
+
+Both rules mend the fast case. On slow nodes all three are within the noise, though on 6 nodes the old gate may be 3% ahead.
+
+**We guessed that a long flood would be slow**, as it was before there was a gate, and ran 180 banks to show it. It was not: with a window of 32 and the
+least busy replica, tickets order it well enough. So the choice was close. The first rule is 0.5 s faster in memory. The second turns away well under half as many
+calls on slow nodes, and a piece that is turned away crosses a bank's link twice. It also bounds the harm of a wrong estimate to 10 s of work, whatever the deadline. We kept the second.
+
+Its price: banks that never come still count as work, so with many absent the gate never opens, and behaves as it did before. And a node that has lost its last shard
+in a round has no work, so its gate stands open. It had no acks to judge by anyway.
+
+Overload is unharmed: 96 to 111% of the best rate in six rounds, two of them with the nodes' clocks spread over 50 s.
 
 ## Where it stands
 
