@@ -18,16 +18,16 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 
 | target | result |
 | --- | --- |
-| Harrowgate: added and receipt wait at most 5 s, with kills | met: 1.1 s and 2.2 s at 998fd02, and 1.9 s and 2.7 s at 7cfb998. In three earlier runs, at worst 2.8 s and 4.9 s |
-| close to publish at most 1 s; at most 1 GB a node; flat | met: under 0.1 s, 393 MB. Memory rose by 150 MB at the first kill, and then stayed level; in the run before it rose 110 MB over the six rounds |
-| a fault at the close or publication: added wait at most 10 s | met: 4.8 s |
-| stampede at 75% of the floor | met: 101%, and 83% before. An earlier commit on quieter hosts, where the floor was faster, had 74% |
-| 1,000 stalled connections cost at most 10% | met: no loss on 30 nodes, with 710 to 760 open at a time. On 6 nodes they cost 7 and 10% |
-| overload keeps 90% of the best rate | met: 94 to 108% in eight rounds; [overload.md](overload.md) |
+| Harrowgate: added and receipt wait at most 5 s, with kills | met: 1.2 s and 1.9 s on the final code, 19af11c. In five earlier runs, at worst 2.8 s and 4.9 s |
+| close to publish at most 1 s; at most 1 GB a node; flat | met: under 0.1 s, 286 MB. Memory rose by 64 MB at the first kill, and then stayed within 22 MB; in two earlier runs it rose by 110 and 150 MB |
+| a fault at the close or publication: added wait at most 10 s | met: 4.8 s, at 6bbdc60 |
+| stampede at 75% of the floor | met: 91% on the final code. Earlier commits had 74, 83 and 101% |
+| 1,000 stalled connections cost at most 10% | met: no loss on 30 nodes, with 810 to 880 open at a time. On 6 nodes they cost 6%, and 7 and 10% earlier |
+| overload keeps 90% of the best rate | met: 96 to 111% in six rounds on the final code, at 2.2 times the capacity, and 94 to 108% in eight earlier ones at about 3 times; [overload.md](overload.md) |
 | overload starves no straggler, and holds no election | met in those rounds, **for stragglers that give their link's speed**. When none did, 3 of 5 were left out |
 | the fewest nodes | compact: 5. Standard: 20; 18 failed, and 19 was not tried |
-| one machine at 80% of the floor | met: 92, 98 and 95% at 5347677, and 82 to 103% in six earlier runs. **Probably missed on a disk twice as fast**, where 998fd02 had 77% of the baseline's rate and the floor was not measured. Against single passes that caught the disk in a long burst it is 37 to 46%; [floor.md](floor.md) |
-| faster than the baseline | at 998fd02, medians of three runs: on the steady workload, added wait 1.1 s against 1.8 s. **Slower on the one-machine stampede**: 16.7 s against 13.6 s (5347677 was level, 32.8 s against 32.9 s, when both commits ingested about half as fast) |
+| one machine at 80% of the floor | met: 101, 92 and 88% on the final code. Against single passes that caught the disk in a long burst it is 37 to 46%; [floor.md](floor.md). With the data in memory, where processors are the limit, it is 45 to 50% |
+| faster than the baseline | medians of three runs. Steady: added wait 1.4 s against 1.8 s. Stampede: **no faster on a disk that both fill**, 33.8 s against 32.1 s with ranges that overlap; 6.2 s against 7.9 s with the data in memory |
 | 10 times FLARE with compact; faster with standard | met in all six runs on an idle machine: 15 to 23 and 1.5 to 2.2 times. Compact needs a fast disk for that, and had 7.0, 14.2 and 12.3 on a busy machine |
 | encrypt in 0.5 and 3 core-seconds | met: 0.2 and 1.5 |
 | a 20 MB upload | **missed**: 25.2 MB; [upload-size.md](upload-size.md) |
@@ -36,7 +36,7 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 
 | target | result |
 | --- | --- |
-| 10,000 banks and the large model on 100 nodes: round time at most 240 s, 2 GB a node | met on earlier commits: 168 s and 136 s; 508 MB. **Missed in a later run on busy hosts**, 263 s, where the earlier code did worse |
+| 10,000 banks and the large model on 100 nodes: round time at most 240 s, 2 GB a node | met on earlier commits: 168 s and 136 s; 508 MB. **Missed in a later run on busy hosts**, 263 s, where the earlier code did worse. Not run on the final code |
 | a bank needs at most 1 GB beyond its model | met: 0.53 GB |
 | the ratio to the floor stays at 80% of what it is on 6 nodes | met: 73 or 87% on 6, then 91, 83 and 113% |
 | one node down costs at most 5 s, the leader 10 s | met: 1.0 s and 4.9 s, from one round each |
@@ -55,9 +55,11 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 
 - **The ledger barely advances when fsync takes a second**, as on a badly overloaded machine. One recovery took 115 s.
   There is no single cause; see [ledger-under-load.md](ledger-under-load.md#when-every-fsync-takes-a-second).
-- **Under overload**, publication takes up to 2.6 s. Admission believes what a bank says of its link, and was not tried under clock skew.
+- **Under overload**, publication takes up to 2.6 s. Admission believes what a bank says of its link.
 - **Hundreds of very slow banks on a few nodes** can use up the buffers; see [docs/sizing.md](../docs/sizing.md).
-- **Admission slows a stampede on fast hardware**: 30% less ingest with data in memory; [overload.md](overload.md#what-it-costs-on-fast-hardware).
+- **Admission can slow a stampede on fast hardware if many banks are absent**, since the gate opens only when all that the round lacks is little work;
+  [overload.md](overload.md#when-the-gate-is-not-needed). A node without shards cannot judge the load, and admits nearly everyone.
+- **A drain's re-read is not paced**, and was not measured with gigabytes of pieces. Reading one old manifest hashes its whole bundle.
 - **Two slow replicas of one shard** set the pace of a whole round. Shards move off a node that is down, not off one that is slow.
 - **A drain can lose an old manifest or a sum if all three of its other copies rot during the drain**, or if the page cache hides older rot in a small file. Keep the disk until an audit has passed.
 - **A manifest with no sound copy anywhere blocks the removal of nodes**, and so does such a sum until its round expires. The operator is told which, and cannot override it.
