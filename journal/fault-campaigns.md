@@ -325,3 +325,25 @@ The drain waited, named a round, and returned after 5 s with three sound copies 
 
 - A node with no shard in a round finds that it has time for all, if it has stored a piece lately, and so stops pacing the uploads that begin there.
 - Reading one old manifest now hashes its whole bundle, of up to 16 MB. An export does that for each round.
+
+### The same code on six virtual machines
+
+Another independent check listed the promises, and ran the whole [earlier plan](#on-separate-machines-again-with-the-final-node) once, unchanged, on the code of `19af11c`.
+
+| minutes | published | abandoned | receipts | calls | of unknown outcome | largest error | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | 133 | 7 | 1,342 | 24,219 | 3,390 | 6.6e-4 | **none** |
+
+A separate script agreed on receipts, duplicates, refusals, the quorum, the chain, the shards' hashes, stale reads and retention. Every published round was fetched and audited.
+The longest gap between two publications was 15 s, during a partition. At the end all five nodes voted and served the last round.
+
+**Every planned fault happened, on time**, and each shows in the nodes' logs or in the record: 10 power losses, 6 of them on all nodes, 5 partitions, 2 pauses, clocks up to
+16 minutes apart, the slow, full and wiped disks, packet loss, and a machine replaced by an empty one. That machine and the wiped one each copied the ledger before they served.
+No log shows a node exiting by itself; the replaced machine's earlier log went with it.
+
+Two flaws turned up. Neither breaks a promise, and neither is mended here.
+
+- **A node can blame a sound disk.** Twice one logged `cannot write`, because a result's temporary file was gone at its rename. One round had just been abandoned and the other had just
+  expired, which is when the sweep deletes a round's folder. The node calls itself unfit until its next write succeeds. Neither was marked down.
+- **The recorder keeps every ciphertext**, and had grown to 6 GB of its machine's 8. In a heap profile of a short local run, 96% was updates: each recorded upload points into
+  its own. A longer campaign with a model of this size would run out of memory. Nodes and the banks' client do not use that code.

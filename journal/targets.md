@@ -8,7 +8,7 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 | --- | --- |
 | both one-machine workloads pass at full size, under 2 GB a node | met; [baseline.md](baseline.md) |
 | 300 rounds and 1,000 random faults on real processes, with no violation | met at `19af11c`: 815 rounds and 2,089 faults, and 1,552 rounds more with drains, rotations and revocations |
-| a campaign on separate machines, with real power loss | met, five times; the last at `89c288e`, with 136 rounds and a replaced machine |
+| a campaign on separate machines, with real power loss | met, six times; the last at `19af11c`, with 133 rounds and a replaced machine |
 | 100,000 simulated seeds | met: all pass on the final node, at 19af11c. One failed at 39c0d0a, through a fault that no system could survive, and the test was changed. Checking that change found two real bugs in draining, both fixed; [simulation.md](simulation.md). On earlier code 14 failed, 9 of them through bugs since fixed |
 | a failing seed replays | met: 2,000 of 2,000 seeds had the same trace in two processes, and every planted bug replays |
 | an operator is needed only when the ledger loses its quorum while a voter stays missing | met. A restarted voter does not count towards the quorum, so restarts just after a voter is lost are that case; [guarantees](../docs/guarantees.md#the-limits) |
