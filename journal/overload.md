@@ -146,7 +146,8 @@ calls on slow nodes, and a piece that is turned away crosses a bank's link twice
 Its price: banks that never come still count as work, so with many absent the gate never opens, and behaves as it did before. And a node that has lost its last shard
 in a round has no work, so its gate stands open. It had no acks to judge by anyway.
 
-Overload is unharmed: 96 to 111% of the best rate in six rounds, two of them with the nodes' clocks spread over 50 s.
+Overload is unharmed: 96 to 111% of the best rate in six rounds, two of them with the nodes' clocks spread over 50 s. Those machines were faster than the
+workload supposes, so we also offered 430 banks, 3.3 times the capacity, and kept 93 and 100%.
 
 ## Where it stands
 

@@ -23,7 +23,7 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 | a fault at the close or publication: added wait at most 10 s | met: 4.8 s, at 6bbdc60 |
 | stampede at 75% of the floor | met: 91% on the final code. Earlier commits had 74, 83 and 101% |
 | 1,000 stalled connections cost at most 10% | met: no loss on 30 nodes, with 810 to 880 open at a time. On 6 nodes they cost 6%, and 7 and 10% earlier |
-| overload keeps 90% of the best rate | met: 96 to 111% in six rounds on the final code, at 2.2 times the capacity, and 94 to 108% in eight earlier ones at about 3 times; [overload.md](overload.md) |
+| overload keeps 90% of the best rate | met: on the final code, 93 and 100% at 3.3 times the capacity, and 96 to 111% in six rounds at 2.2 times; [overload.md](overload.md) |
 | overload starves no straggler, and holds no election | met in those rounds, **for stragglers that give their link's speed**. When none did, 3 of 5 were left out |
 | the fewest nodes | compact: 5. Standard: 20; 18 failed, and 19 was not tried |
 | one machine at 80% of the floor | met: 101, 92 and 88% on the final code. Against single passes that caught the disk in a long burst it is 37 to 46%; [floor.md](floor.md). With the data in memory, where processors are the limit, it is 45 to 50% |
@@ -59,11 +59,12 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 - **Hundreds of very slow banks on a few nodes** can use up the buffers; see [docs/sizing.md](../docs/sizing.md).
 - **Admission can slow a stampede on fast hardware if many banks are absent**, since the gate opens only when all that the round lacks is little work;
   [overload.md](overload.md#when-the-gate-is-not-needed). A node without shards cannot judge the load, and admits nearly everyone.
-- **A drain's re-read is not paced**, and was not measured with gigabytes of pieces. Reading one old manifest hashes its whole bundle.
+- **A drain's re-read is not paced.** In one run a drain in mid-round raised the receipt wait from 0.8 to 2.2 s. Reading one old manifest hashes its whole bundle.
 - **Two slow replicas of one shard** set the pace of a whole round. Shards move off a node that is down, not off one that is slow.
 - **A drain can lose an old manifest or a sum if all three of its other copies rot during the drain**, or if the page cache hides older rot in a small file. Keep the disk until an audit has passed.
 - **A manifest with no sound copy anywhere blocks the removal of nodes**, and so does such a sum until its round expires. The operator is told which, and cannot override it.
-- A disk that hangs only on reads is not noticed.
+- A disk that hangs only on reads is not noticed. A write that races the deletion of its round can make a node report, briefly and falsely, that it cannot write.
+- `sealedsum campaign` keeps every ciphertext that it has sent, about 6 GB after eight minutes with 300,000 parameters.
 - **At 10,000 banks the download takes 13 to 18 s**, and we did not find out why it is slower for each byte than at 300.
 - **Every node reads every receipt's hashes.** That is the first thing to break beyond this size; see [scale.md](scale.md).
 - **The error bound is nearly used up on purpose**: up to 9.5e-4 of 1e-3, to make downloads small. A smaller bound or tolerance buys it back.
