@@ -36,7 +36,7 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 
 | target | result |
 | --- | --- |
-| 10,000 banks and the large model on 100 nodes: round time at most 240 s, 2 GB a node | met on earlier commits: 168 s and 136 s; 508 MB. **Missed in a later run on busy hosts**, 263 s, where the earlier code did worse. Not run on the final code |
+| 10,000 banks and the large model on 100 nodes: round time at most 240 s, 2 GB a node | met: 167 s and 434 MB on the final code, with 99 nodes; the large model took 136 s on an earlier commit. **Missed in one run on busy hosts**, 263 s at 7cfb998, where earlier code did worse |
 | a bank needs at most 1 GB beyond its model | met: 0.53 GB |
 | the ratio to the floor stays at 80% of what it is on 6 nodes | met: 73 or 87% on 6, then 91, 83 and 113% |
 | one node down costs at most 5 s, the leader 10 s | met: 1.0 s and 4.9 s, from one round each |
@@ -49,7 +49,7 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 | --- | --- |
 | Python package, personalization, Flower, FLARE | met. On synthetic fraud, 0.783 through SealedSum against 0.782 in plaintext |
 | deployment, status page, alerts, membership, rotation, backup | met. The systemd unit, the Kubernetes manifests and the Grafana dashboard were validated and **never run** |
-| `make test` near 10 minutes on 32 cores, and passing on 2 | met: 4 minutes at 89c288e with the build cache warm, and 10 for the whole of CI at 310b7a6. On 2 cores, without root and from empty caches, it passed in 27 minutes at 776d89e, 30 at ddd1da5 and 27 at e76a5c8, and as root with warm caches in 16 at cffb4eb; there it leaves out the race detector |
+| `make test` near 10 minutes on 32 cores, and passing on 2 | met: 4 minutes at 89c288e with the build cache warm, and 10 for the whole of CI on the final code. On 2 cores, without root and from empty caches, it passed in 27 minutes at 776d89e, 30 at ddd1da5 and 27 at e76a5c8, and as root with warm caches in 15 on the final code; there it leaves out the race detector |
 
 ## Known to be weak
 
