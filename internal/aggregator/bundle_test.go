@@ -11,12 +11,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/store"
 )
 
-func TestMergedArchiveKeepsEveryManifest(t *testing.T) {
+func newArchivist(t *testing.T) (*Node, Disk) {
+	t.Helper()
 	disk, err := store.Open(t.TempDir(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := New(Config{Disk: disk, Log: slog.New(slog.DiscardHandler)})
+	return New(Config{Self: round.Node{Name: "node-1"}, Disk: disk, Log: slog.New(slog.DiscardHandler)}), disk
+}
+
+func TestMergedArchiveKeepsEveryManifest(t *testing.T) {
+	n, disk := newArchivist(t)
 	manifest := func(number round.Number) []byte { return fmt.Append(nil, "manifest ", number) }
 	const abandoned, rotten = 5, 9
 	for number := round.Number(1); number <= 12; number++ {
@@ -48,16 +53,12 @@ func TestMergedArchiveKeepsEveryManifest(t *testing.T) {
 
 // A record's hash does not cover its round.
 func TestRottenRoundNumberDoesNotHideAnotherRecord(t *testing.T) {
-	disk, err := store.Open(t.TempDir(), 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	n, disk := newArchivist(t)
 	records := appendRecord(appendRecord(nil, 2, []byte("second")), 3, []byte("third"))
 	records[7] ^= 1
 	if err := disk.Put(bundle{2, 3}.name(), records); err != nil {
 		t.Fatal(err)
 	}
-	n := New(Config{Disk: disk, Log: slog.New(slog.DiscardHandler)})
 	if got, err := n.ArchivedManifest(2); err == nil {
 		t.Errorf("round 2: %q", got)
 	}
@@ -69,10 +70,7 @@ func TestRottenRoundNumberDoesNotHideAnotherRecord(t *testing.T) {
 // A draining node is let go on the word of archivists, so a file's name is not enough.
 func TestArchivistVouchesOnlyForManifestsThatItHasRead(t *testing.T) {
 	for _, rotten := range []bool{false, true} {
-		disk, err := store.Open(t.TempDir(), 0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		n, disk := newArchivist(t)
 		record := appendRecord(nil, 1, []byte("first"))
 		if rotten {
 			record[len(record)-1]++
@@ -80,7 +78,6 @@ func TestArchivistVouchesOnlyForManifestsThatItHasRead(t *testing.T) {
 		if err := disk.Put(bundle{1, 1}.name(), record); err != nil {
 			t.Fatal(err)
 		}
-		n := New(Config{Disk: disk, Log: slog.New(slog.DiscardHandler)})
 		if err := n.archiveRun(t.Context(), &round.State{Head: round.Head{Latest: 1}}, 1, 1); (err != nil) != rotten {
 			t.Errorf("rotten: %t; the archive's fault: %v", rotten, err)
 		}
@@ -88,13 +85,8 @@ func TestArchivistVouchesOnlyForManifestsThatItHasRead(t *testing.T) {
 }
 
 func TestArchivistRemembersRotThatAMergeCameAcross(t *testing.T) {
-	disk, err := store.Open(t.TempDir(), 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	self := round.Node{Name: "node-1"}
-	n := New(Config{Self: self, Disk: disk, Log: slog.New(slog.DiscardHandler)})
-	state := &round.State{Head: round.Head{Latest: 1, Nodes: []round.Node{self}}}
+	n, disk := newArchivist(t)
+	state := &round.State{Head: round.Head{Latest: 1, Nodes: []round.Node{n.Self}}}
 	record := appendRecord(nil, 1, []byte("first"))
 	for _, want := range [][]round.Number{{1}, nil} {
 		record[len(record)-1] ^= 1 // rotten, and then sound again
@@ -108,12 +100,7 @@ func TestArchivistRemembersRotThatAMergeCameAcross(t *testing.T) {
 }
 
 func TestArchivistNotesEveryRottenRecordOfABundle(t *testing.T) {
-	disk, err := store.Open(t.TempDir(), 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	self := round.Node{Name: "node-1"}
-	n := New(Config{Self: self, Disk: disk, Log: slog.New(slog.DiscardHandler)})
+	n, disk := newArchivist(t)
 	var records []byte
 	for number := round.Number(1); number <= 3; number++ {
 		if records = appendRecord(records, number, []byte("manifest")); number != 2 {
@@ -123,7 +110,7 @@ func TestArchivistNotesEveryRottenRecordOfABundle(t *testing.T) {
 	if err := disk.Put(bundle{1, 3}.name(), records); err != nil {
 		t.Fatal(err)
 	}
-	state := &round.State{Head: round.Head{Latest: 3, Nodes: []round.Node{self}}}
+	state := &round.State{Head: round.Head{Latest: 3, Nodes: []round.Node{n.Self}}}
 	for _, wanted := range []round.Number{1, 2} {
 		clear(n.damaged)
 		if _, err := n.ArchivedManifest(wanted); (err == nil) != (wanted == 2) {
@@ -147,11 +134,8 @@ func TestArchivistNotesEveryRottenRecordOfABundle(t *testing.T) {
 }
 
 func TestUnsyncedBundleDoesNotHideARottenPart(t *testing.T) {
-	disk, err := store.Open(t.TempDir(), 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	n := New(Config{Disk: unsyncedDisk{disk}, Log: slog.New(slog.DiscardHandler)})
+	n, disk := newArchivist(t)
+	n.Disk = unsyncedDisk{disk}
 	part := appendRecord(nil, 1, []byte("first"))
 	_ = n.put(bundle{1, 2}.name(), appendRecord(slices.Clone(part), 2, []byte("second"))) // it is meant to fail
 	for _, want := range []bool{false, true} {
