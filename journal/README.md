@@ -14,6 +14,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [identity](identity.md) | two certificate authorities |
 | **The cryptography** | |
 | [parameters](parameters.md) | the two profiles, and the error bound |
+| [worst-case-values](worst-case-values.md) | a bound that held only for values chosen blindly |
 | [key-recovery](key-recovery.md) | two attacks on decrypted output, and a key for each ciphertext |
 | [download-size](download-size.md), [upload-size](upload-size.md) | how small each can be |
 | [encryption-speed](encryption-speed.md) | a bank's processor time |

@@ -14,9 +14,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/residue"
 )
 
-// The attacker is a server that has got hold of a bank's decrypted output. It
-// is even given the secret signs of the standard profile. SECURITY.md discusses
-// both attacks.
+// The attacker is a server that has got hold of a bank's decrypted output.
+// SECURITY.md discusses both attacks.
 
 // oneCiphertextKey has updates that fill exactly one ciphertext, with one body.
 func oneCiphertextKey(profile plan.Profile) *Key {
@@ -55,7 +54,6 @@ func untransform(r *ring.Ring, p ring.Poly) (coefficients []int64) {
 func encodeAgain(d *Decryptor, output []float64) (coefficients []int64) {
 	values := slices.Clone(output)
 	if d.key.plan.Profile == plan.Standard {
-		d.key.flipSigns(values, testRound, 0)
 		slots := make([]complex128, len(values)/2)
 		for i := range slots {
 			slots[i] = complex(values[i], values[i+len(slots)])

@@ -139,6 +139,5 @@ func (d *Decryptor) decodeSlots(w *workspace, index int) error {
 	for i, slot := range w.slots {
 		low[i], high[i] = real(slot), imag(slot)
 	}
-	d.key.flipSigns(w.values, d.round, index)
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 )
@@ -14,7 +13,6 @@ const (
 	idLabel     = "sealedsum id"
 	keyLabel    = "sealedsum key"
 	markerLabel = "sealedsum marker"
-	signLabel   = "sealedsum signs"
 )
 
 // derive returns 32 bytes that only the secret's holders can compute.
@@ -31,18 +29,6 @@ func (k *Key) derive(label string, round uint64, subject []byte) []byte {
 func (k *Key) secretKey(r *ring.Ring, s ring.Poly, round uint64, index, body int) {
 	position := index*k.plan.Residue.Bodies + body
 	sampleTernary(r, s, newKeystream(k.derive(keyLabel, round, binary.BigEndian.AppendUint64(nil, uint64(position)))))
-}
-
-// flipSigns negates a secret random half of one ciphertext's values, the same
-// half for every bank. Doing it again undoes it. Without it, a constant vector
-// would pile into a single coefficient, and every coefficient of the download
-// would need the bits to hold that.
-func (k *Key) flipSigns(values []float64, round uint64, index int) {
-	random := make([]byte, len(values)/8)
-	newKeystream(k.derive(signLabel, round, binary.BigEndian.AppendUint64(nil, uint64(index)))).fill(random)
-	for i, v := range values {
-		values[i] = math.Float64frombits(math.Float64bits(v) ^ uint64(random[i/8]>>(i%8))<<63)
-	}
 }
 
 // addMarkers adds share times a bank's markers, one for each ciphertext of a

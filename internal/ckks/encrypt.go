@@ -94,7 +94,6 @@ func (e *Encryptor) Encrypt(dst []byte, index int, values []float32) error {
 func (e *Encryptor) encryptPair(dst []byte, index int) error {
 	k, r, random := e.key, e.key.scheme.RingQ(), freshKeystream()
 	e.makePublicKey(index, random)
-	k.flipSigns(e.message, e.round, index)
 
 	ephemeral, n := e.secret, len(e.slots) // the secret key is no longer needed
 	for half := range 2 {

@@ -77,3 +77,36 @@ func TestTenThousandBanks(t *testing.T) {
 		checkAggregate(t, k, runSharedRound(k, weights, atBound, 10_000 / *crowd))
 	})
 }
+
+// heaviestOn returns the legal update that makes one coefficient of the first
+// ciphertext's message as large as it can be. Any bank can work it out: it
+// decrypts a download in which only that coefficient is set, and sends the
+// bound with the sign of each value that comes out.
+func heaviestOn(t *testing.T, k *Key, coefficient int) pattern {
+	shrunk, bit := make([]byte, k.params.ShrunkBytes()), coefficient*k.plan.Residue.BodyBits
+	shrunk[bit/8] = 1 << (bit % 8)
+	d := k.NewDecryptor(testRound, []Contributor{{"bank-0", 1}})
+	w := d.workspace()
+	if err := d.open(w, 0, shrunk); err != nil {
+		t.Fatal(err)
+	}
+	return func(_ int, p plan.Plan) []float32 {
+		values := make([]float32, p.Parameters)
+		for i := range values {
+			values[i] = float32(math.Copysign(p.Bound, w.values[i]))
+		}
+		return values
+	}
+}
+
+func TestNoLegalUpdateOverflows(t *testing.T) {
+	forProfiles(t, func(t *testing.T, profile plan.Profile) {
+		k := oneCiphertextKey(profile)
+		n, limit := k.plan.Residue.Degree, k.params.MaxWeight()
+		for _, coefficient := range []int{0, 1, n / 8, n / 4, n / 2, 3 * n / 4, n - 1} {
+			for _, weights := range [][]uint64{{1}, {limit}, {7, 7, 7, 7}} {
+				checkRound(t, k, weights, heaviestOn(t, k, coefficient))
+			}
+		}
+	})
+}

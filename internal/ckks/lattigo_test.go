@@ -56,7 +56,6 @@ func TestLattigoDecryptsOurCiphertexts(t *testing.T) {
 			for i, slot := range slots {
 				values[i], values[i+n/2] = real(slot), imag(slot)
 			}
-			k.flipSigns(values, testRound, 0)
 			want = 10.5 * (4*float64(n)/3 + 1) * float64(n)
 		}
 		variance := 0.0

@@ -53,7 +53,7 @@ func (p Plan) Check() error {
 		return errors.New("the plan's prime is too far below a power of two for its masks to be uniform")
 	case !p.gridHidesKey():
 		return errors.New("the plan's rounding is too fine to protect the key")
-	case !(p.errorBound() <= p.ErrorBound*lastBits && p.ErrorBound <= p.Tolerance):
+	case !(p.errorBound() <= p.ErrorBound*lastBits && p.ErrorBound <= min(p.Tolerance, p.Bound*coarsest)):
 		return errors.New("the plan does not keep its error bound")
 	}
 	return nil

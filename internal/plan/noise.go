@@ -30,7 +30,10 @@ func (p Plan) errorBound() float64 {
 	spread := float64(lit.Degree) / 2
 	bodyStep := math.Ldexp(turn, -lit.BodyBits)
 	products := freshSlotVariance(lit.Degree)/(p.Scale*p.Scale) + p.maskVariance(turn)*spread
-	return p.outputError() + p.slotTail(products, bodyStep*bodyStep*roundingVariance*spread)
+	// A bank chooses its values, and so what encoding rounds off. That term is
+	// therefore taken at its worst: half a unit in each coefficient of the pair.
+	encoding := float64(lit.Degree) / p.Scale
+	return p.outputError() + encoding + p.slotTail(products, bodyStep*bodyStep*roundingVariance*spread)
 }
 
 // turn is what the whole modulus is worth in values, at the total weight that
@@ -59,9 +62,10 @@ func (p Plan) reach() float64 {
 	if p.Profile == Compact {
 		return p.Bound * margin
 	}
-	// Slots are given secret random signs, so whatever the values, a coefficient
-	// is a sum of small independent terms, and Hoeffding's inequality bounds it.
-	return p.Bound * margin * math.Sqrt(2*p.tailExponent()*2/float64(p.Residue.Degree))
+	// A coefficient is an average of the slots, each turned by some angle. A slot
+	// holds two values, as its real and imaginary parts, so its magnitude is at
+	// most the bound times the root of two. A bank can choose values that reach this.
+	return p.Bound * margin * math.Sqrt2
 }
 
 // compactUploadNoise is the most that encoding, noise and dropped bits can add
@@ -92,17 +96,16 @@ func (p Plan) outputError() float64 {
 }
 
 // tailExponent is L such that, if each value errs in each direction with
-// probability e^-L, a round fails with probability below 2^-(failureBits+1).
-// A round can fail in two ways: by noise, and by a coefficient beyond its reach.
+// probability e^-L, a round fails with probability below 2^-failureBits.
 func (p Plan) tailExponent() float64 {
-	return (failureBits+2)*math.Ln2 + math.Log(float64(p.Parameters)+float64(p.ValuesPerCiphertext))
+	return (failureBits+1)*math.Ln2 + math.Log(float64(p.Parameters)+float64(p.ValuesPerCiphertext))
 }
 
 // freshSlotVariance is the variance of the real or imaginary part of a slot's
 // noise after public-key encryption of a pair, before division by the scale.
 func freshSlotVariance(degree int) float64 {
 	n := float64(degree)
-	return (noiseVariance*(2*n*secretVariance+1) + roundingVariance) * n
+	return noiseVariance * (2*n*secretVariance + 1) * n
 }
 
 // slotTail is the Chernoff bound on a slot's noise. In a slot, a product of two

@@ -33,7 +33,7 @@ func TestSizesForFiveMillion(t *testing.T) {
 }
 
 func TestDownloadsForFiveMillion(t *testing.T) {
-	for profile, limit := range map[Profile]int{Standard: 31e6, Compact: 12e6} {
+	for profile, limit := range map[Profile]int{Standard: 35e6, Compact: 12e6} {
 		_, params := mustPlan(t, Request{Profile: profile, Parameters: 5e6, Bound: 8, TotalWeight: 1 << 32})
 		if size := params.Ciphertexts() * params.ShrunkBytes(); size > limit {
 			t.Errorf("%s: an aggregate takes %d bytes, want at most %d", profile, size, limit)
