@@ -591,6 +591,8 @@ components:
         ledger_bytes: {type: integer}
         ledger_voters: {type: array, items: {type: string}}
         revision: {type: integer}
+        round: {type: integer, description: The newest round that the node has seen.}
+        round_age_ns: {type: integer, description: 'How long ago it saw that round open, by its own clock.'}
         unfinished: {type: integer}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
         ingest_bytes: {type: integer}

@@ -11,6 +11,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
 | [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |
+| [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [identity](identity.md) | two certificate authorities |
 | **The cryptography** | |
 | [parameters](parameters.md) | the two profiles, and the error bound |

@@ -88,6 +88,7 @@ type Node struct {
 	fetches     chan struct{}
 	refills     chan struct{}
 	reportDue   signal
+	stepDue     signal
 	building    singleflight.Group
 	scrubbed    round.Number // the last manifest that the scrub checked
 
@@ -106,6 +107,7 @@ type Node struct {
 	wholeAmid []round.NodeName             // the usable nodes when the archive last lacked none
 	rereadFor uint64                       // the last order to drain since which every manifest has been read
 	opening   opening
+	agreed    agreement
 	miscount  error // why the closed round must not publish
 	diskError error // the last write's failure
 	diskProbe int   // that write's size
@@ -115,8 +117,8 @@ type Node struct {
 func New(c Config) *Node {
 	n := &Node{
 		Config: c, name: c.Self.Name, workers: make(chan []byte, c.Workers), fetches: make(chan struct{}, maxFetches),
-		refills:   make(chan struct{}, maxRefills),
-		reportDue: newSignal(), shards: map[shardID]*shard{}, archived: map[round.Number]bool{}, doubted: map[string]bool{},
+		refills: make(chan struct{}, maxRefills),
+		stepDue: newSignal(), reportDue: newSignal(), shards: map[shardID]*shard{}, archived: map[round.Number]bool{}, doubted: map[string]bool{},
 		lagging: map[round.NodeName]int{}, hungAt: map[round.NodeName]time.Time{}, damaged: map[round.Number]bool{},
 	}
 	for range c.Workers {
@@ -132,7 +134,7 @@ func (n *Node) Run(ctx context.Context) {
 		return
 	}
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){n.supervise, n.report, n.steer, n.watchNeighbours, n.keepArchive, n.reread, n.sweep, n.scrub} {
+	for _, loop := range []func(context.Context){n.supervise, n.report, n.steer, n.watchDeadline, n.watchNeighbours, n.keepArchive, n.reread, n.sweep, n.scrub} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

@@ -36,6 +36,9 @@ func (n *Node) Health() *api.Health {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	h.Unfinished += n.owed
+	if n.opening.Round > 0 {
+		h.Round, h.RoundAge = n.opening.Round, time.Since(n.opening.At)
+	}
 	return h
 }
 

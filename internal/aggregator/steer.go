@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -20,51 +19,19 @@ const (
 	// that one report usually covers them all.
 	reportDelay = 150 * time.Millisecond
 	// Each node is watched by this many others.
-	watchers    = 3
-	probeEvery  = time.Second
-	openingFile = "opening"
+	watchers   = 3
+	probeEvery = time.Second
 )
-
-// opening is when this node first saw a round, by its own clock.
-type opening struct {
-	Round round.Number `json:"round"`
-	At    time.Time    `json:"at"`
-}
-
-// recallOpening keeps a restart from restarting the round's deadline.
-func (n *Node) recallOpening(s *round.State) {
-	var o opening
-	if data, err := n.Disk.Get(openingFile, nil); err == nil && json.Unmarshal(data, &o) == nil && o.Round == s.Newest {
-		// From here on the clock is monotonic.
-		o.At = time.Now().Add(-max(time.Since(o.At), 0))
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.opening = o
-	}
-}
-
-// Clock returns the node's idea of the time in the newest round of s.
-func (n *Node) Clock(s *round.State) round.Clock {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.opening.Round < s.Newest {
-		n.opening = opening{s.Newest, time.Now()}
-		if data, err := json.Marshal(n.opening); err == nil {
-			go n.put(openingFile, data) // losing it only delays a close
-		}
-	}
-	return round.Clock{Now: time.Now().UTC(), SinceOpening: time.Since(n.opening.At)}
-}
 
 // steer opens, closes, publishes, replaces and retires.
 func (n *Node) steer(ctx context.Context) {
-	next := func(s *round.State) (*round.Change, error) { return s.Next(n.Clock(s)) }
+	next := func(s *round.State) (*round.Change, error) { return s.Next(n.agreedClock(s)) }
 	for ctx.Err() == nil {
 		state, changed := n.Ledger.State()
 		change, miscount := next(state)
 		n.noteMiscount(miscount)
 		if change == nil {
-			await(ctx, changed, nil, n.untilDue(state))
+			await(ctx, changed, n.stepDue, time.Minute)
 			continue
 		}
 		n.awaitHead(ctx, state, n.turn(state))
@@ -87,19 +54,6 @@ func (n *Node) noteMiscount(err error) {
 		n.Log.Error("refusing to publish", "error", err)
 	}
 	n.miscount = err
-}
-
-// untilDue is the time until a deadline or the cadence makes a step due.
-func (n *Node) untilDue(s *round.State) time.Duration {
-	due := s.Settings.Cadence
-	if r := s.Current(); r != nil {
-		due = r.Deadline
-	}
-	// A deadline that passed a moment ago may have been missed by the last look.
-	if left := due - n.Clock(s).SinceOpening; left > -turnLength {
-		return max(left, turnLength/8)
-	}
-	return time.Second
 }
 
 func (n *Node) turn(s *round.State) time.Duration {

@@ -200,6 +200,10 @@ type Health struct {
 	LedgerVoters []string `json:"ledger_voters,omitempty"`
 	// Revision is how far the node has followed the ledger.
 	Revision int64 `json:"revision"`
+	// Round is the newest round that it has seen, and RoundAge how long ago that
+	// was by its own clock. Another node asks before it closes the round.
+	Round    round.Number  `json:"round,omitempty"`
+	RoundAge time.Duration `json:"round_age_ns,omitempty"`
 	// Unfinished counts the shards for which it has yet to fetch or fold something.
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.

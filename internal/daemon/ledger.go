@@ -48,6 +48,8 @@ func Init(kitDir string) error {
 func checkUnused(config kit.NodeConfig) error {
 	if _, err := os.Stat(filepath.Join(config.DataDir, storeDir)); err == nil {
 		return fmt.Errorf("%s has been used before; init and restore are only for a new cluster, so just run the node", config.DataDir)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot tell whether the data folder has been used: %w", err)
 	}
 	return nil
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/residue"
 )
 
-// Clock is one node's idea of the time. It decides only when a step is tried.
+// Clock is a node's idea of the time. It decides only when a step is tried.
 type Clock struct {
 	Now time.Time
-	// SinceOpening is how long ago the node saw the newest round open. It is
-	// measured on that node alone, so skew between nodes does not matter.
+	// SinceOpening is how long ago the newest round opened. Each node measures
+	// that for itself, and passes to Next only an age that a second node has reached.
 	SinceOpening time.Duration
 }
 

@@ -34,6 +34,7 @@ var Faults = []Fault{
 	{"ledger outage", (*world).stopLedger},
 	{"compaction", func(w *world, _ *machine, _ dice, _ time.Duration) { w.store.Compact() }},
 	{"clock jump", jumpClock},
+	{"clock step across a restart", (*world).stepClock},
 	{"drain", (*world).drain},
 	{"abandon", (*world).abandonNewest},
 }
@@ -85,6 +86,13 @@ func pause(w *world, m *machine, _ dice, length time.Duration) {
 // jumpClock sets a wall clock wrong, either way and for good.
 func jumpClock(_ *world, m *machine, d dice, _ time.Duration) {
 	m.skew = pick[time.Duration](d, -1, 1) * d.upTo(pick(d, 5*time.Second, 10*time.Minute, 48*time.Hour))
+	m.lowestSkew = min(m.lowestSkew, m.skew)
+}
+
+// stepClock restarts a machine with its wall clock further ahead.
+func (w *world) stepClock(m *machine, d dice, length time.Duration) {
+	m.skew += d.upTo(pick(d, 5*time.Second, 2*time.Hour))
+	w.restart(m, length)
 }
 
 func fillDisk(w *world, m *machine, _ dice, length time.Duration) {

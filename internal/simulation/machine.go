@@ -23,6 +23,10 @@ type machine struct {
 	lost    bool     // for good
 	// skew is how far ahead its wall clock is.
 	skew time.Duration
+	// lowestSkew is its least skew since the newest round opened. clockIsWrong is set
+	// once it has restarted with a greater one, and so may think that round older than it is.
+	lowestSkew   time.Duration
+	clockIsWrong bool
 	// leaving is set when an operator starts to drain it, and removed when the
 	// ledger has let it go.
 	leaving, removed bool
@@ -70,6 +74,7 @@ func (w *world) addMachine() {
 	m := &machine{record: record, name: string(record.Name), drive: newDrive()}
 	if w.Skewed {
 		jumpClock(w, m, w.dice(m.name, "clock"), 0)
+		m.lowestSkew = m.skew
 	}
 	w.machines = append(w.machines, m)
 	w.after(w.dice(m.name).upTo(w.Latency), func() { w.boot(m) })
@@ -97,6 +102,7 @@ func (w *world) boot(m *machine) {
 	}
 	w.note("start", m.name, "")
 	m.useClock()
+	m.clockIsWrong = m.clockIsWrong || m.skew > m.lowestSkew
 	m.drive.syncAll() // as opening the store does
 	p := w.newProcess(m)
 	log := slog.New(slog.DiscardHandler)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/aggregator"
 	"github.com/sealedsum/sealedsum/internal/api"
@@ -32,8 +33,9 @@ type oracle struct {
 
 // history is what has happened in a round, including what the ledger forgets.
 type history struct {
-	updates []*update // those with receipts, in order
-	entries map[round.Bank]round.Entry
+	updates  []*update // those with receipts, in order
+	entries  map[round.Bank]round.Entry
+	openedAt time.Time // by the world's clock, which is always right
 	// closed also covers abandoned, and dropped means abandoned or expired.
 	closed, dropped bool
 	// results has the right answer for each shard, from the close on.
@@ -168,6 +170,7 @@ func (o *oracle) checkStep(before *round.State, was, is *round.Round) {
 		if is.Number != before.Newest+1 || is.Phase != round.Open {
 			o.w.violate("round %d appeared as %s after round %d", is.Number, is.Phase, before.Newest)
 		}
+		o.checkOpening(is)
 	case is == nil:
 		o.checkDrop(was)
 	case was.IsPublished() && (!slices.Equal(was.Results, is.Results) || was.Manifest != is.Manifest):
@@ -188,8 +191,34 @@ func (o *oracle) checkStep(before *round.State, was, is *round.Round) {
 	}
 }
 
+// checkOpening checks that a round keeps the cadence, and starts its clock.
+func (o *oracle) checkOpening(r *round.Round) {
+	last := o.history(r.Number - 1).openedAt
+	if gap := time.Since(last); !o.w.Settings.Manual && !last.IsZero() && gap < o.w.Settings.Cadence && o.wrongClocks() < 2 {
+		o.w.violate("opened early: round %d came %s after the last, with a cadence of %s", r.Number, gap, o.w.Settings.Cadence)
+	}
+	o.history(r.Number).openedAt = time.Now()
+	for _, m := range o.w.machines {
+		m.lowestSkew, m.clockIsWrong = m.skew, false
+	}
+}
+
+// wrongClocks counts the machines that may think the newest round older than it is.
+// The promise is that one of them cannot hurry a round. Two can.
+func (o *oracle) wrongClocks() (wrong int) {
+	for _, m := range o.w.machines {
+		if m.clockIsWrong {
+			wrong++
+		}
+	}
+	return wrong
+}
+
 func (o *oracle) checkClose(r *round.Round) {
 	h := o.history(r.Number)
+	if age := time.Since(h.openedAt); age < o.w.Settings.Deadline && len(h.updates) < len(o.w.Weights) && o.wrongClocks() < 2 {
+		o.w.violate("closed early: round %d closed after %s of %s, with %d of %d banks", r.Number, age, o.w.Settings.Deadline, len(h.updates), len(o.w.Weights))
+	}
 	if h.closed = true; len(h.updates) < o.w.Settings.Quorum {
 		o.w.violate("round %d closed with %d banks, fewer than its quorum", r.Number, len(h.updates))
 		return

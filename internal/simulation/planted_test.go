@@ -87,6 +87,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"hasty removal", "removed too early"},
 		{"stale refusal", "false refusal"},
 		{"unverified read", "that was not published"},
+		{"one clock decides", "closed early"},
 		{"no scrub", "no repair"},
 		{"trusts another's clock", "no progress"},
 	} {

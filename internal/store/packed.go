@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -87,25 +88,33 @@ func (k *pack) load() error {
 	for _, entry := range entries {
 		k.unread = append(k.unread, filepath.Join(k.dir, entry.Name()))
 	}
-	k.scanUnread()
+	_ = k.scanUnread() // lookUp reports the failure to whoever it may concern
 	return nil
 }
 
 // scanUnread keeps the segments that fail for another try: the process may only
 // be short of file descriptors, and one of them may hold a piece's last copy.
 // Meanwhile what they hold is missing, and is fetched like any loss.
-func (k *pack) scanUnread() {
-	k.unread = slices.DeleteFunc(k.unread, func(path string) bool { return scan(path, k.index) == nil })
+func (k *pack) scanUnread() (err error) {
+	k.unread = slices.DeleteFunc(k.unread, func(path string) bool {
+		failure := scan(path, k.index)
+		err = errors.Join(err, failure)
+		return failure == nil
+	})
+	return err
 }
 
-func (k *pack) lookUp(name string) (record, bool) {
+// lookUp says that a record does not exist only if every segment could be read.
+func (k *pack) lookUp(name string) (r record, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if _, ok := k.records[name]; !ok {
-		k.scanUnread()
+		err = k.scanUnread()
 	}
-	r, ok := k.records[name]
-	return r, ok
+	if r, ok := k.records[name]; ok {
+		return r, nil
+	}
+	return r, cmp.Or(err, fs.ErrNotExist)
 }
 
 func (k *pack) index(name string, r record) {
@@ -179,9 +188,9 @@ func (p *Packed) Get(name string, buf []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, ok := k.lookUp(within)
-	if !ok {
-		return nil, fmt.Errorf("reading %s: %w", name, fs.ErrNotExist)
+	r, err := k.lookUp(within)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", name, err)
 	}
 	return r.read(buf)
 }

@@ -115,13 +115,15 @@ func TestSegmentIsLeftAfterAFailure(t *testing.T) {
 }
 
 func TestSegmentThatFailedToScanIsTriedAgain(t *testing.T) {
-	p := open(t, t.TempDir()).Pack("p")
-	mustPut(t, p, "r/p/a", []byte("the last copy"))
-	later := open(t, p.root).Pack("p")
-	if failing(t, unix.SYS_FSYNC, unix.EIO, func() error { _, err := later.Get("r/p/a", nil); return err }) == nil {
-		t.Error("a record that may not be durable was read")
+	for _, call := range []uint32{unix.SYS_FSYNC, unix.SYS_PREAD64, unix.SYS_PREADV} {
+		p := open(t, t.TempDir()).Pack("p")
+		mustPut(t, p, "r/p/a", []byte("the last copy"))
+		later := open(t, p.root).Pack("p")
+		if err := failing(t, call, unix.EIO, func() error { _, err := later.Get("r/p/a", nil); return err }); !errors.Is(err, unix.EIO) {
+			t.Errorf("with system call %d failing, the read's error is %v", call, err)
+		}
+		wantPacked(t, later, "r/p/a", []byte("the last copy"))
 	}
-	wantPacked(t, later, "r/p/a", []byte("the last copy"))
 }
 
 // The second piece is a bank's attempt to plant a record: a whole segment of

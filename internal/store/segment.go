@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -130,19 +131,22 @@ func (r record) transfer(f *os.File, head, data []byte, call func(int, [][]byte,
 }
 
 // readHeader returns the header at offset, if there is a sound one.
-func readHeader(f *os.File, offset int64) (h header, ok bool) {
+func readHeader(f *os.File, offset int64) (h header, ok bool, err error) {
 	raw := make([]byte, headerBytes)
-	if _, err := f.ReadAt(raw, offset); err != nil {
-		return h, false
+	if _, err := f.ReadAt(raw, offset); err == io.EOF {
+		return h, false, nil
+	} else if err != nil {
+		return h, false, err
 	}
-	_, err := binary.Decode(raw, binary.BigEndian, &h)
+	_, err = binary.Decode(raw, binary.BigEndian, &h)
 	return h, err == nil && h.Magic == recordMagic && h.Segment == tagOf(f.Name()) &&
-		h.CRC == crc32.Checksum(raw[:headerBytes-4], castagnoli)
+		h.CRC == crc32.Checksum(raw[:headerBytes-4], castagnoli), nil
 }
 
 // scan calls found for each record of a segment. A header that is rotten or
 // unreadable costs only its own record: the next one begins on some later block.
-func scan(path string, found func(name string, r record)) error {
+// A failed read is returned at the end, so that the caller can scan again later.
+func scan(path string, found func(name string, r record)) (unreadable error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
@@ -154,7 +158,8 @@ func scan(path string, found func(name string, r record)) error {
 		return err
 	}
 	for offset := int64(0); offset < info.Size(); {
-		h, ok := readHeader(f, offset)
+		h, ok, err := readHeader(f, offset)
+		unreadable = cmp.Or(unreadable, err)
 		if !ok || h.Size < 0 || h.Size > info.Size() {
 			offset += blockBytes
 			continue
@@ -163,11 +168,14 @@ func scan(path string, found func(name string, r record)) error {
 		// A record is written only once the one before is durable, so only the
 		// last can be torn. It must not hide an earlier record of its name.
 		if offset = r.end(); offset >= info.Size() {
+			if offset > info.Size() {
+				return unreadable
+			}
 			if data, err := r.read(nil); err != nil || crc32.Checksum(data, castagnoli) != h.DataCRC {
-				return nil
+				return cmp.Or(unreadable, err)
 			}
 		}
 		found(string(bytes.TrimRight(h.Name[:], "\x00")), r)
 	}
-	return nil
+	return unreadable
 }
