@@ -144,20 +144,23 @@ func (n *Node) Accept(ctx context.Context, bank round.Bank, p Piece, release fun
 	return n.replicate(ctx, r, h, p, release)
 }
 
-// AckAgain gives a bank new acks for a piece that this node already holds.
-func (n *Node) AckAgain(ctx context.Context, bank round.Bank, number round.Number, shard int, hash round.Hash) ([]round.Ack, error) {
+// AckAgain gives a bank new acks for a piece that this node already holds. It
+// reads the piece into buf, and calls release as Accept does.
+func (n *Node) AckAgain(ctx context.Context, bank round.Bank, number round.Number, shard int, hash round.Hash, buf []byte, release func()) ([]round.Ack, error) {
 	if _, err := n.view(); err != nil {
+		release()
 		return nil, err
 	}
-	data, err := n.load(file{shardID{number, shard}, pieces, hash}, nil)
+	data, err := n.load(file{shardID{number, shard}, pieces, hash}, buf)
 	if err != nil {
 		n.distrust(shardID{number, shard}, hash)
 	}
 	// Another bank's piece gets the same answer as no piece.
 	if h, _ := round.ParseHeader(data); err != nil || h.Bank != bank {
+		release()
 		return nil, refusal.New(refusal.NotHeld, "%s does not hold that piece; send it", n.name)
 	}
-	return n.Accept(ctx, bank, Piece{Round: number, Hash: hash, Data: data}, func() {})
+	return n.Accept(ctx, bank, Piece{Round: number, Hash: hash, Data: data}, release)
 }
 
 // Commit turns a bank's acks into its receipt, in one ledger transaction.

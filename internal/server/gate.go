@@ -116,7 +116,7 @@ func (b *backlogs) holdUp(ticket int64) bool {
 // notes it. Banks' buffers do not count, since slow links fill them on an idle
 // node. Other nodes' links are not slow, so their copies pile up only here.
 func (s *Server) isBehind(ticket int64) bool {
-	behind := s.turns.contended() || s.fromPeers.halfLent()
+	behind := s.turns.contended() || s.memory.pools[peerPiece].halfLent()
 	if behind {
 		s.Peers.backlogs.note(round.NodeName(s.Credentials.Self().Name), ticket)
 	}

@@ -63,6 +63,9 @@ func (s *Server) signReceipt(n round.Number, entry round.Entry) (*api.Receipt, e
 // manifest signs only now, when the node has seen the publication committed.
 // No signed manifest exists before that.
 func (s *Server) manifest(c *call) error {
+	if err := c.hold(download, s.manifestBytes(c.round)); err != nil {
+		return err
+	}
 	waitMs, _ := strconv.ParseUint(c.URL.Query().Get("wait_ms"), 10, 32)
 	m, err := s.Node.Manifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait))
 	if err == nil {
@@ -81,7 +84,45 @@ func (s *Server) manifest(c *call) error {
 }
 
 func shard(part api.Part) func(*Server, *call) error {
-	return func(s *Server, c *call) error { return c.sendBytes(s.Node.Shard(c.Context(), c.round, c.shard, part)) }
+	return func(s *Server, c *call) error {
+		sizes := s.fileSizes(c)
+		bytes := sizes.sum
+		if part == api.Aggregate {
+			bytes = sizes.aggregate
+		}
+		if err := c.hold(download, bytes); err != nil {
+			return err
+		}
+		return c.sendBytes(s.Node.Shard(c.Context(), c.round, c.shard, part))
+	}
+}
+
+type fileSizes struct{ piece, sum, aggregate int }
+
+// fileSizes says how much memory each file of the call's shard takes to read.
+// All readers share one copy of the latest aggregate, so that takes none.
+func (s *Server) fileSizes(c *call) (sizes fileSizes) {
+	state, _ := s.Node.Ledger.State()
+	r := state.Rounds[c.round]
+	if r == nil || c.shard >= len(r.Placement) {
+		return sizes
+	}
+	count := r.Span(c.shard).Count
+	if c.round < state.Latest {
+		sizes.aggregate = count * r.Params.ShrunkBytes()
+	}
+	sizes.piece, sizes.sum = r.PieceBytes(c.shard), count*r.Params.SumBytes()
+	return sizes
+}
+
+// manifestBytes estimates the memory of a manifest, encoded and parsed. All
+// readers share one copy of the latest.
+func (s *Server) manifestBytes(n round.Number) int {
+	const fixed, perBank = 64 << 10, 512
+	if state, _ := s.Node.Ledger.State(); n < state.Latest {
+		return fixed + perBank*len(state.Members)
+	}
+	return 0
 }
 
 // peerFile waits for the node to know the ledger, and so who has been revoked.
@@ -89,7 +130,16 @@ func (s *Server) peerFile(c *call) error {
 	if !s.Node.Joined() {
 		return refusal.New(refusal.Unavailable, "this node is starting; try another")
 	}
+	sizes := s.fileSizes(c)
+	if err := c.hold(peerPiece, max(sizes.piece, sizes.sum)); err != nil {
+		return err
+	}
 	return c.sendBytes(s.Node.File(c.round, c.shard, c.hash))
 }
 
-func (s *Server) peerManifest(c *call) error { return c.sendBytes(s.Node.ArchivedManifest(c.round)) }
+func (s *Server) peerManifest(c *call) error {
+	if err := c.hold(peerPiece, s.manifestBytes(c.round)); err != nil {
+		return err
+	}
+	return c.sendBytes(s.Node.ArchivedManifest(c.round))
+}

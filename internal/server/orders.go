@@ -168,6 +168,9 @@ func (s *Server) handover(ctx context.Context) round.Handover {
 func (s *Server) holding(c *call) error { return c.sendJSON(s.Node.Holding()) }
 
 func (s *Server) snapshot(c *call) error {
+	if err := c.hold(message, maxJSONBytes); err != nil {
+		return err
+	}
 	state, err := s.Node.Fresh(c.Context())
 	if err != nil {
 		return err
@@ -176,6 +179,9 @@ func (s *Server) snapshot(c *call) error {
 }
 
 func (s *Server) actions(c *call) error {
+	if err := c.hold(message, maxJSONBytes); err != nil {
+		return err
+	}
 	state, err := s.Node.Fresh(c.Context())
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package server
 import (
 	"io"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 )
 
 const (
-	// maxPerBank bounds one bank's pieces in flight at one node.
-	maxPerBank = 16
 	// maxStallWhenBusy is how long a silent sender may keep a buffer that
 	// another is waiting for.
 	maxStallWhenBusy = 2 * time.Second
@@ -27,10 +24,12 @@ const (
 )
 
 func (s *Server) putPiece(c *call) error {
-	if err := s.uploads.take(c.bank()); err != nil {
+	// The piece counts against its bank's quota while it waits for a turn, too.
+	place, err := s.memory.acquire(c.Context(), waitingPiece, c.caller, 0, 0)
+	if err != nil {
 		return err
 	}
-	defer s.uploads.give(c.bank())
+	defer place.release()
 	p, head, err := s.announce(c)
 	if err != nil {
 		return err
@@ -46,7 +45,7 @@ func (s *Server) putPiece(c *call) error {
 	// A slow sender gives up its turn while it sends, and then has the next one:
 	// its piece holds a buffer, and no new piece should be read before it is done.
 	slow := time.AfterFunc(maxTurnReading, endTurn)
-	release, err := s.readPiece(c, &p, head, s.fromBanks)
+	release, err := s.readPiece(c, &p, head, bankPiece)
 	if kept := slow.Stop(); err != nil {
 		return err
 	} else if !kept {
@@ -65,7 +64,7 @@ func (s *Server) copyPiece(c *call) error {
 	if err != nil {
 		return err
 	}
-	release, err := s.readPiece(c, &p, head, s.fromPeers)
+	release, err := s.readPiece(c, &p, head, peerPiece)
 	if err != nil {
 		return err
 	}
@@ -74,12 +73,14 @@ func (s *Server) copyPiece(c *call) error {
 	return c.sendJSON(api.Acks{Acks: []round.Ack{ack}, Behind: s.isBehind(p.Ticket)}, err)
 }
 
+// ackAgain reads the piece from the disk and copies it to the other replicas, so
+// it needs the same memory as a piece from the network.
 func (s *Server) ackAgain(c *call) error {
-	if err := s.uploads.take(c.bank()); err != nil {
+	l, err := s.memory.acquire(c.Context(), bankPiece, c.caller, s.fileSizes(c).piece, time.Now().UnixMilli())
+	if err != nil {
 		return err
 	}
-	defer s.uploads.give(c.bank())
-	acks, err := s.Node.AckAgain(c.Context(), c.bank(), c.round, c.shard, c.hash)
+	acks, err := s.Node.AckAgain(c.Context(), c.bank(), c.round, c.shard, c.hash, l.buffer(), l.release)
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
 
@@ -114,14 +115,16 @@ func (s *Server) announce(c *call) (p aggregator.Piece, header []byte, err error
 }
 
 // readPiece reads the rest of an announced piece into p.Data.
-func (s *Server) readPiece(c *call, p *aggregator.Piece, header []byte, pool *buffers) (release func(), err error) {
-	if p.Data, release, err = pool.borrow(c.Context(), int(c.ContentLength), p.Ticket); err != nil {
+func (s *Server) readPiece(c *call, p *aggregator.Piece, header []byte, u use) (release func(), err error) {
+	l, err := s.memory.acquire(c.Context(), u, c.caller, int(c.ContentLength), p.Ticket)
+	if err != nil {
 		return nil, err
 	}
+	p.Data, release = l.buffer(), l.release
 	h, _ := round.ParseHeader(header) // announce has checked it
 	number, hash := p.Round, p.Hash
 	err = c.readFull(p.Data[copy(p.Data, header):], func(silence time.Duration) error {
-		if silence > maxStallWhenBusy && pool.contended() {
+		if silence > maxStallWhenBusy && l.pool.contended() {
 			return errStalled()
 		}
 		// A straggler hears of the close now, not when its piece ends.
@@ -190,30 +193,4 @@ type countingReader struct {
 func (r countingReader) Read(p []byte) (int, error) {
 	r.reads.Add(1)
 	return r.Reader.Read(p)
-}
-
-// quota counts each bank's pieces in flight, so that no bank takes all the buffers.
-type quota struct {
-	mu    sync.Mutex
-	taken map[round.Bank]int
-}
-
-func newQuota() *quota { return &quota{taken: map[round.Bank]int{}} }
-
-func (q *quota) take(bank round.Bank) error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.taken[bank] >= maxPerBank {
-		return refusal.New(refusal.Overloaded, "%s has %d pieces in flight at this node; send fewer at once", bank, maxPerBank)
-	}
-	q.taken[bank]++
-	return nil
-}
-
-func (q *quota) give(bank round.Bank) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.taken[bank]--; q.taken[bank] == 0 {
-		delete(q.taken, bank)
-	}
 }

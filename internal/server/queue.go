@@ -95,34 +95,3 @@ func (q *queue) halfLent() bool {
 	defer q.mu.Unlock()
 	return 2*q.lent > q.size
 }
-
-// buffers is a queue for memory. It keeps what comes back, because memory that
-// the kernel must map afresh costs more than the piece that is read into it.
-type buffers struct {
-	queue
-	spareMu sync.Mutex
-	spare   [][]byte
-}
-
-func newBuffers(bytes int) *buffers { return &buffers{queue: queue{size: bytes}} }
-
-func (b *buffers) borrow(ctx context.Context, bytes int, ticket int64) (buf []byte, release func(), err error) {
-	giveBack, err := b.take(ctx, bytes, ticket)
-	if err != nil {
-		return nil, nil, err
-	}
-	b.spareMu.Lock()
-	if last := len(b.spare) - 1; last >= 0 {
-		buf, b.spare = b.spare[last], slices.Delete(b.spare, last, last+1)
-	}
-	b.spareMu.Unlock()
-	if cap(buf) < bytes || cap(buf) > 2*bytes {
-		buf = make([]byte, bytes)
-	}
-	return buf[:bytes], func() {
-		b.spareMu.Lock()
-		b.spare = append(b.spare, buf)
-		b.spareMu.Unlock()
-		giveBack()
-	}, nil
-}

@@ -42,19 +42,3 @@ func TestQueueRefusesInsteadOfWaitingForEver(t *testing.T) {
 		}
 	})
 }
-
-func TestQuotaIsEachBanksOwn(t *testing.T) {
-	q := newQuota()
-	for range maxPerBank {
-		if err := q.take("alder"); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := q.take("alder"); !refusal.Is(err, refusal.Overloaded) {
-		t.Errorf("beyond the quota: %v", err)
-	}
-	q.give("alder")
-	if own, other := q.take("alder"), q.take("birch"); own != nil || other != nil {
-		t.Errorf("got %v after a piece ended, and %v for another bank", own, other)
-	}
-}

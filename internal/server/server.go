@@ -26,6 +26,8 @@ import (
 const (
 	// maxJSONBytes fits a claim with the most shards that a round can have.
 	maxJSONBytes = 1 << 20
+	// smallJSONBytes is less than the connection's own buffers, so it needs no lease.
+	smallJSONBytes = 16 << 10
 	// maxStall is how long a request or an answer may make no progress.
 	maxStall   = 30 * time.Second
 	writeChunk = 256 << 10
@@ -50,13 +52,10 @@ type Config struct {
 // Server is the API as an http.Handler.
 type Server struct {
 	Config
-	mux *http.ServeMux
-	// A piece from a bank waits for its copies, so copies have memory of their
-	// own: two nodes full of banks' pieces would wait for each other for ever.
-	fromBanks, fromPeers *buffers
-	turns                *queue
-	uploads              *quota
-	gate                 *gate
+	mux    *http.ServeMux
+	memory *memory
+	turns  *queue
+	gate   *gate
 }
 
 // Route is one endpoint and who may call it.
@@ -114,8 +113,8 @@ var Routes = []Route{
 // New returns the server of a node.
 func New(c Config) *Server {
 	s := &Server{
-		Config: c, mux: http.NewServeMux(), uploads: newQuota(), turns: &queue{size: turns},
-		fromBanks: newBuffers(c.BufferBytes * 2 / 3), fromPeers: newBuffers(c.BufferBytes / 3),
+		Config: c, mux: http.NewServeMux(), turns: &queue{size: turns},
+		memory: newMemory(c.BufferBytes),
 	}
 	s.gate = newGate(c.Peers.backlogs.holdUp)
 	for _, route := range Routes {
@@ -153,6 +152,8 @@ func (s *Server) serve(route Route, c *call) (err error) {
 	if err := c.parsePath(); err != nil {
 		return refusal.New(refusal.BadRequest, "the path is malformed: %v", err)
 	}
+	c.memory = s.memory
+	defer c.releaseAll()
 	return route.handle(s, c)
 }
 
@@ -187,6 +188,23 @@ type call struct {
 	round  round.Number
 	shard  int
 	hash   round.Hash
+	memory *memory
+	leases []*lease
+}
+
+// hold acquires memory until the answer has been sent.
+func (c *call) hold(u use, bytes int) error {
+	l, err := c.memory.acquire(c.Context(), u, c.caller, bytes, time.Now().UnixMilli())
+	if err == nil {
+		c.leases = append(c.leases, l)
+	}
+	return err
+}
+
+func (c *call) releaseAll() {
+	for _, l := range c.leases {
+		l.release()
+	}
 }
 
 func (c *call) bank() round.Bank { return round.Bank(c.caller.Name) }
@@ -218,6 +236,12 @@ func (c *call) parsePath() error {
 func (c *call) setReadDeadline(t time.Time) { _ = http.NewResponseController(c.w).SetReadDeadline(t) }
 
 func (c *call) readJSON(v any) error {
+	if size := c.ContentLength; size < 0 || size > smallJSONBytes {
+		// The decoded value is about as large again.
+		if err := c.hold(message, 2*int(min(uint64(size), maxJSONBytes))); err != nil {
+			return err
+		}
+	}
 	c.setReadDeadline(time.Now().Add(maxStall))
 	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, maxJSONBytes))
 	if errors.Is(err, os.ErrDeadlineExceeded) {

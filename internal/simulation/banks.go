@@ -143,7 +143,7 @@ func (u *upload) sendPiece(c client, shard int) ([]round.Ack, error) {
 	piece, release := lend(u.pieces[shard])
 	if c.chance(0.3) {
 		acks, err := ask(c, to, "ack again "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
-			return n.AckAgain(ctx, bank, piece.Round, shard, piece.Hash)
+			return n.AckAgain(ctx, bank, piece.Round, shard, piece.Hash, nil, func() {})
 		})
 		if !refusal.Is(err, refusal.NotHeld) {
 			return acks, err
