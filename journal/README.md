@@ -24,7 +24,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
 | **Speed** | |
-| [baseline](baseline.md) | the commit that later ones are measured against |
+| [baseline](baseline.md) | the two commits that later ones are measured against |
 | [load-generator](load-generator.md), [floor](floor.md) | the instrument and its yardstick |
 | [copies](copies.md) | three at once, or two and a hedge |
 | [fold-on-arrival](fold-on-arrival.md) | folding before the receipt, and subtracting |

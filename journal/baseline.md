@@ -1,6 +1,10 @@
 # The baseline
 
-Later versions are measured against commit **d39f078**, which has the tag `baseline`. It was the first with whole rounds and
+There are two marks against which later versions are measured. Both are named by their hashes, since tags do not survive a copy of the repository.
+
+## The first mark: d39f078
+
+Commit **d39f078** is what other pages call the baseline. It was the first with whole rounds and
 the load generator. It folds on receipt, keeps a file for each piece, has no vector code, and has the larger downloads.
 
 Both one-machine workloads pass every check at full size. These are three runs of three rounds each, on a quiet virtual
@@ -20,4 +24,12 @@ machine with 32 AMD EPYC cores and one disk: medians, and ranges.
 An earlier run of the steady workload, on a slightly earlier commit and a machine that other work held at a load average of
 300 to 700, left 13 banks out of its third round and so failed.
 
-To repeat: `git checkout baseline && make build && bin/sealedsum bench workloads/one-machine-steady.toml`.
+To repeat: `git checkout d39f078 && make build && bin/sealedsum bench workloads/one-machine-steady.toml`.
+
+## The second mark: 6ec6afc
+
+Commit **6ec6afc** is the version that the first independent checks examined. It folds on arrival, packs pieces into a few files, and holds
+new uploads back under overload. All later work on speed is timed against it, alternately and at least three times each, on the same machines.
+Its figures are not repeated here, because they hold only for the machines and the day of a comparison.
+
+To repeat: `git checkout 6ec6afc && make build && bin/sealedsum bench workloads/one-machine-steady.toml`.
