@@ -26,6 +26,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | **Speed** | |
 | [baseline](baseline.md) | the two commits that later ones are measured against |
 | [load-generator](load-generator.md), [floor](floor.md) | the instrument and its yardstick |
+| [honest-measurement](honest-measurement.md) | how a cluster could flatter itself, and the checks against it |
 | [copies](copies.md) | three at once, or two and a hedge |
 | [fold-on-arrival](fold-on-arrival.md) | folding before the receipt, and subtracting |
 | [fold-kernels](fold-kernels.md) | portable against vectorised |

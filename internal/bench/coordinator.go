@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/dealer"
 	"github.com/sealedsum/sealedsum/internal/fault"
 	"github.com/sealedsum/sealedsum/internal/kit"
+	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/remote"
 	"github.com/sealedsum/sealedsum/internal/residue"
 	"github.com/sealedsum/sealedsum/internal/round"
@@ -39,6 +40,7 @@ type faults interface {
 	BeginRound(n int) error
 	Opened()
 	Observe(fault.Progress)
+	Hold() fault.Hold
 	EndRound()
 	Report() fault.Report
 }
@@ -167,6 +169,7 @@ func (c *coordinator) round(ctx context.Context, n int, number round.Number) (mo
 	before := c.monitor.usage()
 	r := &ClusterRound{Number: number}
 	defer func() { c.cluster.Rounds = append(c.cluster.Rounds, *r) }()
+	c.hub.direct(func(o *orders) { o.Round, o.Hold = n, c.faults.Hold() })
 	r.OpenedAt = c.open(ctx, number)
 	c.hub.answer(stepReady, n, r.OpenedAt)
 	if r.OpenedAt.IsZero() {
@@ -215,12 +218,21 @@ func (c *coordinator) settle(ctx context.Context, number round.Number) error {
 	return nil
 }
 
-// open returns when the successful request to open the round was sent, or zero.
+// open returns the last moment at which the round was known not to be open, or
+// zero if it could not be opened. A request that failed may have opened the round
+// all the same, so starting the clock at the retry would shorten every round time.
 func (c *coordinator) open(ctx context.Context, number round.Number) (openedAt time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, patience+c.longestFault())
 	defer cancel()
 	err := c.operator.Any(ctx, func(conn *api.Conn) error {
-		openedAt = time.Now()
+		now := time.Now()
+		if openedAt.IsZero() {
+			openedAt = now
+		} else if _, err := conn.Round(ctx, number); refusal.Is(err, refusal.RoundNotOpen, refusal.NotPublished) {
+			openedAt = now
+		} else {
+			return err
+		}
 		return conn.OpenRound(ctx, number)
 	})
 	if err != nil {
@@ -259,7 +271,7 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) ([]Rou
 	watcher.Go(func() {
 		if c.watch(waiting, n, stopwatch, awaited) {
 			c.logf("round %d: giving up after %.0f s", n, stopwatch.seconds())
-			c.hub.giveUp(n)
+			c.hub.direct(func(o *orders) { o.GivenUp = n })
 			stopWaiting()
 		}
 	})
@@ -282,11 +294,12 @@ func (c *coordinator) watch(ctx context.Context, n int, stopwatch stopwatch, awa
 	if math.IsInf(ideal.close, 1) {
 		limit = hopelessPatience
 	}
-	var last Progress
+	var last int64
 	for movedAt := workload.Seconds(ideal.lastEvent).Duration(); clock.Sleep(ctx, tick); {
 		now, p := stopwatch.elapsed(), c.observe(n)
-		if p.Sent = 0; p != last { // bytes that are sent again and again are no progress
-			last, movedAt = p, max(movedAt, now)
+		// Bytes that are sent again and again are no progress.
+		if done := p.Receipts + p.Acked + p.Downloaded; done != last {
+			last, movedAt = done, max(movedAt, now)
 		}
 		due := movedAt + limit
 		select {
@@ -305,11 +318,16 @@ func (c *coordinator) watch(ctx context.Context, n int, stopwatch stopwatch, awa
 
 func (c *coordinator) observe(n int) Progress {
 	p, banks := c.hub.total(n), float64(c.w.Federation.Banks)
+	download := float64(p.Downloaded) / banks / float64(c.params.WholeAggregateBytes())
+	if p.Held > 0 && float64(p.Downloaded+p.Held) >= banks*float64(c.params.WholeAggregateBytes()) {
+		download = 1 // only the requests that wait for the faults are left
+	}
 	c.faults.Observe(fault.Progress{
 		Receipts: float64(p.Receipts) / banks,
 		Bytes:    float64(p.Sent) / banks / float64(c.params.WholeUpdateBytes()),
-		Download: float64(p.Downloaded) / banks / float64(c.params.WholeAggregateBytes()),
+		Download: download, Awaited: p.Awaited,
 	})
+	c.hub.direct(func(o *orders) { o.Hold = c.faults.Hold() })
 	return p
 }
 
@@ -355,6 +373,11 @@ func (c *coordinator) audit(ctx context.Context, p *remote.Publication) Audit {
 func (c *coordinator) conclude() {
 	report := c.faults.Report()
 	c.cluster.Faults, c.cluster.Violations = report.Strikes, report.Failures
+	for _, s := range report.Strikes {
+		if s.Unread {
+			c.cluster.Notes = append(c.cluster.Notes, fmt.Sprintf("round %d: %q struck %v, from which no reader wanted any bytes", s.Round, s.Fault, s.Nodes))
+		}
+	}
 	if c.own != nil {
 		c.own.measure(&c.monitor.measured)
 		c.cluster.Violations = append(c.cluster.Violations, c.own.crashes(c.w)...)

@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/dealer"
 	"github.com/sealedsum/sealedsum/internal/devcluster"
+	"github.com/sealedsum/sealedsum/internal/fault"
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/round"
 	"github.com/sealedsum/sealedsum/internal/workload"
@@ -45,6 +46,7 @@ type stage struct {
 	tally     tally
 	result    result
 	giveUp    context.CancelFunc
+	holdBack  *holdBack
 
 	uploading, stalled atomic.Int64
 	// waits and transfers have a place for each bank that this process has the
@@ -57,7 +59,7 @@ type stage struct {
 }
 
 // tally is the live form of Progress.
-type tally struct{ receipts, sent, acked, downloaded atomic.Int64 }
+type tally struct{ receipts, sent, acked, downloaded, shardBytes atomic.Int64 }
 
 func newGenerator(r *run, m meeting) (*generator, error) {
 	g := &generator{run: r, meeting: m}
@@ -154,6 +156,9 @@ func (g *generator) round(ctx context.Context, n int, r *RoundRecord) (more bool
 		return false, err
 	}
 	s := &stage{generator: g, n: n, number: r.Number, stopwatch: stopwatchFrom(opened), deadline: g.w.Federation.Deadline.Duration()}
+	s.holdBack = newHoldBack(fault.Hold{All: slices.ContainsFunc(g.w.Faults, func(f workload.Fault) bool {
+		return f.At.Kind == workload.AtDownload && f.Rounds.Has(n)
+	})})
 	s.play(ctx, parts, r)
 	g.beat(ctx)
 	var o outcome
@@ -249,12 +254,15 @@ func (g *generator) beat(ctx context.Context) {
 	var p Progress
 	s := g.playing.Load()
 	if s != nil {
-		p = Progress{s.n, s.tally.receipts.Load(), s.tally.sent.Load(), s.tally.acked.Load(), s.tally.downloaded.Load()}
+		p = Progress{s.n, s.tally.receipts.Load(), s.tally.sent.Load(), s.tally.acked.Load(), s.tally.downloaded.Load(), s.holdBack.nodes(), 0}
+		p.Held = int64(len(p.Awaited)) * s.tally.shardBytes.Load()
 	}
-	givenUp, err := g.meeting.beat(ctx, p)
+	o, err := g.meeting.beat(ctx, p)
 	if err != nil && ctx.Err() == nil {
 		g.fail(err)
-	} else if s != nil && givenUp == s.n {
+	} else if s != nil && o.GivenUp == s.n {
 		s.giveUp()
+	} else if s != nil && o.Round == s.n {
+		s.holdBack.update(o.Hold)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/fault"
 )
 
 // The generators keep in step by meeting the coordinator at each of these steps.
@@ -34,14 +36,27 @@ type Progress struct {
 	Sent       int64 `json:"sent_bytes"`
 	Acked      int64 `json:"acked_bytes"`
 	Downloaded int64 `json:"downloaded_bytes"`
+	// Awaited has the node of each request that is being held back, and Held is
+	// at least the size of those requests' shards.
+	Awaited []string `json:"awaited,omitempty"`
+	Held    int64    `json:"held_bytes"`
+}
+
+// orders is the coordinator's answer to a report of progress.
+type orders struct {
+	// GivenUp is the last round that was given up.
+	GivenUp int `json:"given_up"`
+	// Hold applies to Round.
+	Round int        `json:"round"`
+	Hold  fault.Hold `json:"hold"`
 }
 
 // A meeting is a generator's way to the coordinator.
 type meeting interface {
 	// attend brings a message to a step, and waits for the answer.
 	attend(ctx context.Context, kind stepKind, n int, message []byte) ([]byte, error)
-	// beat reports progress, and returns the last round that was given up.
-	beat(ctx context.Context, p Progress) (givenUp int, err error)
+	// beat reports progress.
+	beat(ctx context.Context, p Progress) (orders, error)
 	// pulse is the time between beats.
 	pulse() time.Duration
 }
@@ -63,7 +78,7 @@ type hub struct {
 	steps    map[stepKey]*step
 	progress []Progress
 	heardAt  []time.Time
-	givenUp  int
+	orders   orders
 }
 
 type stepKey struct {
@@ -118,10 +133,10 @@ func (h *hub) answer(kind stepKind, n int, answer any) {
 	close(s.answered)
 }
 
-func (h *hub) giveUp(n int) {
+func (h *hub) direct(change func(*orders)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.givenUp = n
+	change(&h.orders)
 }
 
 // total adds up the generators' progress in round n.
@@ -131,7 +146,7 @@ func (h *hub) total(n int) Progress {
 	sum := Progress{Round: n}
 	for _, p := range h.progress {
 		if p.Round == n {
-			sum = Progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked, sum.Downloaded + p.Downloaded}
+			sum = Progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked, sum.Downloaded + p.Downloaded, append(sum.Awaited, p.Awaited...), sum.Held + p.Held}
 		}
 	}
 	return sum
@@ -181,11 +196,11 @@ func (s seat) hasAttended(kind stepKind, n int) bool {
 	return step.messages[s.index] != nil
 }
 
-func (s seat) beat(_ context.Context, p Progress) (int, error) {
+func (s seat) beat(_ context.Context, p Progress) (orders, error) {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
 	s.hub.progress[s.index], s.hub.heardAt[s.index] = p, time.Now()
-	return s.hub.givenUp, nil
+	return s.hub.orders, nil
 }
 
 func (s seat) pulse() time.Duration { return tick }

@@ -50,8 +50,8 @@ func (h *hub) serve(address string, faults http.Handler) (stop func(), err error
 		if err := json.Unmarshal(body, &p); err != nil {
 			return nil, err
 		}
-		givenUp, _ := s.beat(r.Context(), p)
-		return json.Marshal(givenUp)
+		o, _ := s.beat(r.Context(), p)
+		return json.Marshal(o)
 	}))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: maxSilence}
 	go server.Serve(listener)
@@ -101,7 +101,7 @@ func (v visitor) attend(ctx context.Context, kind stepKind, n int, message []byt
 	return v.post(ctx, fmt.Sprintf("/steps/%s/%d", kind, n), message, patience)
 }
 
-func (v visitor) beat(ctx context.Context, p Progress) (givenUp int, err error) {
+func (v visitor) beat(ctx context.Context, p Progress) (o orders, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxSilence, fmt.Errorf("generator 0 has not answered for %v: see its output", maxSilence))
 	defer cancel()
 	text, err := json.Marshal(p)
@@ -109,9 +109,9 @@ func (v visitor) beat(ctx context.Context, p Progress) (givenUp int, err error) 
 		text, err = v.post(ctx, "/progress", text, maxSilence)
 	}
 	if err == nil {
-		err = json.Unmarshal(text, &givenUp)
+		err = json.Unmarshal(text, &o)
 	}
-	return givenUp, err
+	return o, err
 }
 
 func (v visitor) pulse() time.Duration { return remotePulse }

@@ -155,6 +155,7 @@ func (t *trial) check() {
 		t.checkInclusion()
 		t.checkSum()
 		t.checkAccuracy()
+		t.checkClose()
 	}
 	t.checkReaders()
 	t.checkRefusals()
@@ -345,7 +346,7 @@ func (t *trial) checkSafeguards() {
 		return ""
 	})
 	// A killed node takes its count with it.
-	if t.manifest != nil && len(t.w.Faults) == 0 && t.Usage.Fsyncs <= 0 {
+	if t.manifest != nil && !t.hasHadFaults() && t.Usage.Fsyncs <= 0 {
 		t.fail(7, "the nodes report no fsync of a stored file")
 	}
 	if t.manifest != nil && len(t.Placement) != len(t.manifest.Shards) {
@@ -356,6 +357,25 @@ func (t *trial) checkSafeguards() {
 			t.fail(7, "shard %d is on %v, not on three nodes", shard, replicas)
 			return
 		}
+	}
+}
+
+// hasHadFaults reports whether this round or an earlier one has a fault.
+func (t *trial) hasHadFaults() bool {
+	return slices.ContainsFunc(t.w.Faults, func(f workload.Fault) bool {
+		return f.Rounds == nil || slices.ContainsFunc(f.Rounds, func(n int) bool { return n <= t.n })
+	})
+}
+
+// checkClose is check 9. The manifest's time of the close is only the cluster's
+// claim, so it is also compared with when the banks first heard of the close.
+func (t *trial) checkClose() {
+	seenAt, deadline := t.closeSeenAt(), float64(t.w.Federation.Deadline)
+	if t.closedAt > seenAt+skewS {
+		t.fail(9, "the manifest puts the close at %.2f s, but it was seen after %.2f s", t.closedAt, seenAt)
+	}
+	if at := min(t.closedAt, seenAt); at < deadline-skewS && len(t.manifest.Banks) < t.w.Federation.Banks {
+		t.fail(9, "the round closed after %.2f s, before its deadline of %g s, with %d of %d banks", at, deadline, len(t.manifest.Banks), t.w.Federation.Banks)
 	}
 }
 

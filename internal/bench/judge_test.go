@@ -79,6 +79,10 @@ var forgeries = []struct {
 	{"check 7: bank-0001 was answered without TLS", func(f forgery) { f.Banks[0].Plaintext = 1 }},
 	{"check 7: the nodes report no fsync", func(f forgery) { f.cluster.Usage.Fsyncs = 0 }},
 	{"check 7: shard 0 is on", func(f forgery) { f.cluster.Placement[0][0] = f.cluster.Placement[0][2] }},
+	{"check 9: the round closed after", func(f forgery) { f.manifest(func(m *round.Manifest) { m.Banks = m.Banks[1:] }) }},
+	{"check 9: the manifest puts the close at", func(f forgery) {
+		f.manifest(func(m *round.Manifest) { m.ClosedAt = m.ClosedAt.Add(time.Hour) })
+	}},
 	{"check 8: the round had not published", func(f forgery) { f.cluster.Manifest = nil }},
 	{"check 8: the round could not be opened", func(f forgery) { *f.cluster = ClusterRound{Number: 1} }},
 }

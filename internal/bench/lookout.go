@@ -48,12 +48,20 @@ type vigil struct {
 	blamed map[round.NodeName]bool
 	// awaited counts the faults that are due to silence a node, and not yet observed.
 	awaited map[round.NodeName]int
+	// targets has those of each fault during the download, as fault.Hold.Add takes them.
+	targets map[int]*[]string
 }
 
 func (l *lookout) BeginRound(n int) error {
 	v := &vigil{lookout: l, n: n, before: map[round.NodeName]api.NodeStatus{}, blamed: map[round.NodeName]bool{}, awaited: map[round.NodeName]int{}}
 	v.ctx, v.cancel = context.WithCancel(l.ctx)
 	v.progress.Store(&fault.Progress{})
+	v.targets = map[int]*[]string{}
+	for i, f := range l.w.Faults {
+		if f.Rounds.Has(n) && f.At.Kind == workload.AtDownload {
+			v.targets[i] = nil
+		}
+	}
 	status, _ := l.monitor.last()
 	for _, node := range status.Nodes {
 		if isFit(node) {
@@ -77,6 +85,23 @@ func (l *lookout) Opened() {
 }
 
 func (l *lookout) Observe(p fault.Progress) { l.current.progress.Store(&p) }
+
+func (l *lookout) Hold() (hold fault.Hold) {
+	l.current.mu.Lock()
+	defer l.current.mu.Unlock()
+	for _, targets := range l.current.targets {
+		hold.Add(targets)
+	}
+	return hold
+}
+
+func (v *vigil) holdFor(index int, targets []string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if _, ok := v.targets[index]; ok {
+		v.targets[index] = &targets
+	}
+}
 
 func (l *lookout) EndRound() {
 	v := l.current
@@ -108,7 +133,18 @@ func (v *vigil) follow(index int, f workload.Fault, strike *fault.Strike) {
 			return
 		}
 	}
-	named := v.aim(index, f, info.Placement)
+	awaited := v.progress.Load().Awaited
+	named := v.aim(index, f, info.Placement, awaited)
+	var targets []string
+	for _, node := range named {
+		targets = append(targets, string(node))
+	}
+	strike.NoteReaders(f, targets, awaited)
+	if !silences(f.Action) {
+		targets = nil // the effect of these shows only once the node is used
+	}
+	v.holdFor(index, targets)
+	defer v.holdFor(index, nil)
 	if silences(f.Action) {
 		v.await(named, +1)
 		defer v.await(named, -1)
@@ -158,13 +194,19 @@ func (v *vigil) isDue(at workload.Trigger, number round.Number) bool {
 }
 
 // aim names a fault's targets, from among the nodes that are fit.
-func (v *vigil) aim(index int, f workload.Fault, placement []round.ReplicaSet) (nodes []round.NodeName) {
+func (v *vigil) aim(index int, f workload.Fault, placement []round.ReplicaSet, awaited []string) (nodes []round.NodeName) {
 	status, health := v.monitor.last()
 	random := v.w.Rand("fault", index, v.n)
 	for _, i := range random.Perm(len(status.Nodes)) {
 		if node := status.Nodes[i]; isFit(node) && v.before[node.Name].Health != nil {
 			nodes = append(nodes, node.Name)
 		}
+	}
+	if f.At.Kind == workload.AtDownload {
+		isAwaited := func(n round.NodeName) bool { return slices.Contains(awaited, string(n)) }
+		nodes = slices.Concat(
+			slices.DeleteFunc(slices.Clone(nodes), func(n round.NodeName) bool { return !isAwaited(n) }),
+			slices.DeleteFunc(nodes, isAwaited))
 	}
 	shard := placement[random.IntN(len(placement))]
 	rank := func(name round.NodeName) int64 {

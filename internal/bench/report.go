@@ -221,6 +221,11 @@ func (t *trial) measureWaits(r *RoundReport) {
 		if finish := t.ideal.finish[b.Bank]; len(b.Receipts) > 0 && !math.IsInf(finish, 1) {
 			line.ReceiptS, line.ReceiptWaitS = b.Receipts[0].At, b.Receipts[0].At-finish
 			receipted = append(receipted, line)
+		} else if t.isLeftOut(b.Bank) {
+			// Leaving the slowest banks out must not improve the figure, so each
+			// counts with the time that it had waited at the close.
+			line.ReceiptWaitS = t.closedAt - finish
+			receipted = append(receipted, line)
 		}
 		if b.DoneAt > 0 {
 			readers = append(readers, line)

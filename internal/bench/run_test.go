@@ -244,3 +244,20 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 		t.Error("two records of three were judged")
 	}
 }
+
+// The aggregate is so small that the nodes could send all of it at once.
+func TestDownloadFaultsMeetReaders(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"0%", "50%", "100%"} {
+		t.Run(at, func(t *testing.T) {
+			t.Parallel()
+			w := parse(t, 1, 6, 6, 600, "[[fault]]\nat = 'download:"+at+"'\naction = 'kill'\ntarget = 'all'\nfor_s = 1")
+			records := play(t, w, ownOptions(t))
+			report := pass(t, w, records)
+			// The last reader cannot finish until a node is back.
+			if strike := report.Faults[0]; strike.Unread || report.Rounds[0].RoundTimeS.Max < strike.AfterS+1 {
+				t.Errorf("the fault was %+v, and the last reader was done after %.2f s", strike, report.Rounds[0].RoundTimeS.Max)
+			}
+		})
+	}
+}

@@ -208,6 +208,8 @@ func (t *turn) read(ctx context.Context) {
 	if err == nil {
 		at := t.stopwatch.seconds()
 		hash := t.result.announce(p)
+		params := t.key.Params()
+		t.tally.shardBytes.Store(int64((params.Ciphertexts()/len(p.Manifest.Shards) + 1) * params.ShrunkBytes()))
 		t.sawPublished(t.number)
 		t.note(func(r *BankRecord) { r.ManifestAt, r.Manifest = at, hash })
 		err = t.download(ctx, p)

@@ -33,6 +33,9 @@ func (w wire) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Path == api.PingPath {
 		return w.next.RoundTrip(req)
 	}
+	if strings.HasSuffix(req.URL.Path, string(api.Aggregate)) {
+		w.turn.holdBack.wait(req.Context(), w.turn.index, w.turn.nodeAt(req.URL.Host))
+	}
 	m, _ := req.Context().Value(mishapKey{}).(*mishap)
 	isPiece := req.Method == http.MethodPut
 	if m != nil && m.hold != nil && isPiece {
@@ -67,6 +70,15 @@ func (w wire) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, errAnswerLost
 	}
 	return resp, err
+}
+
+func (t *turn) nodeAt(host string) string {
+	for _, node := range t.kit.Federation.Nodes {
+		if strings.HasSuffix(node.URL, "//"+host) {
+			return node.Name
+		}
+	}
+	return host
 }
 
 // receive records an answer and puts its body on the bank's link.

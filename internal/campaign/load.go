@@ -85,6 +85,7 @@ func (l *load) open(kits, stateDir string) error {
 	settings := genesis.Settings
 	l.deadline = settings.Deadline
 	l.terms = history.Terms{
+		Banks: len(l.banks), Deadline: settings.Deadline,
 		Quorum: settings.Quorum, Tolerance: l.key.Plan().Tolerance, Residue: l.key.Plan().Residue,
 		Retained: cmp.Or(settings.RetainRounds, round.DefaultRetainRounds),
 	}

@@ -42,7 +42,23 @@ type Injector struct {
 }
 
 // Progress is how far a round has come, each as a share of all the banks' total.
-type Progress struct{ Receipts, Bytes, Download float64 }
+type Progress struct {
+	Receipts, Bytes, Download float64
+	// Awaited lists the nodes from which a reader has yet to request a shard.
+	Awaited []string
+}
+
+// Hold says for which nodes a reader must hold a request back, so that a fault
+// during the download finds it still lacking bytes from that node.
+type Hold struct {
+	// All is set while such a fault has yet to choose its targets.
+	All bool `json:"all,omitempty"`
+	// Nodes are those that have been chosen, and not yet struck.
+	Nodes []string `json:"nodes,omitempty"`
+}
+
+// Covers reports whether a request to the node is to be held.
+func (h Hold) Covers(node string) bool { return h.All || slices.Contains(h.Nodes, node) }
 
 // Strike is what became of one fault in one round.
 type Strike struct {
@@ -55,6 +71,14 @@ type Strike struct {
 	At       time.Time `json:"at,omitzero"`
 	AfterS   float64   `json:"after_s,omitempty"` // since the opening
 	HealedAt time.Time `json:"healed_at,omitzero"`
+	// Unread is set if a fault during the download struck only nodes from which
+	// no reader wanted anything, as when the ledger's leader holds no shard.
+	Unread bool `json:"unread,omitempty"`
+}
+
+// NoteReaders sets Unread, given the nodes that readers were waiting for.
+func (s *Strike) NoteReaders(f workload.Fault, targets, awaited []string) {
+	s.Unread = f.At.Kind == workload.AtDownload && !slices.ContainsFunc(targets, func(node string) bool { return slices.Contains(awaited, node) })
 }
 
 // Report is what an Injector did.
@@ -76,7 +100,8 @@ type attack struct {
 	opened   chan struct{}
 	openedAt time.Time
 	// closing is signalled when the close can no longer be far.
-	closing signal
+	closing  signal
+	progress atomic.Pointer[Progress]
 }
 
 // plan is one fault waiting for its moment.
@@ -86,6 +111,8 @@ type plan struct {
 	due    signal
 	done   chan struct{}
 	strike *Strike
+	// targets is set once they are chosen, and emptied once they are struck.
+	targets atomic.Pointer[[]string]
 }
 
 type signal struct {
@@ -138,6 +165,7 @@ func (in *Injector) BeginRound(n int) error {
 		}
 	}
 	a.ctx, a.cancel = context.WithCancel(in.ctx)
+	a.progress.Store(&Progress{})
 	if a.has((*plan).needsHealth) {
 		a.scout.askHealth(a.ctx, scoutTimeout)
 	}
@@ -183,6 +211,7 @@ func (in *Injector) Observe(now Progress) {
 	if a == nil {
 		return
 	}
+	a.progress.Store(&now)
 	if f := in.workload.Federation; now.Receipts*float64(f.Banks) >= float64(f.Quorum/2) {
 		a.closing.send()
 	}
@@ -204,6 +233,27 @@ func (in *Injector) Observe(now Progress) {
 	}
 }
 
+// Hold says which requests the round's faults need held back just now.
+func (in *Injector) Hold() (hold Hold) {
+	if a := in.current.Load(); a != nil {
+		for _, p := range a.plans {
+			if p.At.Kind == workload.AtDownload {
+				hold.Add(p.targets.Load())
+			}
+		}
+	}
+	return hold
+}
+
+// Add extends the hold for one fault, whose targets are nil until they are chosen.
+func (h *Hold) Add(targets *[]string) {
+	if targets == nil {
+		h.All = true
+	} else {
+		h.Nodes = append(h.Nodes, *targets...)
+	}
+}
+
 // follow waits for a fault's moment, and strikes.
 func (in *Injector) follow(a *attack, p *plan) {
 	defer close(p.done)
@@ -221,12 +271,16 @@ func (in *Injector) follow(a *attack, p *plan) {
 	case <-a.ctx.Done():
 		return
 	}
-	nodes, err := a.scout.aim(a.ctx, p, in.workload.Rand("fault", p.index, a.number))
+	awaited := a.progress.Load().Awaited
+	nodes, err := a.scout.aim(a.ctx, p, in.workload.Rand("fault", p.index, a.number), awaited)
+	p.targets.Store(&nodes)
 	at, heal := time.Now(), func() error { return nil }
 	if err == nil {
 		heal, err = in.strike(a.ctx, p.Action, nodes)
 	}
+	p.targets.Store(new([]string))
 	in.note(func() {
+		p.strike.NoteReaders(p.Fault, nodes, awaited)
 		p.strike.Nodes, p.strike.Fired, p.strike.Why = nodes, err == nil, ""
 		p.strike.At, p.strike.AfterS = at, at.Sub(a.openedAt).Seconds()
 		if err != nil {

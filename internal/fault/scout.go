@@ -188,8 +188,15 @@ func (a *attack) watchPhase(watcher int, deadline time.Duration) {
 
 // aim returns the nodes that a fault strikes, and waits if the cluster has no
 // leader or no placement to show yet.
-func (s *scout) aim(ctx context.Context, p *plan, random *rand.Rand) ([]string, error) {
+func (s *scout) aim(ctx context.Context, p *plan, random *rand.Rand, awaited []string) ([]string, error) {
 	order, shard := random.Perm(len(s.posts)), random.Int()
+	if p.At.Kind == workload.AtDownload {
+		// Of nodes that suit the target equally, take one that a reader is waiting for.
+		isAwaited := func(i int) bool { return slices.Contains(awaited, s.posts[i].Name) }
+		order = slices.Concat(
+			slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !isAwaited(i) }),
+			slices.DeleteFunc(order, isAwaited))
+	}
 	wait := aimWithin
 	if p.atPhase() {
 		wait = aimAtPhaseWithin

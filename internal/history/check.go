@@ -24,6 +24,7 @@ var checks = []struct {
 	{"accurate", checkAccurate},
 	{"refused", checkRefused},
 	{"quorum", checkQuorum},
+	{"deadline", checkDeadline},
 	{"sealed", checkSealed},
 	{"abandoned", checkAbandoned},
 	{"readable", checkReadable},

@@ -64,7 +64,7 @@ func soundStory() story {
 func (s story) brokenChecks(t *testing.T) (names []string) {
 	var file bytes.Buffer
 	out := json.NewEncoder(&file)
-	out.Encode(Event{Op: Setup, Terms: &Terms{Quorum: 2, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
+	out.Encode(Event{Op: Setup, Terms: &Terms{Quorum: 2, Banks: 3, Deadline: clockSlack + 30, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
 	for _, e := range s {
 		out.Encode(e)
 	}
@@ -155,6 +155,7 @@ var badRecords = []struct {
 	{"refused", "the receipt is for other bytes", func(s story) { s["alder"].Receipt = &otherAlder }},
 	{"quorum", "one bank is a round", func(s story) { s["manifest"].Contents.Banks = []Update{alder} }},
 	{"quorum", "a shard is served of a round that never publishes", func(s story) { s["shard"].Round = 3 }},
+	{"deadline", "a round closes early without a bank", func(s story) { s.move("fetch 2", 64, 65) }},
 	{"sealed", "a bank reads the sum", func(s story) { s["pry"].Outcome = OK }},
 	{"abandoned", "a round is given up unasked", func(s story) { delete(s, "order") }},
 	{"abandoned", "a published round is given up", func(s story) { s["order 2"].Outcome = OK }},

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/residue"
@@ -161,6 +162,53 @@ func checkQuorum(r *record, complain complain) {
 			complain("round %d published with %d banks, and the quorum is %d", n.number, len(n.manifest.Banks), r.Quorum)
 		}
 	}
+}
+
+// clockSlack allows for clocks that round their time, or run at slightly different rates.
+const clockSlack = 50 * time.Millisecond
+
+// checkDeadline requires that a round which lacks a bank stayed open until its
+// deadline. It goes by the recorder's clock alone, since a node could lie about its own.
+func checkDeadline(r *record, complain complain) {
+	for i, n := range r.rounds {
+		if n.manifest == nil || len(n.manifest.Banks) >= r.Banks-r.revokedAndAbsent(n) {
+			continue
+		}
+		unopenedAt, known := n.lastAnswer(refusal.RoundNotOpen)
+		if i > 0 {
+			// A round opens only once the one before it has published or been abandoned.
+			at, ok := r.rounds[i-1].lastAnswer(refusal.NotPublished)
+			unopenedAt, known = max(unopenedAt, at), known || ok
+		}
+		closed := slices.IndexFunc(n.events, func(e Event) bool {
+			return (e.showsPublished() || e.Outcome == refusal.RoundClosed) && e.End < unopenedAt+r.Deadline-clockSlack
+		})
+		if known && closed >= 0 {
+			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s", n.number, unopenedAt.Seconds(), n.events[closed])
+		}
+	}
+}
+
+// lastAnswer returns when the last call began that had the outcome.
+func (n *roundRecord) lastAnswer(outcome Outcome) (start time.Duration, found bool) {
+	for _, e := range n.events {
+		if e.Outcome == outcome {
+			start, found = max(start, e.Start), true
+		}
+	}
+	return start, found
+}
+
+// revokedAndAbsent counts the banks that round n had no need to wait for.
+func (r *record) revokedAndAbsent(n *roundRecord) int {
+	banks := map[round.Bank]bool{}
+	for _, order := range only(r.events, Revoke, OK, Unknown) {
+		publishedBefore := slices.ContainsFunc(n.events, func(e Event) bool { return e.showsPublished() && e.End < order.Start })
+		if !publishedBefore && !slices.ContainsFunc(n.manifest.Banks, func(u Update) bool { return u.Bank == order.Bank }) {
+			banks[order.Bank] = true
+		}
+	}
+	return len(banks)
 }
 
 // checkSealed requires that no bank, which holds the key, got a piece or an

@@ -86,7 +86,11 @@ type Event struct {
 
 // Terms is what the checks need to know of the federation.
 type Terms struct {
-	Quorum    int             `json:"quorum"`
+	Quorum int `json:"quorum"`
+	// Banks is the size of the federation, and Deadline the time from a round's
+	// opening to its planned close.
+	Banks     int             `json:"banks"`
+	Deadline  time.Duration   `json:"deadline_ns"`
 	Tolerance float64         `json:"tolerance"`
 	Residue   residue.Literal `json:"residue"`
 	// First is the first round that the record covers.
