@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"voter", "store", "api", "kit"},
 	{"round", "ckks"},
 	{"plan", "identity", "model", "refusal"},
-	{"residue", "clock", "durable", "must"},
+	{"residue", "clock", "shared/timing", "durable", "must"},
 }
 
 // onlyImporters confines the libraries that matter to the packages that wrap them.

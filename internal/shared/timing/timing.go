@@ -1,0 +1,69 @@
+// Package timing derives every timeout and retry pause from four assumptions about
+// the machines and the network. None of them affects whether an answer is right: a
+// timeout that is too short or too long only costs time.
+//
+// Use one of the derived names where it fits. A duration that matters to one
+// package only stays there, written as a multiple of one of the assumptions.
+package timing
+
+import "time"
+
+// The assumptions.
+const (
+	// RoundTrip is the longest that a message and its answer take on a healthy network.
+	RoundTrip = 250 * time.Millisecond
+	// DiskSync is the longest that a busy but healthy disk takes to finish some write.
+	DiskSync = time.Second
+	// Election is the longest that the ledger takes to replace a leader that has died.
+	Election = 2 * time.Second
+	// Transfer is the longest that one piece or result takes between two working nodes.
+	Transfer = 30 * time.Second
+)
+
+// Pauses between attempts.
+const (
+	// QuickRetry is for an attempt that is cheap, and that somebody is waiting for.
+	QuickRetry = RoundTrip / 5
+	// Retry is the usual pause after a failed call.
+	Retry = RoundTrip
+	// SlowRetry is for an attempt that moves a whole file.
+	SlowRetry = 4 * RoundTrip
+	// Idle is how long a loop sleeps when it expects to be woken for any work.
+	Idle = 2 * Transfer
+)
+
+// The ledger.
+const (
+	// LedgerRequest bounds what a request waits for the ledger. It outlasts an
+	// election, so that a change of leader alone fails no request.
+	LedgerRequest = 2 * Election
+	// MaxStaleness is how long a node may be out of touch with the ledger before it
+	// calls itself unfit. It is longer than any one request waits.
+	MaxStaleness = LedgerRequest + ProbeEvery
+)
+
+// Noticing failures.
+const (
+	// ProbeEvery is how often a node asks another how it is.
+	ProbeEvery = 4 * RoundTrip
+	// ProbeTimeout is how long it waits for the answer.
+	ProbeTimeout = 2 * ProbeEvery
+	// DiskProbeEvery is how often a node writes a byte to see whether its disk answers.
+	DiskProbeEvery = 2 * DiskSync
+	// DiskHung is how long a disk may finish no write before it counts as hung.
+	DiskHung = 10 * DiskSync
+)
+
+// Requests and connections.
+const (
+	// QueueWait is how long a busy node holds a request before it says "overloaded".
+	QueueWait = 4 * DiskSync
+	// Copy bounds the sending of a piece to another replica, which may queue it first.
+	Copy = 2 * Transfer
+	// Handshake bounds the start of a connection, and the headers of a request.
+	Handshake = Transfer / 2
+	// Stall is how long a connection may carry nothing before a node closes it.
+	Stall = Transfer
+	// Shutdown is how long requests under way may take once a node is told to stop.
+	Shutdown = LedgerRequest + DiskSync
+)
