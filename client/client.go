@@ -14,12 +14,10 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/api"
-	"github.com/sealedsum/sealedsum/internal/ckks"
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/kit"
 	"github.com/sealedsum/sealedsum/internal/model"
@@ -44,7 +42,7 @@ const DefaultPatience = time.Minute
 
 // Options are a Bank's settings. The zero value is a good one.
 type Options struct {
-	// StateDir keeps receipts, and ciphertext until its round publishes. It
+	// StateDir keeps receipts, the hashes of results, and ciphertext until its round publishes. It
 	// never holds plaintext. The default is the folder "state" in the kit.
 	StateDir string
 	// Patience is how long to retry through an outage of the cluster.
@@ -60,7 +58,7 @@ type Options struct {
 // Bank is one bank's access to its federation. It is safe for concurrent use.
 type Bank struct {
 	kit      *kit.Kit
-	keys     []*ckks.Key // the newest first
+	keys     keyring
 	cluster  *remote.Cluster
 	state    stateDir
 	progress func(done, total int64)
@@ -81,22 +79,18 @@ func Open(kitDir string, o Options) (*Bank, error) {
 	if err := k.Credentials.CheckExpiry(); err != nil {
 		return nil, refusal.New(refusal.Forbidden, "%v", err)
 	}
-	files, err := k.SecretKeys()
+	if k.Federation.Terms.Quorum < 1 {
+		return nil, fmt.Errorf("the %s in %s names no quorum among its terms; get a new one from whoever dealt the kit", kit.FederationFile, kitDir)
+	}
+	keys, err := readKeyring(k)
 	if err != nil {
 		return nil, err
 	}
 	b := &Bank{
-		kit: k, cluster: remote.New(k, nil), progress: o.Progress,
+		kit: k, keys: keys, cluster: remote.New(k, nil), progress: o.Progress,
 		state: stateDir(cmp.Or(o.StateDir, filepath.Join(k.Dir, "state"))),
 	}
 	b.cluster.Patience, b.cluster.UplinkMBS = cmp.Or(o.Patience, DefaultPatience), o.UplinkMBS
-	for _, file := range slices.Backward(files) {
-		key, err := ckks.ParseKey(file)
-		if err != nil {
-			return nil, fmt.Errorf("a key in %s: %w", kitDir, err)
-		}
-		b.keys = append(b.keys, key)
-	}
 	return b, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/must"
 	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/round"
 )
 
 func constant(bank *client.Bank, value float32) []float32 {
@@ -74,6 +75,7 @@ func TestFetchHoldsTheClusterToWhatItSaidBefore(t *testing.T) {
 	clustertest.Submit(t, c, 1, 1, 2, 3)
 	must.Get(bank.Fetch(ctx, 1, clustertest.Patience))
 
+	trueReceipt := must.Get(os.ReadFile(stateFile(c, "receipts/1.json")))
 	heavier, other, leftOut := receipt, receipt, receipt
 	heavier.Weight++
 	other.Digest[0]++
@@ -85,15 +87,17 @@ func TestFetchHoldsTheClusterToWhatItSaidBefore(t *testing.T) {
 		"a receipt for another weight":  {"receipts/1.json", heavier},
 		"a receipt for another update":  {"receipts/1.json", other},
 		"a receipt that was left out":   {"receipts/1.json", leftOut},
-		"a later round than the latest": {"latest.json", 2},
+		"a later round than the latest": {"results/2.json", round.Hash{}},
 	} {
 		path := stateFile(c, memory.file)
-		before := must.Get(os.ReadFile(path))
-		must.Do(os.WriteFile(path, must.Get(json.Marshal(memory.value)), 0o600))
+		value := must.Get(json.Marshal(memory.value))
+		record := must.Get(json.Marshal(map[string]any{"value": json.RawMessage(value), "sha256": round.HashOf(value)}))
+		must.Do(os.WriteFile(path, record, 0o600))
 		if a, err := bank.Fetch(ctx, client.Latest, 0); a != nil || !refusal.Is(err, refusal.VerificationFailed) {
 			t.Errorf("remembering %s: %v", name, err)
 		}
-		must.Do(os.WriteFile(path, before, 0o600))
+		must.Do(os.Remove(path))
+		must.Do(os.WriteFile(stateFile(c, "receipts/1.json"), trueReceipt, 0o600))
 	}
 	if _, err := bank.Fetch(ctx, client.Latest, 0); err != nil {
 		t.Errorf("with its true records: %v", err)

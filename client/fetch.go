@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"reflect"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,26 +28,31 @@ type Aggregate struct {
 //
 // It returns nothing unless a node signed the manifest, the bank's own receipt
 // is in it, every shard has the manifest's hash, and every ciphertext's marker
-// decrypts to what the manifest's banks and weights make it.
+// decrypts to what the manifest's banks and weights make it. It also refuses a
+// round with fewer banks than the kit's terms, and a second result for a round.
 func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
-	var seen round.Number
-	if err := b.state.read(latestFile, &seen); err != nil {
+	// This is read first, since another call may fetch a later round meanwhile.
+	seen, err := b.state.highestRound(resultsDir)
+	if err != nil {
 		return nil, err
 	}
 	publication, err := b.cluster.Await(ctx, round.Number(number), wait)
 	if err != nil {
 		return nil, err
 	}
-	m := publication.Manifest
+	m, hash := publication.Manifest, round.HashOf(publication.Signed.Bytes)
 	if number == Latest && m.Round < seen {
 		return nil, refusal.New(refusal.VerificationFailed, "the cluster's latest round is %d, but this bank has seen round %d; tell the operator", m.Round, seen)
 	}
-	if err := b.checkReceipt(m); err != nil {
+	if err := b.checkManifest(m, hash); err != nil {
 		return nil, err
 	}
 	key, err := b.keyOf(m)
 	if err != nil {
 		return nil, err
+	}
+	if err := m.CheckFingerprints(key.Params()); err != nil {
+		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
 	}
 	a := &Aggregate{
 		Manifest: m, Values: make([]float32, key.Plan().Parameters),
@@ -61,39 +66,34 @@ func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*A
 	if err != nil {
 		return nil, err
 	}
-	b.state.dropSpools(m.Round)
-	if m.Round > seen {
-		_ = b.state.write(latestFile, m.Round) // only a backstop, and a bank that just reads may have no state folder
+	// A result that is not on record could later be followed by another for its round.
+	if err := b.state.keepResult(m.Round, hash); err != nil {
+		return nil, err
 	}
+	if err := b.state.keepFirstUse(key.ID(), m.Round); err != nil {
+		return nil, err
+	}
+	b.state.dropSpools(m.Round)
 	return a, nil
 }
 
-func (b *Bank) checkReceipt(m *Manifest) error {
-	var receipt *Receipt
-	if err := b.state.read(receiptName(m.Round), &receipt); err != nil || receipt == nil {
+// checkManifest compares a manifest with the bank's terms and with its records.
+func (b *Bank) checkManifest(m *Manifest, hash round.Hash) error {
+	if quorum := b.kit.Federation.Terms.Quorum; len(m.Banks) < quorum {
+		return refusal.New(refusal.Terms, "round %d was published with %d banks, and this kit's terms need %d; do not use it, and tell the other banks",
+			m.Round, len(m.Banks), quorum)
+	}
+	if err := errors.Join(b.state.checkResult(m.Round, hash), b.state.checkResult(m.Previous, m.PreviousManifest)); err != nil {
+		return err
+	}
+	receipt, err := b.state.receipt(m.Round)
+	if receipt == nil {
 		return err
 	}
 	if entry, _ := m.Entry(receipt.Bank); entry != receipt.Entry {
 		return refusal.New(refusal.VerificationFailed, "this bank has a receipt for round %d that is not in its manifest; tell the operator", m.Round)
 	}
 	return nil
-}
-
-// keyOf returns the key of a round. The parameters that count are the key's
-// own: a server cannot talk a bank into others.
-func (b *Bank) keyOf(m *Manifest) (*ckks.Key, error) {
-	i := slices.IndexFunc(b.keys, func(k *ckks.Key) bool { return k.ID() == m.Key.ID })
-	if i < 0 {
-		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; get it from the key ceremony", m.Round, m.Key.ID)
-	}
-	key := b.keys[i]
-	if !reflect.DeepEqual(key.Plan().Residue, m.Key.Residue) {
-		return nil, refusal.New(refusal.VerificationFailed, "the parameters of round %d are not those of its key; tell the operator", m.Round)
-	}
-	if err := m.CheckFingerprints(key.Params()); err != nil {
-		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
-	}
-	return key, nil
 }
 
 // decrypter returns a function that decrypts one shard into a.Values.

@@ -7,6 +7,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
 	"math"
 	"os"
 	"runtime"
@@ -30,7 +33,13 @@ type label struct {
 	// Values identifies the plaintext, under the key.
 	Values       round.Hash            `json:"values"`
 	Fingerprints []residue.Fingerprint `json:"fingerprints"`
+	// Checksums has the CRC-32C of each ciphertext.
+	Checksums []uint32 `json:"checksums"`
 }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (l label) name() string { return fmt.Sprintf("%d-%s", l.Round, l.Upload) }
 
 // spool is one encryption of an update, in a file. Each ciphertext is made
 // once, by whoever wants it first: the upload, or a worker that runs ahead of
@@ -62,18 +71,16 @@ func tag(key *ckks.Key, values []float32) round.Hash {
 	return round.Hash(mac.Sum(nil))
 }
 
-// spool returns the encryption that an earlier run made of these values, or
-// else starts a new one.
-func (d stateDir) spool(key *ckks.Key, bank round.Bank, number round.Number, weight uint64, values []float32) (*spool, error) {
-	l := label{Round: number, Key: key.ID(), Weight: weight, Values: tag(key, values)}
-	for _, s := range d.sealedSpools(number) {
-		if s.Key == l.Key && s.Weight == weight && s.Values == l.Values && s.open([]*ckks.Key{key}) == nil {
-			return s, nil
-		}
-	}
+// newSpool starts a new encryption of values.
+func (d stateDir) newSpool(l label, key *ckks.Key, bank round.Bank, values []float32) (*spool, error) {
 	rand.Read(l.Upload[:])
 	l.Fingerprints = make([]residue.Fingerprint, key.Params().Ciphertexts())
-	file, err := d.create(l.name() + ciphertextSuffix)
+	l.Checksums = make([]uint32, len(l.Fingerprints))
+	path := d.path(outboxDir, l.name()+".bin")
+	if err := makeFolderFor(path); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +111,7 @@ func (s *spool) prepare(key *ckks.Key, bank round.Bank, values []float32) {
 				w = worker{key.NewEncryptor(uint64(s.Round), string(bank)), make([]byte, s.params.UploadBytes())}
 			}
 			if err = w.Encrypt(w.buf, index, share); err == nil {
+				s.Checksums[index] = crc32.Checksum(w.buf, castagnoli)
 				s.Fingerprints[index], err = s.params.Check(index, w.buf)
 			}
 			if err == nil {
@@ -120,7 +128,8 @@ func (s *spool) prepare(key *ckks.Key, bank round.Bank, values []float32) {
 		if err := s.file.Sync(); err != nil {
 			return err
 		}
-		return s.dir.write(s.name()+labelSuffix, s.label)
+		_, err := writeOnce(s.dir.recordPath(outboxDir, s.name()), &s.label)
+		return err
 	})
 }
 
@@ -134,15 +143,53 @@ func (s *spool) ensure(span round.Span) error {
 	return g.Wait()
 }
 
-// open opens a sealed spool.
-func (s *spool) open(keys []*ckks.Key) (err error) {
-	i := slices.IndexFunc(keys, func(k *ckks.Key) bool { return k.ID() == s.Key })
-	if i < 0 || len(s.Fingerprints) != keys[i].Params().Ciphertexts() {
-		return errors.New("the spool is for another key")
+// sealedSpools opens the whole spools that earlier runs left for round n. It passes
+// over one whose label is damaged or whose ciphertext is gone.
+func (d stateDir) sealedSpools(n round.Number, keys keyring) (spools []*spool, err error) {
+	labels, err := d.files(outboxDir, ".json")
+	for name, number := range labels {
+		if number != n {
+			continue
+		}
+		s, err := d.openSpool(name, keys)
+		if err != nil && !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
+			closeAll(spools)
+			return nil, err
+		}
+		if s != nil {
+			spools = append(spools, s)
+		}
 	}
-	s.params = keys[i].Params()
-	s.file, err = os.Open(s.dir.path(s.name() + ciphertextSuffix))
-	return err
+	return spools, err
+}
+
+func (d stateDir) openSpool(labelName string, keys keyring) (*spool, error) {
+	l, err := readRecord[label](d.path(outboxDir, labelName))
+	if l == nil || keys.index(l.Key) < 0 {
+		return nil, err
+	}
+	file, err := os.Open(d.path(outboxDir, l.name()+".bin"))
+	if err != nil {
+		return nil, err
+	}
+	return &spool{label: *l, dir: d, params: keys[keys.index(l.Key)].Params(), file: file}, nil
+}
+
+func closeAll(spools []*spool) {
+	for _, s := range spools {
+		s.close()
+	}
+}
+
+// dropSpools deletes the ciphertext of rounds that are over. A failure costs only
+// disk space, and the next call tries again.
+func (d stateDir) dropSpools(upTo round.Number) {
+	files, _ := d.files(outboxDir, "")
+	for name, n := range files {
+		if n <= upTo {
+			os.Remove(d.path(outboxDir, name))
+		}
+	}
 }
 
 func (s *spool) upload() remote.Upload {
@@ -165,9 +212,24 @@ func (s *spool) Ciphertexts(_ context.Context, span round.Span) (data []byte, to
 	for _, f := range s.Fingerprints[span.First:][:span.Count] {
 		total = s.params.AddScaled(total, f, 1)
 	}
-	data = make([]byte, span.Count*s.params.UploadBytes())
-	_, err = s.file.ReadAt(data, int64(span.First)*int64(s.params.UploadBytes()))
+	data, err = s.read(span)
 	return data, total, err
+}
+
+// read returns errDamaged unless the file gives back what was written to it.
+func (s *spool) read(span round.Span) ([]byte, error) {
+	size := s.params.UploadBytes()
+	data := make([]byte, span.Count*size)
+	_, err := s.file.ReadAt(data, int64(span.First)*int64(size))
+	for i := 0; err == nil && i < span.Count; i++ {
+		if crc32.Checksum(data[i*size:][:size], castagnoli) != s.Checksums[span.First+i] {
+			err = fmt.Errorf("ciphertext %d does not match its checksum", span.First+i)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s %w: %v", s.file.Name(), errDamaged, err)
+	}
+	return data, nil
 }
 
 // awaitSealed returns once the whole spool is durable.

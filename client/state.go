@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,97 +11,164 @@ import (
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/durable"
+	"github.com/sealedsum/sealedsum/internal/refusal"
 	"github.com/sealedsum/sealedsum/internal/round"
 )
 
-// stateDir is what a bank remembers between runs:
+// stateDir is what a bank remembers between runs, so that it can hold the cluster
+// to what it said before:
 //
 //	outbox/ROUND-UPLOAD.bin, .json   ciphertext, until its round is over
 //	receipts/ROUND.json              every receipt
-//	latest.json                      the highest round that it has seen published
+//	results/ROUND.json               the hash of every manifest that it has accepted
+//	first-use/KEY.json               a round from which each key is known to be in use
+//
+// Each JSON file has a checksum, and is written once and never replaced. So
+// several processes can share the folder without a lock.
 type stateDir string
 
 const (
-	outbox           = "outbox"
-	ciphertextSuffix = ".bin"
-	labelSuffix      = ".json"
-	latestFile       = "latest.json"
+	outboxDir, receiptsDir, resultsDir, firstUseDir = "outbox", "receipts", "results", "first-use"
 )
 
-func (l label) name() string { return fmt.Sprintf("%s/%d-%s", outbox, l.Round, l.Upload) }
+// record is the content of each JSON file.
+type record struct {
+	Value  json.RawMessage `json:"value"`
+	SHA256 round.Hash      `json:"sha256"`
+}
 
-func receiptName(n round.Number) string { return fmt.Sprintf("receipts/%d.json", n) }
+var errDamaged = errors.New("is damaged")
 
-func (d stateDir) path(name string) string { return filepath.Join(string(d), filepath.FromSlash(name)) }
+func (d stateDir) path(folder, name string) string { return filepath.Join(string(d), folder, name) }
 
-func (d stateDir) makeFolderFor(name string) error {
-	if err := os.MkdirAll(filepath.Dir(d.path(name)), 0o700); err != nil {
+func (d stateDir) recordPath(folder string, name any) string {
+	return d.path(folder, fmt.Sprint(name, ".json"))
+}
+
+func makeFolderFor(path string) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return fmt.Errorf("%w; name a state folder that can be written", err)
 	}
 	return nil
 }
 
-func (d stateDir) create(name string) (*os.File, error) {
-	if err := d.makeFolderFor(name); err != nil {
+// readRecord returns nil if there is no such file.
+func readRecord[T any](path string) (*T, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
-	return os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	var r record
+	value := new(T)
+	if json.Unmarshal(data, &r) != nil || round.HashOf(r.Value) != r.SHA256 || json.Unmarshal(r.Value, value) != nil {
+		return nil, fmt.Errorf("%s %w; move it out of the state folder, and try again", path, errDamaged)
+	}
+	return value, nil
 }
 
-// write replaces a file durably and in one step.
-func (d stateDir) write(name string, v any) error {
-	if err := d.makeFolderFor(name); err != nil {
+// writeOnce stores value unless the file exists, and returns what the file holds.
+func writeOnce[T any](path string, value *T) (*T, error) {
+	if first, err := readRecord[T](path); first != nil || err != nil {
+		return first, err
+	}
+	text, err := json.Marshal(value)
+	if err == nil {
+		text, err = json.Marshal(record{text, round.HashOf(text)})
+	}
+	if err == nil {
+		err = makeFolderFor(path)
+	}
+	if err == nil {
+		err = durable.Create(path, append(text, '\n'), 0o600)
+	}
+	if errors.Is(err, fs.ErrExist) { // another process was quicker
+		if first, err := readRecord[T](path); first != nil || err != nil {
+			return first, err
+		}
+	}
+	return value, err
+}
+
+// files returns the names of the files in a folder that end in suffix, each with
+// the round that the name begins with.
+func (d stateDir) files(folder, suffix string) (map[string]round.Number, error) {
+	entries, err := os.ReadDir(d.path(folder, ""))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	rounds := map[string]round.Number{}
+	for _, entry := range entries {
+		name := entry.Name()
+		n, err := strconv.ParseUint(name[:max(strings.IndexAny(name, "-."), 0)], 10, 64)
+		if err == nil && strings.HasSuffix(name, suffix) {
+			rounds[name] = round.Number(n)
+		}
+	}
+	return rounds, nil
+}
+
+// highestRound returns the highest round that has a record in a folder, or 0.
+func (d stateDir) highestRound(folder string) (highest round.Number, err error) {
+	files, err := d.files(folder, ".json")
+	for _, n := range files {
+		highest = max(highest, n)
+	}
+	return highest, err
+}
+
+// isPast reports whether the bank has moved beyond submitting to round n: it has a
+// receipt or a result for that round or a later one.
+func (d stateDir) isPast(n round.Number) (bool, error) {
+	receipted, receiptsErr := d.highestRound(receiptsDir)
+	published, resultsErr := d.highestRound(resultsDir)
+	return n > 0 && n <= max(receipted, published), errors.Join(receiptsErr, resultsErr)
+}
+
+func (d stateDir) receipt(n round.Number) (*Receipt, error) {
+	return readRecord[Receipt](d.recordPath(receiptsDir, n))
+}
+
+// keepReceipt stores a receipt, and refuses a different one for the same round.
+func (d stateDir) keepReceipt(r *Receipt) error {
+	first, err := writeOnce(d.recordPath(receiptsDir, r.Round), r)
+	if err != nil {
+		return fmt.Errorf("the update is saved, but its receipt could not be kept; submit again to recover it: %w", err)
+	}
+	if first.Entry != r.Entry {
+		return refusal.New(refusal.VerificationFailed, "the cluster has given this bank two different receipts for round %d; tell the operator", r.Round)
+	}
+	return nil
+}
+
+// checkResult refuses a manifest hash that is not the one accepted for round n.
+func (d stateDir) checkResult(n round.Number, manifest round.Hash) error {
+	first, err := readRecord[round.Hash](d.recordPath(resultsDir, n))
+	if first != nil && *first != manifest {
+		return refusal.New(refusal.VerificationFailed, "the cluster's result for round %d is not the one that this bank fetched before; tell the operator", n)
+	}
+	return err
+}
+
+// keepResult stores the hash of round n's manifest, and refuses a second one.
+func (d stateDir) keepResult(n round.Number, manifest round.Hash) error {
+	if _, err := writeOnce(d.recordPath(resultsDir, n), &manifest); err != nil {
 		return err
 	}
-	return durable.Replace(d.path(name), 0o600, func(w io.Writer) error { return json.NewEncoder(w).Encode(v) })
+	return d.checkResult(n, manifest)
 }
 
-// read leaves v alone if the file does not exist.
-func (d stateDir) read(name string, v any) error {
-	data, err := os.ReadFile(d.path(name))
-	if err == nil {
-		err = json.Unmarshal(data, v)
+// firstUse returns a round from which a key is known to be in use, or 0.
+func (d stateDir) firstUse(key round.KeyID) (round.Number, error) {
+	n, err := readRecord[round.Number](d.recordPath(firstUseDir, key))
+	if n == nil {
+		return 0, err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", d.path(name), err)
-	}
-	return nil
+	return *n, nil
 }
 
-func (d stateDir) saveReceipt(r *Receipt) error {
-	if err := d.write(receiptName(r.Round), r); err != nil {
-		return fmt.Errorf("the update is saved, but its receipt could not be kept: %w", err)
-	}
-	return nil
-}
-
-// outboxFiles calls f with the name and round of each file in the outbox.
-func (d stateDir) outboxFiles(f func(name string, n round.Number)) {
-	entries, _ := os.ReadDir(d.path(outbox)) // no folder, no files
-	for _, entry := range entries {
-		digits, _, _ := strings.Cut(entry.Name(), "-")
-		if n, err := strconv.ParseUint(digits, 10, 64); err == nil {
-			f(outbox+"/"+entry.Name(), round.Number(n))
-		}
-	}
-}
-
-// sealedSpools returns a round's whole spools, not yet opened.
-func (d stateDir) sealedSpools(number round.Number) []*spool {
-	var spools []*spool
-	d.outboxFiles(func(name string, n round.Number) {
-		if s := (&spool{dir: d}); n == number && strings.HasSuffix(name, labelSuffix) && d.read(name, &s.label) == nil {
-			spools = append(spools, s)
-		}
-	})
-	return spools
-}
-
-// dropSpools deletes the ciphertext of rounds that are over.
-func (d stateDir) dropSpools(upTo round.Number) {
-	d.outboxFiles(func(name string, n round.Number) {
-		if n <= upTo {
-			os.Remove(d.path(name))
-		}
-	})
+func (d stateDir) keepFirstUse(key round.KeyID, n round.Number) error {
+	_, err := writeOnce(d.recordPath(firstUseDir, key), &n)
+	return err
 }

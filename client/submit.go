@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/sealedsum/sealedsum/internal/api"
 	"github.com/sealedsum/sealedsum/internal/ckks"
@@ -24,38 +25,69 @@ type Submission struct {
 // answer is "duplicate" with the receipt that was missed. A duplicate also gives
 // the cluster back any piece of the receipted update that it has lost.
 func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values []float32) (*Submission, error) {
-	var submission *Submission
-	var err error
-	// The cluster says which key is right before anything is encrypted.
-	for _, key := range b.keys {
-		if submission, err = b.submit(ctx, key, round.Number(number), weight, values); !refusal.Is(err, refusal.WrongKey) {
-			break
-		}
-	}
-	if first, ok := ReceiptIn(err); ok {
-		if err := first.Verify(b.kit.Credentials); err != nil {
-			return nil, err
-		}
-		return nil, errors.Join(err, b.state.saveReceipt(first), b.resend(ctx, first.Round))
+	n := round.Number(number)
+	submission, err := b.submit(ctx, n, weight, values)
+	if receipt, ok := ReceiptIn(err); ok {
+		return nil, b.acceptDuplicate(ctx, n, receipt, err)
 	}
 	return submission, err
 }
 
-func (b *Bank) submit(ctx context.Context, key *ckks.Key, number round.Number, weight uint64, values []float32) (*Submission, error) {
-	if bad := b.Layout().CheckValues(values, key.Plan().Bound); bad != nil || len(values) != key.Plan().Parameters {
-		if err := b.otherKeyInUse(ctx, key, number, weight); err != nil {
-			return nil, err
-		}
-		if bad == nil {
-			return nil, refusal.New(refusal.WrongKey, "the key is for a model of %d parameters, not %d; get the federation's current key", key.Plan().Parameters, len(values))
-		}
-		return nil, refusal.New(refusal.BadUpdate, "%v", bad)
+func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values []float32) (*Submission, error) {
+	key := b.keys.forUpload(n)
+	if err := b.checkValues(key, values); err != nil {
+		return nil, err
 	}
-	spool, err := b.state.spool(key, b.cluster.Bank(), number, weight, values)
+	if past, err := b.state.isPast(n); err != nil {
+		return nil, err
+	} else if past {
+		return nil, b.refusePastRound(ctx, n, api.Begin{Key: key.ID(), Weight: weight})
+	}
+	wanted := label{Round: n, Key: key.ID(), Weight: weight, Values: tag(key, values)}
+	kept, err := b.state.sealedSpools(n, b.keys)
+	if err != nil {
+		return nil, err
+	}
+	defer closeAll(kept)
+	for _, spool := range kept {
+		if spool.Key == wanted.Key && spool.Weight == weight && spool.Values == wanted.Values {
+			// Ciphertext that has rotted on the disk can simply be made again.
+			if submission, err := b.upload(ctx, spool); !errors.Is(err, errDamaged) {
+				return submission, err
+			}
+		}
+	}
+	spool, err := b.state.newSpool(wanted, key, b.cluster.Bank(), values)
 	if err != nil {
 		return nil, err
 	}
 	defer spool.close()
+	return b.upload(ctx, spool)
+}
+
+func (b *Bank) checkValues(key *ckks.Key, values []float32) error {
+	if err := b.Layout().CheckValues(values, key.Plan().Bound); err != nil {
+		return refusal.New(refusal.BadUpdate, "%v", err)
+	}
+	if len(values) != key.Plan().Parameters {
+		return refusal.New(refusal.WrongKey, "the key is for a model of %d parameters, not %d; get the federation's current key", key.Plan().Parameters, len(values))
+	}
+	return nil
+}
+
+// refusePastRound says why the bank will not submit to a round that it has moved
+// beyond. An honest cluster refuses too, and may have a receipt to return. One that
+// would take an upload has been rolled back, or lies: two sums under one round
+// number would give away their difference, so nothing is encrypted.
+func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Begin) error {
+	if _, err := b.cluster.Begin(ctx, n, begin); err != nil && !refusal.Is(err, refusal.RoundNotOpen) {
+		return err
+	}
+	return refusal.New(refusal.VerificationFailed, "the cluster has forgotten round %d: this bank already has a receipt or a result "+
+		"for that round or a later one. Nothing was uploaded; tell the operator", n)
+}
+
+func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {
 	m := &meter{total: spool.size(), report: b.progress}
 	upload := spool.upload()
 	// The ciphertext is durable here before the receipt makes it matter.
@@ -64,33 +96,44 @@ func (b *Bank) submit(ctx context.Context, key *ckks.Key, number round.Number, w
 	if err != nil {
 		return nil, err
 	}
-	b.state.dropSpools(number - 1)
-	return &Submission{Receipt: receipt, Bytes: spool.size()}, b.state.saveReceipt(receipt)
+	if err := errors.Join(b.state.keepReceipt(receipt), b.state.keepFirstUse(spool.Key, spool.Round)); err != nil {
+		return nil, err
+	}
+	b.state.dropSpools(spool.Round - 1)
+	return &Submission{Receipt: receipt, Bytes: spool.size()}, nil
 }
 
-// otherKeyInUse returns WrongKey if the round uses another of the bank's keys,
-// whose bound may be different.
-func (b *Bank) otherKeyInUse(ctx context.Context, key *ckks.Key, number round.Number, weight uint64) error {
-	if len(b.keys) > 1 {
-		if _, err := b.cluster.Begin(ctx, number, api.Begin{Key: key.ID(), Weight: weight}); refusal.Is(err, refusal.WrongKey) {
-			return err
-		}
+// acceptDuplicate returns the refusal duplicate only once its receipt is verified
+// and kept, because callers take that refusal for success.
+func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, receipt *Receipt, duplicate error) error {
+	if receipt.Round != n || receipt.Bank != b.cluster.Bank() {
+		return refusal.New(refusal.VerificationFailed, "a node answered with the receipt of %s for round %d; tell the operator", receipt.Bank, receipt.Round)
 	}
-	return nil
+	if err := receipt.Verify(b.kit.Credentials); err != nil {
+		return err
+	}
+	if err := b.state.keepReceipt(receipt); err != nil {
+		return err
+	}
+	if err := b.resend(ctx, n); err != nil {
+		return errors.Join(duplicate, fmt.Errorf("but the cluster could not be offered the pieces that it may have lost: %v", err))
+	}
+	return duplicate
 }
 
 // resend offers the cluster every encryption that was kept for a round. The
-// cluster takes only the one that has the receipt.
-func (b *Bank) resend(ctx context.Context, number round.Number) error {
-	for _, spool := range b.state.sealedSpools(number) {
-		if spool.open(b.keys) != nil {
-			continue
-		}
+// cluster takes only the one that has the receipt, and only until it publishes.
+func (b *Bank) resend(ctx context.Context, n round.Number) error {
+	spools, failures := b.state.sealedSpools(n, b.keys)
+	defer closeAll(spools)
+	for _, spool := range spools {
 		err := b.cluster.Resend(ctx, spool.upload())
-		spool.close()
 		if refusal.Is(err, refusal.Unavailable) {
 			return err
 		}
+		if !refusal.Is(err, refusal.Duplicate, refusal.RoundClosed, refusal.Abandoned, refusal.Expired) {
+			failures = errors.Join(failures, err)
+		}
 	}
-	return nil
+	return failures
 }

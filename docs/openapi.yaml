@@ -368,7 +368,7 @@ components:
         code:
           type: string
           enum: [duplicate, round_closed, round_not_open, not_published, abandoned, expired, bad_update, bad_request,
-            wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed]
+            wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed, terms]
         message: {type: string}
         retry: {type: boolean}
         retry_after_s: {type: number}

@@ -13,6 +13,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [identity](identity.md) | two certificate authorities |
+| [bank-memory](bank-memory.md) | keys and rounds only move forward at a bank |
 | **The cryptography** | |
 | [parameters](parameters.md) | the two profiles, and the error bound |
 | [worst-case-values](worst-case-values.md) | a bound that held only for values chosen blindly |

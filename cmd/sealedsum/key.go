@@ -32,8 +32,8 @@ func newKeyCommand() *cobra.Command {
 	group := newGroup("key", "Replace the banks' secret key", newKeyNewCommand(), newKeyShowCommand(), newKeyInstallCommand(), newKeyRotateCommand())
 	group.Long = "Replace the banks' secret key, in three steps:\n\n" +
 		"  the ceremony   key new, or a key file made by other means; then key show --json\n" +
-		"  each bank      key install\n" +
-		"  the operator   key rotate, with what key show printed, which is not secret"
+		"  the operator   key rotate, with what key show printed, which is not secret\n" +
+		"  each bank      key install"
 	return group
 }
 
@@ -107,7 +107,11 @@ func newKeyShowCommand() *cobra.Command {
 }
 
 func newKeyInstallCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "install --kit KIT KEY.pem", Short: "Add a key to a bank's kit, beside its older ones", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{
+		Use: "install --kit KIT [--from-round R] KEY.pem", Args: cobra.ExactArgs(1),
+		Short: "Make a key the one that a bank encrypts under; its older keys still open old rounds",
+	}
+	fromRound := cmd.Flags().Uint64("from-round", 0, "keep encrypting under the old key for rounds before this one (default: never again)")
 	dir := cmd.Flags().String("kit", "", "the bank's kit")
 	require(cmd, "kit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -125,7 +129,7 @@ func newKeyInstallCommand() *cobra.Command {
 		if err := checkFitsModel(*dir, key.Plan()); err != nil {
 			return err
 		}
-		if err := kit.AddSecretKey(*dir, key.ID(), key.Marshal()); err != nil {
+		if err := kit.InstallKey(*dir, key.ID(), key.Marshal(), round.Number(*fromRound)); err != nil {
 			return err
 		}
 		return printFacts(cmd, publicKeyFacts{key.ID(), key.Plan()})
@@ -137,7 +141,7 @@ func newKeyRotateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "rotate --kit KIT FACTS.json", Args: cobra.ExactArgs(1),
 		Short: "Have the rounds from the next one on use another key",
-		Long: "Have the rounds from the next one on use another key, once the banks have installed it.\n" +
+		Long: "Have the rounds from the next one on use another key. Each bank must install it.\n" +
 			"FACTS.json is what 'sealedsum key show --json' printed.",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {

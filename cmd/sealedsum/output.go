@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -94,7 +95,10 @@ func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
 // from a flag or a file, and would arise again.
 func asRefusal(err error) *refusal.Error {
 	if failure, ok := errors.AsType[*refusal.Error](err); ok {
-		return failure
+		// err may wrap the refusal or be joined to it, and none of its text may be lost.
+		whole := *failure
+		whole.Message = strings.Replace(err.Error(), failure.Error(), failure.Message, 1)
+		return &whole
 	}
 	switch {
 	case errors.Is(err, context.Canceled):

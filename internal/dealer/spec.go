@@ -168,7 +168,7 @@ func (s Spec) founders() (nodes []round.Node) {
 }
 
 func (s Spec) public() kit.Federation {
-	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model}
+	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: kit.Terms{Quorum: s.Federation.Quorum}}
 	for _, node := range s.Nodes {
 		f.Nodes = append(f.Nodes, node.Config.Address())
 	}

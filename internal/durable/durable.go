@@ -13,15 +13,30 @@ import (
 
 // WriteFile is [Replace] for content that is in memory.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	return Replace(path, mode, func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	})
+	return Replace(path, mode, writeAll(data))
 }
 
 // Replace makes path hold what write produces, unless write fails. A crash may
 // leave a temporary file beside it, whose name begins with the file's own.
 func Replace(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	return publish(path, mode, write, os.Rename)
+}
+
+// Create is [WriteFile] for a file that must never be replaced. It fails with
+// [fs.ErrExist] if there is one.
+func Create(path string, data []byte, mode fs.FileMode) error {
+	return publish(path, mode, writeAll(data), os.Link)
+}
+
+func writeAll(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
+}
+
+// publish writes a temporary file, and gives it its name only once it is durable.
+func publish(path string, mode fs.FileMode, write func(io.Writer) error, name func(from, to string) error) error {
 	temp, err := os.OpenFile(path+"."+rand.Text(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
@@ -30,7 +45,25 @@ func Replace(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	return Rename(temp.Name(), path)
+	if err := name(temp.Name(), path); err != nil {
+		return err
+	}
+	return Sync(filepath.Dir(path))
+}
+
+// MkdirAll is [os.MkdirAll], and makes the name of each new folder durable.
+func MkdirAll(path string, mode fs.FileMode) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := MkdirAll(parent, mode); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return Sync(parent)
 }
 
 // Rename moves a file or folder, and syncs the folder that receives it.

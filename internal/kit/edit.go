@@ -1,11 +1,9 @@
 package kit
 
 import (
-	"os"
 	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/durable"
-	"github.com/sealedsum/sealedsum/internal/round"
 )
 
 // Each change replaces one file in one step, since the holder may be reading it.
@@ -36,13 +34,4 @@ func SetNodes(dir string, nodes []Address) error {
 	}
 	federation.Nodes = nodes
 	return federation.Write(dir)
-}
-
-// AddSecretKey puts a key file into the bank's kit in dir, beside any it has.
-func AddSecretKey(dir string, id round.KeyID, file []byte) error {
-	keys := filepath.Join(dir, KeysDir)
-	if err := os.MkdirAll(keys, 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(keys, id.String()+".pem"), file, 0o600)
 }

@@ -2,7 +2,7 @@
 //
 //	cert.pem, key.pem            who the holder is
 //	node-ca.pem, member-ca.pem   whom it trusts
-//	federation.json              the model's layout and where the nodes are
+//	federation.json              the model's layout, the terms, and where the nodes are
 //	keys/*.pem                   banks only: the federation's secret keys
 //	node.toml                    nodes only: addresses, folders and limits
 //	genesis.json                 founding nodes only: the ledger's first state
@@ -15,11 +15,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/model"
-	"github.com/sealedsum/sealedsum/internal/refusal"
 )
 
 // The files of a kit, besides those that package identity reads.
@@ -37,7 +35,16 @@ const Version = 1
 type Federation struct {
 	Name  string       `json:"name"`
 	Model model.Layout `json:"model"`
+	Terms Terms        `json:"terms"`
 	Nodes []Address    `json:"nodes"`
+}
+
+// Terms are what the banks agreed to when their kits were dealt. A bank holds the
+// cluster to them, whatever its nodes or its operator say later.
+type Terms struct {
+	// Quorum is the fewest banks that a published round may have. The average of
+	// too few would give away their updates.
+	Quorum int `json:"quorum"`
 }
 
 // Address is where banks and operators reach a node.
@@ -97,32 +104,4 @@ func Open(dir string) (*Kit, error) {
 		return nil, err
 	}
 	return &Kit{Dir: dir, Credentials: credentials, Federation: federation}, nil
-}
-
-// SecretKeys returns the contents of a bank's key files: the current key, and
-// older ones that still open the rounds published under them.
-func (k *Kit) SecretKeys() ([][]byte, error) {
-	if self := k.Credentials.Self(); self.Role != identity.Bank {
-		return nil, fmt.Errorf("%s is the kit of %s, and only a bank holds the secret key: use a bank's kit", k.Dir, self)
-	}
-	dir := filepath.Join(k.Dir, KeysDir)
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var keys [][]byte
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), ".pem") {
-			continue
-		}
-		key, err := os.ReadFile(filepath.Join(dir, entry.Name()))
-		if err != nil {
-			return nil, err
-		}
-		keys = append(keys, key)
-	}
-	if len(keys) == 0 {
-		return nil, refusal.New(refusal.WrongKey, "%s holds no key: put the federation's key file there, with a name that ends in .pem", dir)
-	}
-	return keys, nil
 }

@@ -2,6 +2,7 @@ package kit
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/identity"
 	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/must"
+	"github.com/sealedsum/sealedsum/internal/round"
 )
 
 const nodeTOML = `name = "holder"
@@ -115,10 +118,27 @@ func TestSecretKeys(t *testing.T) {
 	if _, err := k.SecretKeys(); err == nil {
 		t.Error("no error without keys")
 	}
-	for _, name := range []string{"a.pem", "b.pem", "README"} {
-		write(t, dir, "keys/"+name, name)
+	write(t, dir, "keys/README", "not a key")
+	write(t, dir, "keys/by-hand.pem", "0")
+	// Neither the ids nor the names' alphabetical order may decide which is newest.
+	for i := 1; i <= 11; i++ {
+		must.Do(InstallKey(dir, round.KeyID{byte(99 - i)}, fmt.Append(nil, i), round.Number(i)))
 	}
-	if keys, err := k.SecretKeys(); err != nil || len(keys) != 2 {
-		t.Errorf("%q, %v", keys, err)
+	must.Do(InstallKey(dir, round.KeyID{88}, []byte("11"), 20))
+	if err := InstallKey(dir, round.KeyID{98}, []byte("1"), 30); err == nil {
+		t.Error("an old key became the newest")
+	}
+	files := must.Get(k.KeyFiles())
+	for i, file := range files {
+		if string(file.PEM) != fmt.Sprint(i) {
+			t.Errorf("key %s is at position %d", file.PEM, i)
+		}
+	}
+	if len(files) != 12 || files[10].FromRound != 10 || files[11].FromRound != 20 {
+		t.Errorf("%+v", files)
+	}
+	write(t, dir, "keys/another-by-hand.pem", "?")
+	if _, err := k.KeyFiles(); err == nil {
+		t.Error("no error for two keys in unknown order")
 	}
 }

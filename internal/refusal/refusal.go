@@ -31,6 +31,7 @@ const (
 	Overloaded         Code = "overloaded"
 	Unavailable        Code = "unavailable"
 	VerificationFailed Code = "verification_failed"
+	Terms              Code = "terms"
 )
 
 // Kind describes a code.
@@ -57,6 +58,7 @@ var Kinds = []Kind{
 	{Overloaded, http.StatusTooManyRequests, true},
 	{Unavailable, http.StatusServiceUnavailable, true},
 	{VerificationFailed, http.StatusBadGateway, false},
+	{Terms, http.StatusConflict, false},
 }
 
 // Kind returns the description of c. An unknown code is treated as Unavailable.

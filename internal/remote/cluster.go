@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -88,6 +89,11 @@ func (c *Cluster) learn(addresses []api.Address) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, a := range addresses {
+		// The list is not signed. TLS proves who answers at an address, so a node
+		// must not be able to send the caller to one without TLS.
+		if !strings.HasPrefix(a.URL, "https://") {
+			continue
+		}
 		known, ok := c.nodes[a.Name]
 		if !ok {
 			c.order = slices.Insert(c.order, rand.IntN(len(c.order)+1), a.Name)

@@ -105,6 +105,12 @@ class VerificationFailed(SealedSumError):
     code = "verification_failed"
 
 
+class Terms(SealedSumError):
+    """The round is weaker than the terms that the banks agreed to, such as their quorum."""
+
+    code = "terms"
+
+
 BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__()}
 
 
