@@ -32,7 +32,7 @@ func (s Source) Export(ctx context.Context, dir string, first, last round.Number
 	if last == 0 || last > ledger.Head.Latest {
 		last = ledger.Head.Latest
 	}
-	for gap, ok := ledger.Head.Gap(last); ok; gap, ok = ledger.Head.Gap(last) {
+	for gap, ok := ledger.Gaps.Of(last); ok; gap, ok = ledger.Gaps.Of(last) {
 		last = gap.First - 1
 	}
 	index := &Index{Version: version, First: max(first, 1), Last: last}

@@ -183,6 +183,12 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 		for revoked := range slices.Chunk(past.Revoked, recordsPerTxn) {
 			changes = append(changes, &round.Change{Revoked: revoked})
 		}
+		for gaps := range slices.Chunk(past.Gaps, recordsPerTxn) {
+			changes = append(changes, &round.Change{Gaps: gaps})
+		}
+		for keys := range slices.Chunk(past.FormerKeys, recordsPerTxn) {
+			changes = append(changes, &round.Change{FormerKeys: keys})
+		}
 		for rounds := range slices.Chunk(past.Rounds, 1) {
 			changes = append(changes, &round.Change{Rounds: rounds})
 		}

@@ -54,6 +54,12 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 	for _, r := range c.Revoked {
 		put(revokedKey(r), r)
 	}
+	for _, gap := range c.Gaps {
+		put(fmt.Sprintf("%sgap/%020d", statePrefix, gap.First), gap)
+	}
+	for _, id := range c.FormerKeys {
+		put(statePrefix+"former-key/"+id.String(), id)
+	}
 	if r := c.Receipt; r != nil {
 		key := receiptPrefix(r.Round) + string(r.Bank)
 		guards, ops = append(guards, Guard{key, 0}), append(ops, Op{key, r.Bytes()})
@@ -115,6 +121,10 @@ func (b *builder) apply(e Entry) error {
 		return b.applyMember(e)
 	case "revoked":
 		return b.applyRevocation(e)
+	case "gap":
+		return appendRecord(&b.Gaps, e)
+	case "former-key":
+		return appendRecord(&b.FormerKeys, e)
 	case "round":
 		return b.applyRound(n, e)
 	case "receipt":
@@ -123,6 +133,15 @@ func (b *builder) apply(e Entry) error {
 		return b.applyReport(n, e)
 	}
 	return errors.New("unknown kind of record")
+}
+
+// appendRecord extends a list that only grows. Older snapshots share its
+// memory, and never look past their own length.
+func appendRecord[List ~[]T, T any](list *List, e Entry) error {
+	var item T
+	err := json.Unmarshal(e.Value, &item)
+	*list = append(*list, item)
+	return err
 }
 
 func (b *builder) applyMember(e Entry) error {

@@ -25,7 +25,8 @@ const (
 
 // fill completes an overview that has its Status and its Progress.
 func fill(o *api.Overview, s *round.State, activities []api.Activity) {
-	o.Outlook, o.Gaps = api.Idle, s.Gaps
+	const gapsShown = 32
+	o.Outlook, o.Gaps = api.Idle, s.Gaps[max(len(s.Gaps)-gapsShown, 0):]
 	o.Ingest, o.IngestStepS = ingestRate(activities), api.IngestStep.Seconds()
 	if r := s.Rounds[s.Newest]; r != nil {
 		o.DeadlineS, o.Shards = r.Deadline.Seconds(), shardMap(s, r, o.Nodes)

@@ -194,7 +194,7 @@ func (s *State) Amend(o Order, a Amendment) (*Change, error) {
 	c := s.act(o, "set %s from round %d", strings.Join(changes, ", "), s.Newest+1)
 	c.Head.Settings = set
 	if rotating {
-		c.Head.FormerKeys = append(slices.Clone(s.FormerKeys), s.Settings.Key.ID)
+		c.FormerKeys = []KeyID{s.Settings.Key.ID}
 	}
 	return c, nil
 }

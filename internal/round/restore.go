@@ -12,9 +12,11 @@ import (
 // Snapshot is the part of the ledger that outlives a cluster. Receipts of an
 // unpublished round are not in it: without their pieces they are of no use.
 type Snapshot struct {
-	Head    Head         `json:"head"`
-	Members []Member     `json:"members"`
-	Revoked []Revocation `json:"revoked"`
+	Head       Head         `json:"head"`
+	Members    []Member     `json:"members"`
+	Revoked    []Revocation `json:"revoked"`
+	Gaps       Gaps         `json:"gaps"`
+	FormerKeys []KeyID      `json:"former_keys"`
 	// Rounds has the published rounds that are retained, oldest first.
 	Rounds []*Round `json:"rounds"`
 }
@@ -22,7 +24,7 @@ type Snapshot struct {
 // Snapshot returns what a backup keeps of s.
 func (s *State) Snapshot() *Snapshot {
 	return &Snapshot{
-		Head: s.Head, Members: s.Roster(),
+		Head: s.Head, Members: s.Roster(), Gaps: s.Gaps, FormerKeys: s.FormerKeys,
 		Revoked: slices.SortedFunc(maps.Keys(s.Revoked), func(a, b Revocation) int { return cmp.Compare(a.String(), b.String()) }),
 		Rounds:  slices.DeleteFunc(s.SortedRounds(), func(r *Round) bool { return !r.IsPublished() }),
 	}
@@ -30,10 +32,12 @@ func (s *State) Snapshot() *Snapshot {
 
 // Past is what a restored cluster starts with, beside its settings and roster.
 type Past struct {
-	Head    Head         `json:"head"` // its settings and nodes are not used
-	Revoked []Revocation `json:"revoked"`
-	Rounds  []*Round     `json:"rounds"`
-	Log     []Action     `json:"log"`
+	Head       Head         `json:"head"` // its settings and nodes are not used
+	Revoked    []Revocation `json:"revoked"`
+	Rounds     []*Round     `json:"rounds"`
+	Gaps       Gaps         `json:"gaps"`
+	FormerKeys []KeyID      `json:"former_keys"`
+	Log        []Action     `json:"log"`
 }
 
 // maxFirstRound keeps round numbers exact in every language's JSON.
@@ -64,7 +68,7 @@ func (b *Snapshot) Restore(o Order, log []Action, nodes []Node, first Number) (G
 	}
 	c := (&State{Head: b.Head}).act(o, "restore a backup whose latest round is %d, and go on from round %d", b.Head.Latest, first)
 	if first > b.Head.Latest+1 {
-		c.Head.Gaps = append(c.Head.Gaps, Gap{First: b.Head.Latest + 1, Last: first - 1, Reason: "the cluster was restored from a backup that does not have it"})
+		c.Gaps = append(c.Gaps, Gap{First: b.Head.Latest + 1, Last: first - 1, Reason: "the cluster was restored from a backup that does not have it"})
 	}
 	c.Head.Newest, c.Head.RestoredAt = first-1, first
 	for _, r := range b.Rounds {
@@ -73,7 +77,7 @@ func (b *Snapshot) Restore(o Order, log []Action, nodes []Node, first Number) (G
 	}
 	g := Genesis{
 		Settings: b.Head.Settings, Members: b.Members, Nodes: nodes,
-		Past: &Past{Head: *c.Head, Revoked: b.Revoked, Rounds: c.Rounds, Log: append(slices.Clone(log), *c.Action)},
+		Past: &Past{Head: *c.Head, Revoked: b.Revoked, Gaps: slices.Concat(b.Gaps, c.Gaps), FormerKeys: b.FormerKeys, Rounds: c.Rounds, Log: append(slices.Clone(log), *c.Action)},
 	}
 	g.Settings.Manual = true
 	return g, nil

@@ -302,7 +302,7 @@ func (s *State) Abandon(o Order, n Number, reason string) (*Change, error) {
 		return nil, refusal.New(refusal.BadRequest, "only a round that has opened and not published can be abandoned, and round %d is not one", n)
 	}
 	c := s.act(o, "abandon round %d: %s", n, reason)
-	c.Head.Gaps = append(c.Head.Gaps, Gap{First: n, Last: n, Reason: fmt.Sprintf("abandoned by %s: %s", o.Operator, reason)})
+	c.Gaps = append(c.Gaps, Gap{First: n, Last: n, Reason: fmt.Sprintf("abandoned by %s: %s", o.Operator, reason)})
 	c.Retire, c.Drop = []Number{n}, []Number{n}
 	return c, nil
 }

@@ -258,6 +258,7 @@ func (f *federation) apply(c *round.Change, err error) string {
 	for _, r := range c.Revoked {
 		f.Revoked[r] = true
 	}
+	f.Gaps, f.FormerKeys = append(f.Gaps, c.Gaps...), append(f.FormerKeys, c.FormerKeys...)
 	for _, r := range c.Rounds {
 		what := string(r.Phase)
 		if was := f.Rounds[r.Number]; was != nil && len(was.Barred) < len(r.Barred) {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/residue"
@@ -19,6 +20,10 @@ type State struct {
 	Rounds  map[Number]*Round
 	Members map[Bank]Member
 	Revoked map[Revocation]bool
+	// Gaps are the rounds up to Newest that will never have a manifest, in order.
+	Gaps Gaps
+	// FormerKeys have been rotated out, and are never used again.
+	FormerKeys []KeyID
 	// Receipts and Reports cover the rounds that are not yet retired.
 	Receipts map[Number]Receipts
 	Reports  map[Number]map[NodeName]*Report
@@ -26,7 +31,8 @@ type State struct {
 
 // Head is the ledger's central record. Every change but a receipt or a report
 // rewrites it, and every change is guarded by it, so a rule never acts on a
-// round, a placement or an incarnation that has been superseded.
+// round, a placement or an incarnation that has been superseded. Because it is
+// rewritten so often, nothing that grows with the federation's age belongs in it.
 type Head struct {
 	Settings Settings `json:"settings"`
 	Nodes    []Node   `json:"nodes"` // sorted by name
@@ -35,10 +41,6 @@ type Head struct {
 	// Latest is the highest round ever published, and LatestManifest its hash.
 	Latest         Number `json:"latest"`
 	LatestManifest Hash   `json:"latest_manifest"`
-	// Gaps are the rounds up to Newest that will never have a manifest.
-	Gaps []Gap `json:"gaps,omitempty"`
-	// FormerKeys have been rotated out, and are never used again.
-	FormerKeys []KeyID `json:"former_keys,omitempty"`
 	// RestoredAt is the first round after the last restore from a backup.
 	RestoredAt Number `json:"restored_at,omitempty"`
 	// Actions counts the operators' actions.
@@ -214,13 +216,15 @@ type Action struct {
 
 // Change is what one transaction does to the ledger. A nil Change does nothing.
 type Change struct {
-	Head    *Head
-	Rounds  []*Round
-	Members []Member
-	Revoked []Revocation
-	Receipt *Receipt
-	Report  *Report
-	Action  *Action
+	Head       *Head
+	Rounds     []*Round
+	Members    []Member
+	Revoked    []Revocation
+	Gaps       []Gap
+	FormerKeys []KeyID
+	Receipt    *Receipt
+	Report     *Report
+	Action     *Action
 	// Retire deletes the receipts and reports of these rounds.
 	Retire []Number
 	// Drop deletes the records of these rounds.
@@ -231,7 +235,6 @@ type Change struct {
 func (s *State) edit() *Change {
 	head := s.Head
 	head.Nodes = slices.Clone(head.Nodes)
-	head.Gaps = slices.Clone(head.Gaps)
 	return &Change{Head: &head}
 }
 
@@ -251,11 +254,16 @@ func (h *Head) Node(name NodeName) (Node, bool) {
 }
 
 // Gap returns the gap that round n lies in, if any.
-func (h *Head) Gap(n Number) (Gap, bool) {
-	for _, g := range h.Gaps {
-		if g.First <= n && n <= g.Last {
-			return g, true
-		}
+func (s *State) Gap(n Number) (Gap, bool) { return s.Gaps.Of(n) }
+
+// Gaps is a list of gaps, in order.
+type Gaps []Gap
+
+// Of returns the gap that round n lies in, if any.
+func (gaps Gaps) Of(n Number) (Gap, bool) {
+	i := sort.Search(len(gaps), func(i int) bool { return gaps[i].Last >= n })
+	if i < len(gaps) && gaps[i].First <= n {
+		return gaps[i], true
 	}
 	return Gap{}, false
 }

@@ -82,8 +82,9 @@ func newOracle(w *world) *oracle {
 	o.state, o.changed = o.view.State()
 	if n := w.UsedRounds; n > 0 {
 		head := o.state.Head
-		head.Newest, head.Gaps = n, []round.Gap{{First: 1, Last: n}}
-		if _, err := o.view.Update(w.ctx, func(*round.State) (*round.Change, error) { return &round.Change{Head: &head}, nil }); err != nil {
+		head.Newest = n
+		used := &round.Change{Head: &head, Gaps: []round.Gap{{First: 1, Last: n}}}
+		if _, err := o.view.Update(w.ctx, func(*round.State) (*round.Change, error) { return used, nil }); err != nil {
 			panic(err)
 		}
 		o.follow()
