@@ -41,7 +41,7 @@ FIRST_SEED ?= 1
 PROCESSES  ?= $(CORES)
 
 simulate:
-	$(GO) test ./internal/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
+	$(GO) test ./lab/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
 
 $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:
 	GOBIN=$(@D) $(GO) install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)

@@ -10,36 +10,29 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 )
 
 const module = "github.com/sealedsum/sealedsum/"
 
-// layers lists every package, top first, without its "internal/" prefix. A
-// package may import only from the lines below its own.
-var layers = [][]string{
-	{"cmd/sealedsum", "cmd/sealedsumd", "examples/demo", "benchmarks/flare/banks"},
-	{"simulation", "bench", "campaign"},
-	{"devcluster/clustertest", "fault"},
-	{"devcluster", "history", "workload", "floor", "fault/disk", "fault/wire"},
-	{"dealer", "client", "daemon"},
-	{"server"},
-	{"overview", "metrics", "statuspage"},
-	{"aggregator", "backup", "ledger/ledgertest"},
-	{"ledger", "remote", "sizing"},
-	{"voter", "store", "api", "kit"},
-	{"round", "ckks"},
-	{"plan", "identity", "model", "refusal"},
-	{"residue", "clock", "shared/timing", "durable", "must"},
+// mayImport says which other parts of the tree each part may import. Within a
+// part, the compiler's ban on cycles is the only rule.
+var mayImport = map[string][]string{
+	"internal/shared": {},
+	"internal/bank":   {"internal/shared"},
+	"client":          {"internal/shared", "internal/bank"},
+	"internal/admin":  {"internal/shared", "internal/bank", "client"},
+	// A node reads a backup when it is restored from one.
+	"internal/node": {"internal/shared", "internal/admin/backup"},
 }
 
 // onlyImporters confines the libraries that matter to the packages that wrap them.
 var onlyImporters = map[string][]string{
-	"github.com/tuneinsight/lattigo":      {"ckks"},
-	"go.etcd.io/":                         {"voter", "ledger"},
-	"github.com/prometheus/client_golang": {"metrics"},
-	"github.com/spf13/cobra":              {"cmd/sealedsum", "cmd/sealedsumd"},
-	module + "internal/must":              {},
+	"github.com/tuneinsight/lattigo":      {"internal/bank/ckks"},
+	"go.etcd.io/":                         {"internal/node/voter", "internal/node/ledger"},
+	"github.com/prometheus/client_golang": {"internal/node/metrics", "internal/node/status"},
+	"github.com/spf13/cobra":              {"cmd", "lab/cmd"},
+	module + "internal/shared/must":       {},
 }
 
 // pure packages touch no socket or disk.
@@ -55,31 +48,28 @@ func goList(t *testing.T, args ...string) []string {
 	return strings.Split(strings.TrimSpace(string(output)), "\n")
 }
 
-func short(path string) string {
-	return strings.TrimPrefix(strings.TrimPrefix(path, module), "internal/")
+// within reports whether a package lies in one of some folders.
+func within(name string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(name+"/", folder+"/") })
 }
 
-func layerOf(name string) int {
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, name) })
-}
-
-func TestImportsPointDownwards(t *testing.T) {
+func TestImportsPointOneWay(t *testing.T) {
 	for _, line := range goList(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...") {
 		fields := strings.Fields(line)
-		name, imports := short(fields[0]), fields[1:]
-		if len(imports) > 0 && layerOf(name) < 0 {
-			t.Errorf("%s is in no layer: add it to the list in this file", name)
-		}
-		for _, path := range imports {
-			if strings.HasPrefix(path, module) && layerOf(short(path)) <= layerOf(name) {
-				t.Errorf("%s imports %s, which is not below it", name, short(path))
+		name := strings.TrimPrefix(fields[0], module)
+		for _, path := range fields[1:] {
+			imported, ours := strings.CutPrefix(path, module)
+			for part, allowed := range mayImport {
+				if ours && within(name, part) && !within(imported, part) && !within(imported, allowed...) {
+					t.Errorf("%s imports %s, but %s may import only %v", name, imported, part, allowed)
+				}
 			}
 			for library, allowed := range onlyImporters {
-				if strings.HasPrefix(path, library) && !slices.Contains(allowed, name) {
+				if strings.HasPrefix(path, library) && !within(name, allowed...) {
 					t.Errorf("%s imports %s, which only %v may", name, path, allowed)
 				}
 			}
-			if slices.Contains(pure, name) && slices.Contains([]string{"os", "net", "net/http", "syscall"}, path) {
+			if slices.Contains(pure, filepath.Base(name)) && slices.Contains([]string{"os", "net", "net/http", "syscall"}, path) {
 				t.Errorf("%s is meant to be pure, but imports %s", name, path)
 			}
 		}
@@ -92,10 +82,10 @@ func TestTheArchitectureListsEveryPackage(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, listing, _ := strings.Cut(string(text), "## The folders")
-	words := strings.FieldsFunc(listing, func(r rune) bool { return strings.ContainsRune(" \n,;", r) })
-	for _, name := range slices.Concat(layers...) {
-		if !slices.Contains(words, name) && !slices.Contains(words, name+"/") {
-			t.Errorf("%s is missing from the folders in docs/architecture.md", name)
+	words := strings.FieldsFunc(listing, func(r rune) bool { return strings.ContainsRune(" \n,;./", r) })
+	for _, path := range goList(t, "./internal/...") {
+		if !slices.Contains(words, filepath.Base(path)) {
+			t.Errorf("%s is missing from the folders in docs/architecture.md", path)
 		}
 	}
 }
@@ -108,7 +98,7 @@ func TestNodeLinksNoDecryption(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, code := range []string{"tuneinsight/lattigo", module + "internal/ckks"} {
+		for _, code := range []string{"tuneinsight/lattigo", module + "internal/bank/ckks"} {
 			imported, linked := strings.Contains(dependencies, code), bytes.Contains(binary, []byte(code))
 			if imported != decrypts || linked != decrypts {
 				t.Errorf("%s and %s: imported %v, in the binary %v", program, code, imported, linked)

@@ -9,14 +9,14 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/ckks"
-	"github.com/sealedsum/sealedsum/internal/devcluster"
-	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
-	"github.com/sealedsum/sealedsum/internal/kit"
-	"github.com/sealedsum/sealedsum/internal/model"
-	"github.com/sealedsum/sealedsum/internal/must"
-	"github.com/sealedsum/sealedsum/internal/refusal"
-	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // The tests in this file give a bank a cluster or a disk that it must not believe.

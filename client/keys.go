@@ -5,10 +5,10 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/sealedsum/sealedsum/internal/ckks"
-	"github.com/sealedsum/sealedsum/internal/kit"
-	"github.com/sealedsum/sealedsum/internal/refusal"
-	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // keyring holds a bank's keys, oldest first.

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/term"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/kit"
-	"github.com/sealedsum/sealedsum/internal/refusal"
-	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 // kitFlags are the flags of every command that calls a cluster.

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/backup"
-	"github.com/sealedsum/sealedsum/internal/kit"
-	"github.com/sealedsum/sealedsum/internal/refusal"
-	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 type auditResult struct {

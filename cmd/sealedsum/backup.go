@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/backup"
-	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/identity"
-	"github.com/sealedsum/sealedsum/internal/remote"
-	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func newBankCommand() *cobra.Command {

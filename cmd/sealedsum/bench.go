@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/bench"
-	"github.com/sealedsum/sealedsum/internal/floor"
-	"github.com/sealedsum/sealedsum/internal/refusal"
-	"github.com/sealedsum/sealedsum/internal/workload"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/lab/bench"
+	"github.com/sealedsum/sealedsum/lab/floor"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 type benchFlags struct {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/bench"
-	"github.com/sealedsum/sealedsum/internal/dealer"
-	"github.com/sealedsum/sealedsum/internal/devcluster"
-	"github.com/sealedsum/sealedsum/internal/kit"
-	"github.com/sealedsum/sealedsum/internal/workload"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/lab/bench"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 type benchDealFlags struct {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/bench"
-	"github.com/sealedsum/sealedsum/internal/workload"
+	"github.com/sealedsum/sealedsum/lab/bench"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 func newBenchMergeCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/campaign"
-	"github.com/sealedsum/sealedsum/internal/history"
-	"github.com/sealedsum/sealedsum/internal/plan"
-	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/lab/campaign"
+	"github.com/sealedsum/sealedsum/lab/history"
 )
 
 type campaignFlags struct {

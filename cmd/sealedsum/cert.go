@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
 func newCertCommand() *cobra.Command {

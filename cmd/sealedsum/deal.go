@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 )
 
 func newDealCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/dealer"
-	"github.com/sealedsum/sealedsum/internal/devcluster"
-	"github.com/sealedsum/sealedsum/internal/model"
-	"github.com/sealedsum/sealedsum/internal/plan"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
 func newDevCommand() *cobra.Command {

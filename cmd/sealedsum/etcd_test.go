@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
-	"github.com/sealedsum/sealedsum/internal/devcluster"
-	"github.com/sealedsum/sealedsum/internal/identity"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
 // etcd DIR

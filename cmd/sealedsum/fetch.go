@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/durable"
-	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 func newFetchCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/floor"
+	"github.com/sealedsum/sealedsum/lab/floor"
 )
 
 func newFloorCommand() *cobra.Command {

@@ -13,13 +13,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/ckks"
-	"github.com/sealedsum/sealedsum/internal/dealer"
-	"github.com/sealedsum/sealedsum/internal/identity"
-	"github.com/sealedsum/sealedsum/internal/kit"
-	"github.com/sealedsum/sealedsum/internal/plan"
-	"github.com/sealedsum/sealedsum/internal/remote"
-	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // publicKeyFacts is all that an operator may know of a key.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/api"
-	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 // wantsJSON reports whether the command was given --json.

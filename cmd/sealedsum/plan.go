@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/plan"
-	"github.com/sealedsum/sealedsum/internal/residue"
-	"github.com/sealedsum/sealedsum/internal/sizing"
+	"github.com/sealedsum/sealedsum/internal/admin/sizing"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
 func newPlanCommand() *cobra.Command {

@@ -20,9 +20,9 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/sealedsum/sealedsum/internal/devcluster"
-	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
-	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 // TestScripts runs testdata/*.txtar against the real programs. A cluster in any

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/api"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/sealedsum/sealedsum/internal/api"
-	"github.com/sealedsum/sealedsum/internal/clock"
-	"github.com/sealedsum/sealedsum/internal/refusal"
-	"github.com/sealedsum/sealedsum/internal/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/sealedsum/sealedsum/internal/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 )
 
 // startWatch runs status --watch until the test ends, when an interrupt must end

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/daemon"
-	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/node/daemon"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // version is set by the build.

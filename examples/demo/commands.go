@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/devcluster"
-	"github.com/sealedsum/sealedsum/internal/refusal"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 func (d *demo) command(line string) *exec.Cmd {

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"github.com/sealedsum/sealedsum/internal/model"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 // weight makes the first bank hundreds of times heavier than the last.

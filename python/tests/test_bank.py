@@ -100,7 +100,7 @@ def test_refusals_are_exceptions(cluster: LocalCluster, tmp_path: Path) -> None:
 
 
 def test_every_code_has_a_class() -> None:
-    source = (REPOSITORY / "internal/refusal/refusal.go").read_text()
+    source = (REPOSITORY / "internal/shared/refusal/refusal.go").read_text()
     assert set(re.findall(r'Code = "(\w+)"', source)) == set(errors.BY_CODE)
     assert all(kind.__name__ in sealedsum.__all__ for kind in errors.BY_CODE.values())
 

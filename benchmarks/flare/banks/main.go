@@ -23,12 +23,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/ckks"
-	"github.com/sealedsum/sealedsum/internal/kit"
-	"github.com/sealedsum/sealedsum/internal/model"
-	"github.com/sealedsum/sealedsum/internal/remote"
-	"github.com/sealedsum/sealedsum/internal/residue"
-	"github.com/sealedsum/sealedsum/internal/round"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 const (

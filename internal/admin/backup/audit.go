@@ -1,0 +1,190 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Export is an export or a backup, open for reading.
+type Export struct {
+	*Index
+	folder folder
+	trust  *identity.Credentials
+}
+
+// Open reads the index in dir. trust is any kit's credentials, which say who
+// may have signed a manifest.
+func Open(dir string, trust *identity.Credentials) (*Export, error) {
+	index, err := folder(dir).index()
+	return &Export{index, folder(dir), trust}, err
+}
+
+// Findings say what an audit checked.
+type Findings struct {
+	First        round.Number `json:"first"`
+	Last         round.Number `json:"last"`
+	LastManifest round.Hash   `json:"last_manifest"`
+	Manifests    int          `json:"manifests"`
+	// Sums counts the rounds whose ciphertext was there to check as well.
+	Sums int `json:"sums"`
+	// Unpublished has the runs of numbers that the chain passes over.
+	Unpublished [][2]round.Number `json:"unpublished"`
+}
+
+// Audit checks the rounds from first to last; 0 is the export's own. A node
+// signed each manifest, they form one chain, each one's fingerprints add up,
+// and the ciphertext, where there is any, is what they say.
+func (e *Export) Audit(first, last round.Number) (Findings, error) {
+	if first == 0 {
+		first = e.First
+	}
+	if last == 0 {
+		last = e.Last
+	}
+	found := Findings{Unpublished: [][2]round.Number{}}
+	if first < e.First || last > e.Last {
+		return found, fmt.Errorf("%s has only rounds %d to %d", e.folder, e.First, e.Last)
+	}
+	var key round.Key
+	var params *residue.Params
+	err := e.walk(first, func(m *round.Manifest) (err error) {
+		if m.Round > last {
+			return nil
+		}
+		if params == nil || !reflect.DeepEqual(key, m.Key) {
+			if params, err = residue.New(m.Key.Residue); err != nil {
+				return err
+			}
+			key = m.Key
+		}
+		if err := e.auditRound(params, m); err != nil {
+			return err
+		}
+		found.add(m, first, slices.Contains(e.WithSums, m.Round))
+		return nil
+	})
+	if err != nil && !refusal.Is(err, refusal.VerificationFailed) {
+		err = refusal.New(refusal.VerificationFailed, "%v; do not rely on this export", err)
+	}
+	return found, err
+}
+
+// add takes in a round. They come newest first.
+func (f *Findings) add(m *round.Manifest, first round.Number, withSums bool) {
+	if f.Manifests == 0 {
+		f.Last, f.LastManifest = m.Round, round.HashOf(m.Bytes())
+	}
+	f.Manifests++
+	f.First = m.Round
+	if withSums {
+		f.Sums++
+	}
+	if from := max(m.Previous+1, first); from < m.Round {
+		f.Unpublished = slices.Insert(f.Unpublished, 0, [2]round.Number{from, m.Round - 1})
+	}
+}
+
+func (e *Export) auditRound(params *residue.Params, m *round.Manifest) error {
+	if err := m.CheckFingerprints(params); err != nil || !slices.Contains(e.WithSums, m.Round) {
+		return err
+	}
+	for shard := range m.Shards {
+		aggregate, sum, err := e.folder.shard(m, shard)
+		if err == nil {
+			err = m.AuditShard(params, shard, sum, aggregate)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// walk follows the chain of manifests from the last round back to first.
+func (e *Export) walk(first round.Number, visit func(*round.Manifest) error) error {
+	for n, want := e.Last, e.LastManifest; n >= max(first, 1); {
+		m, hash, err := e.folder.manifest(e.trust, n)
+		if err != nil {
+			return err
+		}
+		if hash != want || m.Previous >= n {
+			return brokenChain(n)
+		}
+		if err := visit(m); err != nil {
+			return err
+		}
+		n, want = m.Previous, m.PreviousManifest
+	}
+	return nil
+}
+
+func brokenChain(n round.Number) error {
+	return refusal.New(refusal.VerificationFailed, "the manifest of round %d is not the one that the chain names; tell the consortium", n)
+}
+
+// CheckBackup reports whether a cluster can be restored from the export.
+func (e *Export) CheckBackup() error {
+	if e.Ledger == nil {
+		return fmt.Errorf("%s is an export, without the ledger: name a folder that 'sealedsum backup' wrote", e.folder)
+	}
+	if e.First != 1 || e.Last != e.Ledger.Head.Latest || e.LastManifest != e.Ledger.Head.LatestManifest {
+		return fmt.Errorf("the ledger in %s does not match its rounds: use another backup", e.folder)
+	}
+	for _, r := range e.Ledger.Rounds {
+		m, hash, err := e.folder.manifest(e.trust, r.Number)
+		if err != nil || hash != r.Manifest || !slices.Equal(m.Shards, r.Results) || !slices.Contains(e.WithSums, r.Number) {
+			return errors.Join(fmt.Errorf("the ledger in %s does not match round %d: use another backup", e.folder, r.Number), err)
+		}
+	}
+	_, err := e.Audit(0, 0)
+	return err
+}
+
+// Manifests calls use with every manifest's bytes, the last first.
+func (e *Export) Manifests(use func(n round.Number, manifest []byte) error) error {
+	return e.walk(e.First, func(m *round.Manifest) error { return use(m.Round, m.Bytes()) })
+}
+
+// Shard returns the two files of a shard.
+func (e *Export) Shard(n round.Number, shard int) (aggregate, sum []byte, err error) {
+	m, _, err := e.folder.manifest(e.trust, n)
+	if err != nil {
+		return nil, nil, err
+	}
+	return e.folder.shard(m, shard)
+}
+
+// manifest reads a manifest and checks its signature.
+func (f folder) manifest(trust *identity.Credentials, n round.Number) (*round.Manifest, round.Hash, error) {
+	var signed api.SignedManifest
+	if err := readJSON(f.manifestPath(n), &signed); err != nil {
+		return nil, round.Hash{}, err
+	}
+	m, err := signed.Verify(trust, n)
+	return m, round.HashOf(signed.Bytes), err
+}
+
+// shard reads a shard's files and checks their hashes.
+func (f folder) shard(m *round.Manifest, shard int) (aggregate, sum []byte, err error) {
+	read := func(part api.Part, want round.Hash) ([]byte, error) {
+		path := f.shardPath(m.Round, shard, part)
+		data, err := os.ReadFile(path)
+		if err == nil && round.HashOf(data) != want {
+			err = fmt.Errorf("%s does not match its manifest", path)
+		}
+		return data, err
+	}
+	if aggregate, err = read(api.Aggregate, m.Shards[shard].Aggregate); err == nil {
+		sum, err = read(api.Sum, m.Shards[shard].Sum)
+	}
+	return aggregate, sum, err
+}

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// forger changes a copy of a backup with a node's own credentials, so that
+// every signature and every hash in it is right.
+type forger struct {
+	folder
+	node *identity.Credentials
+}
+
+func (f forger) editIndex(edit func(*Index)) {
+	index := must.Get(f.index())
+	edit(index)
+	must.Do(f.writeJSON(f.indexPath(), index))
+}
+
+func (f forger) editManifest(n round.Number, edit func(*round.Manifest)) {
+	m, _, err := f.manifest(f.node, n)
+	edit(must.Get(m, err))
+	hash := round.HashOf(m.Bytes())
+	signed := api.SignedManifest{Bytes: m.Bytes(), Signature: must.Get(f.node.Sign(api.PurposeManifest, hash[:]))}
+	must.Do(f.writeJSON(f.manifestPath(n), signed))
+	f.editIndex(func(index *Index) {
+		if n == index.Last {
+			index.LastManifest = hash
+		}
+	})
+}
+
+// passOff puts a file of round 1 in the place of round 2's, and returns its hash.
+func (f forger) passOff(part api.Part) round.Hash {
+	data := must.Get(os.ReadFile(f.shardPath(1, 0, part)))
+	must.Do(f.write(f.shardPath(2, 0, part), data))
+	return round.HashOf(data)
+}
+
+var forgeries = map[string]struct {
+	forge func(forger)
+	want  string
+}{
+	"a weight raised": {func(f forger) {
+		f.editManifest(2, func(m *round.Manifest) { m.Banks[0].Weight, m.TotalWeight = 2, m.TotalWeight+1 })
+	}, "not the weighted sum"},
+	"a bank taken off the list": {func(f forger) {
+		f.editManifest(2, func(m *round.Manifest) { m.Banks, m.TotalWeight = m.Banks[1:], m.TotalWeight-1 })
+	}, "not the weighted sum"},
+	"another round's sum": {func(f forger) {
+		f.editManifest(2, func(m *round.Manifest) { m.Shards[0].Sum = f.passOff(api.Sum) })
+	}, "does not have the manifest's fingerprint"},
+	"another round's aggregate": {func(f forger) {
+		f.editManifest(2, func(m *round.Manifest) { m.Shards[0].Aggregate = f.passOff(api.Aggregate) })
+	}, "not its sum shrunk"},
+	"an earlier round rewritten": {func(f forger) {
+		f.editManifest(1, func(m *round.Manifest) { m.Quorum-- })
+	}, "round 1 is not the one that the chain names"},
+	"a chain that loops": {func(f forger) {
+		f.editManifest(2, func(m *round.Manifest) { m.Previous = 2 })
+	}, "round 2 is not the one that the chain names"},
+}
+
+func TestBackup(t *testing.T) {
+	c := clustertest.Up(t, clustertest.Small())
+	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
+	for n := round.Number(1); n <= 2; n++ {
+		clustertest.Submit(t, c, uint64(n), 0, 1, 2, 3)
+		must.Get(operator.Await(ctx, n, clustertest.Patience))
+	}
+	original := t.TempDir()
+	must.Get(From(operator).Backup(ctx, original))
+	duplicate := func(t *testing.T) forger {
+		dir := t.TempDir()
+		must.Do(os.CopyFS(dir, os.DirFS(original)))
+		return forger{folder(dir), must.Get(identity.Load(c.Nodes()[0].Dir))}
+	}
+	open := func(f forger) *Export { return must.Get(Open(string(f.folder), operator.Credentials())) }
+
+	t.Run("signed again but unchanged, it passes", func(t *testing.T) {
+		f := duplicate(t)
+		f.editManifest(2, func(*round.Manifest) {})
+		if found, err := open(f).Audit(0, 0); err != nil || found.Manifests != 2 || found.Sums != 2 {
+			t.Errorf("%+v, %v", found, err)
+		}
+	})
+	for name, forgery := range forgeries {
+		t.Run("the audit finds "+name, func(t *testing.T) {
+			f := duplicate(t)
+			forgery.forge(f)
+			if _, err := open(f).Audit(0, 0); err == nil || !strings.Contains(err.Error(), forgery.want) {
+				t.Errorf("got %v, want %q", err, forgery.want)
+			}
+		})
+	}
+	t.Run("a ledger that disagrees with the rounds cannot be restored", func(t *testing.T) {
+		for name, edit := range map[string]func(*Index){
+			"latest round":  func(index *Index) { index.Ledger.Head.Latest++ },
+			"result":        func(index *Index) { index.Ledger.Rounds[0].Results[0].Sum[0]++ },
+			"retained sums": func(index *Index) { index.WithSums = index.WithSums[1:] },
+		} {
+			f := duplicate(t)
+			f.editIndex(edit)
+			if err := open(f).CheckBackup(); err == nil || !strings.Contains(err.Error(), "does not match") {
+				t.Errorf("another %s: %v", name, err)
+			}
+		}
+	})
+	t.Run("the next backup mends a damaged one", func(t *testing.T) {
+		f := duplicate(t)
+		f.passOff(api.Sum)
+		must.Do(os.Truncate(f.manifestPath(1), 10))
+		if open(f).CheckBackup() == nil {
+			t.Fatal("the damage went unnoticed")
+		}
+		must.Get(From(operator).Backup(ctx, string(f.folder)))
+		if err := open(f).CheckBackup(); err != nil {
+			t.Error(err)
+		}
+	})
+}

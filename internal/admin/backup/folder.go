@@ -1,0 +1,102 @@
+// Package backup copies published rounds out of a cluster, and checks such a
+// copy with no cluster and no key. An export is a folder:
+//
+//	index.json                 which rounds it has; written last
+//	manifests/N.json           a manifest, signed by a node
+//	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
+//	rounds/N/SHARD.sum         the exact sum, which no bank may see
+//
+// A backup is an export of every round, whose index also holds the ledger.
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	version   = 1
+	indexFile = "index.json"
+)
+
+// Index describes an export.
+type Index struct {
+	Version int `json:"version"`
+	// The export has every published round from First to Last. Last is one of
+	// them, or 0 if there are none, and LastManifest is its manifest's hash.
+	First        round.Number `json:"first"`
+	Last         round.Number `json:"last"`
+	LastManifest round.Hash   `json:"last_manifest"`
+	// WithSums lists the rounds whose ciphertext it has too.
+	WithSums []round.Number `json:"with_sums"`
+	// Ledger and Log are set in a backup.
+	Ledger *round.Snapshot `json:"ledger,omitempty"`
+	Log    []round.Action  `json:"log,omitempty"`
+}
+
+// folder is the path of an export.
+type folder string
+
+func (f folder) indexPath() string { return filepath.Join(string(f), indexFile) }
+
+func (f folder) manifestPath(n round.Number) string {
+	return filepath.Join(string(f), "manifests", fmt.Sprintf("%d.json", n))
+}
+
+func (f folder) shardPath(n round.Number, shard int, part api.Part) string {
+	return filepath.Join(string(f), "rounds", fmt.Sprint(n), fmt.Sprintf("%d.%s", shard, part))
+}
+
+func (f folder) index() (*Index, error) {
+	var index Index
+	switch err := readJSON(f.indexPath(), &index); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s is not a finished export or backup: %w", f, err)
+	case err != nil:
+		return nil, err
+	case index.Version != version:
+		return nil, fmt.Errorf("%s has version %d, and this program reads %d: use the one that wrote it", f.indexPath(), index.Version, version)
+	}
+	return &index, nil
+}
+
+func readJSON(path string, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, v); err != nil {
+		return fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return nil
+}
+
+func (f folder) writeJSON(path string, v any) error {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return f.write(path, data)
+}
+
+// write replaces a file durably and in one step.
+func (f folder) write(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	err := durable.WriteFile(path, data, 0o600)
+	// The folders above it may be new too.
+	for top, dir := filepath.Clean(string(f)), filepath.Dir(path); err == nil && dir != top; {
+		dir = filepath.Dir(dir)
+		err = durable.Sync(dir)
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Source is a cluster, reached with an operator's kit.
+type Source struct{ cluster *remote.Cluster }
+
+// From returns the source that is c.
+func From(c *remote.Cluster) Source { return Source{c} }
+
+// Export copies the published rounds from first to last into dir. A last of 0
+// is the highest that the cluster has.
+func (s Source) Export(ctx context.Context, dir string, first, last round.Number) (*Index, error) {
+	if old, err := folder(dir).index(); err == nil && old.Ledger != nil {
+		return nil, fmt.Errorf("%s holds a backup, which an export would spoil: choose another folder", dir)
+	}
+	ledger, err := s.cluster.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if last == 0 || last > ledger.Head.Latest {
+		last = ledger.Head.Latest
+	}
+	for gap, ok := ledger.Gaps.Of(last); ok; gap, ok = ledger.Gaps.Of(last) {
+		last = gap.First - 1
+	}
+	index := &Index{Version: version, First: max(first, 1), Last: last}
+	if index.Last < index.First {
+		return nil, refusal.New(refusal.NotPublished, "no round in that range is published; the latest is %d", ledger.Head.Latest)
+	}
+	if err := s.copyRounds(ctx, folder(dir), index, ledger.Rounds); err != nil {
+		return nil, err
+	}
+	return index, folder(dir).writeJSON(folder(dir).indexPath(), index)
+}
+
+// Backup copies the ledger and every published round into dir. An earlier
+// backup there stays usable until the new one is whole, and only what it lacks
+// is fetched.
+func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
+	f := folder(dir)
+	ledger, err := s.cluster.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkContinues(ctx, f); err != nil {
+		return nil, err
+	}
+	log, err := s.cluster.Log(ctx)
+	if err != nil {
+		return nil, err
+	}
+	index := &Index{
+		Version: version, First: 1, Last: ledger.Head.Latest, Ledger: ledger,
+		Log: slices.DeleteFunc(log, func(a round.Action) bool { return a.Sequence > ledger.Head.Actions }),
+	}
+	if err := s.copyRounds(ctx, f, index, ledger.Rounds); err != nil {
+		return nil, err
+	}
+	ledger.Rounds = slices.DeleteFunc(ledger.Rounds, func(r *round.Round) bool { return !slices.Contains(index.WithSums, r.Number) })
+	return index, f.writeJSON(f.indexPath(), index)
+}
+
+// checkContinues keeps a cluster that was restored from an older backup, or is
+// another altogether, from replacing the only record of rounds that it lacks.
+func (s Source) checkContinues(ctx context.Context, f folder) error {
+	old, err := f.index()
+	if errors.Is(err, fs.ErrNotExist) || err == nil && old.Last == 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	p, err := s.cluster.Await(ctx, old.Last, 0)
+	if refusal.Is(err, refusal.Abandoned, refusal.NotPublished) || err == nil && round.HashOf(p.Signed.Bytes) != old.LastManifest {
+		return fmt.Errorf("%s has a round %d that this cluster does not: keep it, and choose another folder", f, old.Last)
+	}
+	return err
+}
+
+// copyRounds follows the chain of manifests back from the last round, and
+// fills in the rest of the index.
+func (s Source) copyRounds(ctx context.Context, f folder, index *Index, retained []*round.Round) error {
+	var want round.Hash // of the manifest of round n; unknown for the last
+	for n := index.Last; n >= index.First; {
+		m, hash, err := f.manifest(s.cluster.Credentials(), n)
+		isRetained := slices.ContainsFunc(retained, func(r *round.Round) bool { return r.Number == n })
+		if err != nil || hash != want || isRetained && !f.hasShards(m) {
+			p, err := s.cluster.Await(ctx, n, 0)
+			if err != nil {
+				return err
+			}
+			if m, hash = p.Manifest, round.HashOf(p.Signed.Bytes); n < index.Last && hash != want {
+				return brokenChain(n)
+			}
+			if err := s.copyRound(ctx, f, p, isRetained); refusal.Is(err, refusal.Expired) {
+				isRetained = false // since the snapshot
+			} else if err != nil {
+				return err
+			}
+		}
+		if n == index.Last {
+			index.LastManifest = hash
+		}
+		if isRetained {
+			index.WithSums = slices.Insert(index.WithSums, 0, n)
+		}
+		n, want = m.Previous, m.PreviousManifest
+	}
+	return nil
+}
+
+func (s Source) copyRound(ctx context.Context, f folder, p *remote.Publication, withSums bool) error {
+	n := p.Manifest.Round
+	if err := f.writeJSON(f.manifestPath(n), p.Signed); err != nil || !withSums || f.hasShards(p.Manifest) {
+		return err
+	}
+	for _, part := range []api.Part{api.Aggregate, api.Sum} {
+		err := s.cluster.Download(ctx, p, part, func(shard int, data []byte) error { return f.write(f.shardPath(n, shard, part), data) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f folder) hasShards(m *round.Manifest) bool {
+	for shard := range m.Shards {
+		if _, _, err := f.shard(m, shard); err != nil {
+			return false
+		}
+	}
+	return true
+}

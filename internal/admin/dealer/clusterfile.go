@@ -1,0 +1,238 @@
+package dealer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// DefaultPort is a node's first port, unless the cluster file says otherwise.
+const DefaultPort = 7400
+
+// PortsPerNode is how many ports in a row a node takes: its API, its admin
+// page, and the embedded ledger's client and peer ports.
+const PortsPerNode = 4
+
+// clusterFile is the TOML form of a Spec. docs/operations.md lists its settings.
+type clusterFile struct {
+	Federation federationTable `toml:"federation"`
+	Defaults   nodeSettings    `toml:"node_defaults"`
+	Nodes      []nodeTable     `toml:"node"`
+	Banks      []struct {
+		Name    string `toml:"name"`
+		Cap     uint64 `toml:"cap"`
+		Request string `toml:"request"`
+	} `toml:"bank"`
+	Operators []struct {
+		Name    string `toml:"name"`
+		Request string `toml:"request"`
+	} `toml:"operator"`
+	External kit.ExternalLedger `toml:"external_ledger"`
+
+	dir  string
+	errs []error
+}
+
+type federationTable struct {
+	Name         string       `toml:"name"`
+	Model        string       `toml:"model"`
+	Parameters   int          `toml:"parameters"`
+	Profile      plan.Profile `toml:"profile"`
+	Bound        float64      `toml:"bound"`
+	Tolerance    float64      `toml:"tolerance"`
+	TotalWeight  uint64       `toml:"total_weight"`
+	KeyFile      string       `toml:"key_file"`
+	Quorum       int          `toml:"quorum"`
+	Deadline     string       `toml:"deadline"`
+	Cadence      string       `toml:"cadence"`
+	Manual       bool         `toml:"manual"`
+	RetainRounds int          `toml:"retain_rounds"`
+	ReplaceAfter string       `toml:"replace_after"`
+}
+
+type nodeSettings struct {
+	Port        int    `toml:"port"`
+	Bind        string `toml:"bind"`
+	AdminBind   string `toml:"admin_bind"`
+	ExposeAdmin bool   `toml:"expose_admin"`
+	DataDir     string `toml:"data_dir"`
+	BufferMB    int    `toml:"buffer_mb"`
+	ReserveMB   int    `toml:"reserve_mb"`
+}
+
+type nodeTable struct {
+	Name    string `toml:"name"`
+	Host    string `toml:"host"`
+	URL     string `toml:"url"`
+	Zone    string `toml:"zone"`
+	Request string `toml:"request"`
+	nodeSettings
+}
+
+// ReadClusterFile reads a cluster file, and reports every setting in it that is
+// unknown or unsafe. The files that it names are relative to it.
+func ReadClusterFile(path string) (Spec, error) {
+	file := &clusterFile{dir: filepath.Dir(path)}
+	if err := kit.ReadTOML(path, file); err != nil {
+		return Spec{}, err
+	}
+	spec := Spec{Federation: file.federation()}
+	for _, bank := range file.Banks {
+		spec.Banks = append(spec.Banks, Bank{bank.Name, bank.Cap, file.read(bank.Request)})
+	}
+	for _, operator := range file.Operators {
+		spec.Operators = append(spec.Operators, Operator{operator.Name, file.read(operator.Request)})
+	}
+	for _, node := range file.Nodes {
+		spec.Nodes = append(spec.Nodes, Node{file.node(node), file.read(node.Request)})
+	}
+	file.checkTopology()
+	if err := errors.Join(file.errs...); err != nil {
+		return Spec{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return spec, nil
+}
+
+func (c *clusterFile) refuse(format string, args ...any) {
+	c.errs = append(c.errs, fmt.Errorf(format, args...))
+}
+
+func (c *clusterFile) read(name string) []byte {
+	if name == "" {
+		return nil
+	}
+	if !filepath.IsAbs(name) {
+		name = filepath.Join(c.dir, name)
+	}
+	data, err := os.ReadFile(name)
+	c.errs = append(c.errs, err)
+	return data
+}
+
+func (c *clusterFile) duration(setting, text string) time.Duration {
+	d, err := time.ParseDuration(cmp.Or(text, "0"))
+	if err != nil || d < 0 {
+		c.refuse(`federation.%s is %q: write a duration such as "150s" or "10m"`, setting, text)
+	}
+	return d
+}
+
+func (c *clusterFile) federation() Federation {
+	t := c.Federation
+	f := Federation{
+		Name: t.Name, Model: model.Flat(t.Parameters),
+		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight,
+		Quorum: t.Quorum, Manual: t.Manual, RetainRounds: t.RetainRounds,
+		Deadline:     c.duration("deadline", t.Deadline),
+		Cadence:      c.duration("cadence", t.Cadence),
+		ReplaceAfter: c.duration("replace_after", t.ReplaceAfter),
+	}
+	var err error
+	if (t.Model == "") == (t.Parameters == 0) {
+		c.refuse("set one of federation.model and federation.parameters")
+	} else if data := c.read(t.Model); data != nil {
+		if f.Model, err = model.LayoutOf(data); err != nil {
+			c.refuse("federation.model: %w", err)
+		}
+	}
+	if data := c.read(t.KeyFile); data != nil {
+		if f.Key, err = ckks.ParseKey(data); err != nil {
+			c.refuse("federation.key_file: %w", err)
+		}
+	}
+	if t.Deadline == "" {
+		c.refuse(`federation.deadline is missing: say how long a round takes uploads, such as "150s"`)
+	}
+	if f.Quorum < round.MinQuorum {
+		c.refuse("a quorum of %d lets a bank work out another's update: set federation.quorum to at least %d", f.Quorum, round.MinQuorum)
+	}
+	if f.Cadence > 0 && f.Cadence < f.Deadline {
+		c.refuse("rounds cannot open every %v if each takes %v: raise federation.cadence or lower federation.deadline", f.Cadence, f.Deadline)
+	}
+	if f.Cadence > 0 && f.Manual {
+		c.refuse("rounds open either on a cadence or by hand: remove federation.cadence or federation.manual")
+	}
+	return f
+}
+
+func (c *clusterFile) port(t nodeTable) int { return cmp.Or(t.Port, c.Defaults.Port, DefaultPort) }
+
+func (c *clusterFile) node(t nodeTable) kit.NodeConfig {
+	d, port := c.Defaults, c.port(t)
+	bind, adminBind := cmp.Or(t.Bind, d.Bind, "0.0.0.0"), cmp.Or(t.AdminBind, d.AdminBind, "127.0.0.1")
+	config := NewNodeConfig(t.Name, t.Host, bind, port, c.External)
+	config.Zone = t.Zone
+	config.URL = cmp.Or(t.URL, config.URL)
+	config.AdminListen = net.JoinHostPort(adminBind, strconv.Itoa(port+1))
+	config.DataDir = cmp.Or(t.DataDir, d.DataDir, config.DataDir)
+	config.BufferMB, config.ReserveMB = cmp.Or(t.BufferMB, d.BufferMB), cmp.Or(t.ReserveMB, d.ReserveMB)
+
+	if _, _, err := net.SplitHostPort(t.Host); t.Host == "" || err == nil || net.ParseIP(t.Host).IsUnspecified() {
+		c.refuse("node %q: set host to the name or address, without a port, at which other nodes reach it", t.Name)
+	}
+	if port < 1 || port+PortsPerNode > 1<<16 {
+		c.refuse("node %q: port must be from 1 to %d", t.Name, 1<<16-PortsPerNode)
+	}
+	if net.ParseIP(bind) == nil || net.ParseIP(adminBind) == nil {
+		c.refuse("node %q: bind and admin_bind must be IP addresses", t.Name)
+	} else if !isLoopback(adminBind) && !t.ExposeAdmin && !d.ExposeAdmin {
+		c.refuse("node %q: the admin port has no authentication: leave admin_bind on loopback, "+
+			"or put a firewall in front of it and set expose_admin = true", t.Name)
+	}
+	return config
+}
+
+// NewNodeConfig returns the settings of a node that listens on PortsPerNode
+// ports of bind and is reached at host. The ledger is embedded unless external
+// has endpoints.
+func NewNodeConfig(name, host, bind string, port int, external kit.ExternalLedger) kit.NodeConfig {
+	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
+	config := kit.NodeConfig{
+		Name: name, DataDir: "data",
+		Listen: at(bind, 0), URL: "https://" + at(host, 0), PeerURL: "https://" + at(host, 0),
+		AdminListen: at("127.0.0.1", 1),
+		Ledger:      kit.LedgerConfig{External: external},
+	}
+	if len(external.Endpoints) == 0 {
+		config.Ledger.ListenClient, config.Ledger.ClientURL = at(bind, 2), "https://"+at(host, 2)
+		config.Ledger.ListenPeer, config.Ledger.PeerURL = at(bind, 3), "https://"+at(host, 3)
+	}
+	return config
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func (c *clusterFile) checkTopology() {
+	zones := map[string]int{}
+	for i, a := range c.Nodes {
+		zones[a.Zone]++
+		if isLoopback(a.Host) != isLoopback(c.Nodes[0].Host) {
+			c.refuse("nodes %q and %q could not reach each other: do not mix loopback hosts with others", c.Nodes[0].Name, a.Name)
+		}
+		for _, b := range c.Nodes[:i] {
+			if gap := c.port(a) - c.port(b); a.Host == b.Host && gap > -PortsPerNode && gap < PortsPerNode {
+				c.refuse("nodes %q and %q share a host: set their ports at least %d apart", b.Name, a.Name, PortsPerNode)
+			}
+		}
+	}
+	switch {
+	case len(zones) > 1 && zones[""] > 0:
+		c.refuse("some nodes have no zone: give one to every node, or to none")
+	case len(zones) == 2:
+		c.refuse("with two zones, one holds two of a shard's three replicas, and its loss stops every round: use three zones, or one")
+	}
+	if e := c.External; len(e.Endpoints) == 0 && e.CertFile+e.KeyFile+e.CAFile != "" {
+		c.refuse("external_ledger has no endpoints: list them, or remove the table")
+	}
+}

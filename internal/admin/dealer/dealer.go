@@ -1,0 +1,235 @@
+// Package dealer writes a federation's kits.
+//
+// It STANDS IN FOR THE CONSORTIUM'S KEY CEREMONY. Whoever runs it sees the
+// banks' secret key, so it must never run on a machine of the nodes' operator.
+// A real ceremony's key file can be imported instead of drawing a new one.
+//
+// A deal is one folder:
+//
+//	authority/        the certificate authorities' keys, which are in no kit
+//	banks/NAME/       the only kits that hold the secret key
+//	nodes/NAME/
+//	operator/         the operator called "operator"; others are in operators/NAME/
+package dealer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+)
+
+// Notice is shown to whoever deals a new key.
+const Notice = "The test dealer drew the banks' secret key, standing in for the consortium's key ceremony."
+
+// DefaultOperator is the operator of a federation that names none.
+const DefaultOperator = "operator"
+
+var folders = []string{"authority", "banks", "nodes", "operator", "operators"}
+
+// AuthorityDir returns the authority's folder in a deal.
+func AuthorityDir(out string) string { return filepath.Join(out, "authority") }
+
+// BankDir returns a bank's kit in a deal.
+func BankDir(out, name string) string { return filepath.Join(out, "banks", name) }
+
+// NodeDir returns a node's kit in a deal.
+func NodeDir(out, name string) string { return filepath.Join(out, "nodes", name) }
+
+// OperatorDir returns an operator's kit in a deal.
+func OperatorDir(out, name string) string {
+	if name == DefaultOperator {
+		return filepath.Join(out, name)
+	}
+	return filepath.Join(out, "operators", name)
+}
+
+// Deal checks spec and writes every kit under out, or nothing. It returns the
+// banks' key.
+func Deal(spec Spec, out string) (*ckks.Key, error) {
+	if err := spec.check(); err != nil {
+		return nil, err
+	}
+	key, err := spec.key()
+	if err != nil {
+		return nil, err
+	}
+	genesis := spec.genesis(key)
+	if _, err := genesis.Head(); err != nil {
+		return nil, err
+	}
+	genesisJSON, err := json.MarshalIndent(genesis, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range folders {
+		if _, err := os.Lstat(filepath.Join(out, folder)); err == nil {
+			return nil, fmt.Errorf("%s already holds kits, and their keys cannot be made again: choose an empty folder", out)
+		}
+	}
+	if err := write(spec, key, genesisJSON, out); err != nil {
+		for _, folder := range folders {
+			os.RemoveAll(filepath.Join(out, folder))
+		}
+		return nil, err
+	}
+	return key, nil
+}
+
+func write(spec Spec, key *ckks.Key, genesisJSON []byte, out string) error {
+	d, err := create(AuthorityDir(out), spec.public())
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	seeds := spec.seeds()
+	for _, node := range spec.Nodes {
+		group.Go(func() error { return d.founderKit(out, node, seeds, genesisJSON) })
+	}
+	for _, operator := range spec.operators() {
+		group.Go(func() error { return d.OperatorKit(OperatorDir(out, operator.Name), operator) })
+	}
+	for _, bank := range spec.Banks {
+		group.Go(func() error { return d.BankKit(BankDir(out, bank.Name), bank, key) })
+	}
+	return group.Wait()
+}
+
+// Add deals the kit of one bank, node or operator that spec has gained since it
+// was dealt into out, and returns its folder. Only the authority need still be
+// there, and it has no secret key to put in a bank's kit.
+func Add(spec Spec, out, name string) (string, error) {
+	if err := spec.check(); err != nil {
+		return "", err
+	}
+	d, err := Open(AuthorityDir(out))
+	if err != nil {
+		return "", err
+	}
+	for _, node := range spec.Nodes {
+		if node.Config.Name == name {
+			node.Config.Ledger.Seeds = spec.seeds()
+			if err := d.NodeKit(NodeDir(out, name), node); err != nil {
+				return "", err
+			}
+			return NodeDir(out, name), Introduce(out, node.Config)
+		}
+	}
+	for _, operator := range spec.operators() {
+		if operator.Name == name {
+			return OperatorDir(out, name), d.OperatorKit(OperatorDir(out, name), operator)
+		}
+	}
+	for _, bank := range spec.Banks {
+		if bank.Name == name {
+			return BankDir(out, name), d.BankKit(BankDir(out, name), bank)
+		}
+	}
+	return "", fmt.Errorf("no bank, node or operator is called %q: add it to the cluster file first", name)
+}
+
+// Dealer writes further kits for a federation that exists.
+type Dealer struct {
+	authority      *identity.Authority
+	federationJSON []byte
+}
+
+func create(dir string, federation kit.Federation) (*Dealer, error) {
+	authority, err := identity.NewAuthority(federation.Name)
+	if err != nil {
+		return nil, err
+	}
+	text, err := federation.Encode()
+	if err != nil {
+		return nil, err
+	}
+	if err := authority.Save(dir); err != nil {
+		return nil, err
+	}
+	return &Dealer{authority, text}, os.WriteFile(filepath.Join(dir, kit.FederationFile), text, 0o644)
+}
+
+// Open reads the authority folder of a deal.
+func Open(authorityDir string) (*Dealer, error) {
+	authority, err := identity.LoadAuthority(authorityDir)
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(authorityDir, kit.FederationFile))
+	return &Dealer{authority, text}, err
+}
+
+// BankKit writes a bank's kit into dir. It does not enrol the bank.
+func (d *Dealer) BankKit(dir string, bank Bank, keys ...*ckks.Key) error {
+	err := d.kit(dir, identity.Subject{Role: identity.Bank, Name: bank.Name}, bank.Request)
+	for _, key := range keys {
+		if err == nil {
+			err = kit.AddSecretKey(dir, key.ID(), key.Marshal())
+		}
+	}
+	return err
+}
+
+// OperatorKit writes an operator's kit into dir.
+func (d *Dealer) OperatorKit(dir string, operator Operator) error {
+	return d.kit(dir, identity.Subject{Role: identity.Operator, Name: operator.Name}, operator.Request)
+}
+
+// NodeKit writes into dir the kit of a node that joins a running cluster.
+func (d *Dealer) NodeKit(dir string, node Node) error {
+	config := node.Config
+	if err := config.Check(); err != nil {
+		return fmt.Errorf("node %s: %w", config.Name, err)
+	}
+	text, err := config.Encode()
+	if err != nil {
+		return err
+	}
+	subject := identity.Subject{Role: identity.Node, Name: config.Name, Hosts: hostsOf(config)}
+	if err := d.kit(dir, subject, node.Request); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, kit.NodeFile), text, 0o644)
+}
+
+func hostsOf(c kit.NodeConfig) []string {
+	var hosts []string
+	for _, address := range []string{c.URL, c.PeerURL, c.Ledger.ClientURL, c.Ledger.PeerURL} {
+		if u, err := url.Parse(address); err == nil && u.Host != "" && !slices.Contains(hosts, u.Hostname()) {
+			hosts = append(hosts, u.Hostname())
+		}
+	}
+	return hosts
+}
+
+func (d *Dealer) kit(dir string, subject identity.Subject, request []byte) error {
+	if _, err := os.Stat(filepath.Join(dir, identity.CertFile)); err == nil {
+		return fmt.Errorf("%s is already a kit: choose an empty folder", dir)
+	}
+	if err := d.credentials(dir, subject, request); err != nil {
+		return fmt.Errorf("%s %s: %w", subject.Role, subject.Name, err)
+	}
+	return os.WriteFile(filepath.Join(dir, kit.FederationFile), d.federationJSON, 0o644)
+}
+
+func (d *Dealer) credentials(dir string, subject identity.Subject, request []byte) error {
+	if request == nil {
+		return d.authority.Issue(dir, subject)
+	}
+	cert, err := d.authority.SignRequest(request, subject)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.authority.WriteTrust(dir), os.WriteFile(filepath.Join(dir, identity.CertFile), cert, 0o644))
+}

@@ -1,0 +1,155 @@
+package dealer
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// dealExample deals the documented cluster file, after replacing pairs of strings.
+func dealExample(t *testing.T, replace ...string) (out string, key *ckks.Key, err error) {
+	t.Helper()
+	text := strings.NewReplacer(replace...).Replace(string(must.Get(os.ReadFile("../../../deploy/cluster.toml"))))
+	out = t.TempDir()
+	spec, err := ReadClusterFile(save(t, []byte(text)))
+	if err == nil {
+		key, err = Deal(spec, out)
+	}
+	return out, key, err
+}
+
+func save(t *testing.T, data []byte) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
+	out, key, err := dealExample(t)
+	if err != nil {
+		t.Fatal(err)
+	}
+	privateKeys := map[string]string{}
+	filepath.WalkDir(out, func(path string, entry fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		isSecret, isPrivate := bytes.Contains(data, []byte("SECRET KEY")), bytes.Contains(data, []byte("PRIVATE KEY"))
+		if isSecret && !strings.HasPrefix(path, BankDir(out, "")) {
+			t.Errorf("%s holds the secret key", path)
+		}
+		if other, seen := privateKeys[string(data)]; seen {
+			t.Errorf("%s and %s are one key", path, other)
+		} else if isPrivate {
+			privateKeys[string(data)] = path
+		}
+		if mode := must.Get(entry.Info()).Mode(); (isSecret || isPrivate) && mode.Perm() != 0o600 {
+			t.Errorf("%s has mode %v", path, mode)
+		}
+		return nil
+	})
+	if want := 2 + 3 + 4 + 1; len(privateKeys) != want { // authorities, nodes, banks, operator
+		t.Errorf("%d private keys, want %d", len(privateKeys), want)
+	}
+
+	bank := must.Get(kit.Open(BankDir(out, "alder")))
+	if got := must.Get(ckks.ParseKey(must.Get(bank.SecretKeys())[0])); got.ID() != key.ID() || len(bank.Federation.Nodes) != 3 {
+		t.Errorf("alder has %v and %+v", got, bank.Federation)
+	}
+	if self := must.Get(kit.Open(OperatorDir(out, DefaultOperator))).Credentials.Self(); self.Role != identity.Operator {
+		t.Error(self)
+	}
+	node, config, err := kit.OpenNode(NodeDir(out, "node-2"))
+	if err != nil || config.Zone != "b" || config.DataDir != "/var/lib/sealedsum" || len(config.Ledger.Seeds) != 3 {
+		t.Fatalf("%+v, %v", config, err)
+	}
+	if err := node.Credentials.Certificate().VerifyHostname("node-2.example.org"); err != nil {
+		t.Error(err)
+	}
+	var genesis round.Genesis
+	err = json.Unmarshal(must.Get(os.ReadFile(filepath.Join(node.Dir, kit.GenesisFile))), &genesis)
+	if err != nil || must.Get(genesis.Head()).Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
+		t.Errorf("%+v, %v", genesis, err)
+	}
+
+	if _, err := Deal(must.Get(ReadClusterFile("../../../deploy/cluster.toml")), out); err == nil {
+		t.Error("dealt over existing kits")
+	}
+	must.Get(Open(AuthorityDir(out)))
+}
+
+func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
+	const defaults, third = "[node_defaults]", "[[node]]\nname = \"node-3\"\nhost = \"node-3.example.org\"\nzone = \"c\""
+	wrongRequest := save(t, must.Get(identity.NewRequest(t.TempDir(), "birch")))
+	for want, replace := range map[string][]string{
+		`unknown setting "federation.quorom"`: {"quorum", "quorom"},
+		`unknown setting "node.region"`:       {"zone", "region"},
+		"quorum to at least 3":                {"quorum = 3", "quorum = 2"},
+		"4 active banks":                      {"quorum = 3", "quorum = 5"},
+		"write a duration":                    {"150s", "150"},
+		"raise federation.cadence":            {"10m", "10s"},
+		"unknown profile":                     {"compact", "tiny"},
+		"one of federation.model and":         {"parameters = 5_000_000", ""},
+		"divide the weight caps":              {"cap = 500_000", "cap = 9_000_000_000_000_000_000"},
+		"has no weight cap":                   {"cap = 500_000", ""},
+		"used twice":                          {"birch", "alder"},
+		"not a valid name":                    {"birch", "../birch"},
+		"use three zones, or one":             {`zone = "c"`, `zone = "a"`},
+		"some nodes have no zone":             {`zone = "c"`, ""},
+		"at least 3 nodes":                    {third, "", `zone = "b"`, `zone = "a"`},
+		"at least 4 apart":                    {"node-2.example", "node-1.example"},
+		"do not mix loopback":                 {"node-2.example.org", "localhost"},
+		"without a port":                      {"node-2.example.org", "node-2:7400"},
+		"expose_admin = true":                 {defaults, defaults + "\nadmin_bind = '0.0.0.0'"},
+		"every link uses TLS":                 {defaults, "[external_ledger]\nendpoints = ['http://etcd:2379']\n" + defaults},
+		"check whose request this is":         {`"alder"`, fmt.Sprintf("'alder'\nrequest = %q", wrongRequest)},
+	} {
+		out, _, err := dealExample(t, replace...)
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+		if left := must.Get(os.ReadDir(out)); len(left) > 0 {
+			t.Errorf("%q left %v", want, left)
+		}
+	}
+}
+
+func TestImportsACeremonysKey(t *testing.T) {
+	_, ceremony, _ := dealExample(t)
+	withKey := []string{"[federation]", fmt.Sprintf("[federation]\nkey_file = %q", save(t, ceremony.Marshal()))}
+	if _, key, err := dealExample(t, withKey...); err != nil || key.ID() != ceremony.ID() {
+		t.Errorf("%v, %v", key, err)
+	}
+	if _, _, err := dealExample(t, append(withKey, "8.0", "16.0")...); err == nil {
+		t.Error("took a key that was planned for a smaller bound")
+	}
+}
+
+func TestARequestKeepsThePrivateKeyAtHome(t *testing.T) {
+	home := t.TempDir()
+	request := save(t, must.Get(identity.NewRequest(home, "alder")))
+	out, _, err := dealExample(t, `"alder"`, fmt.Sprintf("'alder'\nrequest = %q", request))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(filepath.Join(BankDir(out, "alder"), identity.KeyFile)); err == nil {
+		t.Error("the dealer made a private key")
+	}
+	if err := os.CopyFS(home, os.DirFS(BankDir(out, "alder"))); err != nil {
+		t.Fatal(err)
+	}
+	must.Get(identity.Install(home, must.Get(os.ReadFile(filepath.Join(home, identity.CertFile)))))
+	must.Get(kit.Open(home))
+}

@@ -1,0 +1,55 @@
+package dealer
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Refound deals founders' kits for the nodes of spec under the authority that
+// is already in out, for a cluster that is to be restored from a backup. Their
+// genesis names only the nodes, so they cannot start again from round 1.
+func Refound(spec Spec, out string) error {
+	if err := spec.check(); err != nil {
+		return err
+	}
+	d, err := Open(AuthorityDir(out))
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(NodeDir(out, "")); err == nil {
+		return fmt.Errorf("%s holds the old nodes' kits: move it away", NodeDir(out, ""))
+	}
+	federation, err := kit.ReadFederation(AuthorityDir(out))
+	if err != nil {
+		return err
+	}
+	federation.Nodes = spec.public().Nodes
+	if d.federationJSON, err = federation.Encode(); err != nil {
+		return err
+	}
+	genesisJSON, err := json.MarshalIndent(round.Genesis{Nodes: spec.founders()}, "", "  ")
+	if err != nil {
+		return err
+	}
+	for _, node := range spec.Nodes {
+		if err := d.founderKit(out, node, spec.seeds(), genesisJSON); err != nil {
+			os.RemoveAll(NodeDir(out, ""))
+			return err
+		}
+	}
+	return kit.SetNodes(AuthorityDir(out), federation.Nodes)
+}
+
+func (d *Dealer) founderKit(out string, node Node, seeds []kit.LedgerPeer, genesisJSON []byte) error {
+	node.Config.Ledger.Seeds = seeds
+	dir := NodeDir(out, node.Config.Name)
+	if err := d.NodeKit(dir, node); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, kit.GenesisFile), genesisJSON, 0o644)
+}

@@ -1,0 +1,188 @@
+package dealer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Spec describes a federation and its cluster.
+type Spec struct {
+	Federation Federation
+	Banks      []Bank
+	Nodes      []Node
+	Operators  []Operator // none means DefaultOperator
+}
+
+// Federation is what the banks average, and the rules of their rounds.
+type Federation struct {
+	Name  string
+	Model model.Layout
+
+	Profile   plan.Profile
+	Bound     float64
+	Tolerance float64 // 0 is plan.DefaultTolerance
+	// TotalWeight plans the key for more than the banks' caps add up to, which
+	// leaves room to enrol others.
+	TotalWeight uint64
+	// Key is a ceremony's key. If it is nil, the dealer draws one.
+	Key *ckks.Key
+
+	// These are as in round.Settings.
+	Quorum       int
+	Deadline     time.Duration
+	Cadence      time.Duration
+	Manual       bool
+	RetainRounds int
+	ReplaceAfter time.Duration
+}
+
+// Bank is a member of the first roster.
+type Bank struct {
+	Name string
+	Cap  uint64
+	// Request is the holder's signing request, in PEM. With one, the kit is
+	// dealt without a private key, which never leaves its holder.
+	Request []byte
+}
+
+// Operator runs the cluster and holds no secret key.
+type Operator struct {
+	Name    string
+	Request []byte // as in Bank
+}
+
+// Node is an aggregator. Deal fills in Config.Ledger.Seeds.
+type Node struct {
+	Config  kit.NodeConfig
+	Request []byte // as in Bank
+}
+
+func (s Spec) operators() []Operator {
+	if len(s.Operators) == 0 {
+		return []Operator{{Name: DefaultOperator}}
+	}
+	return s.Operators
+}
+
+func (s Spec) check() error {
+	if s.Federation.Name == "" {
+		return errors.New("the federation needs a name")
+	}
+	if err := s.Federation.Model.Check(); err != nil {
+		return err
+	}
+	if len(s.Banks) == 0 {
+		return errors.New("the federation has no banks: add some")
+	}
+	var names []string
+	for _, bank := range s.Banks {
+		if names = append(names, bank.Name); bank.Cap == 0 {
+			return fmt.Errorf("bank %q has no weight cap: set it to at least 1", bank.Name)
+		}
+	}
+	for _, operator := range s.operators() {
+		names = append(names, operator.Name)
+	}
+	for _, node := range s.Nodes {
+		names = append(names, node.Config.Name)
+	}
+	slices.Sort(names)
+	for i, name := range names {
+		if err := identity.CheckName(name); err != nil {
+			return err
+		}
+		if i > 0 && names[i-1] == name {
+			return fmt.Errorf("%q is used twice: give each bank, node and operator its own name", name)
+		}
+	}
+	return nil
+}
+
+// key returns the ceremony's key if it suits the federation, or draws one.
+func (s Spec) key() (*ckks.Key, error) {
+	f := s.Federation
+	var caps, carry uint64
+	for _, bank := range s.Banks {
+		if caps, carry = bits.Add64(caps, bank.Cap, 0); carry != 0 {
+			return nil, errors.New("the weight caps add up to more than 64 bits: divide them by a common factor")
+		}
+	}
+	request := plan.Request{
+		Profile:     f.Profile,
+		Parameters:  f.Model.Parameters(),
+		Bound:       f.Bound,
+		Tolerance:   cmp.Or(f.Tolerance, plan.DefaultTolerance),
+		TotalWeight: max(caps, f.TotalWeight),
+	}
+	if f.Key == nil {
+		p, err := plan.New(request)
+		if err != nil {
+			return nil, err
+		}
+		return ckks.GenerateKey(p)
+	}
+	p := f.Key.Plan()
+	if p.Profile != request.Profile || p.Parameters != request.Parameters || p.Bound != request.Bound ||
+		p.ErrorBound > request.Tolerance || p.Residue.MaxWeight < request.TotalWeight {
+		return nil, fmt.Errorf("the key is for profile %s, %d parameters, bound %g, an error of %g and a total weight of %d: "+
+			"make the federation's settings agree with it, or have a key made for them",
+			p.Profile, p.Parameters, p.Bound, p.ErrorBound, p.Residue.MaxWeight)
+	}
+	return f.Key, nil
+}
+
+func (s Spec) genesis(key *ckks.Key) round.Genesis {
+	f := s.Federation
+	g := round.Genesis{Settings: round.Settings{
+		Key:          round.Key{ID: key.ID(), Residue: key.Plan().Residue},
+		Quorum:       f.Quorum,
+		Deadline:     f.Deadline,
+		Cadence:      f.Cadence,
+		Manual:       f.Manual,
+		RetainRounds: f.RetainRounds,
+		ReplaceAfter: f.ReplaceAfter,
+	}}
+	for _, bank := range s.Banks {
+		g.Members = append(g.Members, round.Member{Bank: round.Bank(bank.Name), Cap: bank.Cap})
+	}
+	g.Nodes = s.founders()
+	return g
+}
+
+func (s Spec) founders() (nodes []round.Node) {
+	for _, node := range s.Nodes {
+		nodes = append(nodes, node.Config.Record())
+	}
+	return nodes
+}
+
+func (s Spec) public() kit.Federation {
+	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: kit.Terms{Quorum: s.Federation.Quorum}}
+	for _, node := range s.Nodes {
+		f.Nodes = append(f.Nodes, node.Config.Address())
+	}
+	return f
+}
+
+// seeds lists every node's ledger addresses, or none if the ledger is external.
+// The nodes choose their voters among themselves.
+func (s Spec) seeds() []kit.LedgerPeer {
+	var seeds []kit.LedgerPeer
+	for _, node := range s.Nodes {
+		if c := node.Config; len(c.Ledger.External.Endpoints) == 0 {
+			seeds = append(seeds, c.Seed())
+		}
+	}
+	return seeds
+}

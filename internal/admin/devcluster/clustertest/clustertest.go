@@ -1,0 +1,155 @@
+// Package clustertest gives tests the real programs and a cluster of them.
+package clustertest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+)
+
+// Patience is how long a test waits for what should take a moment. It turns a
+// hang into a failure with logs; it is not a measure of speed.
+const Patience = 3 * time.Minute
+
+// Small returns a cluster that is quick to test with: 3 nodes, and 4 banks with
+// a cap of 1,000 and 10,000 parameters. A round closes when all 4 are in.
+func Small() devcluster.Spec {
+	return devcluster.Spec{
+		Nodes: 3,
+		Caps:  slices.Repeat([]uint64{1000}, 4),
+		Federation: dealer.Federation{
+			Model: model.Flat(10_000), Profile: plan.Compact, Bound: 8, Quorum: 3, Deadline: time.Hour,
+		},
+	}
+}
+
+// Up is [Create], and then starts every node and waits until it is ready.
+func Up(t testing.TB, spec devcluster.Spec) *devcluster.Cluster {
+	t.Helper()
+	c := Create(t, spec)
+	if err := c.Start(Context(t)); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// Create makes a cluster that is killed and removed when the test ends. A panic
+// or a data race in a node fails the test, and a failed test shows the logs.
+func Create(t testing.TB, spec devcluster.Spec) *devcluster.Cluster {
+	t.Helper()
+	if spec.Dir == "" {
+		spec.Dir = t.TempDir()
+	}
+	spec.Binary = filepath.Join(Binaries(t), "sealedsumd")
+	c, err := devcluster.Create(t.Context(), spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { Finish(t, c) })
+	return c
+}
+
+// Finish kills a cluster and checks its logs, as [Create] arranges.
+func Finish(t testing.TB, c *devcluster.Cluster) {
+	for _, err := range []error{c.Kill(), c.Down()} {
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	for _, n := range c.Nodes() {
+		log, _ := os.ReadFile(n.LogPath())
+		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "http: panic serving"} {
+			if at := bytes.Index(log, []byte(sign)); at >= 0 {
+				t.Errorf("%s: %s", n.Name, log[at:min(len(log), at+6000)])
+			}
+		}
+	}
+	if t.Failed() {
+		for _, n := range c.Nodes() {
+			t.Logf("the log of %s ends:\n%s", n.Name, n.LogTail())
+		}
+	}
+}
+
+// Context returns a context that ends with the test, or after Patience.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Binaries returns a folder with sealedsum and sealedsumd, built from this
+// checkout, with the race detector if the test has it.
+func Binaries(t testing.TB) string {
+	t.Helper()
+	dir, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+// build links into the checkout's bin folder, where the test processes of all
+// packages share the result: go build leaves a current binary alone.
+var build = sync.OnceValues(func() (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	root := filepath.Dir(string(bytes.TrimSpace(goMod)))
+	noteSources(root)
+
+	dir, args := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
+	// With the test's own flags, its compiled packages are reused.
+	for _, flag := range []string{"-race", "-trimpath"} {
+		if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: flag, Value: "true"}) {
+			dir, args = dir+flag, append(args, flag)
+		}
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	cmd := exec.Command("go", append(args, "-o", dir, "./cmd/...")...)
+	cmd.Dir = root
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building the programs: %w\n%s", err, output)
+	}
+	return dir, nil
+})
+
+// noteSources looks at every source file, so that go test, which records what a
+// test looks at, does not reuse a cached result after the programs change.
+func noteSources(root string) {
+	for _, dir := range []string{"client", "cmd", "internal", "lab", "go.mod"} {
+		filepath.WalkDir(filepath.Join(root, dir), func(path string, _ fs.DirEntry, _ error) error {
+			if !strings.HasSuffix(path, "_test.go") {
+				os.Stat(path)
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package sizing_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/sizing"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+func loadOf(t *testing.T, banks, parameters int, profile plan.Profile) sizing.Load {
+	p, err := plan.New(plan.Request{Profile: profile, Parameters: parameters, Bound: 8, Tolerance: plan.DefaultTolerance, TotalWeight: 50_000_000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	params, err := residue.New(p.Residue)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sizing.Load{Banks: banks, Params: params, UploadWindow: sizing.DefaultUploadWindow, DownloadWindow: sizing.DefaultDownloadWindow}
+}
+
+func TestTheDocumentedTableIsCurrent(t *testing.T) {
+	document, err := os.ReadFile("../../../docs/sizing.md")
+	if err != nil {
+		t.Error(err)
+	}
+	for _, row := range []struct {
+		banks, millions int
+		profile         plan.Profile
+	}{
+		{30, 5, plan.Compact}, {30, 5, plan.Standard}, {300, 5, plan.Compact}, {300, 5, plan.Standard},
+		{300, 100, plan.Compact}, {1000, 5, plan.Compact}, {1000, 5, plan.Standard}, {1000, 100, plan.Compact},
+		{4400, 5, plan.Compact}, {10_000, 1, plan.Compact}, {10_000, 5, plan.Compact},
+	} {
+		load := loadOf(t, row.banks, row.millions*1e6, row.profile)
+		c, err := sizing.For(load)
+		if err != nil || !c.Enough {
+			t.Fatalf("%+v: %+v, %v", row, c, err)
+		}
+		line := fmt.Sprintf("| %d | %d million | %s | %.0f MB | %d | %.0f GB | %.2f | %.2f |", row.banks, row.millions, row.profile,
+			float64(load.Params.WholeUpdateBytes())/1e6, c.Nodes, c.DiskBytes/1e9, c.InRate*8/1e9, c.OutRate*8/1e9)
+		if !strings.Contains(string(document), line) {
+			t.Errorf("docs/sizing.md lacks the row\n%s", line)
+		}
+	}
+}
+
+func TestMoreNodesCannotSplitAShard(t *testing.T) {
+	load := loadOf(t, 100_000, 5_000_000, plan.Compact)
+	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Shards {
+		t.Errorf("in two minutes: %+v, %v", c, err)
+	}
+	load.UploadWindow, load.DownloadWindow = 10*time.Minute, 10*time.Minute
+	if c, err := sizing.For(load); err != nil || !c.Enough {
+		t.Errorf("in ten minutes: %+v, %v", c, err)
+	}
+}

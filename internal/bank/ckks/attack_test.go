@@ -1,0 +1,221 @@
+package ckks
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tuneinsight/lattigo/v6/ring"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+// The attacker is a server that has got hold of a bank's decrypted output.
+// SECURITY.md discusses both attacks.
+
+// oneCiphertextKey has updates that fill exactly one ciphertext, with one body.
+func oneCiphertextKey(profile plan.Profile) *Key {
+	count := map[plan.Profile]int{plan.Standard: 8191, plan.Compact: 4095}[profile]
+	return newTestKey(plan.Request{Profile: profile, Parameters: count, Bound: 8, TotalWeight: 5e7})
+}
+
+func smallValues(bank int, p plan.Plan) []float32 {
+	return generate(bank, p, func(r *rand.Rand) float64 { return r.NormFloat64() / 160 })
+}
+
+// trueKey returns the coefficients of the key that the attacker is after.
+func trueKey(k *Key) []int64 {
+	s := k.liftRing.NewPoly()
+	k.secretKey(k.liftRing, s, testRound, 0, 0)
+	k.liftRing.IMForm(s, s)
+	return untransform(k.liftRing, s)
+}
+
+func transform(r *ring.Ring, coefficients []int64) ring.Poly {
+	p := r.NewPoly()
+	addIntegers(r, p, coefficients)
+	r.NTT(p, p)
+	return p
+}
+
+func untransform(r *ring.Ring, p ring.Poly) (coefficients []int64) {
+	r.INTT(p, p)
+	for _, c := range p.Coeffs[0] {
+		coefficients = append(coefficients, int64((c+liftPrime/2)%liftPrime)-liftPrime/2)
+	}
+	return coefficients
+}
+
+// encodeAgain turns output back into coefficients, in steps of the mask.
+func encodeAgain(d *Decryptor, output []float64) (coefficients []int64) {
+	values := slices.Clone(output)
+	if d.key.plan.Profile == plan.Standard {
+		slots := make([]complex128, len(values)/2)
+		for i := range slots {
+			slots[i] = complex(values[i], values[i+len(slots)])
+		}
+		if err := d.key.encoder.IFFT(slots, d.key.scheme.LogMaxSlots()); err != nil {
+			panic(err)
+		}
+		for i, slot := range slots {
+			values[i], values[i+len(slots)] = real(slot), imag(slot)
+		}
+	}
+	for _, v := range values {
+		coefficients = append(coefficients, int64(math.Round(v/d.unit)))
+	}
+	return coefficients
+}
+
+func unpackShrunk(p *residue.Params, degree int, shrunk []byte) (body, mask []uint64) {
+	body, mask = make([]uint64, degree), make([]uint64, degree)
+	if err := p.UnpackShrunk(body, mask, shrunk); err != nil {
+		panic(err)
+	}
+	return body, mask
+}
+
+// solveForKey is the attack of Li and Micciancio: output = body + mask*key, so
+// key = (output - body)/mask. Modulo 4 is enough to tell -1, 0 and 1 apart.
+// It reports false for the half of all masks that have no inverse.
+func solveForKey(d *Decryptor, shrunk []byte, output []float64) ([]int64, bool) {
+	r, lit := d.key.liftRing, d.key.plan.Residue
+	body, mask := unpackShrunk(d.key.params, lit.Degree, shrunk)
+	key, power, parity := encodeAgain(d, output), make([]int64, lit.Degree), uint64(0)
+	for i := range key {
+		key[i] = (key[i] - int64(body[i]<<(lit.MaskBits-lit.BodyBits))) & 3
+		power[i], parity = int64(mask[i]&3), parity^mask[i]&1
+	}
+	times := func(a, b []int64) []int64 {
+		product := transform(r, a)
+		r.MulCoeffsBarrett(product, transform(r, b), product)
+		out := untransform(r, product)
+		for i := range out {
+			out[i] = (out[i]+1)&3 - 1
+		}
+		return out
+	}
+	// Every unit's order divides 2N, so the inverse is the power 2N-1.
+	for n := 1; n < 2*lit.Degree; n *= 2 {
+		key, power = times(key, power), times(power, power)
+	}
+	return key, parity == 1
+}
+
+func agreement(a, b []int64) float64 {
+	same := 0
+	for i := range a {
+		if a[i] == b[i] {
+			same++
+		}
+	}
+	return float64(same) / float64(len(a))
+}
+
+func TestOnlyRawOutputSolvesForTheKey(t *testing.T) {
+	forProfiles(t, func(t *testing.T, profile plan.Profile) {
+		k := oneCiphertextKey(profile)
+		for {
+			a := runRound(k, []uint64{100, 100, 100}, smallValues)
+			d := k.NewDecryptor(testRound, a.banks)
+			raw := d.workspace()
+			if err := d.open(raw, 0, a.shrunk); err != nil {
+				t.Fatal(err)
+			}
+			fromRaw, invertible := solveForKey(d, a.shrunk, raw.values)
+			if !invertible {
+				continue
+			}
+			output := slices.Clone(raw.values) // the attacker may keep the raw marker
+			for i, v := range must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
+				output[i] = float64(v)
+			}
+			fromOurs, _ := solveForKey(d, a.shrunk, output)
+			rawShare, ourShare := agreement(fromRaw, trueKey(k)), agreement(fromOurs, trueKey(k))
+			t.Logf("right: %.1f%% of the key from raw output, %.1f%% from ours", 100*rawShare, 100*ourShare)
+			if rawShare != 1 || ourShare > 0.34 {
+				t.Error("want all of it from raw output, and no better than a guess from ours")
+			}
+			return
+		}
+	})
+}
+
+// correlate is the attack that rounding does not stop. Part of an output's
+// error is the key times what the shrink rounded off the mask, and a server
+// knows the latter. One that also knows the true average adds their
+// correlation to evidence.
+func correlate(k *Key, exact *residue.Params, a aggregate, evidence ring.Poly) {
+	r, lit, d := k.liftRing, k.plan.Residue, k.NewDecryptor(testRound, a.banks)
+	body, mask := unpackShrunk(k.params, lit.Degree, a.shrunk)
+	exactBody, exactMask := unpackShrunk(exact, lit.Degree, must.Get(exact.Shrink(a.sum, a.banks[0].Weight)))
+	roundedOff := func(x uint64, width int, exactX uint64) int64 { // in 2^-64 of a turn
+		return int64(x<<(64-width) - exactX<<(64-residue.MaxShrunkBits))
+	}
+	errs := make([]float64, lit.Degree)
+	for i, v := range must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
+		errs[i] = float64(v) - a.average[i]
+	}
+	residual, mirrored := encodeAgain(d, errs), make([]int64, lit.Degree)
+	for i := range residual {
+		residual[i] -= roundedOff(body[i], lit.BodyBits, exactBody[i]) >> (64 - lit.MaskBits)
+		mirrored[(lit.Degree-i)%lit.Degree] = -roundedOff(mask[i], lit.MaskBits, exactMask[i]) >> (64 - lit.MaskBits - 12)
+	}
+	mirrored[0] = -mirrored[0]
+	r.MulCoeffsBarrettThenAdd(transform(r, residual), transform(r, mirrored), evidence)
+}
+
+// guessKey calls the lowest third of the evidence -1 and the highest third 1.
+func guessKey(r *ring.Ring, evidence ring.Poly) []int64 {
+	scores := untransform(r, *evidence.CopyNew())
+	order, guess := make([]int, len(scores)), make([]int64, len(scores))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
+	for rank, i := range order {
+		guess[i] = int64(3*rank/len(order) - 1)
+	}
+	return guess
+}
+
+// This is why no key serves twice. The test uses one 1,221 times, as a single
+// round of 5 million parameters would under a long-lived key.
+func TestOnlyAReusedKeyFallsToStatistics(t *testing.T) {
+	t.Parallel()
+	k := oneCiphertextKey(plan.Compact)
+	lit := k.Plan().Residue
+	lit.BodyBits, lit.MaskBits = residue.MaxShrunkBits, residue.MaxShrunkBits
+	exact, evidence := must.Get(residue.New(lit)), k.liftRing.NewPoly()
+	shareAfter := func(uses int) float64 {
+		for range uses {
+			correlate(k, exact, runRound(k, []uint64{lit.MaxWeight/2 + 1}, smallValues), evidence)
+		}
+		return agreement(guessKey(k.liftRing, evidence), trueKey(k))
+	}
+	once, often := shareAfter(1), shareAfter(1220)
+	t.Logf("right: %.1f%% of the key after one use, %.1f%% after 1,221; a guess gets 33.3%%", 100*once, 100*often)
+	if once > 0.45 || often < 0.9 {
+		t.Error("want little more than a guess after one use, and most of the key after many")
+	}
+}
+
+func TestNoKeyServesTwice(t *testing.T) {
+	k := newTestKey(plan.Request{Profile: plan.Compact, Parameters: 5e6, Bound: 8, TotalWeight: 5e7})
+	s, seen := k.liftRing.NewPoly(), map[[4]uint64]bool{}
+	for round := range uint64(3) {
+		for index := range 3 {
+			for body := range k.plan.Residue.Bodies {
+				k.secretKey(k.liftRing, s, round, index, body)
+				if seen[[4]uint64(s.Coeffs[0])] {
+					t.Fatalf("round %d, ciphertext %d, body %d repeats a key", round, index, body)
+				}
+				seen[[4]uint64(s.Coeffs[0])] = true
+			}
+		}
+	}
+}

@@ -1,0 +1,150 @@
+// Package ckks is the banks' side of the cryptography: keys, encryption and
+// decryption. It is the only importer of Lattigo, and no server links it.
+//
+// The banks share one 32-byte secret. Every body of every round's aggregate
+// has its own CKKS key, derived from that secret, because approximate
+// decryption leaks a little about its key each time. SECURITY.md gives the
+// argument and docs/ciphertexts.md the formats.
+package ckks
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/tuneinsight/lattigo/v6/ring"
+	lattigo "github.com/tuneinsight/lattigo/v6/schemes/ckks"
+
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+const (
+	pemType     = "SEALEDSUM SECRET KEY"
+	keyVersion  = 1
+	secretBytes = 32
+
+	// liftPrime is so much larger than a downloaded mask that multiplying the
+	// mask by a key modulo liftPrime gives the product over the integers.
+	liftPrime = 0x1fffffffffe00001
+)
+
+// Key is a federation's secret, with the plan that it is used under. It is
+// immutable and safe for concurrent use.
+type Key struct {
+	file     []byte // version, secret, plan
+	secret   []byte
+	id       [16]byte
+	plan     plan.Plan
+	params   *residue.Params
+	scheme   lattigo.Parameters
+	encoder  *lattigo.Encoder
+	liftRing *ring.Ring
+}
+
+// GenerateKey draws a new secret for p.
+func GenerateKey(p plan.Plan) (*Key, error) {
+	secret := make([]byte, secretBytes)
+	rand.Read(secret)
+	return ImportKey(p, secret)
+}
+
+// ImportKey makes the key for p from the secret that a ceremony agreed on.
+func ImportKey(p plan.Plan, secret []byte) (*Key, error) {
+	if len(secret) != secretBytes {
+		return nil, fmt.Errorf("a secret has %d bytes, not %d: check the ceremony's output", secretBytes, len(secret))
+	}
+	planJSON, err := json.Marshal(p)
+	if err != nil {
+		return nil, fmt.Errorf("encoding the plan: %w", err)
+	}
+	return newKey(slices.Concat([]byte{keyVersion}, secret, planJSON))
+}
+
+// ParseKey reads what Marshal wrote. It refuses a plan that is insecure or
+// could overflow.
+func ParseKey(data []byte) (*Key, error) {
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != pemType {
+		return nil, errors.New("not a SealedSum secret key: use the key file from your bank's kit")
+	}
+	return newKey(block.Bytes)
+}
+
+func newKey(file []byte) (*Key, error) {
+	if len(file) <= 1+secretBytes || file[0] != keyVersion {
+		return nil, errors.New("the key file is damaged or of a newer version: get a fresh copy, or upgrade")
+	}
+	k := &Key{file: file, secret: file[1 : 1+secretBytes]}
+	planJSON := file[1+secretBytes:]
+	decoder := json.NewDecoder(bytes.NewReader(planJSON))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&k.plan); err != nil {
+		return nil, fmt.Errorf("reading the key's plan: %w", err)
+	}
+	if err := k.build(); err != nil {
+		return nil, fmt.Errorf("the key's plan is unusable: %w", err)
+	}
+	planHash := sha256.Sum256(planJSON)
+	copy(k.id[:], k.derive(idLabel, 0, planHash[:]))
+	return k, nil
+}
+
+func (k *Key) build() (err error) {
+	if err := k.plan.Check(); err != nil {
+		return err
+	}
+	lit := k.plan.Residue
+	if k.params, err = residue.New(lit); err != nil {
+		return err
+	}
+	if k.liftRing, err = ring.NewRing(lit.Degree, []uint64{liftPrime}); err != nil {
+		return err
+	}
+	k.scheme, err = lattigo.NewParametersFromLiteral(lattigo.ParametersLiteral{
+		LogN: bits.TrailingZeros(uint(lit.Degree)),
+		Q:    lit.Primes,
+	})
+	if err != nil {
+		return err
+	}
+	k.encoder = lattigo.NewEncoder(k.scheme)
+	return nil
+}
+
+// Marshal returns the key file, as PEM.
+func (k *Key) Marshal() []byte { return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.file}) }
+
+// ID names the secret and the plan, and reveals neither.
+func (k *Key) ID() [16]byte { return k.id }
+
+// String keeps the secret out of anything that prints a Key.
+func (k *Key) String() string { return fmt.Sprintf("key %x", k.id) }
+
+// Plan returns the key's plan.
+func (k *Key) Plan() plan.Plan {
+	p := k.plan
+	p.Residue.Primes = slices.Clone(p.Residue.Primes)
+	return p
+}
+
+// Params returns the plan's ciphertext format.
+func (k *Key) Params() *residue.Params { return k.params }
+
+// checkShare verifies that count is the number of values in ciphertext index.
+func (k *Key) checkShare(index, count int) error {
+	if index < 0 || index >= k.params.Ciphertexts() {
+		return fmt.Errorf("ciphertext %d is not within an update of %d", index, k.params.Ciphertexts())
+	}
+	each := k.plan.ValuesPerCiphertext
+	if want := min(each, k.plan.Parameters-index*each); count != want {
+		return fmt.Errorf("ciphertext %d holds %d values, not %d", index, want, count)
+	}
+	return nil
+}

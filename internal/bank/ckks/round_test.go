@@ -1,0 +1,139 @@
+package ckks
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+)
+
+const testRound = 7
+
+var profiles = []plan.Profile{plan.Standard, plan.Compact}
+
+func newTestKey(req plan.Request) *Key { return must.Get(GenerateKey(must.Get(plan.New(req)))) }
+
+func forProfiles(t *testing.T, test func(*testing.T, plan.Profile)) {
+	for _, profile := range profiles {
+		t.Run(string(profile), func(t *testing.T) {
+			t.Parallel()
+			test(t, profile)
+		})
+	}
+}
+
+// pattern returns a bank's update.
+type pattern func(bank int, p plan.Plan) []float32
+
+func generate(seed int, p plan.Plan, value func(*rand.Rand) float64) []float32 {
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	values := make([]float32, p.Parameters)
+	for i := range values {
+		values[i] = float32(p.Bound * value(random))
+	}
+	return values
+}
+
+func uniform(bank int, p plan.Plan) []float32 {
+	return generate(bank, p, func(r *rand.Rand) float64 { return 2*r.Float64() - 1 })
+}
+
+func atBound(_ int, p plan.Plan) []float32 {
+	return generate(0, p, func(r *rand.Rand) float64 { return float64(2*r.IntN(2) - 1) })
+}
+
+func constant(ofBound float64) pattern {
+	return func(_ int, p plan.Plan) []float32 { return generate(0, p, func(*rand.Rand) float64 { return ofBound }) }
+}
+
+func encryptUpdate(k *Key, round uint64, bank string, values []float32) []byte {
+	return encryptInto(make([]byte, k.params.WholeUpdateBytes()), k, round, bank, values)
+}
+
+func encryptInto(upload []byte, k *Key, round uint64, bank string, values []float32) []byte {
+	size := k.params.UploadBytes()
+	e := k.NewEncryptor(round, bank)
+	for i, share := range slices.Collect(slices.Chunk(values, k.plan.ValuesPerCiphertext)) {
+		if err := e.Encrypt(upload[i*size:][:size], i, share); err != nil {
+			panic(err)
+		}
+	}
+	return upload
+}
+
+func decryptUpdate(k *Key, round uint64, banks []Contributor, shrunk []byte) ([]float32, error) {
+	size := k.params.ShrunkBytes()
+	values := make([]float32, k.plan.Parameters)
+	d := k.NewDecryptor(round, banks)
+	for i, share := range slices.Collect(slices.Chunk(values, k.plan.ValuesPerCiphertext)) {
+		if err := d.Decrypt(share, i, shrunk[i*size:][:size]); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// aggregate is a round as the servers hold it, with the true answer.
+type aggregate struct {
+	banks       []Contributor
+	sum, shrunk []byte
+	average     []float64
+}
+
+func runRound(k *Key, weights []uint64, values pattern) aggregate {
+	return runSharedRound(k, weights, values, 1)
+}
+
+// runSharedRound lets each run of sharers banks send one encryption.
+func runSharedRound(k *Key, weights []uint64, values pattern, sharers int) aggregate {
+	a := aggregate{average: make([]float64, k.plan.Parameters)}
+	var total uint64
+	for _, w := range weights {
+		total += w
+	}
+	sum := k.params.NewSum(0, k.params.Ciphertexts())
+	var bank string
+	var update []float32
+	var upload []byte
+	for i, w := range weights {
+		if i%sharers == 0 {
+			bank, update = fmt.Sprintf("bank-%d", i), values(i, k.plan)
+			upload = encryptUpdate(k, testRound, bank, update)
+			must.Get(k.params.Check(0, upload))
+		}
+		sum.Add(upload, w)
+		a.banks = append(a.banks, Contributor{bank, w})
+		for j, v := range update {
+			a.average[j] += float64(v) * float64(w) / float64(total)
+		}
+	}
+	a.sum = sum.Bytes()
+	a.shrunk = must.Get(k.params.Shrink(a.sum, total))
+	return a
+}
+
+// checkRound runs a round, and holds every value to the plan's error bound.
+func checkRound(t *testing.T, k *Key, weights []uint64, values pattern) {
+	t.Helper()
+	checkAggregate(t, k, runRound(k, weights, values))
+}
+
+func checkAggregate(t *testing.T, k *Key, a aggregate) {
+	t.Helper()
+	got, err := decryptUpdate(k, testRound, a.banks, a.shrunk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	worst := 0.0
+	for i, v := range got {
+		worst = max(worst, math.Abs(float64(v)-a.average[i]))
+	}
+	t.Logf("largest error %.2e, bound %.2e", worst, k.plan.ErrorBound)
+	if !(worst <= k.plan.ErrorBound && k.plan.ErrorBound <= k.plan.Tolerance) {
+		t.Errorf("error %g, bound %g, tolerance %g", worst, k.plan.ErrorBound, k.plan.Tolerance)
+	}
+}

@@ -1,0 +1,131 @@
+package remote
+
+import (
+	"context"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The methods in this file need an operator's kit.
+
+const askAgainAfter = 250 * time.Millisecond
+
+// Overview returns an operator's overview, from a node that is in touch with
+// the ledger if one of the first few is.
+func (c *Cluster) Overview(ctx context.Context) (overview *api.Overview, err error) {
+	tries := 0
+	err = c.Any(ctx, func(conn *api.Conn) error {
+		answer, err := conn.Overview(ctx)
+		if tries++; err == nil {
+			if overview = answer; answer.Outlook != api.Unknown {
+				return nil
+			}
+			err = refusal.New(refusal.Unavailable, "%s", answer.Why)
+		}
+		if overview != nil && tries >= triesPerPause {
+			return nil
+		}
+		return err
+	})
+	if overview != nil {
+		return overview, nil
+	}
+	return nil, err
+}
+
+// OpenRound opens round n now.
+func (c *Cluster) OpenRound(ctx context.Context, n round.Number) error {
+	return c.Any(ctx, func(conn *api.Conn) error { return conn.OpenRound(ctx, n) })
+}
+
+// Abandon gives up round n for good.
+func (c *Cluster) Abandon(ctx context.Context, n round.Number, reason string) error {
+	return c.Any(ctx, func(conn *api.Conn) error { return conn.Abandon(ctx, n, reason) })
+}
+
+// SetCap enrols a bank, changes its cap or, with 0, suspends it.
+func (c *Cluster) SetCap(ctx context.Context, bank round.Bank, limit uint64) (*api.Outcome, error) {
+	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetCap(ctx, bank, limit) })
+}
+
+// Amend changes settings, or rotates the key.
+func (c *Cluster) Amend(ctx context.Context, a round.Amendment) (*api.Outcome, error) {
+	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.Amend(ctx, a) })
+}
+
+// Revoke bars a certificate or a holder. Each node refuses it as soon as it
+// has the outcome's revision, which Spread waits for.
+func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
+	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.Revoke(ctx, r) })
+}
+
+// Spread waits until every node that is not marked down has followed the
+// ledger to a revision, or wait has passed. It returns the nodes that have not.
+func (c *Cluster) Spread(ctx context.Context, revision int64, wait time.Duration) ([]round.NodeName, error) {
+	for until := time.Now().Add(wait); ; clock.Sleep(ctx, askAgainAfter) {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		behind, expected := []round.NodeName{}, false
+		for _, n := range status.Nodes {
+			if n.Health == nil || n.Health.Revision < revision {
+				behind, expected = append(behind, n.Name), expected || !n.Down
+			}
+		}
+		if !expected || time.Now().After(until) {
+			return behind, nil
+		}
+	}
+}
+
+// SetDraining starts or stops moving a node's shards and vote to others.
+func (c *Cluster) SetDraining(ctx context.Context, name round.NodeName, draining bool) (*api.Outcome, error) {
+	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetDraining(ctx, name, draining) })
+}
+
+// Remove removes a draining node for good, unless the outcome says that it is
+// waiting for something.
+func (c *Cluster) Remove(ctx context.Context, name round.NodeName) (*api.Outcome, error) {
+	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.Remove(ctx, name) })
+}
+
+// Drain takes a node out of service, waits until nothing needs it, and removes
+// it. It tells waiting each new reason to wait.
+func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(reason string)) (*api.Outcome, error) {
+	// The kit may name no node but this one, which will soon stop answering.
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range status.Nodes {
+		c.learn([]api.Address{n.Address})
+	}
+	if _, err := c.SetDraining(ctx, name, true); err != nil {
+		return nil, err
+	}
+	for told := ""; ; clock.Sleep(ctx, askAgainAfter) {
+		outcome, err := c.Remove(ctx, name)
+		if err != nil || outcome.Waiting == "" {
+			return outcome, err
+		}
+		if outcome.Waiting != told {
+			told = outcome.Waiting
+			waiting(told)
+		}
+	}
+}
+
+// Snapshot returns the settings, the roster, the revocations and the retained rounds.
+func (c *Cluster) Snapshot(ctx context.Context) (*round.Snapshot, error) {
+	return ask(ctx, c, func(conn *api.Conn) (*round.Snapshot, error) { return conn.Snapshot(ctx) })
+}
+
+// Log returns what operators did, oldest first.
+func (c *Cluster) Log(ctx context.Context) ([]round.Action, error) {
+	return ask(ctx, c, func(conn *api.Conn) ([]round.Action, error) { return conn.Log(ctx) })
+}

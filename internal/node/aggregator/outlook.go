@@ -1,0 +1,59 @@
+package aggregator
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// meterMemory is about how far back a meter looks.
+	meterMemory = 2 * time.Second
+	// ampleTime is a wide margin because a disk's first burst can be several times its real speed.
+	ampleTime = 4
+	// nearlyThrough is as much work as may be let in at once. More would wait in
+	// the nodes' queues for so long that pieces are turned away and sent again.
+	nearlyThrough = 10 * time.Second
+)
+
+// meter gives a recent rate. After a rest it starts from zero, so it errs low.
+type meter struct {
+	mu    sync.Mutex
+	bytes float64
+	at    time.Time
+}
+
+// add counts some bytes, and returns the bytes a second.
+func (m *meter) add(bytes int) float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	m.bytes, m.at = m.bytes*math.Exp(-now.Sub(m.at).Seconds()/meterMemory.Seconds())+float64(bytes), now
+	return m.bytes / meterMemory.Seconds()
+}
+
+// HasTimeForAll reports whether this node, at the rate at which it has lately been
+// storing pieces, would have its share of every missing update soon, and long before the deadline.
+func (n *Node) HasTimeForAll(number round.Number) bool {
+	state, _ := n.Ledger.State()
+	r := state.Rounds[number]
+	if r == nil || r.Phase != round.Open {
+		return false
+	}
+	missing := float64(r.Banks-state.Receipts[number].Len()) * float64(n.shareOf(r))
+	return isAmple(r.Deadline-n.Clock(state).SinceOpening, missing, n.stored.add(0))
+}
+
+func isAmple(left time.Duration, bytes, bytesPerS float64) bool {
+	return bytes < bytesPerS*min(left/ampleTime, nearlyThrough).Seconds()
+}
+
+// shareOf returns how many bytes of each update this node keeps.
+func (n *Node) shareOf(r *round.Round) (bytes int) {
+	for _, shard := range r.ShardsOf(n.name) {
+		bytes += r.PieceBytes(shard)
+	}
+	return bytes
+}

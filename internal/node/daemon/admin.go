@@ -1,0 +1,90 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/sealedsum/sealedsum/internal/node/metrics"
+	"github.com/sealedsum/sealedsum/internal/node/statuspage"
+	"github.com/sealedsum/sealedsum/internal/node/store"
+	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func (d *daemon) adminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /", statuspage.New(d.watcher.Overview, d.manifest))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", d.ready)
+	mux.Handle("GET /metrics", d.metrics.Handler())
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func (d *daemon) manifest(ctx context.Context, n round.Number) (*round.Manifest, error) {
+	m, err := d.node.Manifest(ctx, n, 0)
+	if err != nil {
+		return nil, err
+	}
+	return m.Manifest, nil
+}
+
+// timedDisk times the store's writes.
+type timedDisk struct {
+	*store.Packed
+	metrics *metrics.Metrics
+}
+
+func (d timedDisk) Put(name string, data []byte) error {
+	began := time.Now()
+	err := d.Packed.Put(name, data)
+	d.metrics.Wrote(time.Since(began), err)
+	return err
+}
+
+func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
+	state, _ := d.ledger.State()
+	switch problem := d.health().Problem; {
+	case problem != "":
+		http.Error(w, "not ready: "+problem, http.StatusServiceUnavailable)
+	case d.voter != nil && d.voter.AwaitsVote():
+		// Whoever restarts nodes in turn would otherwise take the ledger's quorum.
+		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
+	case state.Newest == 0 && !state.Settings.Manual:
+		http.Error(w, "not ready: round 1 has not opened", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ready")
+	}
+}
+
+// health adds what the aggregator cannot know: the voter and the process.
+func (d *daemon) health() *api.Health {
+	h := d.node.Health()
+	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
+	if d.voter != nil {
+		status := d.voter.Status()
+		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes
+		h.LedgerVoters = status.Voters
+		if h.Problem != "" && status.Reason != "" {
+			h.Problem += " (" + status.Reason + ")"
+		}
+	}
+	// Where there is no /proc, the figures stay zero.
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Stat(); err == nil {
+			h.CPUSeconds = stat.CPUTime()
+		}
+		if status, err := self.NewStatus(); err == nil {
+			h.RSSBytes, h.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
+		}
+	}
+	return h
+}

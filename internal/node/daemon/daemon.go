@@ -1,0 +1,179 @@
+// Package daemon wires one node together from its kit, and runs it.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/metrics"
+	"github.com/sealedsum/sealedsum/internal/node/overview"
+	"github.com/sealedsum/sealedsum/internal/node/server"
+	"github.com/sealedsum/sealedsum/internal/node/store"
+	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+)
+
+const (
+	defaultBufferMB  = 256
+	defaultReserveMB = 512
+	minWorkers       = 4 // a worker may be waiting for the disk
+	maxWorkers       = 8
+	maxConnections   = 8192
+	headerTimeout    = 15 * time.Second
+	idleTimeout      = 30 * time.Second
+	// drainTimeout is how long requests under way may take after SIGTERM.
+	drainTimeout = 5 * time.Second
+
+	// The folders of the data folder.
+	ledgerDir = "ledger"
+	storeDir  = "store"
+)
+
+// daemon is a running node.
+type daemon struct {
+	kit    *kit.Kit
+	disk   *store.Store
+	config kit.NodeConfig
+	log    *slog.Logger
+	voter  *voter.Voter // nil with an existing etcd cluster
+	ledger *ledger.Ledger
+	node   *aggregator.Node
+	peers  *server.Peers
+
+	watcher *overview.Watcher
+	metrics *metrics.Metrics
+}
+
+// Run runs the node of a kit until ctx ends, and then drains it.
+func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
+	k, config, err := kit.OpenNode(kitDir)
+	if err != nil {
+		return err
+	}
+	d := &daemon{kit: k, config: config, log: log.With("node", config.Name), metrics: metrics.New()}
+	// The ports come first: they keep a second process away from the data.
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; is this node running already?", err)
+	}
+	defer listener.Close()
+	adminListener, err := net.Listen("tcp", config.AdminListen)
+	if err != nil {
+		return err
+	}
+	defer adminListener.Close()
+	closeLedger, err := d.connectLedger()
+	if err != nil {
+		return err
+	}
+	return d.unlessLedgerFails(func() error {
+		defer closeLedger()
+		if err := d.makeNode(); err != nil {
+			return err
+		}
+		return d.run(ctx, netutil.LimitListener(listener, maxConnections), adminListener)
+	})
+}
+
+// unlessLedgerFails waits for run, but not once the embedded ledger has failed:
+// starting the process again is its way to recover. There is no orderly stop
+// then, because etcd halts with its locks held, and a stop could wait for ever.
+func (d *daemon) unlessLedgerFails(run func() error) error {
+	if d.voter == nil {
+		return run()
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- run() }()
+	select {
+	case err := <-ended:
+		return err
+	case err := <-d.voter.Failed():
+		return fmt.Errorf("the ledger failed; start the node again: %w", err)
+	}
+}
+
+func (d *daemon) makeNode() error {
+	var err error
+	d.disk, err = store.Open(filepath.Join(d.config.DataDir, storeDir), int64(cmp.Or(d.config.ReserveMB, defaultReserveMB))*1e6)
+	if err != nil {
+		return err
+	}
+	_, ackKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	d.peers = server.NewPeers(d.kit.Credentials, d.health)
+	d.node = aggregator.New(aggregator.Config{
+		Self: d.config.Record(), AckKey: ackKey, Ledger: d.ledger,
+		Disk: timedDisk{d.disk.Pack(aggregator.PiecesFolder), d.metrics}, Peers: d.peers,
+		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
+	})
+	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
+	d.metrics.Watch(d.node, d.health, d.kit.Credentials)
+	return nil
+}
+
+func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
+	public := d.httpServer(server.New(server.Config{
+		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
+		Voters: d.voters, Peers: d.peers,
+		BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
+	}))
+	admin := d.httpServer(d.adminHandler())
+
+	// The work outlives stop, because the requests that drain depend on it.
+	work, endWork := context.WithCancel(context.WithoutCancel(stop))
+	defer endWork()
+	g, work := errgroup.WithContext(work)
+	g.Go(func() error { return d.ledger.Run(work) })
+	g.Go(func() error { return d.createLedger(work) })
+	g.Go(func() error { return d.guideVoter(work) })
+	g.Go(func() error { return d.awaitRevocation(work) })
+	g.Go(func() error { d.node.Run(work); return nil })
+	g.Go(func() error { d.disk.TakePulse(work); return nil })
+	g.Go(func() error { d.watcher.Run(work); return nil })
+	g.Go(func() error { d.metrics.TimeRounds(work, d.ledger); return nil })
+	g.Go(func() error { return served(public.Serve(api.Listen(listener, d.kit.Credentials.ServerTLS()))) })
+	g.Go(func() error { return served(admin.Serve(adminListener)) })
+	d.log.Info("started", "url", d.config.URL, "admin", d.config.AdminListen)
+
+	select {
+	case <-stop.Done():
+		d.log.Info("draining")
+		drain, cancel := context.WithTimeout(work, drainTimeout)
+		defer cancel()
+		_ = public.Shutdown(drain) // what is still under way is cut off below, and its client retries
+	case <-work.Done():
+	}
+	endWork()
+	return errors.Join(served(public.Close()), served(admin.Close()), g.Wait())
+}
+
+func served(err error) error {
+	if errors.Is(err, http.ErrServerClosed) || errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (d *daemon) httpServer(h http.Handler) *http.Server {
+	return &http.Server{
+		Handler: h, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
+	}
+}

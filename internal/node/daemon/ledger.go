@@ -1,0 +1,208 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Init is the one-time step that lets a founding node create the cluster. It
+// leaves the genesis in the data folder, and the first start uses it up. So a
+// node that later loses its disk joins the cluster, and never founds another.
+func Init(kitDir string) error {
+	_, config, err := kit.OpenNode(kitDir)
+	if err != nil {
+		return err
+	}
+	genesis, err := readGenesis(kitDir)
+	if err != nil {
+		return fmt.Errorf("%w; a node that joins a running cluster needs no init", err)
+	}
+	if genesis.Members == nil {
+		return errors.New("this kit was dealt to carry on from a backup; run 'sealedsumd restore' instead")
+	}
+	if _, err := genesis.Head(); err != nil {
+		return err
+	}
+	if err := checkUnused(config); err != nil {
+		return err
+	}
+	return found(config, genesis)
+}
+
+func checkUnused(config kit.NodeConfig) error {
+	if _, err := os.Stat(filepath.Join(config.DataDir, storeDir)); err == nil {
+		return fmt.Errorf("%s has been used before; init and restore are only for a new cluster, so just run the node", config.DataDir)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot tell whether the data folder has been used: %w", err)
+	}
+	return nil
+}
+
+func found(config kit.NodeConfig, genesis round.Genesis) error {
+	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
+		return err
+	}
+	founders := voter.Founders(seeds(config))
+	if !isExternal(config) && slices.ContainsFunc(founders, func(p voter.Peer) bool { return p.Name == config.Name }) {
+		if err := voter.Init(filepath.Join(config.DataDir, ledgerDir), founders); err != nil {
+			return err
+		}
+	}
+	data, err := json.Marshal(genesis)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(config.DataDir, kit.GenesisFile), data, 0o600)
+}
+
+// Override lets a stopped voter's next start go on without the missing voters.
+func Override(kitDir string) error {
+	_, config, err := kit.OpenNode(kitDir)
+	if err != nil {
+		return err
+	}
+	return voter.Override(filepath.Join(config.DataDir, ledgerDir))
+}
+
+func readGenesis(dir string) (g round.Genesis, err error) {
+	data, err := os.ReadFile(filepath.Join(dir, kit.GenesisFile))
+	if err == nil {
+		err = json.Unmarshal(data, &g)
+	}
+	return g, err
+}
+
+func isExternal(c kit.NodeConfig) bool { return len(c.Ledger.External.Endpoints) > 0 }
+
+func seeds(c kit.NodeConfig) []voter.Peer {
+	var peers []voter.Peer
+	for _, seed := range c.Ledger.Seeds {
+		peers = append(peers, voter.Peer(seed))
+	}
+	return peers
+}
+
+// connectLedger starts the embedded ledger or dials the existing one.
+func (d *daemon) connectLedger() (closeLedger func() error, err error) {
+	c := d.config.Ledger
+	var conn *voter.Conn
+	if isExternal(d.config) {
+		if conn, err = voter.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile); err != nil {
+			return nil, err
+		}
+		closeLedger = conn.Close
+	} else {
+		d.voter, err = voter.Start(voter.Config{
+			Self:         voter.Peer{Name: d.config.Name, Zone: d.config.Zone, ClientURL: c.ClientURL, PeerURL: c.PeerURL},
+			ListenClient: c.ListenClient, ListenPeer: c.ListenPeer,
+			Dir: filepath.Join(d.config.DataDir, ledgerDir), Seeds: seeds(d.config), Logger: d.log,
+			CertFile: filepath.Join(d.kit.Dir, identity.CertFile), KeyFile: filepath.Join(d.kit.Dir, identity.KeyFile),
+			CAFile: filepath.Join(d.kit.Dir, identity.NodeCAFile),
+		})
+		if err != nil {
+			return nil, err
+		}
+		conn, closeLedger = d.voter.Conn(), d.voter.Close
+	}
+	d.ledger = ledger.New(ledger.Etcd{Connection: conn}, d.log)
+	return closeLedger, nil
+}
+
+// createLedger writes the genesis that Init left, if it is still there.
+func (d *daemon) createLedger(ctx context.Context) error {
+	genesis, err := readGenesis(d.config.DataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Every founder could write it. They take turns, so that usually one does.
+	turn := time.Duration(max(slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == d.config.Name }), 0)) * time.Second
+	for due := time.After(turn); ctx.Err() == nil; {
+		state, changed := d.ledger.State()
+		if state.HeadRevision != 0 {
+			if err := checkFounded(genesis, state); err != nil {
+				return err
+			}
+			return os.Remove(filepath.Join(d.config.DataDir, kit.GenesisFile))
+		}
+		select {
+		case <-due:
+			if err := d.ledger.Create(ctx, genesis); err != nil && ctx.Err() == nil {
+				d.log.Warn("cannot create the ledger yet", "error", err)
+			}
+			due = time.After(time.Second)
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// guideVoter tells the embedded ledger which nodes may vote, and which are revoked.
+func (d *daemon) guideVoter(ctx context.Context) error {
+	for told := int64(0); d.voter != nil && ctx.Err() == nil; {
+		state, changed := d.ledger.Head()
+		if state.HeadRevision != told {
+			var nodes []voter.Node
+			for _, n := range state.Nodes {
+				peer := voter.Peer{Name: string(n.Name), Zone: n.Zone, ClientURL: n.LedgerClientURL, PeerURL: n.LedgerPeerURL}
+				nodes = append(nodes, voter.Node{Peer: peer, Down: n.Down, Draining: n.Draining})
+			}
+			d.voter.SetNodes(nodes)
+			d.voter.SetAdmission(func(cert *x509.Certificate) error {
+				id, err := identity.Of(cert)
+				return cmp.Or(err, state.CheckRevoked(string(id.Role), id.Name, id.Serial))
+			})
+			told = state.HeadRevision
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (d *daemon) voters() []string {
+	if d.voter == nil {
+		return nil
+	}
+	return d.voter.Status().Voters
+}
+
+// awaitRevocation ends the node if it hears that the others no longer listen to
+// it. Otherwise it would take them for dead.
+func (d *daemon) awaitRevocation(ctx context.Context) error {
+	for checked := int64(0); ctx.Err() == nil; {
+		state, changed := d.ledger.State()
+		if state.HeadRevision != checked {
+			self := d.kit.Credentials.Self()
+			if err := state.CheckRevoked(string(self.Role), self.Name, self.Serial); err != nil {
+				return fmt.Errorf("this node is no longer part of the cluster: %w", err)
+			}
+			checked = state.HeadRevision
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}

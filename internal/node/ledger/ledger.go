@@ -1,0 +1,382 @@
+// Package ledger keeps package round's State in etcd. It gives each node a
+// view that follows the ledger, and turns a rule's Change into one guarded
+// transaction.
+//
+// A view is always a true past state. That is enough for facts that never
+// change back, such as "closed" or "published". For "not yet" and "latest",
+// call Sync.
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	pollEvery = 500 * time.Millisecond
+	// watchPatience is how long a watch may stay still while the ledger is
+	// known to be ahead.
+	watchPatience = time.Second
+	retryPause    = 50 * time.Millisecond
+	readTimeout   = 10 * time.Second
+	listTimeout   = 2 * time.Minute
+	recordsPerTxn = 100
+)
+
+var (
+	errSkipped = errors.New("the watch skipped a transaction")
+	errDamaged = errors.New("the ledger holds a record that this version cannot read")
+	errRewound = errors.New("the ledger has gone back in time; it was restored or overridden")
+)
+
+// Ledger is one node's access to the ledger.
+type Ledger struct {
+	kv   KV
+	log  *slog.Logger
+	kick chan struct{}
+
+	mu          sync.Mutex
+	state       *round.State
+	changed     chan struct{} // closed when state is replaced
+	headChanged chan struct{} // closed when its head is
+	stopWatch   context.CancelFunc
+	started     Mark // linearizable reads begun
+	confirmed   Mark // the last one that the view has caught up with
+	confirmedAt time.Time
+	confirms    chan struct{} // closed when confirmed rises
+}
+
+// Mark is a moment in a Ledger's life.
+type Mark uint64
+
+// New returns a ledger with an empty view. Run keeps it up to date.
+func New(kv KV, log *slog.Logger) *Ledger {
+	return &Ledger{
+		kv: kv, log: log, kick: make(chan struct{}, 1), state: &round.State{},
+		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
+	}
+}
+
+// Run follows the ledger until ctx ends, or until it finds the ledger in a
+// state from which this process must not carry on.
+func (l *Ledger) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return l.follow(ctx) })
+	g.Go(func() error { return l.poll(ctx) })
+	return g.Wait()
+}
+
+// State returns the view, and a channel that closes when there is a newer one.
+func (l *Ledger) State() (*round.State, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state, l.changed
+}
+
+// Head is State for those who wait for a newer head. Thousands of banks may, and
+// should not be woken by each other's receipts.
+func (l *Ledger) Head() (*round.State, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state, l.headChanged
+}
+
+// Now returns a mark for SyncSince.
+func (l *Ledger) Now() Mark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.started + 1
+}
+
+// Sync returns a view with everything that was committed before the call.
+func (l *Ledger) Sync(ctx context.Context) (*round.State, error) { return l.SyncSince(ctx, l.Now()) }
+
+// SyncSince returns a view with everything that was committed before the mark
+// was taken. Concurrent callers share one read.
+func (l *Ledger) SyncSince(ctx context.Context, mark Mark) (*round.State, error) {
+	for {
+		l.mu.Lock()
+		state, confirmed, confirms := l.state, l.confirmed, l.confirms
+		l.mu.Unlock()
+		if confirmed >= mark {
+			return state, nil
+		}
+		select {
+		case l.kick <- struct{}{}:
+		default:
+		}
+		select {
+		case <-confirms:
+		case <-ctx.Done():
+			return nil, refusal.New(refusal.Unavailable, "this node cannot reach a majority of the ledger; try another node")
+		}
+	}
+}
+
+// Staleness is how long ago the view was last known to be up to date.
+func (l *Ledger) Staleness() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.confirmedAt)
+}
+
+// Rule decides on a change, given a state. It may be called many times.
+type Rule func(*round.State) (*round.Change, error)
+
+// Update applies a rule to the view and commits the result, starting again if
+// the ledger has moved on. It returns the change that it committed, or nil if
+// the rule had nothing to do.
+//
+// A transaction whose outcome is unknown needs no special care: the rule runs
+// again on a newer state, and either sees it or repeats it under the same guards.
+func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
+	state, _ := l.State()
+	for synced := false; ; synced = true {
+		change, err := rule(state)
+		if err != nil && synced || err == nil && change == nil {
+			return nil, err
+		}
+		if err == nil {
+			guards, ops, err := transaction(state, change)
+			if err != nil {
+				return nil, err
+			}
+			done, err := l.kv.Txn(ctx, guards, ops)
+			if done && err == nil {
+				return change, nil
+			}
+			if err != nil {
+				clock.Sleep(ctx, retryPause)
+			}
+		}
+		if state, err = l.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Create writes the genesis, unless the ledger has one. The head goes last, so
+// a crash midway leaves a ledger that is still empty to every reader.
+func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
+	head, err := g.Head()
+	if err != nil {
+		return err
+	}
+	var changes []*round.Change
+	for members := range slices.Chunk(g.Members, recordsPerTxn) {
+		changes = append(changes, &round.Change{Members: members})
+	}
+	if past := g.Past; past != nil {
+		for revoked := range slices.Chunk(past.Revoked, recordsPerTxn) {
+			changes = append(changes, &round.Change{Revoked: revoked})
+		}
+		for gaps := range slices.Chunk(past.Gaps, recordsPerTxn) {
+			changes = append(changes, &round.Change{Gaps: gaps})
+		}
+		for keys := range slices.Chunk(past.FormerKeys, recordsPerTxn) {
+			changes = append(changes, &round.Change{FormerKeys: keys})
+		}
+		for rounds := range slices.Chunk(past.Rounds, 1) {
+			changes = append(changes, &round.Change{Rounds: rounds})
+		}
+		if err := l.restoreLog(ctx, past.Log); err != nil {
+			return err
+		}
+	}
+	for _, change := range append(changes, &round.Change{Head: head}) {
+		guards, ops, err := transaction(&round.State{}, change)
+		if err != nil {
+			return err
+		}
+		if done, err := l.kv.Txn(ctx, guards, ops); err != nil || !done {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreLog writes a restored cluster's log, unless the ledger has a genesis.
+func (l *Ledger) restoreLog(ctx context.Context, log []round.Action) error {
+	for actions := range slices.Chunk(log[max(len(log)-KeptActions, 0):], recordsPerTxn) {
+		var ops []Op
+		for _, a := range actions {
+			value, err := json.Marshal(a)
+			if err != nil {
+				return err
+			}
+			ops = append(ops, Op{actionKey(a.Sequence), value})
+		}
+		if done, err := l.kv.Txn(ctx, []Guard{{headKey, 0}}, ops); err != nil || !done {
+			return err
+		}
+	}
+	return nil
+}
+
+// Actions returns the log of what operators did, oldest first.
+func (l *Ledger) Actions(ctx context.Context) ([]round.Action, error) {
+	entries, err := l.kv.List(ctx, actionPrefix)
+	actions := make([]round.Action, len(entries))
+	for i := 0; err == nil && i < len(entries); i++ {
+		err = json.Unmarshal(entries[i].Value, &actions[i])
+	}
+	return actions, err
+}
+
+// follow lists the state and then watches it, for ever.
+func (l *Ledger) follow(ctx context.Context) error {
+	var version int64 // of the tick in the view
+	var compacted Compacted
+	for mustList := true; ctx.Err() == nil; clock.Sleep(ctx, retryPause) {
+		var err error
+		if mustList {
+			version, err = l.list(ctx)
+			mustList = err != nil
+		}
+		if err == nil {
+			// A list covers every revision that was compacted before it. In an etcd
+			// that serves others too, those can be newer than the ledger's last change.
+			err = l.watch(ctx, &version, compacted.Before-1)
+			compacted = Compacted{}
+			mustList = errors.As(err, &compacted) || errors.Is(err, errSkipped)
+		}
+		if errors.Is(err, errDamaged) || errors.Is(err, errRewound) {
+			return err
+		}
+		l.log.Debug("following the ledger afresh", "reason", err)
+	}
+	return nil
+}
+
+func (l *Ledger) list(ctx context.Context) (version int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	entries, err := l.kv.List(ctx, statePrefix)
+	if err != nil {
+		return 0, err
+	}
+	// In the order of their commits, receipts stand where a watch would put them.
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Revision, b.Revision) })
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Key == tickKey }); i >= 0 {
+		version = entries[i].Version
+	}
+	return version, l.advance(&round.State{}, entries)
+}
+
+func (l *Ledger) watch(ctx context.Context, version *int64, listed int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.mu.Lock()
+	l.stopWatch = cancel
+	after := max(l.state.Revision, listed)
+	l.mu.Unlock()
+	return l.kv.Watch(ctx, statePrefix, after, func(entries []Entry) error {
+		next := *version
+		for _, e := range entries {
+			if e.Key == tickKey {
+				if next++; e.Version != next {
+					return errSkipped
+				}
+			}
+		}
+		if len(entries) == 0 {
+			return nil
+		}
+		if entries[len(entries)-1].Key != tickKey {
+			return errSkipped
+		}
+		*version = next
+		state, _ := l.State()
+		return l.advance(state, entries)
+	})
+}
+
+// advance replaces the view by base with entries applied.
+func (l *Ledger) advance(base *round.State, entries []Entry) error {
+	b := newBuilder(base)
+	for _, e := range entries {
+		if err := b.apply(e); err != nil {
+			return fmt.Errorf("%w: %s: %v", errDamaged, e.Key, err)
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if b.Revision < l.state.Revision {
+		return errRewound
+	}
+	if b.HeadRevision != l.state.HeadRevision {
+		close(l.headChanged)
+		l.headChanged = make(chan struct{})
+	}
+	l.state = b.State
+	close(l.changed)
+	l.changed = make(chan struct{})
+	return nil
+}
+
+// poll makes the linearizable reads behind Sync. It also makes one now and
+// then unasked, because a watch can fall silent without failing.
+func (l *Ledger) poll(ctx context.Context) error {
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		l.started++
+		mark, known, at := l.started, l.state.Revision, time.Now()
+		l.mu.Unlock()
+
+		readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		revision, err := l.kv.Revision(readCtx, tickKey)
+		cancel()
+		if err == nil && revision < known {
+			return errRewound
+		}
+		if err != nil || !l.catchUp(ctx, revision) {
+			clock.Sleep(ctx, retryPause)
+			continue
+		}
+		l.mu.Lock()
+		l.confirmed, l.confirmedAt = mark, at
+		close(l.confirms)
+		l.confirms = make(chan struct{})
+		l.mu.Unlock()
+
+		select {
+		case <-l.kick:
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// catchUp waits for the view to reach a revision, and restarts a stuck watch.
+func (l *Ledger) catchUp(ctx context.Context, revision int64) bool {
+	for {
+		state, changed := l.State()
+		if state.Revision >= revision {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-time.After(watchPatience):
+			l.mu.Lock()
+			l.stopWatch()
+			l.mu.Unlock()
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

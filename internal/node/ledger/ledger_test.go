@@ -1,0 +1,391 @@
+package ledger_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// genesis has more banks than one transaction takes.
+func genesis() round.Genesis {
+	g := round.Genesis{
+		Settings: round.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
+			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1000,
+		}}},
+		Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+	}
+	for i := range 250 {
+		g.Members = append(g.Members, round.Member{Bank: round.Bank(fmt.Sprint("bank-", i)), Cap: 1})
+	}
+	return g
+}
+
+var errLost = errors.New("lost")
+
+// flaky is a KV with some calls replaced.
+type flaky struct {
+	ledger.KV
+	revision func(context.Context, string) (int64, error)
+	txn      func(context.Context, []ledger.Guard, []ledger.Op) (bool, error)
+	watch    func(context.Context, string, int64, func([]ledger.Entry) error) error
+}
+
+func newFlaky(kv ledger.KV) *flaky { return &flaky{kv, kv.Revision, kv.Txn, kv.Watch} }
+
+func (f *flaky) Revision(ctx context.Context, key string) (int64, error) { return f.revision(ctx, key) }
+
+func (f *flaky) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+	return f.txn(ctx, guards, ops)
+}
+
+func (f *flaky) Watch(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {
+	return f.watch(ctx, prefix, after, apply)
+}
+
+// node is a running Ledger.
+type node struct {
+	*ledger.Ledger
+	t     *testing.T
+	ended chan error
+}
+
+func start(t *testing.T, kv ledger.KV) node {
+	n := node{ledger.New(kv, slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
+	go func() { n.ended <- n.Run(t.Context()) }()
+	synctest.Wait()
+	return n
+}
+
+func (n node) sync() *round.State {
+	n.t.Helper()
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	defer cancel()
+	state, err := n.Sync(ctx)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return state
+}
+
+func (n node) commit(rules ...ledger.Rule) {
+	n.t.Helper()
+	for _, rule := range rules {
+		n.sync()
+		if change, err := n.Update(n.t.Context(), rule); err != nil || change == nil {
+			n.t.Fatal(change, err)
+		}
+	}
+}
+
+// withOpenRound runs a test, on a fake clock, against a ledger whose round 1 is open.
+func withOpenRound(t *testing.T, test func(t *testing.T, store *ledgertest.Memory, healthy node)) {
+	synctest.Test(t, func(t *testing.T) {
+		store := ledgertest.NewMemory()
+		healthy := start(t, store)
+		if err := healthy.Create(t.Context(), genesis()); err != nil {
+			t.Fatal(err)
+		}
+		healthy.commit(next)
+		test(t, store, healthy)
+	})
+}
+
+func next(s *round.State) (*round.Change, error) { return s.Next(round.Clock{SinceOpening: time.Hour}) }
+
+func abandon(s *round.State) (*round.Change, error) {
+	return s.Abandon(round.Order{Operator: "ops"}, 1, "a test")
+}
+
+// receipt is the rule for a receipt in round 1, without its acks.
+func receipt(bank round.Bank) ledger.Rule {
+	return func(s *round.State) (*round.Change, error) {
+		if _, err := s.OpenTo(1, bank); err != nil {
+			return nil, err
+		}
+		return &round.Change{Receipt: &round.Receipt{Round: 1, Entry: round.Entry{Bank: bank, Weight: 1}}}, nil
+	}
+}
+
+func report(s *round.State) (*round.Change, error) {
+	return s.Report(round.Report{Round: 1, Node: "a", Results: map[int]round.Result{0: {Sum: round.Hash{byte(s.Revision)}}}}), nil
+}
+
+func banksOf(s *round.State) string {
+	var banks []string
+	for _, r := range s.Receipts[1].All() {
+		banks = append(banks, string(r.Bank))
+	}
+	return strings.Join(banks, " ")
+}
+
+// withoutParams makes rounds comparable: parameters hold functions, which never are.
+func withoutParams(t *testing.T, rounds map[round.Number]*round.Round) map[round.Number]*round.Round {
+	bare := map[round.Number]*round.Round{}
+	for n, r := range rounds {
+		if r.Params.Ciphertexts() != r.Key.Residue.Ciphertexts {
+			t.Errorf("round %d has another key's parameters", n)
+		}
+		bare[n] = new(*r)
+		bare[n].Params = nil
+	}
+	return bare
+}
+
+func TestListingAndWatchingGiveOneView(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
+		opened := watcher.sync()
+		for i, rule := range []ledger.Rule{receipt("z"), receipt("a"), receipt("m"), next, report, report, abandon, next} {
+			watcher.commit(rule)
+			watched, listed := *watcher.sync(), *start(t, store).sync()
+			if banksOf(&watched) != banksOf(&listed) || i == 2 && banksOf(&listed) != "z a m" {
+				t.Errorf("after step %d, the receipts are %q watched and %q listed", i, banksOf(&watched), banksOf(&listed))
+			}
+			watched.Rounds, listed.Rounds = withoutParams(t, watched.Rounds), withoutParams(t, listed.Rounds)
+			if watched.Receipts, listed.Receipts = nil, nil; !reflect.DeepEqual(watched, listed) {
+				t.Errorf("after step %d, the views differ:\n%+v\n%+v", i, watched, listed)
+			}
+		}
+		if opened.Rounds[1].Phase != round.Open || banksOf(opened) != "" || len(opened.Reports) != 0 || len(opened.Members) != 250 {
+			t.Error("an old view has changed")
+		}
+		if actions, err := watcher.Actions(t.Context()); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
+			t.Errorf("the log of actions is %v, %v", actions, err)
+		}
+	})
+}
+
+func TestCreateIsAllOrNothingAndHappensOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := ledgertest.NewMemory()
+		kv := newFlaky(store)
+		kv.txn = func(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+			_, _ = store.Txn(ctx, guards, ops)
+			return false, errLost
+		}
+		n := start(t, store)
+		if err := start(t, kv).Create(t.Context(), genesis()); err == nil || n.sync().HeadRevision != 0 {
+			t.Fatal("half a genesis made a ledger")
+		}
+		other := genesis()
+		other.Settings.Quorum, other.Members[0].Cap = 2, 2
+		if err := errors.Join(n.Create(t.Context(), genesis()), n.Create(t.Context(), other)); err != nil {
+			t.Fatal(err)
+		}
+		if s := n.sync(); s.Settings.Quorum != 1 || s.Members["bank-0"].Cap != 1 || len(s.Members) != 250 {
+			t.Error("the ledger is not that of the first genesis")
+		}
+	})
+}
+
+// A transaction is held up, something else commits, and then it arrives.
+func TestLateTransactionsFailTheirGuards(t *testing.T) {
+	for name, c := range map[string]struct {
+		before          []ledger.Rule
+		late, meanwhile ledger.Rule
+		applies         bool
+	}{
+		"a receipt after the close":    {nil, receipt("x"), next, false},
+		"a receipt after another":      {nil, receipt("x"), receipt("x"), false},
+		"a receipt after a restart":    {nil, receipt("x"), restart, false},
+		"a receipt after a bystander":  {nil, receipt("x"), receipt("y"), true},
+		"a close after a receipt":      {nil, next, receipt("y"), true},
+		"a close after an abandonment": {nil, next, abandon, false},
+		"a report after a newer one":   {[]ledger.Rule{next, report}, report, report, false},
+		"a report after the round":     {[]ledger.Rule{next}, report, abandon, false},
+	} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+			healthy.commit(append([]ledger.Rule{receipt("first")}, c.before...)...)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			kv := newFlaky(store)
+			kv.txn = func(_ context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+				if ctx.Err() == nil {
+					healthy.commit(c.meanwhile)
+					if done, _ := store.Txn(ctx, guards, ops); done != c.applies {
+						t.Errorf("%s: applied: %t", name, done)
+					}
+				}
+				cancel()
+				return false, errLost
+			}
+			_, _ = start(t, kv).Update(ctx, c.late) // its caller has gone
+		})
+	}
+}
+
+func restart(s *round.State) (*round.Change, error) {
+	return s.Join(round.Node{Name: "a", AckKey: []byte{1}}), nil
+}
+
+func TestUpdateSettlesAnUnknownOutcome(t *testing.T) {
+	for _, applied := range []bool{false, true} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+			kv := newFlaky(store)
+			kv.txn = func(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+				if kv.txn = store.Txn; applied {
+					_, _ = store.Txn(ctx, guards, ops)
+				}
+				return false, errLost
+			}
+			_, err := start(t, kv).Update(t.Context(), receipt("x"))
+			if banks := banksOf(healthy.sync()); banks != "x" || applied != refusal.Is(err, refusal.Duplicate) || !applied && err != nil {
+				t.Errorf("applied %t: the answer is %v and the receipts are %q", applied, err, banks)
+			}
+		})
+	}
+}
+
+func TestUpdateRefusesOnlyOnAFreshView(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		kv := newFlaky(store)
+		kv.watch = func(ctx context.Context, _ string, _ int64, _ func([]ledger.Entry) error) error {
+			kv.watch = store.Watch
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		behind := start(t, kv)
+		healthy.commit(abandon, next)
+		if _, err := behind.Update(t.Context(), func(s *round.State) (*round.Change, error) {
+			_, err := s.OpenTo(2, "x")
+			return nil, err
+		}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestViewOutlivesABadWatch(t *testing.T) {
+	type apply = func([]ledger.Entry) error
+	for name, spoil := range map[string]func(batch int, entries []ledger.Entry, apply apply) error{
+		"silent":    func(int, []ledger.Entry, apply) error { return nil },
+		"failed":    func(int, []ledger.Entry, apply) error { return errLost },
+		"compacted": func(int, []ledger.Entry, apply) error { return ledger.Compacted{} },
+		"skipping": func(batch int, entries []ledger.Entry, apply apply) error {
+			if batch == 2 {
+				return nil
+			}
+			return apply(entries)
+		},
+		"torn": func(_ int, entries []ledger.Entry, apply apply) error { return apply(entries[:1]) },
+	} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+			kv, batch := newFlaky(store), 0
+			kv.watch = func(ctx context.Context, prefix string, after int64, apply apply) error {
+				kv.watch = store.Watch
+				return store.Watch(ctx, prefix, after, func(entries []ledger.Entry) error {
+					batch++
+					return spoil(batch, entries, apply)
+				})
+			}
+			n := start(t, kv)
+			healthy.commit(receipt("x"), receipt("y"), receipt("z"))
+			time.Sleep(5 * time.Second) // and nobody calls Sync
+			if s, _ := n.State(); banksOf(s) != "x y z" {
+				t.Errorf("after a %s watch the receipts are %q", name, banksOf(s))
+			}
+		})
+	}
+}
+
+// An etcd that serves others too compacts past the ledger's last change.
+func TestIdleLedgerInABusyEtcdIsNotListedOverAndOver(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		for range 3 {
+			_, _ = store.Txn(t.Context(), nil, []ledger.Op{{Key: "someone/else", Value: []byte{1}}})
+		}
+		store.Compact()
+		var watches atomic.Int64
+		kv := newFlaky(store)
+		kv.watch = func(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {
+			watches.Add(1)
+			return store.Watch(ctx, prefix, after, apply)
+		}
+		n := start(t, kv)
+		time.Sleep(time.Minute)
+		healthy.commit(receipt("x"))
+		if banks := banksOf(n.sync()); banks != "x" || watches.Load() > 2 {
+			t.Errorf("the receipts are %q, after %d watches", banks, watches.Load())
+		}
+	})
+}
+
+func TestSyncDoesNotShareAReadThatBeganBeforeIt(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		kv := newFlaky(store)
+		slowly := func(ctx context.Context, d time.Duration) {
+			ctx, cancel := context.WithTimeout(ctx, d)
+			defer cancel()
+			<-ctx.Done()
+		}
+		kv.revision = func(ctx context.Context, key string) (int64, error) {
+			defer slowly(ctx, 100*time.Millisecond)
+			return store.Revision(ctx, key)
+		}
+		kv.watch = func(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {
+			slowly(ctx, 500*time.Millisecond)
+			return store.Watch(ctx, prefix, after, apply)
+		}
+		n := start(t, kv)
+		healthy.commit(receipt("x"))
+		if banksOf(n.sync()) != "x" {
+			t.Error("Sync missed a commit that came before it")
+		}
+	})
+}
+
+func TestSyncWithoutAMajorityIsUnavailable(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, _ node) {
+		kv := newFlaky(store)
+		kv.revision = func(context.Context, string) (int64, error) { return 0, errLost }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := start(t, kv).Sync(ctx); !refusal.Is(err, refusal.Unavailable) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestRunEndsOnALedgerThatItCannotTrust(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		kv := newFlaky(store)
+		kv.revision = func(context.Context, string) (int64, error) { return 2, nil }
+		if err := <-start(t, kv).ended; err == nil || !strings.Contains(err.Error(), "back in time") {
+			t.Errorf("after a restore: %v", err)
+		}
+		entries, _ := store.List(t.Context(), "")
+		_, _ = store.Txn(t.Context(), nil, []ledger.Op{{Key: entries[0].Key, Value: []byte("{")}})
+		if err := <-healthy.ended; err == nil || !strings.Contains(err.Error(), "cannot read") {
+			t.Errorf("after damage: %v", err)
+		}
+	})
+}
+
+// FuzzRecords puts any value under each kind of key. The view refuses it or
+// takes it, and does not panic.
+func FuzzRecords(f *testing.F) {
+	f.Add("head", []byte(`{"newest":1,"nodes":[null]}`))
+	f.Add("member/x", []byte(`{"bank":"x","cap":1}`))
+	f.Add("round/1", []byte(`{"number":1,"key":{"residue":{"degree":16}}}`))
+	f.Add("receipt/1/x", (&round.Receipt{Round: 1}).Bytes())
+	f.Add("report/1/a", []byte(`{"node":"a","results":{"-1":{}}}`))
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			store := ledgertest.NewMemory()
+			_, _ = store.Txn(t.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/" + key, Value: value}})
+			start(t, store)
+		})
+	})
+}

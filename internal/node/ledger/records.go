@@ -1,0 +1,217 @@
+package ledger
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The keys. The version in the prefix is that of the stored format.
+const (
+	statePrefix = "sealedsum/v1/state/"
+	headKey     = statePrefix + "head"
+	// tickKey is put by every transaction. Its revision says whether a view is
+	// up to date, and its version whether a watch has skipped anything.
+	tickKey = statePrefix + "tick"
+	// Actions lie outside the state, so that nodes do not follow them.
+	actionPrefix = "sealedsum/v1/action/"
+	// KeptActions bounds the log of operators' actions.
+	KeptActions = 100_000
+)
+
+func memberKey(bank round.Bank) string     { return statePrefix + "member/" + string(bank) }
+func revokedKey(r round.Revocation) string { return statePrefix + "revoked/" + r.String() }
+func roundKey(n round.Number) string       { return fmt.Sprintf("%sround/%020d", statePrefix, n) }
+func receiptPrefix(n round.Number) string  { return fmt.Sprintf("%sreceipt/%020d/", statePrefix, n) }
+func reportPrefix(n round.Number) string   { return fmt.Sprintf("%sreport/%020d/", statePrefix, n) }
+func actionKey(sequence uint64) string     { return fmt.Sprintf("%s%020d", actionPrefix, sequence) }
+
+// transaction turns a change made against s into guards and operations. Each
+// one changes a key that it is guarded by, so none can take effect twice.
+func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
+	guards := []Guard{{headKey, s.HeadRevision}}
+	var ops []Op
+	var errs []error
+	put := func(key string, v any) {
+		value, err := json.Marshal(v)
+		ops, errs = append(ops, Op{key, value}), append(errs, err)
+	}
+	if c.Head != nil {
+		put(headKey, c.Head)
+	}
+	for _, r := range c.Rounds {
+		put(roundKey(r.Number), r)
+	}
+	for _, m := range c.Members {
+		put(memberKey(m.Bank), m)
+	}
+	for _, r := range c.Revoked {
+		put(revokedKey(r), r)
+	}
+	for _, gap := range c.Gaps {
+		put(fmt.Sprintf("%sgap/%020d", statePrefix, gap.First), gap)
+	}
+	for _, id := range c.FormerKeys {
+		put(statePrefix+"former-key/"+id.String(), id)
+	}
+	if r := c.Receipt; r != nil {
+		key := receiptPrefix(r.Round) + string(r.Bank)
+		guards, ops = append(guards, Guard{key, 0}), append(ops, Op{key, r.Bytes()})
+	}
+	if r := c.Report; r != nil {
+		key := reportPrefix(r.Round) + string(r.Node)
+		guards = append(guards, Guard{key, r.Revision})
+		put(key, r)
+	}
+	if a := c.Action; a != nil {
+		put(actionKey(a.Sequence), a)
+		if a.Sequence > KeptActions {
+			ops = append(ops, Op{Key: actionKey(a.Sequence - KeptActions)})
+		}
+	}
+	for _, n := range c.Retire {
+		ops = append(ops, Op{Key: receiptPrefix(n)}, Op{Key: reportPrefix(n)})
+	}
+	for _, n := range c.Drop {
+		ops = append(ops, Op{Key: roundKey(n)})
+	}
+	return guards, append(ops, Op{tickKey, []byte{1}}), errors.Join(errs...)
+}
+
+// builder makes the next snapshot from the last, sharing what did not change.
+type builder struct {
+	*round.State
+	ownsMembers bool
+	ownsRevoked bool
+	ownsReports map[round.Number]bool
+}
+
+func newBuilder(last *round.State) *builder {
+	next := *last
+	next.Rounds, next.Receipts, next.Reports = clone(last.Rounds), clone(last.Receipts), clone(last.Reports)
+	return &builder{State: &next, ownsReports: map[round.Number]bool{}}
+}
+
+// clone is maps.Clone that never returns nil.
+func clone[K comparable, V any](m map[K]V) map[K]V {
+	c := make(map[K]V, len(m))
+	maps.Copy(c, m)
+	return c
+}
+
+func (b *builder) apply(e Entry) error {
+	kind, rest, _ := strings.Cut(strings.TrimPrefix(e.Key, statePrefix), "/")
+	digits, _, _ := strings.Cut(rest, "/")
+	number, _ := strconv.ParseUint(digits, 10, 64)
+	n := round.Number(number)
+	switch kind {
+	case "tick":
+		b.Revision = e.Revision
+		return nil
+	case "head":
+		b.Head, b.HeadRevision = round.Head{}, e.Revision
+		return json.Unmarshal(e.Value, &b.Head)
+	case "member":
+		return b.applyMember(e)
+	case "revoked":
+		return b.applyRevocation(e)
+	case "gap":
+		return appendRecord(&b.Gaps, e)
+	case "former-key":
+		return appendRecord(&b.FormerKeys, e)
+	case "round":
+		return b.applyRound(n, e)
+	case "receipt":
+		return b.applyReceipt(n, e)
+	case "report":
+		return b.applyReport(n, e)
+	}
+	return errors.New("unknown kind of record")
+}
+
+// appendRecord extends a list that only grows. Older snapshots share its
+// memory, and never look past their own length.
+func appendRecord[List ~[]T, T any](list *List, e Entry) error {
+	var item T
+	err := json.Unmarshal(e.Value, &item)
+	*list = append(*list, item)
+	return err
+}
+
+func (b *builder) applyMember(e Entry) error {
+	if !b.ownsMembers {
+		b.Members, b.ownsMembers = clone(b.Members), true
+	}
+	var m round.Member
+	err := json.Unmarshal(e.Value, &m)
+	b.Members[m.Bank] = m
+	return err
+}
+
+func (b *builder) applyRevocation(e Entry) error {
+	if !b.ownsRevoked {
+		b.Revoked, b.ownsRevoked = clone(b.Revoked), true
+	}
+	var r round.Revocation
+	err := json.Unmarshal(e.Value, &r)
+	b.Revoked[r] = true
+	return err
+}
+
+func (b *builder) applyRound(n round.Number, e Entry) (err error) {
+	if e.Deleted {
+		delete(b.Rounds, n)
+		return nil
+	}
+	r := new(round.Round)
+	if err := json.Unmarshal(e.Value, r); err != nil {
+		return err
+	}
+	// Parameters carry tables, so the rounds of one key share theirs.
+	for _, other := range b.Rounds {
+		if other.Key.ID == r.Key.ID {
+			r.Params = other.Params
+		}
+	}
+	if r.Params == nil {
+		r.Params, err = residue.New(r.Key.Residue)
+	}
+	b.Rounds[n] = r
+	return err
+}
+
+// applyReceipt relies on a round's receipts being deleted all at once.
+func (b *builder) applyReceipt(n round.Number, e Entry) error {
+	if e.Deleted {
+		delete(b.Receipts, n)
+		return nil
+	}
+	r, err := round.ParseReceipt(e.Value)
+	if err == nil {
+		b.Receipts[n] = b.Receipts[n].With(r)
+	}
+	return err
+}
+
+func (b *builder) applyReport(n round.Number, e Entry) error {
+	if e.Deleted {
+		delete(b.Reports, n)
+		delete(b.ownsReports, n)
+		return nil
+	}
+	r := &round.Report{Revision: e.Revision}
+	if err := json.Unmarshal(e.Value, r); err != nil {
+		return err
+	}
+	if !b.ownsReports[n] {
+		b.Reports[n], b.ownsReports[n] = clone(b.Reports[n]), true
+	}
+	b.Reports[n][r.Node] = r
+	return nil
+}

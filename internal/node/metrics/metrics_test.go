@@ -1,0 +1,160 @@
+package metrics_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+)
+
+const (
+	deploy = "../../../deploy/monitoring/"
+	docs   = "../../../docs/"
+)
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+// matches returns the distinct values of a pattern's group, sorted.
+func matches(pattern, text string) []string {
+	var found []string
+	for _, match := range regexp.MustCompile("(?m)"+pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	slices.Sort(found)
+	return slices.Compact(found)
+}
+
+// scrapeUntil returns the first scrape that has all of the lines.
+func scrapeUntil(t *testing.T, node devcluster.Node, lines ...string) string {
+	t.Helper()
+	for ctx := clustertest.Context(t); ; time.Sleep(200 * time.Millisecond) {
+		response, err := http.Get(node.AdminURL() + "/metrics")
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		missing := slices.IndexFunc(lines, func(line string) bool { return !regexp.MustCompile("(?m)^" + line + "$").Match(body) })
+		if missing < 0 {
+			return string(body)
+		} else if ctx.Err() != nil {
+			t.Fatalf("there is no line %s in:\n%s", lines[missing], body)
+		}
+	}
+}
+
+func TestANodeServesWhatIsUsedAndDocumented(t *testing.T) {
+	c := clustertest.Up(t, clustertest.Small())
+	node := c.Nodes()[0]
+	before := scrapeUntil(t, node, "sealedsum_round_open 1", "sealedsum_round_receipts 0", "sealedsum_fit 1")
+
+	// Rules and panels rely on nothing that only appears with traffic.
+	used := read(t, deploy+"alerts.yml") + strings.ReplaceAll(read(t, deploy+"dashboard.json"), `\"`, `"`)
+	served := matches(`^(\w+)`, before)
+	for _, name := range matches(`\b((?:sealedsum|process|go|etcd)_\w+)`, used) {
+		if !slices.Contains(served, name) {
+			t.Errorf("%s is used but not served", name)
+		}
+	}
+	for _, label := range matches(`\b((?:route|code|role|state)!?="[^"]*")`, used) {
+		if !strings.Contains(before, strings.Replace(label, "!=", "=", 1)) {
+			t.Errorf("no series has %s", label)
+		}
+	}
+	ours, documented := matches(`^# TYPE (sealedsum_\w+)`, before), matches("^\\| `(sealedsum_\\w+)", read(t, docs+"monitoring.md"))
+	if !slices.Equal(ours, documented) {
+		t.Errorf("served:\n%v\ndocumented:\n%v", ours, documented)
+	}
+
+	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
+	scrapeUntil(t, node, "sealedsum_round_newest 2")
+	clustertest.Submit(t, c, 2, 0)
+	after := scrapeUntil(t, node,
+		"sealedsum_round_latest_published 1", "sealedsum_round_newest 2", "sealedsum_round_receipts 1", "sealedsum_round_quorum 3",
+		"sealedsum_close_to_publish_seconds_count 1", `sealedsum_fsync_seconds_count [1-9]\d*`, `sealedsum_round_pending_bytes [1-9].*`,
+		`sealedsum_request_seconds_count\{route="GET /v1/peer/health"\} [1-9]\d*`, `sealedsum_nodes\{state="up"\} 3`)
+	const series = `^(sealedsum_.*) \S+$`
+	if was, is := matches(series, before), matches(series, after); !slices.Equal(was, is) {
+		t.Errorf("a round took the node from %d series to %d", len(was), len(is))
+	}
+
+	if err := c.Kill("node-2", "node-3"); err != nil {
+		t.Fatal(err)
+	}
+	if alone := scrapeUntil(t, node, "sealedsum_ledger_in_touch 0", "sealedsum_fit 0"); strings.Contains(alone, "sealedsum_round_") {
+		t.Error("a node that is cut off still speaks of the round")
+	}
+}
+
+func TestEveryAlertHasATestAndARunbookEntry(t *testing.T) {
+	rules := read(t, deploy+"alerts.yml")
+	alerts := matches(`- alert: (\w+)`, rules)
+	if tested := matches(`alertname="(\w+)"`, read(t, deploy+"alerts_test.yml")); !slices.Equal(alerts, tested) {
+		t.Errorf("alerts:\n%v\nmade to fire:\n%v", alerts, tested)
+	}
+	if entries := matches(`^### (\w+)`, read(t, docs+"runbook.md")); !slices.Equal(alerts, entries) {
+		t.Errorf("alerts:\n%v\nin the runbook:\n%v", alerts, entries)
+	}
+	for _, alert := range alerts {
+		if !strings.Contains(rules, "runbook.md#"+strings.ToLower(alert)+"\n") {
+			t.Errorf("%s does not link to its entry", alert)
+		}
+	}
+}
+
+func promtool(t *testing.T, args ...string) {
+	t.Helper()
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("there is no promtool to check the rules with; install the package prometheus")
+	}
+	if output, err := exec.Command("promtool", args...).CombinedOutput(); err != nil {
+		t.Errorf("promtool %v: %v\n%s", args, err, output)
+	}
+}
+
+func TestAlertRules(t *testing.T) {
+	for _, file := range []string{"prometheus.yml", "alerts.yml", "alerts_test.yml"} {
+		read(t, deploy+file) // makes a cached result depend on it
+	}
+	promtool(t, "check", "config", deploy+"prometheus.yml")
+	promtool(t, "test", "rules", deploy+"alerts_test.yml")
+}
+
+// promtool parses the dashboard's queries when they are dressed as rules.
+func TestDashboardQueries(t *testing.T) {
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	if err := json.Unmarshal([]byte(read(t, deploy+"dashboard.json")), &dashboard); err != nil || len(dashboard.Panels) == 0 {
+		t.Fatal("no panels:", err)
+	}
+	rules := "groups:\n- name: dashboard\n  rules:\n"
+	for i, panel := range dashboard.Panels {
+		for j, target := range panel.Targets {
+			rules += fmt.Sprintf("  - {record: panel_%d_%d, expr: %q}\n", i+1, j, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+		}
+	}
+	path := filepath.Join(t.TempDir(), "rules.yml")
+	if err := os.WriteFile(path, []byte(rules), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	promtool(t, "check", "rules", path)
+}

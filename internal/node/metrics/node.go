@@ -1,0 +1,125 @@
+package metrics
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Watch adds the figures that are read from the node at each scrape.
+func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, credentials *identity.Credentials) {
+	m.registry.MustRegister(collector(func(s sink) {
+		s.node(health())
+		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(credentials.Certificate().NotAfter.Unix()))
+		age, stale := node.OutOfTouch()
+		s.gauge("ledger_in_touch", "1 if the node has lately heard from a majority of the ledger.", oneIf(!stale))
+		// A node that is cut off says nothing of the rounds, so that its old view
+		// raises no alarm and hides none.
+		if state, _ := node.Ledger.State(); !stale {
+			s.gauge("ledger_staleness_seconds", "How long ago its view was known to be up to date.", age.Seconds())
+			s.cluster(state)
+			s.round(state, node)
+		}
+	}))
+}
+
+// collector describes nothing in advance, since not every scrape has every figure.
+type collector func(sink)
+
+func (collector) Describe(chan<- *prometheus.Desc)      {}
+func (c collector) Collect(ch chan<- prometheus.Metric) { c(ch) }
+
+type sink chan<- prometheus.Metric
+
+func (s sink) gauge(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (s sink) counter(name, help string, value int64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (s sink) labelled(name, help, label, labelValue string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, []string{label}, nil), prometheus.GaugeValue, value, labelValue)
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s sink) node(h *api.Health) {
+	s.gauge("fit", "1 if the node is fit to hold shards.", oneIf(h.Problem == ""))
+	s.gauge("unfinished_shards", "Shards for which it has yet to fetch or fold something.", float64(h.Unfinished))
+	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))
+	s.gauge("disk_free_bytes", "Room for pieces, above the reserve.", float64(h.FreeBytes))
+	s.counter("ingest_bytes_total", "Pieces checked, from banks and from other replicas.", h.IngestBytes)
+	s.counter("repairs_total", "Files fetched from other replicas.", h.Repairs)
+	s.gauge("ledger_term", "The ledger's election term, on a voter.", float64(h.LedgerTerm))
+	s.gauge("ledger_size_bytes", "The size of the ledger's database, on a voter.", float64(h.LedgerBytes))
+	for _, role := range []string{voter.RoleLeader, voter.RoleVoter, voter.RoleLearner, voter.RoleWaiting, voter.RoleNone} {
+		s.labelled("ledger_role", "1 for the node's role in the embedded ledger.", "role", role, oneIf(h.LedgerRole == role))
+	}
+}
+
+func (s sink) cluster(state *round.State) {
+	nodes := map[string]float64{"up": 0, "down": 0, "draining": 0}
+	for _, node := range state.Nodes {
+		switch {
+		case node.Draining:
+			nodes["draining"]++
+		case node.Down:
+			nodes["down"]++
+		default:
+			nodes["up"]++
+		}
+	}
+	for label, count := range nodes {
+		s.labelled("nodes", "Nodes, as the ledger has them.", "state", label, count)
+	}
+	s.gauge("round_newest", "The highest round opened.", float64(state.Newest))
+	s.gauge("round_latest_published", "The highest round published.", float64(state.Latest))
+}
+
+// round describes the round under way. Between rounds its figures are zero.
+func (s sink) round(state *round.State, node *aggregator.Node) {
+	r := state.Current()
+	var left, closedFor time.Duration
+	switch {
+	case r == nil:
+		r = &round.Round{}
+	case r.Phase == round.Open:
+		left = r.Deadline - node.Clock(state).SinceOpening
+	default:
+		closedFor = time.Since(r.ClosedAt)
+	}
+	degraded, bytesPerBank := 0, 0
+	for shard, replicas := range r.Placement {
+		if slices.ContainsFunc(replicas[:], func(name round.NodeName) bool { n, _ := state.Node(name); return n.Down }) {
+			degraded++
+		}
+		if replicas.Has(node.Self.Name) {
+			bytesPerBank += r.PieceBytes(shard)
+		}
+	}
+	receipts := state.Receipts[r.Number].Len()
+	s.gauge("round_open", "1 while a round takes uploads.", oneIf(r.Phase == round.Open))
+	s.gauge("round_receipts", "Receipts in the round under way.", float64(receipts))
+	s.gauge("round_quorum", "Receipts that it needs.", float64(r.Quorum))
+	s.gauge("round_banks", "Banks that may take part in it.", float64(r.Banks))
+	s.gauge("round_deadline_seconds", "Time from its opening to its planned close.", r.Deadline.Seconds())
+	s.gauge("round_remaining_seconds", "Time to the open round's planned close; negative after it.", left.Seconds())
+	s.gauge("round_closed_seconds", "How long a closed round has waited to publish.", closedFor.Seconds())
+	s.gauge("round_miscounted", "1 if the closed round's sum does not match its receipts.", oneIf(node.Miscount() != nil))
+	s.gauge("round_degraded_shards", "Its shards with a replica on a node that is down.", float64(degraded))
+	s.gauge("round_pending_bytes", "What this node must still store if every bank uploads.", float64(bytesPerBank)*float64(r.Banks-receipts))
+}

@@ -1,0 +1,138 @@
+// Package overview works out what an operator wants to know: who is in, who is
+// straggling, which replicas are well, and whether the round will make its
+// deadline. The status page and `sealedsum status --watch` only draw it.
+//
+// Each node remembers a little of what banks sent it. When somebody looks, one
+// node asks all the others and adds it up. When nobody looks, nothing is sent.
+package overview
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// shelfLife is how long one survey serves every viewer.
+	shelfLife     = 1500 * time.Millisecond
+	surveyTimeout = 1500 * time.Millisecond
+	tallyEvery    = time.Second
+)
+
+// Config is all that a Watcher needs.
+type Config struct {
+	Node *aggregator.Node
+	// Health is the node's account of itself.
+	Health func() *api.Health
+	// Ask calls Activity on another node.
+	Ask func(context.Context, round.Node) (*api.Activity, error)
+}
+
+// Watcher is one node's source of overviews.
+type Watcher struct {
+	Config
+	recorder recorder
+	cache    cache
+}
+
+// Run follows the receipts until ctx ends, so that a page opened late in a
+// round shows all of it.
+func (w *Watcher) Run(ctx context.Context) {
+	for tick := time.Tick(tallyEvery); ctx.Err() == nil; {
+		state, _ := w.Node.Ledger.State()
+		if r := state.Current(); r != nil && w.Node.Joined() {
+			w.recorder.tally(r.Number, api.Tally{AtS: seconds(w.Node.Clock(state).SinceOpening), Receipts: state.Receipts[r.Number].Len()})
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
+
+// Track notes one request of a bank's upload to round n. The caller calls done
+// at its end, with the size of the piece that it stored or 0.
+func (w *Watcher) Track(n round.Number, bank round.Bank) (done func(pieceBytes int64)) {
+	// The number is the bank's claim, and must not turn the recorder to a round
+	// that has yet to open.
+	if state, _ := w.Node.Ledger.State(); n > state.Newest {
+		return func(int64) {}
+	}
+	u := w.recorder.start(time.Now(), n, bank)
+	return func(pieceBytes int64) { w.recorder.end(time.Now(), u, pieceBytes) }
+}
+
+// Activity is this node's share of an overview.
+func (w *Watcher) Activity() *api.Activity {
+	state, _ := w.Node.Ledger.State()
+	a := w.recorder.activity(time.Now(), state)
+	a.Health = w.Health()
+	return a
+}
+
+// Overview describes the cluster, with or without the ledger. The caller must
+// not change the result.
+func (w *Watcher) Overview() *api.Overview { return w.cache.get(w.build) }
+
+func (w *Watcher) build() *api.Overview {
+	state, _ := w.Node.Ledger.State()
+	nodes := state.Nodes
+	if len(nodes) == 0 {
+		nodes = []round.Node{w.Node.Self}
+	}
+	activities := w.survey(nodes)
+	// Banks that got their receipts during the survey are in nobody's uploads.
+	state, _ = w.Node.Ledger.State()
+	statuses := aggregator.Unsurveyed(nodes)
+	for i, a := range activities {
+		statuses[i].Health = a.Health
+	}
+	o := &api.Overview{Status: *w.Node.Describe(state, statuses), Node: w.Node.Self.Name, Progress: w.recorder.progress(state.Newest)}
+	fill(o, state, activities)
+	if age, stale := w.Node.OutOfTouch(); stale {
+		doubt(o, state, age)
+	}
+	return o
+}
+
+// survey gives an empty Activity for a node that does not answer.
+func (w *Watcher) survey(nodes []round.Node) []api.Activity {
+	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
+	defer cancel()
+	activities := make([]api.Activity, len(nodes))
+	var wg sync.WaitGroup
+	for i, node := range nodes {
+		wg.Go(func() {
+			if node.Name == w.Node.Self.Name {
+				activities[i] = *w.Activity()
+			} else if a, err := w.Ask(ctx, node); err == nil {
+				activities[i] = *a
+			}
+		})
+	}
+	wg.Wait()
+	return activities
+}
+
+// cache makes any number of viewers cost as much as one.
+type cache struct {
+	turn     sync.Mutex
+	overview *api.Overview
+	builtAt  time.Time
+}
+
+func (c *cache) get(build func() *api.Overview) *api.Overview {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	if c.overview == nil || time.Since(c.builtAt) >= shelfLife {
+		c.overview = build()
+		c.builtAt = time.Now()
+	}
+	return c.overview
+}

@@ -1,0 +1,170 @@
+package server_test
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/node/server"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// access says who may call what. It is written out apart from server.Routes,
+// so that a route cannot be added or opened up without a change here.
+var access = map[string]string{
+	"GET /v1/ping":                    "bank operator node",
+	"GET /v1/status":                  "bank operator",
+	"GET /v1/latest":                  "bank operator",
+	"GET /v1/rounds/{round}":          "bank operator",
+	"GET /v1/rounds/{round}/manifest": "bank operator",
+	"GET /v1/rounds/{round}/shards/{shard}/aggregate":         "bank operator",
+	"POST /v1/rounds/{round}/begin":                           "bank",
+	"PUT /v1/rounds/{round}/pieces/{hash}":                    "bank",
+	"POST /v1/rounds/{round}/shards/{shard}/acks/{hash}":      "bank",
+	"POST /v1/rounds/{round}/commit":                          "bank",
+	"GET /v1/rounds/{round}/shards/{shard}/sum":               "operator",
+	"POST /v1/rounds/{round}/open":                            "operator",
+	"POST /v1/rounds/{round}/abandon":                         "operator",
+	"PUT /v1/banks/{name}/cap":                                "operator",
+	"POST /v1/revocations":                                    "operator",
+	"PATCH /v1/settings":                                      "operator",
+	"PUT /v1/nodes/{name}/draining":                           "operator",
+	"DELETE /v1/nodes/{name}":                                 "operator",
+	"GET /v1/ledger":                                          "operator",
+	"GET /v1/overview":                                        "operator",
+	"GET /v1/log":                                             "operator",
+	"PUT /v1/peer/rounds/{round}/pieces/{hash}":               "node",
+	"GET /v1/peer/rounds/{round}/shards/{shard}/files/{hash}": "node",
+	"GET /v1/peer/rounds/{round}/manifest":                    "node",
+	"GET /v1/peer/health":                                     "node",
+	"GET /v1/peer/activity":                                   "node",
+	"GET /v1/peer/holding":                                    "node",
+}
+
+// The ways in which a call can end.
+const (
+	admitted    = "admitted" // whatever the handler then makes of it
+	forbidden   = "forbidden"
+	noHandshake = "no handshake"
+)
+
+// caller calls one node, on one connection for as long as that lasts.
+type caller struct {
+	identity.Identity
+	url       string
+	transport *http.Transport
+	redialled atomic.Bool
+}
+
+// newCaller issues a certificate. It trusts the cluster, whoever issued that.
+func newCaller(t *testing.T, c *devcluster.Cluster, by *identity.Authority, s identity.Subject) *caller {
+	dir, node := t.TempDir(), c.Nodes()[0]
+	must.Do(by.Issue(dir, s))
+	pair := must.Get(tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)))
+	config := must.Get(identity.Load(c.OperatorKit())).ClientTLS(node.Name)
+	config.ClientSessionCache = nil
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+	transport := &http.Transport{TLSClientConfig: config}
+	t.Cleanup(transport.CloseIdleConnections)
+	return &caller{Identity: must.Get(identity.Of(pair.Leaf)), url: node.URL, transport: transport}
+}
+
+func (c *caller) call(ctx context.Context, pattern string) string {
+	method, path, _ := strings.Cut(pattern, " ")
+	path = strings.NewReplacer("{round}", "1", "{shard}", "0", "{hash}", round.Hash{}.String(), "{name}", "nobody").Replace(path)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeStart: func() { c.redialled.Store(true) }})
+	resp, err := c.transport.RoundTrip(must.Get(http.NewRequestWithContext(ctx, method, c.url+path, nil)))
+	if err != nil {
+		return noHandshake
+	}
+	defer resp.Body.Close()
+	var problem api.Problem
+	if json.Unmarshal(must.Get(io.ReadAll(resp.Body)), &problem); problem.Code == refusal.Forbidden {
+		return forbidden
+	}
+	return admitted
+}
+
+// expect tries every route. The caller gets want, where its role may call at all.
+func (c *caller) expect(ctx context.Context, t *testing.T, who, want string) {
+	t.Helper()
+	for pattern, roles := range access {
+		want := want
+		if want == admitted && !slices.Contains(strings.Fields(roles), string(c.Role)) {
+			want = forbidden
+		}
+		// A ping tells only that the process runs, and never waits for the roster.
+		if who == "unenrolled" && pattern == "GET /v1/ping" {
+			want = admitted
+		}
+		if got := c.call(ctx, pattern); got != want {
+			t.Errorf("%s, by %s (%s): %s, want %s", pattern, c.Identity, who, got, want)
+		}
+	}
+}
+
+func TestAccessTableCoversEveryRoute(t *testing.T) {
+	var served []string
+	for _, route := range server.Routes {
+		served = append(served, route.Pattern)
+	}
+	if slices.Sort(served); !slices.Equal(served, slices.Sorted(maps.Keys(access))) {
+		t.Errorf("the table in this file is not that of these routes:\n%s", strings.Join(served, "\n"))
+	}
+}
+
+func TestAccess(t *testing.T) {
+	t.Parallel()
+	spec := clustertest.Small()
+	spec.Nodes = 4
+	ctx, c := clustertest.Context(t), clustertest.Up(t, spec)
+	ours, theirs := must.Get(identity.LoadAuthority(c.AuthorityDir())), must.Get(identity.NewAuthority("dev"))
+	operator := clustertest.Operator(t, c)
+
+	// revoke checks a connection that was open before, and then a new one.
+	revoke := func(holder *caller, r round.Revocation) {
+		holder.expect(ctx, t, "valid", admitted)
+		must.Get(operator.Spread(ctx, must.Get(operator.Revoke(ctx, r)).Revision, clustertest.Patience))
+		holder.redialled.Store(false)
+		if holder.expect(ctx, t, "revoked, on its old connection", forbidden); holder.redialled.Load() {
+			t.Logf("the connection of %s did not last until its revocation", holder.Identity)
+		}
+		holder.transport.CloseIdleConnections()
+		holder.expect(ctx, t, "revoked, on a new connection", forbidden)
+	}
+	for _, s := range []identity.Subject{
+		{Role: identity.Bank, Name: "bank-0001"}, {Role: identity.Operator, Name: "olga"}, {Role: identity.Node, Name: "node-4"},
+	} {
+		newCaller(t, c, theirs, s).expect(ctx, t, "of another federation", noHandshake)
+		expired := s
+		expired.NotAfter = time.Now().Add(-time.Minute)
+		newCaller(t, c, ours, expired).expect(ctx, t, "expired", noHandshake)
+
+		first := newCaller(t, c, ours, s)
+		revoke(first, round.Revocation{Serial: "00" + strings.ToUpper(first.Serial)})
+		revoke(newCaller(t, c, ours, s), round.Revocation{Role: string(s.Role), Name: s.Name})
+		newCaller(t, c, ours, s).expect(ctx, t, "issued after its name was revoked", forbidden)
+	}
+
+	stranger := identity.Subject{Role: identity.Bank, Name: "stranger"}
+	newCaller(t, c, ours, stranger).expect(ctx, t, "unenrolled", forbidden)
+	anonymous := newCaller(t, c, ours, stranger)
+	anonymous.transport.TLSClientConfig.GetClientCertificate = nil
+	anonymous.expect(ctx, t, "with no certificate", noHandshake)
+}

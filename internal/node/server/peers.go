@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Peers is aggregator.Peers over the network.
+type Peers struct {
+	credentials *identity.Credentials
+	health      func() *api.Health
+	backlogs    backlogs
+
+	mu    sync.Mutex
+	conns map[round.NodeName]*api.Conn
+}
+
+// NewPeers returns the calls of one node. health answers its calls to itself.
+func NewPeers(c *identity.Credentials, health func() *api.Health) *Peers {
+	return &Peers{
+		credentials: c, health: health,
+		backlogs: backlogs{seen: map[round.NodeName]backlog{}}, conns: map[round.NodeName]*api.Conn{},
+	}
+}
+
+// conn fails at once for a node that has stopped answering, so that no piece
+// waits in memory for it.
+func (p *Peers) conn(node round.Node) (*api.Conn, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	conn := p.conns[node.Name]
+	if conn == nil || conn.URL() != node.PeerURL {
+		conn = api.Dial(node.PeerURL, p.credentials.ClientTLS(string(node.Name)), nil)
+		p.conns[node.Name] = conn
+	}
+	if conn.Suspect() {
+		return conn, fmt.Errorf("%s is not answering", node.Name)
+	}
+	return conn, nil
+}
+
+// KeepCopy implements aggregator.Peers.
+func (p *Peers) KeepCopy(ctx context.Context, to round.Node, piece aggregator.Piece) (round.Ack, error) {
+	conn, err := p.conn(to)
+	if err != nil {
+		return round.Ack{}, err
+	}
+	answer, err := conn.CopyPiece(ctx, piece.Round, piece.Hash, piece.Ticket, piece.Data)
+	if err != nil {
+		return round.Ack{}, err
+	}
+	if answer.Behind {
+		p.backlogs.note(to.Name, piece.Ticket)
+	}
+	if len(answer.Acks) != 1 {
+		return round.Ack{}, fmt.Errorf("%s answered with %d acks", to.Name, len(answer.Acks))
+	}
+	return answer.Acks[0], nil
+}
+
+// File implements aggregator.Peers.
+func (p *Peers) File(ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error) {
+	conn, err := p.conn(from)
+	if err != nil {
+		return nil, err
+	}
+	return conn.PeerFile(ctx, n, shard, hash, nil)
+}
+
+// ArchivedManifest implements aggregator.Peers.
+func (p *Peers) ArchivedManifest(ctx context.Context, from round.Node, n round.Number) ([]byte, error) {
+	conn, err := p.conn(from)
+	if err != nil {
+		return nil, err
+	}
+	return conn.PeerManifest(ctx, n)
+}
+
+// Health implements aggregator.Peers. It tries even a suspect node, so that
+// the status shows one that is back as soon as it is.
+func (p *Peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
+	if string(of.Name) == p.credentials.Self().Name {
+		return p.health(), nil
+	}
+	conn, _ := p.conn(of)
+	return conn.Health(ctx)
+}
+
+// Activity asks a node what it has seen of the banks. Like Health, it tries
+// even a suspect one.
+func (p *Peers) Activity(ctx context.Context, of round.Node) (*api.Activity, error) {
+	conn, _ := p.conn(of)
+	return conn.Activity(ctx)
+}
+
+// Holding asks a node, suspect or not, what it has whole.
+func (p *Peers) Holding(ctx context.Context, of round.Node) (*round.Holding, error) {
+	conn, _ := p.conn(of)
+	return conn.Holding(ctx)
+}

@@ -1,0 +1,78 @@
+// Package statuspage is the read-only page on a node's admin port. Its files
+// are in the binary, and its policy forbids the browser any other request.
+package statuspage
+
+import (
+	"compress/gzip"
+	"context"
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+//go:embed assets
+var embedded embed.FS
+
+const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// New returns the page. Its links are relative, so a proxy may put it under any path.
+func New(overview func() *api.Overview, manifest func(context.Context, round.Number) (*round.Manifest, error)) http.Handler {
+	assets, _ := fs.Sub(embedded, "assets") // fails only for a malformed name
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(assets))
+	mux.HandleFunc("GET /overview.json", func(w http.ResponseWriter, r *http.Request) { sendJSON(w, r, overview()) })
+	mux.HandleFunc("GET /manifests/{round}", func(w http.ResponseWriter, r *http.Request) {
+		n, err := strconv.ParseUint(r.PathValue("round"), 10, 63)
+		if err != nil {
+			http.NotFound(w, r)
+			return
+		}
+		m, err := manifest(r.Context(), round.Number(n))
+		if err != nil {
+			http.Error(w, err.Error(), refusal.From(err).Code.Kind().Status)
+			return
+		}
+		sendJSON(w, r, m)
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isRebound(r) {
+			http.Error(w, "on loopback the status page answers only to localhost or an IP address; a proxy must set the Host header to one", http.StatusForbidden)
+			return
+		}
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// isRebound reports a request to loopback under some other name. That is how a
+// web site would read the page through an operator's browser and tunnel.
+func isRebound(r *http.Request) bool {
+	local, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	host := (&url.URL{Host: r.Host}).Hostname()
+	return ok && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil
+}
+
+// sendJSON compresses, since the page is often at the end of a tunnel. It can
+// fail only if the viewer has gone.
+func sendJSON(w http.ResponseWriter, r *http.Request, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	if !strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		_ = json.NewEncoder(w).Encode(v)
+		return
+	}
+	w.Header().Set("Content-Encoding", "gzip")
+	compressed, _ := gzip.NewWriterLevel(w, gzip.BestSpeed)
+	defer compressed.Close()
+	_ = json.NewEncoder(compressed).Encode(v)
+}

@@ -1,0 +1,120 @@
+package voter
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+)
+
+const (
+	probeEvery   = 500 * time.Millisecond
+	probeTimeout = time.Second
+	// headStart favours the current member when all are probed at once.
+	headStart = 50 * time.Millisecond
+	// wanderEvery is how often a connection may leave a member that answers
+	// probes: for its preferred one, or because calls keep failing.
+	wanderEvery = 5 * time.Second
+)
+
+// monitor chooses the member to use. Its probe is a linearizable read, which
+// only a member that is running, in touch with a quorum and caught up can
+// answer. When none can, as under overload, the connection stays where it is.
+func (c *Conn) monitor() {
+	defer close(c.done)
+	healthy, wandered := true, time.Now()
+	for clock.Sleep(c.life, retryPause/2) {
+		if healthy {
+			select {
+			case <-c.life.Done():
+			case <-c.trouble:
+			case <-time.After(probeEvery):
+			}
+		}
+		c.mu.Lock()
+		current, all := c.current, c.endpoints
+		c.mu.Unlock()
+		if len(all) == 0 {
+			continue
+		}
+		// Moving cancels every call under way, so a member that has been working
+		// is left only if it fails, or is slower than another by a whole timeout.
+		var lead time.Duration
+		if healthy {
+			lead = probeTimeout
+		}
+		healthy = c.race(current, all, lead, lead+2*probeTimeout)
+		if !healthy || time.Since(wandered) < wanderEvery {
+			continue
+		}
+		if spell := c.distrusted.Swap(nil); spell != nil && (*spell).Err() == nil {
+			wandered = time.Now()
+			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), 0, probeTimeout/2)
+		} else if current != all[0] {
+			wandered = time.Now()
+			c.race(all[0], nil, 0, probeTimeout/4)
+		}
+	}
+}
+
+func without(all []*endpoint, e *endpoint) []*endpoint {
+	return slices.DeleteFunc(slices.Clone(all), func(each *endpoint) bool { return each == e })
+}
+
+// race probes first and, once that has failed or lead has passed, the rest. It
+// settles on whichever answers soonest, and reports whether any did.
+func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(c.life), limit)
+	defer cancel()
+	ahead, endLead := context.WithTimeout(ctx, lead)
+	defer endLead()
+	type answer struct {
+		from *endpoint
+		term uint64
+	}
+	answers := make(chan answer, 1+len(rest))
+	probe := func(e *endpoint, pause time.Duration) {
+		for again := ctx.Err() == nil; again; again = clock.Sleep(ctx, pause) {
+			resp, err := e.client.MemberList(ctx)
+			if err == nil {
+				answers <- answer{e, resp.Header.RaftTerm}
+				return
+			}
+			if len(rest) == 0 {
+				cancel()
+			}
+			endLead()
+		}
+	}
+	go probe(first, headStart)
+	for _, e := range without(rest, first) {
+		context.AfterFunc(ahead, func() {
+			if clock.Sleep(ctx, headStart) { // a change of leader fails one probe of a sound member
+				probe(e, 2*headStart)
+			}
+		})
+	}
+	select {
+	case a := <-answers:
+		c.settle(a.from, a.term)
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Conn) settle(e *endpoint, term uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case !slices.Contains(c.endpoints, e): // it has lost its vote meanwhile
+	case e != c.current:
+		c.moveTo(e)
+	case term != c.term && c.term != 0:
+		c.newSpell()
+	}
+	c.term = term
+}

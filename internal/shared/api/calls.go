@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The calls that banks make. Those of operators are in operator.go, and those
+// between nodes in peer.go.
+
+// Status asks for the cluster's status.
+func (c *Conn) Status(ctx context.Context) (*Status, error) {
+	return callFor[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// Round asks where round n's shards are. Round 0 is the latest published.
+func (c *Conn) Round(ctx context.Context, n round.Number) (*RoundInfo, error) {
+	path := "/v1/latest"
+	if n != 0 {
+		path = fmt.Sprintf("/v1/rounds/%d", n)
+	}
+	return callFor[RoundInfo](ctx, c, http.MethodGet, path, nil)
+}
+
+// Begin asks to start an upload, so that a refusal comes before the bytes.
+func (c *Conn) Begin(ctx context.Context, n round.Number, b Begin) (*RoundInfo, error) {
+	return callFor[RoundInfo](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/begin", n), b)
+}
+
+// PutPiece sends a bank's piece to one of its replicas, which copies it to the
+// others.
+func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket int64, piece ...[]byte) ([]round.Ack, error) {
+	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hash), ticket, piece)
+	return answer.Acks, err
+}
+
+func (c *Conn) put(ctx context.Context, path string, ticket int64, piece [][]byte) (Acks, error) {
+	var answer Acks
+	err := c.Do(ctx, Request{Method: http.MethodPut, Path: path, Body: piece, Header: http.Header{
+		"Content-Type": {"application/octet-stream"},
+		HeaderTicket:   {strconv.FormatInt(ticket, 10)},
+	}}, readJSON(&answer))
+	return answer, err
+}
+
+// AckAgain asks a replica for new acks of a piece that it may already hold.
+func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash) ([]round.Ack, error) {
+	answer, err := callFor[Acks](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/shards/%d/acks/%s", n, shard, hash), nil)
+	return answer.Acks, err
+}
+
+// Commit asks for the receipt.
+func (c *Conn) Commit(ctx context.Context, n round.Number, claim round.Claim) (*Receipt, error) {
+	return callFor[Receipt](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/commit", n), claim)
+}
+
+// Manifest asks for round n's manifest, and waits a little for it to publish.
+func (c *Conn) Manifest(ctx context.Context, n round.Number, wait time.Duration) (*SignedManifest, error) {
+	var m SignedManifest
+	path := fmt.Sprintf("/v1/rounds/%d/manifest?wait_ms=%d", n, wait.Milliseconds())
+	return &m, c.Do(ctx, Request{Method: http.MethodGet, Path: path, Quiet: wait}, func(resp *http.Response) error {
+		var errs [3]error
+		m.Signature.Certificate, errs[0] = base64.StdEncoding.DecodeString(resp.Header.Get(HeaderCertificate))
+		m.Signature.Value, errs[1] = base64.StdEncoding.DecodeString(resp.Header.Get(HeaderSignature))
+		m.Bytes, errs[2] = readAll(resp, nil)
+		return errors.Join(errs[:]...)
+	})
+}
+
+// Part names one of a shard's two published files.
+type Part string
+
+// Banks read the aggregate. Only operators, who hold no key, read the sum.
+const (
+	Aggregate Part = "aggregate"
+	Sum       Part = "sum"
+)
+
+// Shard reads a published file, into buf if it fits.
+func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) ([]byte, error) {
+	return c.get(ctx, fmt.Sprintf("/v1/rounds/%d/shards/%d/%s", n, shard, part), buf)
+}
+
+// callFor is Call for an answer of type T, which is never nil.
+func callFor[T any](ctx context.Context, c *Conn, method, path string, in any) (*T, error) {
+	answer := new(T)
+	return answer, c.Call(ctx, method, path, in, answer)
+}
+
+func (c *Conn) get(ctx context.Context, path string, buf []byte) (data []byte, err error) {
+	err = c.Do(ctx, Request{Method: http.MethodGet, Path: path}, func(resp *http.Response) error {
+		data, err = readAll(resp, buf)
+		return err
+	})
+	return data, err
+}
+
+func readAll(resp *http.Response, buf []byte) ([]byte, error) {
+	size := resp.ContentLength
+	if size < 0 || size > int64(max(cap(buf), maxMessageBytes)) {
+		return nil, fmt.Errorf("an answer of %d bytes is not plausible", size)
+	}
+	if int64(cap(buf)) < size {
+		buf = make([]byte, size)
+	}
+	_, err := io.ReadFull(resp.Body, buf[:size])
+	return buf[:size], err
+}

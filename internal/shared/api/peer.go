@@ -1,0 +1,41 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The calls that only nodes may make.
+
+// CopyPiece sends a piece from one replica to another.
+func (c *Conn) CopyPiece(ctx context.Context, n round.Number, hash round.Hash, ticket int64, piece []byte) (Acks, error) {
+	return c.put(ctx, fmt.Sprintf("/v1/peer/rounds/%d/pieces/%s", n, hash), ticket, [][]byte{piece})
+}
+
+// PeerFile reads a piece or a result that another node holds, by its hash.
+func (c *Conn) PeerFile(ctx context.Context, n round.Number, shard int, hash round.Hash, buf []byte) ([]byte, error) {
+	return c.get(ctx, fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/files/%s", n, shard, hash), buf)
+}
+
+// PeerManifest reads a manifest from another node's archive.
+func (c *Conn) PeerManifest(ctx context.Context, n round.Number) ([]byte, error) {
+	return c.get(ctx, fmt.Sprintf("/v1/peer/rounds/%d/manifest", n), nil)
+}
+
+// Health asks another node how it is.
+func (c *Conn) Health(ctx context.Context) (*Health, error) {
+	return callFor[Health](ctx, c, http.MethodGet, "/v1/peer/health", nil)
+}
+
+// Activity asks another node what it has seen of the banks.
+func (c *Conn) Activity(ctx context.Context) (*Activity, error) {
+	return callFor[Activity](ctx, c, http.MethodGet, "/v1/peer/activity", nil)
+}
+
+// Holding asks another node what it has whole.
+func (c *Conn) Holding(ctx context.Context) (*round.Holding, error) {
+	return callFor[round.Holding](ctx, c, http.MethodGet, "/v1/peer/holding", nil)
+}

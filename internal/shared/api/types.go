@@ -1,0 +1,225 @@
+// Package api is the HTTP protocol: its messages, and Conn, which calls one
+// node. docs/openapi.yaml describes the same thing for other languages.
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// What a node's certificate signs, so that one cannot pass for the other.
+const (
+	PurposeReceipt  = "receipt"
+	PurposeManifest = "manifest"
+)
+
+// HTTP headers.
+const (
+	// HeaderTicket carries RoundInfo.Ticket on each piece.
+	HeaderTicket = "Sealedsum-Ticket"
+	// HeaderCertificate and HeaderSignature sign a manifest, in base64.
+	HeaderCertificate = "Sealedsum-Certificate"
+	HeaderSignature   = "Sealedsum-Signature"
+)
+
+// PingPath is answered at once by any node whose process runs.
+const PingPath = "/v1/ping"
+
+// MaxWait bounds how long a node holds a request for a manifest.
+const MaxWait = 10 * time.Second
+
+// Problem is a refusal as an RFC 9457 problem document.
+type Problem struct {
+	Type   string `json:"type"`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+	refusal.Error
+}
+
+// ProblemOf wraps a refusal.
+func ProblemOf(e *refusal.Error) Problem {
+	return Problem{
+		Type: "urn:sealedsum:" + string(e.Code), Title: string(e.Code),
+		Status: e.Code.Kind().Status, Detail: e.Message, Error: *e,
+	}
+}
+
+// Begin asks whether an upload may start.
+type Begin struct {
+	Key    round.KeyID `json:"key"`
+	Weight uint64      `json:"weight"`
+	// UplinkMBS is the speed of the bank's link, if it knows. An upload that
+	// needs longer gets an earlier ticket.
+	UplinkMBS float64 `json:"uplink_mb_s,omitempty"`
+	// WaitMS, if not 0, asks a busy node to hold the call for up to that long,
+	// and then to refuse it. WaitedMS keeps the bank's place when it asks again.
+	WaitMS   uint32 `json:"wait_ms,omitempty"`
+	WaitedMS uint32 `json:"waited_ms,omitempty"`
+}
+
+// RoundInfo tells a client where a round's shards are.
+type RoundInfo struct {
+	Round     round.Number       `json:"round"`
+	Phase     round.Phase        `json:"phase"`
+	Key       round.Key          `json:"key"`
+	Placement []round.ReplicaSet `json:"placement"`
+	Nodes     []Address          `json:"nodes"`
+	// Ticket is an upload's place in the queue. A busy node serves the lowest
+	// first, so that started updates finish before new ones get going.
+	Ticket int64 `json:"ticket,omitempty"`
+	// UpdateBytes is the size of the upload that the ticket is for.
+	UpdateBytes int64 `json:"update_bytes,omitempty"`
+	// Straggler says that the upload needs much of the round, and so is never held back.
+	Straggler bool `json:"straggler,omitempty"`
+}
+
+// Span returns the ciphertexts of a shard.
+func (r *RoundInfo) Span(shard int) round.Span {
+	return round.SpanOf(shard, len(r.Placement), r.Key.Residue.Ciphertexts)
+}
+
+// Address is where banks reach a node.
+type Address struct {
+	Name round.NodeName `json:"name"`
+	URL  string         `json:"url"`
+	Down bool           `json:"down,omitempty"`
+}
+
+// Acks is the answer to a piece.
+type Acks struct {
+	Acks []round.Ack `json:"acks"`
+	// Behind tells another node that this one has more work than it can do at once.
+	Behind bool `json:"behind,omitempty"`
+}
+
+// Receipt is a node's signed word that the ledger holds a bank's receipt.
+type Receipt struct {
+	Round round.Number `json:"round"`
+	round.Entry
+	Signature identity.Signature `json:"signature"`
+}
+
+// Verify checks that a node of the federation signed the receipt.
+func (r *Receipt) Verify(c *identity.Credentials) error {
+	if _, err := c.VerifyNode(PurposeReceipt, r.Statement(r.Round), r.Signature); err != nil {
+		return refusal.New(refusal.VerificationFailed, "the receipt's signature is bad (%v); tell the operator", err)
+	}
+	return nil
+}
+
+// SignedManifest is a manifest's bytes and the serving node's signature of
+// their hash.
+type SignedManifest struct {
+	Bytes     []byte             `json:"bytes"`
+	Signature identity.Signature `json:"signature"`
+}
+
+// Verify checks the signature and that the manifest is round n's.
+func (s *SignedManifest) Verify(c *identity.Credentials, n round.Number) (*round.Manifest, error) {
+	hash := round.HashOf(s.Bytes)
+	if _, err := c.VerifyNode(PurposeManifest, hash[:], s.Signature); err != nil {
+		return nil, refusal.New(refusal.VerificationFailed, "the manifest's signature is bad (%v); tell the operator", err)
+	}
+	m, err := round.ParseManifest(s.Bytes)
+	if err != nil {
+		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
+	}
+	if m.Round != n {
+		return nil, refusal.New(refusal.VerificationFailed, "asked for round %d and got the manifest of round %d; tell the operator", n, m.Round)
+	}
+	return m, nil
+}
+
+// Status is the cluster at a glance.
+type Status struct {
+	// OpenRound is the round that takes uploads, or 0.
+	OpenRound       round.Number `json:"open_round"`
+	LatestPublished round.Number `json:"latest_published"`
+	// The next fields describe the newest round, whatever its phase.
+	NewestRound round.Number `json:"newest_round"`
+	Phase       round.Phase  `json:"phase,omitempty"`
+	Receipts    int          `json:"receipts"`
+	Quorum      int          `json:"quorum"`
+	Banks       int          `json:"banks"`
+	// DeadlineInS is negative once the planned close has passed.
+	DeadlineInS float64 `json:"deadline_in_s"`
+	// Why says in plain words what the round is waiting for.
+	Why string `json:"why"`
+	// Blocked means that it will not publish until someone acts.
+	Blocked bool           `json:"blocked,omitempty"`
+	Nodes   []NodeStatus   `json:"nodes"`
+	Rounds  []RoundSummary `json:"rounds"`
+}
+
+// WithLedgerRole names the nodes that say they have one of some roles in the ledger.
+func (s *Status) WithLedgerRole(roles ...string) (names []string) {
+	for _, n := range s.Nodes {
+		if n.Health != nil && slices.Contains(roles, n.Health.LedgerRole) {
+			names = append(names, string(n.Name))
+		}
+	}
+	return names
+}
+
+// RoundSummary describes a retained round. Its times are the nodes' own.
+type RoundSummary struct {
+	Round       round.Number `json:"round"`
+	Phase       round.Phase  `json:"phase"`
+	OpenedAt    time.Time    `json:"opened_at"`
+	ClosedAt    time.Time    `json:"closed_at,omitzero"`
+	PublishedAt time.Time    `json:"published_at,omitzero"`
+	BanksIn     int          `json:"banks_in"`
+	TotalWeight uint64       `json:"total_weight"`
+	Manifest    round.Hash   `json:"manifest,omitzero"`
+}
+
+// NodeStatus is the ledger's record of a node and, if it answered, its health.
+// A bank is told only its Address.
+type NodeStatus struct {
+	Address
+	Zone        string  `json:"zone,omitempty"`
+	Draining    bool    `json:"draining,omitempty"`
+	Incarnation uint64  `json:"incarnation,omitempty"`
+	Health      *Health `json:"health,omitempty"`
+}
+
+// Health is a node's account of itself. Counters start with its process.
+type Health struct {
+	// Problem is empty when the node is fit to hold shards.
+	Problem string `json:"problem,omitempty"`
+	// LedgerRole is leader, voter, learner, waiting or none.
+	LedgerRole  string `json:"ledger_role"`
+	LedgerTerm  uint64 `json:"ledger_term,omitempty"`
+	LedgerBytes int64  `json:"ledger_bytes,omitempty"`
+	// LedgerVoters lists the nodes that have a vote, dead ones included.
+	LedgerVoters []string `json:"ledger_voters,omitempty"`
+	// Revision is how far the node has followed the ledger.
+	Revision int64 `json:"revision"`
+	// Round is the newest round that it has seen, and RoundAge how long ago that
+	// was by its own clock. Another node asks before it closes the round.
+	Round    round.Number  `json:"round,omitempty"`
+	RoundAge time.Duration `json:"round_age_ns,omitempty"`
+	// Unfinished counts the shards for which it has yet to fetch or fold something.
+	Unfinished int `json:"unfinished"`
+	// Lacking lists some receipted pieces that it could get from nowhere.
+	Lacking     []Lack  `json:"lacking,omitempty"`
+	IngestBytes int64   `json:"ingest_bytes"`
+	Fsyncs      int64   `json:"fsyncs"`
+	Repairs     int64   `json:"repairs"`
+	FreeBytes   int64   `json:"free_bytes"`
+	CPUSeconds  float64 `json:"cpu_s"`
+	RSSBytes    int64   `json:"rss_bytes"`
+	PeakRSS     int64   `json:"peak_rss_bytes"`
+}
+
+// Lack names a missing piece.
+type Lack struct {
+	Round round.Number `json:"round"`
+	Shard int          `json:"shard"`
+	Bank  round.Bank   `json:"bank"`
+}

@@ -1,0 +1,107 @@
+// Package kit reads and edits kits. A kit is a folder with all that its holder needs:
+//
+//	cert.pem, key.pem            who the holder is
+//	node-ca.pem, member-ca.pem   whom it trusts
+//	federation.json              the model's layout, the terms, and where the nodes are
+//	keys/*.pem                   banks only: the federation's secret keys
+//	node.toml                    nodes only: addresses, folders and limits
+//	genesis.json                 founding nodes only: the ledger's first state
+package kit
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+)
+
+// The files of a kit, besides those that package identity reads.
+const (
+	FederationFile = "federation.json"
+	NodeFile       = "node.toml"
+	GenesisFile    = "genesis.json"
+	KeysDir        = "keys"
+)
+
+// Version is the version of the kit format, recorded in federation.json.
+const Version = 1
+
+// Federation is what every holder knows before it reaches a node.
+type Federation struct {
+	Name  string       `json:"name"`
+	Model model.Layout `json:"model"`
+	Terms Terms        `json:"terms"`
+	Nodes []Address    `json:"nodes"`
+}
+
+// Terms are what the banks agreed to when their kits were dealt. A bank holds the
+// cluster to them, whatever its nodes or its operator say later.
+type Terms struct {
+	// Quorum is the fewest banks that a published round may have. The average of
+	// too few would give away their updates.
+	Quorum int `json:"quorum"`
+}
+
+// Address is where banks and operators reach a node.
+type Address struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
+}
+
+type federationFile struct {
+	Version int `json:"version"`
+	Federation
+}
+
+// Encode returns the contents of federation.json.
+func (f Federation) Encode() ([]byte, error) {
+	text, err := json.MarshalIndent(federationFile{Version, f}, "", "  ")
+	return append(text, '\n'), err
+}
+
+// ReadFederation reads the federation.json in dir.
+func ReadFederation(dir string) (Federation, error) {
+	path := filepath.Join(dir, FederationFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Federation{}, fmt.Errorf("%s is not a kit, since it has no %s: name the folder that you were dealt", dir, FederationFile)
+	} else if err != nil {
+		return Federation{}, err
+	}
+	var file federationFile
+	if err := json.Unmarshal(text, &file); err != nil {
+		return Federation{}, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if file.Version > Version {
+		return Federation{}, fmt.Errorf("%s has version %d, and this program reads up to %d: upgrade it", path, file.Version, Version)
+	}
+	if err := file.Model.Check(); err != nil {
+		return Federation{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return file.Federation, nil
+}
+
+// Kit is an opened kit.
+type Kit struct {
+	Dir         string
+	Credentials *identity.Credentials
+	Federation  Federation
+}
+
+// Open reads the kit in dir, whoever holds it.
+func Open(dir string) (*Kit, error) {
+	federation, err := ReadFederation(dir)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := identity.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return &Kit{Dir: dir, Credentials: credentials, Federation: federation}, nil
+}

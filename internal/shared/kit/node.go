@@ -1,0 +1,213 @@
+package kit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// NodeConfig is a node's node.toml. A zero limit means the default.
+type NodeConfig struct {
+	Name        string       `toml:"name" comment:"Must match the certificate."`
+	Zone        string       `toml:"zone" comment:"Nodes that can fail together share a zone."`
+	Listen      string       `toml:"listen" comment:"The listener for banks, operators and other nodes. Mutual TLS."`
+	URL         string       `toml:"url" comment:"Where banks reach that listener."`
+	PeerURL     string       `toml:"peer_url" comment:"Where other nodes reach it."`
+	AdminListen string       `toml:"admin_listen" comment:"Status page, metrics and health. No authentication: keep it private."`
+	DataDir     string       `toml:"data_dir" comment:"Absolute, or relative to this file."`
+	BufferMB    int          `toml:"buffer_mb" comment:"Memory for pieces in flight. 0 is the default."`
+	ReserveMB   int          `toml:"reserve_mb" comment:"Disk space that pieces never take. 0 is the default."`
+	Ledger      LedgerConfig `toml:"ledger"`
+}
+
+// LedgerConfig says where the ledger is: embedded in the nodes, found through
+// Seeds, or in an existing etcd cluster.
+type LedgerConfig struct {
+	ListenClient string         `toml:"listen_client,omitempty"` // host:port
+	ListenPeer   string         `toml:"listen_peer,omitempty"`   // host:port
+	ClientURL    string         `toml:"client_url,omitempty"`
+	PeerURL      string         `toml:"peer_url,omitempty"`
+	Seeds        []LedgerPeer   `toml:"seeds,omitempty" comment:"A node through which to find the ledger."`
+	External     ExternalLedger `toml:"external,omitempty"`
+}
+
+// LedgerPeer is the ledger addresses of a node, which may or may not vote now.
+type LedgerPeer struct {
+	Name      string `toml:"name"`
+	Zone      string `toml:"zone"`
+	ClientURL string `toml:"client_url"`
+	PeerURL   string `toml:"peer_url"`
+}
+
+// ExternalLedger is an existing etcd cluster. Its files default to the node's
+// own certificate and key, and the node CA.
+type ExternalLedger struct {
+	Endpoints []string `toml:"endpoints,omitempty"`
+	CertFile  string   `toml:"cert_file,omitempty"`
+	KeyFile   string   `toml:"key_file,omitempty"`
+	CAFile    string   `toml:"ca_file,omitempty"`
+}
+
+// Address is the node's entry in federation.json.
+func (c NodeConfig) Address() Address { return Address{Name: c.Name, URL: c.URL} }
+
+// Seed is the node's entry among other nodes' seeds.
+func (c NodeConfig) Seed() LedgerPeer {
+	return LedgerPeer{Name: c.Name, Zone: c.Zone, ClientURL: c.Ledger.ClientURL, PeerURL: c.Ledger.PeerURL}
+}
+
+// Record is the node's entry in the ledger, before it has joined.
+func (c NodeConfig) Record() round.Node {
+	return round.Node{
+		Name: round.NodeName(c.Name), Zone: c.Zone, URL: c.URL, PeerURL: c.PeerURL,
+		LedgerClientURL: c.Ledger.ClientURL, LedgerPeerURL: c.Ledger.PeerURL,
+	}
+}
+
+// OpenNode reads a node's kit, and refuses one that holds a secret key. In the
+// configuration that it returns, every path is absolute.
+func OpenNode(dir string) (*Kit, NodeConfig, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, NodeConfig{}, err
+	}
+	k, err := Open(dir)
+	if err != nil {
+		return nil, NodeConfig{}, err
+	}
+	self := k.Credentials.Self()
+	if self.Role == identity.Bank {
+		return nil, NodeConfig{}, fmt.Errorf("%s is the kit of %s, and a node must never hold the secret key: "+
+			"take it off this machine and use a node's kit", dir, self)
+	} else if self.Role != identity.Node {
+		return nil, NodeConfig{}, fmt.Errorf("%s is the kit of %s: use a node's kit", dir, self)
+	}
+	if err := k.Credentials.CheckExpiry(); err != nil {
+		return nil, NodeConfig{}, err
+	}
+	config, err := ReadNodeConfig(dir)
+	if err != nil {
+		return nil, NodeConfig{}, err
+	}
+	if config.Name != self.Name {
+		return nil, NodeConfig{}, fmt.Errorf("%s names %q, but the certificate is that of %s: do not mix two kits", NodeFile, config.Name, self)
+	}
+	config.resolvePaths(dir)
+	if err := refuseSecretKeys(dir, config.DataDir); err != nil {
+		return nil, NodeConfig{}, err
+	}
+	return k, config, nil
+}
+
+// ReadNodeConfig reads and checks the node.toml in dir, as it is written.
+func ReadNodeConfig(dir string) (NodeConfig, error) {
+	path := filepath.Join(dir, NodeFile)
+	var config NodeConfig
+	if err := ReadTOML(path, &config); err != nil {
+		return NodeConfig{}, err
+	}
+	if err := config.Check(); err != nil {
+		return NodeConfig{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Encode returns the contents of node.toml.
+func (c NodeConfig) Encode() ([]byte, error) { return toml.Marshal(c) }
+
+// ReadTOML reads a settings file into v. An unknown setting is an error, since
+// a misspelt one would otherwise silently keep its default.
+func ReadTOML(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%s:%d: unknown setting %q: check its spelling in docs/operations.md, or remove it",
+			path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (c *NodeConfig) resolvePaths(dir string) {
+	resolve := func(path *string, fallback string) {
+		if *path == "" {
+			*path = fallback
+		}
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+	resolve(&c.DataDir, "data")
+	if external := &c.Ledger.External; len(external.Endpoints) > 0 {
+		resolve(&external.CertFile, identity.CertFile)
+		resolve(&external.KeyFile, identity.KeyFile)
+		resolve(&external.CAFile, identity.NodeCAFile)
+	}
+}
+
+// Check reports every setting that is malformed or unsafe.
+func (c NodeConfig) Check() error {
+	errs := []error{
+		identity.CheckName(c.Name),
+		checkListen("listen", c.Listen),
+		checkListen("admin_listen", c.AdminListen),
+		checkURL("url", c.URL),
+		checkURL("peer_url", c.PeerURL),
+		c.Ledger.check(),
+	}
+	if c.BufferMB < 0 || c.ReserveMB < 0 {
+		errs = append(errs, errors.New("buffer_mb and reserve_mb cannot be negative: use 0 for the default"))
+	}
+	return errors.Join(errs...)
+}
+
+func (l LedgerConfig) check() error {
+	if (len(l.Seeds) > 0) == (len(l.External.Endpoints) > 0) {
+		return errors.New("set either ledger.seeds or ledger.external.endpoints, and not both")
+	}
+	var errs []error
+	for _, endpoint := range l.External.Endpoints {
+		errs = append(errs, checkURL("ledger.external.endpoints", endpoint))
+	}
+	for _, seed := range l.Seeds {
+		errs = append(errs, checkURL("ledger.seeds.client_url", seed.ClientURL), checkURL("ledger.seeds.peer_url", seed.PeerURL))
+	}
+	if len(l.Seeds) > 0 {
+		errs = append(errs,
+			checkListen("ledger.listen_client", l.ListenClient), checkListen("ledger.listen_peer", l.ListenPeer),
+			checkURL("ledger.client_url", l.ClientURL), checkURL("ledger.peer_url", l.PeerURL))
+	}
+	return errors.Join(errs...)
+}
+
+func checkListen(setting, address string) error {
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return fmt.Errorf("%s is %q: write it as host:port", setting, address)
+	}
+	return nil
+}
+
+func checkURL(setting, address string) error {
+	if u, err := url.Parse(address); err != nil || u.Scheme != "https" || u.Hostname() == "" || u.Path != "" {
+		return fmt.Errorf("%s is %q: write it as https://host:port, since every link uses TLS", setting, address)
+	}
+	return nil
+}

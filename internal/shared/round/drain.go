@@ -1,0 +1,138 @@
+package round
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// Drain starts to take a node out of service, or with false puts it back.
+func (s *State) Drain(o Order, name NodeName, draining bool) (*Change, error) {
+	i, known := s.findNode(name)
+	revoked := s.Revoked[Revocation{Role: nodeRole, Name: string(name)}]
+	switch {
+	case revoked && !draining:
+		return nil, refusal.New(refusal.BadRequest, "%s has gone for good; add a node under a new name", name)
+	case !known && !revoked:
+		return nil, refusal.New(refusal.BadRequest, "there is no node %q; check its spelling", name)
+	case !known || s.Nodes[i].Draining == draining:
+		return nil, nil
+	case draining && len(slices.DeleteFunc(s.UsableNodes(), func(n NodeName) bool { return n == name })) < Replicas:
+		return nil, refusal.New(refusal.BadRequest, "fewer than %d working nodes would be left without %s; add one first", Replicas, name)
+	}
+	verb := "drain"
+	if !draining {
+		verb = "stop draining"
+	}
+	c := s.act(o, "%s %s", verb, name)
+	if c.Head.Nodes[i].Draining = draining; draining {
+		c.Head.Nodes[i].DrainOrder = c.Action.Sequence
+	}
+	return c, nil
+}
+
+// UsableNodes returns the names of the nodes that may be given shards, sorted.
+func (h *Head) UsableNodes() []NodeName {
+	var names []NodeName
+	for _, n := range h.Nodes {
+		if n.Usable() {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// LastDrain returns the order that began the newest drain under way, or 0. A
+// name would not do: a drain can be called off and begun again unobserved.
+func (h *Head) LastDrain() (order uint64) {
+	for _, n := range h.Nodes {
+		if n.Draining {
+			order = max(order, n.DrainOrder)
+		}
+	}
+	return order
+}
+
+// Holding is one incarnation's word on what is durable on its disk. It names
+// what it has, not what it lacks, so an old one can only delay a removal.
+type Holding struct {
+	Incarnation uint64 `json:"incarnation"`
+	// Shards lists, by round, the shards of which it has everything receipted.
+	Shards map[Number][]int `json:"shards"`
+	// Receipts is how many receipts of each round that covers.
+	Receipts map[Number]int `json:"receipts"`
+	// ArchivedAmong is the usable nodes as they were when it last had every
+	// manifest that it should. They alone decide who keeps which.
+	ArchivedAmong []NodeName `json:"archived_among"`
+	// RereadFor is an order to drain. It has since read its manifests, and the files of Shards.
+	RereadFor uint64 `json:"reread_for"`
+	// Unreadable, if not 0, explains an empty ArchivedAmong: this round's manifest has rotted.
+	Unreadable Number `json:"unreadable,omitempty"`
+}
+
+// Handover is what is known of the nodes that take over from a draining one.
+type Handover struct {
+	Holdings map[NodeName]Holding
+	Voters   []NodeName
+}
+
+// StillNeeded says why a draining node cannot be removed yet, or returns "".
+func (s *State) StillNeeded(name NodeName, h Handover) string {
+	usable := s.UsableNodes()
+	if len(usable) < Replicas {
+		return fmt.Sprintf("only %d other nodes are working", len(usable))
+	}
+	leaving, _ := s.Node(name)
+	for _, other := range usable {
+		node, _ := s.Node(other)
+		switch holding := h.Holdings[other]; {
+		case holding.Incarnation != node.Incarnation:
+			return fmt.Sprintf("%s has not said what it holds", other)
+		case holding.Unreadable != 0:
+			return fmt.Sprintf("%s cannot read the manifest of round %d, and is looking for a sound copy", other, holding.Unreadable)
+		case !slices.Equal(holding.ArchivedAmong, usable):
+			return fmt.Sprintf("%s is copying manifests", other)
+		case holding.RereadFor < leaving.DrainOrder:
+			return fmt.Sprintf("%s is reading its files again", other)
+		}
+	}
+	for _, r := range s.SortedRounds() {
+		if len(r.ShardsOf(name)) > 0 {
+			return fmt.Sprintf("its shards of round %d have no successors yet", r.Number)
+		}
+		if !slices.Contains(r.Former, name) {
+			continue
+		}
+		for shard, replicas := range r.Placement {
+			for _, replica := range replicas {
+				holding := h.Holdings[replica]
+				if !slices.Contains(usable, replica) || !slices.Contains(holding.Shards[r.Number], shard) || holding.Receipts[r.Number] < s.Receipts[r.Number].Len() {
+					return fmt.Sprintf("%s does not have all of shard %d of round %d", replica, shard, r.Number)
+				}
+			}
+		}
+	}
+	if slices.Contains(h.Voters, name) {
+		return "it still has a vote in the ledger"
+	}
+	return ""
+}
+
+// Remove forgets a drained node, and revokes its name so that it cannot join
+// again. It does nothing while the node is still needed.
+func (s *State) Remove(o Order, name NodeName, h Handover) (*Change, error) {
+	revocation := Revocation{Role: nodeRole, Name: string(name)}
+	i, known := s.findNode(name)
+	switch {
+	case !known && s.Revoked[revocation]:
+		return nil, nil
+	case !known || !s.Nodes[i].Draining:
+		return nil, refusal.New(refusal.BadRequest, "%q is not a node that is draining; drain it first", name)
+	case s.StillNeeded(name, h) != "":
+		return nil, nil
+	}
+	c := s.act(o, "remove %s", name)
+	c.Head.Nodes, c.Revoked = slices.Delete(c.Head.Nodes, i, i+1), []Revocation{revocation}
+	return c, nil
+}

@@ -1,0 +1,204 @@
+package round
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+// Entry is what a manifest keeps of a receipt.
+type Entry struct {
+	Bank   Bank   `json:"bank"`
+	Weight uint64 `json:"weight"`
+	// Digest is the hash of the update's piece hashes, in shard order.
+	Digest Hash `json:"digest"`
+	// Fingerprint is the sum of the pieces' fingerprints.
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+}
+
+// Statement is the message that a node signs to give a bank its receipt.
+func (e Entry) Statement(n Number) []byte {
+	return e.appendTo(binary.BigEndian.AppendUint64(nil, uint64(n)))
+}
+
+func (e Entry) appendTo(b []byte) []byte {
+	b = append(append(b, byte(len(e.Bank))), e.Bank...)
+	b = binary.BigEndian.AppendUint64(b, e.Weight)
+	return appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint)
+}
+
+func (d *decoder) entry() Entry {
+	return Entry{Bank: Bank(d.take(int(d.take(1)[0]))), Weight: d.uint64(), Digest: d.hash(), Fingerprint: d.fingerprint()}
+}
+
+// Receipt is the ledger's record that an update is saved.
+type Receipt struct {
+	Round Number
+	Entry
+	// Pieces has the hash of the bank's piece for each shard.
+	Pieces []Hash
+}
+
+// Digest returns the digest of an update with these pieces.
+func Digest(pieces []Hash) Hash {
+	h := sha256.New()
+	for i := range pieces {
+		h.Write(pieces[i][:])
+	}
+	return Hash(h.Sum(nil))
+}
+
+const receiptMagic = "SSR1"
+
+// Bytes encodes the receipt for the ledger.
+func (r *Receipt) Bytes() []byte {
+	b := append([]byte(receiptMagic), r.Statement(r.Round)...)
+	b = binary.BigEndian.AppendUint32(b, uint32(len(r.Pieces)))
+	for i := range r.Pieces {
+		b = append(b, r.Pieces[i][:]...)
+	}
+	return b
+}
+
+// ParseReceipt decodes what Bytes wrote.
+func ParseReceipt(b []byte) (*Receipt, error) {
+	d := &decoder{rest: b}
+	if string(d.take(len(receiptMagic))) != receiptMagic {
+		return nil, errors.New("receipt: unknown format")
+	}
+	r := &Receipt{Round: Number(d.uint64()), Entry: d.entry()}
+	r.Pieces = make([]Hash, d.count(len(Hash{})))
+	for i := range r.Pieces {
+		r.Pieces[i] = d.hash()
+	}
+	return r, d.finish("receipt")
+}
+
+// Receipts is a round's receipts in the order of their commits. It is an
+// immutable value: later snapshots share its memory and only append.
+type Receipts struct {
+	list  []*Receipt
+	index *sync.Map // Bank to position in list; may run ahead of this snapshot
+}
+
+// With returns rs and one more receipt. Only the newest snapshot may be extended.
+func (rs Receipts) With(r *Receipt) Receipts {
+	if rs.index == nil {
+		rs.index = new(sync.Map)
+	}
+	rs.index.Store(r.Bank, len(rs.list))
+	rs.list = append(rs.list, r)
+	return rs
+}
+
+// All returns the receipts, which the caller must not change.
+func (rs Receipts) All() []*Receipt { return rs.list }
+
+// Len is the number of receipts.
+func (rs Receipts) Len() int { return len(rs.list) }
+
+// Of returns the receipt of a bank, or nil.
+func (rs Receipts) Of(bank Bank) *Receipt {
+	if rs.index == nil {
+		return nil
+	}
+	if i, ok := rs.index.Load(bank); ok && i.(int) < len(rs.list) {
+		return rs.list[i.(int)]
+	}
+	return nil
+}
+
+// Claim is what a bank presents to get its receipt.
+type Claim struct {
+	Key    KeyID        `json:"key"`
+	Upload UploadID     `json:"upload"`
+	Weight uint64       `json:"weight"`
+	Pieces []PieceClaim `json:"pieces"`
+}
+
+// PieceClaim is one shard's part of a Claim.
+type PieceClaim struct {
+	Hash        Hash                `json:"hash"`
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+	Acks        []Ack               `json:"acks"`
+}
+
+// OpenTo returns round n if the bank could still get a receipt in it.
+func (s *State) OpenTo(n Number, bank Bank) (*Round, error) {
+	r := s.Rounds[n]
+	switch {
+	case n > s.Newest || n == 0:
+		return nil, refusal.New(refusal.RoundNotOpen, "round %d is not open, and the newest round is %d; ask the status for the open round", n, s.Newest)
+	case s.Receipts[n].Of(bank) != nil:
+		return nil, Duplicate(n, bank)
+	case r == nil || r.Phase != Open:
+		return nil, refusal.New(refusal.RoundClosed, "round %d is closed; submit to the next round", n)
+	}
+	return r, nil
+}
+
+// Duplicate is the refusal for a bank that has its receipt.
+func Duplicate(n Number, bank Bank) *refusal.Error {
+	return refusal.New(refusal.Duplicate, "%s already has a receipt for round %d; nothing more is needed", bank, n)
+}
+
+// Admit returns round n if the bank may start an upload on these terms.
+func (s *State) Admit(n Number, bank Bank, key KeyID, weight uint64) (*Round, error) {
+	r, err := s.OpenTo(n, bank)
+	if err != nil {
+		return nil, err
+	}
+	return r, s.checkTerms(r, bank, key, weight)
+}
+
+// Commit is the rule for a receipt: the round is open, the bank has none yet,
+// and enough current replicas of every shard have acked its piece.
+func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
+	r, err := s.Admit(n, bank, c.Key, c.Weight)
+	if err != nil {
+		return nil, err
+	}
+	if len(c.Pieces) != len(r.Placement) {
+		return nil, refusal.New(refusal.BadUpdate, "round %d has %d shards, not %d; send one piece for each", n, len(r.Placement), len(c.Pieces))
+	}
+	receipt := &Receipt{Round: n, Entry: Entry{Bank: bank, Weight: c.Weight}}
+	var lacking []int
+	for shard, p := range c.Pieces {
+		h := Header{
+			Key: c.Key, Round: n, Bank: bank, Upload: c.Upload, Weight: c.Weight,
+			Shard: shard, Span: r.Span(shard), Fingerprint: p.Fingerprint,
+		}
+		if !s.isAcked(r.Placement[shard], h, p) {
+			lacking = append(lacking, shard)
+		}
+		receipt.Pieces = append(receipt.Pieces, p.Hash)
+		receipt.Fingerprint = r.Params.AddScaled(receipt.Fingerprint, p.Fingerprint, 1)
+	}
+	if lacking != nil {
+		e := refusal.New(refusal.MissingAcks, "%d pieces lack acks from %d current replicas; ask for their acks again", len(lacking), AcksNeeded)
+		e.Shards = lacking
+		return nil, e
+	}
+	receipt.Digest = Digest(receipt.Pieces)
+	return &Change{Receipt: receipt}, nil
+}
+
+// isAcked looks at one ack at most for each replica, so that no node counts
+// twice and a flood of false acks costs nothing.
+func (s *State) isAcked(replicas ReplicaSet, h Header, p PieceClaim) bool {
+	valid := 0
+	for _, name := range replicas {
+		i := slices.IndexFunc(p.Acks, func(a Ack) bool { return a.Node == name })
+		if node, known := s.Node(name); known && i >= 0 && p.Acks[i].isCurrent(node, h, p.Hash) {
+			if valid++; valid == AcksNeeded {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,316 @@
+package round
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+// Clock is a node's idea of the time. It decides only when a step is tried.
+type Clock struct {
+	Now time.Time
+	// SinceOpening is how long ago the newest round opened. Each node measures
+	// that for itself, and passes to Next only an age that a second node has reached.
+	SinceOpening time.Duration
+}
+
+// Next returns the step that the cluster should take now, or nil. Any node may
+// take it: the ledger lets one attempt through.
+//
+// An error means that the replicas' sums do not match the receipts. The round
+// must not publish, and the error says why.
+func (s *State) Next(clock Clock) (*Change, error) {
+	var miscount error
+	switch r := s.Current(); {
+	case r == nil && s.isOpeningDue(clock):
+		c := s.edit()
+		return c, s.open(c, clock.Now)
+	case r != nil && r.Phase == Open && s.isCloseDue(r, clock):
+		c := s.edit()
+		closed := c.editRound(r)
+		closed.Phase, closed.ClosedAt = Closed, clock.Now
+		return c, nil
+	case r != nil && r.Phase == Closed:
+		var c *Change
+		if c, miscount = s.publish(r, clock); c != nil {
+			return c, nil
+		}
+	}
+	for _, step := range []func() *Change{s.replace, s.retire, s.expire} {
+		if c := step(); c != nil {
+			return c, nil
+		}
+	}
+	return nil, miscount
+}
+
+func (s *State) isOpeningDue(clock Clock) bool {
+	return !s.Settings.Manual && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
+		s.banksIn(s.Newest+1) >= s.Settings.Quorum
+}
+
+func (s *State) isCloseDue(r *Round, clock Clock) bool {
+	in := s.Receipts[r.Number].Len()
+	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline)
+}
+
+// open adds the opening of the next round to c.
+func (s *State) open(c *Change, now time.Time) error {
+	set := c.Head.Settings
+	params, err := residue.New(set.Key.Residue)
+	if err != nil {
+		return err
+	}
+	c.Head.Newest++
+	r := &Round{
+		Number: c.Head.Newest, Phase: Open, Key: set.Key, Quorum: set.Quorum, Deadline: set.Deadline, OpenedAt: now,
+		Placement: Place(c.Head.Nodes, params.Ciphertexts(), params.UploadBytes()),
+		Previous:  c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
+	}
+	r.Banks = s.banksIn(r.Number)
+	c.Rounds = append(c.Rounds, r)
+	return nil
+}
+
+// publish needs two replicas of every shard to hold the same result, and the
+// results to match the receipts.
+func (s *State) publish(r *Round, clock Clock) (*Change, error) {
+	results := make([]Result, len(r.Placement))
+	for shard := range results {
+		var holders int
+		if results[shard], holders = s.Agreement(r, shard); holders < AcksNeeded {
+			return nil, nil
+		}
+	}
+	c := s.edit()
+	published := c.editRound(r)
+	published.Phase, published.PublishedAt, published.Results = Published, clock.Now, results
+	m := s.ManifestOf(published)
+	if err := cmp.Or(m.check(), m.CheckFingerprints(r.Params)); err != nil {
+		return nil, err
+	}
+	published.Manifest, published.BanksIn, published.TotalWeight = HashOf(m.Bytes()), len(m.Banks), m.TotalWeight
+	c.Head.Latest, c.Head.LatestManifest = r.Number, published.Manifest
+	if s.isOpeningDue(clock) {
+		// In the same step, so that whoever has read round r finds r+1 open.
+		if err := s.open(c, clock.Now); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// Agreement returns the result of a shard that most of its replicas report,
+// and how many do.
+func (s *State) Agreement(r *Round, shard int) (best Result, holders int) {
+	votes := map[Result]int{}
+	for _, name := range r.Placement[shard] {
+		if result, ok := s.CurrentReport(r.Number, name).Results[shard]; ok {
+			if votes[result]++; votes[result] > holders {
+				best, holders = result, votes[result]
+			}
+		}
+	}
+	return best, holders
+}
+
+// CurrentReport returns a node's report, or an empty one if the node has
+// restarted since, for then its disk may have changed.
+func (s *State) CurrentReport(n Number, name NodeName) Report {
+	report := s.Reports[n][name]
+	if node, known := s.Node(name); !known || report == nil || report.Incarnation != node.Incarnation {
+		return Report{}
+	}
+	return *report
+}
+
+// replace moves one round's shards off unusable nodes, the newest round first.
+// The old replica deletes nothing, so it can still feed its successor.
+func (s *State) replace() *Change {
+	if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Usable() }) {
+		return nil
+	}
+	for _, r := range slices.Backward(s.SortedRounds()) {
+		if placement, changed := s.replaceUnusable(r.Placement); changed {
+			c := s.edit()
+			edited := c.editRound(r)
+			edited.Placement, edited.Former = placement, slices.Clone(r.Former)
+			for _, n := range s.Nodes {
+				if !n.Usable() && len(r.ShardsOf(n.Name)) > 0 && !slices.Contains(r.Former, n.Name) {
+					edited.Former = append(edited.Former, n.Name)
+				}
+			}
+			return c
+		}
+	}
+	return nil
+}
+
+// retire lets a round's pieces and receipts go, once three replicas hold each
+// published result and three nodes hold the manifest.
+func (s *State) retire() *Change {
+	for _, r := range s.SortedRounds() {
+		if r.Phase != Published || s.manifestCopies(r) < Replicas {
+			continue
+		}
+		whole := true
+		for shard := 0; whole && shard < len(r.Results); shard++ {
+			result, holders := s.Agreement(r, shard)
+			whole = holders == Replicas && result == r.Results[shard]
+		}
+		if whole {
+			c := s.edit()
+			c.editRound(r).Phase = Retired
+			c.Retire = []Number{r.Number}
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *State) manifestCopies(r *Round) int {
+	copies := 0
+	for name := range s.Reports[r.Number] {
+		if s.CurrentReport(r.Number, name).HasManifest {
+			copies++
+		}
+	}
+	return copies
+}
+
+// expire drops the oldest round beyond retention. Its manifest stays.
+func (s *State) expire() *Change {
+	published := slices.DeleteFunc(s.SortedRounds(), func(r *Round) bool { return !r.IsPublished() })
+	if len(published) <= s.Settings.RetainRounds {
+		return nil
+	}
+	oldest := published[0]
+	if oldest.Phase != Retired && s.manifestCopies(oldest) < AcksNeeded {
+		return nil
+	}
+	c := s.edit()
+	c.Retire, c.Drop = []Number{oldest.Number}, []Number{oldest.Number}
+	return c
+}
+
+// Report records what a node holds of a closed round. It does nothing if the
+// ledger has it already or has no more use for it.
+func (s *State) Report(report Report) *Change {
+	r, known := s.Rounds[report.Round], s.CurrentReport(report.Round, report.Node)
+	if node, _ := s.Node(report.Node); node.Incarnation != report.Incarnation {
+		return nil
+	}
+	if r == nil || (r.Phase != Closed && r.Phase != Published) {
+		return nil
+	}
+	if known.HasManifest == report.HasManifest && maps.Equal(known.Results, report.Results) {
+		return nil
+	}
+	if previous := s.Reports[report.Round][report.Node]; previous != nil {
+		report.Revision = previous.Revision
+	}
+	return &Change{Report: &report}
+}
+
+// Join starts a new incarnation of a node, which voids its earlier acks and
+// reports. The node's ack key tells a repeated attempt from a new start.
+func (s *State) Join(node Node) *Change {
+	if s.Revoked[Revocation{Role: nodeRole, Name: string(node.Name)}] {
+		return nil
+	}
+	c := s.edit()
+	i, known := s.findNode(node.Name)
+	if !known {
+		c.Head.Nodes = slices.Insert(c.Head.Nodes, i, Node{})
+	}
+	before := c.Head.Nodes[i]
+	if slices.Equal(before.AckKey, node.AckKey) {
+		return nil
+	}
+	node.Incarnation, node.Draining, node.DrainOrder = before.Incarnation+1, before.Draining, before.DrainOrder
+	c.Head.Nodes[i] = node
+	return c
+}
+
+// MarkDown records whether one incarnation of a node is down.
+func (s *State) MarkDown(name NodeName, incarnation uint64, down bool) *Change {
+	i, known := s.findNode(name)
+	if !known || s.Nodes[i].Incarnation != incarnation || s.Nodes[i].Down == down {
+		return nil
+	}
+	c := s.edit()
+	c.Head.Nodes[i].Down = down
+	return c
+}
+
+func (h *Head) findNode(name NodeName) (int, bool) {
+	return slices.BinarySearchFunc(h.Nodes, name, func(n Node, name NodeName) int { return cmp.Compare(n.Name, name) })
+}
+
+// Readable refuses to read round n unless it was published.
+func (s *State) Readable(n Number) error {
+	if gap, ok := s.Gap(n); ok {
+		return refusal.New(refusal.Abandoned, "round %d will never publish (%s); use a later round", n, gap.Reason)
+	}
+	if n == 0 || n > s.Latest {
+		return refusal.New(refusal.NotPublished, "round %d is not published yet; wait for it", n)
+	}
+	return nil
+}
+
+// Order is who asks for an operator's action, and when.
+type Order struct {
+	Operator string
+	Now      time.Time
+}
+
+// act starts a change that is logged as an operator's action.
+func (s *State) act(o Order, format string, args ...any) *Change {
+	c := s.edit()
+	c.Head.Actions++
+	c.Action = &Action{Sequence: c.Head.Actions, Time: o.Now, Operator: o.Operator, What: fmt.Sprintf(format, args...)}
+	return c
+}
+
+// OpenRound opens round n now. It does nothing if n was opened already.
+func (s *State) OpenRound(o Order, n Number) (*Change, error) {
+	switch {
+	case n <= s.Newest:
+		return nil, nil
+	case n > s.Newest+1:
+		return nil, refusal.New(refusal.BadRequest, "the next round is %d, not %d", s.Newest+1, n)
+	case s.Current() != nil:
+		return nil, refusal.New(refusal.NotPublished, "round %d has not published; wait for it or abandon it", s.Newest)
+	case s.Shortfall() != "":
+		return nil, refusal.New(refusal.BadRequest, "%s", s.Shortfall())
+	}
+	c := s.act(o, "open round %d", n)
+	return c, s.open(c, o.Now)
+}
+
+// Abandon gives up round n for good, and its number with it.
+func (s *State) Abandon(o Order, n Number, reason string) (*Change, error) {
+	if _, done := s.Gap(n); done {
+		return nil, nil
+	}
+	if r := s.Current(); r == nil || r.Number != n {
+		return nil, refusal.New(refusal.BadRequest, "only a round that has opened and not published can be abandoned, and round %d is not one", n)
+	}
+	c := s.act(o, "abandon round %d: %s", n, reason)
+	c.Gaps = append(c.Gaps, Gap{First: n, Last: n, Reason: fmt.Sprintf("abandoned by %s: %s", o.Operator, reason)})
+	c.Retire, c.Drop = []Number{n}, []Number{n}
+	return c, nil
+}
+
+// CheckEnrolled refuses a bank that is not on the roster.
+func (s *State) CheckEnrolled(bank Bank) error {
+	if _, enrolled := s.Members[bank]; !enrolled {
+		return refusal.New(refusal.Forbidden, "%q is not enrolled in this federation; ask the operator", bank)
+	}
+	return nil
+}

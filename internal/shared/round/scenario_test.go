@@ -1,0 +1,306 @@
+package round_test
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// TestScenarios plays testdata/scenarios. A line is a command of federation.do
+// and, after "->", the answer that it must get; without one, that is "ok".
+func TestScenarios(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/scenarios/*.txt")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			script, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			play(t, string(script))
+		})
+	}
+}
+
+func play(t testing.TB, script string) *federation {
+	f := newFederation(t)
+	for i, line := range strings.Split(script, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		command, want, given := strings.Cut(line, "->")
+		if want = strings.TrimSpace(want); !given {
+			want = "ok"
+		}
+		if words := strings.Fields(command); len(words) > 0 {
+			if got := f.do(words[0], words[1:]); got != want {
+				t.Fatalf("line %d: %s-> %s, want %s", i+1, command, got, want)
+			}
+		}
+	}
+	return f
+}
+
+var testKey = round.Key{ID: round.KeyID{1}, Residue: residue.Literal{
+	Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1000,
+}}
+
+// testGenesis has nodes a to d, and banks x, y and z with caps of 10. Its
+// rounds have two shards, a quorum of two and a deadline of a minute.
+func testGenesis() round.Genesis {
+	return round.Genesis{
+		Settings: round.Settings{Key: testKey, Quorum: 2, Deadline: time.Minute, RetainRounds: 1},
+		Members:  []round.Member{{Bank: "x", Cap: 10}, {Bank: "y", Cap: 10}, {Bank: "z", Cap: 10}},
+		Nodes:    []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
+	}
+}
+
+// federation stands in for the ledger, the nodes and the banks.
+type federation struct {
+	*round.State
+	since  time.Duration
+	starts int
+	keys   map[round.NodeName]ed25519.PrivateKey
+	claims map[round.Bank]*round.Claim
+
+	holdings map[round.NodeName]round.Holding
+}
+
+func newFederation(t testing.TB) *federation {
+	g := testGenesis()
+	head, err := g.Head()
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &federation{
+		State: &round.State{
+			Head: *head, Rounds: map[round.Number]*round.Round{}, Members: map[round.Bank]round.Member{},
+			Revoked:  map[round.Revocation]bool{},
+			Receipts: map[round.Number]round.Receipts{}, Reports: map[round.Number]map[round.NodeName]*round.Report{},
+		},
+		keys: map[round.NodeName]ed25519.PrivateKey{}, claims: map[round.Bank]*round.Claim{},
+		holdings: map[round.NodeName]round.Holding{},
+	}
+	f.apply(&round.Change{Members: g.Members}, nil)
+	for _, node := range g.Nodes {
+		f.restart(node.Name)
+	}
+	return f
+}
+
+func (f *federation) do(command string, args []string) string {
+	args = append(args, "", "")
+	bank, node := round.Bank(args[0]), round.NodeName(args[0])
+	number := func(i int) uint64 { n, _ := strconv.ParseUint(args[i], 10, 64); return n }
+	n, duration := round.Number(number(0)), time.Duration(number(0))*time.Second
+	switch command {
+	case "cadence": // SECONDS
+		f.Settings.Cadence = duration
+	case "manual":
+		f.Settings.Manual = true
+	case "at": // SECONDS since the newest round opened
+		f.since = duration
+	case "next":
+		return f.apply(f.Next(round.Clock{SinceOpening: f.since}))
+	case "open": // ROUND
+		return f.apply(f.OpenRound(round.Order{}, n))
+	case "abandon": // ROUND
+		return f.apply(f.Abandon(round.Order{}, n, "a test"))
+	case "read": // ROUND
+		return answer(f.Readable(n))
+	case "restart": // NODE
+		return f.restart(node)
+	case "down": // NODE INCARNATION
+		return f.apply(f.MarkDown(node, number(1), true), nil)
+	case "placement": // ROUND
+		return fmt.Sprint(f.Rounds[n].Placement, " former ", f.Rounds[n].Former)
+	case "upload": // BANK WEIGHT, and then the nodes that ack, if not all
+		f.upload(bank, number(1), strings.Fields(strings.Join(args[2:], " ")))
+	case "commit": // BANK ROUND
+		return f.apply(f.Commit(round.Number(number(1)), bank, *f.claims[bank]))
+	case "resend": // BANK ROUND
+		_, err := f.Wants(round.Number(number(1)), f.header(bank, 0), f.claims[bank].Pieces[0].Hash)
+		return answer(err)
+	case "report": // NODE ROUND, and any of: manifest, miscounted, different
+		return f.apply(f.Report(f.report(node, round.Number(number(1)), args[2:])), nil)
+	default:
+		return f.administer(command, args)
+	}
+	return "ok"
+}
+
+func (f *federation) administer(command string, args []string) string {
+	var o round.Order
+	name, node := args[0], round.NodeName(args[0])
+	number := func(i int) uint64 { n, _ := strconv.ParseUint(args[i], 10, 64); return n }
+	switch command {
+	case "cap": // BANK CAP
+		return f.apply(f.SetCap(o, round.Bank(name), number(1)))
+	case "revoke": // NAME ROLE
+		return f.apply(f.Revoke(o, round.Revocation{Role: args[1], Name: name}))
+	case "quorum": // BANKS
+		return f.apply(f.Amend(o, round.Amendment{Quorum: new(int(number(0)))}))
+	case "rotate": // ID MAX_WEIGHT
+		key := testKey
+		key.ID[0], key.Residue.MaxWeight = byte(number(0)), number(1)
+		return f.apply(f.Amend(o, round.Amendment{Key: &key}))
+	case "shortfall":
+		advice, _, _ := strings.Cut(cmp.Or(f.Shortfall(), "none"), " with ")
+		return advice
+	case "drain", "keep": // NODE
+		return f.apply(f.Drain(o, node, command == "drain"))
+	case "holds": // NODE: it says that it has all that it should
+		f.holdings[node] = f.holding(node)
+	case "remove": // NODE, and then the voters
+		h := round.Handover{Holdings: f.holdings}
+		for _, voter := range args[1:] {
+			h.Voters = append(h.Voters, round.NodeName(voter))
+		}
+		return f.apply(f.Remove(o, node, h))
+	default:
+		return "no such command"
+	}
+	return "ok"
+}
+
+func (f *federation) holding(name round.NodeName) round.Holding {
+	node, _ := f.Node(name)
+	h := round.Holding{Incarnation: node.Incarnation, Shards: map[round.Number][]int{}, Receipts: map[round.Number]int{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
+	for n, r := range f.Rounds {
+		h.Shards[n], h.Receipts[n] = r.ShardsOf(name), f.Receipts[n].Len()
+	}
+	return h
+}
+
+func (f *federation) restart(name round.NodeName) string {
+	f.starts++
+	f.keys[name] = ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", f.starts))
+	return f.apply(f.Join(round.Node{Name: name, AckKey: f.keys[name].Public().(ed25519.PublicKey)}), nil)
+}
+
+func (f *federation) header(bank round.Bank, shard int) round.Header {
+	c := f.claims[bank]
+	return round.Header{
+		Key: c.Key, Round: round.Number(c.Upload[0]), Bank: bank, Upload: c.Upload, Weight: c.Weight,
+		Shard: shard, Span: round.Span{First: shard, Count: 1}, Fingerprint: fingerprintOf(bank, shard),
+	}
+}
+
+func fingerprintOf(bank round.Bank, shard int) residue.Fingerprint {
+	return residue.Fingerprint{uint64(bank[0]), uint64(shard + 1)}
+}
+
+// upload makes a claim for the newest round. Its upload ID remembers which.
+func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
+	claim := &round.Claim{Key: testKey.ID, Upload: round.UploadID{byte(f.Newest)}, Weight: weight}
+	if f.claims[bank] = claim; len(ackers) == 0 {
+		ackers = []string{"a", "b", "c", "d"}
+	}
+	for shard := range testKey.Residue.Ciphertexts {
+		h := f.header(bank, shard)
+		p := round.PieceClaim{Hash: round.HashOf(h.Bytes()), Fingerprint: h.Fingerprint}
+		for _, name := range ackers {
+			node, _ := f.Node(round.NodeName(name))
+			p.Acks = append(p.Acks, round.SignAck(f.keys[node.Name], node.Name, node.Incarnation, h, p.Hash))
+		}
+		claim.Pieces = append(claim.Pieces, p)
+	}
+}
+
+func (f *federation) report(name round.NodeName, n round.Number, flags []string) round.Report {
+	node, _ := f.Node(name)
+	report := round.Report{Round: n, Node: name, Incarnation: node.Incarnation, Results: map[int]round.Result{}, HasManifest: slices.Contains(flags, "manifest")}
+	r := f.Rounds[n]
+	for _, shard := range r.ShardsOf(name) {
+		result := round.Result{Sum: round.Hash{1, byte(shard)}, Aggregate: round.Hash{2, byte(shard)}}
+		for _, receipt := range f.Receipts[n].All() {
+			result.Fingerprint = r.Params.AddScaled(result.Fingerprint, fingerprintOf(receipt.Bank, shard), receipt.Weight)
+		}
+		if slices.Contains(flags, "miscounted") {
+			result.Fingerprint = r.Params.AddScaled(result.Fingerprint, fingerprintOf("x", shard), 1)
+		}
+		if slices.Contains(flags, "different") {
+			result.Aggregate[0]++
+		}
+		report.Results[shard] = result
+	}
+	return report
+}
+
+// apply commits a change and says what it did.
+func (f *federation) apply(c *round.Change, err error) string {
+	if err != nil {
+		return answer(err)
+	} else if c == nil {
+		return "nothing"
+	}
+	var did []string
+	if c.Head != nil {
+		if c.Head.Newest > f.Newest {
+			f.since = 0
+		}
+		f.Head = *c.Head
+	}
+	for _, m := range c.Members {
+		f.Members[m.Bank] = m
+	}
+	for _, r := range c.Revoked {
+		f.Revoked[r] = true
+	}
+	f.Gaps, f.FormerKeys = append(f.Gaps, c.Gaps...), append(f.FormerKeys, c.FormerKeys...)
+	for _, r := range c.Rounds {
+		what := string(r.Phase)
+		if was := f.Rounds[r.Number]; was != nil && len(was.Barred) < len(r.Barred) {
+			what = fmt.Sprint("without ", r.Barred)
+		} else if was != nil && was.Phase == r.Phase {
+			what = "moved"
+		} else if r.Phase == round.Published {
+			what += fmt.Sprintf(" with weight %d after %d", r.TotalWeight, r.Previous)
+		}
+		f.Rounds[r.Number], did = r, append(did, fmt.Sprintf("%d %s", r.Number, what))
+	}
+	if r := c.Receipt; r != nil {
+		f.Receipts[r.Round] = f.Receipts[r.Round].With(r)
+	}
+	if r := c.Report; r != nil {
+		if f.Reports[r.Round] == nil {
+			f.Reports[r.Round] = map[round.NodeName]*round.Report{}
+		}
+		f.Reports[r.Round][r.Node] = r
+	}
+	for _, n := range c.Retire {
+		delete(f.Receipts, n)
+		delete(f.Reports, n)
+	}
+	for _, n := range c.Drop {
+		delete(f.Rounds, n)
+		did = append(did, fmt.Sprintf("%d dropped", n))
+	}
+	if did == nil {
+		return "ok"
+	}
+	return strings.Join(did, ", ")
+}
+
+func answer(err error) string {
+	switch {
+	case err == nil:
+		return "ok"
+	case refusal.Is(err, refusal.MissingAcks):
+		return fmt.Sprint(refusal.MissingAcks, " ", refusal.From(err).Shards)
+	case strings.Contains(err.Error(), "fingerprint"):
+		return "miscount"
+	}
+	return string(refusal.From(err).Code)
+}

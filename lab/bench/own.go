@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+// retainRounds keeps the disks flat from round to round.
+const retainRounds = 2
+
+// FederationOf returns the settings under which a workload can be run.
+func FederationOf(w *workload.Workload) dealer.Federation {
+	f := w.Federation
+	return dealer.Federation{
+		Name: "bench", Model: model.Flat(f.Parameters), Profile: plan.Profile(f.Profile), Bound: f.Bound,
+		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true, RetainRounds: retainRounds,
+	}
+}
+
+// An ownCluster is one that the run started on this machine.
+type ownCluster struct {
+	*devcluster.Cluster
+	injector *fault.Injector
+	keep     bool
+}
+
+func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
+	dir, err := makeDir(r.Dir)
+	if err != nil {
+		return nil, err
+	}
+	log := io.Discard
+	if r.Log != nil {
+		log = r.Log
+	}
+	own := &ownCluster{injector: fault.New(r.w, slog.New(slog.NewTextHandler(log, nil))), keep: r.Keep}
+	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), Nodes: r.w.Cluster.Nodes, Options: r.Cluster}
+	own.injector.Shim(&spec.Options)
+	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
+	if own.Cluster, err = devcluster.Create(ctx, spec); err != nil {
+		own.injector.Close()
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	own.injector.Attach(own.Cluster)
+	if err := own.Start(ctx); err != nil {
+		return nil, errors.Join(err, own.close())
+	}
+	return own, nil
+}
+
+// makeDir makes a new folder in parent, which defaults to a temporary folder on a disk.
+func makeDir(parent string) (string, error) {
+	const onDisk = "/var/tmp"
+	if parent == "" {
+		if parent = os.TempDir(); inMemory(parent) && !inMemory(onDisk) {
+			parent = onDisk
+		}
+	}
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, "sealedsum-bench-")
+}
+
+// inMemory reports whether dir is known to be on a file system where fsync does nothing.
+func inMemory(dir string) bool {
+	mounts, _ := procfs.GetMounts() // only Linux tells
+	var holder procfs.MountInfo
+	for _, m := range mounts {
+		if strings.HasPrefix(dir+"/", strings.TrimSuffix(m.MountPoint, "/")+"/") && len(m.MountPoint) >= len(holder.MountPoint) {
+			holder = *m
+		}
+	}
+	return holder.FSType == "tmpfs" || holder.FSType == "ramfs"
+}
+
+func (o *ownCluster) close() error {
+	o.injector.Close()
+	err := errors.Join(o.Kill(), o.Down())
+	if !o.keep {
+		err = errors.Join(err, os.RemoveAll(o.Dir))
+	}
+	return err
+}
+
+// crashes describes the nodes that stopped although no fault called for it.
+func (o *ownCluster) crashes(w *workload.Workload) (lines []string) {
+	exits := o.injector.Exits()
+	for _, n := range o.Nodes() {
+		if len(w.Faults) == 0 && n.Pid() == 0 {
+			exits = append(exits, fault.Exit{Node: n.Name, Log: n.LogTail()})
+		}
+	}
+	for _, exit := range exits {
+		if !exit.Excused {
+			lines = append(lines, fmt.Sprintf("%s stopped by itself; its log ends:\n%s", exit.Node, exit.Log))
+		}
+	}
+	return lines
+}
+
+// measure reads the kernel's account of each node's process, which unlike the
+// node's own is there while it is starting, paused or cut off.
+func (o *ownCluster) measure(m *meter) {
+	for _, n := range o.Nodes() {
+		process, err := procfs.NewProc(n.Pid())
+		if err != nil {
+			continue
+		}
+		stat, statErr := process.Stat()
+		status, statusErr := process.NewStatus()
+		if statErr == nil && statusErr == nil {
+			m.add(n.Name, uint64(process.PID), stat.CPUTime(), int64(status.VmHWM))
+		}
+	}
+}

@@ -1,0 +1,150 @@
+// Package campaign plays banks, readers and an auditor against a real cluster
+// while its nodes fail, and has package history check what they saw.
+//
+// Local starts a cluster and injects random faults itself. Against needs only
+// the kits of a running cluster, whose faults come from outside.
+package campaign
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/history"
+)
+
+// Options are the settings of any campaign.
+type Options struct {
+	// Seed fixes the values, the weights, the banks' parts and the draws of
+	// faults. Real processes add timing of their own.
+	Seed int64
+	// Duration is how long faults go on. A calm follows it.
+	Duration time.Duration
+	// Patience is how long a cluster with every fault healed may take to publish.
+	Patience time.Duration
+	// AbandonOneIn has an operator try to abandon one round in so many, if not 0.
+	AbandonOneIn int
+	// Administer has an operator revoke a bank, keep rotating the key, and drain
+	// one node after another. It is for a local campaign with a bank to spare.
+	Administer bool
+	// Record takes the events, and Log a line now and then.
+	Record, Log io.Writer
+}
+
+// Cluster describes the cluster of a local campaign.
+type Cluster struct {
+	Dir                      string
+	Binary                   string // as in devcluster.Options
+	Nodes, Banks, Parameters int
+	Profile                  plan.Profile
+}
+
+// Against runs a campaign on the running cluster that the kits in a folder were
+// dealt for. Whoever injects faults must have healed them within o.Duration.
+func Against(ctx context.Context, kits string, o Options) (*history.Report, error) {
+	return run(ctx, kits, o, func(ctx context.Context, l *load) bool {
+		clock.Sleep(ctx, o.Duration)
+		return l.calm(ctx, l.nodeNames())
+	})
+}
+
+// Local runs a campaign on a new cluster, and leaves its logs and data in c.Dir.
+func Local(ctx context.Context, c Cluster, o Options) (*history.Report, error) {
+	if !o.Administer {
+		return local(ctx, c, o, (*nemesis).strikeAtRandom)
+	}
+	if c.Banks < 4 {
+		return nil, errors.New("a revocation must leave a quorum: give at least 4 banks")
+	}
+	return local(ctx, c, o, (*nemesis).drainAtRandom)
+}
+
+func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, context.Context) bool) (_ *history.Report, err error) {
+	// Short times, so that faults of a few seconds meet every step of a round,
+	// the moving of shards and the deleting of old rounds.
+	spec := devcluster.Spec{
+		Dir: c.Dir, Nodes: c.Nodes, Caps: slices.Repeat([]uint64{1_000_000}, max(0, c.Banks)),
+		Options: devcluster.Options{Binary: c.Binary},
+		Federation: dealer.Federation{
+			Model: model.Flat(c.Parameters), Profile: c.Profile, Bound: 8, Quorum: (2*c.Banks + 2) / 3,
+			Deadline: 1500 * time.Millisecond, RetainRounds: 5, ReplaceAfter: 5 * time.Second,
+		},
+	}
+	rig := fault.NewRig(o.Seed, fault.Actions...)
+	defer rig.Close()
+	rig.Shim(&spec.Options)
+	cluster, err := devcluster.Create(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Kill(), cluster.Down()) }()
+	rig.Attach(cluster)
+	starting, cancel := context.WithTimeout(ctx, o.Patience)
+	defer cancel()
+	if err := cluster.Start(starting); err != nil {
+		return nil, err
+	}
+	return run(ctx, cluster.Dir, o, func(ctx context.Context, l *load) bool {
+		n := newNemesis(l, cluster, rig)
+		defer n.recordExits()
+		recovered := script(n, ctx)
+		if !recovered {
+			n.dumpStacks()
+		}
+		return recovered
+	})
+}
+
+// run keeps the load going while faults does its work, which ends in a calm and
+// reports whether the cluster recovered.
+func run(ctx context.Context, kits string, o Options, faults func(context.Context, *load) bool) (*history.Report, error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	stateDir, err := os.MkdirTemp("", "sealedsum-campaign-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(stateDir)
+	l := &load{recorder: newRecorder(o.Record), Options: o, abort: abort, receipted: make(chan time.Time)}
+	if err := l.open(kits, stateDir); err != nil {
+		return nil, err
+	}
+	if err := l.findRound(ctx); err != nil {
+		return nil, err
+	}
+	l.logf("the record starts at %s", l.began.Format(time.RFC3339Nano))
+
+	playing, stop := context.WithCancel(ctx)
+	defer stop()
+	var clients sync.WaitGroup
+	clients.Go(func() { l.probeNodes(playing) })
+	clients.Go(func() { l.playRounds(playing); stop() })
+	if faults(playing, l) {
+		l.last.Store(l.current.Load())
+		e := history.Event{Op: history.Stall, Start: l.now(), Note: "the last round, or the reading of earlier ones"}
+		if clock.Sleep(playing, o.Patience) {
+			l.add(e)
+		}
+	}
+	stop()
+	clients.Wait()
+	if err := errors.Join(context.Cause(ctx), l.err); err != nil {
+		return nil, err
+	}
+	return history.Check(l.events)
+}
+
+func (l *load) logf(format string, args ...any) {
+	fmt.Fprintf(l.Log, "%7.1f s, round %d: %s\n", l.now().Seconds(), l.current.Load(), fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,117 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/lab/history"
+)
+
+func options(t *testing.T, duration time.Duration) Options {
+	return Options{Seed: 1, Duration: duration, Patience: clustertest.Patience, Record: io.Discard, Log: t.Output()}
+}
+
+func requireSound(t *testing.T, report *history.Report, err error) {
+	t.Helper()
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d rounds, %d abandoned, calls %v, faults %v", report.Rounds, report.Abandoned, report.Calls, report.Faults)
+	for _, v := range report.Violations {
+		t.Errorf("%s: %s", v.Check, v.Detail)
+	}
+}
+
+func runLocal(t *testing.T, o Options, script func(*nemesis, context.Context) bool) {
+	c := Cluster{
+		Dir: t.TempDir(), Binary: filepath.Join(clustertest.Binaries(t), "sealedsumd"),
+		Nodes: 3, Banks: 6, Parameters: 12_000, Profile: plan.Compact,
+	}
+	t.Cleanup(func() {
+		if cluster, err := devcluster.Open(c.Dir, devcluster.Options{}); err == nil {
+			clustertest.Finish(t, cluster)
+		}
+	})
+	report, err := local(t.Context(), c, o, script)
+	requireSound(t, report, err)
+}
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	runLocal(t, options(t, 40*time.Second), (*nemesis).strikeAtRandom)
+}
+
+func TestAbandonedRoundsUnderFaults(t *testing.T) {
+	t.Parallel()
+	o := options(t, 20*time.Second)
+	o.Seed, o.AbandonOneIn = 2, 2
+	runLocal(t, o, (*nemesis).strikeAtRandom)
+}
+
+func TestOperatorsOrdersUnderFaults(t *testing.T) {
+	t.Parallel()
+	o := options(t, 20*time.Second)
+	o.Seed, o.Administer = 3, true
+	runLocal(t, o, (*nemesis).drainAtRandom)
+}
+
+// The moment that a bank has its receipt, every node loses power and one its
+// disk too, each in turn. No bank sends a receipted update again.
+func TestReceiptOutlivesAnyDiskAndAllPower(t *testing.T) {
+	t.Parallel()
+	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
+		for _, node := range n.nodes {
+			n.awaitReceipt(n.Patience)
+			n.strike(ctx, blackout, []string{node}, 0)
+			if !n.settle(ctx) || !n.expectWhole(ctx) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// An ack that is sent while its fsync is under way is as a rule made good before
+// the receipt exists. Here the fsync is by far the slower.
+func TestReceiptWaitsForSlowFsyncs(t *testing.T) {
+	t.Parallel()
+	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
+		for range 3 {
+			n.strike(ctx, brownout, n.nodes, 0)
+			if !n.settle(ctx) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestEveryFounderIsReplaced(t *testing.T) {
+	t.Parallel()
+	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
+		for _, founder := range n.nodes {
+			if !n.replaceNode(ctx, founder) {
+				return false
+			}
+		}
+		n.strike(ctx, blackout, n.nodes[:1], 0)
+		return n.settle(ctx)
+	})
+}
+
+func TestAgainstRunningCluster(t *testing.T) {
+	t.Parallel()
+	spec := clustertest.Small()
+	spec.Federation.Deadline = time.Second
+	report, err := Against(t.Context(), clustertest.Up(t, spec).Dir, options(t, 0))
+	requireSound(t, report, err)
+}

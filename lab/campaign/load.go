@@ -1,0 +1,249 @@
+package campaign
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/history"
+)
+
+const (
+	// callLimit is when a client hangs up, and the outcome is unknown.
+	callLimit  = 15 * time.Second
+	retryPause = 50 * time.Millisecond
+)
+
+// load is the banks, the readers and the auditor of one campaign.
+type load struct {
+	*recorder
+	Options
+	// abort ends the campaign for a reason that is not the cluster's fault.
+	abort context.CancelCauseFunc
+
+	key      *ckks.Key // the first; later ones have the same plan
+	banks    []*bank
+	operator *remote.Cluster
+	terms    history.Terms
+	deadline time.Duration
+	shards   int
+
+	current    atomic.Uint64              // the round being played
+	published  atomic.Uint64              // the newest round that was played and published
+	last       atomic.Uint64              // the round to stop after, once that is known
+	uploadTook atomic.Int64               // the latest upload, in nanoseconds
+	status     atomic.Pointer[api.Status] // the latest answer from any node
+	seeds      sync.Map                   // the plaintext of each history.Update
+	newKeys    sync.Map                   // each *ckks.Key that an operator ordered, by its id
+	rotating   sync.Mutex
+	receipted  chan time.Time // wakes whoever waits for the next receipt, and says when its upload began
+}
+
+// open reads the kits of a deal. stateDir is for the banks' own records.
+func (l *load) open(kits, stateDir string) error {
+	genesis, err := readGenesis(kits)
+	if err != nil {
+		return err
+	}
+	operator, err := kit.Open(dealer.OperatorDir(kits, dealer.DefaultOperator))
+	if err != nil {
+		return err
+	}
+	l.operator = remote.New(operator, nil)
+	for _, member := range genesis.Members {
+		b := &bank{Member: member, stateDir: filepath.Join(stateDir, string(member.Bank))}
+		if b.kit, err = kit.Open(dealer.BankDir(kits, string(b.Bank))); err != nil {
+			return err
+		}
+		b.cluster = remote.New(b.kit, nil)
+		l.banks = append(l.banks, b)
+	}
+	keys, err := l.banks[0].kit.SecretKeys()
+	if err != nil {
+		return err
+	}
+	if l.key, err = ckks.ParseKey(keys[len(keys)-1]); err != nil {
+		return err
+	}
+	settings := genesis.Settings
+	l.deadline = settings.Deadline
+	l.terms = history.Terms{
+		Banks: len(l.banks), Deadline: settings.Deadline,
+		Quorum: settings.Quorum, Tolerance: l.key.Plan().Tolerance, Residue: l.key.Plan().Residue,
+		Retained: cmp.Or(settings.RetainRounds, round.DefaultRetainRounds),
+	}
+	return nil
+}
+
+func readGenesis(kits string) (genesis round.Genesis, err error) {
+	paths, _ := filepath.Glob(filepath.Join(dealer.NodeDir(kits, "*"), kit.GenesisFile))
+	if len(paths) == 0 {
+		return genesis, fmt.Errorf("%s has no founding node's kit: name the folder that 'sealedsum deal' wrote", kits)
+	}
+	data, err := os.ReadFile(paths[0])
+	if err == nil {
+		err = json.Unmarshal(data, &genesis)
+	}
+	if err == nil {
+		_, err = genesis.Head()
+	}
+	return genesis, err
+}
+
+// findRound starts the record at the open round.
+func (l *load) findRound(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, l.Patience)
+	defer cancel()
+	status, err := l.operator.Status(ctx)
+	for err == nil && status.OpenRound == 0 && clock.Sleep(ctx, retryPause) {
+		status, err = l.operator.Status(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if status.OpenRound == 0 || status.Receipts > 0 {
+		return fmt.Errorf("a campaign needs rounds that open by themselves, and one open with no receipts yet; the cluster says: %s", status.Why)
+	}
+	info, err := l.operator.Round(ctx, status.OpenRound)
+	if err != nil {
+		return err
+	}
+	l.terms.First, l.shards = status.OpenRound, len(info.Placement)
+	l.status.Store(status)
+	l.current.Store(uint64(l.terms.First))
+	l.uploadTook.Store(int64(l.deadline / 10))
+	l.add(history.Event{Op: history.Setup, Terms: &l.terms})
+	return nil
+}
+
+// random returns the draws for one purpose in one round.
+func (l *load) random(n round.Number, purpose string) *rand.Rand {
+	h := fnv.New64()
+	fmt.Fprint(h, n, purpose)
+	return rand.New(rand.NewPCG(uint64(l.Seed), h.Sum64()))
+}
+
+// nodeNames lists the nodes, with those that joined since the kits were dealt.
+func (l *load) nodeNames() (names []string) {
+	for _, n := range l.status.Load().Nodes {
+		if l.operator.Conn(n.Name) != nil && l.banks[0].cluster.Conn(n.Name) != nil {
+			names = append(names, string(n.Name))
+		}
+	}
+	return names
+}
+
+// playRounds plays up to the last round, and then reads everything once more.
+// A round's readers overlap the next round's uploads, but no more, so that its
+// aggregate cannot expire under them.
+func (l *load) playRounds(ctx context.Context) {
+	var turns, readers sync.WaitGroup
+	defer turns.Wait()
+	defer readers.Wait()
+	n := l.terms.First
+	for ; l.last.Load() == 0 || uint64(n) <= l.last.Load(); n++ {
+		outcome := l.playRound(ctx, n, &turns)
+		if !isOver(outcome) {
+			return
+		}
+		l.probeEveryNode(ctx, n, &turns)
+		if l.current.Store(uint64(n + 1)); outcome == refusal.Abandoned {
+			continue
+		}
+		l.published.Store(uint64(n))
+		readers.Wait()
+		readers.Add(1)
+		go func(n round.Number) { defer readers.Done(); l.verify(ctx, n) }(n)
+	}
+	for old, retained := n-1, l.terms.Retained; old >= l.terms.First && ctx.Err() == nil; old-- {
+		if l.awaitManifest(ctx, old) == history.OK && retained > 0 {
+			retained--
+			l.verify(ctx, old)
+		}
+	}
+}
+
+func isOver(o history.Outcome) bool { return o == history.OK || o == refusal.Abandoned }
+
+func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGroup) history.Outcome {
+	over, end := context.WithCancel(ctx)
+	defer end()
+	p := &play{number: n, roundKey: l.keyOf(ctx, n), over: over}
+	p.began = time.Now()
+	order := l.random(n, "parts").Perm(len(l.trusted()))
+	if l.Administer {
+		order = append(order, len(order))
+		turns.Go(func() { (&turn{load: l, play: p, random: l.random(n, "orders")}).administer(ctx) })
+	}
+	for rank, i := range order {
+		t := &turn{load: l, play: p, bank: l.banks[i], random: l.random(n, string(l.banks[i].Bank))}
+		if i == len(l.trusted()) {
+			t.bank = l.reopen(t.bank)
+		}
+		turns.Go(func() {
+			parts := wayward
+			if rank < l.terms.Quorum {
+				parts = dependable
+				t.wait(l.deadline * 2 / 3)
+			}
+			parts[t.random.IntN(len(parts))](t, ctx)
+		})
+	}
+	// The seed chooses these rounds, so that none is given up because it is stuck.
+	if random := l.random(n, "abandon"); l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {
+		turns.Go(func() { (&turn{load: l, play: p, random: random}).abandon(ctx) })
+	}
+	return l.awaitManifest(ctx, n)
+}
+
+// calm records a time without faults. It lasts until a round that began in it
+// has published and each of the nodes has served it, or else for Patience.
+func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
+	ctx, cancel := context.WithTimeout(ctx, l.Patience)
+	defer cancel()
+	e := history.Event{Op: history.Calm, Start: l.now(), Nodes: nodes}
+	defer func() {
+		if !recovered {
+			e.Note = l.status.Load().Why
+			l.add(history.Event{Op: history.Stall, Start: e.Start, Note: "a whole round, and then an answer from every node"})
+		}
+		l.add(e)
+	}()
+	if !l.awaitFreshRound(ctx) {
+		return false
+	}
+	for left := slices.Clone(nodes); len(left) > 0 && clock.Sleep(ctx, retryPause); {
+		left = slices.DeleteFunc(left, func(node string) bool {
+			e, ask := l.askLatest(node)
+			return slices.Contains(l.nodeNames(), node) && l.call(ctx, probeLimit, e, ask).Outcome == history.OK
+		})
+	}
+	return ctx.Err() == nil
+}
+
+// awaitFreshRound returns once a round that has not yet begun is published.
+func (l *load) awaitFreshRound(ctx context.Context) bool {
+	for now := l.current.Load(); l.published.Load() <= now; {
+		if !clock.Sleep(ctx, retryPause) {
+			return false
+		}
+	}
+	return true
+}

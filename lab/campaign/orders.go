@@ -1,0 +1,146 @@
+package campaign
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/history"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+// What an operator does in a campaign with Options.Administer.
+const (
+	// The last bank is revoked this many rounds in, and goes on trying.
+	revokeAfter = 2
+	rotateOneIn = 3
+	// drainStorm is how long faults may hold a drain up before all are healed.
+	drainStorm = 30 * time.Second
+)
+
+// trusted returns the banks that are never revoked.
+func (l *load) trusted() []*bank {
+	if l.Administer {
+		return l.banks[:len(l.banks)-1]
+	}
+	return l.banks
+}
+
+// reopen reads a bank's kit again. No node tells a revoked bank of new nodes.
+func (l *load) reopen(b *bank) *bank {
+	k, err := kit.Open(b.kit.Dir)
+	if err != nil {
+		l.abort(err)
+		return b
+	}
+	return &bank{Member: b.Member, kit: k, cluster: remote.New(k, nil), stateDir: b.stateDir}
+}
+
+// administer gives one round's orders, among its uploads.
+func (t *turn) administer(ctx context.Context) {
+	t.wait(t.deadline)
+	if t.number == t.terms.First+revokeAfter {
+		expelled := t.banks[len(t.banks)-1].Bank
+		t.persist(ctx, history.Event{Op: history.Revoke, Round: t.number, Bank: expelled}, func(ctx context.Context, _ *history.Event) error {
+			_, err := t.operator.Revoke(ctx, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
+			return err
+		})
+	}
+	if (t.number-t.terms.First)%rotateOneIn == 0 && t.rotating.TryLock() {
+		defer t.rotating.Unlock()
+		t.rotate(ctx)
+	}
+}
+
+func (l *load) rotate(ctx context.Context) {
+	key, err := ckks.GenerateKey(l.key.Plan())
+	for _, b := range l.banks {
+		if err == nil {
+			err = kit.AddSecretKey(b.kit.Dir, key.ID(), key.Marshal())
+		}
+	}
+	if err != nil {
+		l.abort(err)
+		return
+	}
+	l.newKeys.Store(round.KeyID(key.ID()), key)
+	l.persist(ctx, history.Event{Op: history.Rotate, Key: key.ID()}, func(ctx context.Context, e *history.Event) error {
+		outcome, err := l.operator.Amend(ctx, round.Amendment{Key: &round.Key{ID: key.ID(), Residue: key.Plan().Residue}})
+		if err == nil {
+			e.Round = outcome.NextRound
+		}
+		return err
+	})
+}
+
+// keyOf returns round n's key. If that may be a new one, it waits for the opening.
+func (l *load) keyOf(ctx context.Context, n round.Number) *ckks.Key {
+	for l.Administer {
+		info, err := l.operator.Round(ctx, n)
+		if err == nil {
+			if key, ok := l.newKeys.Load(info.Key.ID); ok {
+				return key.(*ckks.Key)
+			}
+		}
+		if err == nil || refusal.Is(err, refusal.Abandoned) || !clock.Sleep(ctx, retryPause) {
+			break
+		}
+	}
+	return l.key
+}
+
+// drainAtRandom is strikeAtRandom while one node after another is drained.
+func (n *nemesis) drainAtRandom(ctx context.Context) bool {
+	n.must(n.rig.Snapshot())
+	for {
+		if recovered := n.addNode() && n.settle(ctx) && n.expectWhole(ctx) && n.drainNode(ctx); !recovered || n.now() > n.Duration {
+			return recovered
+		}
+	}
+}
+
+// drainNode lets faults strike any node, the leaving one too. Its disk is
+// destroyed the moment that the drain returns.
+func (n *nemesis) drainNode(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.must(n.rig.Snapshot(n.nodes...))
+	if n.damaged.Load() {
+		go n.awaitRepair(ctx, n.lastHarm, n.nodes) // the last wait was for a node that has left
+	}
+	leaving, head := n.aim()[0], n.upTo(shortFault)
+	n.leaving = append(n.leaving, leaving)
+	e := history.Event{Op: history.Fault, Start: n.now(), Note: "drain", Nodes: []string{leaving}}
+	var gone atomic.Bool
+	go func() {
+		// A drain is rightly refused while too few other nodes work.
+		for pause := head; !gone.Load() && clock.Sleep(ctx, pause); pause = time.Second {
+			if _, err := n.operator.Drain(ctx, round.NodeName(leaving), func(why string) { n.logf("drain %s: %s", leaving, why) }); err == nil {
+				_, err = n.rig.Apply(workload.Wipe, leaving)
+				n.must(err)
+				n.add(e)
+				gone.Store(true)
+			}
+		}
+	}()
+	if !n.strikeUntil(ctx, func() bool { return gone.Load() || n.now() > e.Start+drainStorm }) ||
+		!n.expect(ctx, leaving+" to be drained", func(*api.Status) bool { return gone.Load() }) {
+		return false
+	}
+	n.nodes = n.staying()
+	return true
+}
+
+// staying returns the nodes that are neither lost nor being drained.
+func (n *nemesis) staying() []string {
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(node string) bool { return slices.Contains(n.leaving, node) })
+}

@@ -1,0 +1,267 @@
+// Package fault does harm to the real processes of a local cluster. It needs no
+// root, and the nodes have no hooks for it.
+//
+// A Rig applies one action at a time, for tests. An Injector follows the faults
+// of a workload, for the load generator. Either is set up in the same steps:
+// Shim the cluster's options, create the cluster, Attach, and start it.
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/lab/fault/disk"
+	"github.com/sealedsum/sealedsum/lab/fault/wire"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+// Actions beyond those that a workload file can name.
+const (
+	// PowerLoss kills a node and drops what it had not synced.
+	PowerLoss workload.Action = "power-loss"
+	// FailFsync fails each of a node's fsyncs, the ledger's too.
+	FailFsync workload.Action = "fail-fsync"
+	// HungDisk holds each of a node's writes and fsyncs, the ledger's too.
+	HungDisk workload.Action = "hung-disk"
+	// LateStore delays the fsync of each piece by a second, but not the ledger's.
+	LateStore workload.Action = "late-store"
+	// Mute holds what a node sends to its peers, and Deafen what they send to it.
+	Mute   workload.Action = "mute"
+	Deafen workload.Action = "deafen"
+	// Firewall lets a node call its peers, but not them call it.
+	Firewall workload.Action = "firewall"
+)
+
+// Actions lists all that a Rig can do.
+var Actions = []workload.Action{
+	workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback,
+	workload.Bitrot, workload.DiskFull, workload.SlowDisk, PowerLoss, FailFsync, HungDisk, LateStore, Mute, Deafen, Firewall,
+}
+
+var (
+	cuts = map[workload.Action]wire.Cut{
+		workload.Partition: wire.Partition, workload.Isolate: wire.Isolate,
+		Mute: wire.Mute, Deafen: wire.Deafen, Firewall: wire.Firewall,
+	}
+	conditions = map[workload.Action]disk.Condition{
+		workload.DiskFull: disk.Full, workload.SlowDisk: disk.Slow, FailFsync: disk.FailingSync,
+		HungDisk: disk.Hung, LateStore: disk.LateStore,
+	}
+)
+
+// ErrNothingStored is the answer to bit rot on a node that holds no ciphertext.
+var ErrNothingStored = errors.New("the node has stored no ciphertext")
+
+// Rig applies actions to a cluster's nodes. Actions may overlap, and may hit a
+// node that is dead. It is safe for concurrent use.
+type Rig struct {
+	actions []workload.Action
+	seed    uint64
+	network *wire.Network
+	cluster *devcluster.Cluster
+
+	mu    sync.Mutex
+	nodes map[string]*node
+}
+
+// NewRig returns a rig that can apply the given actions. Only the shims that
+// they need are put in place: a kill or a pause needs none. The seed chooses
+// which bytes rot.
+func NewRig(seed int64, actions ...workload.Action) *Rig {
+	r := &Rig{actions: actions, seed: uint64(seed), nodes: map[string]*node{}}
+	r.network = wire.New(func(node string) int { return r.cluster.Pid(node) })
+	return r
+}
+
+func (r *Rig) can(action workload.Action) bool { return slices.Contains(r.actions, action) }
+
+// Shim sets the Advertise and Launch options of the cluster to be. On a system
+// that lacks what a shim needs, the cluster fails with errors.ErrUnsupported.
+func (r *Rig) Shim(options *devcluster.Options) {
+	if slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := cuts[a]; return ok }) {
+		options.Advertise = r.advertise
+	}
+	if r.can(PowerLoss) || slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := conditions[a]; return ok }) {
+		options.Launch = r.launch
+	}
+}
+
+// Attach gives the rig its cluster, which must not have been started yet.
+func (r *Rig) Attach(cluster *devcluster.Cluster) { r.cluster = cluster }
+
+func (r *Rig) advertise(name, link, listen string) (string, error) {
+	forBanks := link == devcluster.BankLink
+	if forBanks && !r.can(workload.Isolate) {
+		return listen, nil
+	}
+	return r.network.Relay(name, listen, forBanks)
+}
+
+func (r *Rig) launch(name string, cmd *exec.Cmd) error {
+	n, err := r.node(name)
+	if err != nil {
+		return err
+	}
+	d, err := n.disk()
+	if err != nil {
+		return err
+	}
+	return d.Start(cmd)
+}
+
+func (r *Rig) node(name string) (*node, error) {
+	if r.cluster == nil {
+		return nil, errors.New("attach the rig to its cluster before starting it")
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.nodes[name] == nil {
+		config, err := r.cluster.Node(name)
+		if err != nil {
+			return nil, err
+		}
+		n := &node{Node: config, cluster: r.cluster, random: rand.New(rand.NewPCG(r.seed, 0))}
+		n.disk = sync.OnceValues(func() (d *disk.Disk, err error) {
+			if d, err = disk.New(n.DataDir, r.can(PowerLoss)); err == nil {
+				n.shim.Store(d)
+			}
+			return d, err
+		})
+		r.nodes[name] = n
+	}
+	return r.nodes[name], nil
+}
+
+// each calls f on the named nodes at the same moment, or on all if none is named.
+func (r *Rig) each(names []string, f func(*node) error) error {
+	if len(names) == 0 {
+		for _, n := range r.cluster.Nodes() {
+			names = append(names, n.Name)
+		}
+	}
+	var group sync.WaitGroup
+	errs := make([]error, len(names))
+	for i, name := range names {
+		group.Go(func() {
+			n, err := r.node(name)
+			if err == nil {
+				err = f(n)
+			}
+			if err != nil {
+				errs[i] = fmt.Errorf("%s: %w", name, err)
+			}
+		})
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+// Apply does an action to the named nodes at the same moment, or to all if none
+// is named. heal restarts, resumes or reconnects them, or mends their disks,
+// unless another action still holds them. It does not wait until they are
+// ready. heal is never nil, and undoes whatever was done before an error.
+func (r *Rig) Apply(action workload.Action, nodes ...string) (heal func() error, err error) {
+	if !r.can(action) {
+		return func() error { return nil }, fmt.Errorf("the rig was not made for %s: name it to NewRig", action)
+	}
+	var undo sync.Map
+	err = r.each(nodes, func(n *node) error {
+		f, err := r.apply(action, n)
+		if f != nil {
+			undo.Store(n, f)
+		}
+		return err
+	})
+	return func() error {
+		return r.each(nodes, func(n *node) error {
+			if f, ok := undo.LoadAndDelete(n); ok {
+				return f.(func() error)()
+			}
+			return nil
+		})
+	}, err
+}
+
+func (r *Rig) apply(action workload.Action, n *node) (undo func() error, err error) {
+	if cut, ok := cuts[action]; ok {
+		n.cuts.Add(1)
+		heal := r.network.Cut(n.Name, cut)
+		return func() error { heal(); n.cuts.Add(-1); return nil }, nil
+	}
+	if condition, ok := conditions[action]; ok {
+		return n.spoilDisk(condition)
+	}
+	switch action {
+	case workload.Pause:
+		return n.pause()
+	case workload.Bitrot:
+		return nil, n.rot()
+	case workload.Kill:
+		return n.kill(func() error { return nil })
+	case workload.Wipe:
+		return n.kill(func() error { return n.replaceDisk(disk.Wipe) })
+	case workload.Rollback:
+		return n.kill(n.rollBack)
+	case PowerLoss:
+		return n.kill(n.losePower)
+	}
+	return nil, fmt.Errorf("there is no action %q", action)
+}
+
+// Snapshot saves the disks of the named nodes, or of all, for a later rollback.
+// Each node is paused for the moment that it takes, so that its copy is one that
+// a crash could have left.
+func (r *Rig) Snapshot(nodes ...string) error { return r.each(nodes, (*node).takeSnapshot) }
+
+// DropSnapshots frees the space that snapshots hold.
+func (r *Rig) DropSnapshots() error { return r.each(nil, (*node).dropSnapshot) }
+
+// Revive restarts the nodes that have exited by themselves, as a service manager
+// would. One with a faulty disk waits until that is mended.
+func (r *Rig) Revive() error {
+	return r.each(nil, func(n *node) error {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.revive()
+	})
+}
+
+// Exit is a node's ending by itself.
+type Exit struct {
+	Node string `json:"node"`
+	// Excused says that the node's disk had failed it.
+	Excused bool   `json:"excused"`
+	Log     string `json:"log"`
+}
+
+// Exits lists those that the rig has come across.
+func (r *Rig) Exits() (exits []Exit) {
+	for _, config := range r.cluster.Nodes() {
+		if n, err := r.node(config.Name); err == nil {
+			n.mu.Lock()
+			exits = append(exits, n.exits...)
+			n.mu.Unlock()
+		}
+	}
+	return exits
+}
+
+// Close removes the shims, which the cluster cannot run without. Call it once,
+// when nothing else is using the rig.
+func (r *Rig) Close() {
+	r.network.Close()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range r.nodes {
+		if d := n.shim.Load(); d != nil {
+			r.cluster.Signal(n.Name, syscall.SIGKILL) // it may be dead already
+			d.Close()
+		}
+	}
+}

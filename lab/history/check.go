@@ -1,0 +1,174 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// checks has one check for each promise, in the order of docs/guarantees.md.
+var checks = []struct {
+	name string
+	run  func(*record, complain)
+}{
+	{"saved", checkSaved},
+	{"exactly-once", checkExactlyOnce},
+	{"same-banks", checkSameBanks},
+	{"immutable", checkImmutable},
+	{"reads-in-order", checkReadsInOrder},
+	{"accurate", checkAccurate},
+	{"refused", checkRefused},
+	{"quorum", checkQuorum},
+	{"deadline", checkDeadline},
+	{"sealed", checkSealed},
+	{"abandoned", checkAbandoned},
+	{"readable", checkReadable},
+	{"revoked", checkRevoked},
+	{"rotated", checkRotated},
+	{"one-history", checkOneHistory},
+	{"recovers", checkRecovers},
+}
+
+type complain func(format string, args ...any)
+
+// Violation is one way in which a record breaks a promise.
+type Violation struct {
+	Check  string `json:"check"`
+	Detail string `json:"detail"`
+}
+
+// Report is the verdict on a record, and how much the record holds.
+type Report struct {
+	OK         bool        `json:"ok"`
+	Violations []Violation `json:"violations"`
+	Rounds     int         `json:"rounds"`
+	Abandoned  int         `json:"abandoned"`
+	Receipts   int         `json:"receipts"`
+	MaxError   float64     `json:"max_error"`
+	// Calls counts by outcome, and Faults by action.
+	Calls  map[Outcome]int `json:"calls"`
+	Faults map[string]int  `json:"faults"`
+}
+
+// Check checks a record against every promise. An error means that the events
+// are not a record at all.
+func Check(events []Event) (*Report, error) {
+	r, err := index(events)
+	if err != nil {
+		return nil, err
+	}
+	report := r.tally()
+	for _, check := range checks {
+		check.run(r, func(format string, args ...any) {
+			report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf(format, args...)})
+		})
+	}
+	report.OK = len(report.Violations) == 0
+	return report, nil
+}
+
+// record is a record's events, indexed.
+type record struct {
+	Terms
+	params *residue.Params
+	events []Event
+	rounds []*roundRecord // from Terms.First on, in order
+}
+
+// roundRecord is all that was seen of one round.
+type roundRecord struct {
+	number round.Number
+	events []Event
+	// hash and manifest are those of the first manifest seen, if any.
+	hash     round.Hash
+	manifest *Contents
+}
+
+func index(events []Event) (*record, error) {
+	if len(events) == 0 || events[0].Terms == nil {
+		return nil, errors.New("the record does not start with its terms: name a file that 'sealedsum campaign' wrote")
+	}
+	events = withRevocations(events)
+	r := &record{Terms: *events[0].Terms, events: events}
+	var err error
+	if r.params, err = residue.New(r.Residue); err != nil {
+		return nil, err
+	}
+	rounds := map[round.Number]*roundRecord{}
+	for _, e := range events {
+		if e.Op == Submit && e.Sent == nil {
+			return nil, fmt.Errorf("the %s does not say what it sent", e)
+		}
+		if e.Outcome == "" || e.Round < r.First {
+			continue
+		}
+		if rounds[e.Round] == nil {
+			rounds[e.Round] = &roundRecord{number: e.Round}
+		}
+		n := rounds[e.Round]
+		if n.events = append(n.events, e); n.manifest == nil && e.Contents != nil {
+			n.hash, n.manifest = e.Hash, e.Contents
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(rounds)) {
+		r.rounds = append(r.rounds, rounds[number])
+	}
+	return r, nil
+}
+
+func (r *record) tally() *Report {
+	report := &Report{Violations: []Violation{}, Calls: map[Outcome]int{}, Faults: map[string]int{}}
+	for _, n := range r.published() {
+		report.Rounds++
+		report.Receipts += len(n.manifest.Banks)
+	}
+	for _, n := range r.rounds {
+		if n.isAbandoned() {
+			report.Abandoned++
+		}
+	}
+	for _, e := range r.events {
+		report.MaxError = max(report.MaxError, e.MaxError)
+		if e.Op == Fault {
+			report.Faults[e.Note]++
+		} else if e.Outcome != "" {
+			report.Calls[e.Outcome]++
+		}
+	}
+	return report
+}
+
+// published returns the rounds whose manifest was seen.
+func (r *record) published() []*roundRecord {
+	return slices.DeleteFunc(slices.Clone(r.rounds), func(n *roundRecord) bool { return n.manifest == nil })
+}
+
+// only returns the events of one kind that had one of the outcomes, or any if
+// none is given.
+func only(events []Event, op Op, outcomes ...Outcome) (found []Event) {
+	for _, e := range events {
+		if e.Op == op && (len(outcomes) == 0 || slices.Contains(outcomes, e.Outcome)) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func (n *roundRecord) isAbandoned() bool { return slices.ContainsFunc(n.events, Event.showsAbandoned) }
+
+// showsAbandoned reports whether a client could conclude from e that e.Round
+// will never publish.
+func (e Event) showsAbandoned() bool {
+	return e.Outcome == refusal.Abandoned || (e.Op == Abandon && e.Outcome == OK)
+}
+
+// showsPublished reports whether a client could conclude from e that e.Round is
+// published.
+func (e Event) showsPublished() bool {
+	return e.Outcome == refusal.Expired || (e.Outcome == OK && slices.Contains([]Op{Latest, Manifest, Shard, Fetch, Audit}, e.Op))
+}

@@ -1,0 +1,210 @@
+package history
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+var (
+	ring = residue.Literal{Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1 << 30}
+
+	alder      = Update{"alder", 1_000_000, residue.Fingerprint{3, 5}}
+	otherAlder = Update{"alder", 1_000_000, residue.Fingerprint{4, 6}}
+	birch      = Update{"birch", 1, residue.Fingerprint{7, 11}}
+	cedar      = Update{"cedar", 2, residue.Fingerprint{13, 17}}
+)
+
+// story is a record in which each event has a name, so that a test can spoil it.
+type story map[string]*Event
+
+// soundStory has round 1, in which birch never hears of its receipt and cedar is
+// late; round 2, which publishes once a node is back; and round 3, abandoned.
+func soundStory() story {
+	first := &Contents{Banks: []Update{alder, birch}, TotalWeight: 1_000_001, Shards: []round.Hash{{10}, {11}}}
+	second := &Contents{Banks: []Update{birch, cedar}, TotalWeight: 3, Shards: []round.Hash{{20}, {21}}, Previous: 1, PreviousManifest: round.Hash{1}}
+	node := []string{"node-1"}
+	return story{
+		"alder":       {Op: Submit, Start: 10, End: 20, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder},
+		"birch":       {Op: Submit, Start: 10, End: 15, Outcome: Unknown, Round: 1, Sent: &birch},
+		"again":       {Op: Submit, Start: 21, End: 25, Outcome: refusal.Duplicate, Round: 1, Sent: &otherAlder, Receipt: &alder},
+		"none yet":    {Op: Latest, Start: 26, End: 28, Outcome: refusal.NotPublished},
+		"late":        {Op: Submit, Start: 30, End: 35, Outcome: refusal.RoundClosed, Round: 1, Sent: &cedar},
+		"not yet":     {Op: Manifest, Start: 36, End: 45, Outcome: refusal.NotPublished, Round: 1},
+		"manifest":    {Op: Manifest, Start: 40, End: 42, Outcome: OK, Round: 1, Hash: round.Hash{1}, Contents: first},
+		"shard":       {Op: Shard, Start: 50, End: 51, Outcome: OK, Round: 1, Shard: 1, Hash: round.Hash{11}, Nodes: node},
+		"fetch":       {Op: Fetch, Start: 50, End: 55, Outcome: OK, Round: 1, Hash: round.Hash{1}, MaxError: 5e-4},
+		"audit":       {Op: Audit, Start: 50, End: 55, Outcome: OK, Round: 1, Hash: round.Hash{1}, Sum: residue.Fingerprint{3_000_007, 5_000_011}},
+		"pry":         {Op: Pry, Start: 56, End: 57, Outcome: refusal.Forbidden, Round: 1},
+		"latest":      {Op: Latest, Start: 58, End: 59, Outcome: OK, Round: 1},
+		"fault":       {Op: Fault, Start: 45, End: 60, Note: "kill", Nodes: node},
+		"calm":        {Op: Calm, Start: 60, End: 100, Nodes: node},
+		"birch 2":     {Op: Submit, Start: 61, End: 65, Outcome: OK, Round: 2, Sent: &birch, Receipt: &birch},
+		"cedar 2":     {Op: Submit, Start: 61, End: 66, Outcome: OK, Round: 2, Sent: &cedar, Receipt: &cedar},
+		"lost":        {Op: Submit, Start: 61, End: 62, Outcome: Unknown, Round: 2, Sent: &alder},
+		"fetch 2":     {Op: Fetch, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Contents: second},
+		"audit 2":     {Op: Audit, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Sum: residue.Fingerprint{33, 45}},
+		"latest 2":    {Op: Latest, Start: 80, End: 81, Outcome: OK, Round: 2, Nodes: node},
+		"slow reader": {Op: Latest, Start: 60, End: 90, Outcome: OK, Round: 1},
+		"order 2":     {Op: Abandon, Start: 67, End: 77, Outcome: refusal.BadRequest, Round: 2},
+		"alder 3":     {Op: Submit, Start: 101, End: 105, Outcome: OK, Round: 3, Sent: &alder, Receipt: &alder},
+		"order":       {Op: Abandon, Start: 110, End: 112, Outcome: OK, Round: 3},
+		"again 3":     {Op: Submit, Start: 115, End: 116, Outcome: refusal.RoundClosed, Round: 3, Sent: &alder},
+		"gone":        {Op: Manifest, Start: 120, End: 121, Outcome: refusal.Abandoned, Round: 3},
+	}
+}
+
+// brokenChecks takes a story through a file, and returns the checks that it fails.
+func (s story) brokenChecks(t *testing.T) (names []string) {
+	var file bytes.Buffer
+	out := json.NewEncoder(&file)
+	out.Encode(Event{Op: Setup, Terms: &Terms{Quorum: 2, Banks: 3, Deadline: clockSlack + 30, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
+	for _, e := range s {
+		out.Encode(e)
+	}
+	events, err := Read(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := Check(events)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range report.Violations {
+		t.Log(v)
+		names = append(names, v.Check)
+	}
+	return names
+}
+
+func (s story) move(name string, start, end time.Duration) { s[name].Start, s[name].End = start, end }
+
+func (s story) revoke(bank round.Bank, at time.Duration) {
+	s["revoke"] = &Event{Op: Revoke, Start: at, End: at + 1, Outcome: OK, Bank: bank}
+}
+
+var newKey = round.KeyID{1}
+
+func (s story) rotate(at time.Duration, from round.Number) {
+	s["rotate"] = &Event{Op: Rotate, Start: at, End: at + 1, Outcome: OK, Round: from, Key: newKey}
+}
+
+func TestSoundRecordsPass(t *testing.T) {
+	for name, change := range map[string]func(story){
+		"as told":                              func(story) {},
+		"a receipt arrives after the manifest": func(s story) { s.move("alder", 10, 99) },
+		"an unknown upload lands much later":   func(s story) { s.move("birch", 1, 2); s.move("late", 98, 99) },
+		"two copies of one upload both succeed": func(s story) {
+			s["twin"] = &Event{Op: Submit, Start: 12, End: 22, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder}
+		},
+		"an order to abandon lands after its timeout": func(s story) { s["order"].Outcome = Unknown; s.move("order", 106, 107) },
+		"a bank is revoked after a commit that it never heard of": func(s story) {
+			s["birch 2"].Outcome, s["birch 2"].Receipt = refusal.Forbidden, nil
+			s.revoke("birch", 63)
+		},
+		"a reader asks for one shard too many": func(s story) { s["shard"].Outcome, s["shard"].Shard = refusal.BadRequest, 2 },
+		"the key changes between two rounds":   func(s story) { s.rotate(30, 2); s["fetch 2"].Contents.Key = newKey },
+		"an old aggregate expires":             func(s story) { s["shard"].Outcome = refusal.Expired; s.move("shard", 80, 81) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := soundStory()
+			if change(s); len(s.brokenChecks(t)) > 0 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+var badRecords = []struct {
+	check, what string
+	spoil       func(story)
+}{
+	{"saved", "a receipt is left out", func(s story) { s["lost"].Outcome, s["lost"].Receipt = OK, &alder }},
+	{"saved", "a receipt's round never publishes", func(s story) {
+		s["next"] = &Event{Op: Submit, Start: 90, End: 91, Outcome: OK, Round: 4, Sent: &alder, Receipt: &alder}
+	}},
+	{"exactly-once", "a bank of weight 1 is folded twice", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_014, 5_000_022} }},
+	{"exactly-once", "it is not folded", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_000, 5_000_000} }},
+	{"exactly-once", "the aggregate is not the sum shrunk", func(s story) { s["audit"].Outcome = refusal.VerificationFailed }},
+	{"exactly-once", "the sum is never served", func(s story) { s["audit"].Outcome = Unknown }},
+	{"same-banks", "a bank has another weight", func(s story) { s["manifest"].Contents.Banks[1].Weight++ }},
+	{"same-banks", "a bank is listed twice", func(s story) { s["manifest"].Contents.Banks[1] = alder }},
+	{"same-banks", "a refused update is listed", func(s story) { s["manifest"].Contents.Banks[1] = cedar }},
+	{"same-banks", "the total is wrong", func(s story) { s["manifest"].Contents.TotalWeight-- }},
+	{"immutable", "a round has two manifests", func(s story) { s["fetch"].Hash = round.Hash{9} }},
+	{"immutable", "a shard is another round's", func(s story) { s["shard"].Hash = round.Hash{21} }},
+	{"immutable", "a node serves its rot", func(s story) { s["fault"].Note, s["shard"].Hash = "bitrot", round.Hash{99} }},
+	{"immutable", "the chain is broken", func(s story) { s["fetch 2"].Contents.PreviousManifest = round.Hash{9} }},
+	{"immutable", "an aggregate expires too soon", func(s story) { s["shard"].Outcome = refusal.Expired }},
+	{"reads-in-order", "the latest round is stale", func(s story) { s.move("slow reader", 76, 90) }},
+	{"reads-in-order", "a published round is not", func(s story) { s.move("not yet", 43, 45) }},
+	{"reads-in-order", "there is no latest round after all", func(s story) { s.move("none yet", 43, 45) }},
+	{"reads-in-order", "a shard is served before publication", func(s story) { s.move("shard", 30, 31) }},
+	{"accurate", "a value is off", func(s story) { s["fetch"].MaxError = 1.1e-3 }},
+	{"accurate", "a marker is wrong", func(s story) { s["fetch"].Outcome = refusal.VerificationFailed }},
+	{"refused", "a duplicate is accepted", func(s story) { s["again"].Outcome, s["again"].Sent = OK, &alder }},
+	{"refused", "a duplicate has no receipt", func(s story) { s["again"].Receipt = nil }},
+	{"refused", "an upload is accepted after the close", func(s story) { s.move("alder", 36, 38) }},
+	{"refused", "a sound upload is called bad", func(s story) { s["lost"].Outcome = refusal.BadUpdate }},
+	{"refused", "the receipt is for other bytes", func(s story) { s["alder"].Receipt = &otherAlder }},
+	{"quorum", "one bank is a round", func(s story) { s["manifest"].Contents.Banks = []Update{alder} }},
+	{"quorum", "a shard is served of a round that never publishes", func(s story) { s["shard"].Round = 3 }},
+	{"deadline", "a round closes early without a bank", func(s story) { s.move("fetch 2", 64, 65) }},
+	{"sealed", "a bank reads the sum", func(s story) { s["pry"].Outcome = OK }},
+	{"abandoned", "a round is given up unasked", func(s story) { delete(s, "order") }},
+	{"abandoned", "a published round is given up", func(s story) { s["order 2"].Outcome = OK }},
+	{"abandoned", "an order is refused for no reason", func(s story) { s["order"].Outcome = refusal.BadRequest; delete(s, "gone") }},
+	{"refused", "an abandoned round takes an upload", func(s story) { s.move("alder 3", 113, 114) }},
+	{"one-history", "an abandoned round is said to be on its way", func(s story) { s["gone"].Outcome = refusal.NotPublished }},
+	{"one-history", "a receipt is forgotten before the order", func(s story) {
+		s.move("again 3", 106, 107)
+		s["gone"].Outcome = refusal.NotPublished
+		s.move("gone", 108, 109)
+	}},
+	{"one-history", "both of a bank's racing updates get a receipt", func(s story) {
+		s["again"].Outcome, s["again"].Receipt = OK, &otherAlder
+		s.move("again", 10, 20)
+	}},
+	{"one-history", "a bank with a receipt is told that it is late", func(s story) { s["late"].Sent = &otherAlder }},
+	{"one-history", "an unknown upload that began after the close is in", func(s story) { s.move("birch", 36, 37) }},
+	{"one-history", "a duplicate comes before its original", func(s story) { s.move("again", 1, 2) }},
+	{"one-history", "an open round is not open yet", func(s story) { s["late"].Outcome = refusal.RoundNotOpen }},
+	{"readable", "a manifest's signature fails", func(s story) { s["not yet"].Outcome = refusal.VerificationFailed }},
+	{"readable", "a bank may not read a shard", func(s story) { s["shard"].Outcome = refusal.Forbidden }},
+	{"readable", "a listed shard does not exist", func(s story) { s["shard"].Outcome = refusal.BadRequest }},
+	{"revoked", "a revoked bank gets a receipt", func(s story) { s.revoke("cedar", 50) }},
+	{"revoked", "it hears of none, and is counted", func(s story) { s.revoke("birch", 1); delete(s, "birch 2") }},
+	{"refused", "a bank is barred before the order", func(s story) { s["lost"].Outcome = refusal.Forbidden; s.revoke("alder", 130) }},
+	{"rotated", "the old key stays in use", func(s story) { s.rotate(30, 2) }},
+	{"rotated", "the new key is put off", func(s story) { s.rotate(30, 9) }},
+	{"rotated", "an open round changes its key", func(s story) { s.rotate(67, 3); s["fetch 2"].Contents.Key = newKey }},
+	{"recovers", "nothing publishes in the calm", func(s story) { s.move("calm", 76, 100) }},
+	{"recovers", "a node stays away", func(s story) { s["latest 2"].Outcome = Unknown }},
+	{"recovers", "there is no calm", func(s story) { delete(s, "calm") }},
+	{"recovers", "a node crashes", func(s story) { s["fault"].Op = Exit }},
+	{"recovers", "a vote never moves", func(s story) { s["fault"].Op = Stall }},
+}
+
+func TestBadRecordsFail(t *testing.T) {
+	covered := map[string]bool{}
+	for _, bad := range badRecords {
+		covered[bad.check] = true
+		t.Run(bad.check+"/"+bad.what, func(t *testing.T) {
+			s := soundStory()
+			if bad.spoil(s); !slices.Contains(s.brokenChecks(t), bad.check) {
+				t.Error("the check passed")
+			}
+		})
+	}
+	for _, check := range checks {
+		if !covered[check.name] {
+			t.Errorf("no record shows that %s can fail", check.name)
+		}
+	}
+}

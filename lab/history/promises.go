@@ -1,0 +1,303 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// checkSaved holds the cluster to every receipt. The recorded banks never send
+// a receipted update again, so if a receipt came before enough copies were
+// durable, a lost disk or a power cut leaves its round unpublished or without it.
+func checkSaved(r *record, complain complain) {
+	for _, n := range r.rounds {
+		for _, e := range only(n.events, Submit, OK, refusal.Duplicate) {
+			switch {
+			case e.Receipt == nil || n.isAbandoned(): // the concern of checkRefused, or of checkAbandoned
+			case n.manifest == nil:
+				complain("the %s has a receipt, but the round never published", e)
+			case !slices.Contains(n.manifest.Banks, *e.Receipt):
+				complain("the %s has a receipt that is not in the manifest", e)
+			}
+		}
+	}
+}
+
+// checkExactlyOnce compares the fingerprint of each published sum with the
+// weighted sum of the fingerprints of its banks' updates. Unlike a tolerance,
+// this sees the lightest bank missing, halved or doubled in any shard.
+func checkExactlyOnce(r *record, complain complain) {
+	for _, n := range r.published() {
+		var want residue.Fingerprint
+		for _, u := range n.manifest.Banks {
+			want = r.params.AddScaled(want, u.Fingerprint, u.Weight)
+		}
+		for _, e := range only(n.events, Audit, OK, refusal.VerificationFailed) {
+			if e.Outcome != OK {
+				complain("%s: %s", e, e.Note)
+			} else if e.Sum != want {
+				complain("the sum of round %d has the fingerprint %s, but its banks' updates add up to %s", n.number, e.Sum, want)
+			}
+		}
+		if len(only(n.events, Audit, OK)) == 0 {
+			complain("the sum of round %d could never be audited", n.number)
+		}
+	}
+}
+
+// checkSameBanks holds a manifest to what the banks really sent: each bank at
+// most once, with its own weight and ciphertext. That every shard covers just
+// these follows from checkExactlyOnce.
+func checkSameBanks(r *record, complain complain) {
+	for _, n := range r.published() {
+		var total uint64
+		listed, submits := map[round.Bank]bool{}, only(n.events, Submit, OK, Unknown)
+		for _, u := range n.manifest.Banks {
+			if listed[u.Bank] {
+				complain("round %d lists %s twice", n.number, u.Bank)
+			}
+			if !slices.ContainsFunc(submits, func(e Event) bool { return *e.Sent == u }) {
+				complain("round %d lists an update of %s at weight %d that was never sent, or was refused", n.number, u.Bank, u.Weight)
+			}
+			listed[u.Bank], total = true, total+u.Weight
+		}
+		if total != n.manifest.TotalWeight {
+			complain("the weights of round %d add up to %d, not %d", n.number, total, n.manifest.TotalWeight)
+		}
+	}
+}
+
+// checkImmutable requires the same bytes of every read of a round, an unbroken
+// chain of manifests, and that nothing goes away before its time.
+func checkImmutable(r *record, complain complain) {
+	var previous *roundRecord
+	for _, n := range r.published() {
+		if m := n.manifest; previous != nil && (m.Previous != previous.number || m.PreviousManifest != previous.hash) {
+			complain("round %d does not chain to the manifest of round %d", n.number, previous.number)
+		}
+		previous = n
+		for _, e := range n.events {
+			switch {
+			case e.Outcome == refusal.Expired && (e.Op == Manifest || !r.mayHaveExpired(e)):
+				complain("%s, which is too soon", e)
+			case e.Outcome != OK || e.Hash == round.Hash{}:
+			case e.Op != Shard && e.Hash != n.hash:
+				complain("the %s gave manifest %s, and an earlier read %s", e, e.Hash, n.hash)
+			case e.Op == Shard && (e.Shard >= len(n.manifest.Shards) || e.Hash != n.manifest.Shards[e.Shard]):
+				complain("the %s gave bytes for shard %d that are not the manifest's", e, e.Shard)
+			}
+		}
+	}
+}
+
+// mayHaveExpired reports whether enough later rounds can have published before
+// e ended. None can before a bank has begun to submit to it.
+func (r *record) mayHaveExpired(e Event) bool {
+	later := 0
+	for _, n := range r.published() {
+		if n.number > e.Round && slices.ContainsFunc(only(n.events, Submit), func(s Event) bool { return s.Start < e.End }) {
+			later++
+		}
+	}
+	return later >= r.Retained
+}
+
+// checkAccurate requires that every round was decrypted, and never badly.
+func checkAccurate(r *record, complain complain) {
+	for _, n := range r.published() {
+		if len(only(n.events, Fetch, OK)) == 0 {
+			complain("round %d could never be fetched", n.number)
+		}
+	}
+	for _, e := range only(r.events, Fetch, OK, refusal.VerificationFailed) {
+		if e.Outcome != OK {
+			complain("%s: %s", e, e.Note)
+		} else if !(e.MaxError <= r.Tolerance) {
+			complain("the %s is off by %g", e, e.MaxError)
+		}
+	}
+}
+
+// checkRefused requires that an upload which began after the bank had a receipt,
+// or after the round was known to be closed, was not accepted, and that a sound
+// upload is refused for no other reason. checkOneHistory covers the races.
+func checkRefused(r *record, complain complain) {
+	for _, n := range r.rounds {
+		for _, e := range only(n.events, Submit) {
+			switch e.Outcome {
+			case Unknown, refusal.RoundClosed, refusal.RoundNotOpen:
+			case refusal.Duplicate:
+				if e.Receipt == nil || e.Receipt.Bank != e.Sent.Bank {
+					complain("the %s did not carry the bank's first receipt", e)
+				}
+			case OK:
+				if e.Receipt == nil || *e.Receipt != *e.Sent {
+					complain("the %s got a receipt for another update", e)
+				}
+				if i := slices.IndexFunc(n.events, func(earlier Event) bool { return earlier.rulesOut(e) }); i >= 0 {
+					complain("the %s was accepted after the %s", e, n.events[i])
+				}
+			default:
+				complain("the %s was sound, but: %s", e, e.Note)
+			}
+		}
+	}
+}
+
+func (e Event) rulesOut(submit Event) bool {
+	hasReceipt := e.Receipt != nil && e.Receipt.Bank == submit.Sent.Bank
+	return e.End < submit.Start && (hasReceipt || e.Outcome == refusal.RoundClosed || e.showsPublished() || e.showsAbandoned())
+}
+
+// checkQuorum requires a quorum of banks in every round that anyone saw any
+// part of.
+func checkQuorum(r *record, complain complain) {
+	for _, n := range r.rounds {
+		if i := slices.IndexFunc(n.events, Event.showsPublished); i >= 0 && n.manifest == nil {
+			complain("the %s, but the round has no manifest", n.events[i])
+		} else if n.manifest != nil && len(n.manifest.Banks) < r.Quorum {
+			complain("round %d published with %d banks, and the quorum is %d", n.number, len(n.manifest.Banks), r.Quorum)
+		}
+	}
+}
+
+// clockSlack allows for clocks that round their time, or run at slightly different rates.
+const clockSlack = 50 * time.Millisecond
+
+// checkDeadline requires that a round which lacks a bank stayed open until its
+// deadline. It goes by the recorder's clock alone, since a node could lie about its own.
+func checkDeadline(r *record, complain complain) {
+	for i, n := range r.rounds {
+		if n.manifest == nil || len(n.manifest.Banks) >= r.Banks-r.revokedAndAbsent(n) {
+			continue
+		}
+		unopenedAt, known := n.lastAnswer(refusal.RoundNotOpen)
+		if i > 0 {
+			// A round opens only once the one before it has published or been abandoned.
+			at, ok := r.rounds[i-1].lastAnswer(refusal.NotPublished)
+			unopenedAt, known = max(unopenedAt, at), known || ok
+		}
+		closed := slices.IndexFunc(n.events, func(e Event) bool {
+			return (e.showsPublished() || e.Outcome == refusal.RoundClosed) && e.End < unopenedAt+r.Deadline-clockSlack
+		})
+		if known && closed >= 0 {
+			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s", n.number, unopenedAt.Seconds(), n.events[closed])
+		}
+	}
+}
+
+// lastAnswer returns when the last call began that had the outcome.
+func (n *roundRecord) lastAnswer(outcome Outcome) (start time.Duration, found bool) {
+	for _, e := range n.events {
+		if e.Outcome == outcome {
+			start, found = max(start, e.Start), true
+		}
+	}
+	return start, found
+}
+
+// revokedAndAbsent counts the banks that round n had no need to wait for.
+func (r *record) revokedAndAbsent(n *roundRecord) int {
+	banks := map[round.Bank]bool{}
+	for _, order := range only(r.events, Revoke, OK, Unknown) {
+		publishedBefore := slices.ContainsFunc(n.events, func(e Event) bool { return e.showsPublished() && e.End < order.Start })
+		if !publishedBefore && !slices.ContainsFunc(n.manifest.Banks, func(u Update) bool { return u.Bank == order.Bank }) {
+			banks[order.Bank] = true
+		}
+	}
+	return len(banks)
+}
+
+// checkSealed requires that no bank, which holds the key, got a piece or an
+// unshrunk sum. That no server holds the key cannot be seen from outside.
+func checkSealed(r *record, complain complain) {
+	for _, e := range only(r.events, Pry) {
+		if e.Outcome != refusal.Forbidden && e.Outcome != Unknown {
+			complain("%s, where it should be forbidden", e)
+		}
+	}
+}
+
+// checkAbandoned requires that only an operator's order ends a round unpublished,
+// that such a round never publishes, and that the order is refused only for a
+// round that had published or not opened.
+func checkAbandoned(r *record, complain complain) {
+	for _, n := range r.rounds {
+		for _, e := range n.events {
+			ordered := func(order Event) bool { return order.Start < e.End }
+			opened := func(submit Event) bool { return submit.End < e.Start }
+			switch {
+			case e.showsAbandoned() && n.manifest != nil:
+				complain("the %s, but the round published", e)
+			case e.Outcome == refusal.Abandoned && !slices.ContainsFunc(only(n.events, Abandon, OK, Unknown), ordered):
+				complain("the %s, but nobody had ordered that", e)
+			case e.Op == Abandon && e.Outcome != OK && e.Outcome != Unknown && n.manifest == nil && slices.ContainsFunc(only(n.events, Submit, OK), opened):
+				complain("the %s, though the round had opened and never published", e)
+			}
+		}
+	}
+}
+
+// checkReadable requires that a read is refused only for the state of its round.
+// Anything else, such as a manifest whose signature fails, is a wrong answer.
+func checkReadable(r *record, complain complain) {
+	for _, op := range []Op{Latest, Manifest, Shard, Fetch, Audit} {
+		sound := []Outcome{OK, Unknown, refusal.NotPublished}
+		if op != Latest {
+			sound = append(sound, refusal.Abandoned, refusal.Expired)
+		}
+		for _, e := range only(r.events, op) {
+			if !slices.Contains(sound, e.Outcome) && !(op == Shard && e.Outcome == refusal.BadRequest && !r.hasShard(e.Round, e.Shard)) {
+				complain("%s: %s", e, e.Note)
+			}
+		}
+	}
+}
+
+// hasShard reports whether a manifest lists the shard. Their number follows that of the nodes.
+func (r *record) hasShard(number round.Number, shard int) bool {
+	return slices.ContainsFunc(r.published(), func(n *roundRecord) bool { return n.number == number && shard < len(n.manifest.Shards) })
+}
+
+// checkRecovers requires that a round published in every calm, that each node
+// named by the calm then served it, and that no node gave up by itself.
+func checkRecovers(r *record, complain complain) {
+	calms := only(r.events, Calm)
+	if len(calms) == 0 {
+		complain("the record has no calm, so it cannot show that the cluster recovers")
+	}
+	for _, calm := range calms {
+		var before, during round.Number
+		served := map[string]round.Number{}
+		for _, e := range r.events {
+			switch {
+			case !e.showsPublished() || e.End > calm.End:
+			case e.End < calm.Start:
+				before = max(before, e.Round)
+			default:
+				during = max(during, e.Round)
+				if e.Op == Latest && len(e.Nodes) == 1 {
+					served[e.Nodes[0]] = max(served[e.Nodes[0]], e.Round)
+				}
+			}
+		}
+		if during <= max(before, r.First-1) {
+			complain("no round published from %.0f to %.0f s, with every fault healed: %s", calm.Start.Seconds(), calm.End.Seconds(), calm.Note)
+			continue
+		}
+		for _, node := range calm.Nodes {
+			if served[node] <= before {
+				complain("%s did not come back from %.0f to %.0f s, with every fault healed", node, calm.Start.Seconds(), calm.End.Seconds())
+			}
+		}
+	}
+	for _, e := range only(r.events, Stall) {
+		complain("waited from %.0f to %.0f s for %s", e.Start.Seconds(), e.End.Seconds(), e.Note)
+	}
+	for _, e := range only(r.events, Exit) {
+		complain("%v ended by itself before %.0f s: %s", e.Nodes, e.End.Seconds(), e.Note)
+	}
+}

@@ -1,0 +1,143 @@
+// Package history checks a record of what clients sent and got back against
+// each promise of docs/guarantees.md.
+//
+// It was written from the promises, not from the server, and knows nothing of
+// how they are kept. A call that ended without an answer may or may not have
+// taken effect, then or at any later time. Package campaign makes the records.
+package history
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Op is what an event was.
+type Op string
+
+// The calls of clients.
+const (
+	Submit   Op = "submit"   // an upload and its commit, with retries
+	Latest   Op = "latest"   // which round is the latest; the answer is in Round
+	Manifest Op = "manifest" // read a round's manifest
+	Shard    Op = "shard"    // read one shard of an aggregate, unverified
+	Fetch    Op = "fetch"    // download, verify and decrypt an aggregate
+	Audit    Op = "audit"    // fingerprint the unshrunk sum, and redo its shrink
+	Pry      Op = "pry"      // a bank asks for something that no bank may read
+	Abandon  Op = "abandon"  // an operator gives up a round
+	Revoke   Op = "revoke"   // an operator expels Bank
+	Rotate   Op = "rotate"   // an operator orders Key; the answer, the first round not yet open, is in Round
+)
+
+// What went on around them.
+const (
+	Setup Op = "setup" // the first event, with the Terms
+	Fault Op = "fault" // a fault, from when it struck until it was healed
+	Exit  Op = "exit"  // a node with a sound disk ended by itself
+	Calm  Op = "calm"  // a time with no fault, long enough for a round
+	Stall Op = "stall" // with every fault healed, the Note was waited for in vain
+)
+
+// Outcome is OK, Unknown, or the code of a refusal.
+type Outcome = refusal.Code
+
+// The outcomes that are not refusals.
+const (
+	OK      Outcome = "ok"
+	Unknown Outcome = "unknown"
+)
+
+// Event is one line of a record. Its times are on the recorder's monotonic
+// clock, so the nodes' clocks do not matter.
+type Event struct {
+	Op      Op            `json:"op"`
+	Start   time.Duration `json:"start_ns"`
+	End     time.Duration `json:"end_ns"`
+	Outcome Outcome       `json:"outcome,omitempty"`
+	Round   round.Number  `json:"round,omitempty"`
+	// Nodes is who was asked or struck. A call without it fails over.
+	Nodes []string `json:"nodes,omitempty"`
+	// Note is a failure's message, or a fault's action.
+	Note string `json:"note,omitempty"`
+
+	Terms *Terms      `json:"terms,omitempty"`
+	Bank  round.Bank  `json:"bank,omitempty"`
+	Key   round.KeyID `json:"key,omitzero"`
+	// Sent is what a Submit sent, and Receipt what it got, as a duplicate too.
+	Sent    *Update `json:"sent,omitempty"`
+	Receipt *Update `json:"receipt,omitempty"`
+	// Hash is that of the manifest or the shard that was read.
+	Hash round.Hash `json:"hash,omitzero"`
+	// Contents comes with the first sight of each manifest's hash.
+	Contents *Contents `json:"contents,omitempty"`
+	Shard    int       `json:"shard,omitempty"`
+	// Sum is the fingerprint that an Audit computed from the sum's bytes.
+	Sum residue.Fingerprint `json:"sum,omitzero"`
+	// MaxError is how far the worst value of a Fetch was from the float64
+	// weighted average.
+	MaxError float64 `json:"max_error,omitempty"`
+}
+
+// Terms is what the checks need to know of the federation.
+type Terms struct {
+	Quorum int `json:"quorum"`
+	// Banks is the size of the federation, and Deadline the time from a round's
+	// opening to its planned close.
+	Banks     int             `json:"banks"`
+	Deadline  time.Duration   `json:"deadline_ns"`
+	Tolerance float64         `json:"tolerance"`
+	Residue   residue.Literal `json:"residue"`
+	// First is the first round that the record covers.
+	First round.Number `json:"first"`
+	// Retained is how many of the newest aggregates must stay readable.
+	Retained int `json:"retained"`
+}
+
+// Update identifies one encryption of a bank's values. Encryption is random, so
+// no two have the same fingerprint.
+type Update struct {
+	Bank        round.Bank          `json:"bank"`
+	Weight      uint64              `json:"weight"`
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+}
+
+// Contents is what a manifest says.
+type Contents struct {
+	Key              round.KeyID  `json:"key"`
+	Banks            []Update     `json:"banks"`
+	TotalWeight      uint64       `json:"total_weight"`
+	Shards           []round.Hash `json:"shards"`
+	Previous         round.Number `json:"previous"`
+	PreviousManifest round.Hash   `json:"previous_manifest"`
+}
+
+func (e Event) String() string {
+	s := fmt.Sprintf("%s of round %d", e.Op, e.Round)
+	if e.Sent != nil {
+		s += " by " + string(e.Sent.Bank)
+	}
+	if len(e.Nodes) > 0 {
+		s += fmt.Sprintf(" at %v", e.Nodes)
+	}
+	return fmt.Sprintf("%s, %.3f to %.3f s: %s", s, e.Start.Seconds(), e.End.Seconds(), e.Outcome)
+}
+
+// Read reads a record, which is one event a line, in JSON.
+func Read(r io.Reader) ([]Event, error) {
+	var events []Event
+	for decoder := json.NewDecoder(r); ; {
+		var e Event
+		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("line %d of the record: %w", len(events)+1, err)
+		}
+		events = append(events, e)
+	}
+}

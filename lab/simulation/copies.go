@@ -1,0 +1,204 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// item is something that the cluster stores. The oracle knows it by its hash.
+type item struct {
+	hash   round.Hash
+	kind   string
+	round  round.Number
+	update *update // of a piece
+	// keepers are the drives on which it has ever been durable.
+	keepers []*drive
+}
+
+const (
+	aPiece    = "piece"
+	aResult   = "result"
+	aManifest = "manifest"
+)
+
+func (o *oracle) register(it item) { o.items[it.hash] = &it }
+
+// expect tells the oracle of an update before it is sent.
+func (o *oracle) expect(u *update) {
+	o.updates[u.digest()] = u
+	for _, p := range u.pieces {
+		o.register(item{hash: p.Hash, kind: aPiece, round: u.header.Round, update: u})
+	}
+}
+
+// identify finds the items in a file. It is one piece, one result, or a bundle
+// of the archive: records of a round, a length, a hash and a manifest.
+func (o *oracle) identify(data []byte) *content {
+	c := &content{data: data}
+	if it := o.items[round.HashOf(data)]; it != nil {
+		c.items = []*item{it}
+	}
+	const headerBytes = 8 + 8 + len(round.Hash{})
+	for len(data) > headerBytes {
+		header, rest := data[:headerBytes], data[headerBytes:]
+		number, size := round.Number(binary.BigEndian.Uint64(header)), binary.BigEndian.Uint64(header[8:])
+		if size > uint64(len(rest)) {
+			break
+		}
+		if it := o.items[round.Hash(header[16:])]; it != nil && it.round == number && it.hash == round.HashOf(rest[:size]) {
+			c.items = append(c.items, it)
+		}
+		data = rest[size:]
+	}
+	return c
+}
+
+// promised counts the nodes on which something is durable, or was until a fault
+// that the cluster cannot know of yet.
+func (o *oracle) promised(hash round.Hash, nodes []round.NodeName) (copies int) {
+	return o.promisedSince(0, hash, nodes)
+}
+
+// promisedSince leaves out the nodes that lost their copy before a revision of the ledger.
+func (o *oracle) promisedSince(revision int64, hash round.Hash, nodes []round.NodeName) (copies int) {
+	for _, m := range o.w.machines {
+		struckAt, struck := m.drive.destroyed[hash]
+		if slices.Contains(nodes, m.record.Name) && (m.drive.durable.holds(hash) || struck && struckAt >= revision) {
+			copies++
+		}
+	}
+	return copies
+}
+
+// keeps reports whether something is durable now, and has not been removed.
+func (v *drive) keeps(hash round.Hash) bool { return v.durable.holds(hash) && v.visible.holds(hash) }
+
+// intact counts the drives other than except that keep something.
+func (o *oracle) intact(hash round.Hash, except *drive) (copies int) {
+	for _, m := range o.w.machines {
+		if m.drive != except && m.drive.keeps(hash) {
+			copies++
+		}
+	}
+	return copies
+}
+
+func (o *oracle) checkCopies(r *round.Round, event string, want int) {
+	for shard, result := range r.Results {
+		replicas := r.Placement[shard][:]
+		if copies := min(o.promised(result.Sum, replicas), o.promised(result.Aggregate, replicas)); copies < want {
+			o.w.violate("%s with too few copies: round %d has %d of shard %d", event, r.Number, copies, shard)
+		}
+	}
+}
+
+func (o *oracle) checkManifestCopies(r *round.Round, event string, want int) {
+	var nodes []round.NodeName
+	for _, m := range o.w.machines {
+		nodes = append(nodes, m.record.Name)
+	}
+	if copies := o.promised(r.Manifest, nodes); copies < want {
+		o.w.violate("%s with too few copies: round %d has %d of its manifest", event, r.Number, copies)
+	}
+}
+
+// isNeeded says whether the design forbids a node to delete something.
+func (o *oracle) isNeeded(it *item) bool {
+	h, r := o.history(it.round), o.state.Rounds[it.round]
+	switch {
+	case it.kind == aManifest:
+		return true
+	case h.dropped:
+		return false
+	case it.kind == aResult:
+		return true
+	case slices.Contains(h.updates, it.update):
+		return r.Phase != round.Retired
+	}
+	_, hasAnother := h.entries[it.update.header.Bank]
+	return !h.closed && !hasAnother
+}
+
+// checkDeletion checks a file that has just been removed or replaced. What was
+// in it may live on in its replacement, or in another file that is durable.
+// partOf is nil unless the removal is a step of a merge.
+func (o *oracle) checkDeletion(m *machine, name string, old *content, partOf *merge) {
+	left := maps.Clone(m.drive.visible)
+	maps.DeleteFunc(left, func(other string, c *content) bool { return other != name && m.drive.durable[other] != c })
+	for _, it := range old.items {
+		if o.isNeeded(it) && !left.holds(it.hash) && !partOf.dooms(it) {
+			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
+		}
+	}
+}
+
+// isIrreplaceable says whether a drive has the last copy of something that the
+// cluster may be counting on. It counts on nothing that only one node ever had.
+// A scenario may lose pieces, which banks can send again, or results that some
+// replica has yet to fold, but not both.
+func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
+	if it.kind == aPiece && o.w.Reckless || it.kind == aResult && !o.w.Reckless && len(it.keepers) < 3 {
+		return false
+	}
+	return len(it.keepers) > 1 && o.isNeeded(it) && !slices.ContainsFunc(o.w.machines, func(m *machine) bool {
+		return m.drive != v && m.drive.keeps(it.hash) && !m.merging().dooms(it)
+	})
+}
+
+func (o *oracle) updatesWithLostPieces(n round.Number) []*update {
+	var lost []*update
+	for _, u := range o.history(n).updates {
+		for _, p := range u.pieces {
+			if o.intact(p.Hash, nil) == 0 {
+				lost = append(lost, u)
+				break
+			}
+		}
+	}
+	return lost
+}
+
+// unrepaired describes one way in which the cluster is not yet as good as new:
+// three copies of all that it keeps, on live nodes, and nothing that it need not keep.
+func (o *oracle) unrepaired() string {
+	for n := range o.state.Latest + 1 {
+		if m := o.history(n).manifest; m != nil && o.intact(round.HashOf(m), nil) < 3 {
+			return fmt.Sprintf("the manifest of round %d has fewer than three copies", n)
+		}
+	}
+	for _, node := range o.state.Nodes {
+		if lost := o.w.machine(node.Name).lost; lost != node.Down {
+			return fmt.Sprintf("%s is lost: %t, and marked down: %t", node.Name, lost, node.Down)
+		}
+	}
+	for _, r := range o.state.SortedRounds() {
+		if r.Phase == round.Published {
+			return fmt.Sprintf("round %d has not retired", r.Number)
+		}
+		for shard, result := range r.Results {
+			for _, name := range r.Placement[shard] {
+				if f := o.w.machine(name).drive.durable; !f.holds(result.Sum) || !f.holds(result.Aggregate) {
+					return fmt.Sprintf("%s lacks shard %d of round %d", name, shard, r.Number)
+				}
+			}
+		}
+	}
+	for _, m := range o.w.machines {
+		if m.leaving && !m.removed {
+			return fmt.Sprintf("%s has not been removed", m.name)
+		}
+		if !m.lost && !m.process.node.Joined() {
+			return fmt.Sprintf("%s has not joined", m.name)
+		}
+		for _, name := range m.drive.visible.names() {
+			if slices.ContainsFunc(m.drive.visible[name].items, func(it *item) bool { return !o.isNeeded(it) }) {
+				return fmt.Sprintf("%s still has %s", m.name, name)
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,227 @@
+package simulation
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+var (
+	errIO   = errors.New("input/output error")
+	errFull = errors.New("the disk is full")
+)
+
+// content is a file's bytes. The oracle knows files by what they hold, not by
+// their names.
+type content struct {
+	data  []byte
+	items []*item
+	// rotted is what these bytes held before they rotted.
+	rotted []*item
+	// read is set once a node has been given these bytes, and so knows if they are rotten.
+	read bool
+}
+
+type files map[string]*content
+
+func (f files) names() []string { return slices.Sorted(maps.Keys(f)) }
+
+func (f files) holds(hash round.Hash) bool {
+	for _, c := range f {
+		if slices.ContainsFunc(c.items, func(it *item) bool { return it.hash == hash }) {
+			return true
+		}
+	}
+	return false
+}
+
+// drive is a machine's disk.
+type drive struct {
+	// visible is what a process sees, and durable what is sure to outlast a
+	// power cut. backup is an older copy of durable.
+	visible, durable, backup files
+	// destroyed has what faults have taken since the node last joined. Until
+	// it joins again, the cluster cannot know better than to count on those.
+	// With each is the ledger's revision when a sound copy was last struck.
+	destroyed map[round.Hash]int64
+
+	fullUntil, failingUntil, slowUntil, hungUntil time.Time
+	// silentSince is when the hang began, or zero if the node cannot notice it.
+	silentSince time.Time
+}
+
+func newDrive() *drive {
+	return &drive{visible: files{}, durable: files{}, backup: files{}, destroyed: map[round.Hash]int64{}}
+}
+
+func (v *drive) sync(name string) {
+	if c := v.visible[name]; c != nil {
+		v.durable[name] = c
+		for _, it := range c.items {
+			if !slices.Contains(it.keepers, v) {
+				it.keepers = append(it.keepers, v)
+			}
+		}
+	} else {
+		delete(v.durable, name)
+	}
+}
+
+func (v *drive) syncAll() {
+	v.durable = files{}
+	for name := range v.visible {
+		v.sync(name)
+	}
+}
+
+// cutPower keeps or drops each write and each removal that was not synced.
+func (v *drive) cutPower(d dice) {
+	for _, name := range append(v.visible.names(), v.durable.names()...) {
+		if v.visible[name] != v.durable[name] && d.chance(0.3) {
+			v.sync(name)
+		}
+	}
+	v.visible = maps.Clone(v.durable)
+}
+
+// disk is aggregator.Disk, with the contract of package store.
+type disk struct{ *process }
+
+func (k disk) wait(kind string, d dice) error {
+	length := k.w.latency(d)
+	if time.Now().Before(k.drive.slowUntil) {
+		length = k.w.delay(length + d.upTo(3*time.Second))
+	}
+	for time.Now().Before(k.drive.hungUntil) && k.w.sleep(k.ctx, time.Until(k.drive.hungUntil)) {
+	}
+	return k.leg(k.ctx, kind, d, length)
+}
+
+func (k disk) fails(d dice) bool {
+	return k.w.mishap(d) || d.chance(0.5) && time.Now().Before(k.drive.failingUntil)
+}
+
+// Put makes a file visible and then durable. It may fail before either or between.
+func (k disk) Put(name string, data []byte) (err error) {
+	defer k.enter()()
+	d, v := k.w.dice(k.name, opPut, name), k.drive
+	if err := k.wait(opPut, d); err != nil {
+		return err
+	}
+	if time.Now().Before(v.fullUntil) {
+		k.w.note("disk put refused", k.name, name)
+		return errFull
+	}
+	if k.fails(d) {
+		k.w.note("disk put failed", k.name, name)
+		return errIO
+	}
+	c, old := k.w.oracle.identify(slices.Clone(data)), v.visible[name]
+	if len(c.items) > 1 {
+		k.merge = &merge{name: name, items: c.items}
+		defer k.merge.step()(&err)
+	}
+	if v.visible[name] = c; old != nil {
+		k.w.oracle.checkDeletion(k.machine, name, old, nil)
+	}
+	if err := k.wait(opPut, d); err != nil {
+		return err
+	}
+	if k.fails(d) {
+		k.w.note("disk sync failed", k.name, name)
+		return errIO
+	}
+	v.sync(name)
+	k.w.note(opPut, k.name, name)
+	return k.wait(opPut, d)
+}
+
+func (k disk) Get(name string, buf []byte) ([]byte, error) {
+	defer k.enter()()
+	d := k.w.dice(k.name, opGet, name)
+	if err := k.wait(opGet, d); err != nil {
+		return nil, err
+	}
+	c := k.drive.visible[name]
+	k.w.note(opGet, k.name, name)
+	switch err := k.wait(opGet, d); {
+	case err != nil:
+		return nil, err
+	case c == nil:
+		return nil, fs.ErrNotExist
+	case k.fails(d):
+		return nil, errIO
+	}
+	c.read = true
+	return append(buf[:0], c.data...), nil
+}
+
+func (k disk) List(dir string) ([]string, error) {
+	defer k.enter()()
+	d := k.w.dice(k.name, opList, dir)
+	if err := k.wait(opList, d); err != nil {
+		return nil, err
+	}
+	if k.fails(d) {
+		return nil, errIO
+	}
+	var names []string
+	for name := range k.drive.visible {
+		if rest, inside := strings.CutPrefix(name, dir+"/"); inside || dir == "" || dir == "." {
+			first, _, _ := strings.Cut(rest, "/")
+			names = append(names, first)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+// Remove may stop halfway, and a power cut may undo it.
+func (k disk) Remove(path string) (err error) {
+	defer k.enter()()
+	var partOf *merge
+	if g := k.merging(); !k.dead() && g.hasPart(path, k.drive.visible[path]) && !g.busy {
+		partOf = g
+		defer g.step()(&err)
+	}
+	d := k.w.dice(k.name, opRemove, path)
+	if err := k.wait(opRemove, d); err != nil {
+		return err
+	}
+	for _, name := range k.drive.visible.names() {
+		if name != path && !strings.HasPrefix(name, path+"/") {
+			continue
+		}
+		if k.fails(d) {
+			return errIO
+		}
+		k.w.note(opRemove, k.name, name)
+		old := k.drive.visible[name]
+		delete(k.drive.visible, name)
+		if k.w.oracle.checkDeletion(k.machine, name, old, partOf); d.chance(0.5) {
+			k.drive.sync(name)
+		}
+	}
+	return k.wait(opRemove, d)
+}
+
+func (k disk) Silence() time.Duration {
+	defer k.enter()()
+	if v := k.drive; time.Now().Before(v.hungUntil) && !v.silentSince.IsZero() {
+		return time.Since(v.silentSince)
+	}
+	return 0
+}
+
+func (k disk) Free() int64 {
+	defer k.enter()()
+	if time.Now().Before(k.drive.fullUntil) {
+		return 0
+	}
+	return 1 << 40
+}

@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+var errDead = errors.New("the process is dead")
+
+// machine is a node's hardware, which outlives its processes.
+type machine struct {
+	record  round.Node
+	name    string
+	drive   *drive
+	process *process // nil while it is down
+	lost    bool     // for good
+	// skew is how far ahead its wall clock is.
+	skew time.Duration
+	// lowestSkew is its least skew since the newest round opened. clockIsWrong is set
+	// once it has restarted with a greater one, and so may think that round older than it is.
+	lowestSkew   time.Duration
+	clockIsWrong bool
+	// leaving is set when an operator starts to drain it, and removed when the
+	// ledger has let it go.
+	leaving, removed bool
+	// drainedAt is the revision of the ledger that began its drain.
+	drainedAt int64
+}
+
+// process is one run of a node, from its start to its death. It may compute
+// after its death, but none of that reaches a disk or the network.
+type process struct {
+	*machine
+	w           *world
+	ctx         context.Context
+	stop        context.CancelFunc
+	node        *aggregator.Node
+	pausedUntil time.Time
+	trap        *trap
+	merge       *merge // its last
+}
+
+// trap springs at a later leg of one kind of operation.
+type trap struct {
+	kind   string
+	legs   int
+	spring func()
+}
+
+const maxMachines = 8
+
+// The kinds of operation.
+const (
+	opPut    = "disk put"
+	opGet    = "disk get"
+	opList   = "disk list"
+	opRemove = "disk remove"
+	opTxn    = "ledger txn"
+	opRead   = "ledger read"
+	opWatch  = "ledger watch"
+	opCall   = "call"
+	opHealth = "health call"
+)
+
+func (w *world) addMachine() {
+	record := w.nodeRecord(len(w.machines))
+	m := &machine{record: record, name: string(record.Name), drive: newDrive()}
+	if w.Skewed {
+		jumpClock(w, m, w.dice(m.name, "clock"), 0)
+		m.lowestSkew = m.skew
+	}
+	w.machines = append(w.machines, m)
+	w.after(w.dice(m.name).upTo(w.Latency), func() { w.boot(m) })
+}
+
+func (w *world) machine(name round.NodeName) *machine {
+	for _, m := range w.machines {
+		if m.record.Name == name {
+			return m
+		}
+	}
+	panic("no machine is called " + name)
+}
+
+func (w *world) newProcess(m *machine) *process {
+	p := &process{machine: m, w: w}
+	p.ctx, p.stop = context.WithCancel(w.ctx)
+	return p
+}
+
+// boot wires a node together as package daemon does.
+func (w *world) boot(m *machine) {
+	if m.lost {
+		return
+	}
+	w.note("start", m.name, "")
+	m.useClock()
+	m.clockIsWrong = m.clockIsWrong || m.skew > m.lowestSkew
+	m.drive.syncAll() // as opening the store does
+	p := w.newProcess(m)
+	log := slog.New(slog.DiscardHandler)
+	if w.log != nil {
+		log = slog.New(slog.NewTextHandler(nodeLog{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
+	}
+	view := ledger.New(kv{p}, log)
+	p.node = aggregator.New(aggregator.Config{
+		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
+		Ledger: view, Disk: disk{p}, Peers: peers{p}, Workers: w.Workers, Log: log,
+	})
+	m.process = p
+	w.tasks.Go(func() { p.node.Run(p.ctx) })
+	w.spawn(func() {
+		var err error
+		if w.unlocked(func() { err = view.Run(p.ctx) }); err != nil && !p.dead() {
+			w.violate("%s gave up on a sound ledger: %v", m.name, err)
+		}
+	})
+}
+
+// useClock shows the machine's wall clock to this goroutine and its offspring.
+func (m *machine) useClock() { patched.skew((*int64)(&m.skew)) }
+
+// kill ends a machine's process at once.
+func (m *machine) kill() {
+	m.process.stop()
+	m.process = nil
+}
+
+// scrap takes a machine away for good.
+func (m *machine) scrap() {
+	if m.process != nil {
+		m.kill()
+	}
+	m.lost, m.drive.visible, m.drive.durable = true, files{}, files{}
+}
+
+func (p *process) dead() bool { return p.ctx.Err() != nil }
+
+// leg is one stretch of waiting in an operation. It is where a process is
+// paused or killed: each operation has a leg before its effect and one after.
+func (p *process) leg(ctx context.Context, kind string, d dice, length time.Duration) error {
+	if !p.dead() {
+		p.w.sleep(ctx, length)
+	}
+	if t := p.trap; t != nil && t.kind == kind && !p.dead() && p.w.stormy {
+		if t.legs--; t.legs == 0 {
+			t.spring()
+		}
+	}
+	for !p.dead() && time.Now().Before(p.pausedUntil) {
+		p.w.sleep(p.ctx, time.Until(p.pausedUntil)+d.upTo(p.w.Latency))
+	}
+	if p.dead() {
+		return errDead
+	}
+	return ctx.Err()
+}
+
+// enter takes the world's lock for a call from the code under test.
+func (p *process) enter() (leave func()) {
+	p.w.mu.Lock()
+	return p.w.mu.Unlock
+}
+
+// nodeLog puts a node's own log among the events.
+type nodeLog struct{ *process }
+
+func (l nodeLog) Write(line []byte) (int, error) {
+	if !l.dead() {
+		l.w.print(l.name, string(line[:len(line)-1]))
+	}
+	return len(line), nil
+}
+
+func withoutTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return a
+}

@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The ends of a link that are not nodes.
+const (
+	theLedger  = "ledger"
+	theClients = "clients"
+)
+
+// callTimeout bounds how long a connection takes to notice that it is dead.
+const callTimeout = 4 * time.Second
+
+var errLost = errors.New("the connection was lost")
+
+// link is one direction between two ends.
+type link struct{ from, to string }
+
+func (w *world) loses(l link, d dice) bool { return w.mishap(d) || time.Now().Before(w.cuts[l]) }
+
+// handler is what a node does with a request. It runs without the world's lock.
+type handler[T any] func(context.Context, *aggregator.Node) (T, error)
+
+// call sends a request to a node and waits for the answer. Either may be lost,
+// and the request may be served after its caller has given up.
+func call[T any](ctx context.Context, w *world, from string, to *machine, what string, h handler[T]) (T, error) {
+	var value, none T
+	err := errLost
+	d := w.dice(from, to.name, what)
+	callers, callerGone := context.WithCancel(ctx)
+	defer callerGone()
+	answered := make(chan struct{})
+	w.spawn(func() {
+		defer close(answered)
+		lost := w.loses(link{from, to.name}, d)
+		w.sleep(w.ctx, w.latency(d))
+		if p := to.process; !lost && p != nil {
+			value, err = serve(callers, p, d, h)
+			lost = p.dead() || w.loses(link{to.name, from}, d)
+		}
+		if w.sleep(w.ctx, w.latency(d)); lost {
+			value, err = none, errLost
+			w.sleep(callers, d.upTo(pick(d, w.Latency, callTimeout)))
+		}
+	})
+	if !w.wait(ctx, answered, time.Hour) {
+		return none, ctx.Err()
+	}
+	return value, err
+}
+
+func serve[T any](caller context.Context, p *process, d dice, h handler[T]) (value T, err error) {
+	p.useClock()
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	if err := p.leg(ctx, opCall, d, d.upTo(time.Millisecond)); err != nil {
+		return value, err
+	}
+	if noticed := d.upTo(callTimeout); d.chance(0.5) {
+		defer context.AfterFunc(caller, func() { time.AfterFunc(noticed, cancel) })()
+	}
+	if p.w.unlocked(func() { value, err = h(ctx, p.node) }); err != nil && !errors.As(err, new(*aggregator.DuplicateError)) {
+		err = refusal.From(err)
+	}
+	if died := p.leg(p.ctx, opCall, d, d.upTo(time.Millisecond)); died != nil {
+		err = died
+	}
+	return value, err
+}
+
+// lend copies a piece into a buffer of the server's, and returns the function
+// that takes the buffer back and reuses it.
+func lend(p aggregator.Piece) (aggregator.Piece, func()) {
+	p.Data = slices.Clone(p.Data)
+	return p, func() { clear(p.Data) }
+}
+
+// peers is aggregator.Peers.
+type peers struct{ *process }
+
+func callPeer[T any](ctx context.Context, p peers, kind string, to round.Node, what string, h handler[T]) (T, error) {
+	var none T
+	d := p.w.dice(p.name, string(to.Name), what)
+	if err := p.leg(ctx, kind, d, d.upTo(time.Millisecond)); err != nil {
+		return none, err
+	}
+	value, err := call(ctx, p.w, p.name, p.w.machine(to.Name), what, h)
+	if died := p.leg(p.ctx, kind, d, d.upTo(time.Millisecond)); died != nil {
+		return none, died
+	}
+	if kind != opHealth {
+		p.w.note(kind, p.name, fmt.Sprintf("%s to %s: %s", what, to.Name, codeOf(err)))
+	}
+	return value, err
+}
+
+func codeOf(err error) refusal.Code {
+	if err == nil {
+		return "ok"
+	}
+	return refusal.From(err).Code
+}
+
+func (p peers) KeepCopy(ctx context.Context, to round.Node, piece aggregator.Piece) (round.Ack, error) {
+	defer p.enter()()
+	piece, release := lend(piece)
+	return callPeer(ctx, p, opCall, to, "copy "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) (round.Ack, error) {
+		defer release()
+		return n.KeepCopy(ctx, piece)
+	})
+}
+
+func (p peers) File(ctx context.Context, from round.Node, number round.Number, shard int, hash round.Hash) ([]byte, error) {
+	defer p.enter()()
+	data, err := callPeer(ctx, p, opCall, from, "file "+hash.String(), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
+		return n.File(number, shard, hash)
+	})
+	if d := p.w.dice(p.name, hash.String()); err == nil && p.w.mishap(d) {
+		data = flipBit(data, d)
+	}
+	return data, err
+}
+
+func (p peers) ArchivedManifest(ctx context.Context, from round.Node, number round.Number) ([]byte, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, from, fmt.Sprint("manifest ", number), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
+		return n.ArchivedManifest(number)
+	})
+}
+
+func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opHealth, of, "health", func(_ context.Context, n *aggregator.Node) (*api.Health, error) {
+		return n.Health(), nil
+	})
+}
+
+func flipBit(data []byte, d dice) []byte {
+	data = slices.Clone(data)
+	if len(data) > 0 {
+		data[d.IntN(len(data))] ^= 1 << d.IntN(8)
+	}
+	return data
+}
+
+// client is a bank, a reader or an operator.
+type client struct {
+	w    *world
+	name string
+	dice
+}
+
+func (w *world) newClient(name string) client { return client{w, name, w.dice(name)} }
+
+func (c client) anyNode() *machine { return c.oneOf(c.w.machines) }
+
+// oneOf picks a node. Like the real client, it avoids one that has just hung.
+func (c client) oneOf(machines []*machine) *machine {
+	for {
+		if m := pick(c.dice, machines...); m != c.w.hung[c.name] || c.chance(0.1) {
+			return m
+		}
+	}
+}
+
+// rest waits before another attempt, and reports whether the world goes on.
+func (c client) rest() bool { return c.w.sleep(c.w.ctx, c.upTo(500*time.Millisecond)) }
+
+// ask makes one request of a node.
+func ask[T any](c client, to *machine, what string, h handler[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(c.w.ctx, 2*callTimeout+c.upTo(callTimeout))
+	defer cancel()
+	value, err := call(ctx, c.w, theClients, to, c.name+what, h)
+	if ctx.Err() != nil {
+		c.w.hung[c.name] = to
+	}
+	c.w.note("request", c.name, fmt.Sprintf("%s at %s: %s", what, to.name, codeOf(err)))
+	return value, err
+}

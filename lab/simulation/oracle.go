@@ -1,0 +1,304 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// oracle sees every transaction as it commits, every disk and every bank's
+// numbers. It uses package ledger to decode records, and none of the rules.
+type oracle struct {
+	w *world
+	// state is the ledger as it is now. changed closes when it is replaced.
+	state   *round.State
+	changed <-chan struct{}
+	view    *ledger.Ledger
+	tap     tap
+
+	rounds  map[round.Number]*history
+	updates map[round.Hash]*update // by digest
+	items   map[round.Hash]*item
+}
+
+// history is what has happened in a round, including what the ledger forgets.
+type history struct {
+	updates  []*update // those with receipts, in order
+	entries  map[round.Bank]round.Entry
+	openedAt time.Time // by the world's clock, which is always right
+	// closed also covers abandoned, and dropped means abandoned or expired.
+	closed, dropped bool
+	// results has the right answer for each shard, from the close on.
+	results  []map[api.Part][]byte
+	manifest []byte // from publication on
+}
+
+func (h *history) abandoned() bool { return h.dropped && h.manifest == nil }
+
+func (o *oracle) history(n round.Number) *history {
+	if o.rounds[n] == nil {
+		o.rounds[n] = &history{entries: map[round.Bank]round.Entry{}, dropped: 0 < n && n <= o.w.UsedRounds}
+	}
+	return o.rounds[n]
+}
+
+// tap is a KV that hands its watcher's callback to the oracle, which can then
+// decode each transaction before anything else happens.
+type tap struct {
+	ledger.KV
+	prefix string
+	apply  func([]ledger.Entry) error
+	ready  chan struct{}
+}
+
+func (t *tap) Watch(ctx context.Context, prefix string, _ int64, apply func([]ledger.Entry) error) error {
+	t.prefix, t.apply = prefix, apply
+	close(t.ready)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func newOracle(w *world) *oracle {
+	o := &oracle{
+		w: w, tap: tap{KV: w.store, ready: make(chan struct{})},
+		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{},
+	}
+	o.view = ledger.New(&o.tap, slog.New(slog.DiscardHandler))
+	if err := o.view.Create(w.ctx, w.genesis()); err != nil {
+		panic(err)
+	}
+	w.tasks.Go(func() { _ = o.view.Run(w.ctx) }) // follow reports what goes wrong
+	<-o.tap.ready
+	o.state, o.changed = o.view.State()
+	if n := w.UsedRounds; n > 0 {
+		head := o.state.Head
+		head.Newest = n
+		used := &round.Change{Head: &head, Gaps: []round.Gap{{First: 1, Last: n}}}
+		if _, err := o.view.Update(w.ctx, func(*round.State) (*round.Change, error) { return used, nil }); err != nil {
+			panic(err)
+		}
+		o.follow()
+	}
+	return o
+}
+
+// follow checks the transaction that has just committed.
+func (o *oracle) follow() {
+	before := o.state
+	revisions, _, err := o.w.store.Since(o.tap.prefix, before.Revision)
+	if err == nil {
+		err = o.tap.apply(slices.Concat(revisions...))
+	}
+	if err != nil {
+		o.w.violate("the ledger cannot be read: %v", err)
+		return
+	}
+	o.state, o.changed = o.view.State()
+	if o.state.Newest < before.Newest || o.state.Latest < before.Latest {
+		o.w.violate("the newest or the latest round went backwards")
+	}
+	for _, node := range o.state.Nodes {
+		was, _ := before.Node(node.Name)
+		if was.Incarnation != node.Incarnation {
+			clear(o.w.machine(node.Name).drive.destroyed)
+		}
+		if node.Draining && !was.Draining {
+			o.w.machine(node.Name).drainedAt = o.state.Revision
+		}
+	}
+	for _, node := range before.Nodes {
+		if _, known := o.state.Node(node.Name); !known {
+			o.checkRemoval(o.w.machine(node.Name))
+		}
+	}
+	for n := o.w.UsedRounds + 1; n <= o.state.Newest && o.w.ctx.Err() == nil; n++ {
+		o.checkReceipts(before, n)
+		if was, is := before.Rounds[n], o.state.Rounds[n]; was != is {
+			o.checkStep(before, was, is)
+		}
+	}
+	if n := o.state.Latest; n > 0 && (o.history(n).manifest == nil || o.state.Rounds[n] == nil) {
+		o.w.violate("the latest round, %d, is not a published and retained one", n)
+	}
+}
+
+func (o *oracle) checkReceipts(before *round.State, n round.Number) {
+	was, is := before.Receipts[n].All(), o.state.Receipts[n].All()
+	if r := o.state.Rounds[n]; len(is) < len(was) {
+		if r != nil && r.Phase != round.Retired {
+			o.w.violate("a receipt vanished from round %d, which is %s", n, r.Phase)
+		}
+		return
+	}
+	h := o.history(n)
+	for _, receipt := range is[len(was):] {
+		u := o.updates[receipt.Digest]
+		switch _, twice := h.entries[receipt.Bank]; {
+		case h.closed:
+			o.w.violate("receipt after close: %s in round %d", receipt.Bank, n)
+		case twice:
+			o.w.violate("second receipt: %s in round %d", receipt.Bank, n)
+		case u == nil || u.header.Round != n || u.header.Bank != receipt.Bank || u.header.Weight != receipt.Weight:
+			o.w.violate("%s has a receipt in round %d for an update that it did not send", receipt.Bank, n)
+		case u.lie != "":
+			o.w.violate("%s has a receipt in round %d despite %s", receipt.Bank, n, u.lie)
+		default:
+			for shard, p := range u.pieces {
+				if copies := o.promised(p.Hash, before.Rounds[n].Placement[shard][:]); copies < 2 {
+					o.w.violate("receipt without two durable copies: %s in round %d has %d of shard %d", receipt.Bank, n, copies, shard)
+				}
+			}
+			h.updates, h.entries[receipt.Bank] = append(h.updates, u), receipt.Entry
+			o.w.note("receipt", "oracle", string(receipt.Bank))
+		}
+	}
+}
+
+// checkStep checks a change to a round's record. Either side may be nil.
+func (o *oracle) checkStep(before *round.State, was, is *round.Round) {
+	switch {
+	case was == nil:
+		if is.Number != before.Newest+1 || is.Phase != round.Open {
+			o.w.violate("round %d appeared as %s after round %d", is.Number, is.Phase, before.Newest)
+		}
+		o.checkOpening(is)
+	case is == nil:
+		o.checkDrop(was)
+	case was.IsPublished() && (!slices.Equal(was.Results, is.Results) || was.Manifest != is.Manifest):
+		o.w.violate("round %d changed after it had published", is.Number)
+	case len(was.Placement) != len(is.Placement):
+		o.w.violate("round %d changed its number of shards", is.Number)
+	case was.Phase == is.Phase:
+		o.w.note("replacement", "oracle", "")
+	case was.Phase == round.Open && is.Phase == round.Closed:
+		o.checkClose(is)
+	case was.Phase == round.Closed && is.Phase == round.Published:
+		o.checkPublication(before, is)
+	case was.Phase == round.Published && is.Phase == round.Retired:
+		o.checkCopies(is, "retired", 3)
+		o.checkManifestCopies(is, "retired", 3)
+	default:
+		o.w.violate("round %d went from %s to %s", is.Number, was.Phase, is.Phase)
+	}
+}
+
+// checkOpening checks that a round keeps the cadence, and starts its clock.
+func (o *oracle) checkOpening(r *round.Round) {
+	last := o.history(r.Number - 1).openedAt
+	if gap := time.Since(last); !o.w.Settings.Manual && !last.IsZero() && gap < o.w.Settings.Cadence && o.wrongClocks() < 2 {
+		o.w.violate("opened early: round %d came %s after the last, with a cadence of %s", r.Number, gap, o.w.Settings.Cadence)
+	}
+	o.history(r.Number).openedAt = time.Now()
+	for _, m := range o.w.machines {
+		m.lowestSkew, m.clockIsWrong = m.skew, false
+	}
+}
+
+// wrongClocks counts the machines that may think the newest round older than it is.
+// The promise is that one of them cannot hurry a round. Two can.
+func (o *oracle) wrongClocks() (wrong int) {
+	for _, m := range o.w.machines {
+		if m.clockIsWrong {
+			wrong++
+		}
+	}
+	return wrong
+}
+
+func (o *oracle) checkClose(r *round.Round) {
+	h := o.history(r.Number)
+	if age := time.Since(h.openedAt); age < o.w.Settings.Deadline && len(h.updates) < len(o.w.Weights) && o.wrongClocks() < 2 {
+		o.w.violate("closed early: round %d closed after %s of %s, with %d of %d banks", r.Number, age, o.w.Settings.Deadline, len(h.updates), len(o.w.Weights))
+	}
+	if h.closed = true; len(h.updates) < o.w.Settings.Quorum {
+		o.w.violate("round %d closed with %d banks, fewer than its quorum", r.Number, len(h.updates))
+		return
+	}
+	var total uint64
+	for _, u := range h.updates {
+		total += u.header.Weight
+	}
+	for shard := range r.Placement {
+		sum := exactSum(r.Key.Residue, r.Span(shard), h.updates)
+		aggregate, err := r.Params.Shrink(sum, total)
+		if err != nil {
+			o.w.violate("round %d: %v", r.Number, err)
+		}
+		h.results = append(h.results, map[api.Part][]byte{api.Sum: sum, api.Aggregate: aggregate})
+		o.register(item{hash: round.HashOf(sum), kind: aResult, round: r.Number})
+		o.register(item{hash: round.HashOf(aggregate), kind: aResult, round: r.Number})
+	}
+}
+
+func (o *oracle) checkPublication(before *round.State, r *round.Round) {
+	h := o.history(r.Number)
+	o.w.note("round published", "oracle", strconv.Itoa(int(r.Number)))
+	for shard, want := range h.results {
+		if shard >= len(r.Results) || r.Results[shard] == (round.Result{}) {
+			o.w.violate("published with a shard missing: round %d, shard %d", r.Number, shard)
+			return
+		}
+		if got := r.Results[shard]; got.Sum != round.HashOf(want[api.Sum]) || got.Aggregate != round.HashOf(want[api.Aggregate]) {
+			o.w.violate("published a wrong sum: round %d, shard %d", r.Number, shard)
+		}
+	}
+	o.checkCopies(r, "published", 2)
+	m := &round.Manifest{
+		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
+		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results,
+	}
+	for _, bank := range slices.Sorted(maps.Keys(h.entries)) {
+		m.Banks, m.TotalWeight = append(m.Banks, h.entries[bank]), m.TotalWeight+h.entries[bank].Weight
+	}
+	h.manifest = m.Bytes()
+	if round.HashOf(h.manifest) != r.Manifest || o.state.Latest != r.Number || o.state.LatestManifest != r.Manifest {
+		o.w.violate("round %d published a manifest that is not that of its receipts", r.Number)
+	}
+	o.register(item{hash: r.Manifest, kind: aManifest, round: r.Number})
+}
+
+func (o *oracle) checkDrop(r *round.Round) {
+	h := o.history(r.Number)
+	h.closed, h.dropped = true, true
+	if _, gap := o.state.Gap(r.Number); gap == r.IsPublished() {
+		o.w.violate("round %d was dropped as %s, and is not either published or abandoned", r.Number, r.Phase)
+	} else if gap {
+		o.w.note("round abandoned", "oracle", "")
+		if o.w.lastRound == r.Number {
+			o.w.lastRound++
+		}
+		return
+	}
+	kept := slices.DeleteFunc(o.state.SortedRounds(), func(k *round.Round) bool { return !k.IsPublished() || k.Number < r.Number })
+	if len(kept) < o.w.Settings.RetainRounds {
+		o.w.violate("round %d expired with only %d later rounds retained", r.Number, len(kept))
+	}
+	if r.Phase != round.Retired {
+		o.checkManifestCopies(r, "expired", 2)
+	}
+}
+
+// answered judges the final answer to an honest upload.
+func (o *oracle) answered(u *update, got round.Entry, err error) {
+	h, bank := o.history(u.header.Round), u.header.Bank
+	want, has := h.entries[bank]
+	var duplicate *aggregator.DuplicateError
+	switch {
+	case err == nil && has && got == want && got.Digest == u.digest():
+	case errors.As(err, &duplicate) && has && duplicate.Entry == want:
+	case refusal.Is(err, refusal.RoundClosed) && h.closed && (!has || h.abandoned()):
+	default:
+		o.w.violate("wrong answer: %s was told %q in round %d (receipt: %t, closed: %t)", bank, codeOf(err), u.header.Round, has, h.closed)
+	}
+	o.w.note("answer: "+string(codeOf(err)), string(bank), "")
+}

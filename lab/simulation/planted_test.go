@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	_ "embed"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/txtar"
+)
+
+//go:embed testdata/planted.txtar
+var plantedPatches []byte
+
+var inner = flag.Bool("inner", false, "this is the build that TestInnerBuild makes")
+
+// plantedVariable lists the planted bugs that are switched on.
+const plantedVariable = "SEALEDSUM_PLANTED"
+
+// TestInnerBuild builds this package again with the bugs of testdata/planted.txtar
+// patched into copies of the sources, and runs the tests that need that build.
+// It never has the race detector, which must make no difference to a trace.
+func TestInnerBuild(t *testing.T) {
+	t.Parallel()
+	o, patches := overlay{}, txtar.Parse(plantedPatches).Files
+	if err := o.patch("../../internal", patches); err != nil {
+		t.Fatalf("bring testdata/planted.txtar up to date: %v", err)
+	}
+	for _, patch := range patches {
+		pkg := filepath.Dir(patch.Name)
+		o[filepath.Join("../../internal", pkg, "planted.go")] = fmt.Sprintf(`package %s
+			import ("os"; "strings")
+			func planted(bug string) bool { return strings.Contains(os.Getenv(%q), bug) }`, filepath.Base(pkg), plantedVariable)
+	}
+	binary, err := o.build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if here, there := tracesOf(t, os.Args[0], 1, 5), tracesOf(t, binary, 1, 5); !slices.Equal(here, there) {
+		t.Errorf("with no bug switched on, the two builds differ:\n%q\n%q", here, there)
+	}
+	out, err := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run=TestPlanted|TestFingerprint", "-inner").CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func plant(t *testing.T, bugs string) {
+	if !*inner {
+		t.Skip("TestInnerBuild runs this")
+	}
+	t.Setenv(plantedVariable, bugs)
+}
+
+// checkReplay does what a failing seed says to do, and expects the same failure.
+func checkReplay(t *testing.T, seed uint64, o Outcome) {
+	out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestReplay$", fmt.Sprint("-first=", seed), "-replay="+traceOf(o)).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "violation "+o.Violation) {
+		t.Errorf("seed %d does not replay (%v); it ends:\n%s", seed, err, out[max(len(out)-1000, 0):])
+	}
+}
+
+// TestPlantedBugsAreCaught runs ordinary seeds until the oracle names the bug,
+// and replays that seed. A miscount needs both fingerprint checks off to get
+// as far as the oracle.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	const maxSeeds = 2000
+	for _, c := range []struct{ bugs, verdict string }{
+		{"folded twice, no self-check, no publish check", "published a wrong sum"},
+		{"half folded, no self-check, no publish check", "published a wrong sum"},
+		{"ack before fsync", "receipt without two durable copies"},
+		{"one replica", "receipt without two durable copies"},
+		{"receipt after close", "receipt after close"},
+		{"stale latest", "stale latest"},
+		{"shard missing, no publish check", "published with a shard missing"},
+		{"one result is enough", "published with too few copies"},
+		{"report outlives restart", "with too few copies"},
+		{"retire on two copies", "retired with too few copies"},
+		{"early sweep", "deleted what is needed"},
+		{"careless merge", "deleted what is needed"},
+		{"hasty removal", "removed too early"},
+		{"stale refusal", "false refusal"},
+		{"unverified read", "that was not published"},
+		{"one clock decides", "closed early"},
+		{"no scrub", "no repair"},
+		{"trusts another's clock", "no progress"},
+	} {
+		t.Run(c.bugs, func(t *testing.T) {
+			plant(t, c.bugs)
+			for seed := uint64(1); seed <= maxSeeds; seed++ {
+				s := NewScenario(seed)
+				if !mayShow(s, c.bugs) {
+					continue
+				}
+				if o := play(t, s, nil); strings.Contains(o.Violation, c.verdict) {
+					t.Logf("seed %d: %s", seed, o.Violation)
+					checkReplay(t, seed, o)
+					return
+				}
+			}
+			t.Errorf("none of %d seeds ended in %q", maxSeeds, c.verdict)
+		})
+	}
+}
+
+// mayShow saves the time of seeds that lack what the two rarest bugs need.
+func mayShow(s Scenario, bugs string) bool {
+	switch bugs {
+	case "careless merge":
+		return s.UsedRounds > 0
+	case "report outlives restart":
+		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
+	}
+	return true
+}
+
+// TestFingerprintStopsMiscounts has every replica miscount a bank of weight 1
+// among 2^32 in the same way, so that they all agree on the wrong sum.
+func TestFingerprintStopsMiscounts(t *testing.T) {
+	for _, c := range []struct{ bugs, verdict, why string }{
+		{"none", "", ""},
+		{"folded twice", "no progress", "has it from 0"},
+		{"half folded", "no progress", "has it from 0"},
+		{"folded twice, no self-check", "no progress", "will not publish: the fingerprint"},
+		{"half folded, no self-check", "no progress", "will not publish: the fingerprint"},
+		{"folded twice, no self-check, no publish check", "published a wrong sum", ""},
+		{"half folded, no self-check, no publish check", "published a wrong sum", ""},
+	} {
+		t.Run(c.bugs, func(t *testing.T) {
+			plant(t, c.bugs)
+			for seed := range uint64(4) {
+				s := NewScenario(seed)
+				s.Faults, s.Handicap, s.MishapRate, s.Mischief = nil, nil, 0, 0
+				s.Weights, s.Settings.Quorum = []uint64{1, 1 << 31, 1<<31 - 1}, 3
+				s.Settings.Deadline = time.Second
+				o := play(t, s, nil)
+				if !strings.HasPrefix(o.Violation, c.verdict) || (o.Violation == "") != (c.verdict == "") || !strings.Contains(o.Why, c.why) {
+					t.Errorf("seed %d: the verdict is %q and the status %q, want %q and %q", seed, o.Violation, o.Why, c.verdict, c.why)
+				}
+				if n := o.Counts["round published"]; c.verdict == "no progress" && n > 0 {
+					t.Errorf("seed %d: %d rounds published", seed, n)
+				}
+			}
+		})
+	}
+}

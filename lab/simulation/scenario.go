@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Scenario is the shape of one run. The seed decides the rest as it goes.
+type Scenario struct {
+	Seed         uint64
+	Nodes, Zones int
+	Workers      int
+	Settings     round.Settings
+	// UsedRounds are round numbers that were used up before the run.
+	UsedRounds round.Number
+	// Weights has the weight of each bank, which is also its cap.
+	Weights []uint64
+	// Mischief is the chance that a bank does more in a round than upload once.
+	Mischief float64
+	// Latency bounds an ordinary leg of an operation. MishapRate is the chance
+	// that it is slow or fails instead.
+	Latency    time.Duration
+	MishapRate float64
+	// Faults are struck about FaultGap apart, until StormRounds are over or
+	// StormLength has passed.
+	Faults      []Fault
+	FaultGap    time.Duration
+	StormRounds round.Number
+	StormLength time.Duration
+	// Handicap, if not nil, outlasts the other faults on one node.
+	Handicap *Fault
+	// Skewed starts every machine with a wrong wall clock.
+	Skewed bool
+	// Reckless lets faults destroy the last copy of a receipted piece.
+	Reckless bool
+}
+
+const (
+	maxWeight = 1 << 32
+	// The ring is tiny, so that a run is all protocol and no arithmetic.
+	degree                 = 16
+	firstPrime, otherPrime = 1099511480321, 1099510890497
+)
+
+// NewScenario draws a scenario. Each has only some kinds of fault, because a
+// rare sequence is likelier among few kinds than among all.
+func NewScenario(seed uint64) Scenario {
+	d := newDice(seed, 0)
+	s := Scenario{
+		Seed: seed, Nodes: pick(d, 3, 3, 4, 4, 5, 6), Zones: 1 + d.IntN(3), Workers: pick(d, 1, 2, 64, 64),
+		Mischief: pick(d, 0.1, 0.5), Latency: pick[time.Duration](d, 2, 20, 100) * time.Millisecond, MishapRate: pick(d, 0, 0.005, 0.03, 0.1),
+		FaultGap: pick[time.Duration](d, 300, 1000, 4000) * time.Millisecond, StormRounds: round.Number(1 + d.IntN(3)), StormLength: 30 * time.Second,
+		Reckless: d.chance(0.3), Skewed: d.chance(0.3),
+	}
+	banks := 2 + d.IntN(3)
+	for range banks {
+		s.Weights = append(s.Weights, pick(d, 1, 1+d.Uint64N(1000), maxWeight/uint64(banks)))
+	}
+	format := residue.Literal{Degree: degree, Primes: []uint64{firstPrime}, BodyBits: 16, MaskBits: 24, Ciphertexts: pick(d, 1, 2, 2, 3, 7), MaxWeight: maxWeight}
+	if format.Seeded = d.chance(0.5); !format.Seeded {
+		format.Primes = append(format.Primes, otherPrime)
+	}
+	s.Settings = round.Settings{
+		Key: round.Key{ID: round.KeyID(d.bytes(len(round.KeyID{}))), Residue: format}, Quorum: 1 + d.IntN(banks),
+		Deadline: 200*time.Millisecond + d.upTo(pick[time.Duration](d, 1, 3, 3, 12)*time.Second), Cadence: pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
+		RetainRounds: pick(d, 1, 2, 12), ReplaceAfter: pick[time.Duration](d, 1, 3, 20) * time.Second,
+	}
+	if d.chance(0.15) {
+		// The run sees the archive merge its files and move to other nodes.
+		s.UsedRounds, s.StormRounds = round.ArchiveRun-3, 3+round.Number(d.IntN(2))
+	}
+	share := pick(d, 0.15, 0.4, 1)
+	for _, f := range Faults {
+		if d.chance(share) {
+			s.Faults = append(s.Faults, f)
+		}
+	}
+	if d.chance(0.4) {
+		s.Handicap = &Handicaps[d.IntN(len(Handicaps))]
+	}
+	return s
+}
+
+func bankName(i int) round.Bank { return round.Bank(fmt.Sprintf("bank-%d", i+1)) }
+
+func (s Scenario) nodeRecord(i int) round.Node {
+	return round.Node{Name: round.NodeName(fmt.Sprintf("node-%d", i+1)), Zone: fmt.Sprintf("zone-%d", i%s.Zones+1)}
+}
+
+func (s Scenario) genesis() round.Genesis {
+	g := round.Genesis{Settings: s.Settings}
+	for i, weight := range s.Weights {
+		g.Members = append(g.Members, round.Member{Bank: bankName(i), Cap: weight})
+	}
+	for i := range s.Nodes {
+		g.Nodes = append(g.Nodes, s.nodeRecord(i))
+	}
+	return g
+}

@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// update is one upload of a bank, with the numbers that are packed in it.
+type update struct {
+	header round.Header // without a shard
+	// rows has each ciphertext's residues: the body's rows, then the mask's.
+	rows   [][][]uint64
+	pieces []aggregator.Piece
+	claim  round.Claim
+	// lie says why the update must not get a receipt, or is empty.
+	lie string
+}
+
+// newUpdate makes random ciphertexts. To a server they are as good as real ones.
+func newUpdate(r *round.Round, bank round.Bank, weight uint64, d dice) *update {
+	format := r.Key.Residue
+	u := &update{header: round.Header{
+		Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Upload: round.UploadID(d.bytes(len(round.UploadID{}))),
+	}}
+	u.claim = round.Claim{Key: r.Key.ID, Upload: u.header.Upload, Weight: weight, Pieces: make([]round.PieceClaim, len(r.Placement))}
+	u.pieces = make([]aggregator.Piece, len(r.Placement))
+	for shard := range r.Placement {
+		h := u.header
+		h.Shard, h.Span = shard, r.Span(shard)
+		var body []byte
+		for range h.Count {
+			rows, seed := randomRows(format, d), []byte(nil)
+			if format.Seeded {
+				seed = d.bytes(residue.SeedBytes)
+				r.Params.ExpandSeed(rows[1], seed)
+			}
+			packed := make([]byte, r.Params.UploadBytes())
+			r.Params.PackUpload(packed, seed, rows)
+			u.rows, body = append(u.rows, rows), append(body, packed...)
+		}
+		h.Fingerprint, _ = r.Params.Check(h.First, body) // the rows are reduced
+		u.setPiece(shard, h, body)
+	}
+	return u
+}
+
+func randomRows(format residue.Literal, d dice) [][]uint64 {
+	var rows [][]uint64
+	for _, q := range slices.Repeat(format.Primes, 2) {
+		row := make([]uint64, format.Degree)
+		for i := range row {
+			row[i] = pick(d, d.Uint64N(q), d.Uint64N(q), q-1)
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func (u *update) setPiece(shard int, h round.Header, body []byte) {
+	data := append(h.Bytes(), body...)
+	u.pieces[shard] = aggregator.Piece{Round: u.header.Round, Hash: round.HashOf(data), Data: data}
+	u.claim.Pieces[shard] = round.PieceClaim{Hash: u.pieces[shard].Hash, Fingerprint: h.Fingerprint}
+}
+
+func (u *update) digest() round.Hash {
+	var hashes []round.Hash
+	for _, p := range u.pieces {
+		hashes = append(hashes, p.Hash)
+	}
+	return round.Digest(hashes)
+}
+
+// exactSum works out one shard's weighted sum by long division, from the
+// numbers that the banks drew. It shares no arithmetic with the fold.
+func exactSum(format residue.Literal, span round.Span, updates []*update) []byte {
+	// A sum is laid out like an upload without a seed.
+	format.Seeded = false
+	layout, err := residue.New(format)
+	if err != nil {
+		panic(err)
+	}
+	var sum []byte
+	for index := span.First; index < span.First+span.Count; index++ {
+		var rows [][]uint64
+		for i, q := range slices.Repeat(format.Primes, 2) {
+			row := make([]uint64, format.Degree)
+			for j := range row {
+				for _, u := range updates {
+					hi, lo := bits.Mul64(u.rows[index][i][j], u.header.Weight)
+					row[j] = (row[j] + bits.Rem64(hi, lo, q)) % q
+				}
+			}
+			rows = append(rows, row)
+		}
+		packed := make([]byte, layout.UploadBytes())
+		layout.PackUpload(packed, nil, rows)
+		sum = append(sum, packed...)
+	}
+	return sum
+}
