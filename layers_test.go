@@ -29,7 +29,7 @@ var mayImport = map[string][]string{
 // onlyImporters confines the libraries that matter to the packages that wrap them.
 var onlyImporters = map[string][]string{
 	"github.com/tuneinsight/lattigo":      {"internal/bank/ckks"},
-	"go.etcd.io/":                         {"internal/node/voter", "internal/node/ledger"},
+	"go.etcd.io/":                         {"internal/node/voter", "internal/node/ledger", "lab/fault"},
 	"github.com/prometheus/client_golang": {"internal/node/metrics", "internal/node/status"},
 	"github.com/spf13/cobra":              {"cmd", "lab/cmd"},
 	module + "internal/shared/must":       {},

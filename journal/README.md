@@ -8,6 +8,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | **The design** | |
 | [exactly-once](exactly-once.md) | why the sum is only a cache |
 | [ledger](ledger.md) | what etcd holds, and how nodes follow it |
+| [ledger-rot](ledger-rot.md) | a flipped bit in the ledger is noticed before it is used or copied |
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
 | [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |

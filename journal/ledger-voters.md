@@ -37,7 +37,7 @@ Each node does this alone. All then hold the newest log, and etcd elects one of 
 
 A new ledger is the same case: `Init` leaves a log of one entry, and the founders compare it. So a disk
 that goes back to before its first start cannot found a second ledger, and a first start needs every
-founder. A damaged log is an old disk, and a damaged database an empty one.
+founder. A damaged log is an old disk, and a damaged database an empty one; see [ledger-rot.md](ledger-rot.md).
 
 Every node, voter or not, remembers the newest membership it has heard of and where in the log that
 was. If that is beyond every voter's log, the voters wait. This keeps nodes that were once the voters
@@ -56,8 +56,7 @@ from a quorum of the rest. With no spare node it still removes a dead voter, dow
 Two of two tolerate as much as two of three, and can restart without an
 operator. The price is a few seconds to seat the third again when it returns.
 
-The leader also removes a member whose compaction hash differs from a majority's, since etcd's
-database has no checksums, and steps aside if its own fsync takes over 150 ms and five times another's. That rule was
+The leader steps aside if its own fsync takes over 150 ms and five times another's. That rule was
 later made more patient; see [overload.md](overload.md#the-ledger).
 
 ## Figures
@@ -97,7 +96,7 @@ growing waits (both below) and the early removal of dead voters were added.
 - After taking the leader's snapshot, etcd 3.7.4 does not advance its applied index until the next
   entry. On an idle ledger it then refuses every write as "too many requests", while reads work. One
   test took 66 s instead of 4 in three runs of twelve, until a compaction happened to free it. An idle
-  leader now commits an empty entry every second.
+  leader then committed an empty entry every second. That went when etcd stopped receiving snapshots itself.
 - That also showed a wrong guess in the connection: that a member which answers a linearizable read
   will take a write. It now leaves a member after four failures of one call, whatever the probe says.
 - The first campaign was too kind. With a planted bug (compare logs with only a majority) it passed 48
@@ -117,9 +116,6 @@ growing waits (both below) and the early removal of dead voters were added.
 - With no quorum, one missing voter blocks the rest, even two that restarted with perfect disks.
 - A restart beside a quorum copies the whole database file, free pages included. At 5 MB/s that would be
   about 35 s for the 177 MB above. The ledger works meanwhile.
-- A value that rots on disk can be served until the next compaction, up to about a minute, and with only
-  two voters there is no majority to tell which is wrong. Voters that restart within that minute may copy
-  it, and if that makes a majority, it is the sound copy that is replaced.
 - A restarted node learns of revocations from the ledger, so until it has rejoined it believes any node of
   the federation. And etcd goes on reading a revoked voter's messages until its seat is removed. Keep a
   revoked node off its old address.

@@ -55,7 +55,7 @@ func losses(w *workload.Workload, strikes []fault.Strike) (log, pieces map[round
 			}
 			strike, isLastRound := strikes[0], n == strikes[len(strikes)-1].Round
 			strikes = strikes[1:]
-			gone := f.For == nil && f.Action != workload.Bitrot && f.Action != workload.SlowDisk
+			gone := f.For == nil && f.Action != workload.Bitrot && f.Action != workload.LedgerRot && f.Action != workload.SlowDisk
 			destroyed := isLastRound && (f.Action == workload.Wipe || f.Action == workload.Rollback || f.Action == workload.Bitrot)
 			for _, node := range strike.Nodes {
 				name := round.NodeName(node)

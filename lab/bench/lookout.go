@@ -228,7 +228,7 @@ func (v *vigil) aim(index int, f workload.Fault, placement []round.ReplicaSet, a
 }
 
 func silences(action workload.Action) bool {
-	return action != workload.Bitrot && action != workload.DiskFull && action != workload.SlowDisk
+	return action != workload.Bitrot && action != workload.LedgerRot && action != workload.DiskFull && action != workload.SlowDisk
 }
 
 // struck returns the nodes that show an action's effect, the named ones first.
@@ -260,7 +260,7 @@ func (v *vigil) struck(action workload.Action, named []round.NodeName) (nodes []
 			ok = now.Incarnation != before.Incarnation || now.Down || (action == workload.Partition && isNamed && h == nil)
 		case action == workload.DiskFull:
 			ok = now.Down || (h != nil && (h.Problem != "" || h.FreeBytes <= 0))
-		case action == workload.Bitrot:
+		case action == workload.Bitrot || action == workload.LedgerRot:
 			ok = h != nil && isNamed && h.Repairs > before.Health.Repairs
 		default:
 			ok = isNamed && (now.Down || (h != nil && 2*(h.IngestBytes-before.Health.IngestBytes) < ingested[len(ingested)/2]))

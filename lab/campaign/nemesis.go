@@ -25,6 +25,8 @@ const (
 	blackout workload.Action = "blackout"
 	// brownout makes every store slow to sync, and cuts all power at the next receipt.
 	brownout workload.Action = "brownout"
+	// rottenOutage cuts the power of all nodes, and flips a bit in one copy of the ledger.
+	rottenOutage workload.Action = "rotten-outage"
 	// replace loses a node for good, and adds a new one.
 	replace workload.Action = "replace"
 )
@@ -36,7 +38,8 @@ var (
 	ending = []workload.Action{workload.Kill, workload.Kill, fault.PowerLoss, fault.PowerLoss, workload.DiskFull, fault.FailFsync}
 	// destructive faults destroy one node's copy of confirmed data. That may be one
 	// of only two, so there is no second until the cluster has made up for it.
-	destructive = []workload.Action{workload.Wipe, workload.Wipe, workload.Rollback, workload.Rollback, workload.Bitrot, blackout, replace}
+	destructive = []workload.Action{workload.Wipe, workload.Wipe, workload.Rollback, workload.Rollback, workload.Bitrot, blackout, replace,
+		workload.LedgerRot, fault.LedgerLogRot, fault.LedgerPageRot, rottenOutage}
 )
 
 const (
@@ -194,6 +197,7 @@ func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []
 	n.logf("%s %v for %.1f s", action, targets, lasts.Seconds())
 	heal, err := n.apply(action, targets)
 	if errors.Is(err, fault.ErrNothingStored) {
+		n.must(heal())
 		return
 	}
 	n.must(err)
@@ -217,6 +221,10 @@ func (n *nemesis) apply(action workload.Action, targets []string) (heal func() e
 		power, powerErr := n.rig.Apply(fault.PowerLoss, n.nodes...)
 		disk, diskErr := n.rig.Apply(workload.Wipe, targets...)
 		return func() error { return errors.Join(disk(), power()) }, errors.Join(powerErr, diskErr)
+	case rottenOutage:
+		power, powerErr := n.rig.Apply(fault.PowerLoss, n.nodes...)
+		_, rotErr := n.rig.Apply(workload.LedgerRot, targets...)
+		return power, errors.Join(powerErr, rotErr)
 	case brownout:
 		mend, lateErr := n.rig.Apply(fault.LateStore, targets...)
 		n.awaitReceiptSince(time.Now(), brownoutPatience)

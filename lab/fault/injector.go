@@ -302,12 +302,12 @@ func (in *Injector) follow(a *attack, p *plan) {
 
 // strike applies an action. Bit rot waits until each node has something to rot.
 func (in *Injector) strike(ctx context.Context, action workload.Action, nodes []string) (heal func() error, err error) {
-	if action != workload.Bitrot {
+	if action != workload.Bitrot && action != workload.LedgerRot {
 		return in.Apply(action, nodes...)
 	}
 	return func() error { return nil }, in.each(nodes, func(n *node) error {
 		for {
-			if err := n.rot(); !errors.Is(err, ErrNothingStored) || !clock.Sleep(ctx, retryPause) {
+			if _, err := in.apply(action, n); !errors.Is(err, ErrNothingStored) || !clock.Sleep(ctx, retryPause) {
 				return err
 			}
 		}

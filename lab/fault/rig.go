@@ -42,6 +42,7 @@ const (
 var Actions = []workload.Action{
 	workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback,
 	workload.Bitrot, workload.DiskFull, workload.SlowDisk, PowerLoss, FailFsync, HungDisk, LateStore, Mute, Deafen, Firewall,
+	workload.LedgerRot, LedgerLogRot, LedgerPageRot,
 }
 
 var (
@@ -55,8 +56,8 @@ var (
 	}
 )
 
-// ErrNothingStored is the answer to bit rot on a node that holds no ciphertext.
-var ErrNothingStored = errors.New("the node has stored no ciphertext")
+// ErrNothingStored is the answer to bit rot on a node that holds no ciphertext, or no ledger.
+var ErrNothingStored = errors.New("the node has stored nothing that could rot")
 
 // Rig applies actions to a cluster's nodes. Actions may overlap, and may hit a
 // node that is dead. It is safe for concurrent use.
@@ -202,6 +203,14 @@ func (r *Rig) apply(action workload.Action, n *node) (undo func() error, err err
 		return n.pause()
 	case workload.Bitrot:
 		return nil, n.rot()
+	case workload.LedgerRot:
+		return nil, n.rotLedgerRecord()
+	case LedgerLogRot:
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return nil, rotLedgerFile(n.DataDir, "wal/*.wal", n.random)
+	case LedgerPageRot:
+		return n.kill(func() error { return rotLedgerFile(n.DataDir, "snap/db", n.random) })
 	case workload.Kill:
 		return n.kill(func() error { return nil })
 	case workload.Wipe:

@@ -35,8 +35,8 @@ func TestWorkloadsTryEachActionAtEachMomentAndTarget(t *testing.T) {
 			moments[fmt.Sprint(f.Action, f.At.Kind)], targets[fmt.Sprint(f.Action, f.Target)] = true, true
 		}
 	}
-	// Three actions may not strike all nodes.
-	if len(moments) != 9*6 || len(targets) != 9*5-3 {
+	// Three actions may not strike all nodes, and ledger-rot only the leader.
+	if len(moments) != 10*6 || len(targets) != 9*5-3+1 {
 		t.Errorf("they have %d pairs of action and moment, and %d of action and target", len(moments), len(targets))
 	}
 }

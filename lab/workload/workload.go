@@ -190,6 +190,7 @@ const (
 	Wipe      Action = "wipe"
 	Rollback  Action = "rollback"
 	Bitrot    Action = "bitrot"
+	LedgerRot Action = "ledger-rot"
 	DiskFull  Action = "disk-full"
 	SlowDisk  Action = "slow-disk"
 )

@@ -72,7 +72,7 @@ func (d *daemon) health() *api.Health {
 	if d.voter != nil {
 		status := d.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes
-		h.LedgerVoters = status.Voters
+		h.LedgerVoters, h.Repairs = status.Voters, h.Repairs+status.Repairs
 		if h.Problem != "" && status.Reason != "" {
 			h.Problem += " (" + status.Reason + ")"
 		}

@@ -3,9 +3,13 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // listPage keeps one answer to a few megabytes.
@@ -19,7 +23,8 @@ type Connection interface {
 	Client() (*clientv3.Client, <-chan struct{})
 }
 
-// Etcd is the KV of an etcd cluster, embedded or not.
+// Etcd is the KV of an etcd cluster, embedded or not. It stores a checksum with
+// each value, because an etcd that somebody else runs has none.
 type Etcd struct{ Connection }
 
 // Revision implements KV.
@@ -42,6 +47,9 @@ func (e Etcd) List(ctx context.Context, prefix string) ([]Entry, error) {
 		err := e.Do(ctx, func(ctx context.Context, c *clientv3.Client) (err error) {
 			page, err = c.Get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),
 				clientv3.WithRev(revision), clientv3.WithLimit(listPage))
+			for i := 0; err == nil && i < len(page.Kvs); i++ {
+				err = checkValue(page.Kvs[i])
+			}
 			return err
 		})
 		if err != nil {
@@ -71,7 +79,7 @@ func (e Etcd) Txn(ctx context.Context, guards []Guard, ops []Op) (done bool, err
 		if op.Value == nil {
 			then = append(then, clientv3.OpDelete(op.Key, clientv3.WithPrefix()))
 		} else {
-			then = append(then, clientv3.OpPut(op.Key, string(op.Value)))
+			then = append(then, clientv3.OpPut(op.Key, string(op.Value)+checksum([]byte(op.Key), op.Value)))
 		}
 	}
 	err = e.Do(ctx, func(ctx context.Context, c *clientv3.Client) error {
@@ -79,6 +87,9 @@ func (e Etcd) Txn(ctx context.Context, guards []Guard, ops []Op) (done bool, err
 		done = err == nil && resp.Succeeded
 		return err
 	})
+	if err != nil && ctx.Err() == nil { // Do retries every error that may pass, until ctx ends.
+		return false, fmt.Errorf("%w: %w", ErrRejected, err)
+	}
 	return done, err
 }
 
@@ -106,14 +117,40 @@ func (e Etcd) Watch(ctx context.Context, prefix string, after int64, apply func(
 		}
 		entries := make([]Entry, len(resp.Events))
 		for i, event := range resp.Events {
+			deleted := event.Type == clientv3.EventTypeDelete
+			if !deleted {
+				if err := checkValue(event.Kv); err != nil {
+					return err
+				}
+			}
 			entries[i] = entryOf(event.Kv)
-			entries[i].Deleted = event.Type == clientv3.EventTypeDelete
+			entries[i].Deleted = deleted
 		}
 		if err := apply(entries); err != nil {
 			return err
 		}
 	}
 	return errors.New("the watch ended")
+}
+
+var errChecksum = status.Error(codes.DataLoss, "this member's copy of the record is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum covers the key too, so that a record cannot move to another one.
+func checksum(key, value []byte) string {
+	return fmt.Sprintf(" %08x", crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value))
+}
+
+// checkValue removes the checksum from a value. Its error makes the connection
+// try another member.
+func checkValue(kv *mvccpb.KeyValue) error {
+	n := len(kv.Value) - len(" 01234567")
+	if n < 0 || string(kv.Value[n:]) != checksum(kv.Key, kv.Value[:n]) {
+		return fmt.Errorf("%q: %w", kv.Key, errChecksum)
+	}
+	kv.Value = kv.Value[:n]
+	return nil
 }
 
 func entryOf(kv *mvccpb.KeyValue) Entry {

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"errors"
 	"net/url"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -38,4 +40,16 @@ func TestEtcdConforms(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+
+	kv := ledger.Etcd{Connection: conn}
+	client, _ := conn.Client()
+	if _, err := kv.Txn(t.Context(), nil, []ledger.Op{{Key: "big", Value: make([]byte, 2<<20)}}); !errors.Is(err, ledger.ErrRejected) {
+		t.Errorf("a write that etcd refuses: %v", err)
+	}
+	sound, _ := client.Get(t.Context(), "g/a")
+	moved, _ := client.Put(t.Context(), "g/b", string(sound.Kvs[0].Value))
+	err = kv.Watch(t.Context(), "g/", moved.Header.Revision-1, func([]ledger.Entry) error { return errors.New("applied") })
+	if !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("a record under another key: %v", err)
+	}
 }

@@ -1,6 +1,9 @@
 package ledger
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // KV is what the ledger needs of etcd. After an error, a Txn may or may not
 // have taken effect, and may still do so later.
@@ -16,6 +19,10 @@ type KV interface {
 	// and in whole revisions, until something fails. It may fall silent.
 	Watch(ctx context.Context, prefix string, after int64, apply func([]Entry) error) error
 }
+
+// ErrRejected marks an error of Txn that trying again at once will not mend, such
+// as a full database. The transaction may still have taken effect.
+var ErrRejected = errors.New("the ledger refused a write")
 
 // Compacted is the error of a watch that is too far behind, and must list again.
 type Compacted struct {

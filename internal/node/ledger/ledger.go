@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -33,6 +34,7 @@ const (
 	retryPause    = 50 * time.Millisecond
 	readTimeout   = 10 * time.Second
 	listTimeout   = 2 * time.Minute
+	warnEvery     = 10 * time.Second
 	recordsPerTxn = 100
 )
 
@@ -47,14 +49,17 @@ type Ledger struct {
 	kv   KV
 	log  *slog.Logger
 	kick chan struct{}
+	// Failed calls are retried many times a second, and logged less often.
+	readWarnings, writeWarnings rate.Sometimes
 
 	mu          sync.Mutex
 	state       *round.State
 	changed     chan struct{} // closed when state is replaced
 	headChanged chan struct{} // closed when its head is
 	stopWatch   context.CancelFunc
-	started     Mark // linearizable reads begun
-	confirmed   Mark // the last one that the view has caught up with
+	readErr     error // why the view has not been confirmed since a read last failed
+	started     Mark  // linearizable reads begun
+	confirmed   Mark  // the last one that the view has caught up with
 	confirmedAt time.Time
 	confirms    chan struct{} // closed when confirmed rises
 }
@@ -67,6 +72,7 @@ func New(kv KV, log *slog.Logger) *Ledger {
 	return &Ledger{
 		kv: kv, log: log, kick: make(chan struct{}, 1), state: &round.State{},
 		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
+		readWarnings: rate.Sometimes{Interval: warnEvery}, writeWarnings: rate.Sometimes{Interval: warnEvery},
 	}
 }
 
@@ -121,9 +127,29 @@ func (l *Ledger) SyncSince(ctx context.Context, mark Mark) (*round.State, error)
 		select {
 		case <-confirms:
 		case <-ctx.Done():
-			return nil, refusal.New(refusal.Unavailable, "this node cannot reach a majority of the ledger; try another node")
+			return nil, l.unavailable()
 		}
 	}
+}
+
+func (l *Ledger) unavailable() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.readErr != nil {
+		return refusal.New(refusal.Unavailable, "this node cannot read the ledger (%v); try another node", l.readErr)
+	}
+	return refusal.New(refusal.Unavailable, "this node cannot reach a majority of the ledger; try another node")
+}
+
+// readFailed keeps the cause for those who wait for the view.
+func (l *Ledger) readFailed(ctx context.Context, err error) {
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	l.readWarnings.Do(func() { l.log.Warn("could not read the ledger; trying again", "error", err) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.readErr = err
 }
 
 // Staleness is how long ago the view was last known to be up to date.
@@ -144,6 +170,7 @@ type Rule func(*round.State) (*round.Change, error)
 // again on a newer state, and either sees it or repeats it under the same guards.
 func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
 	state, _ := l.State()
+	var writeErr error
 	for synced := false; ; synced = true {
 		change, err := rule(state)
 		if err != nil && synced || err == nil && change == nil {
@@ -158,11 +185,18 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
 			if done && err == nil {
 				return change, nil
 			}
-			if err != nil {
+			if err != nil && ctx.Err() == nil {
+				writeErr = err
+				l.writeWarnings.Do(func() { l.log.Warn("could not write to the ledger", "error", err) })
+				if errors.Is(err, ErrRejected) {
+					return nil, refusal.New(refusal.Unavailable, "%v", err)
+				}
 				clock.Sleep(ctx, retryPause)
 			}
 		}
-		if state, err = l.Sync(ctx); err != nil {
+		if state, err = l.Sync(ctx); err != nil && writeErr != nil {
+			return nil, refusal.New(refusal.Unavailable, "this node cannot write to the ledger (%v); try another node", writeErr)
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -245,13 +279,14 @@ func (l *Ledger) follow(ctx context.Context) error {
 		if mustList {
 			version, err = l.list(ctx)
 			mustList = err != nil
+			l.readFailed(ctx, err)
 		}
 		if err == nil {
 			// A list covers every revision that was compacted before it. In an etcd
 			// that serves others too, those can be newer than the ledger's last change.
 			err = l.watch(ctx, &version, compacted.Before-1)
 			compacted = Compacted{}
-			mustList = errors.As(err, &compacted) || errors.Is(err, errSkipped)
+			mustList = errors.As(err, &compacted) || errors.Is(err, errSkipped) || errors.Is(err, errChecksum)
 		}
 		if errors.Is(err, errDamaged) || errors.Is(err, errRewound) {
 			return err
@@ -342,12 +377,12 @@ func (l *Ledger) poll(ctx context.Context) error {
 		if err == nil && revision < known {
 			return errRewound
 		}
-		if err != nil || !l.catchUp(ctx, revision) {
+		if l.readFailed(ctx, err); err != nil || !l.catchUp(ctx, revision) {
 			clock.Sleep(ctx, retryPause)
 			continue
 		}
 		l.mu.Lock()
-		l.confirmed, l.confirmedAt = mark, at
+		l.confirmed, l.confirmedAt, l.readErr = mark, at, nil
 		close(l.confirms)
 		l.confirms = make(chan struct{})
 		l.mu.Unlock()

@@ -352,10 +352,34 @@ func TestSyncWithoutAMajorityIsUnavailable(t *testing.T) {
 		kv.revision = func(context.Context, string) (int64, error) { return 0, errLost }
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := start(t, kv).Sync(ctx); !refusal.Is(err, refusal.Unavailable) {
+		if _, err := start(t, kv).Sync(ctx); !refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), errLost.Error()) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestTheCauseOfAFailedWriteIsReportedAndLogged(t *testing.T) {
+	full := errors.New("database space exceeded")
+	for _, failure := range []error{full, fmt.Errorf("%w: %w", ledger.ErrRejected, full)} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, _ node) {
+			kv, tries := newFlaky(store), 0
+			kv.txn = func(context.Context, []ledger.Guard, []ledger.Op) (bool, error) {
+				tries++
+				return false, failure
+			}
+			var logged strings.Builder
+			l := ledger.New(kv, slog.New(slog.NewTextHandler(&logged, nil)))
+			go l.Run(t.Context())
+			synctest.Wait()
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			_, err := l.Update(ctx, abandon)
+			if !refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), full.Error()) ||
+				strings.Count(logged.String(), full.Error()) != 1 || (tries == 1) != errors.Is(failure, ledger.ErrRejected) {
+				t.Errorf("after %d tries: %v; the log has %q", tries, err, logged.String())
+			}
+		})
+	}
 }
 
 func TestRunEndsOnALedgerThatItCannotTrust(t *testing.T) {

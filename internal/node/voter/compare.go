@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 // report is what a node tells its peers about its part in the ledger.
@@ -20,7 +18,6 @@ type report struct {
 
 	// Its disk has lately taken from SyncTime to SlowestSync to sync.
 	SyncTime, SlowestSync time.Duration
-	Digest                mvcc.KeyValueHash // of its database, at the last compaction
 
 	// Log is absent unless asked for, and from a voter that has a leader: that
 	// leader may still be counting what the asker acknowledged before it restarted.

@@ -229,7 +229,7 @@ func transient(err error) bool {
 	}
 	// Raft's own errors, such as a dropped proposal, arrive as Unknown.
 	s, fromGRPC := status.FromError(err)
-	return fromGRPC && slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown, codes.Internal}, s.Code())
+	return fromGRPC && slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown, codes.Internal, codes.DataLoss}, s.Code())
 }
 
 // Client returns the member now preferred, for watches. The channel is closed

@@ -1,96 +1,152 @@
 package voter
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"runtime/debug"
-	"time"
+	"io"
+	"io/fs"
+	"os"
 
 	bolt "go.etcd.io/bbolt"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
 )
 
-// inspectDB reads a whole etcd database, so that damage shows here and not as a
-// crash of etcd, and returns how far it has been applied.
-func inspectDB(path string) (r roster, err error) {
-	defer recoverAs(&err)
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the file is mapped
-	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return roster{}, err
+// readDB checks every record of a database that etcd is not using, shows each
+// to visit, and returns the seal. The records can be trusted only if it succeeds.
+func readDB(path string, visit func(key, stored []byte) error) (seal, error) {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return seal{}, damaged("the database is missing")
+	} else if err != nil {
+		return seal{}, err
 	}
-	defer db.Close()
-	err = db.View(func(tx *bolt.Tx) error {
-		if err := checkRecords(tx); err != nil {
+	defer f.Close()
+	return readRecords(f, visit)
+}
+
+func checkDB(path string) (seal, error) {
+	return readDB(path, func(_, _ []byte) error { return nil })
+}
+
+func readRecords(r io.ReaderAt, visit func(key, stored []byte) error) (s seal, err error) {
+	f, err := openBolt(r)
+	if err != nil {
+		return seal{}, err
+	}
+	var line []byte
+	err = f.forEach(schema.Meta.Name(), func(key, value []byte) error {
+		if bytes.Equal(key, sealKey) {
+			line = value
+		}
+		return nil
+	})
+	if err != nil {
+		return seal{}, err
+	}
+	if err := decodeChecked("the database's seal", line, &s); err != nil {
+		return seal{}, err
+	}
+	var records recordChecker
+	err = f.forEach(schema.Key.Name(), func(key, stored []byte) error {
+		if err := records.check(key, stored); err != nil {
 			return err
 		}
-		meta := tx.Bucket(schema.Meta.Name())
-		r.At.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
-		r.At.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-		return tx.Bucket(schema.Members.Name()).ForEach(func(_, value []byte) error {
-			var m membership.Member
-			err := json.Unmarshal(value, &m)
-			r.Seats = append(r.Seats, seatOf(&m))
-			return err
+		return visit(key, stored)
+	})
+	if err != nil {
+		return seal{}, err
+	}
+	return s, records.finish(s)
+}
+
+// writeDB builds a new database from a seal and the checked records of source,
+// which is empty for a new ledger. etcd only ever starts on such a file, so no
+// byte without a checksum is carried from one run or one voter to the next. The
+// caller syncs it.
+func writeDB(path, source string, s seal) (err error) {
+	db, err := bolt.Open(path, 0o600, &bolt.Options{NoSync: true, NoFreelistSync: true})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	w := &dbWriter{db: db}
+	w.putSeal(s)
+	if source != "" {
+		_, err = readDB(source, func(key, stored []byte) error {
+			w.put(schema.Key, key, stored)
+			return w.err
 		})
-	})
-	r.Seats = r.Seats.sorted()
-	return r, err
+	}
+	w.commit()
+	return errors.Join(err, w.err)
 }
 
-func checkRecords(tx *bolt.Tx) error {
-	return tx.ForEach(func(name []byte, b *bolt.Bucket) error {
-		var previous string
-		return b.ForEach(func(key, value []byte) error {
-			if string(key) <= previous {
-				return fmt.Errorf("the keys of bucket %q are out of order", name)
-			}
-			previous = string(key)
-			if string(name) != string(schema.Key.Name()) {
-				return nil
-			}
-			return proto.Unmarshal(value, &mvccpb.KeyValue{})
-		})
-	})
+// dbWriter commits every few megabytes, because bbolt keeps a transaction in
+// memory. It does nothing after its first error.
+type dbWriter struct {
+	db      *bolt.DB
+	tx      *bolt.Tx
+	pending int
+	err     error
 }
 
-// editDB opens or creates a database that etcd is not using.
-func editDB(path string, edit func(backend.Backend)) (err error) {
-	defer recoverAs(&err) // etcd's storage reports errors through its logger
-	cfg := backend.DefaultBackendConfig(panicLogger())
-	cfg.Path, cfg.MmapSize = path, 0
-	be := backend.New(cfg)
-	defer func() { err = errors.Join(err, be.Close()) }()
-	edit(be)
-	return nil
+func (w *dbWriter) put(bucket backend.Bucket, key, value []byte) {
+	const batchBytes = 8 << 20
+	if w.err == nil && w.tx == nil {
+		w.tx, w.err = w.db.Begin(true)
+	}
+	if w.err != nil {
+		return
+	}
+	var b *bolt.Bucket
+	if b, w.err = w.tx.CreateBucketIfNotExists(bucket.Name()); w.err == nil {
+		b.FillPercent = 0.9
+		w.err = b.Put(key, value)
+	}
+	if w.pending += len(value); w.pending > batchBytes {
+		w.commit()
+	}
 }
 
-// reseat makes r the database's membership and position, and bans the members
-// that it had before.
-func reseat(path string, r roster) error {
-	return editDB(path, func(be backend.Backend) {
-		members := schema.NewMembershipBackend(panicLogger(), be)
-		members.MustCreateBackendBuckets()
-		old, _ := members.MustReadMembersFromBackend()
-		for id := range old {
-			members.MustDeleteMemberFromBackend(types.ID(id))
-		}
-		for _, s := range r.Seats {
-			members.MustSaveMemberToBackend(new(s.member()))
-		}
-		tx := be.BatchTx()
-		tx.LockOutsideApply()
-		defer tx.Unlock()
-		schema.UnsafeCreateMetaBucket(tx)
-		schema.UnsafeUpdateConsistentIndexForce(tx, r.At.Index, r.At.Term)
-		schema.MustUnsafeSaveConfStateToBackend(zap.NewNop(), tx, confState(r.Seats))
-	})
+func (w *dbWriter) commit() {
+	if w.tx != nil {
+		w.err = errors.Join(w.err, w.tx.Commit())
+	}
+	w.tx, w.pending = nil, 0
+}
+
+// putSeal writes the seal, and what it says in the form that etcd reads.
+func (w *dbWriter) putSeal(s seal) {
+	putJSON := func(bucket backend.Bucket, key []byte, value any) {
+		data, err := json.Marshal(value)
+		w.err = errors.Join(w.err, err)
+		w.put(bucket, key, data)
+	}
+	w.put(schema.Meta, sealKey, encodeChecked(s))
+	w.put(schema.Meta, schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, s.At.Term))
+	w.put(schema.Meta, schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, s.At.Index))
+	putJSON(schema.Meta, schema.MetaConfStateName, confState(s.Seats))
+	if s.Compacted > 0 {
+		// An interrupted compaction counts as finished. The next one removes what it left.
+		revision := mvcc.RevToBytes(mvcc.Revision{Main: s.Compacted}, mvcc.NewRevBytes())
+		w.put(schema.Meta, schema.ScheduledCompactKeyName, revision)
+		w.put(schema.Meta, schema.FinishedCompactKeyName, revision)
+	}
+	if s.Version != "" {
+		w.put(schema.Cluster, schema.ClusterClusterVersionKeyName, []byte(s.Version))
+	}
+	for _, member := range s.Seats {
+		putJSON(schema.Members, []byte(types.ID(member.ID).String()), member.member())
+	}
+	for _, id := range s.Removed {
+		w.put(schema.MembersRemoved, []byte(types.ID(id).String()), []byte("removed"))
+	}
+	for _, alarm := range s.Alarms {
+		w.put(schema.Alarm, alarm, nil)
+	}
 }

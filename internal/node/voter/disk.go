@@ -1,8 +1,9 @@
 package voter
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/json"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -24,8 +25,9 @@ const (
 	nodesFile    = "nodes.json"
 	pulseFile    = "pulse" // synced every second, to time the disk
 	ballastFile  = "ballast"
-	scratchDir   = "scratch" // a log being built; never read after a restart
-	logPrefix    = "log-"    // etcd's data folders, numbered; the highest counts
+	scratchDir   = "scratch"  // a log being built; never read after a restart
+	incomingDir  = "incoming" // databases received from other voters; never read after a restart
+	logPrefix    = "log-"     // etcd's data folders, numbered; the highest counts
 )
 
 // genesis is where every ledger starts.
@@ -43,12 +45,13 @@ func walPath(dataDir string) string { return filepath.Join(dataDir, "member", "w
 // empty disk.
 type stored struct {
 	db      string
-	applied roster
+	applied seal
 	log     raftLog
+	damage  error // why part of the disk was left out
 }
 
 func (s *stored) empty() bool      { return s.db == "" }
-func (s *stored) summary() summary { return s.log.summarize(s.applied) }
+func (s *stored) summary() summary { return s.log.summarize(s.applied.roster) }
 
 // Init is the one-time step that creates a ledger. Run it on each founder, with
 // the same list, before its first start. The ledger opens once all have started.
@@ -57,7 +60,11 @@ func Init(dir string, founders []Peer) error {
 	if len(founders) == 0 {
 		return errors.New("a ledger needs at least one founder")
 	}
-	if d.generation() > 0 || len(d.roster().Seats) > 0 {
+	generation, err := d.generation()
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(d.path(rosterFile)); generation > 0 || err == nil {
 		return fmt.Errorf("%s already belongs to a ledger: just start the node", dir)
 	}
 	return d.writeJSON(foundersFile, founders)
@@ -65,7 +72,7 @@ func Init(dir string, founders []Peer) error {
 
 // open prepares the folder, and consumes the operator's override.
 func (d disk) open() (override bool, err error) {
-	if err := cmp.Or(d.create(), os.RemoveAll(d.path(scratchDir))); err != nil {
+	if err := cmp.Or(d.create(), os.RemoveAll(d.path(scratchDir)), os.RemoveAll(d.path(incomingDir))); err != nil {
 		return false, err
 	}
 	err = os.Remove(d.path(overrideFile))
@@ -85,13 +92,13 @@ func (d disk) create() error {
 // found turns what Init left into the ledger's first log. That log is trusted
 // no more than any other, since the folder may be an old copy.
 func (d disk) found(self string) error {
-	data, err := os.ReadFile(d.path(foundersFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	var founders []Peer
-	if err := cmp.Or(err, json.Unmarshal(data, &founders)); err != nil {
-		return fmt.Errorf("reading %s: %w", d.path(foundersFile), err)
+	if err := d.readJSON(foundersFile, &founders); err != nil || founders == nil {
+		return err
+	}
+	generation, err := d.generation()
+	if err != nil {
+		return err
 	}
 	first := roster{At: genesis}
 	for _, p := range founders {
@@ -99,15 +106,8 @@ func (d disk) found(self string) error {
 		s.ID = hashOf(p.Name)
 		first.Seats = append(first.Seats, s)
 	}
-	if _, ok := first.Seats.sorted().named(self); ok && d.generation() == 0 {
-		db, err := d.scratch()
-		if err != nil {
-			return err
-		}
-		if err := reseat(db, first); err != nil {
-			return err
-		}
-		if _, err := d.install(&stored{db, first, raftLog{}.from(genesis)}, self); err != nil {
+	if _, ok := first.Seats.sorted().named(self); ok && generation == 0 {
+		if _, err := d.install(&stored{applied: seal{roster: first}, log: raftLog{}.from(genesis)}, self); err != nil {
 			return err
 		}
 	}
@@ -115,8 +115,11 @@ func (d disk) found(self string) error {
 }
 
 // generation is the number of the current log, or zero.
-func (d disk) generation() int {
-	entries, _ := os.ReadDir(string(d)) // an unreadable folder is an empty one
+func (d disk) generation() (int, error) {
+	entries, err := os.ReadDir(string(d))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
 	newest := 0
 	for _, e := range entries {
 		if digits, ok := strings.CutPrefix(e.Name(), logPrefix); ok {
@@ -124,42 +127,66 @@ func (d disk) generation() int {
 			newest = max(newest, n)
 		}
 	}
-	return newest
+	return newest, nil
 }
 
 func (d disk) dataDir(generation int) string { return d.path(logPrefix + strconv.Itoa(generation)) }
 
-// load returns as much of the log as is intact, and an error for any that is
-// not. Damage makes a disk old or empty, which is allowed for anyway.
+// load returns as much of the log as is intact. Damage makes a disk old or
+// empty, which is allowed for anyway. A disk that cannot be read is an error: it
+// may hold the last copy of a write, so it must not be described as empty.
 func (d disk) load() (*stored, error) {
-	generation := d.generation()
-	if generation == 0 {
-		return &stored{}, nil
+	generation, err := d.generation()
+	if err != nil || generation == 0 {
+		return &stored{}, err
 	}
-	dir := d.dataDir(generation)
-	log, walErr := readWAL(walPath(dir))
-	db := dbPath(dir)
-	// A crash can come between logging a leader's snapshot and renaming it.
-	received := filepath.Join(filepath.Dir(db), fmt.Sprintf("%016x.snap.db", log.Base.Index))
-	applied, err := inspectDB(db)
-	if err != nil || applied.At.Index < log.Base.Index {
-		if r, receivedErr := inspectDB(received); receivedErr == nil {
-			db, applied, err = received, r, nil
-		}
-	}
-	if err != nil {
-		return &stored{log: raftLog{Term: log.Term}}, err
-	}
-	return &stored{db, applied, log.from(applied.At)}, walErr
+	return loadDataDir(d.dataDir(generation))
 }
 
-// scratch empties the scratch folder and returns the place for a database in it.
-func (d disk) scratch() (string, error) {
-	db := dbPath(d.path(scratchDir))
-	if err := os.RemoveAll(d.path(scratchDir)); err != nil {
-		return "", err
+func loadDataDir(dir string) (*stored, error) {
+	applied, err := checkDB(dbPath(dir))
+	if errors.Is(err, errDamaged) {
+		return &stored{damage: err}, nil
+	} else if err != nil {
+		return &stored{}, err
 	}
-	return db, os.MkdirAll(filepath.Dir(db), 0o700)
+	log, err := readWAL(walPath(dir), applied.At)
+	if err != nil && !errors.Is(err, errDamaged) {
+		return &stored{}, err
+	}
+	return &stored{dbPath(dir), applied, log.from(applied.At), err}, nil
+}
+
+// receive stores and checks a database that another voter sends. The caller
+// removes the file.
+func (d disk) receive(db io.Reader, log raftLog) (*stored, error) {
+	path := filepath.Join(d.path(incomingDir), rand.Text())
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	if err := writeFile(path, db); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(path))
+	}
+	applied, err := checkDB(path)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("its copy is unusable: %v", err), os.Remove(path))
+	}
+	return &stored{db: path, applied: applied, log: log.from(applied.At)}, nil
+}
+
+// writeDataDir makes dir a durable data folder for etcd's member id.
+func writeDataDir(dir string, s *stored, id uint64) error {
+	db := dbPath(dir)
+	if err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(filepath.Dir(db), 0o700)); err != nil {
+		return err
+	}
+	if err := writeDB(db, s.db, s.applied); err != nil {
+		return err
+	}
+	if err := writeWAL(walPath(dir), id, s.log, s.applied.Seats); err != nil {
+		return err
+	}
+	return cmp.Or(durable.Sync(db), durable.Sync(filepath.Dir(db)), durable.Sync(filepath.Dir(walPath(dir))), durable.Sync(dir))
 }
 
 // install makes s the current log, written for the seat of the node self. A
@@ -169,31 +196,18 @@ func (d disk) install(s *stored, self string) (*stored, error) {
 	if !ok {
 		return nil, errors.New("the log has no seat for this node")
 	}
-	scratch := d.path(scratchDir)
-	db := dbPath(scratch)
-	if s.db != db {
-		if _, err := d.scratch(); err != nil {
-			return nil, err
-		}
-		if os.Link(s.db, db) != nil {
-			if err := copyFile(db, s.db); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if err := writeWAL(walPath(scratch), own.ID, s.log, s.applied.Seats); err != nil {
+	generation, err := d.generation()
+	if err != nil {
 		return nil, err
 	}
-	for _, p := range []string{db, filepath.Dir(db), filepath.Dir(walPath(scratch)), scratch} {
-		if err := durable.Sync(p); err != nil {
-			return nil, err
-		}
+	scratch, dir := d.path(scratchDir), d.dataDir(generation+1)
+	if err := writeDataDir(scratch, s, own.ID); err != nil {
+		return nil, err
 	}
-	dir := d.dataDir(d.generation() + 1)
 	if err := durable.Rename(scratch, dir); err != nil {
 		return nil, err
 	}
-	return &stored{dbPath(dir), s.applied, s.log}, d.removeLogs(filepath.Base(dir))
+	return &stored{db: dbPath(dir), applied: s.applied, log: s.log}, d.removeLogs(filepath.Base(dir))
 }
 
 // removeLogs deletes every log but the one named.
@@ -208,27 +222,25 @@ func (d disk) removeLogs(keep string) error {
 	return err
 }
 
-// readHint treats a missing or damaged file as an empty one.
-func readHint[T any](d disk, name string) T {
-	var hint, none T
+// readJSON leaves value as it is if the file does not exist.
+func (d disk) readJSON(name string, value any) error {
 	data, err := os.ReadFile(d.path(name))
-	if err != nil || json.Unmarshal(data, &hint) != nil {
-		return none
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return hint
+	return decodeChecked(d.path(name), data, value)
 }
-
-func (d disk) roster() roster { return readHint[roster](d, rosterFile) }
 
 func (d disk) saveRoster(r roster) error { return d.writeJSON(rosterFile, r) }
 
 func (d disk) writeJSON(name string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err := cmp.Or(err, d.create()); err != nil {
+	if err := d.create(); err != nil {
 		return err
 	}
 	temp := d.path(name + ".tmp")
-	if err := writeFile(temp, strings.NewReader(string(data))); err != nil {
+	if err := writeFile(temp, bytes.NewReader(encodeChecked(value))); err != nil {
 		return err
 	}
 	return durable.Rename(temp, d.path(name))
@@ -243,13 +255,4 @@ func writeFile(path string, content io.Reader) error {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
-}
-
-func copyFile(to, from string) error {
-	f, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return writeFile(to, f)
 }

@@ -34,13 +34,15 @@ func newDoor(l net.Listener) *door {
 }
 
 // open returns a listener that gets the door's connections until it is closed.
-func (d *door) open() net.Listener {
-	h := &hall{addr: d.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+// They send nothing more once damage returns an error.
+func (d *door) open(damage func() error) net.Listener {
+	h := &hall{damage: damage, addr: d.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
 	d.inside.Store(h)
 	return h
 }
 
 type hall struct {
+	damage func() error
 	addr   net.Addr
 	conns  chan net.Conn
 	closed chan struct{}
@@ -59,7 +61,7 @@ func (h *hall) admit(conn net.Conn) bool {
 func (h *hall) Accept() (net.Conn, error) {
 	select {
 	case conn := <-h.conns:
-		return conn, nil
+		return gatedConn{conn, h.damage}, nil
 	case <-h.closed:
 		return nil, net.ErrClosed
 	}
@@ -71,3 +73,16 @@ func (h *hall) Close() error {
 }
 
 func (h *hall) Addr() net.Addr { return h.addr }
+
+// gatedConn keeps from a client every answer that could rest on a damaged record.
+type gatedConn struct {
+	net.Conn
+	damage func() error
+}
+
+func (c gatedConn) Write(p []byte) (int, error) {
+	if err := c.damage(); err != nil {
+		return 0, errors.Join(err, c.Close())
+	}
+	return c.Conn.Write(p)
+}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ func (v *Voter) servePeers() error {
 	mux.HandleFunc("GET "+reportPath, v.serveReport)
 	mux.HandleFunc("GET "+committedPath, v.serveCommitted)
 	mux.HandleFunc("GET "+logPath, v.serveLog)
+	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, v.serveSnapshot)
 	mux.HandleFunc("/", v.serveRaft)
 	v.server = &http.Server{
 		Handler: mux, ReadHeaderTimeout: stallTimeout, IdleTimeout: time.Minute,
@@ -79,6 +81,41 @@ func (v *Voter) serveRaft(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	http.Error(w, "this node is not voting", http.StatusServiceUnavailable)
+}
+
+// serveSnapshot takes the database that a leader sends to a member that is far
+// behind. etcd would install it unchecked, in place of this node's sound copy.
+func (v *Voter) serveSnapshot(w http.ResponseWriter, req *http.Request) {
+	m := v.running()
+	if m == nil {
+		http.Error(w, "this node is not voting", http.StatusServiceUnavailable)
+		return
+	}
+	// A Raft message comes first, after its length. The seal says all that it does.
+	var length int64
+	var s *stored
+	err := binary.Read(req.Body, binary.BigEndian, &length)
+	if err == nil {
+		_, err = io.CopyN(io.Discard, req.Body, length)
+	}
+	if err == nil {
+		s, err = v.disk.receive(req.Body, raftLog{})
+	}
+	if err != nil {
+		v.log.Warn("refused the leader's snapshot", "error", err)
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	if !s.applied.At.after(m.roster().At) {
+		os.Remove(s.db)
+	} else {
+		select {
+		case m.snapshots <- s:
+		case <-m.srv.StoppingNotify():
+			os.Remove(s.db)
+		}
+	}
+	w.WriteHeader(http.StatusNoContent)
 }
 
 func (v *Voter) serveReport(w http.ResponseWriter, req *http.Request) {
@@ -124,10 +161,10 @@ func (v *Voter) serveLog(w http.ResponseWriter, _ *http.Request) {
 	defer v.files.RUnlock()
 	err := errors.New("it has no log")
 	if m := v.running(); m != nil {
-		db := m.snapshot()
+		sealed, db := m.db.position(), m.snapshot()
 		defer db.Close()
 		var log raftLog
-		if log, err = readWAL(walPath(m.dir)); err == nil {
+		if log, err = readWAL(walPath(m.dir), sealed); err == nil {
 			sendCopy(w, log, db)
 		}
 	} else if s := v.idleLog(); s != nil && !s.empty() {
@@ -145,7 +182,7 @@ func (v *Voter) serveLog(w http.ResponseWriter, _ *http.Request) {
 // sendCopy writes one line of JSON and then the database. After an error it
 // breaks the connection, so that part of a copy cannot pass for the whole.
 func sendCopy(w io.Writer, log raftLog, db io.WriterTo) {
-	err := json.NewEncoder(w).Encode(log)
+	_, err := w.Write(encodeChecked(log))
 	if err == nil {
 		_, err = db.WriteTo(w)
 	}
@@ -239,7 +276,7 @@ func (v *Voter) survey(ctx context.Context, peers []Peer, withLog bool) []report
 	return reports
 }
 
-// fetch downloads a copy of a peer's log into the scratch folder, and checks it.
+// fetch downloads a copy of a peer's log and checks it.
 func (v *Voter) fetch(ctx context.Context, p Peer, path string) (*stored, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -256,21 +293,10 @@ func (v *Voter) fetch(ctx context.Context, p Peer, path string) (*stored, error)
 		return nil, err
 	}
 	var log raftLog
-	if err := json.Unmarshal(line, &log); err != nil {
+	if err := decodeChecked("its log", line, &log); err != nil {
 		return nil, err
 	}
-	db, err := v.disk.scratch()
-	if err != nil {
-		return nil, err
-	}
-	if err := writeFile(db, in); err != nil {
-		return nil, err
-	}
-	applied, err := inspectDB(db)
-	if err != nil {
-		return nil, fmt.Errorf("its database is damaged: %w", err)
-	}
-	return &stored{db, applied, log.from(applied.At)}, nil
+	return v.disk.receive(in, log)
 }
 
 // watchedReader lets its watchdog run only while it waits for the network.

@@ -58,7 +58,7 @@ func TestLedgerLivesOnFullDisk(t *testing.T) {
 		var db syscall.Stat_t
 		ballast, err := os.Stat(d.path(ballastFile))
 		return err == nil && ballast.Size() == ballastBytes &&
-			syscall.Stat(dbPath(d.dataDir(d.generation())), &db) == nil && db.Blocks*512 > db.Size
+			syscall.Stat(dbPath(d.dataDir(generationOf(t, d))), &db) == nil && db.Blocks*512 > db.Size
 	})
 
 	filler, err := os.Create(filepath.Join(small, "filler"))

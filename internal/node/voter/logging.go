@@ -19,11 +19,6 @@ func etcdLogger(log *slog.Logger, fail func(error)) *zap.Logger {
 	return zap.New(core, zap.WithFatalHook(parkHook(fail)), zap.WithPanicHook(parkHook(fail)))
 }
 
-// panicLogger is for etcd's storage code run on our own goroutine, under recoverAs.
-func panicLogger() *zap.Logger {
-	return zap.New(zapcore.NewNopCore(), zap.WithFatalHook(zapcore.WriteThenPanic))
-}
-
 // parkHook never returns: etcd must not go on past, say, a failed fsync.
 type parkHook func(error)
 

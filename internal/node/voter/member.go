@@ -42,7 +42,9 @@ type member struct {
 	raft        http.Handler
 	dir         string
 	began       *stored
-	serving     atomic.Bool // it has caught up with a leader, and answers clients
+	db          *checkedBackend
+	snapshots   chan *stored // those that a leader has sent
+	serving     atomic.Bool  // it has caught up with a leader, and answers clients
 	dbBytes     atomic.Int64
 	syncTime    atomic.Int64              // a time.Duration
 	slowestSync atomic.Int64              // a time.Duration
@@ -75,11 +77,12 @@ func (v *Voter) etcdConfig(dir string) (config.ServerConfig, error) {
 	}, err
 }
 
-// serve runs etcd on the log that rejoin left, until the node closes or loses its seat.
-func (v *Voter) serve(ctx context.Context) error {
+// serve runs etcd on the log that rejoin left, until the node closes, loses its
+// seat, finds damage, or is sent a snapshot, which it returns.
+func (v *Voter) serve(ctx context.Context) (snapshot *stored, err error) {
 	m, err := v.startMember()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var users sync.WaitGroup
@@ -87,7 +90,7 @@ func (v *Voter) serve(ctx context.Context) error {
 	users.Go(func() { v.steer(ctx, m) })
 	users.Go(func() { v.tidy(ctx, m) })
 	users.Go(func() { m.timeDisk(ctx, v.disk.path(pulseFile)) })
-	users.Go(func() { m.nudge(ctx) })
+	users.Go(func() { m.scrub(ctx) })
 	users.Go(func() { m.keepHeadroom(ctx) })
 	release := sync.OnceFunc(func() {
 		cancel()
@@ -104,27 +107,51 @@ func (v *Voter) serve(ctx context.Context) error {
 		<-m.srv.StoppingNotify()
 		release()
 	})
-	for clock.Sleep(ctx, heartbeat) {
+	for snapshot == nil && clock.Sleep(ctx, heartbeat) {
 		if r := v.knownRoster(); r.At.after(m.began.log.last()) && r.Seats.index(m.id()) < 0 {
 			break
 		}
+		if err := m.db.err(); err != nil {
+			v.log.Error("stopping the ledger's member, to replace its copy of the ledger", "error", err)
+			v.damaged.Store(true)
+			m.handOver(m.roster().Seats)
+			break
+		}
+		select {
+		case snapshot = <-m.snapshots:
+		default:
+		}
 	}
+	v.learn(m.roster()) // If its log is lost, it can still object to an older one.
 	m.srv.HardStop()
 	release()
-	return nil
+	return snapshot, nil
+}
+
+func (v *Voter) newMember(dir string, s seal) (*member, error) {
+	cfg, err := v.etcdConfig(dir)
+	if err != nil {
+		return nil, err
+	}
+	db, err := newCheckedServer(cfg, s)
+	if err != nil {
+		return nil, err
+	}
+	return &member{srv: db.srv, db: db, dir: dir, snapshots: make(chan *stored)}, nil
 }
 
 func (v *Voter) startMember() (*member, error) {
 	v.files.Lock()
 	defer v.files.Unlock()
-	m := &member{dir: v.disk.dataDir(v.disk.generation()), began: v.idleLog()}
-	cfg, err := v.etcdConfig(m.dir)
+	generation, err := v.disk.generation()
 	if err != nil {
 		return nil, err
 	}
-	if m.srv, err = etcdserver.NewServer(cfg); err != nil {
+	m, err := v.newMember(v.disk.dataDir(generation), v.idleLog().applied)
+	if err != nil {
 		return nil, err
 	}
+	m.began = v.idleLog()
 	m.raft = etcdhttp.NewPeerHandler(v.zap, m.srv)
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -145,7 +172,7 @@ func (v *Voter) serveClients(ctx context.Context, m *member) {
 		v.fail(fmt.Errorf("reading the node's certificate: %w", err))
 		return
 	}
-	listener, tlsConfig := v.guests.guard(v.door.open(), tlsConfig)
+	listener, tlsConfig := v.guests.guard(v.door.open(m.db.err), tlsConfig)
 	server := v3rpc.Server(m.srv, tlsConfig, nil, grpc.WaitForHandlers(true), grpc.ConnectionTimeout(stallTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveTime / 2, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveTime, Timeout: keepaliveTime}))
@@ -179,11 +206,15 @@ func (m *member) roster() roster {
 	if !r.At.after(m.began.applied.At) {
 		r.At = m.began.applied.At
 	}
-	for _, each := range m.srv.Cluster().Members() {
-		r.Seats = append(r.Seats, seatOf(each))
-	}
-	r.Seats = r.Seats.sorted()
+	r.Seats = seatsOf(m.srv)
 	return r
+}
+
+func seatsOf(srv *etcdserver.EtcdServer) (ss seats) {
+	for _, each := range srv.Cluster().Members() {
+		ss = append(ss, seatOf(each))
+	}
+	return ss.sorted()
 }
 
 // describe completes a report. A member without a leader has written to its log
@@ -198,22 +229,20 @@ func (m *member) describe(r *report, withLog bool) error {
 		r.Seat = m.id()
 	}
 	r.SyncTime, r.SlowestSync = time.Duration(m.syncTime.Load()), time.Duration(m.slowestSync.Load())
-	if digests := m.srv.KV().HashStorage().Hashes(); len(digests) > 0 {
-		r.Digest = digests[len(digests)-1]
-	}
 	r.Leader, r.Log = m.leaderName(), nil
 	if !withLog || m.leads() || m.srv.Lead() != 0 && m.votes() {
 		return nil
 	}
-	log, err := readWAL(walPath(m.dir))
+	log, err := readWAL(walPath(m.dir), applied.At)
 	r.Log = new(log.summarize(applied))
 	return err
 }
 
-// barrier commits and applies an entry that changes nothing. Listing alarms is
-// such an entry, and is allowed even when the database is over its quota.
+// barrier commits and applies an entry that changes nothing but the seal's
+// position. Deleting an absent key is such an entry, and is allowed even when
+// the database is over its quota.
 func (m *member) barrier(ctx context.Context) error {
-	if _, err := m.srv.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET}); err != nil {
+	if _, err := m.srv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("sealedsum/barrier")}); err != nil {
 		return err
 	}
 	return m.sync(ctx)

@@ -2,15 +2,12 @@ package voter
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -43,73 +40,55 @@ func (v *Voter) mayOverride(c comparison, reports []report, waited time.Duration
 	return v.idleReport().Override && !yields && waited >= overridePatience && c.newest.Log.Last.Index > 0
 }
 
-// overrule builds, in the scratch folder, a ledger whose only voter is this node.
-func (v *Voter) overrule(ctx context.Context, c comparison) error {
-	s, err := v.scratchCopy(ctx, c)
-	if err != nil {
-		return err
+// overrule builds a ledger whose only voter is this node.
+func (v *Voter) overrule(ctx context.Context, c comparison) (err error) {
+	s := v.idleLog()
+	if c.newest.Name != v.cfg.Self.Name {
+		if s, err = v.fetchNewest(ctx, c); err != nil {
+			return err
+		}
+		defer os.Remove(s.db)
 	}
 	own := newSeat(v.cfg.Self)
-	alone := roster{At: s.applied.At, Seats: seats{own}}
-	if err := reseat(s.db, alone); err != nil {
-		return err
-	}
+	alone := &stored{db: s.db, applied: s.applied.withSeats(seats{own})}
 	// Any entry may have been committed, so all are kept, bar changes of membership.
-	log := raftLog{Base: alone.At, Term: c.term + termLeap, Commit: s.log.last().Index}
+	alone.log = raftLog{Base: s.applied.At, Term: c.term + termLeap, Commit: s.log.last().Index}
 	for _, e := range s.log.Entries {
 		if e.GetType() != raftpb.EntryNormal {
 			e = &raftpb.Entry{Term: e.Term, Index: e.Index}
 		}
-		log.Entries = append(log.Entries, e)
+		alone.log.Entries = append(alone.log.Entries, e)
 	}
-	dir := v.disk.path(scratchDir)
-	if err := writeWAL(walPath(dir), own.ID, log, alone.Seats); err != nil {
+	dir := filepath.Join(v.disk.path(incomingDir), "override")
+	defer os.RemoveAll(dir)
+	if err := writeDataDir(dir, alone, own.ID); err != nil {
 		return err
 	}
 	// They are applied before the leap, because they compare revisions.
-	revision, err := v.applyAll(ctx, dir)
+	revision, err := v.applyAll(ctx, dir, alone.applied)
 	if err != nil {
 		return err
 	}
-	err = editDB(s.db, func(be backend.Backend) { mvcc.SetFinishedCompact(be.BatchTx(), revision+revisionLeap) })
-	if err := errors.Join(err, os.RemoveAll(walPath(dir))); err != nil {
-		return err
-	}
-	applied, err := inspectDB(s.db)
+	applied, err := checkDB(dbPath(dir))
 	if err != nil {
 		return err
 	}
+	applied.Compacted = revision + revisionLeap
 	v.log.Warn("overriding: this node is now the ledger's only voter", "log_from", c.newest.Name, "obstacle", c.obstacle)
-	return v.adopt(&stored{s.db, applied, raftLog{}.from(applied.At)}, 0)
-}
-
-func (v *Voter) scratchCopy(ctx context.Context, c comparison) (*stored, error) {
-	if c.newest.Name != v.cfg.Self.Name {
-		return v.fetchNewest(ctx, c)
-	}
-	own := v.idleLog()
-	db, err := v.disk.scratch()
-	if err != nil {
-		return nil, err
-	}
-	return &stored{db, own.applied, own.log}, copyFile(db, own.db)
+	return v.adopt(&stored{db: dbPath(dir), applied: applied, log: raftLog{}.from(applied.At)}, 0)
 }
 
 // applyAll runs a lone member that nobody can reach, and returns its last revision.
-func (v *Voter) applyAll(ctx context.Context, dir string) (int64, error) {
-	cfg, err := v.etcdConfig(dir)
+func (v *Voter) applyAll(ctx context.Context, dir string, s seal) (int64, error) {
+	m, err := v.newMember(dir, s)
 	if err != nil {
 		return 0, err
 	}
-	srv, err := etcdserver.NewServer(cfg)
-	if err != nil {
-		return 0, err
-	}
-	srv.Start()
-	defer srv.HardStop()
+	m.srv.Start()
+	defer m.srv.HardStop()
 	select {
-	case <-srv.ReadyNotify():
-		return srv.KV().Rev(), nil
+	case <-m.srv.ReadyNotify():
+		return m.srv.KV().Rev(), m.barrier(ctx)
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}

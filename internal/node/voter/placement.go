@@ -106,10 +106,7 @@ func (s situation) isLive(name string) bool {
 
 // nextMove returns the one thing to do now, if any.
 func (s situation) nextMove() move {
-	next := s.evictDamaged()
-	if next.kind == stay {
-		next = s.placeVotes()
-	}
+	next := s.placeVotes()
 	leaving := next.kind == remove && next.seat.Name == s.leader // its successor removes it
 	if heir, ok := s.heir(); ok && (leaving || next.kind == stay && s.slowerThan(heir)) {
 		return move{handOver, heir}
@@ -142,24 +139,6 @@ func (s situation) slowerThan(heir seat) bool {
 	const slow, factor = 150 * time.Millisecond, 5
 	own, other := s.live[s.leader].SyncTime, s.worstSync(heir)
 	return own > slow && other > 0 && own > factor*other && s.fit(heir.Name)
-}
-
-// evictDamaged removes a member whose database differs from that of a majority.
-// If the node gets a seat again, it starts from a fresh copy.
-func (s situation) evictDamaged() move {
-	for _, seat := range s.seats {
-		own := s.live[seat.Name].Digest
-		against := map[uint32]int{}
-		for _, r := range s.live {
-			if d := r.Digest; own.Revision > 0 && d.Revision == own.Revision && d.CompactRevision == own.CompactRevision && d.Hash != own.Hash {
-				against[d.Hash]++
-				if against[d.Hash] > len(s.seats)/2 && s.canLose(seat) {
-					return move{remove, seat}
-				}
-			}
-		}
-	}
-	return move{}
 }
 
 // placeVotes returns one step towards the wanted voters. A voter that still works

@@ -3,8 +3,8 @@ package voter
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
+	"syscall"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -82,30 +82,48 @@ func (l raftLog) summarize(applied roster) summary {
 	return summary{Last: l.last(), Term: l.Term, Seats: ss.sorted()}
 }
 
-// readWAL tolerates a torn last record, and may run while etcd appends.
-func readWAL(dir string) (l raftLog, err error) {
-	defer recoverAs(&err) // the decoder panics on some damage
+// readWAL returns a log that reaches back to the entry at p, if it has that. It
+// tolerates a torn last record, and may run while etcd appends.
+func readWAL(dir string, p position) (l raftLog, err error) {
+	defer recoverAsDamage(&err) // The decoder panics on some damage.
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
-		return raftLog{}, err
+		return raftLog{}, walError(err)
 	}
-	if len(snapshots) == 0 {
-		return raftLog{}, errors.New("the log has no starting point")
+	base := &walpb.Snapshot{Index: new(p.Index - 1), Term: new(uint64(0))}
+	for _, s := range snapshots {
+		if s.GetIndex() > 0 && s.GetIndex() <= p.Index {
+			base = s
+		}
 	}
-	base := snapshots[len(snapshots)-1]
 	w, err := wal.OpenForRead(zap.NewNop(), dir, base)
 	if err != nil {
-		return raftLog{}, err
+		return raftLog{}, walError(err)
 	}
 	defer w.Close()
 	_, state, entries, err := w.ReadAll()
-	if err != nil {
-		return raftLog{}, err
+	if err != nil && !errors.Is(err, wal.ErrSnapshotNotFound) {
+		return raftLog{}, walError(err)
 	}
-	if len(entries) > 0 && entries[0].GetTerm() < base.GetTerm() {
-		entries = nil // a dead leader's, overtaken by a snapshot
+	l = raftLog{Base: position{base.GetTerm(), base.GetIndex()}, Term: state.GetTerm(), Commit: state.GetCommit()}
+	// etcd's checksum leaves out a record's type, so one flipped bit can turn a vote
+	// into an entry whose term is a member's ID. That log would pass for the newest.
+	// A real entry is acknowledged only after its term has been recorded.
+	for _, e := range entries {
+		if e.GetTerm() < max(l.last().Term, 1) || e.GetTerm() > l.Term {
+			break
+		}
+		l.Entries = append(l.Entries, e)
 	}
-	return raftLog{position{base.GetTerm(), base.GetIndex()}, entries, state.GetTerm(), state.GetCommit()}, nil
+	return l, nil
+}
+
+// walError tells a log that is damaged from one that the system could not read.
+func walError(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+		return err
+	}
+	return damaged("the write-ahead log: %v", err)
 }
 
 // writeWAL creates a durable log for member id. It records a vote for id
@@ -138,8 +156,8 @@ func confState(ss seats) *raftpb.ConfState {
 	return state
 }
 
-func recoverAs(err *error) {
+func recoverAsDamage(err *error) {
 	if p := recover(); p != nil {
-		*err = fmt.Errorf("%v", p)
+		*err = damaged("%v", p)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -11,36 +12,61 @@ import (
 )
 
 // run is the node's whole life: get a log that can be trusted, run etcd on it
-// until the seat is taken away, and start again.
+// until the seat is taken away or the log turns out damaged, and start again.
 func (v *Voter) run(ctx context.Context) {
+	var snapshot *stored
 	for ctx.Err() == nil {
-		if err := v.readDisk(); err != nil {
-			v.setReason(fmt.Sprintf("cannot create the ledger: %v", err))
+		err := v.readDisk()
+		trusted := snapshot != nil && v.takeSnapshot(snapshot)
+		if snapshot = nil; err != nil {
+			v.setReason(fmt.Sprintf("cannot read its disk: %v", err))
 			clock.Sleep(ctx, time.Second)
 			continue
 		}
-		if !v.rejoin(ctx) {
-			return
+		if !trusted && !v.rejoin(ctx) {
+			continue
 		}
-		if err := v.serve(ctx); err != nil {
+		if snapshot, err = v.serve(ctx); err != nil {
 			v.log.Error("could not start the ledger's member", "error", err)
 			clock.Sleep(ctx, time.Second)
 		}
 	}
 }
 
-func (v *Voter) readDisk() error {
-	if err := v.disk.found(v.cfg.Self.Name); err != nil {
-		return err
+// takeSnapshot installs the leader's database as Raft would. The member was
+// stopped only for this and has forgotten nothing, so it may vote again at once.
+func (v *Voter) takeSnapshot(snapshot *stored) bool {
+	defer os.Remove(snapshot.db)
+	own := v.idleLog()
+	if own == nil || own.damage != nil || !snapshot.applied.At.after(own.applied.At) {
+		return false
 	}
-	s, err := v.disk.load()
+	snapshot.log = own.log.from(snapshot.applied.At)
+	err := v.adopt(snapshot, 0)
 	if err != nil {
-		v.log.Warn("the ledger's log is damaged; treating the disk as old", "error", err)
+		v.log.Warn("could not install the leader's snapshot", "error", err)
+	}
+	return err == nil
+}
+
+func (v *Voter) readDisk() error {
+	var s *stored
+	err := v.disk.found(v.cfg.Self.Name)
+	if err == nil {
+		s, err = v.disk.load()
 	}
 	v.mu.Lock()
-	v.stored = s
+	if v.stored = s; err != nil {
+		v.stored = nil
+	}
 	v.mu.Unlock()
-	v.learn(s.applied)
+	if err != nil {
+		return err
+	}
+	if s.damage != nil && !v.damaged.Swap(true) {
+		v.log.Warn("this node's copy of the ledger will be replaced by another voter's", "error", s.damage)
+	}
+	v.learn(s.applied.roster)
 	return nil
 }
 
@@ -48,9 +74,16 @@ func (v *Voter) readDisk() error {
 func (v *Voter) rejoin(ctx context.Context) bool {
 	const shortest, longest = 50 * time.Millisecond, 500 * time.Millisecond
 	since, pause := time.Now(), shortest
+	read := since
 	defer v.slack.Store(0)
 	var further seats // voters known only from other nodes' logs
 	for ctx.Err() == nil {
+		// A log can rot while it waits, and the others would then ask for it in vain.
+		if time.Since(read) > scrubEvery {
+			if read = time.Now(); v.readDisk() != nil {
+				return false
+			}
+		}
 		own := v.idleReport()
 		if _, seated := own.Roster.Seats.named(own.Name); !seated && own.Log.Last.Index == 0 && !own.Override {
 			v.slack.Store(0)
@@ -111,6 +144,7 @@ func (v *Voter) catchUp(ctx context.Context, c comparison, reports []report, wai
 		if err != nil {
 			return err
 		}
+		defer os.Remove(s.db)
 		if err := v.adopt(s, c.term); err != nil {
 			return err
 		}
@@ -162,6 +196,7 @@ func (v *Voter) copyFromQuorum(ctx context.Context, source Peer) error {
 	if err != nil {
 		return fmt.Errorf("catching up from %s: %w", source.Name, err)
 	}
+	defer os.Remove(s.db)
 	v.log.Info("caught up from the ledger's quorum", "from", source.Name, "index", s.applied.At.Index)
 	return v.adopt(s, 0)
 }
@@ -191,7 +226,7 @@ func (v *Voter) fetchNewest(ctx context.Context, c comparison) (*stored, error) 
 	v.setReason("copying the newest log, from " + c.newest.Name)
 	s, err := v.fetch(ctx, c.newest.from, logPath)
 	if err == nil && c.newest.Log.Last.after(s.log.last()) {
-		err = errors.New("it is now older than it was")
+		err = errors.Join(errors.New("it is now older than it was"), os.Remove(s.db))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("copying the newest log, from %s: %w", c.newest.Name, err)
@@ -210,7 +245,10 @@ func (v *Voter) adopt(s *stored, term uint64) error {
 		v.mu.Lock()
 		v.stored = installed
 		v.mu.Unlock()
-		v.learn(installed.applied)
+		v.learn(installed.applied.roster)
+		if v.damaged.Swap(false) {
+			v.repairs.Add(1)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("writing the ledger's log: %w", err)

@@ -233,7 +233,6 @@ func TestFarBehindVoterCatchesUp(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
-// etcd's database has no checksums, so only the other voters can tell.
 func TestRottenValueIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -242,7 +241,7 @@ func TestRottenValueIsReplaced(t *testing.T) {
 	sound, rotten := bytes.Repeat([]byte("r"), 100), bytes.Repeat([]byte("?"), 100)
 	database := func() (path string, data []byte) {
 		d := disk(c.nodes[0].cfg.Dir)
-		path = dbPath(d.dataDir(d.generation()))
+		path = dbPath(d.dataDir(generationOf(t, d)))
 		data, _ = os.ReadFile(path)
 		return path, data
 	}

@@ -191,6 +191,7 @@ func (v *Voter) rememberNodes(ctx context.Context) {
 		}
 		if err := v.disk.writeJSON(nodesFile, peers); err != nil {
 			v.log.Warn("could not save the list of nodes", "error", err)
+			continue
 		}
 		saved = peers
 	}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -163,9 +162,6 @@ func play(s situation) string {
 }
 
 func TestMovesOnReports(t *testing.T) {
-	digest := func(hash uint32, revision int64) report {
-		return report{Digest: mvcc.KeyValueHash{Hash: hash, Revision: revision}}
-	}
 	disk := func(ms time.Duration) report { return report{SyncTime: ms * time.Millisecond} }
 	for _, tc := range []struct {
 		name    string
@@ -173,10 +169,6 @@ func TestMovesOnReports(t *testing.T) {
 		kind    moveKind
 		node    string
 	}{
-		{"outvoted", digest(1, 9), digest(1, 9), digest(2, 9), remove, "c"},
-		{"an outvoted leader", digest(2, 9), digest(1, 9), digest(1, 9), handOver, "b"},
-		{"no majority", digest(1, 9), digest(2, 9), digest(3, 9), stay, ""},
-		{"another compaction", digest(1, 9), digest(1, 9), digest(2, 8), stay, ""},
 		{"a slow leader", disk(400), disk(300), disk(5), handOver, "c"},
 		{"the others slow in spells", disk(400), disk(300), report{SyncTime: time.Millisecond, SlowestSync: 300 * time.Millisecond}, stay, ""},
 		{"all slow", disk(400), disk(300), disk(200), stay, ""},
@@ -212,18 +204,26 @@ func TestLogIsKeptUntilItsWitnessIsOnDisk(t *testing.T) {
 	v := &Voter{cfg: Config{Self: Peer{Name: "c"}}, disk: disk(t.TempDir())}
 	must(t, os.Mkdir(v.disk.dataDir(1), 0o700))
 	v.roster = roster{position{2, 10}, seatsNamed("abc")}
-	if err := v.giveUpLog(); err != nil || v.disk.generation() == 0 {
+	if err := v.giveUpLog(); err != nil || generationOf(t, v.disk) == 0 {
 		t.Fatalf("the log went while the node knew only of a roster that seats it: %v", err)
 	}
 	v.roster = roster{position{2, 20}, seatsNamed("abd")}
 	obstacle := v.disk.path(rosterFile + ".tmp")
 	must(t, os.Mkdir(obstacle, 0o700))
-	if v.giveUpLog() == nil || v.disk.generation() == 0 {
+	if v.giveUpLog() == nil || generationOf(t, v.disk) == 0 {
 		t.Fatal("the log went though the roster could not be saved")
 	}
 	must(t, os.Remove(obstacle))
 	must(t, v.giveUpLog())
-	if v.disk.generation() != 0 || v.disk.roster().At != v.roster.At {
-		t.Errorf("log %d is left, beside the roster %+v", v.disk.generation(), v.disk.roster())
+	var saved roster
+	must(t, v.disk.readJSON(rosterFile, &saved))
+	if generationOf(t, v.disk) != 0 || saved.At != v.roster.At {
+		t.Errorf("log %d is left, beside the roster %+v", generationOf(t, v.disk), saved)
 	}
+}
+
+func generationOf(t *testing.T, d disk) int {
+	n, err := d.generation()
+	must(t, err)
+	return n
 }

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	tidyEvery = 5 * time.Second
+	tidyEvery  = 5 * time.Second
+	scrubEvery = 2 * time.Second
 	// History is kept for at least shortHistory. Before that, keptRevisions
 	// more are kept, as far as they are younger than longHistory.
 	shortHistory  = 10 * time.Second
@@ -106,14 +107,24 @@ func (m *member) clearAlarms(ctx context.Context) error {
 	return nil
 }
 
-// nudge makes the leader of an idle ledger commit an empty entry every second.
-// After taking the leader's snapshot, etcd 3.7 believes itself far behind and
-// refuses all writes, until it has applied one more entry.
-func (m *member) nudge(ctx context.Context) {
-	for applied := uint64(0); clock.Sleep(ctx, time.Second); applied = m.srv.AppliedIndex() {
-		if m.leads() && m.srv.AppliedIndex() == applied {
-			_ = m.barrier(ctx) // the next second brings another
+// scrub reads the member's files again and again, so that damage is mended while
+// the other voters still have sound copies, even on an idle ledger.
+func (m *member) scrub(ctx context.Context) {
+	const restFactor = 100 // It takes at most a hundredth of a core.
+	logWasSound := true
+	for took, applied := time.Duration(0), m.roster().At; clock.Sleep(ctx, max(scrubEvery, restFactor*took)); {
+		began := time.Now()
+		m.db.scrub()
+		// etcd is appending to the log and deleting its old files, so one bad
+		// reading proves nothing.
+		log, err := readWAL(walPath(m.dir), applied)
+		if err == nil && log.last().Index < applied.Index {
+			err = damaged("the write-ahead log has lost its end")
 		}
+		if errors.Is(err, errDamaged) && !logWasSound {
+			m.db.condemn(err)
+		}
+		logWasSound, applied, took = err == nil, m.roster().At, time.Since(began)
 	}
 }
 

@@ -31,7 +31,7 @@ func TestDatabaseShrinks(t *testing.T) {
 	n := c.nodes[0]
 	fileBytes := func() int64 {
 		d := disk(n.cfg.Dir)
-		info, err := os.Stat(dbPath(d.dataDir(d.generation())))
+		info, err := os.Stat(dbPath(d.dataDir(generationOf(t, d))))
 		must(t, err)
 		return info.Size()
 	}

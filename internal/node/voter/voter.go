@@ -74,6 +74,7 @@ type Status struct {
 	Voters  []string
 	DBBytes int64  // zero unless this node runs etcd
 	Reason  string // why it is waiting, in plain words
+	Repairs int64  // how often it has replaced a damaged copy of the ledger
 }
 
 // Voter is one node's part in the ledger, whether or not it has a vote now.
@@ -100,7 +101,9 @@ type Voter struct {
 
 	// slack, a time.Duration, lengthens the wait for peers' answers as a rejoin
 	// drags on. Peers too busy to answer in time would otherwise never count.
-	slack atomic.Int64
+	slack   atomic.Int64
+	damaged atomic.Bool // its copy of the ledger awaits a repair
+	repairs atomic.Int64
 
 	// files is held for reading while the log is being sent to a peer, and for
 	// writing while it is replaced, or etcd is started or stopped on it.
@@ -141,12 +144,17 @@ func Start(cfg Config) (*Voter, error) {
 	if v.override, err = v.disk.open(); err != nil {
 		return nil, fmt.Errorf("opening the ledger folder: %w", err)
 	}
+	for name, value := range map[string]any{rosterFile: &v.roster, nodesFile: &v.remembered} {
+		if err := v.disk.readJSON(name, value); errors.Is(err, errDamaged) {
+			v.log.Warn("ignoring a damaged list; the other nodes will supply a new one", "error", err)
+		} else if err != nil {
+			return nil, fmt.Errorf("reading the ledger folder: %w", err)
+		}
+	}
 	clients, err := net.Listen("tcp", cfg.ListenClient)
 	if err != nil {
 		return nil, fmt.Errorf("listening for ledger clients: %w", err)
 	}
-	v.roster = v.disk.roster()
-	v.remembered = readHint[[]Peer](v.disk, nodesFile)
 	clientTLS.VerifyConnection = v.guests.checkHost
 	v.asker = newAsker(clientTLS)
 	v.conn = newConn(clientTLS)
@@ -182,7 +190,7 @@ func (v *Voter) SetNodes(nodes []Node) {
 func (v *Voter) Status() Status {
 	v.mu.Lock()
 	m, r := v.member, v.roster
-	s := Status{Role: RoleNone, Leader: v.leader, Term: r.At.Term, Voters: r.voterNames(), Reason: v.reason}
+	s := Status{Role: RoleNone, Leader: v.leader, Term: r.At.Term, Voters: r.voterNames(), Reason: v.reason, Repairs: v.repairs.Load()}
 	v.mu.Unlock()
 	if m == nil {
 		if s.Reason != "" {
@@ -191,7 +199,7 @@ func (v *Voter) Status() Status {
 		return s
 	}
 	r = m.roster()
-	s = Status{Role: RoleVoter, Leader: m.leaderName(), Term: r.At.Term, Voters: r.voterNames(), DBBytes: m.dbBytes.Load()}
+	s = Status{Role: RoleVoter, Leader: m.leaderName(), Term: r.At.Term, Voters: r.voterNames(), DBBytes: m.dbBytes.Load(), Repairs: s.Repairs}
 	switch self, _ := r.Seats.named(v.cfg.Self.Name); {
 	case !m.serving.Load():
 		s.Role, s.Reason = RoleWaiting, "its log can be trusted; waiting to hear from a leader"

@@ -1,0 +1,121 @@
+package voter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// errDamaged marks bytes that were read and are wrong. Any other error means
+// that they could not be read, and says nothing about what the disk holds.
+var errDamaged = errors.New("the ledger's files are damaged")
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", errDamaged, fmt.Sprintf(format, args...))
+}
+
+// sealKey is where the seal is kept in the database's meta bucket.
+var sealKey = []byte("sealedsum-seal")
+
+// seal describes a database completely. It is written in the same bbolt
+// transaction as the records that it counts, so a database that disagrees with
+// its seal is damaged. etcd's own notes of the position, the members and the
+// alarms have no checksum, so they are never read back: see writeDB.
+type seal struct {
+	roster             // as of the last entry that could have changed a record
+	Removed   []uint64 `json:",omitempty"` // the most recently removed members
+	Alarms    [][]byte `json:",omitempty"`
+	Version   string   `json:",omitempty"` // the etcd version that the cluster runs at
+	Compacted int64
+	Records   digest
+}
+
+// digest changes if a record is lost, or if an old one comes back.
+type digest struct{ Count, Sum uint64 }
+
+func (d *digest) add(checksum uint32)    { d.Count, d.Sum = d.Count+1, d.Sum+uint64(checksum) }
+func (d *digest) remove(checksum uint32) { d.Count, d.Sum = d.Count-1, d.Sum-uint64(checksum) }
+
+// withSeats returns the seal with other members, and remembers those that left.
+func (s seal) withSeats(next seats) seal {
+	const remembered = 16
+	for _, old := range s.Seats {
+		if next.index(old.ID) < 0 {
+			s.Removed = append([]uint64{old.ID}, s.Removed[:min(len(s.Removed), remembered-1)]...)
+		}
+	}
+	s.Seats = next
+	return s
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A record's checksum follows it as protobuf field 15, which etcd does not use,
+// so etcd can still parse the record. It covers the bbolt key too, which holds
+// the revision and says whether the record is a deletion.
+const (
+	checksumTag  = 15<<3 | 5
+	checksumSize = 5
+)
+
+func recordChecksum(key, record []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, record)
+}
+
+func appendChecksum(key, record []byte) (stored []byte, checksum uint32) {
+	checksum = recordChecksum(key, record)
+	return binary.LittleEndian.AppendUint32(append(record[:len(record):len(record)], checksumTag), checksum), checksum
+}
+
+// checkRecord returns a stored record without its checksum.
+func checkRecord(key, stored []byte) (record []byte, checksum uint32, err error) {
+	if n := len(stored) - checksumSize; n >= 0 && stored[n] == checksumTag {
+		if checksum = recordChecksum(key, stored[:n]); checksum == binary.LittleEndian.Uint32(stored[n+1:]) {
+			return stored[:n], checksum, nil
+		}
+	}
+	return nil, 0, damaged("a record fails its checksum")
+}
+
+// recordChecker checks all the records of a database, which it is shown in order.
+type recordChecker struct {
+	seen digest
+	last []byte
+}
+
+func (c *recordChecker) check(key, stored []byte) error {
+	_, checksum, err := checkRecord(key, stored)
+	if err == nil && bytes.Compare(key, c.last) <= 0 {
+		return damaged("the records are out of order")
+	}
+	c.seen.add(checksum)
+	c.last = key
+	return err
+}
+
+func (c *recordChecker) finish(s seal) error {
+	if c.seen != s.Records {
+		return damaged("the %d records are not the %d that were written", c.seen.Count, s.Records.Count)
+	}
+	return nil
+}
+
+// encodeChecked returns a line of JSON that is led by its checksum.
+func encodeChecked(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // only plain data is ever passed
+	}
+	return fmt.Appendf(nil, "%08x %s\n", crc32.Checksum(data, castagnoli), data)
+}
+
+func decodeChecked(what string, line []byte, value any) error {
+	checksum, data, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
+	if string(checksum) != fmt.Sprintf("%08x", crc32.Checksum(data, castagnoli)) || json.Unmarshal(data, value) != nil {
+		return damaged("%s fails its checksum", what)
+	}
+	return nil
+}

@@ -1,0 +1,28 @@
+package fault_test
+
+import (
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+func TestRottenLedgerIsMended(t *testing.T) {
+	for _, when := range []string{"while idle", "during an outage"} {
+		t.Run(when, func(t *testing.T) {
+			w := newWorld(t, 3, workload.LedgerRot, workload.Kill)
+			w.submit(1, 0, 1)
+			rotten := w.leader()
+			if when == "while idle" {
+				w.apply(workload.LedgerRot, rotten)
+			} else {
+				restart := w.apply(workload.Kill)
+				w.apply(workload.LedgerRot, rotten)
+				restart()
+			}
+			w.until("the voter has mended its copy", func(s *api.Status) bool { return repairs(s, rotten) > 0 })
+			w.submit(1, 2, 3)
+			w.check(1)
+		})
+	}
+}
