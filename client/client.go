@@ -47,8 +47,8 @@ type Options struct {
 	StateDir string
 	// Patience is how long to retry through an outage of the cluster.
 	Patience time.Duration
-	// UplinkMBS is the speed of the bank's link in MB/s, if it is known. An
-	// overloaded cluster lets a slow link start first. It is not a limit.
+	// UplinkMBS is the speed of the bank's link in MB/s, if it is known. A very
+	// slow link then starts with one piece at a time. It is not a limit.
 	UplinkMBS float64
 	// Progress, if set, is told how many bytes of a transfer are done. Calls
 	// do not overlap.

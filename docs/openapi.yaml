@@ -86,6 +86,29 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/RoundInfo'}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/probe:
+    post:
+      operationId: probe
+      summary: Let a node measure the link of a bank that begin told to wait
+      description: 'Send probe_bytes of anything, with "Expect: 100-continue".'
+      x-roles: [bank]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        '200':
+          description: The verdict.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                properties:
+                  ticket: {type: string, description: "Given to a slow bank, which may start at once."}
+                  again: {type: boolean, description: Send another probe.}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/rounds/{round}/pieces/{hash}:
     put:
       operationId: putPiece
@@ -108,6 +131,7 @@ paths:
         - $ref: '#/components/parameters/round'
         - $ref: '#/components/parameters/shard'
         - $ref: '#/components/parameters/hash'
+        - $ref: '#/components/parameters/ticket'
       responses:
         '200': {$ref: '#/components/responses/Acks'}
         default: {$ref: '#/components/responses/Refusal'}
@@ -240,7 +264,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/round'
         - $ref: '#/components/parameters/hash'
-        - $ref: '#/components/parameters/ticket'
+        - {name: Sealedsum-Place, in: header, description: "The upload's place in the queue; the lowest is served first.", schema: {type: integer}}
       requestBody: {$ref: '#/components/requestBodies/Piece'}
       responses:
         '200': {$ref: '#/components/responses/Acks'}
@@ -307,8 +331,8 @@ components:
     ticket:
       name: Sealedsum-Ticket
       in: header
-      description: The ticket that begin returned.
-      schema: {type: integer}
+      description: The ticket that begin returned. Without one, a piece is served last, and a busy cluster refuses it.
+      schema: {type: string}
   requestBodies:
     Piece:
       required: true
@@ -380,9 +404,7 @@ components:
       properties:
         key: {$ref: '#/components/schemas/Hex16'}
         weight: {type: integer}
-        uplink_mb_s: {type: number, description: "The speed of the bank's link, if it knows. An upload that needs longer gets an earlier ticket."}
-        wait_ms: {type: integer, description: "If not 0, a busy node holds the call for up to this long, and then refuses it as overloaded."}
-        waited_ms: {type: integer, description: "How long ago the bank first asked, which keeps its place in line."}
+        ticket: {type: string, description: "The ticket of an earlier answer, which keeps the bank's place."}
     Abandon:
       type: object
       required: [reason]
@@ -479,9 +501,10 @@ components:
         key: {$ref: '#/components/schemas/Key'}
         placement: {type: array, nullable: true, items: {type: array, minItems: 3, maxItems: 3, items: {type: string}}}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/Address'}}
-        ticket: {type: integer}
+        ticket: {type: string}
         update_bytes: {type: integer}
-        straggler: {type: boolean, description: "The upload needs much of the round, and so is never held back."}
+        wait: {type: boolean, description: "The cluster is busy. Ask again with the ticket, and send a probe meanwhile."}
+        probe_bytes: {type: integer}
     Ack:
       type: object
       required: [node, incarnation, signature]
@@ -595,6 +618,7 @@ components:
         round_age_ns: {type: integer, description: 'How long ago it saw that round open, by its own clock.'}
         unfinished: {type: integer}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
+        throttled: {type: array, items: {type: string}, description: Banks that keep asking this node for far more than a round needs.}
         ingest_bytes: {type: integer}
         fsyncs: {type: integer}
         repairs: {type: integer}

@@ -76,7 +76,7 @@ func (t *turn) offer(ctx context.Context, info *api.RoundInfo, what string, p pi
 	t.note(func(r *BankRecord) { r.BadBytes += size })
 	return t.attempt(what, func() error {
 		return t.onReplica(ctx, info, p.Shard, func(conn *api.Conn) error {
-			_, err := conn.PutPiece(ctx, t.number, hash, time.Now().UnixMilli(), parts...)
+			_, err := conn.PutPiece(ctx, t.number, hash, "", parts...)
 			return err
 		})
 	}, want, refusal.RoundClosed)

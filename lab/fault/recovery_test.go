@@ -240,7 +240,7 @@ func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
 	w.until("the ledger has a leader", func(s *api.Status) bool { return len(s.WithLedgerRole("leader")) == 1 })
 	piece := append(h.Bytes(), zeros...)
 	for range 3 { // a second fsync of the same bytes may succeed, and means nothing
-		if acks, err := bank.Conn(healthy[1]).PutPiece(w.ctx, n, round.HashOf(piece), 0, piece); !strings.Contains(fmt.Sprint(err), "cannot write") {
+		if acks, err := bank.Conn(healthy[1]).PutPiece(w.ctx, n, round.HashOf(piece), "", piece); !strings.Contains(fmt.Sprint(err), "cannot write") {
 			t.Fatalf("got the acks %+v, and %v", acks, err)
 		}
 	}

@@ -19,7 +19,7 @@ func TestPatience(t *testing.T) {
 	var (
 		cutOff = reply{4 * time.Second, refusal.New(refusal.Unavailable, "no ledger")}
 		full   = reply{0, refusal.New(refusal.Overloaded, "the disk is full")}
-		busy   = reply{admissionWait, refusal.New(refusal.Overloaded, "earlier uploads")}
+		busy   = reply{4 * time.Second, refusal.New(refusal.Overloaded, "earlier uploads")}
 		dead   = reply{0, errors.New("connection refused")}
 	)
 	for name, c := range map[string]struct {

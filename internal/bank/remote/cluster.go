@@ -26,8 +26,8 @@ type Cluster struct {
 	// Patience, if not 0, is how long one step may keep failing before the
 	// method gives up early. Set it before the first call.
 	Patience time.Duration
-	// UplinkMBS, if not 0, is the speed of the bank's link, which an overloaded
-	// cluster allows for. Set it before the first call.
+	// UplinkMBS, if not 0, is the speed of the bank's link. It only keeps a very slow
+	// link from starting several pieces at once. Set it before the first call.
 	UplinkMBS float64
 
 	credentials *identity.Credentials

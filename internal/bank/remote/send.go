@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"slices"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -40,8 +39,6 @@ const (
 	// ends large: the fewer uploads it takes to fill the cluster, the fewer are
 	// half done at the close.
 	firstUploadWindow, maxUploadWindow, uploadWindowPerNode = 4, 32, 6
-	// admissionWait is how long one node is asked to hold a new upload back.
-	admissionWait = 4 * time.Second
 	// maxDamaged is how often a piece may be refused as bad before the client
 	// stops blaming the network.
 	maxDamaged = 3
@@ -59,12 +56,13 @@ type sending struct {
 func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	defer c.Rest()
 	s := &sending{tour: tour{Cluster: c}, Upload: u}
-	terms := api.Begin{Key: u.Key, Weight: u.Weight, UplinkMBS: c.UplinkMBS}
+	terms := api.Begin{Key: u.Key, Weight: u.Weight}
 	refresh := func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, terms) }
 	info, err := c.awaitAdmission(ctx, u.Round, terms)
 	if err != nil {
 		return nil, err
 	}
+	terms.Ticket = info.Ticket
 	s.start(info, refresh)
 	receipt, err := s.send(ctx)
 	if earlier, ok := ReceiptIn(err); ok && earlier.Digest == s.digest() {
@@ -83,15 +81,6 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 // Begin asks whether the bank may upload to round n on these terms.
 func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
 	return c.roundInfo(ctx, func(conn *api.Conn) (*api.RoundInfo, error) { return conn.Begin(ctx, n, b) })
-}
-
-// awaitAdmission is Begin for a bank that will wait until the cluster has room.
-func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
-	since := time.Now()
-	return c.roundInfo(ctx, func(conn *api.Conn) (*api.RoundInfo, error) {
-		b.WaitMS, b.WaitedMS = uint32(admissionWait.Milliseconds()), uint32(time.Since(since).Milliseconds())
-		return conn.Begin(ctx, n, b)
-	})
 }
 
 // Resend gives the replicas of an unpublished round whichever pieces of a
@@ -206,7 +195,7 @@ func (s *sending) sendPiece(ctx context.Context, at stop) error {
 	mayBeHeld := s.Resume
 	deliver := func(conn *api.Conn) (err error) {
 		if mayBeHeld {
-			if claim.Acks, err = conn.AckAgain(ctx, s.Round, at.shard, claim.Hash); !refusal.Is(err, refusal.NotHeld) {
+			if claim.Acks, err = conn.AckAgain(ctx, s.Round, at.shard, claim.Hash, info.Ticket); !refusal.Is(err, refusal.NotHeld) {
 				return err
 			}
 		}

@@ -3,7 +3,6 @@ package aggregator
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -23,8 +22,7 @@ type Piece struct {
 	Data   []byte
 }
 
-// Begin tells a bank whether it may upload, before it sends any ciphertext, and
-// gives it a ticket.
+// Begin tells a bank whether it may upload, before it sends any ciphertext.
 func (n *Node) Begin(ctx context.Context, number round.Number, bank round.Bank, b api.Begin) (*api.RoundInfo, error) {
 	state, err := n.Fresh(ctx)
 	if err != nil {
@@ -37,22 +35,7 @@ func (n *Node) Begin(ctx context.Context, number round.Number, bank round.Bank, 
 	if err := n.checkRoom(n.shareOf(r)); err != nil {
 		return nil, err
 	}
-	info := infoOf(state, r)
-	info.UpdateBytes = r.Params.WholeUpdateBytes()
-	lead := headStart(info.UpdateBytes, b.UplinkMBS, r.Deadline-n.Clock(state).SinceOpening)
-	info.Ticket, info.Straggler = time.Now().Add(-lead).UnixMilli(), lead > r.Deadline/4
-	return info, nil
-}
-
-// headStart is the time that an update needs on a bank's link. A straggler
-// cannot make up for time in a queue, and costs the others little. An upload
-// that would miss the deadline anyway gets none.
-func headStart(updateBytes int64, uplinkMBS float64, left time.Duration) time.Duration {
-	seconds := float64(updateBytes) / 1e6 / uplinkMBS
-	if uplinkMBS <= 0 || seconds > left.Seconds() {
-		return 0
-	}
-	return time.Duration(seconds * float64(time.Second))
+	return infoOf(state, r), nil
 }
 
 func (n *Node) checkRoom(bytes int) error {

@@ -69,6 +69,7 @@ func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 func (d *daemon) health() *api.Health {
 	h := d.node.Health()
 	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
+	h.Throttled = d.admission.Throttled()
 	if d.voter != nil {
 		status := d.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/metrics"
@@ -26,6 +27,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 const (
@@ -55,8 +57,9 @@ type daemon struct {
 	node   *aggregator.Node
 	peers  *server.Peers
 
-	watcher *overview.Watcher
-	metrics *metrics.Metrics
+	admission *admission.Controller
+	watcher   *overview.Watcher
+	metrics   *metrics.Metrics
 }
 
 // Run runs the node of a kit until ctx ends, and then drains it.
@@ -117,7 +120,11 @@ func (d *daemon) makeNode() error {
 	if err != nil {
 		return err
 	}
-	d.peers = server.NewPeers(d.kit.Credentials, d.health)
+	d.admission = admission.New(admission.Config{
+		Self: round.NodeName(d.config.Name), BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
+		Signer: server.TicketSigner{Credentials: d.kit.Credentials}, Log: d.log,
+	})
+	d.peers = server.NewPeers(d.kit.Credentials, d.health, d.admission)
 	d.node = aggregator.New(aggregator.Config{
 		Self: d.config.Record(), AckKey: ackKey, Ledger: d.ledger,
 		Disk: timedDisk{d.disk.Pack(aggregator.PiecesFolder), d.metrics}, Peers: d.peers,
@@ -131,8 +138,7 @@ func (d *daemon) makeNode() error {
 func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
 	public := d.httpServer(server.New(server.Config{
 		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
-		Voters: d.voters, Peers: d.peers,
-		BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
+		Voters: d.voters, Peers: d.peers, Admission: d.admission,
 	}))
 	admin := d.httpServer(d.adminHandler())
 

@@ -37,6 +37,7 @@ var access = map[string]string{
 	"POST /v1/rounds/{round}/begin":                           "bank",
 	"PUT /v1/rounds/{round}/pieces/{hash}":                    "bank",
 	"POST /v1/rounds/{round}/shards/{shard}/acks/{hash}":      "bank",
+	"POST /v1/rounds/{round}/probe":                           "bank",
 	"POST /v1/rounds/{round}/commit":                          "bank",
 	"GET /v1/rounds/{round}/shards/{shard}/sum":               "operator",
 	"POST /v1/rounds/{round}/open":                            "operator",

@@ -90,7 +90,7 @@ func badPieces(ctx context.Context, t *testing.T, b *bank, info *api.RoundInfo) 
 		hash := round.HashOf(wire)
 		wire = p.inWire(wire)
 		expect(ctx, t, name, lie.want, func() error {
-			_, err := b.Conn(info.Placement[0][0]).PutPiece(ctx, p.path, hash, 0, wire)
+			_, err := b.Conn(info.Placement[0][0]).PutPiece(ctx, p.path, hash, "", wire)
 			return err
 		})
 	}
@@ -119,7 +119,7 @@ func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.Rou
 		expect(ctx, t, name, lie.want, func() error { _, err := conn.Commit(ctx, 1, claim); return err })
 	}
 	expect(ctx, t, "not a claim", refusal.BadRequest, func() error { return conn.Call(ctx, http.MethodPost, "/v1/rounds/1/commit", "x", nil) })
-	expect(ctx, t, "acks for another's piece", refusal.NotHeld, func() error { _, err := conn.AckAgain(ctx, 1, 0, victims.Pieces[0].Hash); return err })
+	expect(ctx, t, "acks for another's piece", refusal.NotHeld, func() error { _, err := conn.AckAgain(ctx, 1, 0, victims.Pieces[0].Hash, ""); return err })
 	expect(ctx, t, "another's piece", refusal.Forbidden, func() error { _, err := conn.PeerFile(ctx, 1, 0, victims.Pieces[0].Hash, nil); return err })
 	expect(ctx, t, "a partial sum", refusal.Forbidden, func() error { _, err := conn.Shard(ctx, 1, 0, api.Sum, nil); return err })
 	expect(ctx, t, "an early aggregate", refusal.NotPublished, func() error { _, err := conn.Shard(ctx, 1, 0, api.Aggregate, nil); return err })
@@ -152,7 +152,7 @@ func TestRestartedNodesAckAgain(t *testing.T) {
 	for shard := range claim.Pieces {
 		p := &claim.Pieces[shard]
 		holder := b.Conn(p.Acks[0].Node)
-		must.Do(steadily(ctx, func() (err error) { p.Acks, err = holder.AckAgain(ctx, 1, shard, p.Hash); return err }))
+		must.Do(steadily(ctx, func() (err error) { p.Acks, err = holder.AckAgain(ctx, 1, shard, p.Hash, ""); return err }))
 	}
 	if err := steadily(ctx, func() error { _, err := conn.Commit(ctx, 1, claim); return err }); err != nil && !refusal.Is(err, refusal.Duplicate) {
 		t.Fatal(err)
@@ -171,7 +171,7 @@ func TestOneBanksUnfinishedUploadsAreBounded(t *testing.T) {
 	const allowed, mostAcked = 8, 8 * round.Replicas / round.AcksNeeded
 	for acked := 0; ; acked++ {
 		err := steadily(ctx, func() error {
-			_, err := b.Conn(info.Placement[0][0]).PutPiece(ctx, 1, round.HashOf(append(h.Bytes(), data...)), 0, h.Bytes(), data)
+			_, err := b.Conn(info.Placement[0][0]).PutPiece(ctx, 1, round.HashOf(append(h.Bytes(), data...)), "", h.Bytes(), data)
 			return err
 		})
 		if refusal.Is(err, refusal.Forbidden) && acked >= allowed {

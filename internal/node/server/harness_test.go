@@ -65,7 +65,7 @@ func (b *bank) claim(ctx context.Context, t *testing.T, info *api.RoundInfo) rou
 		h, data := b.piece(info, shard)
 		p := round.PieceClaim{Hash: round.HashOf(append(h.Bytes(), data...)), Fingerprint: h.Fingerprint}
 		err := steadily(ctx, func() (err error) {
-			p.Acks, err = b.Conn(replicas[0]).PutPiece(ctx, 1, p.Hash, 0, h.Bytes(), data)
+			p.Acks, err = b.Conn(replicas[0]).PutPiece(ctx, 1, p.Hash, "", h.Bytes(), data)
 			return err
 		})
 		if err != nil {

@@ -44,9 +44,9 @@ func TestAckAgainKeepsToTheMemoryLimit(t *testing.T) {
 				wg.Go(func() {
 					<-start
 					if again {
-						b.Conn(node).AckAgain(ctx, 1, 0, hash)
+						b.Conn(node).AckAgain(ctx, 1, 0, hash, "")
 					} else {
-						b.Conn(node).PutPiece(ctx, 1, hash, 0, h.Bytes(), data)
+						b.Conn(node).PutPiece(ctx, 1, hash, "", h.Bytes(), data)
 					}
 				})
 			}

@@ -9,16 +9,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	maxReasonBytes = 200
 	maxSerialBits  = 160 // RFC 5280
-	holdingTimeout = 3 * time.Second
+	holdingTimeout = timing.ProbeTimeout + timing.DiskSync
 )
 
 type rule func(*round.State, round.Order) (*round.Change, error)
@@ -168,7 +170,7 @@ func (s *Server) handover(ctx context.Context) round.Handover {
 func (s *Server) holding(c *call) error { return c.sendJSON(s.Node.Holding()) }
 
 func (s *Server) snapshot(c *call) error {
-	if err := c.hold(message, maxJSONBytes); err != nil {
+	if err := s.hold(c, admission.Request{Use: admission.Message, Bytes: maxJSONBytes}); err != nil {
 		return err
 	}
 	state, err := s.Node.Fresh(c.Context())
@@ -179,14 +181,14 @@ func (s *Server) snapshot(c *call) error {
 }
 
 func (s *Server) actions(c *call) error {
-	if err := c.hold(message, maxJSONBytes); err != nil {
+	if err := s.hold(c, admission.Request{Use: admission.Message, Bytes: maxJSONBytes}); err != nil {
 		return err
 	}
 	state, err := s.Node.Fresh(c.Context())
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), maxStall)
+	ctx, cancel := context.WithTimeout(c.Context(), timing.Stall)
 	defer cancel()
 	log, err := s.Node.Ledger.Actions(ctx)
 	return c.sendJSON(log, cmp.Or(c.checkRevoked(state), err))

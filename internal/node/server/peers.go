@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -15,18 +16,15 @@ import (
 type Peers struct {
 	credentials *identity.Credentials
 	health      func() *api.Health
-	backlogs    backlogs
+	admission   *admission.Controller
 
 	mu    sync.Mutex
 	conns map[round.NodeName]*api.Conn
 }
 
 // NewPeers returns the calls of one node. health answers its calls to itself.
-func NewPeers(c *identity.Credentials, health func() *api.Health) *Peers {
-	return &Peers{
-		credentials: c, health: health,
-		backlogs: backlogs{seen: map[round.NodeName]backlog{}}, conns: map[round.NodeName]*api.Conn{},
-	}
+func NewPeers(c *identity.Credentials, health func() *api.Health, a *admission.Controller) *Peers {
+	return &Peers{credentials: c, health: health, admission: a, conns: map[round.NodeName]*api.Conn{}}
 }
 
 // conn fails at once for a node that has stopped answering, so that no piece
@@ -56,7 +54,7 @@ func (p *Peers) KeepCopy(ctx context.Context, to round.Node, piece aggregator.Pi
 		return round.Ack{}, err
 	}
 	if answer.Behind {
-		p.backlogs.note(to.Name, piece.Ticket)
+		p.admission.NoteBehind(to.Name)
 	}
 	if len(answer.Acks) != 1 {
 		return round.Ack{}, fmt.Errorf("%s answered with %d acks", to.Name, len(answer.Acks))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -37,23 +36,30 @@ func (c *Conn) Begin(ctx context.Context, n round.Number, b Begin) (*RoundInfo, 
 
 // PutPiece sends a bank's piece to one of its replicas, which copies it to the
 // others.
-func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket int64, piece ...[]byte) ([]round.Ack, error) {
-	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hash), ticket, piece)
+func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]round.Ack, error) {
+	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hash), http.Header{HeaderTicket: {ticket}}, piece)
 	return answer.Acks, err
 }
 
-func (c *Conn) put(ctx context.Context, path string, ticket int64, piece [][]byte) (Acks, error) {
+func (c *Conn) put(ctx context.Context, path string, header http.Header, piece [][]byte) (Acks, error) {
 	var answer Acks
-	err := c.Do(ctx, Request{Method: http.MethodPut, Path: path, Body: piece, Header: http.Header{
-		"Content-Type": {"application/octet-stream"},
-		HeaderTicket:   {strconv.FormatInt(ticket, 10)},
-	}}, readJSON(&answer))
+	header.Set("Content-Type", "application/octet-stream")
+	err := c.Do(ctx, Request{Method: http.MethodPut, Path: path, Body: piece, Header: header}, readJSON(&answer))
+	return answer, err
+}
+
+// Probe sends padding, once the node is ready to time it.
+func (c *Conn) Probe(ctx context.Context, n round.Number, padding []byte) (answer Probed, err error) {
+	header := http.Header{"Content-Type": {"application/octet-stream"}, "Expect": {"100-continue"}}
+	err = c.Do(ctx, Request{Method: http.MethodPost, Path: fmt.Sprintf("/v1/rounds/%d/probe", n), Body: [][]byte{padding}, Header: header}, readJSON(&answer))
 	return answer, err
 }
 
 // AckAgain asks a replica for new acks of a piece that it may already hold.
-func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash) ([]round.Ack, error) {
-	answer, err := callFor[Acks](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/shards/%d/acks/%s", n, shard, hash), nil)
+func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error) {
+	var answer Acks
+	path := fmt.Sprintf("/v1/rounds/%d/shards/%d/acks/%s", n, shard, hash)
+	err := c.Do(ctx, Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}, readJSON(&answer))
 	return answer.Acks, err
 }
 

@@ -57,9 +57,10 @@ func (p *Pace) Dial(url string, config *tls.Config, wrap Wrap) *Conn {
 			}
 			return conn, err
 		},
-		MaxIdleConnsPerHost: maxIdleConns,
-		IdleConnTimeout:     idleTimeout,
-		DisableCompression:  true,
+		MaxIdleConnsPerHost:   maxIdleConns,
+		IdleConnTimeout:       idleTimeout,
+		ExpectContinueTimeout: idleTimeout, // a probe waits for its turn
+		DisableCompression:    true,
 	}}
 	c.sender = linkTransport{c.transport}
 	if wrap != nil {

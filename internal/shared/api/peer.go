@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -11,8 +12,8 @@ import (
 // The calls that only nodes may make.
 
 // CopyPiece sends a piece from one replica to another.
-func (c *Conn) CopyPiece(ctx context.Context, n round.Number, hash round.Hash, ticket int64, piece []byte) (Acks, error) {
-	return c.put(ctx, fmt.Sprintf("/v1/peer/rounds/%d/pieces/%s", n, hash), ticket, [][]byte{piece})
+func (c *Conn) CopyPiece(ctx context.Context, n round.Number, hash round.Hash, place int64, piece []byte) (Acks, error) {
+	return c.put(ctx, fmt.Sprintf("/v1/peer/rounds/%d/pieces/%s", n, hash), http.Header{HeaderPlace: {strconv.FormatInt(place, 10)}}, [][]byte{piece})
 }
 
 // PeerFile reads a piece or a result that another node holds, by its hash.

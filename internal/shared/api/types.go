@@ -15,12 +15,15 @@ import (
 const (
 	PurposeReceipt  = "receipt"
 	PurposeManifest = "manifest"
+	PurposeTicket   = "ticket"
 )
 
 // HTTP headers.
 const (
 	// HeaderTicket carries RoundInfo.Ticket on each piece.
 	HeaderTicket = "Sealedsum-Ticket"
+	// HeaderPlace gives a copy between nodes the place of its upload in the queue.
+	HeaderPlace = "Sealedsum-Place"
 	// HeaderCertificate and HeaderSignature sign a manifest, in base64.
 	HeaderCertificate = "Sealedsum-Certificate"
 	HeaderSignature   = "Sealedsum-Signature"
@@ -53,13 +56,16 @@ func ProblemOf(e *refusal.Error) Problem {
 type Begin struct {
 	Key    round.KeyID `json:"key"`
 	Weight uint64      `json:"weight"`
-	// UplinkMBS is the speed of the bank's link, if it knows. An upload that
-	// needs longer gets an earlier ticket.
-	UplinkMBS float64 `json:"uplink_mb_s,omitempty"`
-	// WaitMS, if not 0, asks a busy node to hold the call for up to that long,
-	// and then to refuse it. WaitedMS keeps the bank's place when it asks again.
-	WaitMS   uint32 `json:"wait_ms,omitempty"`
-	WaitedMS uint32 `json:"waited_ms,omitempty"`
+	// Ticket is the one from an earlier answer, which keeps the bank's place.
+	Ticket string `json:"ticket,omitempty"`
+}
+
+// Probed is a node's verdict on a bank's link.
+type Probed struct {
+	// Ticket is given to a slow bank, which may then start at once.
+	Ticket string `json:"ticket,omitempty"`
+	// Again asks for another probe.
+	Again bool `json:"again,omitempty"`
 }
 
 // RoundInfo tells a client where a round's shards are.
@@ -69,13 +75,15 @@ type RoundInfo struct {
 	Key       round.Key          `json:"key"`
 	Placement []round.ReplicaSet `json:"placement"`
 	Nodes     []Address          `json:"nodes"`
-	// Ticket is an upload's place in the queue. A busy node serves the lowest
-	// first, so that started updates finish before new ones get going.
-	Ticket int64 `json:"ticket,omitempty"`
+	// Ticket is the cluster's signed record of an upload's place in the queue. A busy
+	// node serves the earliest first, so that started updates finish before new ones get going.
+	Ticket string `json:"ticket,omitempty"`
 	// UpdateBytes is the size of the upload that the ticket is for.
 	UpdateBytes int64 `json:"update_bytes,omitempty"`
-	// Straggler says that the upload needs much of the round, and so is never held back.
-	Straggler bool `json:"straggler,omitempty"`
+	// Wait says that the cluster is busy: ask again with the ticket, and meanwhile
+	// send a probe of ProbeBytes.
+	Wait       bool `json:"wait,omitempty"`
+	ProbeBytes int  `json:"probe_bytes,omitempty"`
 }
 
 // Span returns the ciphertexts of a shard.
@@ -207,14 +215,16 @@ type Health struct {
 	// Unfinished counts the shards for which it has yet to fetch or fold something.
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.
-	Lacking     []Lack  `json:"lacking,omitempty"`
-	IngestBytes int64   `json:"ingest_bytes"`
-	Fsyncs      int64   `json:"fsyncs"`
-	Repairs     int64   `json:"repairs"`
-	FreeBytes   int64   `json:"free_bytes"`
-	CPUSeconds  float64 `json:"cpu_s"`
-	RSSBytes    int64   `json:"rss_bytes"`
-	PeakRSS     int64   `json:"peak_rss_bytes"`
+	Lacking []Lack `json:"lacking,omitempty"`
+	// Throttled names the banks that keep asking it for far more than a round needs.
+	Throttled   []round.Bank `json:"throttled,omitempty"`
+	IngestBytes int64        `json:"ingest_bytes"`
+	Fsyncs      int64        `json:"fsyncs"`
+	Repairs     int64        `json:"repairs"`
+	FreeBytes   int64        `json:"free_bytes"`
+	CPUSeconds  float64      `json:"cpu_s"`
+	RSSBytes    int64        `json:"rss_bytes"`
+	PeakRSS     int64        `json:"peak_rss_bytes"`
 }
 
 // Lack names a missing piece.

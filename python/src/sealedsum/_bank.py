@@ -24,7 +24,7 @@ class Bank:
         kit: the folder that the bank was dealt.
         state_dir: where receipts and unpublished ciphertext are kept; by default inside the kit.
         retry_for: seconds to keep trying through an outage before raising `Unavailable`.
-        uplink_mb_s: the speed of the bank's link. An overloaded cluster lets slow links start first.
+        uplink_mb_s: the speed of the bank's link. A very slow link then starts with one piece at a time.
         progress: whether to show long transfers on standard error, or a function to call instead.
     """
 

@@ -1,40 +1,35 @@
-package server
+package admission
 
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-const (
-	maxWaiters = 4096
-	// maxQueueWait is short because another replica may be free, and a bank
-	// that is turned away keeps its ticket.
-	maxQueueWait = 4 * time.Second
-	aheadOfAll   = math.MinInt64 // as a ticket
-)
+const maxWaiters = 4096
 
-// queue lends a bounded amount of something, to the lowest ticket first.
+// queue lends a bounded amount of something, to the lowest place first.
 type queue struct {
 	mu      sync.Mutex
 	size    int
 	lent    int
-	waiters []*waiter // by ticket
+	waiters []*waiter // by place
 }
 
 type waiter struct {
-	ticket  int64
+	place   Place
 	amount  int
 	granted chan struct{}
 }
 
-// take waits for an amount, or returns the refusal Overloaded. Only the first
-// call of release does anything.
-func (q *queue) take(ctx context.Context, amount int, ticket int64) (release func(), err error) {
-	if !q.wait(ctx, &waiter{ticket, amount, make(chan struct{})}) {
+// take waits for an amount, or returns the refusal Overloaded. The wait is short,
+// because another replica may be free. Only the first call of release does anything.
+func (q *queue) take(ctx context.Context, amount int, place Place) (release func(), err error) {
+	if !q.wait(ctx, &waiter{place, amount, make(chan struct{})}) {
 		return nil, errBusy()
 	}
 	return sync.OnceFunc(func() {
@@ -51,8 +46,8 @@ func (q *queue) wait(ctx context.Context, w *waiter) bool {
 		q.mu.Unlock()
 		return false
 	}
-	at, _ := slices.BinarySearchFunc(q.waiters, w.ticket, func(other *waiter, ticket int64) int {
-		return cmp.Or(cmp.Compare(other.ticket, ticket), -1)
+	at, _ := slices.BinarySearchFunc(q.waiters, w.place, func(other *waiter, place Place) int {
+		return cmp.Or(cmp.Compare(other.place, place), -1)
 	})
 	q.waiters = slices.Insert(q.waiters, at, w)
 	q.grant()
@@ -62,7 +57,7 @@ func (q *queue) wait(ctx context.Context, w *waiter) bool {
 	case <-w.granted:
 		return true
 	case <-ctx.Done():
-	case <-time.After(maxQueueWait):
+	case <-time.After(timing.QueueWait):
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -74,7 +69,7 @@ func (q *queue) wait(ctx context.Context, w *waiter) bool {
 	return at < 0
 }
 
-// grant serves waiters in order. One always fits, however large.
+// grant serves waiters in order. When nothing is lent, an amount of any size fits.
 func (q *queue) grant() {
 	for len(q.waiters) > 0 && (q.lent == 0 || q.lent+q.waiters[0].amount <= q.size) {
 		q.lent += q.waiters[0].amount

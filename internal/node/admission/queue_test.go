@@ -1,4 +1,4 @@
-package server
+package admission
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
-func TestQueueServesLowestTicketFirst(t *testing.T) {
+func TestQueueServesLowestPlaceFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := &queue{size: 1}
 		release, _ := q.take(t.Context(), 1, 9)

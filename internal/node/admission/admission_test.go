@@ -1,0 +1,277 @@
+package admission
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const pieceBytes = 2e6
+
+var large = Round{Number: 1, Deadline: time.Minute, UpdateBytes: 200e6, UploadShare: 100e6, DownloadShare: 15e6}
+
+// hashSigner stands in for the nodes' certificates, which package server tests.
+type hashSigner struct{}
+
+func (hashSigner) Sign(message []byte) ([]byte, error) {
+	sum := sha256.Sum256(message)
+	return sum[:], nil
+}
+
+func (s hashSigner) Verify(message, signature []byte) error {
+	if want, _ := s.Sign(message); !bytes.Equal(want, signature) {
+		return errors.New("a bad signature")
+	}
+	return nil
+}
+
+func newNode() *Controller {
+	return New(Config{Self: "here", BufferBytes: 240e6, Signer: hashSigner{}, Log: slog.New(slog.DiscardHandler)})
+}
+
+func never() bool { return false }
+
+func bankName(i int) round.Bank { return round.Bank(fmt.Sprint("bank-", i)) }
+
+// keepShut has two nodes say that they are behind, until the returned function is called.
+func keepShut(a *Controller) (open func()) {
+	ctx, open := context.WithCancel(context.Background())
+	go func() {
+		for ctx.Err() == nil {
+			a.NoteBehind("a")
+			a.NoteBehind("b")
+			select {
+			case <-ctx.Done():
+			case <-time.After(backlogMemory / 2):
+			}
+		}
+	}()
+	synctest.Wait()
+	return open
+}
+
+// awaitTicket asks until the bank is admitted, as a client does.
+func awaitTicket(ctx context.Context, a *Controller, bank round.Bank, timeForAll func() bool) (ticket Ticket) {
+	for !ticket.Admitted {
+		if next, err := a.Admit(ctx, bank, large, ticket.Token, timeForAll); err == nil {
+			ticket = next
+		}
+	}
+	return ticket
+}
+
+func piece(bank round.Bank, token string, hash byte) Request {
+	return Request{Caller: bankCaller(bank), Use: BankPiece, Bytes: pieceBytes, Round: large, Token: token, Piece: round.Hash{hash}}
+}
+
+func TestIdleGateHoldsNobodyForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, start := newNode(), time.Now()
+		if awaitTicket(t.Context(), a, "first", never); time.Since(start) > 0 {
+			t.Fatalf("the first upload waited %v", time.Since(start))
+		}
+		var rush sync.WaitGroup
+		for i := range 500 {
+			rush.Go(func() { awaitTicket(t.Context(), a, bankName(i), never) })
+		}
+		if rush.Wait(); time.Since(start) < time.Second || time.Since(start) > 3*time.Second {
+			t.Errorf("a rush took %v", time.Since(start))
+		}
+	})
+}
+
+func TestBusyGateServesTheLongestWaitFirstWhereverItBegan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		elsewhere, a := newNode(), newNode()
+		defer keepShut(elsewhere)()
+		var tokens []string
+		for i := range 4 {
+			ticket, _ := elsewhere.Admit(t.Context(), bankName(i), large, "", never)
+			if _, err := elsewhere.Admit(t.Context(), bankName(i), large, ticket.Token, never); ticket.Admitted || !refusal.Is(err, refusal.Overloaded) {
+				t.Fatalf("a busy gate gave %+v, and then said %v", ticket, err)
+			}
+			tokens = append(tokens, ticket.Token)
+		}
+		open, passed := keepShut(a), make(chan int, 4)
+		for _, i := range []int{0, 3, 1, 2} {
+			go func() {
+				_, _ = a.Admit(t.Context(), bankName(i), Round{Number: 1, UpdateBytes: 20e6}, tokens[i], never)
+				passed <- i
+			}()
+			synctest.Wait()
+		}
+		open()
+		if order := []int{<-passed, <-passed, <-passed, <-passed}; !slices.IsSorted(order) {
+			t.Errorf("let in %v", order)
+		}
+	})
+}
+
+func TestBusyGateOpensOnceThereIsTimeForAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, start := newNode(), time.Now()
+		defer keepShut(a)()
+		var line sync.WaitGroup
+		for i := range 100 {
+			line.Go(func() {
+				if awaitTicket(t.Context(), a, bankName(i), func() bool { return time.Since(start) >= time.Second }); time.Since(start) != time.Second {
+					t.Errorf("admitted after %v", time.Since(start))
+				}
+			})
+		}
+		line.Wait()
+	})
+}
+
+func TestOnlyTwoNodesShutTheGateAndOnlyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g gate
+		if g.noteBehind("a"); g.isShut() {
+			t.Error("one slow node shut the gate")
+		}
+		if g.noteBehind("b"); !g.isShut() {
+			t.Error("two slow nodes left it open")
+		}
+		if time.Sleep(backlogMemory); g.isShut() {
+			t.Error("the gate stayed shut with nothing under way")
+		}
+	})
+}
+
+func TestOnlyABanksOwnAdmittedTicketPassesAShutGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer := newNode()
+		own, anothers := awaitTicket(t.Context(), issuer, "alder", never), awaitTicket(t.Context(), issuer, "birch", never)
+		otherRound, _ := issuer.issue("alder", 2, 1, true)
+		waiting, _ := newNode().issue("alder", 1, 1, false)
+		altered, _ := base64.StdEncoding.DecodeString(waiting.Token)
+		altered[ticketBytes-1] = 1
+		for token, passes := range map[string]bool{
+			own.Token: true, "": false, "1": false, anothers.Token: false, otherRound.Token: false,
+			waiting.Token: false, base64.StdEncoding.EncodeToString(altered): false,
+		} {
+			a := newNode()
+			open := keepShut(a)
+			if lease, err := a.Acquire(t.Context(), piece("alder", token, 0)); (err == nil) != passes || passes && lease.Place != own.Place {
+				t.Errorf("with the token %q: %v", token, err)
+			}
+			open()
+			time.Sleep(backlogMemory)
+			if _, err := a.Acquire(t.Context(), piece("alder", token, 1)); err != nil {
+				t.Errorf("an idle node needs no ticket, but said: %v", err)
+			}
+		}
+	})
+}
+
+func TestOnlyAFewBanksThatAreSlowTwiceSkipTheGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, banks := newNode(), 0
+		skips := func(mbPerS ...float64) bool {
+			banks++
+			for _, speed := range mbPerS {
+				ticket, again, _ := a.Probe(t.Context(), bankName(banks), large, func() (time.Duration, error) {
+					return seconds(float64(large.ProbeBytes()) / 1e6 / speed), nil
+				})
+				if !again {
+					return ticket.Admitted && ticket.Place < placeNow()
+				}
+			}
+			return false
+		}
+		if skips(50) || skips(5, 50) || skips(5) || !skips(5, 5) {
+			t.Error("a bank must skip the gate if, and only if, two probes were slow")
+		}
+		stragglers := 1
+		for banks < 100 {
+			if skips(5, 5) {
+				stragglers++
+			}
+		}
+		if stragglers != 12 {
+			t.Errorf("%d of 100 slow banks skipped the gate", stragglers)
+		}
+	})
+}
+
+func TestEveryUseOfMemoryIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		for use := range uses {
+			held := 0
+			for ; held <= a.BufferBytes; held += pieceBytes {
+				lease, err := a.Acquire(t.Context(), Request{Caller: Caller{Kind: Node}, Use: use, Bytes: pieceBytes})
+				if err != nil {
+					break
+				}
+				lease.Done(nil)
+			}
+			if held != a.pools[use].size {
+				t.Errorf("use %d holds %d of %d bytes", use, held, a.pools[use].size)
+			}
+		}
+	})
+}
+
+func TestQuotaIsEachBanksOwn(t *testing.T) {
+	a := newNode()
+	take := func(bank round.Bank) (*Lease, error) {
+		return a.Acquire(t.Context(), Request{Caller: bankCaller(bank), Use: Download})
+	}
+	var last *Lease
+	for range quotas[Download] {
+		last, _ = take("alder")
+	}
+	if _, err := take("alder"); !refusal.Is(err, refusal.Overloaded) {
+		t.Errorf("beyond the quota: %v", err)
+	}
+	last.Done(nil)
+	for _, bank := range []round.Bank{"alder", "birch"} {
+		if _, err := take(bank); err != nil {
+			t.Errorf("%s: %v", bank, err)
+		}
+	}
+}
+
+func TestRepeatsAreSlowedAndNamedButNewPiecesAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		send := func(bank round.Bank, hash byte, outcome error) {
+			if lease, err := a.Acquire(t.Context(), piece(bank, "", hash)); err == nil {
+				lease.Done(outcome)
+				lease.Release()
+			}
+		}
+		sent := 0
+		for start := time.Now(); time.Since(start) < time.Minute; sent++ {
+			send("flooder", 0, nil)
+		}
+		start := time.Now()
+		for i := range byte(large.UploadShare / pieceBytes) {
+			for range 100 {
+				send("honest", i, refusal.New(refusal.Unavailable, "the other replicas are down"))
+			}
+			send("honest", i, nil)
+			send("honest", i, nil)
+			send("flooder", i+1, nil)
+		}
+		if sent > 90 || time.Since(start) > 0 || !slices.Equal(a.Throttled(), []round.Bank{"flooder"}) {
+			t.Errorf("%d repeats in a minute; others waited %v; %v are named", sent, time.Since(start), a.Throttled())
+		}
+		if time.Sleep(slowedMemory + 1); a.Throttled() != nil {
+			t.Errorf("%v are still named", a.Throttled())
+		}
+	})
+}

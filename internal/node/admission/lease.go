@@ -1,0 +1,206 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Use is what a request needs memory for. Each use has memory of its own. A piece
+// from a bank waits for its copies, so with a single pool two nodes that are full of
+// banks' pieces would wait for each other for ever.
+type Use int
+
+// The uses.
+const (
+	BankPiece Use = iota // a piece that a bank sends, or wants acked again
+	PeerPiece            // a file that another node sends or reads
+	Download             // a result or a manifest
+	Message              // a large JSON body
+	uses
+)
+
+// quotas bound one caller's requests of each use at one node, so that no caller
+// can take all the memory.
+var quotas = [uses]int{BankPiece: 16, Download: 32, Message: 4}
+
+const (
+	// turns is how many banks' pieces a node works on at once: enough to keep its
+	// disk and its links busy. The rest wait unread, so that a busy node finishes
+	// updates instead of advancing all of them a little.
+	turns = 16
+	// maxTurnReading is how long a piece may take to arrive before it gives up its turn.
+	maxTurnReading = 100 * time.Millisecond
+)
+
+// Request asks for a lease.
+type Request struct {
+	Caller Caller
+	Use    Use
+	// Bytes is the memory that the request will hold, and Shared what it will send
+	// from memory that all readers share. A bank is metered for both.
+	Bytes, Shared int
+	Round         Round
+	// Token and Piece go with a bank's piece: its ticket, if it has one, and its hash.
+	Token string
+	Piece round.Hash
+	// Place goes with a copy from another node. The default is the back of the queue.
+	Place Place
+}
+
+// Lease is the right to hold some memory. Its holder must call Done when the
+// request is answered, and Release when the memory is no longer in use.
+type Lease struct {
+	// Place is where the request stood in the queue.
+	Place Place
+
+	a                                *Controller
+	pool                             *pool
+	bytes                            int
+	buf                              []byte
+	leave, refund, endTurn, giveBack func()
+}
+
+// Acquire is the one call by which a request may come to hold a piece or any other
+// large buffer. It waits for the caller's meter, for a turn if the request is a
+// bank's piece, and for memory. If that takes too long it returns the refusal Overloaded.
+func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
+	nothing := func() {}
+	l := &Lease{Place: r.Place, a: a, pool: &a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
+	if l.Place == 0 {
+		l.Place = placeNow()
+	}
+	if err := l.wait(ctx, r); err != nil {
+		l.Done(err)
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Lease) wait(ctx context.Context, r Request) error {
+	refund, err := l.a.chargeFor(ctx, r)
+	if err != nil {
+		return err
+	}
+	l.refund = refund
+	leave, err := l.a.enter(r.Caller, r.Use)
+	if err != nil {
+		return err
+	}
+	l.leave = leave
+	if r.Use == BankPiece {
+		if ticket := l.a.ticket(round.Bank(r.Caller.Name), r.Round.Number, r.Token); ticket.Admitted {
+			l.Place = ticket.Place
+		} else if l.a.gate.isShut() {
+			return refusal.New(refusal.Overloaded, "the cluster is busy with earlier uploads; call begin, and send the ticket that it gives")
+		}
+		if err := l.takeTurn(ctx, l.Place); err != nil {
+			return err
+		}
+	}
+	if r.Bytes > 0 {
+		giveBack, err := l.pool.take(ctx, r.Bytes, l.Place)
+		if err != nil {
+			return err
+		}
+		l.giveBack = giveBack
+	}
+	return nil
+}
+
+func (l *Lease) takeTurn(ctx context.Context, place Place) error {
+	endTurn, err := l.a.turns.take(ctx, 1, place)
+	if err == nil {
+		l.endTurn = endTurn
+	}
+	return err
+}
+
+// enter counts a request against its caller's quota.
+func (a *Controller) enter(caller Caller, use Use) (leave func(), err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	held := &a.account(caller).leases[use]
+	if caller.Kind != Node && *held >= quotas[use] {
+		return nil, refusal.New(refusal.Overloaded, "%s has %d such requests under way at this node; send fewer at once", caller.Name, *held)
+	}
+	*held++
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		*held--
+	}, nil
+}
+
+// Buffer returns the leased memory, which holds whatever was there before.
+func (l *Lease) Buffer() []byte {
+	if l.buf == nil {
+		l.buf = l.pool.buffer(l.bytes)
+	}
+	return l.buf
+}
+
+// Receive runs read, which fills the buffer from the network. A slow sender gives
+// up its turn meanwhile, or stragglers would block everyone. Afterwards it goes to
+// the front of the queue: it holds memory, so no new piece should be read before it.
+func (l *Lease) Receive(ctx context.Context, read func() error) error {
+	slow := time.AfterFunc(maxTurnReading, l.endTurn)
+	err := read()
+	if slow.Stop() || err != nil || l.pool != &l.a.pools[BankPiece] {
+		return err
+	}
+	return l.takeTurn(ctx, math.MinInt64)
+}
+
+// Wanted reports whether another request is waiting for this kind of memory.
+func (l *Lease) Wanted() bool { return l.pool.contended() }
+
+// Done ends the request's turn and its claim on the caller's quota. The bank pays
+// for a request that succeeded or had a bad piece. Any other outcome took little work
+// or was the cluster's fault, and a bank must be free to try again.
+func (l *Lease) Done(outcome error) {
+	if outcome != nil && !refusal.Is(outcome, refusal.BadUpdate) {
+		l.refund()
+	}
+	l.endTurn()
+	l.leave()
+}
+
+// Release gives the memory back.
+func (l *Lease) Release() {
+	l.pool.keep(l.buf)
+	l.giveBack()
+}
+
+// pool is a queue for memory. It keeps the buffers that come back, because memory
+// that the kernel must map afresh costs more than the piece that is read into it.
+type pool struct {
+	queue
+	spareMu sync.Mutex
+	spare   [][]byte
+}
+
+func (p *pool) buffer(bytes int) (buf []byte) {
+	p.spareMu.Lock()
+	if last := len(p.spare) - 1; last >= 0 {
+		buf, p.spare = p.spare[last], slices.Delete(p.spare, last, last+1)
+	}
+	p.spareMu.Unlock()
+	if cap(buf) < bytes || cap(buf) > 2*bytes {
+		return make([]byte, bytes)
+	}
+	return buf[:bytes]
+}
+
+func (p *pool) keep(buf []byte) {
+	p.spareMu.Lock()
+	defer p.spareMu.Unlock()
+	if buf != nil {
+		p.spare = append(p.spare, buf)
+	}
+}

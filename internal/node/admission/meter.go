@@ -1,0 +1,156 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A bank has a separate budget at each node for each kind of work. So a bank whose
+// software repeats one call in a loop can still get its update in.
+type work int
+
+const (
+	calls work = iota
+	newPieces
+	repeatedPieces
+	downloads
+	kindsOfWork
+)
+
+var workNames = [kindsOfWork]string{"calls", "pieces", "repeated pieces", "downloads"}
+
+const (
+	// callBytes is the cost of any call, in the same unit as the bytes of a piece.
+	callBytes = 64 << 10
+	// jsonCost is how much more a byte of JSON costs, since a claim is mostly signatures to check.
+	jsonCost = 32
+	// A bank is named once so many of its calls were slowed, with no long pause between them.
+	slowedBeforeNamed = 20
+	slowedMemory      = timing.Idle
+)
+
+// budget is a token bucket: so many bytes at once, and then so many a second.
+type budget struct{ burst, perSecond float64 }
+
+// budgetOf leaves room for a bank that starts its upload three times, has all of it
+// acked again, and downloads four rounds, and that calls only this node for all of it.
+func budgetOf(w work, r Round) budget {
+	const mb = 1e6
+	up, down := float64(r.UploadShare), float64(r.DownloadShare)
+	return [kindsOfWork]budget{
+		calls:          {256*callBytes + up, 50 * callBytes},
+		newPieces:      {32*mb + 3*up, max(up/30, 1*mb)},
+		repeatedPieces: {16*mb + up, max(up/120, 0.5*mb)},
+		downloads:      {64*mb + 4*down, max(down/10, 2*mb)},
+	}[w]
+}
+
+// meter is one bank's spending at this node.
+type meter struct {
+	// paidAt is when each budget will have made up for all that was spent from it.
+	paidAt   [kindsOfWork]time.Time
+	slowed   int
+	slowedAt time.Time
+}
+
+// ChargeCall makes a bank wait until it can afford a call with a JSON body of the
+// given size, or returns the refusal Overloaded. r is the newest round.
+func (a *Controller) ChargeCall(ctx context.Context, bank round.Bank, r Round, jsonBytes int) error {
+	_, err := a.charge(ctx, bank, calls, r, callBytes+jsonCost*jsonBytes)
+	return err
+}
+
+// chargeFor charges a bank for the bytes that a lease will move.
+func (a *Controller) chargeFor(ctx context.Context, r Request) (refund func(), err error) {
+	bank := round.Bank(r.Caller.Name)
+	switch {
+	case r.Caller.Kind != Bank || r.Use == Message:
+		return func() {}, nil
+	case r.Use == Download:
+		return a.charge(ctx, bank, downloads, r.Round, r.Bytes+r.Shared)
+	case a.notePiece(bank, r, true):
+		return a.charge(ctx, bank, repeatedPieces, r.Round, r.Bytes)
+	}
+	giveBack, err := a.charge(ctx, bank, newPieces, r.Round, r.Bytes)
+	if err != nil {
+		a.notePiece(bank, r, false)
+		return nil, err
+	}
+	return func() {
+		giveBack()
+		a.notePiece(bank, r, false)
+	}, nil
+}
+
+// notePiece records whether the bank has paid for a piece, and reports whether it had before.
+func (a *Controller) notePiece(bank round.Bank, r Request, paid bool) (before bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	pieces := a.upload(bank, r.Round.Number).pieces
+	if before = pieces[r.Piece]; paid {
+		pieces[r.Piece] = true
+	} else {
+		delete(pieces, r.Piece)
+	}
+	return before
+}
+
+// charge serves a bank's calls in order, at the speed of its budget.
+func (a *Controller) charge(ctx context.Context, bank round.Bank, w work, r Round, bytes int) (refund func(), err error) {
+	b := budgetOf(w, r)
+	cost, burst := seconds(float64(bytes)/b.perSecond), seconds(b.burst/b.perSecond)
+	a.mu.Lock()
+	m := &a.account(bankCaller(bank)).meter
+	debt := max(time.Until(m.paidAt[w]), 0)
+	wait := debt - burst
+	if wait <= timing.QueueWait {
+		m.paidAt[w] = time.Now().Add(debt + cost)
+	}
+	named := wait > 0 && m.noteSlowed()
+	a.mu.Unlock()
+
+	if named {
+		a.Log.Warn("throttling a bank that asks for far more than a round needs", "bank", bank, "too_many", workNames[w])
+	}
+	if wait > timing.QueueWait {
+		// The refusal is slow too. Otherwise a bank that ignores it would simply ask faster.
+		clock.Sleep(ctx, timing.SlowRetry)
+	} else if wait <= 0 || clock.Sleep(ctx, wait) {
+		return func() {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			m.paidAt[w] = m.paidAt[w].Add(-cost)
+		}, nil
+	}
+	return nil, refusal.New(refusal.Overloaded, "%s has asked this node for far more %s than a round needs; slow down", bank, workNames[w])
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// noteSlowed reports whether this is the call for which the bank is named.
+func (m *meter) noteSlowed() bool {
+	if time.Since(m.slowedAt) > slowedMemory {
+		m.slowed = 0
+	}
+	m.slowed, m.slowedAt = m.slowed+1, time.Now()
+	return m.slowed == slowedBeforeNamed
+}
+
+// Throttled names the banks that have lately kept exceeding a budget at this node.
+func (a *Controller) Throttled() (banks []round.Bank) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for caller, account := range a.accounts {
+		if m := &account.meter; m.slowed >= slowedBeforeNamed && time.Since(m.slowedAt) <= slowedMemory {
+			banks = append(banks, round.Bank(caller.Name))
+		}
+	}
+	slices.Sort(banks)
+	return banks
+}

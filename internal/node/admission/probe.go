@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A straggler is a bank whose upload needs more than a quarter of the deadline. It
+// cannot make up for time in a queue, and it costs the others little, so it skips the
+// gate and its pieces go first. A node finds out by timing some padding that it asks
+// a waiting bank to send.
+const (
+	stragglerShare = 4
+	// probeTime is how long a probe takes on the fastest link that counts as a straggler's.
+	probeTime     = 100 * time.Millisecond
+	maxProbeBytes = 4 << 20
+	// probesAtOnce is small, because probes that share the node's link all look slow.
+	probesAtOnce = 4
+	// A bank must be slow twice. The first probe may only show TCP's slow start, or a busy moment.
+	probesNeeded = 2
+	// Each gate lets a few stragglers by, and one more for so many banks that it has
+	// measured. This bounds the harm of banks that dawdle on purpose, and of a node so
+	// busy that every link looks slow.
+	fewStragglers, banksPerStraggler = 2, 10
+)
+
+// census counts the banks that were measured in one round.
+type census struct {
+	round             round.Number
+	banks, stragglers int
+}
+
+// ProbeBytes is the size of the round's probes.
+func (r Round) ProbeBytes() int {
+	return max(min(int(float64(r.UpdateBytes)*stragglerShare*probeTime.Seconds()/r.Deadline.Seconds()), maxProbeBytes), 1)
+}
+
+// Probe measures a waiting bank's link. When it is that bank's turn, it calls
+// receive, which reads ProbeBytes from the bank and returns how long they took to
+// arrive. Probe returns an admitted ticket for a straggler, and otherwise reports
+// whether the bank should send another probe.
+func (a *Controller) Probe(ctx context.Context, bank round.Bank, r Round, receive func() (time.Duration, error)) (ticket Ticket, again bool, err error) {
+	endTurn, err := a.probes.take(ctx, 1, placeNow())
+	if err != nil {
+		return Ticket{}, false, err
+	}
+	defer endTurn()
+	probe := a.countProbe(bank, r.Number)
+	if probe > probesNeeded {
+		return Ticket{}, false, nil
+	}
+	// A probe that has proved slow need not keep the next one waiting.
+	defer time.AfterFunc(2*probeTime, endTurn).Stop()
+	took, err := receive()
+	needs := float64(took) * float64(r.UpdateBytes) / float64(r.ProbeBytes())
+	switch {
+	case err != nil || needs <= float64(r.Deadline/stragglerShare):
+		return Ticket{}, false, err
+	case probe < probesNeeded:
+		return Ticket{}, true, nil
+	case !a.countStraggler():
+		return Ticket{}, false, nil
+	}
+	a.Log.Info("a bank on a slow link starts first", "bank", bank, "round", r.Number, "needs", time.Duration(needs).Round(time.Second))
+	ticket, err = a.issue(bank, r.Number, placeNow()-r.Deadline.Milliseconds(), true)
+	return ticket, false, err
+}
+
+// countProbe returns how many probes the bank has begun in the round, this one included.
+func (a *Controller) countProbe(bank round.Bank, n round.Number) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if n != a.measured.round {
+		a.measured = census{round: n}
+	}
+	u := a.upload(bank, n)
+	if u.probes++; u.probes == 1 {
+		a.measured.banks++
+	}
+	return u.probes
+}
+
+// countStraggler reports whether the gate may let one more straggler by.
+func (a *Controller) countStraggler() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.measured.stragglers >= fewStragglers+a.measured.banks/banksPerStraggler {
+		return false
+	}
+	a.measured.stragglers++
+	return true
+}

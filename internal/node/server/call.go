@@ -1,0 +1,175 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// maxJSONBytes fits a claim with the most shards that a round can have.
+	maxJSONBytes = 1 << 20
+	// smallJSONBytes is less than the connection's own buffers, so it needs no lease.
+	smallJSONBytes = 16 << 10
+	writeChunk     = 256 << 10
+)
+
+// call is one request, with its caller and the values in its path.
+type call struct {
+	*http.Request
+	w      http.ResponseWriter
+	caller identity.Identity
+	round  round.Number
+	shard  int
+	hash   round.Hash
+	// leases are held until the answer has been sent.
+	leases []*admission.Lease
+}
+
+func (c *call) bank() round.Bank { return round.Bank(c.caller.Name) }
+
+func (c *call) parsePath() error {
+	if text := c.PathValue("round"); text != "" {
+		n, err := strconv.ParseUint(text, 10, 63)
+		if c.round = round.Number(n); err != nil {
+			return err
+		}
+	}
+	if text := c.PathValue("shard"); text != "" {
+		n, err := strconv.ParseUint(text, 10, 16)
+		if c.shard = int(n); err != nil {
+			return err
+		}
+	}
+	if name := c.PathValue("name"); name != "" {
+		return identity.CheckName(name)
+	}
+	if text := c.PathValue("hash"); text != "" {
+		return c.hash.UnmarshalText([]byte(text))
+	}
+	return nil
+}
+
+// setReadDeadline can fail only on a connection that is closed, where the next
+// read fails too.
+func (c *call) setReadDeadline(t time.Time) { _ = http.NewResponseController(c.w).SetReadDeadline(t) }
+
+// jsonBytes is the most that readJSON will read. A body of unknown length counts as the largest.
+func (c *call) jsonBytes() int { return int(min(uint64(c.ContentLength), maxJSONBytes)) }
+
+func (c *call) readJSON(v any) error {
+	c.setReadDeadline(time.Now().Add(timing.Stall))
+	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, maxJSONBytes))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return refusal.New(refusal.Unavailable, "the request took too long to arrive; try again")
+	}
+	c.setReadDeadline(time.Time{})
+	if err == nil {
+		err = json.Unmarshal(body, v)
+	}
+	if err != nil {
+		return refusal.New(refusal.BadRequest, "the request's body is malformed: %v", err)
+	}
+	return nil
+}
+
+func errStalled() error {
+	return refusal.New(refusal.Overloaded, "the piece stopped arriving; send it again")
+}
+
+// readFull waits for a slow sender but not for a silent one. Now and then it
+// tells check how long the sender has been silent, and stops at its refusal.
+func (c *call) readFull(buf []byte, check func(silence time.Duration) error) error {
+	var reads atomic.Int64
+	done, stopped := make(chan struct{}), make(chan error)
+	go func() {
+		ticker := time.NewTicker(maxStallWhenBusy / 4)
+		defer ticker.Stop()
+		for seen, movedAt := int64(0), time.Now(); ; {
+			select {
+			case <-done:
+				stopped <- nil
+				return
+			case <-ticker.C:
+			}
+			if now := reads.Load(); now != seen {
+				seen, movedAt = now, time.Now()
+			}
+			err := check(time.Since(movedAt))
+			if err == nil && time.Since(movedAt) > timing.Stall {
+				err = errStalled()
+			}
+			if err != nil {
+				c.setReadDeadline(time.Now())
+				stopped <- err
+				return
+			}
+		}
+	}()
+	_, err := io.ReadFull(countingReader{c.Body, &reads}, buf)
+	close(done)
+	if refused := <-stopped; refused != nil {
+		c.w.Header().Set("Connection", "close")
+		return refused
+	}
+	if err != nil {
+		return refusal.New(refusal.BadUpdate, "the piece is truncated (%v); send it again", err)
+	}
+	return nil
+}
+
+type countingReader struct {
+	io.Reader
+	reads *atomic.Int64
+}
+
+func (r countingReader) Read(p []byte) (int, error) {
+	r.reads.Add(1)
+	return r.Reader.Read(p)
+}
+
+// sendJSON sends v, unless there is an error to return instead.
+func (c *call) sendJSON(v any, err error) error {
+	if err != nil {
+		return err
+	}
+	body, err := json.Marshal(v)
+	if err == nil {
+		c.send(http.StatusOK, "application/json", body)
+	}
+	return err
+}
+
+// sendBytes sends data, unless there is an error to return instead.
+func (c *call) sendBytes(data []byte, err error) error {
+	if err == nil {
+		c.send(http.StatusOK, "application/octet-stream", data)
+	}
+	return err
+}
+
+// send moves its deadline on with each chunk: a slow reader is served, and one
+// that has stopped is dropped.
+func (c *call) send(status int, contentType string, body []byte) {
+	c.w.Header().Set("Content-Type", contentType)
+	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	c.w.WriteHeader(status)
+	for chunk := range slices.Chunk(body, writeChunk) {
+		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timing.Stall)) // as in setReadDeadline
+		if _, err := c.w.Write(chunk); err != nil {
+			return
+		}
+	}
+}

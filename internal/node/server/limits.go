@@ -1,0 +1,116 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// This file tells package admission what each request costs.
+
+// TicketSigner signs tickets with the node's certificate, so that they outlast its restart.
+type TicketSigner struct{ *identity.Credentials }
+
+// Sign implements admission.Signer.
+func (s TicketSigner) Sign(message []byte) ([]byte, error) {
+	signature, err := s.Credentials.Sign(api.PurposeTicket, message)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(signature)
+}
+
+// Verify implements admission.Signer.
+func (s TicketSigner) Verify(message, encoded []byte) error {
+	var signature identity.Signature
+	err := json.Unmarshal(encoded, &signature)
+	if err == nil {
+		_, err = s.VerifyNode(api.PurposeTicket, message, signature)
+	}
+	return err
+}
+
+var callerKinds = map[identity.Role]admission.CallerKind{identity.Bank: admission.Bank, identity.Operator: admission.Operator, identity.Node: admission.Node}
+
+func (s *Server) state() *round.State {
+	state, _ := s.Node.Ledger.State()
+	return state
+}
+
+// loadOf describes a round to admission. A round that the node does not know is empty.
+func (s *Server) loadOf(n round.Number) admission.Round {
+	r := s.state().Rounds[n]
+	if r == nil {
+		return admission.Round{}
+	}
+	load := admission.Round{Number: n, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
+	for _, shard := range r.ShardsOf(s.Admission.Self) {
+		load.UploadShare += r.PieceBytes(shard)
+		load.DownloadShare += r.Span(shard).Count * r.Params.ShrunkBytes()
+	}
+	return load
+}
+
+// chargeCall meters every call of a bank, and leases the memory for a large JSON body.
+func (s *Server) chargeCall(c *call) error {
+	jsonBytes := 0
+	if c.Pattern != putPiecePattern && c.Pattern != copyPiecePattern && c.Pattern != probePattern && c.Method != http.MethodGet {
+		jsonBytes = c.jsonBytes()
+	}
+	if c.caller.Role == identity.Bank {
+		if err := s.Admission.ChargeCall(c.Context(), c.bank(), s.loadOf(s.state().Newest), jsonBytes); err != nil {
+			return err
+		}
+	}
+	if jsonBytes <= smallJSONBytes {
+		return nil
+	}
+	return s.hold(c, admission.Request{Use: admission.Message, Bytes: 2 * jsonBytes}) // the body, and its decoded value
+}
+
+// acquire completes a request for a lease from its call.
+func (s *Server) acquire(c *call, r admission.Request) (*admission.Lease, error) {
+	r.Caller, r.Round = admission.Caller{Kind: callerKinds[c.caller.Role], Name: c.caller.Name}, s.loadOf(c.round)
+	r.Token, r.Piece = c.Header.Get(api.HeaderTicket), c.hash
+	return s.Admission.Acquire(c.Context(), r)
+}
+
+// hold acquires a lease that lasts until the call has been answered.
+func (s *Server) hold(c *call, r admission.Request) error {
+	lease, err := s.acquire(c, r)
+	if err == nil {
+		c.leases = append(c.leases, lease)
+	}
+	return err
+}
+
+// holdDownload is hold for a file of a published round. All readers share one copy
+// of the latest round's files, so those take no memory.
+func (s *Server) holdDownload(c *call, bytes int) error {
+	if c.round >= s.state().Latest {
+		return s.hold(c, admission.Request{Use: admission.Download, Shared: bytes})
+	}
+	return s.hold(c, admission.Request{Use: admission.Download, Bytes: bytes})
+}
+
+type fileSizes struct{ piece, sum, aggregate int }
+
+// fileSizes gives the sizes of the files of the call's shard, or zeros if there is no such shard.
+func (s *Server) fileSizes(c *call) fileSizes {
+	r := s.state().Rounds[c.round]
+	if r == nil || c.shard >= len(r.Placement) {
+		return fileSizes{}
+	}
+	count := r.Span(c.shard).Count
+	return fileSizes{r.PieceBytes(c.shard), count * r.Params.SumBytes(), count * r.Params.ShrunkBytes()}
+}
+
+// manifestBytes estimates the memory of a manifest, encoded and parsed.
+func (s *Server) manifestBytes() int {
+	const fixed, perBank = 16 << 10, 256
+	return fixed + perBank*len(s.state().Members)
+}

@@ -1,0 +1,169 @@
+package server
+
+import (
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// The steps of an upload, in order: begin, perhaps a probe, the pieces, and commit.
+
+// maxStallWhenBusy is how long a silent sender may keep memory that another is waiting for.
+const maxStallWhenBusy = timing.QueueWait / 2
+
+func (s *Server) begin(c *call) error {
+	var b api.Begin
+	if err := c.readJSON(&b); err != nil {
+		return err
+	}
+	info, err := s.Node.Begin(c.Context(), c.round, c.bank(), b)
+	if err != nil {
+		return err
+	}
+	load, arrived := s.loadOf(c.round), time.Now()
+	ticket, err := s.Admission.Admit(c.Context(), c.bank(), load, b.Ticket, func() bool { return s.Node.HasTimeForAll(c.round) })
+	if err == nil && time.Since(arrived) > 2*timing.RoundTrip {
+		info, err = s.Node.Begin(c.Context(), c.round, c.bank(), b) // the round may have closed meanwhile
+	}
+	if err != nil {
+		return err
+	}
+	if info.Ticket, info.UpdateBytes = ticket.Token, load.UpdateBytes; !ticket.Admitted {
+		info.Wait, info.ProbeBytes = true, load.ProbeBytes()
+	}
+	return c.sendJSON(info, nil)
+}
+
+// probe times the request's body. The bank sends that only when the node starts to
+// read it, because the request says "Expect: 100-continue".
+func (s *Server) probe(c *call) error {
+	load := s.loadOf(c.round)
+	if load.Number == 0 || c.ContentLength != int64(load.ProbeBytes()) {
+		return refusal.New(refusal.BadRequest, "a probe is for the open round, and has the length that begin gave")
+	}
+	ticket, again, err := s.Admission.Probe(c.Context(), c.bank(), load, func() (time.Duration, error) {
+		c.setReadDeadline(time.Now().Add(timing.QueueWait))
+		defer c.setReadDeadline(time.Time{})
+		// The clock starts at the first byte, so that the round trip does not count.
+		_, err := io.CopyN(io.Discard, c.Body, 1)
+		began := time.Now()
+		if err == nil {
+			_, err = io.Copy(io.Discard, c.Body)
+		}
+		return time.Since(began), err
+	})
+	return c.sendJSON(api.Probed{Ticket: ticket.Token, Again: again}, err)
+}
+
+func (s *Server) putPiece(c *call) (err error) {
+	header, err := s.readHeader(c)
+	if err != nil {
+		return err
+	}
+	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: int(c.ContentLength)})
+	if err != nil {
+		return err
+	}
+	defer func() { lease.Done(err) }()
+	piece, err := s.readPiece(c, header, lease)
+	if err != nil {
+		lease.Release()
+		return err
+	}
+	// The third copy may outlive this call, so Accept releases the memory.
+	acks, err := s.Node.Accept(c.Context(), c.bank(), piece, lease.Release)
+	return c.sendJSON(api.Acks{Acks: acks}, err)
+}
+
+func (s *Server) copyPiece(c *call) error {
+	header, err := s.readHeader(c)
+	if err != nil {
+		return err
+	}
+	place, _ := strconv.ParseInt(c.Header.Get(api.HeaderPlace), 10, 64) // 0 is the back of the queue
+	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: int(c.ContentLength), Place: place}); err != nil {
+		return err
+	}
+	piece, err := s.readPiece(c, header, c.leases[len(c.leases)-1])
+	if err != nil {
+		return err
+	}
+	ack, err := s.Node.KeepCopy(c.Context(), piece)
+	return c.sendJSON(api.Acks{Acks: []round.Ack{ack}, Behind: s.Admission.IsBehind()}, err)
+}
+
+// ackAgain reads the piece from the disk and copies it to the other replicas, so
+// it costs as much as a piece from the network.
+func (s *Server) ackAgain(c *call) error {
+	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: s.fileSizes(c).piece})
+	if err != nil {
+		return err
+	}
+	acks, err := s.Node.AckAgain(c.Context(), c.bank(), c.round, c.shard, c.hash, lease.Buffer(), lease.Release)
+	lease.Done(err)
+	return c.sendJSON(api.Acks{Acks: acks}, err)
+}
+
+// readHeader reads and checks a piece's header, so that a piece which will be
+// refused takes no memory and is not read.
+func (s *Server) readHeader(c *call) (h round.Header, err error) {
+	encoded := make([]byte, round.HeaderBytes)
+	if err := c.readFull(encoded, func(time.Duration) error { return nil }); err != nil {
+		return h, err
+	}
+	if h, err = round.ParseHeader(encoded); err != nil {
+		return h, err
+	}
+	if c.caller.Role == identity.Bank && h.Bank != c.bank() {
+		return h, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
+	}
+	r, err := s.Node.Expect(c.Context(), c.round, h, c.hash)
+	if err != nil {
+		return h, err
+	}
+	if size := r.PieceBytes(h.Shard); c.ContentLength != int64(size) {
+		return h, refusal.New(refusal.BadUpdate, "a piece of shard %d has %d bytes, not %d; check the model and the key", h.Shard, size, c.ContentLength)
+	}
+	return h, nil
+}
+
+// readPiece reads the rest of a piece into the lease's buffer.
+func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (aggregator.Piece, error) {
+	p := aggregator.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Data: lease.Buffer()}
+	check := func(silence time.Duration) error {
+		if silence > maxStallWhenBusy && lease.Wanted() {
+			return errStalled()
+		}
+		// A straggler hears of the close now, not when its piece ends.
+		if _, err := s.Node.Expect(c.Context(), c.round, h, c.hash); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
+			return err
+		}
+		return nil
+	}
+	return p, lease.Receive(c.Context(), func() error { return c.readFull(p.Data[copy(p.Data, h.Bytes()):], check) })
+}
+
+func (s *Server) commit(c *call) error {
+	var claim round.Claim
+	if err := c.readJSON(&claim); err != nil {
+		return err
+	}
+	entry, err := s.Node.Commit(c.Context(), c.round, c.bank(), claim)
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(s.signReceipt(c.round, entry))
+}
+
+func (s *Server) signReceipt(n round.Number, entry round.Entry) (*api.Receipt, error) {
+	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.Statement(n))
+	return &api.Receipt{Round: n, Entry: entry, Signature: signature}, err
+}
