@@ -87,7 +87,7 @@ func (u *upload) submit() {
 func (u *upload) attempt() (round.Entry, error) {
 	h := u.header
 	info, err := ask(u.client, u.anyNode(), fmt.Sprint("begin ", h.Round, h.Upload), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
-		return n.Begin(ctx, h.Round, h.Bank, api.Begin{Key: h.Key, Weight: h.Weight})
+		return n.Ingest.Begin(ctx, h.Round, h.Bank, api.Begin{Key: h.Key, Weight: h.Weight})
 	})
 	if err != nil {
 		return round.Entry{}, err
@@ -143,14 +143,14 @@ func (u *upload) sendPiece(c client, shard int) ([]round.Ack, error) {
 	piece, release := lend(u.pieces[shard])
 	if c.chance(0.3) {
 		acks, err := ask(c, to, "ack again "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
-			return n.AckAgain(ctx, bank, piece.Round, shard, piece.Hash, nil, func() {})
+			return n.Ingest.AckAgain(ctx, bank, piece.Round, shard, piece.Hash, nil, func() {})
 		})
 		if !refusal.Is(err, refusal.NotHeld) {
 			return acks, err
 		}
 	}
 	return ask(c, to, "piece "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
-		return n.Accept(ctx, bank, piece, release)
+		return n.Ingest.Accept(ctx, bank, piece, release)
 	})
 }
 
@@ -158,7 +158,7 @@ func (u *upload) commit() (round.Entry, error) {
 	h, claim := u.header, u.claim
 	claim.Pieces = slices.Clone(claim.Pieces)
 	return ask(u.client, u.anyNode(), fmt.Sprint("commit ", h.Round, h.Upload), func(ctx context.Context, n *aggregator.Node) (round.Entry, error) {
-		return n.Commit(ctx, h.Round, round.Bank(u.name), claim)
+		return n.Ingest.Commit(ctx, h.Round, round.Bank(u.name), claim)
 	})
 }
 

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,24 +34,17 @@ func (o *oracle) expect(u *update) {
 	}
 }
 
-// identify finds the items in a file. It is one piece, one result, or a bundle
-// of the archive: records of a round, a length, a hash and a manifest.
+// identify finds the item in a file. A piece or a result is stored as it is, and a
+// manifest after its hash.
 func (o *oracle) identify(data []byte) *content {
 	c := &content{data: data}
+	const size = len(round.Hash{})
 	if it := o.items[round.HashOf(data)]; it != nil {
 		c.items = []*item{it}
-	}
-	const headerBytes = 8 + 8 + len(round.Hash{})
-	for len(data) > headerBytes {
-		header, rest := data[:headerBytes], data[headerBytes:]
-		number, size := round.Number(binary.BigEndian.Uint64(header)), binary.BigEndian.Uint64(header[8:])
-		if size > uint64(len(rest)) {
-			break
+	} else if len(data) > size {
+		if it := o.items[round.Hash(data)]; it != nil && it.kind == aManifest && it.hash == round.HashOf(data[size:]) {
+			c.items = []*item{it}
 		}
-		if it := o.items[round.Hash(header[16:])]; it != nil && it.round == number && it.hash == round.HashOf(rest[:size]) {
-			c.items = append(c.items, it)
-		}
-		data = rest[size:]
 	}
 	return c
 }
@@ -125,12 +117,11 @@ func (o *oracle) isNeeded(it *item) bool {
 
 // checkDeletion checks a file that has just been removed or replaced. What was
 // in it may live on in its replacement, or in another file that is durable.
-// partOf is nil unless the removal is a step of a merge.
-func (o *oracle) checkDeletion(m *machine, name string, old *content, partOf *merge) {
+func (o *oracle) checkDeletion(m *machine, name string, old *content) {
 	left := maps.Clone(m.drive.visible)
 	maps.DeleteFunc(left, func(other string, c *content) bool { return other != name && m.drive.durable[other] != c })
 	for _, it := range old.items {
-		if o.isNeeded(it) && !left.holds(it.hash) && !partOf.dooms(it) {
+		if o.isNeeded(it) && !left.holds(it.hash) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
 		}
 	}
@@ -145,7 +136,7 @@ func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
 		return false
 	}
 	return len(it.keepers) > 1 && o.isNeeded(it) && !slices.ContainsFunc(o.w.machines, func(m *machine) bool {
-		return m.drive != v && m.drive.keeps(it.hash) && !m.merging().dooms(it)
+		return m.drive != v && m.drive.keeps(it.hash)
 	})
 }
 
@@ -191,7 +182,7 @@ func (o *oracle) unrepaired() string {
 		if m.leaving && !m.removed {
 			return fmt.Sprintf("%s has not been removed", m.name)
 		}
-		if !m.lost && !m.process.node.Joined() {
+		if !m.lost && !m.process.node.View.Joined() {
 			return fmt.Sprintf("%s has not joined", m.name)
 		}
 		for _, name := range m.drive.visible.names() {

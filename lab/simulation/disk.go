@@ -89,7 +89,7 @@ func (v *drive) cutPower(d dice) {
 	v.visible = maps.Clone(v.durable)
 }
 
-// disk is aggregator.Disk, with the contract of package store.
+// disk is blobs.Disk, with the contract of package store.
 type disk struct{ *process }
 
 func (k disk) wait(kind string, d dice) error {
@@ -107,7 +107,7 @@ func (k disk) fails(d dice) bool {
 }
 
 // Put makes a file visible and then durable. It may fail before either or between.
-func (k disk) Put(name string, data []byte) (err error) {
+func (k disk) Put(name string, data []byte) error {
 	defer k.enter()()
 	d, v := k.w.dice(k.name, opPut, name), k.drive
 	if err := k.wait(opPut, d); err != nil {
@@ -122,12 +122,8 @@ func (k disk) Put(name string, data []byte) (err error) {
 		return errIO
 	}
 	c, old := k.w.oracle.identify(slices.Clone(data)), v.visible[name]
-	if len(c.items) > 1 {
-		k.merge = &merge{name: name, items: c.items}
-		defer k.merge.step()(&err)
-	}
 	if v.visible[name] = c; old != nil {
-		k.w.oracle.checkDeletion(k.machine, name, old, nil)
+		k.w.oracle.checkDeletion(k.machine, name, old)
 	}
 	if err := k.wait(opPut, d); err != nil {
 		return err
@@ -182,13 +178,8 @@ func (k disk) List(dir string) ([]string, error) {
 }
 
 // Remove may stop halfway, and a power cut may undo it.
-func (k disk) Remove(path string) (err error) {
+func (k disk) Remove(path string) error {
 	defer k.enter()()
-	var partOf *merge
-	if g := k.merging(); !k.dead() && g.hasPart(path, k.drive.visible[path]) && !g.busy {
-		partOf = g
-		defer g.step()(&err)
-	}
 	d := k.w.dice(k.name, opRemove, path)
 	if err := k.wait(opRemove, d); err != nil {
 		return err
@@ -203,7 +194,7 @@ func (k disk) Remove(path string) (err error) {
 		k.w.note(opRemove, k.name, name)
 		old := k.drive.visible[name]
 		delete(k.drive.visible, name)
-		if k.w.oracle.checkDeletion(k.machine, name, old, partOf); d.chance(0.5) {
+		if k.w.oracle.checkDeletion(k.machine, name, old); d.chance(0.5) {
 			k.drive.sync(name)
 		}
 	}

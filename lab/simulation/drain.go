@@ -39,7 +39,7 @@ func (c client) handover() round.Handover {
 	h := round.Handover{Holdings: map[round.NodeName]round.Holding{}}
 	for _, name := range c.w.oracle.state.UsableNodes() {
 		holding, err := ask(c, c.w.machine(name), "holding", func(_ context.Context, n *aggregator.Node) (round.Holding, error) {
-			return n.Holding()
+			return n.Blobs.Holding()
 		})
 		if err == nil {
 			h.Holdings[name] = holding

@@ -170,9 +170,11 @@ func (w *world) rot(m *machine, d dice, _ time.Duration) {
 	if len(names) == 0 {
 		return
 	}
-	// Bundles are few and hard to replace, so they get more than their share.
-	if bundles := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return len(m.drive.durable[name].items) < 2 }); len(bundles) > 0 && d.chance(0.5) {
-		names = bundles
+	// Manifests are few and can never be made again, so they get more than their share.
+	isManifest := func(it *item) bool { return it.kind == aManifest }
+	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.ContainsFunc(m.drive.durable[name].items, isManifest) })
+	if len(manifests) > 0 && d.chance(0.3) {
+		names = manifests
 	}
 	name := pick(d, names...)
 	if d.chance(0.3) {
@@ -196,22 +198,8 @@ func (w *world) rotFile(m *machine, name string, d dice) {
 	left[name] = c
 	rotted := slices.DeleteFunc(slices.Clone(old.items), func(it *item) bool { return slices.Contains(c.items, it) })
 	c.rotted, c.read = slices.Concat(old.rotted, rotted), old.read && len(old.rotted) > 0
-	// Nor are the parts of a bundle while their merge is under way.
-	g := m.merging()
-	midMerge := g != nil && g.name == name
-	if midMerge && slices.ContainsFunc(rotted, func(it *item) bool { return w.oracle.isIrreplaceable(v, it) }) {
-		w.note("fault withheld", "", "")
-		return
-	}
-	if !w.destroy(v, left) {
-		return
-	}
-	v.visible[name] = c
-	if midMerge {
-		g.rotted = append(g.rotted, rotted...)
-		w.note("rot during a merge", m.name, name)
-	} else if slices.ContainsFunc(rotted, func(it *item) bool { return left.holds(it.hash) }) && len(old.items) > 1 {
-		w.note("rot in a bundle beside its parts", m.name, name)
+	if w.destroy(v, left) {
+		v.visible[name] = c
 	}
 }
 

@@ -44,7 +44,6 @@ type process struct {
 	node        *aggregator.Node
 	pausedUntil time.Time
 	trap        *trap
-	merge       *merge // its last
 }
 
 // trap springs at a later leg of one kind of operation.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -70,7 +71,7 @@ func serve[T any](caller context.Context, p *process, d dice, h handler[T]) (val
 	if noticed := d.upTo(callTimeout); d.chance(0.5) {
 		defer context.AfterFunc(caller, func() { time.AfterFunc(noticed, cancel) })()
 	}
-	if p.w.unlocked(func() { value, err = h(ctx, p.node) }); err != nil && !errors.As(err, new(*aggregator.DuplicateError)) {
+	if p.w.unlocked(func() { value, err = h(ctx, p.node) }); err != nil && !errors.As(err, new(*ingest.DuplicateError)) {
 		err = refusal.From(err)
 	}
 	if died := p.leg(p.ctx, opCall, d, d.upTo(time.Millisecond)); died != nil {
@@ -81,7 +82,7 @@ func serve[T any](caller context.Context, p *process, d dice, h handler[T]) (val
 
 // lend copies a piece into a buffer of the server's, and returns the function
 // that takes the buffer back and reuses it.
-func lend(p aggregator.Piece) (aggregator.Piece, func()) {
+func lend(p ingest.Piece) (ingest.Piece, func()) {
 	p.Data = slices.Clone(p.Data)
 	return p, func() { clear(p.Data) }
 }
@@ -112,19 +113,19 @@ func codeOf(err error) refusal.Code {
 	return refusal.From(err).Code
 }
 
-func (p peers) KeepCopy(ctx context.Context, to round.Node, piece aggregator.Piece) (round.Ack, error) {
+func (p peers) KeepCopy(ctx context.Context, to round.Node, piece ingest.Piece) (round.Ack, error) {
 	defer p.enter()()
 	piece, release := lend(piece)
 	return callPeer(ctx, p, opCall, to, "copy "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) (round.Ack, error) {
 		defer release()
-		return n.KeepCopy(ctx, piece)
+		return n.Ingest.KeepCopy(ctx, piece)
 	})
 }
 
 func (p peers) File(ctx context.Context, from round.Node, number round.Number, shard int, hash round.Hash) ([]byte, error) {
 	defer p.enter()()
 	data, err := callPeer(ctx, p, opCall, from, "file "+hash.String(), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.File(number, shard, hash)
+		return n.Blobs.File(number, shard, hash)
 	})
 	if d := p.w.dice(p.name, hash.String()); err == nil && p.w.mishap(d) {
 		data = flipBit(data, d)
@@ -135,14 +136,14 @@ func (p peers) File(ctx context.Context, from round.Node, number round.Number, s
 func (p peers) ArchivedManifest(ctx context.Context, from round.Node, number round.Number) ([]byte, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opCall, from, fmt.Sprint("manifest ", number), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.ArchivedManifest(number)
+		return n.Blobs.ArchivedManifest(number)
 	})
 }
 
 func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opHealth, of, "health", func(_ context.Context, n *aggregator.Node) (*api.Health, error) {
-		return n.Health(), nil
+		return n.Status.Health(), nil
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -292,7 +292,7 @@ func (o *oracle) checkDrop(r *round.Round) {
 func (o *oracle) answered(u *update, got round.Entry, err error) {
 	h, bank := o.history(u.header.Round), u.header.Bank
 	want, has := h.entries[bank]
-	var duplicate *aggregator.DuplicateError
+	var duplicate *ingest.DuplicateError
 	switch {
 	case err == nil && has && got == want && got.Digest == u.digest():
 	case errors.As(err, &duplicate) && has && duplicate.Entry == want:

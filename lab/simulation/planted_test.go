@@ -83,7 +83,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"report outlives restart", "with too few copies"},
 		{"retire on two copies", "retired with too few copies"},
 		{"early sweep", "deleted what is needed"},
-		{"careless merge", "deleted what is needed"},
+		{"manifest expires", "deleted what is needed"},
+		{"read counts as synced", "receipt without two durable copies"},
 		{"hasty removal", "removed too early"},
 		{"stale refusal", "false refusal"},
 		{"unverified read", "that was not published"},
@@ -109,11 +110,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// mayShow saves the time of seeds that lack what the two rarest bugs need.
+// mayShow saves the time of seeds that lack what the rarest bug needs.
 func mayShow(s Scenario, bugs string) bool {
 	switch bugs {
-	case "careless merge":
-		return s.UsedRounds > 0
 	case "report outlives restart":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -33,7 +34,7 @@ func (w *world) read(name string) {
 func (c client) readLatest(from *machine) {
 	o := c.w.oracle
 	before := o.state.Latest
-	info, err := ask(c, from, "latest", func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) { return n.Latest(ctx) })
+	info, err := ask(c, from, "latest", func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) { return n.Download.Latest(ctx) })
 	var got round.Number
 	if err == nil {
 		got = info.Round
@@ -50,8 +51,8 @@ func (c client) readLatest(from *machine) {
 func (c client) readManifest(from *machine, number round.Number) error {
 	h := c.w.oracle.history(number)
 	was, wait := h.manifest != nil, pick(c.dice, 0, c.upTo(time.Second))
-	m, err := ask(c, from, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*aggregator.Manifest, error) {
-		return n.Manifest(ctx, number, wait)
+	m, err := ask(c, from, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
+		return n.Download.Manifest(ctx, number, wait)
 	})
 	if err == nil && (h.manifest == nil || !bytes.Equal(m.Encoded, h.manifest)) {
 		c.w.violate("%s served a manifest of round %d that was not published", from.name, number)
@@ -64,7 +65,7 @@ func (c client) readShard(from *machine, number round.Number, shard int, part ap
 	h := c.w.oracle.history(number)
 	was := h.manifest != nil
 	data, err := ask(c, from, fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.Shard(ctx, number, shard, part)
+		return n.Download.Shard(ctx, number, shard, part)
 	})
 	if err == nil && (h.manifest == nil || shard >= len(h.results) || !bytes.Equal(data, h.results[shard][part])) {
 		c.w.violate("%s served a %s of round %d, shard %d that was not published", from.name, part, number, shard)
@@ -130,7 +131,7 @@ func (c client) abandon(at *machine, n round.Number) {
 func (c client) order(at *machine, what string, rule func(*round.State, round.Order) (*round.Change, error)) error {
 	o := round.Order{Operator: c.name, Now: time.Now().UTC()}
 	_, err := ask(c, at, what, func(ctx context.Context, n *aggregator.Node) (*round.Change, error) {
-		return n.Update(ctx, func(s *round.State) (*round.Change, error) { return rule(s, o) })
+		return n.View.Update(ctx, func(s *round.State) (*round.Change, error) { return rule(s, o) })
 	})
 	return err
 }
@@ -142,7 +143,7 @@ func (w *world) rescue() {
 	c := w.newClient("rescuer")
 	abandons := c.chance(0.3)
 	for w.sleep(w.ctx, 2*time.Second+c.upTo(time.Second)) {
-		status, err := ask(c, c.anyNode(), "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) { return n.Status(ctx) })
+		status, err := ask(c, c.anyNode(), "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) { return n.Status.Status(ctx) })
 		if err != nil {
 			continue
 		}

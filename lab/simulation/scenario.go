@@ -69,7 +69,7 @@ func NewScenario(seed uint64) Scenario {
 		RetainRounds: pick(d, 1, 2, 12), ReplaceAfter: pick[time.Duration](d, 1, 3, 20) * time.Second,
 	}
 	if d.chance(0.15) {
-		// The run sees the archive merge its files and move to other nodes.
+		// The run sees the archive of manifests move to other nodes.
 		s.UsedRounds, s.StormRounds = round.ArchiveRun-3, 3+round.Number(d.IntN(2))
 	}
 	share := pick(d, 0.15, 0.4, 1)

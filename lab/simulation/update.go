@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -14,7 +14,7 @@ type update struct {
 	header round.Header // without a shard
 	// rows has each ciphertext's residues: the body's rows, then the mask's.
 	rows   [][][]uint64
-	pieces []aggregator.Piece
+	pieces []ingest.Piece
 	claim  round.Claim
 	// lie says why the update must not get a receipt, or is empty.
 	lie string
@@ -27,7 +27,7 @@ func newUpdate(r *round.Round, bank round.Bank, weight uint64, d dice) *update {
 		Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Upload: round.UploadID(d.bytes(len(round.UploadID{}))),
 	}}
 	u.claim = round.Claim{Key: r.Key.ID, Upload: u.header.Upload, Weight: weight, Pieces: make([]round.PieceClaim, len(r.Placement))}
-	u.pieces = make([]aggregator.Piece, len(r.Placement))
+	u.pieces = make([]ingest.Piece, len(r.Placement))
 	for shard := range r.Placement {
 		h := u.header
 		h.Shard, h.Span = shard, r.Span(shard)
@@ -62,7 +62,7 @@ func randomRows(format residue.Literal, d dice) [][]uint64 {
 
 func (u *update) setPiece(shard int, h round.Header, body []byte) {
 	data := append(h.Bytes(), body...)
-	u.pieces[shard] = aggregator.Piece{Round: u.header.Round, Hash: round.HashOf(data), Data: data}
+	u.pieces[shard] = ingest.Piece{Round: u.header.Round, Hash: round.HashOf(data), Data: data}
 	u.claim.Pieces[shard] = round.PieceClaim{Hash: u.pieces[shard].Hash, Fingerprint: h.Fingerprint}
 }
 

@@ -30,7 +30,7 @@ func (d *daemon) adminHandler() http.Handler {
 }
 
 func (d *daemon) manifest(ctx context.Context, n round.Number) (*round.Manifest, error) {
-	m, err := d.node.Manifest(ctx, n, 0)
+	m, err := d.node.Download.Manifest(ctx, n, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 
 // health adds what the aggregator cannot know: the voter and the process.
 func (d *daemon) health() *api.Health {
-	h := d.node.Health()
+	h := d.node.Status.Health()
 	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
 	h.Throttled = d.admission.Throttled()
 	if d.voter != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/overview"
@@ -127,7 +128,7 @@ func (d *daemon) makeNode() error {
 	d.peers = server.NewPeers(d.kit.Credentials, d.health, d.admission)
 	d.node = aggregator.New(aggregator.Config{
 		Self: d.config.Record(), AckKey: ackKey, Ledger: d.ledger,
-		Disk: timedDisk{d.disk.Pack(aggregator.PiecesFolder), d.metrics}, Peers: d.peers,
+		Disk: timedDisk{d.disk.Pack(blobs.PiecesFolder), d.metrics}, Peers: d.peers,
 		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
 	})
 	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}

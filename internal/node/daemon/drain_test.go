@@ -16,7 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -112,7 +112,7 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 		requireWhole(t, successors[0], "rounds/1/results/0/"+hash.String())
 	}
 	// A segment's records are named by shard and hash.
-	pack, name := fmt.Sprintf("rounds/%d/%s/", open, aggregator.PiecesFolder), ""
+	pack, name := fmt.Sprintf("rounds/%d/%s/", open, blobs.PiecesFolder), ""
 	for _, segment := range must.Get(filepath.Glob(filepath.Join(successors[1], pack, "*"))) {
 		name = cmp.Or(name, string(regexp.MustCompile(`0/[0-9a-f]{64}`).Find(must.Get(os.ReadFile(segment)))))
 	}
@@ -122,7 +122,7 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 // requireWhole wants a stopped node's store to have a file with the hash that ends its name.
 func requireWhole(t *testing.T, dir, name string) {
 	t.Helper()
-	data, err := must.Get(store.Open(dir, 0)).Pack(aggregator.PiecesFolder).Get(name, nil)
+	data, err := must.Get(store.Open(dir, 0)).Pack(blobs.PiecesFolder).Get(name, nil)
 	if err != nil || round.HashOf(data).String() != filepath.Base(name) {
 		t.Errorf("%s lacks a whole %s: %v", dir, name, err)
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -45,7 +45,7 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 	dir := filepath.Join(config.DataDir, storeDir)
 	disk, err := store.Open(dir, 0)
 	if err == nil {
-		err = aggregator.Restore(disk, round.NodeName(config.Name), genesis, b)
+		err = blobs.Restore(disk, round.NodeName(config.Name), genesis, b)
 	}
 	if err == nil {
 		err = found(config, genesis)

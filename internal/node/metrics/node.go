@@ -18,11 +18,11 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 	m.registry.MustRegister(collector(func(s sink) {
 		s.node(health())
 		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(credentials.Certificate().NotAfter.Unix()))
-		age, stale := node.OutOfTouch()
+		age, stale := node.View.OutOfTouch()
 		s.gauge("ledger_in_touch", "1 if the node has lately heard from a majority of the ledger.", oneIf(!stale))
 		// A node that is cut off says nothing of the rounds, so that its old view
 		// raises no alarm and hides none.
-		if state, _ := node.Ledger.State(); !stale {
+		if state, _ := node.View.State(); !stale {
 			s.gauge("ledger_staleness_seconds", "How long ago its view was known to be up to date.", age.Seconds())
 			s.cluster(state)
 			s.round(state, node)
@@ -98,7 +98,7 @@ func (s sink) round(state *round.State, node *aggregator.Node) {
 	case r == nil:
 		r = &round.Round{}
 	case r.Phase == round.Open:
-		left = r.Deadline - node.Clock(state).SinceOpening
+		left = r.Deadline - node.Control.RoundAge(state)
 	default:
 		closedFor = time.Since(r.ClosedAt)
 	}
@@ -107,7 +107,7 @@ func (s sink) round(state *round.State, node *aggregator.Node) {
 		if slices.ContainsFunc(replicas[:], func(name round.NodeName) bool { n, _ := state.Node(name); return n.Down }) {
 			degraded++
 		}
-		if replicas.Has(node.Self.Name) {
+		if replicas.Has(node.View.Self.Name) {
 			bytesPerBank += r.PieceBytes(shard)
 		}
 	}
@@ -119,7 +119,7 @@ func (s sink) round(state *round.State, node *aggregator.Node) {
 	s.gauge("round_deadline_seconds", "Time from its opening to its planned close.", r.Deadline.Seconds())
 	s.gauge("round_remaining_seconds", "Time to the open round's planned close; negative after it.", left.Seconds())
 	s.gauge("round_closed_seconds", "How long a closed round has waited to publish.", closedFor.Seconds())
-	s.gauge("round_miscounted", "1 if the closed round's sum does not match its receipts.", oneIf(node.Miscount() != nil))
+	s.gauge("round_miscounted", "1 if the closed round's sum does not match its receipts.", oneIf(node.Control.Miscount() != nil))
 	s.gauge("round_degraded_shards", "Its shards with a replica on a node that is down.", float64(degraded))
 	s.gauge("round_pending_bytes", "What this node must still store if every bank uploads.", float64(bytesPerBank)*float64(r.Banks-receipts))
 }

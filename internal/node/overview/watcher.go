@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -43,9 +44,9 @@ type Watcher struct {
 // round shows all of it.
 func (w *Watcher) Run(ctx context.Context) {
 	for tick := time.Tick(tallyEvery); ctx.Err() == nil; {
-		state, _ := w.Node.Ledger.State()
-		if r := state.Current(); r != nil && w.Node.Joined() {
-			w.recorder.tally(r.Number, api.Tally{AtS: seconds(w.Node.Clock(state).SinceOpening), Receipts: state.Receipts[r.Number].Len()})
+		state, _ := w.Node.View.State()
+		if r := state.Current(); r != nil && w.Node.View.Joined() {
+			w.recorder.tally(r.Number, api.Tally{AtS: seconds(w.Node.Control.RoundAge(state)), Receipts: state.Receipts[r.Number].Len()})
 		}
 		select {
 		case <-tick:
@@ -61,7 +62,7 @@ func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 
 func (w *Watcher) Track(n round.Number, bank round.Bank) (done func(pieceBytes int64)) {
 	// The number is the bank's claim, and must not turn the recorder to a round
 	// that has yet to open.
-	if state, _ := w.Node.Ledger.State(); n > state.Newest {
+	if state, _ := w.Node.View.State(); n > state.Newest {
 		return func(int64) {}
 	}
 	u := w.recorder.start(time.Now(), n, bank)
@@ -70,7 +71,7 @@ func (w *Watcher) Track(n round.Number, bank round.Bank) (done func(pieceBytes i
 
 // Activity is this node's share of an overview.
 func (w *Watcher) Activity() *api.Activity {
-	state, _ := w.Node.Ledger.State()
+	state, _ := w.Node.View.State()
 	a := w.recorder.activity(time.Now(), state)
 	a.Health = w.Health()
 	return a
@@ -81,21 +82,21 @@ func (w *Watcher) Activity() *api.Activity {
 func (w *Watcher) Overview() *api.Overview { return w.cache.get(w.build) }
 
 func (w *Watcher) build() *api.Overview {
-	state, _ := w.Node.Ledger.State()
+	state, _ := w.Node.View.State()
 	nodes := state.Nodes
 	if len(nodes) == 0 {
-		nodes = []round.Node{w.Node.Self}
+		nodes = []round.Node{w.Node.View.Self}
 	}
 	activities := w.survey(nodes)
 	// Banks that got their receipts during the survey are in nobody's uploads.
-	state, _ = w.Node.Ledger.State()
-	statuses := aggregator.Unsurveyed(nodes)
+	state, _ = w.Node.View.State()
+	statuses := status.Unsurveyed(nodes)
 	for i, a := range activities {
 		statuses[i].Health = a.Health
 	}
-	o := &api.Overview{Status: *w.Node.Describe(state, statuses), Node: w.Node.Self.Name, Progress: w.recorder.progress(state.Newest)}
+	o := &api.Overview{Status: *w.Node.Status.Describe(state, statuses), Node: w.Node.View.Self.Name, Progress: w.recorder.progress(state.Newest)}
 	fill(o, state, activities)
-	if age, stale := w.Node.OutOfTouch(); stale {
+	if age, stale := w.Node.View.OutOfTouch(); stale {
 		doubt(o, state, age)
 	}
 	return o
@@ -109,7 +110,7 @@ func (w *Watcher) survey(nodes []round.Node) []api.Activity {
 	var wg sync.WaitGroup
 	for i, node := range nodes {
 		wg.Go(func() {
-			if node.Name == w.Node.Self.Name {
+			if node.Name == w.Node.View.Self.Name {
 				activities[i] = *w.Activity()
 			} else if a, err := w.Ask(ctx, node); err == nil {
 				activities[i] = *a

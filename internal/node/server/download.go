@@ -16,8 +16,8 @@ func (s *Server) ping(c *call) error {
 	return nil
 }
 
-func (s *Server) latest(c *call) error { return c.sendJSON(s.Node.Latest(c.Context())) }
-func (s *Server) round(c *call) error  { return c.sendJSON(s.Node.Round(c.Context(), c.round)) }
+func (s *Server) latest(c *call) error { return c.sendJSON(s.Node.Download.Latest(c.Context())) }
+func (s *Server) round(c *call) error  { return c.sendJSON(s.Node.Download.Round(c.Context(), c.round)) }
 func (s *Server) health(c *call) error { return c.sendJSON(s.Health(), nil) }
 
 // manifest signs only now, when the node has seen the publication committed.
@@ -27,9 +27,9 @@ func (s *Server) manifest(c *call) error {
 		return err
 	}
 	waitMs, _ := strconv.ParseUint(c.URL.Query().Get("wait_ms"), 10, 32)
-	m, err := s.Node.Manifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait))
+	m, err := s.Node.Download.Manifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait))
 	if err == nil {
-		err = s.Node.Authorize(c.Context(), c.caller) // it may have been revoked while it waited
+		err = s.Node.View.Authorize(c.Context(), c.caller) // it may have been revoked while it waited
 	}
 	if err != nil {
 		return err
@@ -47,31 +47,31 @@ func (s *Server) aggregate(c *call) error {
 	if err := s.holdDownload(c, s.fileSizes(c).aggregate); err != nil {
 		return err
 	}
-	return c.sendBytes(s.Node.Shard(c.Context(), c.round, c.shard, api.Aggregate))
+	return c.sendBytes(s.Node.Download.Shard(c.Context(), c.round, c.shard, api.Aggregate))
 }
 
 func (s *Server) sum(c *call) error {
 	if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: s.fileSizes(c).sum}); err != nil {
 		return err
 	}
-	return c.sendBytes(s.Node.Shard(c.Context(), c.round, c.shard, api.Sum))
+	return c.sendBytes(s.Node.Download.Shard(c.Context(), c.round, c.shard, api.Sum))
 }
 
 // peerFile waits for the node to know the ledger, and so who has been revoked.
 func (s *Server) peerFile(c *call) error {
-	if !s.Node.Joined() {
+	if !s.Node.View.Joined() {
 		return refusal.New(refusal.Unavailable, "this node is starting; try another")
 	}
 	sizes := s.fileSizes(c)
 	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: max(sizes.piece, sizes.sum)}); err != nil {
 		return err
 	}
-	return c.sendBytes(s.Node.File(c.round, c.shard, c.hash))
+	return c.sendBytes(s.Node.Blobs.File(c.round, c.shard, c.hash))
 }
 
 func (s *Server) peerManifest(c *call) error {
 	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: s.manifestBytes()}); err != nil {
 		return err
 	}
-	return c.sendBytes(s.Node.ArchivedManifest(c.round))
+	return c.sendBytes(s.Node.Blobs.ArchivedManifest(c.round))
 }

@@ -37,7 +37,7 @@ func (s TicketSigner) Verify(message, encoded []byte) error {
 var callerKinds = map[identity.Role]admission.CallerKind{identity.Bank: admission.Bank, identity.Operator: admission.Operator, identity.Node: admission.Node}
 
 func (s *Server) state() *round.State {
-	state, _ := s.Node.Ledger.State()
+	state, _ := s.Node.View.State()
 	return state
 }
 

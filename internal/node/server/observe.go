@@ -11,9 +11,9 @@ import (
 // status tells a bank less than an operator.
 func (s *Server) status(c *call) error {
 	if c.caller.Role == identity.Bank {
-		return c.sendJSON(s.Node.StatusForBanks(c.Context()))
+		return c.sendJSON(s.Node.Status.StatusForBanks(c.Context()))
 	}
-	return c.sendJSON(s.Node.Status(c.Context()))
+	return c.sendJSON(s.Node.Status.Status(c.Context()))
 }
 
 func (s *Server) overview(c *call) error { return c.sendJSON(s.Watcher.Overview(), nil) }

@@ -30,12 +30,12 @@ func (s *Server) order(c *call, r rule) error { return c.sendJSON(s.carryOut(c, 
 
 func (s *Server) carryOut(c *call, r rule) (*api.Outcome, error) {
 	// On an old view, a rule might wrongly find that it has nothing to do.
-	decided, err := s.Node.Fresh(c.Context())
+	decided, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return nil, err
 	}
 	o := round.Order{Operator: c.caller.Name, Now: time.Now().UTC()}
-	change, err := s.Node.Update(c.Context(), func(state *round.State) (*round.Change, error) {
+	change, err := s.Node.View.Update(c.Context(), func(state *round.State) (*round.Change, error) {
 		// Checked inside the transaction, so that no order follows its giver's revocation.
 		if err := c.checkRevoked(state); err != nil {
 			return nil, err
@@ -49,7 +49,7 @@ func (s *Server) carryOut(c *call, r rule) (*api.Outcome, error) {
 	if change != nil {
 		s.Log.Info("order", "operator", o.Operator, "what", change.Action.What)
 	}
-	after, err := s.Node.Fresh(c.Context())
+	after, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +146,7 @@ func (s *Server) remove(c *call) error {
 func (s *Server) handover(ctx context.Context) round.Handover {
 	ctx, cancel := context.WithTimeout(ctx, holdingTimeout)
 	defer cancel()
-	state, _ := s.Node.Ledger.State()
+	state, _ := s.Node.View.State()
 	h := round.Handover{Holdings: map[round.NodeName]round.Holding{}}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -167,13 +167,13 @@ func (s *Server) handover(ctx context.Context) round.Handover {
 	return h
 }
 
-func (s *Server) holding(c *call) error { return c.sendJSON(s.Node.Holding()) }
+func (s *Server) holding(c *call) error { return c.sendJSON(s.Node.Blobs.Holding()) }
 
 func (s *Server) snapshot(c *call) error {
 	if err := s.hold(c, admission.Request{Use: admission.Message, Bytes: maxJSONBytes}); err != nil {
 		return err
 	}
-	state, err := s.Node.Fresh(c.Context())
+	state, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return err
 	}
@@ -184,12 +184,12 @@ func (s *Server) actions(c *call) error {
 	if err := s.hold(c, admission.Request{Use: admission.Message, Bytes: maxJSONBytes}); err != nil {
 		return err
 	}
-	state, err := s.Node.Fresh(c.Context())
+	state, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), timing.Stall)
 	defer cancel()
-	log, err := s.Node.Ledger.Actions(ctx)
+	log, err := s.Node.View.Ledger.Actions(ctx)
 	return c.sendJSON(log, cmp.Or(c.checkRevoked(state), err))
 }

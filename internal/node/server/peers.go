@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -44,7 +44,7 @@ func (p *Peers) conn(node round.Node) (*api.Conn, error) {
 }
 
 // KeepCopy implements aggregator.Peers.
-func (p *Peers) KeepCopy(ctx context.Context, to round.Node, piece aggregator.Piece) (round.Ack, error) {
+func (p *Peers) KeepCopy(ctx context.Context, to round.Node, piece ingest.Piece) (round.Ack, error) {
 	conn, err := p.conn(to)
 	if err != nil {
 		return round.Ack{}, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/overview"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -137,7 +138,7 @@ func (s *Server) serve(route Route, c *call) (err error) {
 	if route.Pattern == pingPattern {
 		err = c.checkRevoked(s.state())
 	} else if err = s.chargeCall(c); err == nil {
-		err = s.Node.Authorize(c.Context(), c.caller)
+		err = s.Node.View.Authorize(c.Context(), c.caller)
 	}
 	if err != nil {
 		return err
@@ -150,7 +151,7 @@ func (s *Server) serve(route Route, c *call) (err error) {
 
 func (s *Server) refuse(c *call, err error) {
 	refused := *refusal.From(err)
-	if duplicate, ok := errors.AsType[*aggregator.DuplicateError](err); ok {
+	if duplicate, ok := errors.AsType[*ingest.DuplicateError](err); ok {
 		receipt, err := s.signReceipt(duplicate.Round, duplicate.Entry)
 		if err == nil {
 			refused.Receipt, err = json.Marshal(receipt)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -24,14 +24,14 @@ func (s *Server) begin(c *call) error {
 	if err := c.readJSON(&b); err != nil {
 		return err
 	}
-	info, err := s.Node.Begin(c.Context(), c.round, c.bank(), b)
+	info, err := s.Node.Ingest.Begin(c.Context(), c.round, c.bank(), b)
 	if err != nil {
 		return err
 	}
 	load, arrived := s.loadOf(c.round), time.Now()
-	ticket, err := s.Admission.Admit(c.Context(), c.bank(), load, b.Ticket, func() bool { return s.Node.HasTimeForAll(c.round) })
+	ticket, err := s.Admission.Admit(c.Context(), c.bank(), load, b.Ticket, func() bool { return s.Node.Ingest.HasTimeForAll(c.round) })
 	if err == nil && time.Since(arrived) > 2*timing.RoundTrip {
-		info, err = s.Node.Begin(c.Context(), c.round, c.bank(), b) // the round may have closed meanwhile
+		info, err = s.Node.Ingest.Begin(c.Context(), c.round, c.bank(), b) // the round may have closed meanwhile
 	}
 	if err != nil {
 		return err
@@ -79,7 +79,7 @@ func (s *Server) putPiece(c *call) (err error) {
 		return err
 	}
 	// The third copy may outlive this call, so Accept releases the memory.
-	acks, err := s.Node.Accept(c.Context(), c.bank(), piece, lease.Release)
+	acks, err := s.Node.Ingest.Accept(c.Context(), c.bank(), piece, lease.Release)
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
 
@@ -96,7 +96,7 @@ func (s *Server) copyPiece(c *call) error {
 	if err != nil {
 		return err
 	}
-	ack, err := s.Node.KeepCopy(c.Context(), piece)
+	ack, err := s.Node.Ingest.KeepCopy(c.Context(), piece)
 	return c.sendJSON(api.Acks{Acks: []round.Ack{ack}, Behind: s.Admission.IsBehind()}, err)
 }
 
@@ -107,7 +107,7 @@ func (s *Server) ackAgain(c *call) error {
 	if err != nil {
 		return err
 	}
-	acks, err := s.Node.AckAgain(c.Context(), c.bank(), c.round, c.shard, c.hash, lease.Buffer(), lease.Release)
+	acks, err := s.Node.Ingest.AckAgain(c.Context(), c.bank(), c.round, c.shard, c.hash, lease.Buffer(), lease.Release)
 	lease.Done(err)
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
@@ -125,7 +125,7 @@ func (s *Server) readHeader(c *call) (h round.Header, err error) {
 	if c.caller.Role == identity.Bank && h.Bank != c.bank() {
 		return h, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
 	}
-	r, err := s.Node.Expect(c.Context(), c.round, h, c.hash)
+	r, err := s.Node.Ingest.Expect(c.Context(), c.round, h, c.hash)
 	if err != nil {
 		return h, err
 	}
@@ -136,14 +136,14 @@ func (s *Server) readHeader(c *call) (h round.Header, err error) {
 }
 
 // readPiece reads the rest of a piece into the lease's buffer.
-func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (aggregator.Piece, error) {
-	p := aggregator.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Data: lease.Buffer()}
+func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ingest.Piece, error) {
+	p := ingest.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Data: lease.Buffer()}
 	check := func(silence time.Duration) error {
 		if silence > maxStallWhenBusy && lease.Wanted() {
 			return errStalled()
 		}
 		// A straggler hears of the close now, not when its piece ends.
-		if _, err := s.Node.Expect(c.Context(), c.round, h, c.hash); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
+		if _, err := s.Node.Ingest.Expect(c.Context(), c.round, h, c.hash); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
 			return err
 		}
 		return nil
@@ -156,7 +156,7 @@ func (s *Server) commit(c *call) error {
 	if err := c.readJSON(&claim); err != nil {
 		return err
 	}
-	entry, err := s.Node.Commit(c.Context(), c.round, c.bank(), claim)
+	entry, err := s.Node.Ingest.Commit(c.Context(), c.round, c.bank(), claim)
 	if err != nil {
 		return err
 	}

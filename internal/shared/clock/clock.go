@@ -1,4 +1,4 @@
-// Package clock has the one way to sleep that a context can end.
+// Package clock has the ways to wait that a context can end.
 package clock
 
 import (
@@ -15,4 +15,31 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// Signal wakes one loop. Wake-ups that come while it is busy merge into one.
+type Signal chan struct{}
+
+// NewSignal returns a signal that has not been raised.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// Raise never blocks.
+func (s Signal) Raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Await returns when changed is closed, the signal is raised, d has passed or ctx
+// ends. Either channel may be nil.
+func Await(ctx context.Context, changed <-chan struct{}, s Signal, d time.Duration) {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-changed:
+	case <-s:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
 }

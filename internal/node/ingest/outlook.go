@@ -1,4 +1,4 @@
-package aggregator
+package ingest
 
 import (
 	"math"
@@ -36,14 +36,14 @@ func (m *meter) add(bytes int) float64 {
 
 // HasTimeForAll reports whether this node, at the rate at which it has lately been
 // storing pieces, would have its share of every missing update soon, and long before the deadline.
-func (n *Node) HasTimeForAll(number round.Number) bool {
-	state, _ := n.Ledger.State()
+func (s *Service) HasTimeForAll(number round.Number) bool {
+	state, _ := s.View.State()
 	r := state.Rounds[number]
 	if r == nil || r.Phase != round.Open {
 		return false
 	}
-	missing := float64(r.Banks-state.Receipts[number].Len()) * float64(n.shareOf(r))
-	return isAmple(r.Deadline-n.Clock(state).SinceOpening, missing, n.stored.add(0))
+	missing := float64(r.Banks-state.Receipts[number].Len()) * float64(s.shareOf(r))
+	return isAmple(r.Deadline-s.RoundAge(state), missing, s.rate.add(0))
 }
 
 func isAmple(left time.Duration, bytes, bytesPerS float64) bool {
@@ -51,8 +51,8 @@ func isAmple(left time.Duration, bytes, bytesPerS float64) bool {
 }
 
 // shareOf returns how many bytes of each update this node keeps.
-func (n *Node) shareOf(r *round.Round) (bytes int) {
-	for _, shard := range r.ShardsOf(n.name) {
+func (s *Service) shareOf(r *round.Round) (bytes int) {
+	for _, shard := range r.ShardsOf(s.self) {
 		bytes += r.PieceBytes(shard)
 	}
 	return bytes

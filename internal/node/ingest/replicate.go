@@ -1,23 +1,24 @@
-package aggregator
+package ingest
 
 import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// thirdCopyGrace is how long the third copy may lag behind the second. After
 	// that its replica fetches the piece for itself, if it gets a receipt.
-	thirdCopyGrace = 5 * time.Second
+	thirdCopyGrace = 5 * timing.DiskSync
 	// maxLagging bounds the third copies under way to one replica. Beyond it that
 	// replica is passed over, so that a slow disk cannot fill this node's memory.
-	maxLagging  = 24
-	copyTimeout = time.Minute
+	maxLagging = 24
 )
 
 type copyOutcome struct {
@@ -28,10 +29,10 @@ type copyOutcome struct {
 
 // replicate writes a checked piece on all of its replicas at once, and returns
 // the first two acks.
-func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
-	state, _ := n.Ledger.State()
+func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
+	state, _ := s.View.State()
 	// The copies outlive the bank's request.
-	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyTimeout)
+	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
 	var pending []round.NodeName
 	start := func(names []round.NodeName) {
@@ -39,16 +40,16 @@ func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p 
 		for _, name := range names {
 			go func() {
 				o := copyOutcome{node: name}
-				if peer, _ := state.Node(name); name == n.name {
-					o.ack, o.err = n.keep(r, h, p)
+				if peer, _ := state.Node(name); name == s.self {
+					o.ack, o.err = s.keep(r, h, p)
 				} else {
-					o.ack, o.err = n.Peers.KeepCopy(copyCtx, peer, p)
+					o.ack, o.err = s.Peers.KeepCopy(copyCtx, peer, p)
 				}
 				outcomes <- o
 			}()
 		}
 	}
-	now, reserve := n.splitLagging(r.Placement[h.Shard])
+	now, reserve := s.lagging.split(r.Placement[h.Shard])
 	start(now)
 	var acks []round.Ack
 	var failures []error
@@ -59,7 +60,7 @@ func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p 
 			acks = append(acks, o.ack)
 			continue
 		}
-		if o.node != n.name && refusal.Is(o.err, refusal.Forbidden) {
+		if o.node != s.self && refusal.Is(o.err, refusal.Forbidden) {
 			// It may be this node that is forbidden: a revoked one is the last to
 			// hear. If it is the bank, that replica will tell it so itself.
 			o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
@@ -68,28 +69,34 @@ func (n *Node) replicate(ctx context.Context, r *round.Round, h round.Header, p 
 		start(reserve)
 		reserve = nil
 	}
-	n.addLagging(1, pending...)
+	s.lagging.add(1, pending...)
 	go func() {
 		grace := time.AfterFunc(thirdCopyGrace, cancel)
 		for range pending {
-			n.addLagging(-1, (<-outcomes).node)
+			s.lagging.add(-1, (<-outcomes).node)
 		}
 		grace.Stop()
 		cancel()
 		release()
 	}()
 	if len(acks) < round.AcksNeeded {
-		return nil, n.whyNoCopies(ctx, h, p, failures)
+		return nil, s.whyNoCopies(ctx, h, p, failures)
 	}
 	return acks, nil
 }
 
-// splitLagging keeps one replica in reserve, if it is far behind.
-func (n *Node) splitLagging(replicas round.ReplicaSet) (now, reserve []round.NodeName) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// lagging counts the third copies under way to each replica.
+type lagging struct {
+	mu     sync.Mutex
+	copies map[round.NodeName]int
+}
+
+// split keeps one replica in reserve, if it is far behind.
+func (l *lagging) split(replicas round.ReplicaSet) (now, reserve []round.NodeName) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, name := range replicas {
-		if reserve == nil && n.lagging[name] >= maxLagging {
+		if reserve == nil && l.copies[name] >= maxLagging {
 			reserve = append(reserve, name)
 		} else {
 			now = append(now, name)
@@ -98,17 +105,17 @@ func (n *Node) splitLagging(replicas round.ReplicaSet) (now, reserve []round.Nod
 	return now, reserve
 }
 
-func (n *Node) addLagging(delta int, names ...round.NodeName) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+func (l *lagging) add(delta int, names ...round.NodeName) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, name := range names {
-		n.lagging[name] += delta
+		l.copies[name] += delta
 	}
 }
 
-func (n *Node) whyNoCopies(ctx context.Context, h round.Header, p Piece, failures []error) error {
+func (s *Service) whyNoCopies(ctx context.Context, h round.Header, p Piece, failures []error) error {
 	// The likeliest reason is that the round has just closed.
-	if _, err := n.Expect(ctx, p.Round, h, p.Hash); err != nil {
+	if _, err := s.Expect(ctx, p.Round, h, p.Hash); err != nil {
 		return err
 	}
 	for _, err := range failures {
@@ -116,5 +123,5 @@ func (n *Node) whyNoCopies(ctx context.Context, h round.Header, p Piece, failure
 			return err
 		}
 	}
-	return refusal.New(refusal.Unavailable, "%s could not get %d copies of the piece (%v); try another replica", n.name, round.AcksNeeded, errors.Join(failures...))
+	return refusal.New(refusal.Unavailable, "%s could not get %d copies of the piece (%v); try another replica", s.self, round.AcksNeeded, errors.Join(failures...))
 }

@@ -1,4 +1,4 @@
-package aggregator
+package ingest
 
 import (
 	"testing"

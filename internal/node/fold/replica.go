@@ -1,4 +1,4 @@
-package aggregator
+package fold
 
 import (
 	"context"
@@ -8,11 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
@@ -21,7 +20,6 @@ const (
 	arrivalGrace = 500 * time.Millisecond
 	// A step fetches only so many pieces, all at once, before it looks at the ledger again.
 	fetchesPerStep = 4
-	lackingPause   = time.Second
 	maxLacksShown  = 4
 	// Once a round is this near its close, pieces that have waited longer than
 	// staleGuess for a receipt are subtracted. They are most likely a straggler's,
@@ -34,7 +32,7 @@ const (
 
 // replica brings one shard in line with the ledger. One goroutine runs it.
 type replica struct {
-	node *Node
+	*Service
 	*shard
 
 	cursor   int // receipts seen so far; each is confirmed in the tally or is a debt
@@ -47,7 +45,7 @@ type replica struct {
 // restart throws away all that was folded.
 func (r *replica) restart() {
 	r.tally.clear(false)
-	*r = replica{node: r.node, shard: r.shard}
+	*r = replica{Service: r.Service, shard: r.shard}
 }
 
 // debt is a receipt whose piece is not folded yet.
@@ -65,38 +63,52 @@ type outcome struct {
 
 func (r *replica) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		state, changed := r.node.Ledger.State()
-		record := state.Rounds[r.round]
-		if record == nil {
+		state, changed := r.View.State()
+		record := state.Rounds[r.Round]
+		if record == nil || record.Phase == round.Retired {
 			return
+		}
+		if r.hasResult(record) {
+			r.tally.clear(true)
+			r.setBacklog(false, nil)
+			r.View.AwaitHead(ctx, state, timing.Idle)
+			continue
 		}
 		pause, err := r.step(ctx, state, record)
 		if err != nil && ctx.Err() == nil {
-			r.node.Log.Warn("shard is held up", "round", r.round, "shard", r.index, "error", err)
-			clock.Sleep(ctx, lackingPause)
+			r.Log.Warn("shard is held up", "round", r.Round, "shard", r.Index, "error", err)
+			clock.Sleep(ctx, timing.SlowRetry)
 			continue
 		}
-		if record.IsPublished() && r.holds(record.Results[r.index]) {
-			return
-		}
-		await(ctx, changed, r.arrived, pause)
+		clock.Await(ctx, changed, r.arrived, pause)
 	}
+}
+
+// hasResult reports whether this node has stored a result that the ledger does not contradict.
+func (r *replica) hasResult(record *round.Round) bool {
+	result, ok := r.Files.Result(r.Shard)
+	return ok && (!record.IsPublished() || result == record.Results[r.Index])
 }
 
 // step does what can be done now, and says how long it may be until the next.
 func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
-	const idle = time.Minute
 	if record.IsPublished() {
 		// Copying the result is far cheaper than fetching pieces to fold.
-		err := r.adopt(ctx, record)
-		if err == nil || record.Phase == round.Retired {
-			return 0, err
+		want := record.Results[r.Index]
+		if r.folded != nil && r.folded.Result == want {
+			return 0, r.store()
+		}
+		if r.Files.CopyResult(ctx, r.Shard, want) == nil {
+			return 0, nil
+		}
+		if r.folded != nil {
+			r.restart()
 		}
 	}
 	if r.folded != nil {
-		return idle, r.store(r.folded)
+		return 0, r.store()
 	}
-	r.foldReceipts(ctx, state.Receipts[r.round].All(), record)
+	r.foldReceipts(ctx, state.Receipts[r.Round].All(), record)
 	tidyIn, err := r.tidy(ctx, state, record)
 	if err != nil {
 		r.restart()
@@ -114,7 +126,7 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 		r.restart()
 		return 0, err
 	}
-	return idle, r.store(r.folded)
+	return 0, r.store()
 }
 
 // foldReceipts folds the pieces that are here, and fetches a few that are not.
@@ -126,11 +138,11 @@ func (r *replica) foldReceipts(ctx context.Context, receipts []*round.Receipt, r
 	}
 	var wanted, unpaid []debt
 	for _, d := range r.debts {
-		held, arriving := r.has(d.Pieces[r.index])
-		if held && r.foldLocal(ctx, d, record) {
+		f := r.Piece(d.Pieces[r.Index])
+		if r.Files.Holds(f) && r.foldLocal(ctx, d, record) {
 			continue
 		}
-		if due := !time.Now().Before(d.fetchAt); due && arriving {
+		if due := !time.Now().Before(d.fetchAt); due && r.Files.IsWriting(f) {
 			d.fetchAt = time.Now().Add(arrivalGrace)
 		} else if due && len(wanted) < fetchesPerStep {
 			wanted = append(wanted, d)
@@ -139,7 +151,7 @@ func (r *replica) foldReceipts(ctx context.Context, receipts []*round.Receipt, r
 		unpaid = append(unpaid, d)
 	}
 	for _, d := range r.foldFromPeers(ctx, wanted, record) {
-		d.fetchAt, d.lacking = time.Now().Add(lackingPause), true
+		d.fetchAt, d.lacking = time.Now().Add(timing.SlowRetry), true
 		unpaid = append(unpaid, d)
 	}
 	// Those that have waited longest go first, so a lost piece holds up no other.
@@ -152,33 +164,23 @@ func (r *replica) showDebts(record *round.Round) {
 	var lacking []api.Lack
 	for _, d := range r.debts {
 		if d.lacking && len(lacking) < maxLacksShown {
-			lacking = append(lacking, api.Lack{Round: r.round, Shard: r.index, Bank: d.Bank})
+			lacking = append(lacking, api.Lack{Round: r.Round, Shard: r.Index, Bank: d.Bank})
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.lacking, r.behind = lacking, len(r.debts) > 0 || record.Phase != round.Open
-}
-
-// work runs f when one of the node's workers is free. f may use the buffer,
-// and returns the one to keep.
-func (n *Node) work(ctx context.Context, f func(buf []byte) []byte) {
-	select {
-	case buf := <-n.workers:
-		n.workers <- f(buf)
-	case <-ctx.Done():
-	}
+	r.setBacklog(len(r.debts) > 0 || record.Phase != round.Open, lacking)
 }
 
 // foldLocal confirms a piece that was folded on arrival, or folds it from disk.
 func (r *replica) foldLocal(ctx context.Context, d debt, record *round.Round) (folded bool) {
-	if r.tally.confirm(d.Pieces[r.index]) {
+	if r.tally.confirm(d.Pieces[r.Index]) {
 		return true
 	}
-	r.node.work(ctx, func(buf []byte) []byte {
-		piece, err := r.node.load(r.piece(d.Pieces[r.index]), buf)
+	if r.Files.IsWriting(r.Piece(d.Pieces[r.Index])) {
+		return false
+	}
+	r.work(ctx, func(buf []byte) []byte {
+		piece, err := r.Files.Load(r.Piece(d.Pieces[r.Index]), buf)
 		if err != nil {
-			r.node.distrust(r.shardID, d.Pieces[r.index])
 			return buf
 		}
 		r.fold(d, record, piece)
@@ -194,9 +196,9 @@ func (r *replica) foldFromPeers(ctx context.Context, debts []debt, record *round
 	var wg sync.WaitGroup
 	for i, d := range debts {
 		select {
-		case r.node.refills <- struct{}{}:
+		case r.refills <- struct{}{}:
 			wg.Go(func() {
-				defer func() { <-r.node.refills }()
+				defer func() { <-r.refills }()
 				folded[i] = r.foldFromPeer(ctx, d, record)
 			})
 		case <-ctx.Done():
@@ -212,12 +214,12 @@ func (r *replica) foldFromPeers(ctx context.Context, debts []debt, record *round
 }
 
 func (r *replica) foldFromPeer(ctx context.Context, d debt, record *round.Round) (folded bool) {
-	f := r.piece(d.Pieces[r.index])
-	piece, err := r.node.fetch(ctx, f)
-	if err != nil || r.node.put(f.name(), piece) != nil {
+	f := r.Piece(d.Pieces[r.Index])
+	piece, err := r.Files.Fetch(ctx, f)
+	if err != nil || r.Files.Put(f, piece) != nil {
 		return false
 	}
-	r.node.work(ctx, func(buf []byte) []byte {
+	r.work(ctx, func(buf []byte) []byte {
 		r.fold(d, record, piece)
 		folded = true
 		return buf
@@ -228,12 +230,8 @@ func (r *replica) foldFromPeer(ctx context.Context, d debt, record *round.Round)
 // fold adds a piece whose hash is in a receipt. Two replicas checked those
 // very bytes before they acked them.
 func (r *replica) fold(d debt, record *round.Round, piece []byte) {
-	h, _ := round.ParseHeader(piece)
-	r.tally.add(record.Params, d.Pieces[r.index], piece)
-	r.tally.confirm(d.Pieces[r.index])
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.held[d.Pieces[r.index]] = h.Fingerprint
+	r.tally.add(record.Params, d.Pieces[r.Index], piece)
+	r.tally.confirm(d.Pieces[r.Index])
 }
 
 // tidy subtracts the guesses that are wrong or look it, and says when to look again.
@@ -243,12 +241,12 @@ func (r *replica) tidy(ctx context.Context, state *round.State, record *round.Ro
 		return left, nil
 	}
 	r.tidiedAt = time.Now()
-	receipts := state.Receipts[r.round]
-	tidyIn := record.Deadline - tidyAhead - r.node.Clock(state).SinceOpening
+	receipts := state.Receipts[r.Round]
+	tidyIn := record.Deadline - tidyAhead - r.RoundAge(state)
 	closing := tidyIn <= 0 && receipts.Len() >= record.Quorum
 	for _, g := range r.tally.guesses(func(g guess) bool {
 		if receipt := receipts.Of(g.bank); receipt != nil {
-			return receipt.Pieces[r.index] != g.hash
+			return receipt.Pieces[r.Index] != g.hash
 		}
 		return record.Phase != round.Open || closing && time.Since(g.at) > staleGuess
 	}) {
@@ -260,9 +258,9 @@ func (r *replica) tidy(ctx context.Context, state *round.State, record *round.Ro
 }
 
 func (r *replica) subtract(ctx context.Context, hash round.Hash) (err error) {
-	r.node.work(ctx, func(buf []byte) []byte {
+	r.work(ctx, func(buf []byte) []byte {
 		var piece []byte
-		if piece, err = r.node.load(r.piece(hash), buf); err != nil {
+		if piece, err = r.Files.Load(r.Piece(hash), buf); err != nil {
 			return buf
 		}
 		r.tally.subtract(hash, piece)
@@ -273,8 +271,8 @@ func (r *replica) subtract(ctx context.Context, hash round.Hash) (err error) {
 
 // finish turns the sum of a closed round into its result.
 func (r *replica) finish(ctx context.Context, state *round.State, record *round.Round) error {
-	receipts := state.Receipts[r.round].All()
-	sum, expected, err := r.tally.seal(record.Params, r.index, receipts)
+	receipts := state.Receipts[r.Round].All()
+	sum, expected, err := r.tally.seal(record.Params, r.Index, receipts)
 	if err != nil {
 		return err
 	}
@@ -283,15 +281,15 @@ func (r *replica) finish(ctx context.Context, state *round.State, record *round.
 		totalWeight += receipt.Weight
 	}
 	o := &outcome{}
-	r.node.work(ctx, func(buf []byte) []byte {
+	r.work(ctx, func(buf []byte) []byte {
 		var errs [2]error
 		o.sum = sum.Bytes()
-		o.Fingerprint, errs[0] = record.Params.SumFingerprint(record.Span(r.index).First, o.sum)
+		o.Fingerprint, errs[0] = record.Params.SumFingerprint(record.Span(r.Index).First, o.sum)
 		o.aggregate, errs[1] = record.Params.Shrink(o.sum, totalWeight)
 		o.Sum, o.Aggregate, err = round.HashOf(o.sum), round.HashOf(o.aggregate), errors.Join(errs[:]...)
 		return buf
 	})
-	if err == nil && (o.Fingerprint != expected || record.IsPublished() && o.Result != record.Results[r.index]) {
+	if err == nil && (o.Fingerprint != expected || record.IsPublished() && o.Result != record.Results[r.Index]) {
 		err = errors.New("the sum is not that of the receipted pieces; folding it again")
 	}
 	if err == nil {
@@ -300,80 +298,11 @@ func (r *replica) finish(ctx context.Context, state *round.State, record *round.
 	return err
 }
 
-// adopt makes the published result this replica's own, wherever it comes from.
-func (r *replica) adopt(ctx context.Context, record *round.Round) error {
-	want := record.Results[r.index]
-	if r.holds(want) {
-		return nil
+// store makes the folded result durable. Only then can it be reported.
+func (r *replica) store() error {
+	err := r.Files.PutResult(r.Shard, r.folded.Result, r.folded.aggregate, r.folded.sum)
+	if err == nil {
+		r.folded.aggregate, r.folded.sum = nil, nil
 	}
-	if r.folded != nil && (r.folded.Result != want || r.folded.sum == nil) {
-		r.restart()
-	}
-	files := r.resultFiles(want)
-	if record.Phase == round.Retired && r.areIntact(ctx, files) {
-		r.setResult(want, nil)
-		return nil
-	}
-	var data [2][]byte
-	for i, f := range files {
-		var err error
-		if data[i], err = r.node.load(f, nil); err != nil {
-			data[i], err = r.node.fetch(ctx, f)
-		}
-		if err != nil {
-			return fmt.Errorf("copying the published result: %w", err)
-		}
-	}
-	return r.store(&outcome{want, data[0], data[1]})
-}
-
-// areIntact reads files that an earlier process wrote. Their names are not
-// enough: a draining node is let go on this one's word that it has them.
-func (r *replica) areIntact(ctx context.Context, files []file) bool {
-	intact := 0
-	for _, f := range files {
-		r.node.work(ctx, func(buf []byte) []byte {
-			data, err := r.node.load(f, buf)
-			if err != nil || r.node.isDoubted(f.name()) {
-				return buf
-			}
-			intact++
-			return data
-		})
-	}
-	return intact == len(files)
-}
-
-// store makes a result durable, and only then lets it be reported.
-func (r *replica) store(o *outcome) error {
-	if r.holds(o.Result) {
-		return nil
-	}
-	var g errgroup.Group
-	for i, f := range r.resultFiles(o.Result) {
-		g.Go(func() error { return r.node.put(f.name(), [][]byte{o.aggregate, o.sum}[i]) })
-	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	if state, _ := r.node.Ledger.State(); r.round < state.Latest {
-		o.aggregate = nil
-	}
-	r.setResult(o.Result, o.aggregate)
-	o.aggregate, o.sum = nil, nil
-	return nil
-}
-
-func (r *replica) setResult(result round.Result, aggregate []byte) {
-	r.tally.clear(true)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.result, r.cached, r.behind, r.lacking = &result, aggregate, false, nil
-	r.node.reportDue.raise()
-}
-
-func (s *shard) holds(result round.Result) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.result != nil && *s.result == result
+	return err
 }

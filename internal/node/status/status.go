@@ -1,4 +1,6 @@
-package aggregator
+// Package status tells operators and banks how the node and the cluster are, and what
+// the current round is waiting for.
+package status
 
 import (
 	"cmp"
@@ -6,55 +8,65 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/control"
+	"github.com/sealedsum/sealedsum/internal/node/fold"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-const healthTimeout = time.Second
+// Config has the parts that a status draws on.
+type Config struct {
+	View    *view.View
+	Ingest  *ingest.Service
+	Blobs   *blobs.Store
+	Fold    *fold.Service
+	Control *control.Controller
+	Peers   control.Peers
+}
 
-// Health is the node's account of itself, as far as this package knows it.
-func (n *Node) Health() *api.Health {
-	state, _ := n.Ledger.State()
+// Service describes the node and the cluster.
+type Service struct {
+	Config
+	surveys singleflight.Group
+}
+
+// New returns a service, which needs no loop of its own.
+func New(c Config) *Service { return &Service{Config: c} }
+
+// Health is the node's account of itself. Package daemon adds the voter and the process.
+func (s *Service) Health() *api.Health {
+	state, _ := s.View.State()
 	h := &api.Health{
-		Problem: n.problem(), Revision: state.Revision, FreeBytes: n.Disk.Free(),
-		IngestBytes: n.ingestBytes.Load(), Repairs: n.repairs.Load(),
+		Problem: s.Control.Problem(), Revision: state.Revision, FreeBytes: s.Blobs.FreeBytes(),
+		IngestBytes: s.Ingest.Bytes(), Repairs: s.Blobs.Repairs(),
 	}
-	for _, r := range state.SortedRounds() {
-		for _, index := range r.ShardsOf(n.name) {
-			s := n.shard(shardID{r.Number, index})
-			s.mu.Lock()
-			if s.behind {
-				h.Unfinished++
-			}
-			h.Lacking = append(h.Lacking, s.lacking...)
-			s.mu.Unlock()
-		}
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	h.Unfinished += n.owed
-	if n.opening.Round > 0 {
-		h.Round, h.RoundAge = n.opening.Round, time.Since(n.opening.At)
-	}
+	h.Round, h.RoundAge = s.Control.NewestSeen()
+	h.Unfinished, h.Lacking = s.Fold.Backlog(state)
+	h.Unfinished += s.Blobs.Missing()
 	return h
 }
 
 // Status describes the cluster. Its round numbers are linearizable.
-func (n *Node) Status(ctx context.Context) (*api.Status, error) {
-	state, err := n.Fresh(ctx)
+func (s *Service) Status(ctx context.Context) (*api.Status, error) {
+	state, err := s.View.Fresh(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return n.Describe(state, n.survey(ctx, state)), nil
+	return s.Describe(state, s.survey(ctx, state)), nil
 }
 
 // StatusForBanks is Status with no survey. So it names no bank, says no more of
 // a node than an upload would learn, and costs the other nodes nothing.
-func (n *Node) StatusForBanks(ctx context.Context) (*api.Status, error) {
-	state, err := n.Fresh(ctx)
+func (s *Service) StatusForBanks(ctx context.Context) (*api.Status, error) {
+	state, err := s.View.Fresh(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -62,20 +74,7 @@ func (n *Node) StatusForBanks(ctx context.Context) (*api.Status, error) {
 	for i, node := range nodes {
 		nodes[i] = api.NodeStatus{Address: node.Address}
 	}
-	return n.Describe(state, nodes), nil
-}
-
-// OutOfTouch returns the age of the node's view, and whether it is too old to believe.
-func (n *Node) OutOfTouch() (time.Duration, bool) {
-	age := n.Ledger.Staleness()
-	return age, !n.Joined() || age > maxStaleness
-}
-
-// Miscount returns why the closed round must not publish, or nil.
-func (n *Node) Miscount() error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.miscount
+	return s.Describe(state, nodes), nil
 }
 
 // Unsurveyed describes nodes from their records alone.
@@ -91,7 +90,7 @@ func Unsurveyed(records []round.Node) []api.NodeStatus {
 }
 
 // Describe makes a status of a view, however old, and of what is known of the nodes.
-func (n *Node) Describe(state *round.State, nodes []api.NodeStatus) *api.Status {
+func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Status {
 	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes}
 	for _, r := range state.SortedRounds() {
 		status.Rounds = append(status.Rounds, api.RoundSummary{
@@ -99,21 +98,21 @@ func (n *Node) Describe(state *round.State, nodes []api.NodeStatus) *api.Status 
 			BanksIn: max(r.BanksIn, state.Receipts[r.Number].Len()), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
 		})
 	}
-	// Until the node has recalled when the round opened, Clock would start it anew.
-	if !n.Joined() {
+	// Until the node has recalled when the round opened, RoundAge would start it anew.
+	if !s.View.Joined() {
 		return status
 	}
 	if r := state.Rounds[state.Newest]; r != nil {
 		status.Phase, status.Quorum, status.Banks = r.Phase, r.Quorum, r.Banks
 		status.Receipts = max(r.BanksIn, state.Receipts[r.Number].Len())
-		status.DeadlineInS = (r.Deadline - n.Clock(state).SinceOpening).Seconds()
+		status.DeadlineInS = (r.Deadline - s.Control.RoundAge(state)).Seconds()
 		if r.Phase == round.Open {
 			status.OpenRound = r.Number
 		}
 	}
-	status.Why = cmp.Or(state.Shortfall(), n.obstacle(state.Current(), nodes))
+	status.Why = cmp.Or(state.Shortfall(), s.obstacle(state.Current(), nodes))
 	if status.Blocked = status.Why != ""; !status.Blocked {
-		status.Why = n.why(state, status)
+		status.Why = s.why(state, status)
 	}
 	if state.Latest < state.RestoredAt {
 		status.LatestPublished = 0
@@ -123,45 +122,37 @@ func (n *Node) Describe(state *round.State, nodes []api.NodeStatus) *api.Status 
 }
 
 // survey asks every node how it is. Concurrent callers share one survey.
-func (n *Node) survey(ctx context.Context, s *round.State) []api.NodeStatus {
-	nodes, _, _ := n.building.Do("survey", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healthTimeout)
-		defer cancel()
-		nodes := Unsurveyed(s.Nodes)
-		var wg sync.WaitGroup
-		for i, node := range s.Nodes {
-			wg.Go(func() {
-				if health, err := n.Peers.Health(ctx, node); err == nil {
-					nodes[i].Health = health
-				}
-			})
+func (s *Service) survey(ctx context.Context, state *round.State) []api.NodeStatus {
+	nodes, _, _ := s.surveys.Do("", func() (any, error) {
+		nodes := Unsurveyed(state.Nodes)
+		for i, health := range control.Survey(context.WithoutCancel(ctx), s.Peers, state.Nodes, timing.ProbeEvery) {
+			nodes[i].Health = health
 		}
-		wg.Wait()
 		return nodes, nil
 	})
 	return nodes.([]api.NodeStatus)
 }
 
 // obstacle says what keeps a round from ever publishing by itself, or returns "".
-func (n *Node) obstacle(r *round.Round, nodes []api.NodeStatus) string {
+func (s *Service) obstacle(r *round.Round, nodes []api.NodeStatus) string {
 	if r == nil {
 		return ""
 	}
-	if miscount := n.Miscount(); miscount != nil {
+	if miscount := s.Control.Miscount(); miscount != nil {
 		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)
 	}
 	return lostPieces(r, nodes)
 }
 
 // why says what the cluster is waiting for.
-func (n *Node) why(s *round.State, status *api.Status) string {
-	switch r := s.Current(); {
-	case r == nil && s.Settings.Manual:
-		return fmt.Sprintf("Round %d opens when an operator opens it.", s.Newest+1)
+func (s *Service) why(state *round.State, status *api.Status) string {
+	switch r := state.Current(); {
+	case r == nil && state.Settings.Manual:
+		return fmt.Sprintf("Round %d opens when an operator opens it.", state.Newest+1)
 	case r == nil:
-		return fmt.Sprintf("Round %d opens in %s.", s.Newest+1, max(s.Settings.Cadence-n.Clock(s).SinceOpening, 0).Round(time.Second))
+		return fmt.Sprintf("Round %d opens in %s.", state.Newest+1, max(state.Settings.Cadence-s.Control.RoundAge(state), 0).Round(time.Second))
 	case r.Phase == round.Closed:
-		return whyUnpublished(s, r)
+		return whyUnpublished(state, r)
 	case status.Receipts >= r.Quorum:
 		return fmt.Sprintf("Round %d has its quorum, and closes at its deadline or when the last %d banks are in.", r.Number, r.Banks-status.Receipts)
 	case status.DeadlineInS < 0:
@@ -207,9 +198,9 @@ func lostPieces(r *round.Round, nodes []api.NodeStatus) string {
 	return ""
 }
 
-func whyUnpublished(s *round.State, r *round.Round) string {
+func whyUnpublished(state *round.State, r *round.Round) string {
 	for shard, replicas := range r.Placement {
-		if _, holders := s.Agreement(r, shard); holders < round.AcksNeeded {
+		if _, holders := state.Agreement(r, shard); holders < round.AcksNeeded {
 			return fmt.Sprintf("Round %d is closed. Shard %d needs the same result from %d of %s, %s and %s, and has it from %d.",
 				r.Number, shard, round.AcksNeeded, replicas[0], replicas[1], replicas[2], holders)
 		}

@@ -1,0 +1,91 @@
+// Package blobs owns a node's files: pieces, results and manifests. It checks every
+// file that it reads, and remembers when each was last known to be sound.
+//
+// One loop, Run, compares that memory with the files that the ledger says this node
+// must hold. It verifies them, replaces from other nodes those that are missing or
+// damaged, and deletes what nothing can need.
+package blobs
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Disk keeps durable, immutable files. Package store has the real one.
+type Disk interface {
+	Put(name string, data []byte) error
+	Get(name string, buf []byte) ([]byte, error)
+	List(dir string) ([]string, error)
+	Remove(name string) error
+	Free() int64
+	// Silence is how long the disk has had something to write, and finished nothing.
+	Silence() time.Duration
+}
+
+// Peers calls other nodes. Each method is answered by the Store method of the same name.
+type Peers interface {
+	File(ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error)
+	ArchivedManifest(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
+}
+
+// View is the part of view.View that a Store needs.
+type View interface {
+	Head() (*round.State, <-chan struct{})
+	Incarnation() uint64
+}
+
+// Config is all that a Store needs.
+type Config struct {
+	Self  round.NodeName
+	View  View
+	Disk  Disk
+	Peers Peers
+	Log   *slog.Logger
+}
+
+// Store is a node's files.
+type Store struct {
+	// Stored is raised when a result or a manifest has become durable here.
+	Stored clock.Signal
+
+	self round.NodeName
+	view View
+	log  *slog.Logger
+
+	disk      *disk
+	fetcher   *fetcher
+	inventory *inventory
+	results   results
+	manifests manifestCache
+
+	damageFound clock.Signal
+	repairs     atomic.Int64
+	missing     atomic.Int64
+}
+
+// New returns a store that knows nothing of its disk yet.
+func New(c Config) *Store {
+	return &Store{
+		Stored: clock.NewSignal(), self: c.Self, view: c.View, log: c.Log, damageFound: clock.NewSignal(),
+		disk:      &disk{Disk: c.Disk, log: c.Log},
+		fetcher:   &fetcher{self: c.Self, peers: c.Peers, slots: make(chan struct{}, maxFetches), timedOutAt: map[round.NodeName]time.Time{}},
+		inventory: &inventory{entries: map[File]entry{}},
+		results:   results{own: map[Shard]ownResult{}},
+	}
+}
+
+// Repairs counts the files that were fetched from other nodes or rebuilt, since the start.
+func (s *Store) Repairs() int64 { return s.repairs.Load() }
+
+// Missing counts the files that Run has yet to verify or replace.
+func (s *Store) Missing() int { return int(s.missing.Load()) }
+
+func (s *Store) state() *round.State {
+	state, _ := s.view.Head()
+	return state
+}

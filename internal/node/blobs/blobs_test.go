@@ -1,0 +1,243 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/store"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// fixture is the store of node "self" on a real disk. It is also that store's view
+// of the ledger, and its peers, who all hold the files in remote.
+type fixture struct {
+	*Store
+	dir     string
+	real    *store.Store
+	ledger  *round.State
+	remote  map[File][]byte
+	syncErr error
+}
+
+// failingDisk writes files, and may fail at the last step.
+type failingDisk struct {
+	Disk
+	err *error
+}
+
+func (d failingDisk) Put(name string, data []byte) error {
+	return errors.Join(d.Disk.Put(name, data), *d.err)
+}
+
+type fakeCluster struct{ *fixture }
+
+func (c fakeCluster) Head() (*round.State, <-chan struct{}) { return c.ledger, nil }
+func (c fakeCluster) Incarnation() uint64                   { return 1 }
+
+func (c fakeCluster) File(ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash) ([]byte, error) {
+	if from.Name == "hung" {
+		clock.Sleep(ctx, time.Hour)
+	}
+	for f, data := range c.remote {
+		if f.Shard == (Shard{n, index}) && f.hash == hash {
+			return data, nil
+		}
+	}
+	return nil, errors.New("not held")
+}
+
+func (c fakeCluster) ArchivedManifest(_ context.Context, _ round.Node, n round.Number) ([]byte, error) {
+	return c.remote[manifestFile(n)], nil
+}
+
+var (
+	content         = []byte("some ciphertext")
+	hash            = round.HashOf(content)
+	manifestContent = (&round.Manifest{Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []round.Entry{{Bank: "bank", Weight: 1}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}).Bytes()
+
+	// In each case one file is needed by an open or a retired round.
+	cases = []struct {
+		phase round.Phase
+		file  File
+		data  []byte
+	}{
+		{round.Open, Shard{1, 0}.Piece(hash), content},
+		{round.Retired, Shard{1, 0}.Result(hash), content},
+		{round.Retired, manifestFile(1), manifestContent},
+	}
+)
+
+// newFixture holds every file of a round with one shard, of which "leaving" was once a replica.
+func newFixture(t *testing.T, phase round.Phase) *fixture {
+	x := &fixture{dir: t.TempDir(), remote: map[File][]byte{}}
+	x.real = must.Get(store.Open(x.dir, 0))
+	x.ledger = &round.State{
+		Head: round.Head{Newest: 1, Nodes: []round.Node{{Name: "leaving"}, {Name: "other"}, {Name: "self"}}},
+		Rounds: map[round.Number]*round.Round{1: {
+			Number: 1, Phase: phase, Placement: []round.ReplicaSet{{"self", "other", "gone"}}, Former: []round.NodeName{"leaving"},
+			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: round.HashOf(manifestContent),
+		}},
+		Receipts: map[round.Number]round.Receipts{1: round.Receipts{}.With(&round.Receipt{Pieces: []round.Hash{hash}})},
+	}
+	if phase == round.Retired {
+		x.ledger.Latest = 1
+	}
+	x.restart()
+	for _, c := range cases {
+		must.Do(x.Put(c.file, c.data))
+	}
+	return x
+}
+
+func (x *fixture) restart() {
+	x.Store = New(Config{Self: "self", View: fakeCluster{x}, Disk: failingDisk{x.real, &x.syncErr}, Peers: fakeCluster{x}, Log: slog.New(slog.DiscardHandler)})
+}
+
+func (x *fixture) rot(f File) {
+	stored := must.Get(x.real.Get(f.name(), nil))
+	stored[0] ^= 1
+	must.Do(x.real.Put(f.name(), stored))
+}
+
+func (x *fixture) drain() {
+	x.ledger.Actions++
+	x.ledger.Nodes[0].Draining, x.ledger.Nodes[0].DrainOrder = true, x.ledger.Actions
+}
+
+// pass is the part of Run's pass that comes before the scrub.
+func (x *fixture) pass() {
+	unverified, _ := x.survey(x.ledger)
+	x.repair(context.Background(), unverified, nil)
+	x.deleteUnneeded(x.ledger)
+}
+
+func (x *fixture) vouches() bool {
+	h := must.Get(x.Holding())
+	return len(h.Shards[1]) == 1 && h.ArchivedAmong != nil && h.Unreadable == 0
+}
+
+func TestNodeVouchesOnlyForWhatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
+	for _, c := range cases {
+		x := newFixture(t, c.phase)
+		for _, step := range []struct {
+			what    string
+			do      func()
+			vouches bool
+		}{
+			{"an order to drain", x.drain, false},
+			{"a pass", x.pass, true},
+			{"rot, a new drain of the same node and a pass", func() { x.rot(c.file); x.drain(); x.pass() }, false},
+			{"a wrong copy from a peer", func() { x.remote[c.file] = []byte("wrong"); x.pass() }, false},
+			{"a sound copy whose sync failed", func() { x.remote[c.file], x.syncErr = c.data, errors.New("no sync"); x.pass() }, false},
+			{"reading that copy", func() { must.Get(x.Load(c.file, nil)) }, false},
+			{"writing it again", func() { x.syncErr = nil; x.pass() }, true},
+			{"meeting rot in a read", func() { x.rot(c.file); _, _ = x.Load(c.file, nil) }, false},
+			{"a repair", x.pass, true},
+			{"a restart", x.restart, false},
+		} {
+			if step.do(); x.vouches() != step.vouches {
+				t.Errorf("%s: after %s, it vouches: %t", c.file.name(), step.what, !step.vouches)
+			}
+		}
+	}
+}
+
+func TestRestartedNodeBelievesOnlyFilesThatItHasRead(t *testing.T) {
+	for _, c := range cases[1:] {
+		for _, rotten := range []bool{false, true} {
+			x := newFixture(t, c.phase)
+			if x.restart(); rotten {
+				x.rot(c.file)
+			}
+			if x.pass(); x.vouches() == rotten || (x.Missing() > 0) != rotten {
+				t.Errorf("%s is rotten: %t; the node vouches: %t, and misses %d files", c.file.name(), rotten, x.vouches(), x.Missing())
+			}
+		}
+	}
+}
+
+func TestRunFindsRotAndRepairsIt(t *testing.T) {
+	for _, c := range cases {
+		synctest.Test(t, func(t *testing.T) {
+			x := newFixture(t, c.phase)
+			x.remote[c.file] = c.data
+			x.rot(c.file)
+			ctx, stop := context.WithTimeout(t.Context(), 3*scrubRest)
+			defer stop()
+			x.Run(ctx)
+			if _, err := x.Load(c.file, nil); err != nil || x.Repairs() == 0 {
+				t.Errorf("%s: %v, after %d repairs", c.file.name(), err, x.Repairs())
+			}
+		})
+	}
+}
+
+func TestFilesAreDeletedOnlyOnceNothingCanNeedThem(t *testing.T) {
+	x := newFixture(t, round.Open)
+	for _, step := range []struct {
+		do   func()
+		want []string
+	}{
+		{func() { x.ledger.Rounds[1].Placement[0][0] = "successor" }, []string{piece, result, manifest}},
+		{func() { x.ledger.Rounds[1].Phase = round.Published }, []string{piece, result, manifest}},
+		{func() { x.ledger.Rounds[1].Phase = round.Retired }, []string{result, manifest}},
+		{func() { delete(x.ledger.Rounds, 1) }, []string{manifest}},
+	} {
+		step.do()
+		x.pass()
+		for _, c := range cases {
+			want := slices.Contains(step.want, c.file.kind)
+			if _, err := x.real.Get(c.file.name(), nil); (err == nil) != want || x.Holds(c.file) != want {
+				t.Errorf("where %v should be left, %s gives %v", step.want, c.file.name(), err)
+			}
+		}
+	}
+}
+
+// After a round has expired, the ledger no longer has its manifest's hash.
+func TestOldManifestIsCheckedWithoutTheLedger(t *testing.T) {
+	x := newFixture(t, round.Retired)
+	delete(x.ledger.Rounds, 1)
+	stored := must.Get(x.real.Get(manifestFile(1).name(), nil))
+	must.Do(x.real.Put(manifestFile(2).name(), stored))
+	if _, err := x.ArchivedManifest(2); err == nil {
+		t.Error("round 1's manifest passed for round 2's")
+	}
+	for i := range stored {
+		stored[i] ^= 1
+		must.Do(os.WriteFile(filepath.Join(x.dir, manifestFile(1).name()), stored, 0o600))
+		if _, err := x.ArchivedManifest(1); err == nil {
+			t.Errorf("rot in byte %d was not noticed", i)
+		}
+		stored[i] ^= 1
+	}
+}
+
+func TestPeerThatHungIsAskedLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFixture(t, round.Open)
+		x.ledger.Nodes = []round.Node{{Name: "down", Down: true}, {Name: "hung"}, {Name: "well"}}
+		names := []round.NodeName{"down", "hung", "well"}
+		expect := func(want ...round.NodeName) {
+			t.Helper()
+			if got := x.fetcher.responsiveFirst(x.ledger, names); !slices.EqualFunc(got, want, func(n round.Node, name round.NodeName) bool { return n.Name == name }) {
+				t.Errorf("got %v, want %v", got, want)
+			}
+		}
+		expect("hung", "well", "down")
+		_, _ = x.fetcher.fetchFromAny(t.Context(), x.ledger, names, cases[0].file) // only its memory matters
+		expect("well", "down", "hung")
+		time.Sleep(timeoutMemory)
+		expect("hung", "well", "down")
+	})
+}

@@ -1,0 +1,108 @@
+package blobs
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	probeFile     = "probe"
+	maxProbeBytes = 4 << 20
+)
+
+// disk is a Disk that remembers whether its last write worked.
+type disk struct {
+	Disk
+	log     *slog.Logger
+	written atomic.Int64 // bytes
+
+	mu          sync.Mutex
+	failure     error
+	failedBytes int
+}
+
+func (d *disk) write(name string, data []byte) error {
+	err := d.Put(name, data)
+	d.noteWrite(err, len(data))
+	d.written.Add(int64(len(data)))
+	return err
+}
+
+func (d *disk) noteWrite(err error, bytes int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil && d.failure == nil {
+		d.log.Error("cannot write", "error", err)
+	}
+	d.failure, d.failedBytes = err, bytes
+}
+
+func (d *disk) lastFailure() (bytes int, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.failedBytes, d.failure
+}
+
+// WriteError returns the error of the last write, if it failed.
+func (s *Store) WriteError() error {
+	_, err := s.disk.lastFailure()
+	return err
+}
+
+// Silence is how long the disk has had something to write, and finished nothing.
+func (s *Store) Silence() time.Duration { return s.disk.Silence() }
+
+// FreeBytes is how much more the disk can take.
+func (s *Store) FreeBytes() int64 { return s.disk.Free() }
+
+// CheckRoom refuses a write that would not fit, and counts it as one that failed.
+func (s *Store) CheckRoom(bytes int) error {
+	if bytes == 0 || s.disk.Free() >= int64(bytes) {
+		return nil
+	}
+	s.disk.noteWrite(errors.New("the disk is full"), bytes)
+	return refusal.New(refusal.Overloaded, "the disk of %s is full; try another node", s.self)
+}
+
+// ProbeDisk repeats a write of the size that last failed, to learn when the disk
+// works again. Nothing else would try, because a node that is down gets no pieces.
+func (s *Store) ProbeDisk() {
+	bytes, failure := s.disk.lastFailure()
+	if failure != nil && s.disk.Free() >= int64(bytes) && s.disk.write(probeFile, make([]byte, min(bytes, maxProbeBytes))) == nil {
+		_ = s.disk.Remove(probeFile) // if it stays, the next probe replaces it
+	}
+}
+
+// WriteNote replaces a small file that is the node's own, and is never repaired.
+func (s *Store) WriteNote(name string, data []byte) error {
+	return s.disk.write(name, withChecksum(data))
+}
+
+// ReadNote returns what WriteNote wrote.
+func (s *Store) ReadNote(name string) ([]byte, error) {
+	data, err := s.disk.Get(name, nil)
+	if err != nil {
+		return nil, err
+	}
+	return stripChecksum(data)
+}
+
+// withChecksum puts the hash of data before it. It is for files that are not named by their hashes.
+func withChecksum(data []byte) []byte {
+	hash := round.HashOf(data)
+	return append(hash[:], data...)
+}
+
+func stripChecksum(stored []byte) ([]byte, error) {
+	const size = len(round.Hash{})
+	if len(stored) < size || round.Hash(stored) != round.HashOf(stored[size:]) {
+		return nil, errors.New("its checksum is wrong")
+	}
+	return stored[size:], nil
+}

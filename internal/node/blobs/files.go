@@ -1,0 +1,166 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Shard names one shard of one round.
+type Shard struct {
+	Round round.Number
+	Index int
+}
+
+// File names a piece, a result or a manifest. A manifest has only a round.
+type File struct {
+	Shard
+	kind string
+	hash round.Hash
+}
+
+// PiecesFolder holds a round's pieces. It is never listed, and is removed as a whole.
+const PiecesFolder = "pieces"
+
+// The kinds of file, which are also the names of their folders.
+const (
+	piece    = PiecesFolder
+	result   = "results"
+	manifest = "manifests"
+)
+
+const roundsFolder = "rounds"
+
+// Piece names a piece of the shard.
+func (id Shard) Piece(hash round.Hash) File { return File{id, piece, hash} }
+
+// Result names a sum or an aggregate of the shard.
+func (id Shard) Result(hash round.Hash) File { return File{id, result, hash} }
+
+func (id Shard) resultFiles(r round.Result) []File {
+	return []File{id.Result(r.Aggregate), id.Result(r.Sum)}
+}
+
+func manifestFile(n round.Number) File { return File{Shard: Shard{Round: n}, kind: manifest} }
+
+func roundFolder(n round.Number) string { return fmt.Sprintf("%s/%d", roundsFolder, n) }
+
+func (f File) name() string {
+	if f.kind == manifest {
+		return fmt.Sprintf("%s/%d/%d", manifest, f.Round/round.ArchiveRun, f.Round)
+	}
+	return fmt.Sprintf("%s/%s/%d/%s", roundFolder(f.Round), f.kind, f.Index, f.hash)
+}
+
+// encode returns the bytes to store. A manifest needs a checksum of its own,
+// because it is kept long after the ledger has forgotten its hash.
+func (f File) encode(data []byte) []byte {
+	if f.kind == manifest {
+		return withChecksum(data)
+	}
+	return data
+}
+
+// decode returns the content of stored bytes, unless they are damaged.
+func (f File) decode(state *round.State, stored []byte) (data []byte, err error) {
+	if data = stored; f.kind == manifest {
+		if data, err = stripChecksum(stored); err != nil {
+			return nil, err
+		}
+	}
+	return data, f.check(state, data)
+}
+
+// check refuses content that is not this file's.
+func (f File) check(state *round.State, data []byte) error {
+	if f.kind == manifest {
+		_, err := parseManifest(state, f.Round, data)
+		return err
+	}
+	if round.HashOf(data) != f.hash {
+		return errors.New("its bytes do not match its hash")
+	}
+	return nil
+}
+
+// Put writes a file durably. The caller has checked its content.
+func (s *Store) Put(f File, data []byte) error {
+	began := now(s.state())
+	s.inventory.beginWrite(f)
+	err := s.disk.write(f.name(), f.encode(data))
+	s.inventory.endWrite(f, began, err)
+	if err != nil {
+		return refusal.New(refusal.Unavailable, "%s cannot write (%v); try another replica", s.self, err)
+	}
+	return nil
+}
+
+// Load reads a file from this node's disk, into buf if it fits, and checks it.
+func (s *Store) Load(f File, buf []byte) ([]byte, error) {
+	state := s.state()
+	began := now(state)
+	data, err := s.disk.Get(f.name(), buf)
+	if err == nil {
+		data, err = f.decode(state, data)
+	}
+	if err == nil {
+		s.inventory.noteRead(f, began)
+		return data, nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		s.log.Warn("damaged file", "file", f.name(), "error", err)
+	}
+	if s.inventory.noteFailedRead(f) {
+		s.damageFound.Raise()
+	}
+	return nil, err
+}
+
+// Holds reports whether a file is durable here, and was sound when it was last read.
+func (s *Store) Holds(f File) bool { return s.inventory.get(f).sound }
+
+// IsWriting reports whether a Put of the file is under way.
+func (s *Store) IsWriting(f File) bool { return s.inventory.get(f).writers > 0 }
+
+// File gives another node a piece or a result that this one holds.
+func (s *Store) File(number round.Number, index int, hash round.Hash) ([]byte, error) {
+	id := Shard{number, index}
+	for _, f := range []File{id.Piece(hash), id.Result(hash)} {
+		if data, err := s.Load(f, nil); err == nil {
+			return data, nil
+		}
+	}
+	return nil, refusal.New(refusal.NotHeld, "%s does not hold %s", s.self, hash)
+}
+
+// Fetch gets a piece or a result from another node. It does not store it.
+func (s *Store) Fetch(ctx context.Context, f File) ([]byte, error) {
+	data, err := s.fetcher.fetch(ctx, s.state, f)
+	if err == nil {
+		s.repairs.Add(1)
+	}
+	return data, err
+}
+
+// ensure returns a file's content once it is sound and durable on this node's disk.
+func (s *Store) ensure(ctx context.Context, f File, buf []byte) ([]byte, error) {
+	data, err := s.Load(f, buf)
+	switch {
+	case err == nil && s.Holds(f):
+		return data, nil
+	case err == nil:
+		// It can be read but its write failed or is unfinished, so a power cut could take it.
+	case f.kind == manifest:
+		data, err = s.replaceManifest(ctx, f.Round, err)
+	default:
+		data, err = s.Fetch(ctx, f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return data, s.Put(f, data)
+}

@@ -1,0 +1,108 @@
+package blobs
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// moment is a point in time, by the clock and by the count of operators' actions
+// in the node's view. The count proves that it came after an order to drain.
+type moment struct {
+	time    time.Time
+	actions uint64
+}
+
+func now(state *round.State) moment { return moment{time.Now(), state.Actions} }
+
+// entry is what this process has learnt about one file.
+type entry struct {
+	// sound means that the file is durable, and that its content was right at verified.
+	sound    bool
+	verified moment
+	// writeFailed stays set until a write succeeds. Such a file may be there to
+	// read, and yet not outlast a power cut.
+	writeFailed bool
+	writers     int
+	// failedAt is when it last could not be read, written or replaced.
+	failedAt time.Time
+}
+
+// markSound believes a read or write only if nothing has failed since it began.
+func (e *entry) markSound(began moment) {
+	if !began.time.Before(e.failedAt) {
+		e.sound, e.verified = true, began
+	}
+}
+
+func (e *entry) markFailed() { e.sound, e.failedAt = false, time.Now() }
+
+// inventory has an entry for each file that this process has met. It starts empty,
+// because a disk may have changed in any way while the node was not running.
+type inventory struct {
+	mu      sync.Mutex
+	entries map[File]entry
+}
+
+func (v *inventory) get(f File) entry {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.entries[f]
+}
+
+// isVerifiedSince reports whether a file has been found sound since an operator's action.
+func (v *inventory) isVerifiedSince(f File, action uint64) bool {
+	e := v.get(f)
+	return e.sound && e.verified.actions >= action
+}
+
+func (v *inventory) update(f File, change func(*entry)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	e := v.entries[f]
+	if change(&e); e != (entry{}) {
+		v.entries[f] = e
+	}
+}
+
+func (v *inventory) beginWrite(f File) { v.update(f, func(e *entry) { e.writers++ }) }
+
+func (v *inventory) endWrite(f File, began moment, err error) {
+	v.update(f, func(e *entry) {
+		e.writers--
+		if e.writeFailed = err != nil; e.writeFailed {
+			e.markFailed()
+		} else {
+			e.markSound(began)
+		}
+	})
+}
+
+// noteRead records a good read. That shows the file to be durable only if no write
+// of it is in doubt, for then it was there when the store was opened, or was synced since.
+func (v *inventory) noteRead(f File, began moment) {
+	v.update(f, func(e *entry) {
+		if e.writers == 0 && !e.writeFailed {
+			e.markSound(began)
+		}
+	})
+}
+
+// noteFailedRead reports whether the file was thought sound. It makes no new
+// entry, so that callers who ask for files that do not exist take no memory.
+func (v *inventory) noteFailedRead(f File) (wasSound bool) {
+	v.update(f, func(e *entry) {
+		if wasSound = e.sound; *e != (entry{}) {
+			e.markFailed()
+		}
+	})
+	return wasSound
+}
+
+func (v *inventory) forget(match func(File) bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	maps.DeleteFunc(v.entries, func(f File, e entry) bool { return e.writers == 0 && match(f) })
+}

@@ -1,0 +1,134 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const cachedManifests = 4
+
+// Manifest is a published round's manifest, with its bytes and their hash.
+type Manifest struct {
+	*round.Manifest
+	Encoded []byte
+	Hash    round.Hash
+}
+
+// parseManifest also compares a manifest with the ledger's record, if there still is one.
+func parseManifest(state *round.State, number round.Number, data []byte) (*Manifest, error) {
+	parsed, err := round.ParseManifest(data)
+	if err != nil {
+		return nil, err
+	}
+	m := &Manifest{Manifest: parsed, Encoded: data, Hash: round.HashOf(data)}
+	if r := state.Rounds[number]; m.Round != number || r != nil && r.IsPublished() && m.Hash != r.Manifest {
+		return nil, fmt.Errorf("the manifest of round %d is not the one that was published", number)
+	}
+	return m, nil
+}
+
+// manifestCache has the last few manifests that were asked for.
+type manifestCache struct {
+	finding singleflight.Group
+
+	mu     sync.Mutex
+	recent []*Manifest
+}
+
+func (c *manifestCache) get(number round.Number) *Manifest {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.recent, func(m *Manifest) bool { return m.Round == number }); i >= 0 {
+		return c.recent[i]
+	}
+	return nil
+}
+
+func (c *manifestCache) add(m *Manifest) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent = append(c.recent[max(len(c.recent)+1-cachedManifests, 0):], m)
+}
+
+// Manifest returns the manifest of a round that state shows as published.
+func (s *Store) Manifest(ctx context.Context, state *round.State, number round.Number) (*Manifest, error) {
+	if m := s.manifests.get(number); m != nil {
+		return m, nil
+	}
+	m, err, _ := s.manifests.finding.Do(fmt.Sprint(number), func() (any, error) {
+		data, err := s.findManifest(context.WithoutCancel(ctx), state, number)
+		if err != nil {
+			return nil, refusal.New(refusal.Unavailable, "no node that answers holds the manifest of round %d; try again", number)
+		}
+		m, err := parseManifest(state, number, data)
+		if err == nil {
+			s.manifests.add(m)
+		}
+		return m, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m.(*Manifest), nil
+}
+
+// findManifest builds a manifest from the ledger until its round retires. After
+// that the receipts are gone, and it exists only as a file on its archivists.
+func (s *Store) findManifest(ctx context.Context, state *round.State, number round.Number) ([]byte, error) {
+	if r := state.Rounds[number]; r != nil && r.Phase == round.Published {
+		return state.ManifestOf(r).Bytes(), nil
+	}
+	if data, err := s.Load(manifestFile(number), nil); err == nil {
+		return data, nil
+	}
+	return s.fetcher.fetchFromAny(ctx, state, state.Archivists(number), manifestFile(number))
+}
+
+// replaceManifest returns the content for a manifest that could not be loaded.
+func (s *Store) replaceManifest(ctx context.Context, number round.Number, loadErr error) ([]byte, error) {
+	m, err := s.Manifest(ctx, s.state(), number)
+	if err != nil {
+		return nil, err
+	}
+	if !errors.Is(loadErr, fs.ErrNotExist) {
+		s.repairs.Add(1)
+	}
+	return m.Encoded, nil
+}
+
+// ArchivedManifest gives another node a manifest that this one holds.
+func (s *Store) ArchivedManifest(number round.Number) ([]byte, error) {
+	data, err := s.Load(manifestFile(number), nil)
+	if err != nil {
+		return nil, refusal.New(refusal.NotHeld, "%s does not hold the manifest of round %d", s.self, number)
+	}
+	return data, nil
+}
+
+// HoldsManifest is Holds for a round's manifest.
+func (s *Store) HoldsManifest(number round.Number) bool { return s.Holds(manifestFile(number)) }
+
+// manifestsToKeep lists the manifests that a node is an archivist of, the newest first.
+func manifestsToKeep(state *round.State, name round.NodeName) (files []File) {
+	for first := round.Number(0); first <= state.Latest; first += round.ArchiveRun {
+		if ranking := state.Archivists(first); !slices.Contains(ranking[:min(round.Replicas, len(ranking))], name) {
+			continue
+		}
+		for number := first; number < first+round.ArchiveRun && number <= state.Latest; number++ {
+			if state.Readable(number) == nil {
+				files = append(files, manifestFile(number))
+			}
+		}
+	}
+	slices.Reverse(files)
+	return files
+}

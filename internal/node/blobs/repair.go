@@ -1,0 +1,164 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// passLength is how long the loop goes on with one list of files before it looks
+	// at the ledger and the disk again. A change of the ledger's head ends a pass sooner.
+	passLength = 10 * time.Second
+)
+
+// Run keeps the disk in line with the ledger until ctx ends. Each pass first deals
+// with the files that are not known to be sound, then deletes what nothing can need,
+// and spends the rest of its time reading sound files again to find rot.
+func (s *Store) Run(ctx context.Context) {
+	var scrub scrubQueue
+	for ctx.Err() == nil {
+		state, headChanged := s.view.Head()
+		unverified, sound := s.survey(state)
+		length := passLength
+		if len(unverified) > 0 && !s.repair(ctx, unverified, headChanged) {
+			length = timing.SlowRetry
+		}
+		s.deleteUnneeded(state)
+		scrub.refill(sound)
+		s.scrub(ctx, &scrub, headChanged, time.Now().Add(length))
+	}
+}
+
+// filesOf lists what a replica must hold of a shard. Until the round is published that
+// is its receipted pieces, and the replica's own result if it has one yet.
+func (s *Store) filesOf(state *round.State, r *round.Round, index int) (files []File) {
+	id := Shard{r.Number, index}
+	if r.IsPublished() {
+		return id.resultFiles(r.Results[index])
+	}
+	if own, ok := s.Result(id); ok {
+		files = id.resultFiles(own)
+	}
+	for _, receipt := range state.Receipts[r.Number].All() {
+		files = append(files, id.Piece(receipt.Pieces[index]))
+	}
+	return files
+}
+
+// survey divides the files that this node must hold into those that need attention
+// now and those that are known to be sound. Both begin with the newest round.
+func (s *Store) survey(state *round.State) (unverified, sound []File) {
+	add := func(f File, since uint64) {
+		if s.inventory.isVerifiedSince(f, since) {
+			sound = append(sound, f)
+		} else {
+			unverified = append(unverified, f)
+		}
+	}
+	for _, r := range slices.Backward(state.SortedRounds()) {
+		since := drainOf(state, r)
+		for _, index := range r.ShardsOf(s.self) {
+			for _, f := range s.filesOf(state, r, index) {
+				// Until a round retires, package fold gets the first copy of each
+				// file, since it needs the bytes. Fetching here would do that twice.
+				if e := s.inventory.get(f); e.writers == 0 && (r.Phase == round.Retired || e != entry{}) {
+					add(f, since)
+				}
+			}
+		}
+	}
+	for _, f := range manifestsToKeep(state, s.self) {
+		add(f, state.LastDrain())
+	}
+	s.missing.Store(int64(len(unverified)))
+	return unverified, sound
+}
+
+// repair verifies files, a few at once, and replaces those that are missing or
+// damaged. It reports whether all of them are sound now.
+func (s *Store) repair(ctx context.Context, files []File, headChanged <-chan struct{}) bool {
+	// Those that failed most recently go last, so that a lost file holds up no other.
+	slices.SortStableFunc(files, func(a, b File) int { return s.inventory.get(a).failedAt.Compare(s.inventory.get(b).failedAt) })
+	var g errgroup.Group
+	g.SetLimit(maxFetches)
+	until := time.Now().Add(passLength)
+	for i, f := range files {
+		if i >= maxFetches && (isOver(ctx, headChanged) || time.Now().After(until)) {
+			s.damageFound.Raise() // so that the next pass starts at once
+			break
+		}
+		g.Go(func() error {
+			_, err := s.verify(ctx, f, nil)
+			if err == nil {
+				s.missing.Add(-1)
+			}
+			return err
+		})
+	}
+	err := g.Wait()
+	if err != nil && ctx.Err() == nil {
+		s.log.Warn("cannot repair a file", "error", err, "files_left", s.Missing())
+	}
+	return err == nil
+}
+
+// verify is ensure that also records a failure, and tells of a new manifest.
+func (s *Store) verify(ctx context.Context, f File, buf []byte) ([]byte, error) {
+	data, err := s.ensure(ctx, f, buf)
+	if err != nil {
+		s.inventory.update(f, (*entry).markFailed)
+	} else if f.kind == manifest && s.state().Rounds[f.Round] != nil {
+		s.Stored.Raise()
+	}
+	return data, err
+}
+
+func isOver(ctx context.Context, headChanged <-chan struct{}) bool {
+	select {
+	case <-headChanged:
+		return true
+	default:
+		return ctx.Err() != nil
+	}
+}
+
+// isGone reports whether a round has expired or was abandoned.
+func isGone(state *round.State, n round.Number) bool {
+	return state.Rounds[n] == nil && n <= state.Newest
+}
+
+// isUnneeded reports whether nothing can need a file any more. A node deletes nothing
+// merely because it was replaced as a replica, so it can always feed its successor.
+func isUnneeded(state *round.State, f File) bool {
+	if r := state.Rounds[f.Round]; r != nil {
+		return f.kind == piece && r.Phase == round.Retired
+	}
+	return f.kind != manifest && isGone(state, f.Round)
+}
+
+func (s *Store) deleteUnneeded(state *round.State) {
+	s.inventory.forget(func(f File) bool { return isUnneeded(state, f) })
+	s.results.forgetOld(state)
+	names, err := s.disk.List(roundsFolder)
+	for _, name := range names {
+		number, notANumber := strconv.ParseUint(name, 10, 64)
+		switch id := (Shard{Round: round.Number(number)}); {
+		case notANumber != nil:
+		case isGone(state, id.Round):
+			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)))
+		case isUnneeded(state, File{Shard: id, kind: piece}):
+			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)+"/"+PiecesFolder))
+		}
+	}
+	if err != nil {
+		s.log.Warn("cannot delete old files", "error", err)
+	}
+}

@@ -1,0 +1,66 @@
+// Package control moves the cluster along. It takes the ledger's next step when one is
+// due, reports which results are durable here, times rounds, and marks nodes down.
+//
+// There is no coordinator. Every node runs these loops, and the ledger lets one
+// attempt at each step through.
+package control
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Peers calls other nodes.
+type Peers interface {
+	Health(ctx context.Context, of round.Node) (*api.Health, error)
+}
+
+// Config is all that a Controller needs.
+type Config struct {
+	View  *view.View
+	Blobs *blobs.Store
+	Peers Peers
+	Log   *slog.Logger
+}
+
+// Controller is one node's share in running the cluster.
+type Controller struct {
+	Config
+	self     round.NodeName
+	timer    roundTimer
+	stepDue  clock.Signal
+	miscount atomic.Pointer[error]
+}
+
+// New returns a controller, which does nothing until Run is called.
+func New(c Config) *Controller {
+	return &Controller{Config: c, self: c.View.Self.Name, stepDue: clock.NewSignal()}
+}
+
+// Run does the work of a node that has joined, until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	for _, loop := range []func(context.Context){c.takeSteps, c.watchDeadline, c.report, c.watchNeighbours} {
+		wg.Go(func() { loop(ctx) })
+	}
+	wg.Wait()
+}
+
+// update commits a rule. It logs a failure, unless that is the plain loss of touch
+// with the ledger that the node's health already shows. Every caller tries again.
+func (c *Controller) update(ctx context.Context, what string, rule ledger.Rule) (*round.Change, error) {
+	change, err := c.View.Update(ctx, rule)
+	if _, outOfTouch := c.View.OutOfTouch(); err != nil && !outOfTouch && ctx.Err() == nil {
+		c.Log.Warn("cannot "+what, "error", err)
+	}
+	return change, err
+}

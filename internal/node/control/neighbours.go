@@ -1,0 +1,116 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// watchers is how many other nodes watch each node.
+const watchers = 3
+
+// Problem says why this node is unfit to hold shards, or returns "".
+func (c *Controller) Problem() string {
+	_, outOfTouch := c.View.OutOfTouch()
+	switch silence, failure := c.Blobs.Silence(), c.Blobs.WriteError(); {
+	case !c.View.Joined():
+		return "it is starting, and has not caught up with the ledger"
+	case silence > timing.DiskHung:
+		return fmt.Sprintf("its disk hangs: it has finished no write for %s", silence.Round(time.Second))
+	case outOfTouch:
+		return "it cannot reach a majority of the ledger"
+	case failure != nil:
+		return fmt.Sprintf("it cannot write: %v", failure)
+	}
+	return ""
+}
+
+// watchNeighbours marks a neighbour down once it has been unfit for long enough, and
+// marks this node up again once it is fit. A wrong mark costs some copying, and nothing else.
+func (c *Controller) watchNeighbours(ctx context.Context) {
+	unfitSince := map[round.NodeName]time.Time{}
+	for last := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, timing.ProbeEvery) {
+		c.Blobs.ProbeDisk()
+		state, _ := c.View.State()
+		if me, _ := state.Node(c.self); me.Down && c.Problem() == "" {
+			c.mark(ctx, me, false)
+		}
+		unfit := c.findUnfit(ctx, c.neighbours(state))
+		// A node that was itself paused or cut off knows nothing about the others. Nor
+		// may it judge while its own disk hangs, since all may hang if they share storage.
+		_, outOfTouch := c.View.OutOfTouch()
+		if outOfTouch || time.Since(last) >= timing.MaxStaleness || c.Blobs.Silence() >= timing.DiskHung/2 {
+			unfit = nil
+		}
+		last = time.Now()
+		stillUnfit := map[round.NodeName]time.Time{}
+		for _, peer := range unfit {
+			stillUnfit[peer.Name] = cmp.Or(unfitSince[peer.Name], last)
+			if time.Since(stillUnfit[peer.Name]) >= state.Settings.ReplaceAfter {
+				c.mark(ctx, peer, true)
+			}
+		}
+		unfitSince = stillUnfit
+	}
+}
+
+// findUnfit returns the nodes that do not answer, or that report a problem.
+func (c *Controller) findUnfit(ctx context.Context, peers []round.Node) (unfit []round.Node) {
+	for i, health := range Survey(ctx, c.Peers, peers, timing.ProbeTimeout) {
+		if health == nil || health.Problem != "" {
+			unfit = append(unfit, peers[i])
+		}
+	}
+	return unfit
+}
+
+// Survey asks some nodes at once how they are. One that does not answer in time gets nil.
+func Survey(ctx context.Context, peers Peers, nodes []round.Node, timeout time.Duration) []*api.Health {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers := make([]*api.Health, len(nodes))
+	var wg sync.WaitGroup
+	for i, node := range nodes {
+		wg.Go(func() {
+			if health, err := peers.Health(ctx, node); err == nil {
+				answers[i] = health
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+func (c *Controller) mark(ctx context.Context, node round.Node, down bool) {
+	rule := func(s *round.State) (*round.Change, error) { return s.MarkDown(node.Name, node.Incarnation, down), nil }
+	if change, _ := c.update(ctx, "mark a node", rule); change != nil {
+		c.Log.Warn("marked a node", "node", node.Name, "down", down)
+	}
+}
+
+// neighbours returns the next nodes on a ring ordered by hash, so that nodes
+// which fail together are rarely each other's only watchers.
+func (c *Controller) neighbours(s *round.State) []round.Node {
+	ring := slices.DeleteFunc(slices.Clone(s.Nodes), func(node round.Node) bool { return node.Down && node.Name != c.self })
+	position := map[round.NodeName]round.Hash{}
+	for _, node := range ring {
+		position[node.Name] = round.HashOf([]byte(node.Name))
+	}
+	slices.SortFunc(ring, func(a, b round.Node) int {
+		x, y := position[a.Name], position[b.Name]
+		return slices.Compare(x[:], y[:])
+	})
+	me := slices.IndexFunc(ring, func(node round.Node) bool { return node.Name == c.self })
+	if me < 0 {
+		return nil
+	}
+	return slices.Concat(ring[me+1:], ring[:me])[:min(watchers, len(ring)-1)]
+}

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// reportDelay is how long finished shards wait for the node's others, so that one
+// report usually covers them all.
+const reportDelay = 150 * time.Millisecond
+
+// report tells the ledger which results and manifests are durable here.
+func (c *Controller) report(ctx context.Context) {
+	var waitingSince time.Time
+	for ctx.Err() == nil {
+		state, changed := c.View.State()
+		pause, waiting := timing.Idle, false
+		for _, r := range slices.Backward(state.SortedRounds()) {
+			if r.Phase != round.Closed && r.Phase != round.Published {
+				continue
+			}
+			report, complete := c.reportOf(r)
+			if state.Report(report) == nil {
+				continue
+			}
+			if waitingSince.IsZero() {
+				waitingSince = time.Now()
+			}
+			if left := reportDelay - time.Since(waitingSince); !complete && left > 0 {
+				pause, waiting = left, true
+				continue
+			}
+			if _, err := c.update(ctx, "report results", func(s *round.State) (*round.Change, error) { return s.Report(report), nil }); err != nil {
+				pause = timing.Retry
+			}
+		}
+		if !waiting {
+			waitingSince = time.Time{}
+		}
+		clock.Await(ctx, changed, c.Blobs.Stored, pause)
+	}
+}
+
+// reportOf returns what this node holds of a round, and whether that is every shard that it should.
+func (c *Controller) reportOf(r *round.Round) (report round.Report, complete bool) {
+	report = round.Report{
+		Round: r.Number, Node: c.self, Incarnation: c.View.Incarnation(),
+		Results: map[int]round.Result{}, HasManifest: c.Blobs.HoldsManifest(r.Number),
+	}
+	shards := r.ShardsOf(c.self)
+	for _, index := range shards {
+		if result, ok := c.Blobs.Result(blobs.Shard{Round: r.Number, Index: index}); ok {
+			report.Results[index] = result
+		}
+	}
+	return report, len(report.Results) == len(shards)
+}

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Nodes take turns at trying a step, so that usually only the first live one does.
+const (
+	turnLength = 40 * time.Millisecond
+	maxTurns   = 25
+)
+
+// takeSteps opens, closes, publishes, replaces and retires, as round.State.Next says.
+func (c *Controller) takeSteps(ctx context.Context) {
+	next := func(s *round.State) (*round.Change, error) {
+		return s.Next(round.Clock{Now: time.Now().UTC(), SinceOpening: c.timer.agreedAge(s.Newest)})
+	}
+	for ctx.Err() == nil {
+		state, changed := c.View.State()
+		change, miscount := next(state)
+		c.noteMiscount(miscount)
+		if change == nil {
+			clock.Await(ctx, changed, c.stepDue, timing.Idle)
+			continue
+		}
+		c.View.AwaitHead(ctx, state, c.turn(state))
+		if now, _ := c.View.State(); now.HeadRevision != state.HeadRevision {
+			continue
+		}
+		if change, _ := c.update(ctx, "take the next step", next); change != nil {
+			for _, r := range change.Rounds {
+				c.Log.Info("round", "number", r.Number, "phase", r.Phase)
+			}
+		}
+		c.View.AwaitHead(ctx, state, timing.Retry)
+	}
+}
+
+// turn is how long this node leaves a step to the nodes before it.
+func (c *Controller) turn(s *round.State) time.Duration {
+	ahead := 0
+	for _, node := range s.Nodes {
+		if node.Name < c.self && !node.Down {
+			ahead++
+		}
+	}
+	return time.Duration(min(ahead, maxTurns)) * turnLength
+}
+
+// Miscount returns why the closed round must not publish, or nil.
+func (c *Controller) Miscount() error {
+	if err := c.miscount.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (c *Controller) noteMiscount(err error) {
+	if err != nil && c.Miscount() == nil {
+		c.Log.Error("refusing to publish", "error", err)
+	}
+	c.miscount.Store(&err)
+}

@@ -1,0 +1,215 @@
+// Package ingest takes an update from its bank. It checks each piece, stores it here
+// and on the other replicas, signs the acks, and turns a full set of acks into a receipt.
+package ingest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Peers calls other nodes. KeepCopy is answered by the Service method of that name.
+type Peers interface {
+	KeepCopy(ctx context.Context, to round.Node, p Piece) (round.Ack, error)
+}
+
+// Config is all that a Service needs.
+type Config struct {
+	View   *view.View
+	Blobs  *blobs.Store
+	Peers  Peers
+	AckKey ed25519.PrivateKey
+	// Stored is told of each piece that has become durable, while its bytes are still in memory.
+	Stored   func(r *round.Round, shard int, hash round.Hash, piece []byte)
+	RoundAge func(*round.State) time.Duration
+}
+
+// Service takes a node's uploads.
+type Service struct {
+	Config
+	self     round.NodeName
+	bytes    atomic.Int64
+	rate     meter // of pieces made durable
+	versions versions
+	lagging  lagging
+}
+
+// New returns a service, which needs no loop of its own.
+func New(c Config) *Service {
+	return &Service{
+		Config: c, self: c.View.Self.Name,
+		versions: versions{seen: map[round.Number]map[bankShard][]round.Hash{}}, lagging: lagging{copies: map[round.NodeName]int{}},
+	}
+}
+
+// Bytes counts the checked pieces that have come in since the start.
+func (s *Service) Bytes() int64 { return s.bytes.Load() }
+
+// Piece is a piece on its way in.
+type Piece struct {
+	Round round.Number
+	// Hash is the sender's claim, until a replica has checked it.
+	Hash   round.Hash
+	Ticket int64
+	Data   []byte
+}
+
+// Begin tells a bank whether it may upload, before it sends any ciphertext.
+func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Bank, b api.Begin) (*api.RoundInfo, error) {
+	state, err := s.View.Fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r, err := state.Admit(number, bank, b.Key, b.Weight)
+	if err != nil {
+		return nil, s.explain(ctx, err, number, bank)
+	}
+	if err := s.Blobs.CheckRoom(s.shareOf(r)); err != nil {
+		return nil, err
+	}
+	return view.RoundInfo(state, r), nil
+}
+
+// Expect refuses a piece on its header alone, or returns its round.
+func (s *Service) Expect(ctx context.Context, number round.Number, h round.Header, hash round.Hash) (r *round.Round, err error) {
+	err = s.View.Check(ctx, func(state *round.State) error {
+		if r, err = state.Wants(number, h, hash); err == nil && !r.Placement[h.Shard].Has(s.self) {
+			return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", s.self, h.Shard)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, s.explain(ctx, err, number, h.Bank)
+	}
+	return r, s.Blobs.CheckRoom(r.PieceBytes(h.Shard))
+}
+
+// check verifies all that can be known of a piece without the key.
+func (s *Service) check(ctx context.Context, p Piece) (*round.Round, round.Header, error) {
+	h, err := round.ParseHeader(p.Data)
+	if err != nil {
+		return nil, h, err
+	}
+	r, err := s.Expect(ctx, p.Round, h, p.Hash)
+	if err != nil {
+		return nil, h, err
+	}
+	if len(p.Data) != r.PieceBytes(h.Shard) || round.HashOf(p.Data) != p.Hash {
+		return nil, h, refusal.New(refusal.BadUpdate, "the piece does not match its length or hash, so it was damaged on the way; send it again")
+	}
+	fingerprint, err := r.Params.Check(h.First, p.Data[round.HeaderBytes:])
+	if err != nil {
+		return nil, h, refusal.New(refusal.BadUpdate, "%v; encrypt the update again", err)
+	}
+	if fingerprint != h.Fingerprint {
+		return nil, h, refusal.New(refusal.BadUpdate, "the piece's fingerprint is not the one in its header; encrypt the update again")
+	}
+	return r, h, nil
+}
+
+// keep makes a checked piece durable, and only then acks it.
+func (s *Service) keep(r *round.Round, h round.Header, p Piece) (round.Ack, error) {
+	if f := (blobs.Shard{Round: p.Round, Index: h.Shard}).Piece(p.Hash); !s.Blobs.Holds(f) {
+		state, _ := s.View.State()
+		if err := s.versions.admit(state, h, p.Hash); err != nil {
+			return round.Ack{}, err
+		}
+		// A crash here leaves a file that no receipt names, or none at all.
+		if err := s.Blobs.Put(f, p.Data); err != nil {
+			return round.Ack{}, err
+		}
+		s.rate.add(len(p.Data))
+		s.Stored(r, h.Shard, p.Hash, p.Data)
+	}
+	return round.SignAck(s.AckKey, s.self, s.View.Incarnation(), h, p.Hash), nil
+}
+
+// KeepCopy takes a piece from another replica. It trusts none of its checks.
+func (s *Service) KeepCopy(ctx context.Context, p Piece) (round.Ack, error) {
+	r, h, err := s.check(ctx, p)
+	if err != nil {
+		return round.Ack{}, err
+	}
+	s.bytes.Add(int64(len(p.Data)))
+	return s.keep(r, h, p)
+}
+
+// Accept takes a piece from its bank and sends it to the other replicas. It
+// returns as soon as two of the three have acked, and calls release when it no
+// longer needs p.Data, which may be later.
+func (s *Service) Accept(ctx context.Context, bank round.Bank, p Piece, release func()) ([]round.Ack, error) {
+	r, h, err := s.check(ctx, p)
+	if err == nil && h.Bank != bank {
+		err = refusal.New(refusal.Forbidden, "%s may not upload as %q", bank, h.Bank)
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	s.bytes.Add(int64(len(p.Data)))
+	return s.replicate(ctx, r, h, p, release)
+}
+
+// AckAgain gives a bank new acks for a piece that this node already holds. It
+// reads the piece into buf, and calls release as Accept does.
+func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Number, shard int, hash round.Hash, buf []byte, release func()) ([]round.Ack, error) {
+	if _, err := s.View.Current(); err != nil {
+		release()
+		return nil, err
+	}
+	data, err := s.Blobs.Load(blobs.Shard{Round: number, Index: shard}.Piece(hash), buf)
+	// Another bank's piece gets the same answer as no piece.
+	if h, _ := round.ParseHeader(data); err != nil || h.Bank != bank {
+		release()
+		return nil, refusal.New(refusal.NotHeld, "%s does not hold that piece; send it", s.self)
+	}
+	return s.Accept(ctx, bank, Piece{Round: number, Hash: hash, Data: data}, release)
+}
+
+// Commit turns a bank's acks into its receipt, in one ledger transaction.
+func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Bank, claim round.Claim) (round.Entry, error) {
+	change, err := s.View.Update(ctx, func(state *round.State) (*round.Change, error) { return state.Commit(number, bank, claim) })
+	if err != nil {
+		return round.Entry{}, s.explain(ctx, err, number, bank)
+	}
+	return change.Receipt.Entry, nil
+}
+
+// DuplicateError is the refusal Duplicate together with the first receipt.
+type DuplicateError struct {
+	Round round.Number
+	Entry round.Entry
+}
+
+func (e *DuplicateError) Error() string { return e.Unwrap().Error() }
+func (e *DuplicateError) Unwrap() error { return round.Duplicate(e.Round, e.Entry.Bank) }
+
+// explain gives a bank that has a receipt that receipt, however long ago its
+// round closed. The view is at least as new as the one that refused.
+func (s *Service) explain(ctx context.Context, refused error, number round.Number, bank round.Bank) error {
+	if !refusal.Is(refused, refusal.Duplicate, refusal.RoundClosed) {
+		return refused
+	}
+	state, _ := s.View.State()
+	if receipt := state.Receipts[number].Of(bank); receipt != nil {
+		return &DuplicateError{number, receipt.Entry}
+	}
+	if state.Readable(number) == nil {
+		m, err := s.Blobs.Manifest(ctx, state, number)
+		if err != nil {
+			return err
+		}
+		if entry, ok := m.Entry(bank); ok {
+			return &DuplicateError{number, entry}
+		}
+	}
+	_, err := state.OpenTo(number, bank)
+	return err
+}

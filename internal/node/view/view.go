@@ -1,0 +1,163 @@
+// Package view is how the other parts of a node read and change the ledger. It
+// joins the cluster, refuses requests until it has, and bounds how long a request
+// waits for the ledger.
+package view
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// View is one node's view of the ledger.
+type View struct {
+	// Self has the node's name, its addresses and its key for acks.
+	Self   round.Node
+	Ledger *ledger.Ledger
+
+	log         *slog.Logger
+	incarnation atomic.Uint64 // 0 until the node has joined
+}
+
+// New returns the view of a node that has not joined yet. The caller runs the ledger.
+func New(self round.Node, l *ledger.Ledger, log *slog.Logger) *View {
+	return &View{Self: self, Ledger: l, log: log}
+}
+
+// Join starts a new incarnation of the node. That voids its earlier acks and
+// reports, since its disk may have lost what they promised. Join calls prepare
+// with an up-to-date state just before the node begins to answer requests.
+func (v *View) Join(ctx context.Context, prepare func(*round.State)) error {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, timing.Retry) {
+		_, err := v.Ledger.Update(ctx, func(s *round.State) (*round.Change, error) {
+			if s.HeadRevision == 0 {
+				return nil, errors.New("the ledger is empty; run `sealedsumd init` on the founding nodes")
+			}
+			return s.Join(v.Self), nil
+		})
+		if err != nil {
+			v.log.Debug("not joined yet", "reason", err)
+			continue
+		}
+		state, err := v.Ledger.Sync(ctx)
+		if err != nil {
+			return err
+		}
+		if me, _ := state.Node(v.Self.Name); v.Self.AckKey.Equal(me.AckKey) {
+			prepare(state)
+			v.incarnation.Store(me.Incarnation)
+			v.log.Info("joined", "incarnation", me.Incarnation, "newest_round", state.Newest)
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// Incarnation is the number of this run of the node, or 0 before it has joined.
+func (v *View) Incarnation() uint64 { return v.incarnation.Load() }
+
+// Joined reports whether the node has caught up with the ledger since it started.
+func (v *View) Joined() bool { return v.Incarnation() != 0 }
+
+// OutOfTouch returns the age of the view, and whether it is too old to believe.
+func (v *View) OutOfTouch() (time.Duration, bool) {
+	age := v.Ledger.Staleness()
+	return age, !v.Joined() || age > timing.MaxStaleness
+}
+
+// State returns the view, and a channel that closes when there is a newer one.
+func (v *View) State() (*round.State, <-chan struct{}) { return v.Ledger.State() }
+
+// Head is State with a channel that stays open for mere receipts and reports.
+func (v *View) Head() (*round.State, <-chan struct{}) { return v.Ledger.Head() }
+
+// AwaitHead returns when the head is newer than that of s, d has passed or ctx ends.
+func (v *View) AwaitHead(ctx context.Context, s *round.State, d time.Duration) {
+	if now, changed := v.Head(); now.HeadRevision == s.HeadRevision && d > 0 {
+		clock.Await(ctx, changed, nil, d)
+	}
+}
+
+// Current returns the view, which may be a little old, or a refusal if the node has not joined.
+func (v *View) Current() (*round.State, error) {
+	if !v.Joined() {
+		return nil, refusal.New(refusal.Unavailable, "%s is starting; try another node", v.Self.Name)
+	}
+	state, _ := v.State()
+	return state, nil
+}
+
+// Fresh returns a view with everything that was committed before the call.
+func (v *View) Fresh(ctx context.Context) (*round.State, error) {
+	return v.FreshSince(ctx, v.Ledger.Now())
+}
+
+// FreshSince returns a view with everything that was committed before the mark was taken.
+func (v *View) FreshSince(ctx context.Context, mark ledger.Mark) (*round.State, error) {
+	if _, err := v.Current(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, v.timeout())
+	defer cancel()
+	return v.Ledger.SyncSince(ctx, mark)
+}
+
+// Update commits a rule, within the time that a request may wait.
+func (v *View) Update(ctx context.Context, rule ledger.Rule) (*round.Change, error) {
+	if _, err := v.Current(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, v.timeout())
+	defer cancel()
+	return v.Ledger.Update(ctx, rule)
+}
+
+// timeout is shorter for a node that has long been cut off, so that banks move on to another sooner.
+func (v *View) timeout() time.Duration {
+	return max(timing.LedgerRequest-v.Ledger.Staleness()/2, timing.LedgerRequest/8)
+}
+
+// Check runs check on the view. A refusal may only mean that the view is behind,
+// so it is not believed until a fresh view gives it too.
+func (v *View) Check(ctx context.Context, check func(*round.State) error) error {
+	state, err := v.Current()
+	if err != nil || check(state) == nil {
+		return err
+	}
+	if state, err = v.Fresh(ctx); err != nil {
+		return err
+	}
+	return check(state)
+}
+
+// Authorize refuses a caller whom the ledger has revoked or does not know.
+func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
+	// A revocation is for good, so a view of any age is right to refuse.
+	state, _ := v.State()
+	if err := state.CheckRevoked(string(caller.Role), caller.Name, caller.Serial); err != nil {
+		return err
+	}
+	if caller.Role != identity.Bank {
+		return nil
+	}
+	return v.Check(ctx, func(s *round.State) error { return s.CheckEnrolled(round.Bank(caller.Name)) })
+}
+
+// RoundInfo describes a round to a bank, with the addresses of the nodes.
+func RoundInfo(s *round.State, r *round.Round) *api.RoundInfo {
+	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Placement: r.Placement}
+	for _, node := range s.Nodes {
+		info.Nodes = append(info.Nodes, api.Address{Name: node.Name, URL: node.URL, Down: node.Down})
+	}
+	return info
+}
