@@ -30,13 +30,13 @@ var mayImport = map[string][]string{
 var onlyImporters = map[string][]string{
 	"github.com/tuneinsight/lattigo":      {"internal/bank/ckks"},
 	"go.etcd.io/":                         {"internal/node/voter", "internal/node/ledger", "lab/fault"},
-	"github.com/prometheus/client_golang": {"internal/node/metrics", "internal/node/status"},
+	"github.com/prometheus/client_golang": {"internal/node/status/metrics"},
 	"github.com/spf13/cobra":              {"cmd", "lab/cmd"},
 	module + "internal/shared/must":       {},
 }
 
 // pure packages touch no socket or disk.
-var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing"}
+var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing", "admission"}
 
 func goList(t *testing.T, args ...string) []string {
 	t.Helper()

@@ -22,7 +22,7 @@ const pieceBytes = 2e6
 
 var large = Round{Number: 1, Deadline: time.Minute, UpdateBytes: 200e6, UploadShare: 100e6, DownloadShare: 15e6}
 
-// hashSigner stands in for the nodes' certificates, which package server tests.
+// hashSigner stands in for the nodes' certificates, which package httpapi tests.
 type hashSigner struct{}
 
 func (hashSigner) Sign(message []byte) ([]byte, error) {

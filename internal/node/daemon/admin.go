@@ -9,8 +9,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/sealedsum/sealedsum/internal/node/metrics"
-	"github.com/sealedsum/sealedsum/internal/node/statuspage"
+	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
+	"github.com/sealedsum/sealedsum/internal/node/status/page"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -19,7 +19,7 @@ import (
 
 func (d *daemon) adminHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /", statuspage.New(d.watcher.Overview, d.manifest))
+	mux.Handle("GET /", page.New(d.watcher.Overview, d.manifest))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", d.ready)
 	mux.Handle("GET /metrics", d.metrics.Handler())

@@ -20,10 +20,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
-	"github.com/sealedsum/sealedsum/internal/node/metrics"
-	"github.com/sealedsum/sealedsum/internal/node/overview"
-	"github.com/sealedsum/sealedsum/internal/node/server"
+	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
+	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -56,7 +56,7 @@ type daemon struct {
 	voter  *voter.Voter // nil with an existing etcd cluster
 	ledger *ledger.Ledger
 	node   *aggregator.Node
-	peers  *server.Peers
+	peers  *httpapi.Peers
 
 	admission *admission.Controller
 	watcher   *overview.Watcher
@@ -123,9 +123,9 @@ func (d *daemon) makeNode() error {
 	}
 	d.admission = admission.New(admission.Config{
 		Self: round.NodeName(d.config.Name), BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
-		Signer: server.TicketSigner{Credentials: d.kit.Credentials}, Log: d.log,
+		Signer: httpapi.TicketSigner{Credentials: d.kit.Credentials}, Log: d.log,
 	})
-	d.peers = server.NewPeers(d.kit.Credentials, d.health, d.admission)
+	d.peers = httpapi.NewPeers(d.kit.Credentials, d.health, d.admission)
 	d.node = aggregator.New(aggregator.Config{
 		Self: d.config.Record(), AckKey: ackKey, Ledger: d.ledger,
 		Disk: timedDisk{d.disk.Pack(blobs.PiecesFolder), d.metrics}, Peers: d.peers,
@@ -137,7 +137,7 @@ func (d *daemon) makeNode() error {
 }
 
 func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
-	public := d.httpServer(server.New(server.Config{
+	public := d.httpServer(httpapi.New(httpapi.Config{
 		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
 		Voters: d.voters, Peers: d.peers, Admission: d.admission,
 	}))

@@ -1,6 +1,6 @@
-// Package server puts a node on the network: the HTTP API that banks,
+// Package httpapi puts a node on the network: the HTTP API that banks,
 // operators and other nodes call, and the node's own calls to its peers.
-package server
+package httpapi
 
 import (
 	"encoding/json"
@@ -15,8 +15,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
-	"github.com/sealedsum/sealedsum/internal/node/metrics"
-	"github.com/sealedsum/sealedsum/internal/node/overview"
+	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
+	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"

@@ -1,6 +1,6 @@
-// Package statuspage is the read-only page on a node's admin port. Its files
+// Package page is the read-only page on a node's admin port. Its files
 // are in the binary, and its policy forbids the browser any other request.
-package statuspage
+package page
 
 import (
 	"compress/gzip"

@@ -1,4 +1,4 @@
-package server_test
+package httpapi_test
 
 import (
 	"bytes"
@@ -17,7 +17,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/node/server"
+	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -37,7 +37,7 @@ func TestOpenAPIHasEveryRouteAndCode(t *testing.T) {
 			documented = append(documented, fmt.Sprint(method, " ", path, " ", operation.Extensions["x-roles"]))
 		}
 	}
-	for _, route := range server.Routes {
+	for _, route := range httpapi.Routes {
 		served = append(served, fmt.Sprint(route.Pattern, " ", route.Roles))
 	}
 	documented = append(documented, fmt.Sprint(spec.Components.Schemas["Problem"].Value.Properties["code"].Value.Enum))

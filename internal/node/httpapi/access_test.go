@@ -1,4 +1,4 @@
-package server_test
+package httpapi_test
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
-	"github.com/sealedsum/sealedsum/internal/node/server"
+	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -25,7 +25,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// access says who may call what. It is written out apart from server.Routes,
+// access says who may call what. It is written out apart from httpapi.Routes,
 // so that a route cannot be added or opened up without a change here.
 var access = map[string]string{
 	"GET /v1/ping":                    "bank operator node",
@@ -122,7 +122,7 @@ func (c *caller) expect(ctx context.Context, t *testing.T, who, want string) {
 
 func TestAccessTableCoversEveryRoute(t *testing.T) {
 	var served []string
-	for _, route := range server.Routes {
+	for _, route := range httpapi.Routes {
 		served = append(served, route.Pattern)
 	}
 	if slices.Sort(served); !slices.Equal(served, slices.Sorted(maps.Keys(access))) {

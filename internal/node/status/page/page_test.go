@@ -1,4 +1,4 @@
-package statuspage_test
+package page_test
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/node/statuspage"
+	"github.com/sealedsum/sealedsum/internal/node/status/page"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -120,7 +120,7 @@ func network() *api.Overview {
 }
 
 func TestPageOfALargeFederation(t *testing.T) {
-	server := httptest.NewServer(statuspage.New(network, nil))
+	server := httptest.NewServer(page.New(network, nil))
 	defer server.Close()
 	b := openTab(t)
 	b.do(chromedp.Navigate(server.URL))
@@ -152,7 +152,7 @@ func TestPageOfALargeFederation(t *testing.T) {
 }
 
 func TestPageIsReadOnlyAndLocal(t *testing.T) {
-	server := httptest.NewServer(statuspage.New(network, nil))
+	server := httptest.NewServer(page.New(network, nil))
 	defer server.Close()
 	for _, c := range []struct {
 		method, host string

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	deploy = "../../../deploy/monitoring/"
-	docs   = "../../../docs/"
+	deploy = "../../../../deploy/monitoring/"
+	docs   = "../../../../docs/"
 )
 
 func read(t *testing.T, path string) string {
