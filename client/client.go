@@ -1,40 +1,34 @@
 // Package client is a bank's side of SealedSum: it encrypts and submits the
-// bank's update, and fetches, verifies and decrypts the aggregate.
+// bank's update, and fetches, verifies and decrypts the federation's average.
 //
 //	bank, err := client.Open("kits/bank-0001", client.Options{})
-//	submission, err := bank.Submit(ctx, 1, transactions, values)
-//	aggregate, err := bank.Fetch(ctx, 1, 10*time.Minute)
+//	defer bank.Close()
+//	round, err := bank.OpenRound(ctx)
+//	submission, err := bank.Submit(ctx, round, transactions, values)
+//	aggregate, err := bank.Fetch(ctx, round, 10*time.Minute)
 //
-// Values are the model's tensors in one flat vector, in the order of Layout.
-// A refusal is an *Error, whose Code says what happened.
+// Values are the model's tensors in one flat vector: in the order of [Bank.Layout],
+// and each in row-major order. A refusal is an [*Error], and matches its [Code]:
+//
+//	if errors.Is(err, client.ErrRoundClosed) { ... }
+//
+// examples/go-bank in the repository is a whole program.
 package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
-)
-
-type (
-	// Error is a refusal. docs/protocol.md lists its codes.
-	Error = refusal.Error
-	// Receipt is the cluster's signed word that an update is saved.
-	Receipt = api.Receipt
-	// Manifest lists the banks and weights of a published round.
-	Manifest = round.Manifest
-	// Layout lists the model's tensors.
-	Layout = model.Layout
 )
 
 // DefaultPatience stands in for an Options.Patience of zero.
@@ -42,8 +36,8 @@ const DefaultPatience = time.Minute
 
 // Options are a Bank's settings. The zero value is a good one.
 type Options struct {
-	// StateDir keeps receipts, the hashes of results, and ciphertext until its round publishes. It
-	// never holds plaintext. The default is the folder "state" in the kit.
+	// StateDir keeps receipts, the hashes of results, and ciphertext until its round
+	// publishes. It never holds plaintext. The default is the folder "state" in the kit.
 	StateDir string
 	// Patience is how long to retry through an outage of the cluster.
 	Patience time.Duration
@@ -62,10 +56,18 @@ type Bank struct {
 	cluster  *remote.Cluster
 	state    stateDir
 	progress func(done, total int64)
+
+	lifetime context.Context
+	close    context.CancelFunc
 }
 
 // Open reads a bank's kit. It does not contact the cluster.
 func Open(kitDir string, o Options) (*Bank, error) {
+	b, err := open(kitDir, o)
+	return b, publicError(err, nil)
+}
+
+func open(kitDir string, o Options) (*Bank, error) {
 	if !(o.UplinkMBS >= 0 && o.UplinkMBS <= math.MaxFloat64) {
 		return nil, refusal.New(refusal.BadRequest, "the uplink's speed cannot be %v MB/s", o.UplinkMBS)
 	}
@@ -91,38 +93,70 @@ func Open(kitDir string, o Options) (*Bank, error) {
 		state: stateDir(cmp.Or(o.StateDir, filepath.Join(k.Dir, "state"))),
 	}
 	b.cluster.Patience, b.cluster.UplinkMBS = cmp.Or(o.Patience, DefaultPatience), o.UplinkMBS
+	b.lifetime, b.close = context.WithCancel(context.Background())
 	return b, nil
+}
+
+// Close interrupts the calls that are under way, and closes the connections. Later
+// calls fail with [ErrClosed]. An interrupted upload can be resumed by another Bank.
+func (b *Bank) Close() error {
+	b.close()
+	b.cluster.CloseIdle()
+	return nil
+}
+
+// call is the frame of every public method that uses the cluster: Close ends it, and
+// its refusal becomes an *Error.
+func call[T any](ctx context.Context, b *Bank, method func(context.Context) (T, error)) (result T, err error) {
+	if b.lifetime.Err() != nil {
+		return result, ErrClosed
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(b.lifetime, func() { cancel(ErrClosed) })()
+	result, err = method(ctx)
+	return result, publicError(err, context.Cause(ctx))
 }
 
 // Name is the bank's name.
 func (b *Bank) Name() string { return string(b.cluster.Bank()) }
 
-// Layout lists the tensors of the shared base.
-func (b *Bank) Layout() Layout { return b.kit.Federation.Model }
+// Layout lists the tensors that the banks share, sorted by name.
+func (b *Bank) Layout() (tensors []Tensor) {
+	for _, t := range b.kit.Federation.Model {
+		tensors = append(tensors, Tensor{t.Name, slices.Clone(t.Shape)})
+	}
+	return tensors
+}
 
-// Bound is the largest magnitude that a value may have under every key in the kit.
+// Parameters is the number of values in an update.
+func (b *Bank) Parameters() int { return b.kit.Federation.Model.Parameters() }
+
+// Bound is the largest magnitude that a value may have, under every key that the
+// bank may still encrypt with.
 func (b *Bank) Bound() float64 {
 	bound := math.Inf(1)
-	for _, key := range b.keys {
-		bound = min(bound, key.Plan().Bound)
+	for _, key := range slices.Backward(b.keys) {
+		if bound = min(bound, key.Plan().Bound); key.fromRound == 0 {
+			break
+		}
 	}
 	return bound
 }
 
-// ReceiptIn returns the receipt that the refusal "duplicate" carries.
-func ReceiptIn(err error) (*Receipt, bool) { return remote.ReceiptIn(err) }
-
-// meter adds up the bytes of one transfer.
-type meter struct {
+// progressMeter adds up the bytes of one transfer.
+type progressMeter struct {
 	mu          sync.Mutex
 	done, total int64
 	report      func(done, total int64)
 }
 
-func (m *meter) add(bytes int) {
+func (m *progressMeter) add(bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.done += int64(bytes); m.report != nil {
-		m.report(min(m.done, m.total), m.total)
+	// Pieces have headers, which the total leaves out. The end is reported only once.
+	if before := m.done; m.report != nil && before < m.total {
+		m.done = min(before+int64(bytes), m.total)
+		m.report(m.done, m.total)
 	}
 }

@@ -13,13 +13,14 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func constant(bank *client.Bank, value float32) []float32 {
-	return slices.Repeat([]float32{value}, bank.Layout().Parameters())
+	return slices.Repeat([]float32{value}, bank.Parameters())
 }
 
 func stateFile(c *devcluster.Cluster, name string) string {
@@ -44,7 +45,7 @@ func TestCiphertextIsKeptUntilItsRoundPublishes(t *testing.T) {
 	must.Do(os.Remove(stateFile(c, "receipts/1.json")))
 	for _, value := range []float32{4, 5} {
 		_, err := clustertest.Bank(t, c, 0).Submit(ctx, 1, 1, constant(bank, value))
-		if first, ok := client.ReceiptIn(err); !ok || first.Entry != receipt.Entry {
+		if refused, ok := errors.AsType[*client.Error](err); !ok || !errors.Is(err, client.ErrDuplicate) || refused.Receipt.Digest != receipt.Digest {
 			t.Fatalf("submitting %v again: %v", value, err)
 		}
 		if now := spools(c); !slices.Equal(now, kept) {
@@ -71,7 +72,8 @@ func TestCiphertextIsKeptUntilItsRoundPublishes(t *testing.T) {
 func TestFetchHoldsTheClusterToWhatItSaidBefore(t *testing.T) {
 	c := clustertest.Up(t, clustertest.Small())
 	ctx, bank := clustertest.Context(t), clustertest.Bank(t, c, 0)
-	receipt := *must.Get(bank.Submit(ctx, 1, 7, constant(bank, 1))).Receipt
+	var receipt api.Receipt
+	must.Do(json.Unmarshal(must.Get(bank.Submit(ctx, 1, 7, constant(bank, 1))).Receipt.Signed, &receipt))
 	clustertest.Submit(t, c, 1, 1, 2, 3)
 	must.Get(bank.Fetch(ctx, 1, clustertest.Patience))
 
@@ -116,7 +118,7 @@ func TestWhatIsRefusedWithoutACluster(t *testing.T) {
 		"not a number":     constant(bank, float32(math.NaN())),
 	} {
 		_, err := bank.Submit(clustertest.Context(t), 1, 1, values)
-		if refused, ok := errors.AsType[*client.Error](err); !ok || refused.Code != refusal.BadUpdate {
+		if refused, ok := errors.AsType[*client.Error](err); !ok || refused.Code != client.ErrBadUpdate {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

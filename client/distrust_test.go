@@ -176,7 +176,7 @@ func TestCommandReportsWhatFailedBesideADuplicate(t *testing.T) {
 	c := clustertest.Up(t, clustertest.Small())
 	bank, update := clustertest.Bank(t, c, 0), filepath.Join(t.TempDir(), "update")
 	file := must.Get(os.Create(update))
-	must.Do(model.Encode(file, bank.Layout(), constant(bank, 0)))
+	must.Do(model.Encode(file, model.Flat(bank.Parameters()), constant(bank, 0)))
 	must.Do(file.Close())
 	submit := func() string {
 		out, _ := exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), "submit", "--kit", c.BankKit(0), "--round=1", "--weight=1", update).CombinedOutput()

@@ -31,12 +31,16 @@ type Aggregate struct {
 // decrypts to what the manifest's banks and weights make it. It also refuses a
 // round with fewer banks than the kit's terms, and a second result for a round.
 func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
+	return call(ctx, b, func(ctx context.Context) (*Aggregate, error) { return b.fetch(ctx, round.Number(number), wait) })
+}
+
+func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duration) (*Aggregate, error) {
 	// This is read first, since another call may fetch a later round meanwhile.
 	seen, err := b.state.highestRound(resultsDir)
 	if err != nil {
 		return nil, err
 	}
-	publication, err := b.cluster.Await(ctx, round.Number(number), wait)
+	publication, err := b.cluster.Await(ctx, number, wait)
 	if err != nil {
 		return nil, err
 	}
@@ -55,10 +59,10 @@ func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*A
 		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
 	}
 	a := &Aggregate{
-		Manifest: m, Values: make([]float32, key.Plan().Parameters),
+		Manifest: manifestOf(m, publication.Signed.Bytes), Values: make([]float32, key.Plan().Parameters),
 		Bytes: int64(key.Params().Ciphertexts()) * int64(key.Params().ShrunkBytes()),
 	}
-	progress, decrypt := &meter{total: a.Bytes, report: b.progress}, a.decrypter(key)
+	progress, decrypt := &progressMeter{total: a.Bytes, report: b.progress}, shardDecrypter(key, m, a.Values)
 	err = b.cluster.Download(ctx, publication, api.Aggregate, func(shard int, data []byte) error {
 		progress.add(len(data))
 		return decrypt(shard, data)
@@ -78,7 +82,7 @@ func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*A
 }
 
 // checkManifest compares a manifest with the bank's terms and with its records.
-func (b *Bank) checkManifest(m *Manifest, hash round.Hash) error {
+func (b *Bank) checkManifest(m *round.Manifest, hash round.Hash) error {
 	if quorum := b.kit.Federation.Terms.Quorum; len(m.Banks) < quorum {
 		return refusal.New(refusal.Terms, "round %d was published with %d banks, and this kit's terms need %d; do not use it, and tell the other banks",
 			m.Round, len(m.Banks), quorum)
@@ -96,22 +100,22 @@ func (b *Bank) checkManifest(m *Manifest, hash round.Hash) error {
 	return nil
 }
 
-// decrypter returns a function that decrypts one shard into a.Values.
-func (a *Aggregate) decrypter(key *ckks.Key) func(shard int, data []byte) error {
-	banks := make([]ckks.Contributor, len(a.Manifest.Banks))
-	for i, e := range a.Manifest.Banks {
+// shardDecrypter returns a function that decrypts one shard into its part of values.
+func shardDecrypter(key *ckks.Key, m *round.Manifest, values []float32) func(shard int, data []byte) error {
+	banks := make([]ckks.Contributor, len(m.Banks))
+	for i, e := range m.Banks {
 		banks[i] = ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight}
 	}
-	decryptor := key.NewDecryptor(uint64(a.Manifest.Round), banks)
-	size, shares := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(a.Values, key.Plan().ValuesPerCiphertext))
+	decryptor := key.NewDecryptor(uint64(m.Round), banks)
+	size, shares := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(values, key.Plan().ValuesPerCiphertext))
 	return func(shard int, data []byte) error {
-		span := a.Manifest.Span(shard)
+		span := m.Span(shard)
 		if len(data) != span.Count*size {
 			return refusal.New(refusal.VerificationFailed, "shard %d has the wrong length; tell the operator", shard)
 		}
 		for i := range span.Count {
 			if err := decryptor.Decrypt(shares[span.First+i], span.First+i, data[i*size:][:size]); err != nil {
-				return refusal.New(refusal.VerificationFailed, "ciphertext %d of round %d: %v; do not use this round", span.First+i, a.Manifest.Round, err)
+				return refusal.New(refusal.VerificationFailed, "ciphertext %d of round %d: %v; do not use this round", span.First+i, m.Round, err)
 			}
 		}
 		return nil

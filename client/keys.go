@@ -54,7 +54,7 @@ func (keys keyring) forUpload(n round.Number) *ckks.Key {
 
 // keyOf returns the key that decrypts a published round. It refuses a key that
 // had been replaced by then, because whoever still holds it could forge a result.
-func (b *Bank) keyOf(m *Manifest) (*ckks.Key, error) {
+func (b *Bank) keyOf(m *round.Manifest) (*ckks.Key, error) {
 	i := b.keys.index(m.Key.ID)
 	if i < 0 {
 		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; get it from the key ceremony", m.Round, m.Key.ID)

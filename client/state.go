@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -126,12 +127,12 @@ func (d stateDir) isPast(n round.Number) (bool, error) {
 	return n > 0 && n <= max(receipted, published), errors.Join(receiptsErr, resultsErr)
 }
 
-func (d stateDir) receipt(n round.Number) (*Receipt, error) {
-	return readRecord[Receipt](d.recordPath(receiptsDir, n))
+func (d stateDir) receipt(n round.Number) (*api.Receipt, error) {
+	return readRecord[api.Receipt](d.recordPath(receiptsDir, n))
 }
 
 // keepReceipt stores a receipt, and refuses a different one for the same round.
-func (d stateDir) keepReceipt(r *Receipt) error {
+func (d stateDir) keepReceipt(r *api.Receipt) error {
 	first, err := writeOnce(d.recordPath(receiptsDir, r.Round), r)
 	if err != nil {
 		return fmt.Errorf("the update is saved, but its receipt could not be kept; submit again to recover it: %w", err)

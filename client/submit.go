@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -22,15 +23,16 @@ type Submission struct {
 // The update is saved once, and only once, Submit returns its receipt.
 //
 // After any failure it is safe to call Submit again: the upload resumes, or the
-// answer is "duplicate" with the receipt that was missed. A duplicate also gives
+// error is [ErrDuplicate] with the receipt that was missed. A duplicate also gives
 // the cluster back any piece of the receipted update that it has lost.
 func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values []float32) (*Submission, error) {
-	n := round.Number(number)
-	submission, err := b.submit(ctx, n, weight, values)
-	if receipt, ok := ReceiptIn(err); ok {
-		return nil, b.acceptDuplicate(ctx, n, receipt, err)
-	}
-	return submission, err
+	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
+		submission, err := b.submit(ctx, round.Number(number), weight, values)
+		if refusal.Is(err, refusal.Duplicate) {
+			return nil, b.acceptDuplicate(ctx, round.Number(number), err)
+		}
+		return submission, err
+	})
 }
 
 func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values []float32) (*Submission, error) {
@@ -66,7 +68,7 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 }
 
 func (b *Bank) checkValues(key *ckks.Key, values []float32) error {
-	if err := b.Layout().CheckValues(values, key.Plan().Bound); err != nil {
+	if err := b.kit.Federation.Model.CheckValues(values, key.Plan().Bound); err != nil {
 		return refusal.New(refusal.BadUpdate, "%v", err)
 	}
 	if len(values) != key.Plan().Parameters {
@@ -88,7 +90,7 @@ func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Be
 }
 
 func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {
-	m := &meter{total: spool.size(), report: b.progress}
+	m := &progressMeter{total: spool.size(), report: b.progress}
 	upload := spool.upload()
 	// The ciphertext is durable here before the receipt makes it matter.
 	upload.Progress, upload.BeforeCommit = m.add, spool.awaitSealed
@@ -100,14 +102,15 @@ func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {
 		return nil, err
 	}
 	b.state.dropSpools(spool.Round - 1)
-	return &Submission{Receipt: receipt, Bytes: spool.size()}, nil
+	return &Submission{Receipt: receiptOf(receipt), Bytes: spool.size()}, nil
 }
 
 // acceptDuplicate returns the refusal duplicate only once its receipt is verified
 // and kept, because callers take that refusal for success.
-func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, receipt *Receipt, duplicate error) error {
-	if receipt.Round != n || receipt.Bank != b.cluster.Bank() {
-		return refusal.New(refusal.VerificationFailed, "a node answered with the receipt of %s for round %d; tell the operator", receipt.Bank, receipt.Round)
+func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, duplicate error) error {
+	receipt, ok := remote.ReceiptIn(duplicate)
+	if !ok || receipt.Round != n || receipt.Bank != b.cluster.Bank() {
+		return refusal.New(refusal.VerificationFailed, "a node said that this bank has a receipt for round %d, and did not show it; tell the operator", n)
 	}
 	if err := receipt.Verify(b.kit.Credentials); err != nil {
 		return err

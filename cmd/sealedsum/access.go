@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
@@ -84,6 +85,14 @@ func (f *bankFlags) bank(activity string) (*client.Bank, error) {
 		return nil, fmt.Errorf("--progress must be auto, json or none, not %q", f.progress)
 	}
 	return client.Open(f.dir, o)
+}
+
+// layoutOf returns the layout of a bank's safetensors files.
+func layoutOf(bank *client.Bank) (layout model.Layout) {
+	for _, tensor := range bank.Layout() {
+		layout = append(layout, model.Tensor(tensor))
+	}
+	return layout
 }
 
 func progressBar(activity string) func(done, total int64) {

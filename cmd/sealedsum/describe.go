@@ -22,7 +22,7 @@ func newDescribeCommand() *cobra.Command {
 			}
 			result := map[string]any{"bank": bank.Name(), "bound": bank.Bound(), "model": bank.Layout()}
 			return printResult(cmd, result, func(w io.Writer) {
-				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), bank.Layout().Parameters(), bank.Bound())
+				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), bank.Parameters(), bank.Bound())
 				for _, tensor := range bank.Layout() {
 					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)
 				}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
@@ -27,7 +26,7 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			values, err := readUpdate(args[0], bank.Layout())
+			values, err := readUpdate(args[0], layoutOf(bank))
 			if err != nil {
 				return err
 			}
@@ -49,7 +48,7 @@ func newSubmitCommand() *cobra.Command {
 	return cmd
 }
 
-func readUpdate(path string, layout client.Layout) (values []float32, err error) {
+func readUpdate(path string, layout model.Layout) (values []float32, err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {

@@ -83,7 +83,7 @@ func (t *turn) offer(ctx context.Context, info *api.RoundInfo, what string, p pi
 }
 
 func (t *turn) replay(ctx context.Context) {
-	defer t.cluster.Rest()
+	defer t.cluster.CloseIdle()
 	info := t.placement(ctx)
 	for shard := 0; info != nil && shard < len(info.Placement) && ctx.Err() == nil; shard++ {
 		err := t.offer(ctx, info, "replayed piece", t.piece(t.first, shard, len(info.Placement)), refusal.BadUpdate)
@@ -94,7 +94,7 @@ func (t *turn) replay(ctx context.Context) {
 }
 
 func (t *turn) wrongKey(ctx context.Context) {
-	defer t.cluster.Rest()
+	defer t.cluster.CloseIdle()
 	t.attempt("upload under another key", func() error { return t.send(ctx, t.uploadOf(t.first)) }, refusal.WrongKey, refusal.RoundClosed)
 	// That was refused before its bytes. A client that did not ask first must be refused too.
 	if info := t.placement(ctx); info != nil {

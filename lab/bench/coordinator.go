@@ -72,7 +72,7 @@ func newCoordinator(r *run, own *ownCluster) (*coordinator, error) {
 }
 
 func (c *coordinator) coordinate(ctx context.Context) ([]*Record, error) {
-	defer c.operator.Rest()
+	defer c.operator.CloseIdle()
 	ctx, stop := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	defer watchers.Wait()

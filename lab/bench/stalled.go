@@ -52,13 +52,13 @@ func (s *stage) stallOnce(ctx context.Context, t *turn) {
 		return
 	}
 	cluster := remote.New(t.kit, func(next http.RoundTripper) http.RoundTripper { return staller{ctx, s, next} })
-	defer cluster.Rest()
+	defer cluster.CloseIdle()
 	info, err := cluster.Begin(ctx, s.number, api.Begin{Key: t.first.key, Weight: t.weight})
 	if err != nil {
 		clock.Sleep(ctx, time.Second)
 		return
 	}
-	cluster.Rest()
+	cluster.CloseIdle()
 	p := t.piece(t.first, mathrand.IntN(len(info.Placement)), len(info.Placement))
 	var hash round.Hash
 	rand.Read(hash[:])

@@ -115,13 +115,13 @@ func (t *turn) takePlace(ctx context.Context, places *semaphore.Weighted) error 
 		return nil
 	}
 	t.shortOfFiles.Store(true)
-	t.cluster.Rest()
+	t.cluster.CloseIdle()
 	return places.Acquire(ctx, 1)
 }
 
 // finish returns the turn's record, once nothing of it runs any more.
 func (t *turn) finish() BankRecord {
-	t.cluster.Rest()
+	t.cluster.CloseIdle()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.record

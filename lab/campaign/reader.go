@@ -146,9 +146,13 @@ func (l *load) verify(ctx context.Context, n round.Number) {
 					return err
 				}
 				aggregate, err := reader.Fetch(ctx, uint64(n), 0)
+				if err != nil {
+					return err
+				}
+				m, err := round.ParseManifest(aggregate.Manifest.Encoded)
 				if err == nil {
-					noteManifest(e, aggregate.Manifest, aggregate.Manifest.Bytes())
-					e.MaxError = l.maxError(aggregate)
+					noteManifest(e, m, aggregate.Manifest.Encoded)
+					e.MaxError = l.maxError(m, aggregate.Values)
 				}
 				return err
 			})
@@ -181,9 +185,9 @@ func (l *load) audit(ctx context.Context, e *history.Event) error {
 
 // maxError compares every value with the float64 weighted average. JSON has no
 // NaN, so that, or an update that no bank made, counts as the largest error.
-func (l *load) maxError(a *client.Aggregate) (worst float64) {
-	sums, total := make([]float64, len(a.Values)), 0.0
-	for _, entry := range a.Manifest.Banks {
+func (l *load) maxError(m *round.Manifest, values []float32) (worst float64) {
+	sums, total := make([]float64, len(values)), 0.0
+	for _, entry := range m.Banks {
 		seed, ok := l.seeds.Load(*updateOf(entry))
 		if !ok {
 			return math.MaxFloat64
@@ -193,7 +197,7 @@ func (l *load) maxError(a *client.Aggregate) (worst float64) {
 		}
 		total += float64(entry.Weight)
 	}
-	for i, v := range a.Values {
+	for i, v := range values {
 		worst = max(worst, math.Abs(float64(v)-sums[i]/total))
 	}
 	if !(worst < math.MaxFloat64) {

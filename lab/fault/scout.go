@@ -75,8 +75,8 @@ func newScout(r *Rig, n round.Number) (*scout, error) {
 
 func (s *scout) close() {
 	for _, p := range s.posts {
-		p.asOperator.Rest()
-		p.asPeer.Rest()
+		p.asOperator.CloseIdle()
+		p.asPeer.CloseIdle()
 	}
 }
 

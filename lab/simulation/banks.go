@@ -3,12 +3,11 @@ package simulation
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -48,118 +47,72 @@ func (c client) takePart(r *round.Round, weight uint64) {
 			c.w.after(c.upTo(15*time.Second), again.submit)
 		}
 	}
-	honest.submit()
+	if honest.submit(); c.chance(0.3) {
+		c.fetch(r.Number)
+	}
 }
 
 // upload is a bank's attempt to get a receipt for one update.
 type upload struct {
 	client
 	*update
-	placement []round.ReplicaSet
-	dawdle    time.Duration
+	dawdle time.Duration
 }
 
 func (c client) newUpload(r *round.Round, weight uint64) *upload {
 	c.dice = newDice(c.Uint64(), 0)
-	u := &upload{client: c, update: newUpdate(r, round.Bank(c.name), weight, c.dice), placement: r.Placement}
+	u := &upload{client: c, update: newUpdate(r, round.Bank(c.name), weight, c.dice)}
 	c.w.oracle.expect(u.update)
 	return u
 }
 
-func isFinal(err error) bool {
-	return err == nil || !refusal.From(err).Retry && !refusal.Is(err, refusal.MissingAcks, refusal.NotHeld)
-}
-
-// submit tries until it has a final answer, which the oracle judges.
+// submit has the real client send the update, and the oracle judge its answer.
 func (u *upload) submit() {
-	for {
-		entry, err := u.attempt()
-		if isFinal(err) {
-			u.w.oracle.answered(u.update, entry, err)
-			return
-		}
-		if !u.rest() {
-			return
-		}
+	send := u.forRemote()
+	send.Resume = u.chance(0.3)
+	send.BeforeCommit = func() error {
+		environment{u.client}.Sleep(u.w.ctx, u.dawdle+1)
+		u.dawdle = 0
+		return nil
 	}
+	var entry round.Entry
+	err := u.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
+		receipt, err := cluster.Send(ctx, send)
+		if send.Resume = true; err == nil {
+			entry = receipt.Entry
+		}
+		return err
+	})
+	u.w.oracle.answered(u.update, entry, err)
 }
 
-func (u *upload) attempt() (round.Entry, error) {
-	h := u.header
-	info, err := ask(u.client, u.anyNode(), fmt.Sprint("begin ", h.Round, h.Upload), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
-		return n.Ingest.Begin(ctx, h.Round, h.Bank, api.Begin{Key: h.Key, Weight: h.Weight})
+// fetch has the real client wait for a round and download it. It may fail only if
+// the round has no aggregate to give.
+func (c client) fetch(number round.Number) {
+	var shards sync.Map
+	err := c.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
+		p, err := cluster.Await(ctx, number, time.Minute)
+		if err != nil {
+			return err
+		}
+		return cluster.Download(ctx, p, api.Aggregate, func(shard int, data []byte) error {
+			shards.Store(shard, slices.Clone(data))
+			return nil
+		})
 	})
-	if err != nil {
-		return round.Entry{}, err
-	}
-	u.placement = info.Placement
-	if err := u.sendPieces(); err != nil {
-		return round.Entry{}, err
-	}
-	u.w.sleep(u.w.ctx, u.dawdle+1)
-	u.dawdle = 0
-	for {
-		entry, err := u.commit()
-		if refusal.Is(err, refusal.MissingAcks) {
-			for _, shard := range refusal.From(err).Shards {
-				u.claim.Pieces[shard].Acks = nil
+	h := c.w.oracle.history(number)
+	switch code := codeOf(err); {
+	case code == refusal.Abandoned && h.abandoned(), code == refusal.Expired && h.dropped:
+	case err != nil || h.manifest == nil:
+		c.w.violate("false refusal or result: %s fetched round %d with the answer %q", c.name, number, code)
+	default:
+		for shard, want := range h.results {
+			if got, _ := shards.Load(shard); got == nil || !slices.Equal(got.([]byte), want[api.Aggregate]) {
+				c.w.violate("%s accepted a shard %d of round %d that was not published", c.name, shard, number)
 			}
 		}
-		if codeOf(err) != refusal.Unavailable || !u.rest() {
-			return entry, err
-		}
 	}
-}
-
-// sendPieces sends, all at once, the pieces that have no acks. Its error is a
-// final one if any piece got that.
-func (u *upload) sendPieces() error {
-	errs := make([]error, len(u.pieces))
-	var sending sync.WaitGroup
-	for shard := range u.pieces {
-		if u.claim.Pieces[shard].Acks != nil {
-			continue
-		}
-		c := client{u.w, u.name, newDice(u.Uint64(), 0)}
-		sending.Add(1)
-		u.w.spawn(func() {
-			defer sending.Done()
-			u.claim.Pieces[shard].Acks, errs[shard] = u.sendPiece(c, shard)
-		})
-	}
-	u.w.unlocked(sending.Wait)
-	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil && isFinal(err) }); i >= 0 {
-		return errs[i]
-	}
-	return errors.Join(errs...)
-}
-
-func (u *upload) sendPiece(c client, shard int) ([]round.Ack, error) {
-	var replicas []*machine
-	for _, name := range u.placement[shard] {
-		replicas = append(replicas, u.w.machine(name))
-	}
-	to, bank := c.oneOf(replicas), round.Bank(u.name)
-	piece, release := lend(u.pieces[shard])
-	if c.chance(0.3) {
-		acks, err := ask(c, to, "ack again "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
-			return n.Ingest.AckAgain(ctx, bank, piece.Round, shard, piece.Hash, nil, func() {})
-		})
-		if !refusal.Is(err, refusal.NotHeld) {
-			return acks, err
-		}
-	}
-	return ask(c, to, "piece "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
-		return n.Ingest.Accept(ctx, bank, piece, release)
-	})
-}
-
-func (u *upload) commit() (round.Entry, error) {
-	h, claim := u.header, u.claim
-	claim.Pieces = slices.Clone(claim.Pieces)
-	return ask(u.client, u.anyNode(), fmt.Sprint("commit ", h.Round, h.Upload), func(ctx context.Context, n *aggregator.Node) (round.Entry, error) {
-		return n.Ingest.Commit(ctx, h.Round, round.Bank(u.name), claim)
-	})
+	c.w.note("fetch: "+string(codeOf(err)), c.name, "")
 }
 
 // pieceLies spoil a piece, and claimLies a claim for sound pieces.
@@ -201,7 +154,7 @@ func (u *upload) lieOnce(r *round.Round) {
 		u.setPiece(shard, h, body)
 		u.w.oracle.expect(u.update)
 	}
-	if u.sendPieces() != nil {
+	if u.sendPiecesOnce(r) != nil {
 		u.w.note("lie or its pieces refused", u.name, u.lie)
 		return
 	}
@@ -211,7 +164,23 @@ func (u *upload) lieOnce(r *round.Round) {
 	lie := pick(u.dice, claimLies...)
 	u.lie = lie.name
 	lie.tell(&u.claim, &u.claim.Pieces[shard])
-	if _, err := u.commit(); err != nil {
+	var err error
+	node := remoteNode{u.client, u.anyNode().record.Name}
+	if u.w.unlocked(func() { _, err = node.Commit(u.w.ctx, r.Number, u.claim) }); err != nil {
 		u.w.note("lie refused", u.name, u.lie)
 	}
+}
+
+// sendPiecesOnce sends the pieces as they are, which the real client would not.
+func (u *upload) sendPiecesOnce(r *round.Round) error {
+	errs := make([]error, len(u.pieces))
+	var sending sync.WaitGroup
+	for shard, piece := range u.pieces {
+		node := remoteNode{u.client, pick(u.dice, r.Placement[shard][:]...)}
+		sending.Go(func() {
+			u.claim.Pieces[shard].Acks, errs[shard] = node.PutPiece(u.w.ctx, r.Number, piece.Hash, "", piece.Data)
+		})
+	}
+	u.w.unlocked(sending.Wait)
+	return errors.Join(errs...)
 }

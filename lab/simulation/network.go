@@ -180,10 +180,14 @@ func (c client) rest() bool { return c.w.sleep(c.w.ctx, c.upTo(500*time.Millisec
 
 // ask makes one request of a node.
 func ask[T any](c client, to *machine, what string, h handler[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(c.w.ctx, 2*callTimeout+c.upTo(callTimeout))
+	return askUntil(c.w.ctx, c, to, what, h)
+}
+
+func askUntil[T any](ctx context.Context, c client, to *machine, what string, h handler[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout+c.upTo(callTimeout))
 	defer cancel()
 	value, err := call(ctx, c.w, theClients, to, c.name+what, h)
-	if ctx.Err() != nil {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		c.w.hung[c.name] = to
 	}
 	c.w.note("request", c.name, fmt.Sprintf("%s at %s: %s", what, to.name, codeOf(err)))

@@ -2,14 +2,13 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -292,10 +291,10 @@ func (o *oracle) checkDrop(r *round.Round) {
 func (o *oracle) answered(u *update, got round.Entry, err error) {
 	h, bank := o.history(u.header.Round), u.header.Bank
 	want, has := h.entries[bank]
-	var duplicate *ingest.DuplicateError
+	first, isDuplicate := remote.ReceiptIn(err)
 	switch {
 	case err == nil && has && got == want && got.Digest == u.digest():
-	case errors.As(err, &duplicate) && has && duplicate.Entry == want:
+	case isDuplicate && has && first.Entry == want:
 	case refusal.Is(err, refusal.RoundClosed) && h.closed && (!has || h.abandoned()):
 	default:
 		o.w.violate("wrong answer: %s was told %q in round %d (receipt: %t, closed: %t)", bank, codeOf(err), u.header.Round, has, h.closed)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -158,10 +159,10 @@ func (w *world) rescue() {
 				c.abandon(c.anyNode(), r.Number)
 				break
 			}
-			again := &upload{client: w.newClient(string(u.header.Bank)), update: u, placement: r.Placement}
-			for shard := range u.pieces {
-				_, _ = again.sendPiece(again.client, shard) // the next status shows whether it helped
-			}
+			// The next status shows whether this has helped.
+			_ = w.newClient(string(u.header.Bank)).withCluster(func(ctx context.Context, cluster *remote.Cluster) error {
+				return cluster.Resend(ctx, u.forRemote())
+			})
 		}
 	}
 }

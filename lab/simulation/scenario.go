@@ -87,7 +87,8 @@ func NewScenario(seed uint64) Scenario {
 func bankName(i int) round.Bank { return round.Bank(fmt.Sprintf("bank-%d", i+1)) }
 
 func (s Scenario) nodeRecord(i int) round.Node {
-	return round.Node{Name: round.NodeName(fmt.Sprintf("node-%d", i+1)), Zone: fmt.Sprintf("zone-%d", i%s.Zones+1)}
+	name := fmt.Sprintf("node-%d", i+1)
+	return round.Node{Name: round.NodeName(name), URL: "https://" + name, Zone: fmt.Sprintf("zone-%d", i%s.Zones+1)}
 }
 
 func (s Scenario) genesis() round.Genesis {

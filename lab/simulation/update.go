@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"math/bits"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -64,6 +67,20 @@ func (u *update) setPiece(shard int, h round.Header, body []byte) {
 	data := append(h.Bytes(), body...)
 	u.pieces[shard] = ingest.Piece{Round: u.header.Round, Hash: round.HashOf(data), Data: data}
 	u.claim.Pieces[shard] = round.PieceClaim{Hash: u.pieces[shard].Hash, Fingerprint: h.Fingerprint}
+}
+
+func (u *update) forRemote() remote.Upload {
+	return remote.Upload{Round: u.header.Round, Key: u.header.Key, ID: u.header.Upload, Weight: u.header.Weight, Source: u}
+}
+
+// Ciphertexts implements remote.Source.
+func (u *update) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.Fingerprint, error) {
+	for _, piece := range u.pieces {
+		if h, err := round.ParseHeader(piece.Data); err == nil && h.Span == span {
+			return piece.Data[round.HeaderBytes:], h.Fingerprint, nil
+		}
+	}
+	return nil, residue.Fingerprint{}, fmt.Errorf("no shard has the ciphertexts %v", span)
 }
 
 func (u *update) digest() round.Hash {

@@ -1,5 +1,5 @@
-// Package simulation runs the real round, ledger and aggregator code over a
-// simulated etcd, disks and network that fail in every way their contracts
+// Package simulation runs the real code of the nodes, and the banks' real retries,
+// over a simulated etcd, disks and network that fail in every way their contracts
 // allow. An oracle checks the promises at every change of the ledger, every
 // deletion and every answer, and demands progress once the faults have healed.
 //

@@ -40,6 +40,7 @@ type bank struct {
 	client  *client.Bank
 	cluster *remote.Cluster
 	key     *ckks.Key
+	layout  model.Layout
 	weight  uint64
 	values  []float32
 
@@ -60,7 +61,7 @@ func openBank(kitDir, update, weight string) (b *bank, err error) {
 	if err != nil {
 		return nil, err
 	}
-	b.cluster = remote.New(k, nil)
+	b.cluster, b.layout = remote.New(k, nil), k.Federation.Model
 	b.cluster.Patience = patience
 	keys, err := k.SecretKeys()
 	if err != nil {
@@ -74,7 +75,7 @@ func openBank(kitDir, update, weight string) (b *bank, err error) {
 		return nil, err
 	}
 	defer file.Close()
-	b.values, err = model.Decode(bufio.NewReader(file), b.client.Layout())
+	b.values, err = model.Decode(bufio.NewReader(file), b.layout)
 	return b, err
 }
 
@@ -167,7 +168,7 @@ func run(args []string) error {
 	if err := json.NewEncoder(os.Stdout).Encode(figures); err != nil {
 		return err
 	}
-	return model.Encode(os.Stdout, first.client.Layout(), first.aggregate.Values)
+	return model.Encode(os.Stdout, first.layout, first.aggregate.Values)
 }
 
 func main() {

@@ -12,9 +12,9 @@ import (
 // On a cluster that has room it takes one round trip.
 func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
 	probeBytes := 0
-	return c.roundInfo(ctx, func(conn *api.Conn) (*api.RoundInfo, error) {
+	return c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) {
 		if b.Ticket == "" {
-			info, err := conn.Begin(ctx, n, b)
+			info, err := node.Begin(ctx, n, b)
 			if err != nil || !info.Wait {
 				return info, err
 			}
@@ -25,16 +25,16 @@ func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begi
 		probed := make(chan string, 1)
 		go func() {
 			ticket := ""
-			if ticket, probeBytes = probeLink(waiting, conn, n, probeBytes); ticket != "" {
+			if ticket, probeBytes = probeLink(waiting, node, n, probeBytes); ticket != "" {
 				stop()
 			}
 			probed <- ticket
 		}()
-		info, err := conn.Begin(waiting, n, b)
+		info, err := node.Begin(waiting, n, b)
 		stop()
 		if ticket := <-probed; ticket != "" {
 			b.Ticket = ticket
-			info, err = conn.Begin(ctx, n, b)
+			info, err = node.Begin(ctx, n, b)
 		}
 		if err == nil && info.Wait {
 			return nil, refusal.New(refusal.Overloaded, "the cluster is busy with earlier uploads; try again shortly")
@@ -47,10 +47,10 @@ var probePadding [4 << 20]byte
 
 // probeLink lets a node measure the bank's link. It returns a better ticket if the
 // link is slow. If the node gave no verdict, it returns the size for a later attempt.
-func probeLink(ctx context.Context, conn *api.Conn, n round.Number, bytes int) (ticket string, bytesLater int) {
+func probeLink(ctx context.Context, node Node, n round.Number, bytes int) (ticket string, bytesLater int) {
 	const maxProbes = 3
 	for i := 0; i < maxProbes && bytes > 0; i++ {
-		probed, err := conn.Probe(ctx, n, probePadding[:bytes])
+		probed, err := node.Probe(ctx, n, probePadding[:bytes])
 		if err != nil {
 			return "", bytes
 		}

@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // The methods in this file need an operator's kit.
-
-const askAgainAfter = 250 * time.Millisecond
 
 // Overview returns an operator's overview, from a node that is in touch with
 // the ledger if one of the first few is.
@@ -49,24 +47,24 @@ func (c *Cluster) Abandon(ctx context.Context, n round.Number, reason string) er
 
 // SetCap enrols a bank, changes its cap or, with 0, suspends it.
 func (c *Cluster) SetCap(ctx context.Context, bank round.Bank, limit uint64) (*api.Outcome, error) {
-	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetCap(ctx, bank, limit) })
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetCap(ctx, bank, limit) })
 }
 
 // Amend changes settings, or rotates the key.
 func (c *Cluster) Amend(ctx context.Context, a round.Amendment) (*api.Outcome, error) {
-	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.Amend(ctx, a) })
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Amend(ctx, a) })
 }
 
 // Revoke bars a certificate or a holder. Each node refuses it as soon as it
 // has the outcome's revision, which Spread waits for.
 func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
-	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.Revoke(ctx, r) })
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Revoke(ctx, r) })
 }
 
 // Spread waits until every node that is not marked down has followed the
 // ledger to a revision, or wait has passed. It returns the nodes that have not.
 func (c *Cluster) Spread(ctx context.Context, revision int64, wait time.Duration) ([]round.NodeName, error) {
-	for until := time.Now().Add(wait); ; clock.Sleep(ctx, askAgainAfter) {
+	for until := c.env.Now().Add(wait); ; c.env.Sleep(ctx, timing.Retry) {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return nil, err
@@ -77,7 +75,7 @@ func (c *Cluster) Spread(ctx context.Context, revision int64, wait time.Duration
 				behind, expected = append(behind, n.Name), expected || !n.Down
 			}
 		}
-		if !expected || time.Now().After(until) {
+		if !expected || c.env.Now().After(until) {
 			return behind, nil
 		}
 	}
@@ -85,13 +83,13 @@ func (c *Cluster) Spread(ctx context.Context, revision int64, wait time.Duration
 
 // SetDraining starts or stops moving a node's shards and vote to others.
 func (c *Cluster) SetDraining(ctx context.Context, name round.NodeName, draining bool) (*api.Outcome, error) {
-	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetDraining(ctx, name, draining) })
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetDraining(ctx, name, draining) })
 }
 
 // Remove removes a draining node for good, unless the outcome says that it is
 // waiting for something.
 func (c *Cluster) Remove(ctx context.Context, name round.NodeName) (*api.Outcome, error) {
-	return ask(ctx, c, func(conn *api.Conn) (*api.Outcome, error) { return conn.Remove(ctx, name) })
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Remove(ctx, name) })
 }
 
 // Drain takes a node out of service, waits until nothing needs it, and removes
@@ -103,12 +101,12 @@ func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(r
 		return nil, err
 	}
 	for _, n := range status.Nodes {
-		c.learn([]api.Address{n.Address})
+		c.nodes.learn([]api.Address{n.Address})
 	}
 	if _, err := c.SetDraining(ctx, name, true); err != nil {
 		return nil, err
 	}
-	for told := ""; ; clock.Sleep(ctx, askAgainAfter) {
+	for told := ""; ; c.env.Sleep(ctx, timing.Retry) {
 		outcome, err := c.Remove(ctx, name)
 		if err != nil || outcome.Waiting == "" {
 			return outcome, err
@@ -122,10 +120,10 @@ func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(r
 
 // Snapshot returns the settings, the roster, the revocations and the retained rounds.
 func (c *Cluster) Snapshot(ctx context.Context) (*round.Snapshot, error) {
-	return ask(ctx, c, func(conn *api.Conn) (*round.Snapshot, error) { return conn.Snapshot(ctx) })
+	return ask(ctx, c.Any, func(conn *api.Conn) (*round.Snapshot, error) { return conn.Snapshot(ctx) })
 }
 
 // Log returns what operators did, oldest first.
 func (c *Cluster) Log(ctx context.Context) ([]round.Action, error) {
-	return ask(ctx, c, func(conn *api.Conn) ([]round.Action, error) { return conn.Log(ctx) })
+	return ask(ctx, c.Any, func(conn *api.Conn) ([]round.Action, error) { return conn.Log(ctx) })
 }

@@ -26,9 +26,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
-	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 const (
@@ -155,7 +155,7 @@ func (d *daemon) run(stop context.Context, listener, adminListener net.Listener)
 	g.Go(func() error { d.disk.TakePulse(work); return nil })
 	g.Go(func() error { d.watcher.Run(work); return nil })
 	g.Go(func() error { d.metrics.TimeRounds(work, d.ledger); return nil })
-	g.Go(func() error { return served(public.Serve(api.Listen(listener, d.kit.Credentials.ServerTLS()))) })
+	g.Go(func() error { return served(public.Serve(transport.Listen(listener, d.kit.Credentials.ServerTLS()))) })
 	g.Go(func() error { return served(admin.Serve(adminListener)) })
 	d.log.Info("started", "url", d.config.URL, "admin", d.config.AdminListen)
 

@@ -84,7 +84,7 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 	<-tr.ended
 	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
 	open := round.Number(tr.rounds.Load() + 1)
-	values := make([]float32, tr.banks[0].Layout().Parameters())
+	values := make([]float32, tr.banks[0].Parameters())
 	must.Get(tr.banks[0].Submit(ctx, uint64(open), 1, values))
 	placements := func() [][]round.ReplicaSet {
 		return [][]round.ReplicaSet{must.Get(operator.Round(ctx, 1)).Placement, must.Get(operator.Round(ctx, open)).Placement}

@@ -173,7 +173,7 @@ func TestNodesHoldNoKeyAndNoPlaintext(t *testing.T) {
 			for j := range pattern {
 				pattern[j] = 1 + 6*rand.Float32()
 			}
-			parameters := bank.Layout().Parameters()
+			parameters := bank.Parameters()
 			update := slices.Repeat(pattern, parameters)[:parameters]
 			secrets.addValues(fmt.Sprint("update ", number+1, " of ", bank.Name()), update)
 			_, err := bank.Submit(ctx, uint64(number+1), 1, update)

@@ -66,7 +66,7 @@ func trafficValue(round uint64, bank, i int) float32 {
 
 // play is one bank's round. Bank i has the weight i+1.
 func (tr *traffic) play(ctx context.Context, round uint64, bank int) error {
-	values := make([]float32, tr.banks[bank].Layout().Parameters())
+	values := make([]float32, tr.banks[bank].Parameters())
 	for i := range values {
 		values[i] = trafficValue(round, bank, i)
 	}

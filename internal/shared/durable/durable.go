@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // WriteFile is [Replace] for content that is in memory.
@@ -76,7 +77,15 @@ func Rename(from, to string) error {
 
 // Sync makes a file's content durable, or the names in a folder.
 func Sync(path string) error {
-	f, err := os.Open(path)
+	mode := os.O_RDONLY
+	if runtime.GOOS == "windows" {
+		// Windows syncs only what is open for writing, which a folder cannot be.
+		if info, err := os.Stat(path); err != nil || info.IsDir() {
+			return err
+		}
+		mode = os.O_RDWR
+	}
+	f, err := os.OpenFile(path, mode, 0)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -24,7 +24,7 @@ type Credentials struct {
 
 	mu      sync.Mutex
 	pair    *keyPair
-	version [2]fileVersion // of the certificate and key files when last read
+	version [2]os.FileInfo // of the certificate and key files when last read
 
 	signersMu sync.RWMutex
 	signers   map[string]signer // by certificate, once verified
@@ -37,11 +37,6 @@ type keyPair struct {
 	cert     tls.Certificate
 	key      *ecdsa.PrivateKey
 	sessions tls.ClientSessionCache
-}
-
-type fileVersion struct {
-	inode         uint64
-	modifiedNanos int64
 }
 
 // Load reads the credentials in dir. If the certificate or key file is later
@@ -72,13 +67,15 @@ func loadTrust(dir string) (*Credentials, error) {
 	return c, nil
 }
 
-func (c *Credentials) filesVersion() (version [2]fileVersion) {
+func (c *Credentials) filesVersion() (version [2]os.FileInfo) {
 	for i, name := range [...]string{CertFile, KeyFile} {
-		if info, err := os.Stat(filepath.Join(c.dir, name)); err == nil {
-			version[i] = fileVersion{info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano()}
-		}
+		version[i], _ = os.Stat(filepath.Join(c.dir, name)) // nil stands for a file that is missing
 	}
 	return version
+}
+
+func sameVersion(a, b os.FileInfo) bool {
+	return a == nil && b == nil || os.SameFile(a, b) && a.ModTime().Equal(b.ModTime())
 }
 
 func (c *Credentials) readPair() (*keyPair, error) {
@@ -104,7 +101,7 @@ func (c *Credentials) current() *keyPair {
 	version := c.filesVersion()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if version != c.version {
+	if !slices.EqualFunc(version[:], c.version[:], sameVersion) {
 		c.version = version
 		pair, err := c.readPair()
 		if err == nil && pair.self.Role == c.pair.self.Role && pair.self.Name == c.pair.self.Name {

@@ -24,7 +24,7 @@ func Submit(t testing.TB, c *devcluster.Cluster, round uint64, banks ...int) {
 	t.Helper()
 	for _, i := range banks {
 		bank := Bank(t, c, i)
-		if _, err := bank.Submit(Context(t), round, 1, make([]float32, bank.Layout().Parameters())); err != nil {
+		if _, err := bank.Submit(Context(t), round, 1, make([]float32, bank.Parameters())); err != nil {
 			t.Fatal(err)
 		}
 	}

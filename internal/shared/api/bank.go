@@ -5,11 +5,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // The calls that banks make. Those of operators are in operator.go, and those
@@ -44,14 +44,14 @@ func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ti
 func (c *Conn) put(ctx context.Context, path string, header http.Header, piece [][]byte) (Acks, error) {
 	var answer Acks
 	header.Set("Content-Type", "application/octet-stream")
-	err := c.Do(ctx, Request{Method: http.MethodPut, Path: path, Body: piece, Header: header}, readJSON(&answer))
+	err := c.Do(ctx, transport.Request{Method: http.MethodPut, Path: path, Body: piece, Header: header}, readJSON(&answer))
 	return answer, err
 }
 
 // Probe sends padding, once the node is ready to time it.
 func (c *Conn) Probe(ctx context.Context, n round.Number, padding []byte) (answer Probed, err error) {
 	header := http.Header{"Content-Type": {"application/octet-stream"}, "Expect": {"100-continue"}}
-	err = c.Do(ctx, Request{Method: http.MethodPost, Path: fmt.Sprintf("/v1/rounds/%d/probe", n), Body: [][]byte{padding}, Header: header}, readJSON(&answer))
+	err = c.Do(ctx, transport.Request{Method: http.MethodPost, Path: fmt.Sprintf("/v1/rounds/%d/probe", n), Body: [][]byte{padding}, Header: header}, readJSON(&answer))
 	return answer, err
 }
 
@@ -59,7 +59,7 @@ func (c *Conn) Probe(ctx context.Context, n round.Number, padding []byte) (answe
 func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error) {
 	var answer Acks
 	path := fmt.Sprintf("/v1/rounds/%d/shards/%d/acks/%s", n, shard, hash)
-	err := c.Do(ctx, Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}, readJSON(&answer))
+	err := c.Do(ctx, transport.Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}, readJSON(&answer))
 	return answer.Acks, err
 }
 
@@ -72,7 +72,7 @@ func (c *Conn) Commit(ctx context.Context, n round.Number, claim round.Claim) (*
 func (c *Conn) Manifest(ctx context.Context, n round.Number, wait time.Duration) (*SignedManifest, error) {
 	var m SignedManifest
 	path := fmt.Sprintf("/v1/rounds/%d/manifest?wait_ms=%d", n, wait.Milliseconds())
-	return &m, c.Do(ctx, Request{Method: http.MethodGet, Path: path, Quiet: wait}, func(resp *http.Response) error {
+	return &m, c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path, Quiet: wait}, func(resp *http.Response) error {
 		var errs [3]error
 		m.Signature.Certificate, errs[0] = base64.StdEncoding.DecodeString(resp.Header.Get(HeaderCertificate))
 		m.Signature.Value, errs[1] = base64.StdEncoding.DecodeString(resp.Header.Get(HeaderSignature))
@@ -93,30 +93,4 @@ const (
 // Shard reads a published file, into buf if it fits.
 func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) ([]byte, error) {
 	return c.get(ctx, fmt.Sprintf("/v1/rounds/%d/shards/%d/%s", n, shard, part), buf)
-}
-
-// callFor is Call for an answer of type T, which is never nil.
-func callFor[T any](ctx context.Context, c *Conn, method, path string, in any) (*T, error) {
-	answer := new(T)
-	return answer, c.Call(ctx, method, path, in, answer)
-}
-
-func (c *Conn) get(ctx context.Context, path string, buf []byte) (data []byte, err error) {
-	err = c.Do(ctx, Request{Method: http.MethodGet, Path: path}, func(resp *http.Response) error {
-		data, err = readAll(resp, buf)
-		return err
-	})
-	return data, err
-}
-
-func readAll(resp *http.Response, buf []byte) ([]byte, error) {
-	size := resp.ContentLength
-	if size < 0 || size > int64(max(cap(buf), maxMessageBytes)) {
-		return nil, fmt.Errorf("an answer of %d bytes is not plausible", size)
-	}
-	if int64(cap(buf)) < size {
-		buf = make([]byte, size)
-	}
-	_, err := io.ReadFull(resp.Body, buf[:size])
-	return buf[:size], err
 }

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // pollFor is how long one node is asked to hold a request for a manifest. It is
 // also how long a paused node can delay the news of a publication, beyond the
 // time to find that it has stopped.
-const pollFor = 1500 * time.Millisecond
+const pollFor = 6 * timing.RoundTrip
 
 // Publication is a published round whose manifest has been verified.
 type Publication struct {
@@ -27,39 +27,40 @@ type Publication struct {
 // Await returns round n once it is published, or the refusal NotPublished if
 // that takes longer than wait. Round 0 is the latest published.
 func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration) (*Publication, error) {
-	until := time.Now().Add(wait)
 	p := &Publication{}
-	for {
-		err := c.poll(ctx, p, n, min(max(time.Until(until), 0), pollFor))
+	for until := c.env.Now().Add(wait); ; {
+		err := c.poll(ctx, p, n, min(max(until.Sub(c.env.Now()), 0), pollFor))
 		if err == nil {
 			return p, nil
 		}
-		if !refusal.Is(err, refusal.NotPublished) || !time.Now().Before(until) {
+		if !refusal.Is(err, refusal.NotPublished) || !c.env.Now().Before(until) {
 			return nil, err
 		}
 	}
 }
 
+// poll fills in p if round n is published within wait.
 func (c *Cluster) poll(ctx context.Context, p *Publication, n round.Number, wait time.Duration) (err error) {
-	// Learn the placement while waiting, to save a round trip afterwards.
-	if p.info == nil {
-		p.info, err = c.Round(ctx, n)
-		switch {
-		case n == 0 && err == nil:
-			n = p.info.Round
-		case n == 0 && refusal.Is(err, refusal.NotPublished) && wait > 0:
-			clock.Sleep(ctx, min(wait, refusal.From(err).RetryAfter()))
+	if n == 0 {
+		if p.info, err = c.Round(ctx, 0); err != nil {
+			if refusal.Is(err, refusal.NotPublished) {
+				c.env.Sleep(ctx, min(wait, timing.Retry))
+			}
 			return err
-		case n == 0 || refusal.Is(err, refusal.Unavailable):
+		}
+		n = p.info.Round
+	} else if p.info == nil {
+		// Learning the placement now saves a round trip after the publication. If the
+		// round has none, the request for its manifest will say why.
+		if p.info, err = c.Round(ctx, n); refusal.Is(err, refusal.Unavailable) {
 			return err
 		}
 	}
-	return c.Any(ctx, func(conn *api.Conn) error {
-		if p.Signed, err = conn.Manifest(ctx, n, wait); err == nil {
-			p.Manifest, err = p.Signed.Verify(c.credentials, n)
-		}
-		return err
-	})
+	p.Signed, err = ask(ctx, c.onAnyNode, func(node Node) (*api.SignedManifest, error) { return node.Manifest(ctx, n, wait) })
+	if err == nil {
+		p.Manifest, err = p.Signed.Verify(c.env, n)
+	}
+	return err
 }
 
 // shardBuffers is shared by all clusters, for the sake of load generators.
@@ -68,49 +69,49 @@ var shardBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // Download reads one part of every shard, and gives each to use once its hash
 // matches the manifest. use is called concurrently and must not keep data.
 func (c *Cluster) Download(ctx context.Context, p *Publication, part api.Part, use func(shard int, data []byte) error) error {
-	return c.onShards(ctx, p, func(ctx context.Context, t *tour, at stop) error {
+	return c.onShards(ctx, p, func(ctx context.Context, t *transfer, r shardRequest) error {
 		buf := shardBuffers.Get().(*[]byte)
 		defer shardBuffers.Put(buf)
-		data, err := t.read(ctx, p.Manifest, at, part, *buf)
+		data, err := t.read(ctx, p.Manifest, r, part, *buf)
 		if err != nil {
 			return err
 		}
 		*buf = data
-		return use(at.shard, data)
+		return use(r.shard, data)
 	})
 }
 
-func (c *Cluster) onShards(ctx context.Context, p *Publication, visit func(context.Context, *tour, stop) error) (err error) {
-	defer c.Rest()
-	t := &tour{Cluster: c, refresh: func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, p.Manifest.Round) }}
+func (c *Cluster) onShards(ctx context.Context, p *Publication, do func(context.Context, *transfer, shardRequest) error) (err error) {
+	defer c.CloseIdle()
+	fetchInfo := func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, p.Manifest.Round) }
 	info := p.info
 	if info == nil {
-		if info, err = t.refresh(ctx); err != nil {
+		if info, err = fetchInfo(ctx); err != nil {
 			return err
 		}
 	}
 	if len(info.Placement) != len(p.Manifest.Shards) {
 		return refusal.New(refusal.VerificationFailed, "the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
 	}
-	t.info.Store(info)
-	return t.run(ctx, allShards(len(info.Placement)), window{usualWindow, usualWindow}, func(ctx context.Context, at stop) error { return visit(ctx, t, at) })
+	t := c.newTransfer(info, fetchInfo)
+	return t.run(ctx, t.allShards(), window{usualWindow, usualWindow}, func(ctx context.Context, r shardRequest) error { return do(ctx, t, r) })
 }
 
 // read returns one file of a shard, from the first replica whose copy is right.
-func (t *tour) read(ctx context.Context, m *round.Manifest, at stop, part api.Part, buf []byte) (data []byte, err error) {
-	want := m.Shards[at.shard].Aggregate
+func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, part api.Part, buf []byte) (data []byte, err error) {
+	want := m.Shards[r.shard].Aggregate
 	if part == api.Sum {
-		want = m.Shards[at.shard].Sum
+		want = m.Shards[r.shard].Sum
 	}
 	damaged := 0
-	err = t.onReplica(ctx, at, func(conn *api.Conn) error {
-		if data, err = conn.Shard(ctx, m.Round, at.shard, part, buf); err != nil || round.HashOf(data) == want {
+	err = t.onReplica(ctx, r, func(node Node) error {
+		if data, err = node.Shard(ctx, m.Round, r.shard, part, buf); err != nil || round.HashOf(data) == want {
 			return err
 		}
 		if damaged++; damaged < maxDamaged {
-			return refusal.New(refusal.Unavailable, "%s sent a damaged shard", conn.URL())
+			return refusal.New(refusal.Unavailable, "a replica sent a damaged copy of shard %d", r.shard)
 		}
-		return refusal.New(refusal.VerificationFailed, "shard %d of round %d does not match the manifest's hash; tell the operator", at.shard, m.Round)
+		return refusal.New(refusal.VerificationFailed, "shard %d of round %d does not match the manifest's hash; tell the operator", r.shard, m.Round)
 	})
 	return data, err
 }
@@ -126,15 +127,15 @@ func (c *Cluster) Audit(ctx context.Context, p *Publication) error {
 	if err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
 	}
-	return c.onShards(ctx, p, func(ctx context.Context, t *tour, at stop) error {
-		sum, err := t.read(ctx, p.Manifest, at, api.Sum, nil)
+	return c.onShards(ctx, p, func(ctx context.Context, t *transfer, r shardRequest) error {
+		sum, err := t.read(ctx, p.Manifest, r, api.Sum, nil)
 		if err != nil {
 			return err
 		}
-		aggregate, err := t.read(ctx, p.Manifest, at, api.Aggregate, nil)
+		aggregate, err := t.read(ctx, p.Manifest, r, api.Aggregate, nil)
 		if err != nil {
 			return err
 		}
-		return p.Manifest.AuditShard(params, at.shard, sum, aggregate)
+		return p.Manifest.AuditShard(params, r.shard, sum, aggregate)
 	})
 }

@@ -1,4 +1,4 @@
-package api
+package transport
 
 import (
 	"context"
@@ -17,19 +17,19 @@ func TestASlowNodeIsBelievedDeadOnlyIfOthersAreQuick(t *testing.T) {
 		"alone":          {},
 		"with one other": {others: []string{"b"}},
 		"with two":       {others: []string{"b", "c"}, alive: true},
-		"two, long ago":  {others: []string{"b", "c"}, ago: paceMemory},
-		"itself before":  {others: []string{"a"}, ago: paceMemory, alive: true},
+		"two, long ago":  {others: []string{"b", "c"}, ago: latencyMemory},
+		"itself before":  {others: []string{"a"}, ago: latencyMemory, alive: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				var pace Pace
-				for _, url := range c.others {
-					pace.note(url, slow)
+				var seen latencies
+				for _, node := range c.others {
+					seen.note(node, slow)
 				}
 				time.Sleep(c.ago)
 				l := liveness{
 					ping:     func(context.Context) error { time.Sleep(slow); return nil },
-					expected: func() time.Duration { return pace.expected("a") },
+					expected: func() time.Duration { return seen.expected("a") },
 				}
 				if got := l.alive(); got != c.alive {
 					t.Errorf("alive is %v, want %v", got, c.alive)

@@ -22,28 +22,28 @@ func infoFor(nodes, zones, ciphertexts int) *api.RoundInfo {
 	return info
 }
 
-// Banks are spread evenly over the lanes, so one bank of each stands for all.
-func TestRoutesLoadEveryReplicaAlike(t *testing.T) {
+// Banks are spread evenly over the positions, so one bank of each stands for all.
+func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 	for _, nodes := range []int{3, 4, 6, 30, 99, 100} {
 		for _, zones := range []int{1, 3} {
 			for _, ciphertexts := range []int{1, 41, 77, 611, 1526} {
 				info := infoFor(nodes, zones, ciphertexts)
-				visits, meetings := map[stop]int{}, 0
-				for lane := range round.Replicas {
+				requests, meetings := map[shardRequest]int{}, 0
+				for position := range round.Replicas {
 					met := map[round.NodeName]bool{}
-					for _, s := range (&Cluster{lane: lane}).route(info, allShards(len(info.Placement))) {
-						visits[s]++
+					for _, s := range newSchedule(info, scripted(nil).newTransfer(info, nil).allShards(), position, window{}).waiting {
+						requests[s]++
 						met[s.node] = true
 					}
 					meetings += len(met)
 				}
-				// Only where the ring closes may a node serve two lanes.
+				// Only where the ring closes may a node serve two positions.
 				if len(info.Placement) <= nodes && meetings > nodes+4 {
 					t.Errorf("%d nodes, %d zones, %d ciphertexts: 3 banks meet %d nodes", nodes, zones, ciphertexts, meetings)
 				}
 				for shard, replicas := range info.Placement {
 					for _, node := range replicas {
-						if got := visits[stop{shard, node}]; got != 1 {
+						if got := requests[shardRequest{shard, node, node}]; got != 1 {
 							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 3 banks", nodes, zones, ciphertexts, node, shard, got)
 						}
 					}
@@ -53,15 +53,14 @@ func TestRoutesLoadEveryReplicaAlike(t *testing.T) {
 	}
 }
 
-func TestTourSendsMoreToFasterReplicas(t *testing.T) {
+func TestTransferSendsMoreToFasterReplicas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slow = "node-000"
 		info := infoFor(6, 1, 611)
-		tour := &tour{Cluster: &Cluster{}}
-		tour.info.Store(info)
-		var visits, atSlow atomic.Int64
-		err := tour.run(t.Context(), allShards(len(info.Placement)), window{usualWindow, usualWindow}, func(_ context.Context, at stop) error {
-			if visits.Add(1); !info.Placement[at.shard].Has(at.node) {
+		tr := scripted(nil).newTransfer(info, nil)
+		var requests, atSlow atomic.Int64
+		err := tr.run(t.Context(), tr.allShards(), window{usualWindow, usualWindow}, func(_ context.Context, at shardRequest) error {
+			if requests.Add(1); !info.Placement[at.shard].Has(at.node) {
 				return fmt.Errorf("%s does not hold shard %d", at.node, at.shard)
 			}
 			if time.Sleep(10 * time.Millisecond); at.node == slow {
@@ -70,20 +69,19 @@ func TestTourSendsMoreToFasterReplicas(t *testing.T) {
 			}
 			return nil
 		})
-		if err != nil || int(visits.Load()) != len(info.Placement) || atSlow.Load() > 3 {
-			t.Errorf("%d visits for %d shards, %d at the slow node: %v", visits.Load(), len(info.Placement), atSlow.Load(), err)
+		if err != nil || int(requests.Load()) != len(info.Placement) || atSlow.Load() > 3 {
+			t.Errorf("%d requests for %d shards, %d at the slow node: %v", requests.Load(), len(info.Placement), atSlow.Load(), err)
 		}
 	})
 }
 
 func TestSlowLinkHoldsFewBuffers(t *testing.T) {
 	for uplink, want := range map[float64]int{0: firstUploadWindow, 0.1: 1, 1: 3, 1e300: firstUploadWindow} {
-		s := &sending{tour: tour{Cluster: &Cluster{UplinkMBS: uplink}}}
-		s.info.Store(&api.RoundInfo{UpdateBytes: 20e6, Placement: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3)})
+		s := newUploader((&Cluster{UplinkMBS: uplink}).newTransfer(&api.RoundInfo{UpdateBytes: 20e6, Placement: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3)}, nil), Upload{})
 		w := s.window()
 		first := w.size
-		if w.adjust(2 * slowVisit); first != want || w.size > first {
-			t.Errorf("at %g MB/s the window is %d, and %d after a slow visit", uplink, first, w.size)
+		if w.adjust(2 * slowRequest); first != want || w.size > first {
+			t.Errorf("at %g MB/s the window is %d, and %d after a slow request", uplink, first, w.size)
 		}
 	}
 }

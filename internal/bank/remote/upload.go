@@ -34,36 +34,33 @@ type Upload struct {
 	BeforeCommit func() error
 }
 
-const (
-	// An upload's window starts small, since its link may be slow. It
-	// ends large: the fewer uploads it takes to fill the cluster, the fewer are
-	// half done at the close.
-	firstUploadWindow, maxUploadWindow, uploadWindowPerNode = 4, 32, 6
-	// maxDamaged is how often a piece may be refused as bad before the client
-	// stops blaming the network.
-	maxDamaged = 3
-)
+// An upload's window starts small, since its link may be slow. It ends large: the
+// fewer uploads it takes to fill the cluster, the fewer are half done at the close.
+const firstUploadWindow, maxUploadWindow, uploadWindowPerNode = 4, 32, 6
 
-// sending is an upload under way.
-type sending struct {
-	tour
+// uploader is an upload under way.
+type uploader struct {
+	*transfer
 	Upload
 	claim round.Claim
+}
+
+func newUploader(t *transfer, u Upload) *uploader {
+	pieces := make([]round.PieceClaim, len(t.info.Load().Placement))
+	return &uploader{t, u, round.Claim{Key: u.Key, Upload: u.ID, Weight: u.Weight, Pieces: pieces}}
 }
 
 // Send uploads an update and returns its receipt, verified. If the bank had a
 // receipt before, it returns the refusal Duplicate, which ReceiptIn opens.
 func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
-	defer c.Rest()
-	s := &sending{tour: tour{Cluster: c}, Upload: u}
-	terms := api.Begin{Key: u.Key, Weight: u.Weight}
-	refresh := func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, terms) }
-	info, err := c.awaitAdmission(ctx, u.Round, terms)
+	defer c.CloseIdle()
+	begin := api.Begin{Key: u.Key, Weight: u.Weight}
+	info, err := c.awaitAdmission(ctx, u.Round, begin)
 	if err != nil {
 		return nil, err
 	}
-	terms.Ticket = info.Ticket
-	s.start(info, refresh)
+	begin.Ticket = info.Ticket
+	s := newUploader(c.newTransfer(info, func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, begin) }), u)
 	receipt, err := s.send(ctx)
 	if earlier, ok := ReceiptIn(err); ok && earlier.Digest == s.digest() {
 		// This call's own commit went through, and its answer was lost.
@@ -75,30 +72,26 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	if receipt.Round != u.Round || receipt.Bank != c.Bank() || receipt.Weight != u.Weight || receipt.Digest != s.digest() {
 		return nil, refusal.New(refusal.VerificationFailed, "the receipt is not for the update that was sent; tell the operator")
 	}
-	return receipt, receipt.Verify(c.credentials)
+	return receipt, receipt.Verify(c.env)
 }
 
 // Begin asks whether the bank may upload to round n on these terms.
 func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
-	return c.roundInfo(ctx, func(conn *api.Conn) (*api.RoundInfo, error) { return conn.Begin(ctx, n, b) })
+	return c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
 }
 
 // Resend gives the replicas of an unpublished round whichever pieces of a
 // receipted update they have lost. u must be the upload that got the receipt.
 func (c *Cluster) Resend(ctx context.Context, u Upload) error {
-	defer c.Rest()
-	s := &sending{tour: tour{Cluster: c}, Upload: u}
-	s.Resume = true
-	refresh := func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, u.Round) }
-	info, err := refresh(ctx)
-	if err != nil {
+	defer c.CloseIdle()
+	fetchInfo := func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, u.Round) }
+	info, err := fetchInfo(ctx)
+	if err != nil || info.Phase != round.Open && info.Phase != round.Closed {
 		return err
 	}
-	s.start(info, refresh)
-	if info.Phase != round.Open && info.Phase != round.Closed {
-		return nil
-	}
-	return s.run(ctx, allShards(len(s.claim.Pieces)), s.window(), s.sendPiece)
+	u.Resume = true
+	s := newUploader(c.newTransfer(info, fetchInfo), u)
+	return s.run(ctx, s.allShards(), s.window(), s.sendPiece)
 }
 
 // ReceiptIn returns the receipt that a Duplicate refusal carries.
@@ -110,33 +103,21 @@ func ReceiptIn(err error) (*api.Receipt, bool) {
 	return &receipt, json.Unmarshal(refusal.From(err).Receipt, &receipt) == nil
 }
 
-func (s *sending) start(info *api.RoundInfo, refresh func(context.Context) (*api.RoundInfo, error)) {
-	s.info.Store(info)
-	s.claim = round.Claim{Key: s.Key, Upload: s.ID, Weight: s.Weight, Pieces: make([]round.PieceClaim, len(info.Placement))}
-	// The first ticket is kept, so that a retry does not lose its place.
-	s.refresh = func(ctx context.Context) (*api.RoundInfo, error) {
-		fresh, err := refresh(ctx)
-		if err == nil {
-			fresh.Ticket = info.Ticket
-		}
-		return fresh, err
-	}
-}
-
-// window starts with no more pieces than the link can carry in a slow visit. Each
+// window starts with no more pieces than the link can carry in slowRequest. Each
 // holds a node's buffer meanwhile, and many slow banks would otherwise take them all.
-func (s *sending) window() window {
+func (s *uploader) window() window {
 	info, size := s.info.Load(), float64(firstUploadWindow)
 	if s.UplinkMBS > 0 && info.UpdateBytes > 0 {
 		pieceMB := float64(info.UpdateBytes) / 1e6 / float64(len(info.Placement))
-		size = min(size, max(slowVisit.Seconds()*s.UplinkMBS/pieceMB, 1))
+		size = min(size, max(slowRequest.Seconds()*s.UplinkMBS/pieceMB, 1))
 	}
 	return window{size: int(size), max: min(uploadWindowPerNode*len(info.Nodes), maxUploadWindow)}
 }
 
-func (s *sending) send(ctx context.Context) (receipt *api.Receipt, err error) {
-	shards := allShards(len(s.claim.Pieces))
-	for wait := s.backoff(); ; {
+// send delivers the pieces and commits them, until the cluster has the acks that it needs.
+func (s *uploader) send(ctx context.Context) (*api.Receipt, error) {
+	shards := s.allShards()
+	for retry := s.backoff(); ; {
 		if err := s.run(ctx, shards, s.window(), s.sendPiece); err != nil {
 			return nil, err
 		}
@@ -145,66 +126,63 @@ func (s *sending) send(ctx context.Context) (receipt *api.Receipt, err error) {
 				return nil, err
 			}
 		}
-		err = s.Any(ctx, func(conn *api.Conn) error {
-			receipt, err = conn.Commit(ctx, s.Round, s.claim)
-			return err
-		})
+		receipt, err := ask(ctx, s.onAnyNode, func(node Node) (*api.Receipt, error) { return node.Commit(ctx, s.Round, s.claim) })
 		if !refusal.Is(err, refusal.MissingAcks) {
 			return receipt, err
 		}
 		// A replica has restarted or been replaced since it acked.
 		lacking := refusal.From(err).Shards
-		shards = slices.DeleteFunc(allShards(len(s.claim.Pieces)), func(shard int) bool { return !slices.Contains(lacking, shard) })
+		shards = slices.DeleteFunc(s.allShards(), func(shard int) bool { return !slices.Contains(lacking, shard) })
 		if len(shards) == 0 {
 			return nil, err
 		}
-		if err := wait.after(ctx, err); err != nil {
+		if err := retry.wait(ctx, err); err != nil {
 			return nil, err
 		}
-		if err := s.update(ctx, s.info.Load()); err != nil {
+		if err := s.refresh(ctx, s.info.Load()); err != nil {
 			return nil, err
 		}
 		s.Resume, s.Progress = true, nil
 	}
 }
 
-func (s *sending) sendPiece(ctx context.Context, at stop) error {
+func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 	info := s.info.Load()
-	span := info.Span(at.shard)
+	span := info.Span(r.shard)
 	ciphertexts, fingerprint, err := s.Source.Ciphertexts(ctx, span)
 	if err != nil {
 		return err
 	}
 	header := round.Header{
 		Key: s.Key, Round: s.Round, Bank: s.Bank(), Upload: s.ID, Weight: s.Weight,
-		Shard: at.shard, Span: span, Fingerprint: fingerprint,
+		Shard: r.shard, Span: span, Fingerprint: fingerprint,
 	}.Bytes()
 	hasher := sha256.New()
 	hasher.Write(header)
 	hasher.Write(ciphertexts)
-	claim := &s.claim.Pieces[at.shard]
+	claim := &s.claim.Pieces[r.shard]
 	claim.Hash, claim.Fingerprint = round.Hash(hasher.Sum(nil)), fingerprint
 
-	// A replica that has just taken a dead one's place lacks the piece, and
-	// asking there first would cost a slow bank the piece's upload.
+	// Go back to a replica that has acked the piece before. One that has just taken
+	// a dead node's place lacks it, and would make a slow bank upload it again.
 	for _, ack := range claim.Acks {
-		if info.Placement[at.shard].Has(ack.Node) {
-			at.node = ack.Node
+		if info.Placement[r.shard].Has(ack.Node) {
+			r.node = ack.Node
 		}
 	}
 	mayBeHeld := s.Resume
-	deliver := func(conn *api.Conn) (err error) {
+	deliver := func(node Node) (err error) {
 		if mayBeHeld {
-			if claim.Acks, err = conn.AckAgain(ctx, s.Round, at.shard, claim.Hash, info.Ticket); !refusal.Is(err, refusal.NotHeld) {
+			if claim.Acks, err = node.AckAgain(ctx, s.Round, r.shard, claim.Hash, info.Ticket); !refusal.Is(err, refusal.NotHeld) {
 				return err
 			}
 		}
 		mayBeHeld = true
-		claim.Acks, err = conn.PutPiece(ctx, s.Round, claim.Hash, info.Ticket, header, ciphertexts)
+		claim.Acks, err = node.PutPiece(ctx, s.Round, claim.Hash, info.Ticket, header, ciphertexts)
 		return err
 	}
 	for range maxDamaged {
-		if err = s.onReplica(ctx, at, deliver); !refusal.Is(err, refusal.BadUpdate) {
+		if err = s.onReplica(ctx, r, deliver); !refusal.Is(err, refusal.BadUpdate) {
 			break
 		}
 	}
@@ -214,7 +192,7 @@ func (s *sending) sendPiece(ctx context.Context, at stop) error {
 	return err
 }
 
-func (s *sending) digest() round.Hash {
+func (s *uploader) digest() round.Hash {
 	hashes := make([]round.Hash, len(s.claim.Pieces))
 	for i, p := range s.claim.Pieces {
 		hashes[i] = p.Hash

@@ -1,4 +1,4 @@
-package api
+package transport
 
 import (
 	"bytes"
@@ -40,9 +40,9 @@ func echoServer(t *testing.T) (string, func(role identity.Role, name string) *id
 	return inner.Addr().String(), issue
 }
 
-func TestLinkCarriesEverySize(t *testing.T) {
+func TestConnCarriesEverySize(t *testing.T) {
 	address, issue := echoServer(t)
-	conn := Dial("https://"+address, issue(identity.Bank, "a").ClientTLS("node-1"), nil)
+	conn := new(Dialer).Dial("https://"+address, issue(identity.Bank, "a").ClientTLS("node-1"))
 	for _, size := range []int{1, batchBytes / 16, batchBytes - 1, batchBytes, 3*batchBytes + 1} {
 		sent := make([]byte, size)
 		rand.Read(sent)
@@ -62,7 +62,7 @@ func TestLinkCarriesEverySize(t *testing.T) {
 func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	address, issue := echoServer(t)
 	isServed := func(c *identity.Credentials) bool {
-		conn, err := dialLink(context.Background(), address, c.ClientTLS("node-1"))
+		conn, err := dialTLS(context.Background(), address, c.ClientTLS("node-1"))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -72,8 +72,8 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 		return err == nil
 	}
 	greedy := issue(identity.Bank, "greedy")
-	for i := range maxLinksPerCaller + 1 {
-		if got := isServed(greedy); got != (i < maxLinksPerCaller) {
+	for i := range maxConnsPerCaller + 1 {
+		if got := isServed(greedy); got != (i < maxConnsPerCaller) {
 			t.Fatalf("connection %d: served is %v", i, got)
 		}
 	}

@@ -1,5 +1,6 @@
-// Package api is the HTTP protocol: its messages, and Conn, which calls one
-// node. docs/openapi.yaml describes the same thing for other languages.
+// Package api is the HTTP protocol. Its messages are in messages.go and overview.go.
+// The calls, as methods of Conn, are in bank.go, operator.go and peer.go, by who may
+// make them. docs/openapi.yaml describes the same thing for other languages.
 package api
 
 import (
@@ -9,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // What a node's certificate signs, so that one cannot pass for the other.
@@ -30,7 +32,7 @@ const (
 )
 
 // PingPath is answered at once by any node whose process runs.
-const PingPath = "/v1/ping"
+const PingPath = transport.PingPath
 
 // MaxWait bounds how long a node holds a request for a manifest.
 const MaxWait = 10 * time.Second
@@ -112,8 +114,13 @@ type Receipt struct {
 	Signature identity.Signature `json:"signature"`
 }
 
+// Verifier checks nodes' signatures, as [identity.Credentials] does.
+type Verifier interface {
+	VerifyNode(purpose string, message []byte, s identity.Signature) (identity.Identity, error)
+}
+
 // Verify checks that a node of the federation signed the receipt.
-func (r *Receipt) Verify(c *identity.Credentials) error {
+func (r *Receipt) Verify(c Verifier) error {
 	if _, err := c.VerifyNode(PurposeReceipt, r.Statement(r.Round), r.Signature); err != nil {
 		return refusal.New(refusal.VerificationFailed, "the receipt's signature is bad (%v); tell the operator", err)
 	}
@@ -128,7 +135,7 @@ type SignedManifest struct {
 }
 
 // Verify checks the signature and that the manifest is round n's.
-func (s *SignedManifest) Verify(c *identity.Credentials, n round.Number) (*round.Manifest, error) {
+func (s *SignedManifest) Verify(c Verifier, n round.Number) (*round.Manifest, error) {
 	hash := round.HashOf(s.Bytes)
 	if _, err := c.VerifyNode(PurposeManifest, hash[:], s.Signature); err != nil {
 		return nil, refusal.New(refusal.VerificationFailed, "the manifest's signature is bad (%v); tell the operator", err)

@@ -1,4 +1,4 @@
-package api
+package transport
 
 import (
 	"context"
@@ -6,18 +6,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // No timeout can tell a paused node from a busy one: under overload an honest
 // answer takes many seconds. So a call that has gone silent pings the node on
 // another connection, and is given up only if the ping fails too.
 const (
-	silenceBeforePing = 700 * time.Millisecond
-	minPingTimeout    = 1300 * time.Millisecond
-	maxPingTimeout    = 10 * time.Second
-	pingPause         = 250 * time.Millisecond
+	silenceBeforePing = timing.RoundTrip * 14 / 5
+	// A node that has stopped is given up after one ProbeTimeout in all.
+	minPingTimeout = timing.ProbeTimeout - silenceBeforePing
+	maxPingTimeout = 5 * timing.ProbeTimeout
 	// maxSilence ends a call whose own connection is lost while the node lives.
-	maxSilence = 60 * time.Second
+	maxSilence = 2 * timing.Stall
 )
 
 var (
@@ -50,11 +52,12 @@ func (l *liveness) fail() {
 	l.failed = true
 }
 
-// suspect also tries to clear the node's name, in the background.
+// suspect reports whether the node has failed. If so, it pings the node in the
+// background, so that one that has recovered is soon used again.
 func (l *liveness) suspect() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.failed && time.Since(l.pingedAt) > pingPause {
+	if l.failed && time.Since(l.pingedAt) > timing.Retry {
 		l.startPing()
 	}
 	return l.failed
@@ -105,25 +108,25 @@ func (l *liveness) alive() bool {
 	return !l.failed
 }
 
-// watch follows one call.
-type watch struct {
+// watchdog cancels one call if it stops making progress.
+type watchdog struct {
 	liveness *liveness
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	moves    atomic.Int64
 }
 
-func (l *liveness) watch(ctx context.Context, quiet time.Duration) (context.Context, *watch) {
-	w := &watch{liveness: l}
+func (l *liveness) watch(ctx context.Context, quiet time.Duration) (context.Context, *watchdog) {
+	w := &watchdog{liveness: l}
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	go w.run(quiet)
 	return w.ctx, w
 }
 
-func (w *watch) progress() { w.moves.Add(1) }
-func (w *watch) stop()     { w.cancel(nil) }
+func (w *watchdog) progress() { w.moves.Add(1) }
+func (w *watchdog) stop()     { w.cancel(nil) }
 
-func (w *watch) run(quiet time.Duration) {
+func (w *watchdog) run(quiet time.Duration) {
 	const tick = silenceBeforePing / 4
 	seen, movedAt := int64(0), time.Now().Add(quiet)
 	for timer := time.NewTimer(quiet + tick); ; timer.Reset(tick) {

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Status is where the federation stands, as one node sees it. It is not signed.
+type Status struct {
+	// OpenRound is the round that takes updates, or 0.
+	OpenRound uint64
+	// LatestPublished is 0 until a round has published.
+	LatestPublished uint64
+	// Receipts and Quorum are those of the newest round.
+	Receipts, Quorum int
+	// Why says in plain words what the newest round is waiting for.
+	Why string
+}
+
+// Status asks the cluster which round is open, and what it is waiting for.
+func (b *Bank) Status(ctx context.Context) (*Status, error) {
+	return call(ctx, b, func(ctx context.Context) (*Status, error) {
+		s, err := b.cluster.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &Status{uint64(s.OpenRound), uint64(s.LatestPublished), s.Receipts, s.Quorum, s.Why}, nil
+	})
+}
+
+// OpenRound returns the round to submit to. It waits until one is open for which the
+// bank has no receipt yet, or until ctx ends.
+func (b *Bank) OpenRound(ctx context.Context) (uint64, error) {
+	return call(ctx, b, func(ctx context.Context) (uint64, error) {
+		for ; ; clock.Sleep(ctx, timing.SlowRetry) {
+			s, err := b.cluster.Status(ctx)
+			if err != nil {
+				return 0, err
+			}
+			if past, err := b.state.isPast(s.OpenRound); err != nil {
+				return 0, err
+			} else if s.OpenRound != 0 && !past {
+				return uint64(s.OpenRound), nil
+			}
+		}
+	})
+}

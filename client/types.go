@@ -1,0 +1,69 @@
+package client
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Tensor is the name and shape of one of the model's tensors.
+type Tensor struct {
+	Name  string `json:"name"`
+	Shape []int  `json:"shape"`
+}
+
+// Receipt says that a bank's update is saved, and will be in its round's average.
+type Receipt struct {
+	Round  uint64 `json:"round"`
+	Bank   string `json:"bank"`
+	Weight uint64 `json:"weight"`
+	// Digest identifies the encrypted update, in hexadecimal.
+	Digest string `json:"digest"`
+	// Signed is the receipt as a node signed it, which is proof to others.
+	// docs/protocol.md describes it.
+	Signed json.RawMessage `json:"signed"`
+}
+
+func receiptOf(r *api.Receipt) *Receipt {
+	signed, _ := json.Marshal(r) // numbers, strings and bytes always encode
+	return &Receipt{Round: uint64(r.Round), Bank: string(r.Bank), Weight: r.Weight, Digest: r.Digest.String(), Signed: signed}
+}
+
+// Manifest says who is in a published round.
+type Manifest struct {
+	Round uint64 `json:"round"`
+	// Hash identifies the round's result, in hexadecimal. Banks that have the same
+	// hash have the same result, and the same history before it.
+	Hash string `json:"hash"`
+	// Previous is the round that published before this one, or 0.
+	Previous     uint64 `json:"previous"`
+	PreviousHash string `json:"previous_manifest"`
+	// Key is the id of the round's key.
+	Key string `json:"key"`
+	// OpenedAt and ClosedAt are by the nodes' clocks.
+	OpenedAt    time.Time      `json:"opened_at"`
+	ClosedAt    time.Time      `json:"closed_at"`
+	TotalWeight uint64         `json:"total_weight"`
+	Banks       []Contribution `json:"banks"` // sorted by name
+	// Encoded is the whole manifest in the format of docs/protocol.md.
+	Encoded []byte `json:"-"`
+}
+
+// Contribution is one bank's part in a round.
+type Contribution struct {
+	Bank   string `json:"bank"`
+	Weight uint64 `json:"weight"`
+}
+
+func manifestOf(m *round.Manifest, encoded []byte) *Manifest {
+	public := &Manifest{
+		Round: uint64(m.Round), Hash: round.HashOf(encoded).String(), Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
+		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt, TotalWeight: m.TotalWeight, Encoded: encoded,
+	}
+	for _, e := range m.Banks {
+		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight})
+	}
+	return public
+}

@@ -1,0 +1,48 @@
+package remote
+
+import (
+	"context"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// backoff spaces out the attempts at one thing, and decides when to give up.
+type backoff struct {
+	env      Environment
+	patience time.Duration // 0 is unlimited
+	since    time.Time     // of the first failure
+	pause    time.Duration
+	cause    error
+}
+
+func (c *Cluster) backoff() *backoff { return &backoff{env: c.env, patience: c.Patience} }
+
+// discount keeps time in a busy node's queue from counting as an outage. A node that
+// refuses at once, as with a full disk, does use up the caller's patience.
+func (b *backoff) discount(queued time.Duration) { b.since = b.since.Add(queued) }
+
+// wait pauses before the next attempt. If there is to be none, it returns the
+// refusal that explains why.
+func (b *backoff) wait(ctx context.Context, failure error) error {
+	if b.cause == nil {
+		b.since = b.env.Now()
+	}
+	// An attempt that was only interrupted says less than the failure before it.
+	if ctx.Err() == nil || b.cause == nil {
+		b.cause = failure
+	}
+	b.pause = min(max(2*b.pause, timing.QuickRetry), timing.SlowRetry)
+	pause := b.pause/2 + time.Duration(b.env.IntN(int(b.pause/2)))
+	if refusal.Is(failure, refusal.Overloaded) {
+		pause += refusal.From(failure).RetryAfter()
+	}
+	if (b.patience == 0 || b.env.Now().Sub(b.since) < b.patience) && b.env.Sleep(ctx, pause) {
+		return nil
+	}
+	if refusal.Is(b.cause, refusal.Overloaded) {
+		return b.cause
+	}
+	return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", b.cause)
+}

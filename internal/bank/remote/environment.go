@@ -1,0 +1,87 @@
+package remote
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
+)
+
+// Environment is all that this package uses of the world. Only this file touches a
+// socket, a clock or a random source, so the simulation can run the rest unchanged.
+type Environment interface {
+	api.Verifier
+	// Dial must not block: a Node connects when it is first called.
+	Dial(api.Address) Node
+	Now() time.Time
+	// Sleep returns when d has passed or ctx ends, and reports whether ctx still lives.
+	Sleep(ctx context.Context, d time.Duration) bool
+	// IntN returns a random number below n.
+	IntN(n int) int
+}
+
+// Node is the part of [api.Conn] that uploads and downloads use.
+type Node interface {
+	Round(context.Context, round.Number) (*api.RoundInfo, error)
+	Begin(context.Context, round.Number, api.Begin) (*api.RoundInfo, error)
+	Probe(ctx context.Context, n round.Number, padding []byte) (api.Probed, error)
+	PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]round.Ack, error)
+	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error)
+	Commit(context.Context, round.Number, round.Claim) (*api.Receipt, error)
+	Manifest(ctx context.Context, n round.Number, wait time.Duration) (*api.SignedManifest, error)
+	Shard(ctx context.Context, n round.Number, shard int, part api.Part, buf []byte) ([]byte, error)
+	Suspect() bool
+	CloseIdle()
+}
+
+// network is the real Environment.
+type network struct {
+	*identity.Credentials
+	dialer transport.Dialer
+}
+
+func (n *network) Dial(a api.Address) Node {
+	return &api.Conn{Conn: n.dialer.Dial(a.URL, n.ClientTLS(string(a.Name)))}
+}
+
+func (*network) Now() time.Time                                  { return time.Now() }
+func (*network) Sleep(ctx context.Context, d time.Duration) bool { return clock.Sleep(ctx, d) }
+func (*network) IntN(n int) int                                  { return rand.IntN(n) }
+
+// New returns the cluster of a kit, over the real network. wrap may be nil.
+func New(k *kit.Kit, wrap api.Wrap) *Cluster {
+	var addresses []api.Address
+	for _, n := range k.Federation.Nodes {
+		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
+	}
+	env := &network{k.Credentials, transport.Dialer{Wrap: wrap}}
+	return NewIn(env, round.Bank(k.Credentials.Self().Name), addresses)
+}
+
+// The methods below give access to calls that Node lacks, so they work only on a
+// Cluster that New made.
+
+// Credentials are those of the kit.
+func (c *Cluster) Credentials() *identity.Credentials { return c.env.(*network).Credentials }
+
+// Conn returns the connection to a node, or nil if there is no such node.
+func (c *Cluster) Conn(name round.NodeName) *api.Conn {
+	conn, _ := c.nodes.conn(name).(*api.Conn)
+	return conn
+}
+
+// Any makes a call on one node after another, until one gives a final answer.
+func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
+	return c.onAnyNode(ctx, func(node Node) error { return call(node.(*api.Conn)) })
+}
+
+// Status returns the cluster's status.
+func (c *Cluster) Status(ctx context.Context) (*api.Status, error) {
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Status, error) { return conn.Status(ctx) })
+}

@@ -1,0 +1,123 @@
+package remote
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// avoidFor is how long a node is tried last after it has failed or was too busy.
+const avoidFor = 3 * timing.SlowRetry
+
+// nodeList is what a caller knows of the nodes: where they are, and which have failed.
+type nodeList struct {
+	env Environment
+
+	mu     sync.Mutex
+	order  []round.NodeName // shuffled, so that banks spread over the nodes
+	byName map[round.NodeName]*knownNode
+}
+
+type knownNode struct {
+	api.Address
+	// otherURL is the address that the node had first, if it has been given another.
+	otherURL   string
+	conn       Node // made on first use
+	avoidUntil time.Time
+}
+
+// learn takes in a list of nodes, which may be newer than the kit's.
+//
+// A node's list is not signed. TLS proves who answers at an address, so one without
+// TLS is ignored. The first address is kept, so that a false one costs only time.
+func (l *nodeList) learn(addresses []api.Address) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range addresses {
+		switch known := l.byName[a.Name]; {
+		case !strings.HasPrefix(a.URL, "https://"):
+		case known == nil:
+			l.order = slices.Insert(l.order, l.env.IntN(len(l.order)+1), a.Name)
+			l.byName[a.Name] = &knownNode{Address: a}
+		case known.URL == a.URL:
+			known.Address = a
+		case known.otherURL == "" || known.otherURL == a.URL:
+			*known = knownNode{Address: a, otherURL: known.URL}
+		default:
+			*known = knownNode{Address: a, otherURL: known.otherURL}
+		}
+	}
+}
+
+func (l *nodeList) names() []round.NodeName {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.order)
+}
+
+// conn returns nil if there is no such node.
+func (l *nodeList) conn(name round.NodeName) Node {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := l.byName[name]
+	if n == nil {
+		return nil
+	}
+	if n.conn == nil {
+		n.conn = l.env.Dial(n.Address)
+	}
+	return n.conn
+}
+
+// failed notes that a call on conn should be tried elsewhere. If nothing answered it,
+// the node's next call goes to its other address.
+func (l *nodeList) failed(name round.NodeName, conn Node, answered bool) {
+	conn.CloseIdle()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := l.byName[name]
+	n.avoidUntil = l.env.Now().Add(avoidFor)
+	if !answered && n.otherURL != "" && n.conn == conn {
+		n.URL, n.otherURL, n.conn = n.otherURL, n.URL, nil
+	}
+}
+
+// healthyFirst yields the known nodes among names, leaving those that have failed
+// to the end. It looks at a node only when its turn comes, because looking may ping it.
+func (l *nodeList) healthyFirst(names []round.NodeName) iter.Seq[round.NodeName] {
+	return func(yield func(round.NodeName) bool) {
+		var doubtful []round.NodeName
+		for _, name := range names {
+			switch known, healthy := l.health(name); {
+			case healthy && !yield(name):
+				return
+			case known && !healthy:
+				doubtful = append(doubtful, name)
+			}
+		}
+		slices.Values(doubtful)(yield)
+	}
+}
+
+func (l *nodeList) health(name round.NodeName) (known, healthy bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := l.byName[name]
+	return n != nil, n != nil && !n.Down && l.env.Now().After(n.avoidUntil) && (n.conn == nil || !n.conn.Suspect())
+}
+
+func (l *nodeList) closeIdle(names ...round.NodeName) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range names {
+		if n := l.byName[name]; n != nil && n.conn != nil {
+			n.conn.CloseIdle()
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package remote
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// usualWindow is also how many nodes a transfer uses at a time.
+	minWindow, usualWindow = 2, 12
+	veryQuickRequest       = timing.DiskSync
+	// Both of these are longer than a request to a saturated node takes. If that
+	// shrank the window, the earliest uploads would leave their buffers to later ones.
+	quickRequest, slowRequest = 3 * veryQuickRequest, 6 * veryQuickRequest
+)
+
+// window is how many requests may be under way.
+type window struct{ size, max int }
+
+// adjust grows the window after a quick request and shrinks it after a slow one. On
+// a slow link more requests would not be faster, and each holds a node's buffer.
+func (w *window) adjust(took time.Duration) {
+	switch {
+	case took < veryQuickRequest, took < quickRequest && w.size < usualWindow:
+		w.size = min(w.size+1, w.max)
+	case took > slowRequest && w.size > minWindow:
+		w.size--
+	}
+}
+
+// shardRequest is one shard's upload or download, and the replica to try first.
+type shardRequest struct {
+	shard   int
+	node    round.NodeName
+	planned round.NodeName // differs from node if that was too busy
+}
+
+// schedule decides which shard goes to which replica, and when. It is a pure state
+// machine: [transfer.run] makes the requests.
+type schedule struct {
+	window
+	waiting []shardRequest
+	running int
+	// left counts each node's planned requests that have not finished, and busy
+	// counts those that are under way at it.
+	left, busy map[round.NodeName]int
+}
+
+// newSchedule plans a request for each shard, at its replica in the given position.
+func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *schedule {
+	placement := info.Placement
+	// Where each node would get only a request or two, keep to a third of the
+	// nodes, for a third as many handshakes.
+	if len(placement) < round.Replicas*len(info.Nodes) {
+		placement = alignReplicas(placement)
+	}
+	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}}
+	var nodes []round.NodeName
+	byNode := map[round.NodeName][]shardRequest{}
+	for _, shard := range shards {
+		node := placement[shard][position]
+		if s.left[node]++; s.left[node] == 1 {
+			nodes = append(nodes, node)
+		}
+		byNode[node] = append(byNode[node], shardRequest{shard, node, node})
+	}
+	// Use a few nodes at a time, and let them take turns.
+	for group := range slices.Chunk(nodes, usualWindow) {
+		for turn, before := 0, -1; len(s.waiting) > before; turn++ {
+			before = len(s.waiting)
+			for _, node := range group {
+				if turn < len(byNode[node]) {
+					s.waiting = append(s.waiting, byNode[node][turn])
+				}
+			}
+		}
+	}
+	return s
+}
+
+// next returns a request that may start now, if there is one.
+func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) {
+	if s.running >= s.size || len(s.waiting) == 0 {
+		return r, false
+	}
+	r, s.waiting = s.waiting[0], s.waiting[1:]
+	// A node that has more than its share is passed over. Otherwise the whole window
+	// would soon be waiting for the slowest node.
+	if share := s.size / min(len(s.left), usualWindow); s.busy[r.planned] > max(share, 1) {
+		for _, name := range placement[r.shard] {
+			if s.busy[name] < s.busy[r.node] {
+				r.node = name
+			}
+		}
+	}
+	s.running++
+	s.busy[r.node]++
+	return r, true
+}
+
+// finished reports whether no more requests are planned for the node that r went to.
+func (s *schedule) finished(r shardRequest, took time.Duration) bool {
+	s.adjust(took)
+	s.running--
+	s.busy[r.node]--
+	s.left[r.planned]--
+	return s.left[r.node] == 0
+}
+
+// alignReplicas reorders each shard's replicas so that a node keeps one position in
+// all its shards, as far as that can be done. A bank that keeps to one position
+// then meets few nodes, and every replica still serves a third of the banks.
+func alignReplicas(placement []round.ReplicaSet) []round.ReplicaSet {
+	positions := map[round.NodeName]int{}
+	ordered := make([]round.ReplicaSet, len(placement))
+	for shard, replicas := range placement {
+		set := &ordered[shard]
+		var rest []round.NodeName
+		for _, name := range replicas {
+			if position, ok := positions[name]; ok && set[position] == "" {
+				set[position] = name
+			} else {
+				rest = append(rest, name)
+			}
+		}
+		for _, name := range rest {
+			position := slices.Index(set[:], "")
+			set[position] = name
+			if _, ok := positions[name]; !ok {
+				positions[name] = position
+			}
+		}
+	}
+	return ordered
+}

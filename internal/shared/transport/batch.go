@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+)
+
+// batchBytes is how much goes to the kernel in one write. crypto/tls alone
+// writes each 16 KB record by itself, and the system calls and small packets
+// then cost more than the encryption.
+const batchBytes = 256 << 10
+
+// batches has room for a batch and its records' overhead. A connection holds
+// one only while it writes.
+var batches = sync.Pool{New: func() any { return new([batchBytes + batchBytes/64]byte) }}
+
+// batchedConn is a TLS connection that writes in batches.
+type batchedConn struct {
+	*tls.Conn
+	socket *batchingSocket
+}
+
+// newBatchedConn starts TLS on a socket. side is tls.Client or tls.Server.
+func newBatchedConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) batchedConn {
+	s := &batchingSocket{Conn: socket}
+	return batchedConn{side(s, config), s}
+}
+
+// batchingSocket is the connection under TLS.
+type batchingSocket struct {
+	net.Conn
+	mu    sync.Mutex
+	batch []byte // not nil while records are being gathered
+}
+
+func (s *batchingSocket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch == nil {
+		return s.Conn.Write(p)
+	}
+	s.batch = append(s.batch, p...)
+	return len(p), nil
+}
+
+// gather sends all that write writes, in one piece.
+func (s *batchingSocket) gather(write func() error) error {
+	batch := batches.Get().(*[batchBytes + batchBytes/64]byte)
+	defer batches.Put(batch)
+	s.mu.Lock()
+	s.batch = batch[:0]
+	s.mu.Unlock()
+	err := write()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		_, err = s.Conn.Write(s.batch)
+	}
+	s.batch = nil
+	return err
+}
+
+// Write must not be called concurrently, and net/http does not.
+func (c batchedConn) Write(p []byte) (written int, err error) {
+	if len(p) <= batchBytes/16 {
+		return c.Conn.Write(p)
+	}
+	for chunk := range slices.Chunk(p, batchBytes) {
+		if err := c.socket.gather(func() error { _, err := c.Conn.Write(chunk); return err }); err != nil {
+			return written, err
+		}
+		written += len(chunk)
+	}
+	return written, nil
+}
+
+// ReadFrom makes net/http send a request's body a batch at a time.
+func (c batchedConn) ReadFrom(r io.Reader) (int64, error) {
+	buf := batches.Get().(*[batchBytes + batchBytes/64]byte)
+	defer batches.Put(buf)
+	return io.CopyBuffer(struct{ io.Writer }{c}, r, buf[:batchBytes])
+}
+
+// Close does not wait behind a write to a peer that has stopped reading. HTTP
+// frames its own messages, so it needs no closing record from TLS.
+func (c batchedConn) Close() error { return c.socket.Close() }
+
+// withTLSState fills in a response's TLS state, which net/http does only for
+// a bare tls.Conn.
+type withTLSState struct{ *http.Transport }
+
+func (t withTLSState) RoundTrip(r *http.Request) (*http.Response, error) {
+	var state tls.ConnectionState
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if c, ok := got.Conn.(batchedConn); ok {
+			state = c.Conn.ConnectionState()
+		}
+	}}
+	resp, err := t.Transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
+	if err == nil && state.HandshakeComplete {
+		resp.TLS = &state
+	}
+	return resp, err
+}

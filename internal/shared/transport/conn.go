@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// PingPath is answered at once by any node whose process runs.
+const PingPath = "/v1/ping"
+
+// Conn is a pool of connections to one node.
+type Conn struct {
+	url, node string
+	pool      *http.Transport
+	sender    http.RoundTripper // the pool, wrapped
+	liveness  liveness
+	latencies *latencies
+	unused    atomic.Bool // no call has begun since CloseIdle
+}
+
+// URL returns the address that the Conn was made for.
+func (c *Conn) URL() string { return c.url }
+
+// Suspect reports whether the node failed lately and has not answered since.
+func (c *Conn) Suspect() bool { return c.liveness.suspect() }
+
+// CloseIdle closes the connections that are not in use.
+func (c *Conn) CloseIdle() {
+	c.unused.Store(true)
+	c.pool.CloseIdleConnections()
+}
+
+func (c *Conn) ping(ctx context.Context) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+PingPath, nil)
+	if err != nil {
+		return err
+	}
+	// A ping to a node that is not in use must leave no connection behind.
+	req.Close = c.unused.Load()
+	start := time.Now()
+	resp, err := c.sender.RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	c.latencies.note(c.node, time.Since(start))
+	c.liveness.heard()
+	return resp.Body.Close()
+}
+
+// Request is one call.
+type Request struct {
+	Method, Path string
+	Header       http.Header
+	// Body is sent part after part. It is not touched after Do returns.
+	Body [][]byte
+	// Quiet is how long the node is expected to say nothing.
+	Quiet time.Duration
+}
+
+// Do makes a call and hands the answer to read. It gives up on a node
+// that has stopped, but not on one that is only slow.
+func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) error) error {
+	c.unused.Store(false)
+	ctx, watch := c.liveness.watch(ctx, r.Quiet)
+	defer watch.stop()
+	err := c.do(ctx, r, watch, read)
+	switch _, refused := errors.AsType[*refusal.Error](err); {
+	case err == nil || refused:
+		return err
+	case ctx.Err() == nil:
+		c.liveness.fail()
+	default:
+		err = context.Cause(ctx)
+	}
+	return fmt.Errorf("%s at %s: %w", c.node, c.url, err)
+}
+
+func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*http.Response) error) error {
+	// The end of a handshake is a sign of life, and saves a ping and the handshake that it would need.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if !got.Reused {
+			watch.progress()
+		}
+	}})
+	req, err := http.NewRequestWithContext(ctx, r.Method, c.url+r.Path, nil)
+	if err != nil {
+		return err
+	}
+	if r.Header != nil {
+		req.Header = r.Header
+	}
+	// Every call is safe to repeat. Saying so lets net/http resend one that met
+	// a pooled connection which the node had already closed.
+	req.Header["Idempotency-Key"] = nil
+	for _, part := range r.Body {
+		req.ContentLength += int64(len(part))
+	}
+	if req.ContentLength > 0 {
+		body := &borrowedBody{watch: watch}
+		defer body.end()
+		req.GetBody = func() (io.ReadCloser, error) { return body.reader(r.Body), nil }
+		req.Body = body.reader(r.Body)
+	}
+	resp, err := c.sender.RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	c.liveness.heard()
+	resp.Body = progressReader{resp.Body, watch}
+	return read(resp)
+}
+
+// borrowedBody cuts net/http off from the caller's bytes when the call ends. It
+// might otherwise go on reading them after the caller has reused the memory.
+type borrowedBody struct {
+	watch *watchdog
+	mu    sync.RWMutex
+	ended bool
+}
+
+func (b *borrowedBody) end() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.ended = true
+}
+
+func (b *borrowedBody) reader(parts [][]byte) io.ReadCloser {
+	readers := make([]io.Reader, len(parts))
+	for i, part := range parts {
+		readers[i] = bytes.NewReader(part)
+	}
+	return io.NopCloser(bodyReader{b, io.MultiReader(readers...)})
+}
+
+type bodyReader struct {
+	*borrowedBody
+	parts io.Reader
+}
+
+func (r bodyReader) Read(p []byte) (int, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.ended {
+		return 0, io.ErrClosedPipe
+	}
+	r.watch.progress()
+	return r.parts.Read(p)
+}
+
+type progressReader struct {
+	io.ReadCloser
+	watch *watchdog
+}
+
+func (r progressReader) Read(p []byte) (int, error) {
+	r.watch.progress()
+	return r.ReadCloser.Read(p)
+}

@@ -1,0 +1,72 @@
+// Package transport carries HTTP requests to and from nodes over mutual TLS. It
+// knows nothing of what they mean; package api does.
+//
+// It uses HTTP/1.1 on purpose. Bodies are megabytes, and with a connection for each,
+// one that stalls does not slow the others.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// idleTimeout is shorter than a node's, so that the caller closes first.
+	idleTimeout  = timing.Stall * 2 / 3
+	maxIdleConns = 64
+)
+
+// Wrap puts something of the caller's between a Conn and the network, such as
+// a rate limit or a recorder.
+type Wrap func(http.RoundTripper) http.RoundTripper
+
+// Dialer makes the Conns of one caller. The zero value is ready to use.
+type Dialer struct {
+	Wrap Wrap
+
+	latencies latencies
+}
+
+// Dial returns a Conn to the node that config names. It connects when it is first used.
+func (d *Dialer) Dial(address string, config *tls.Config) *Conn {
+	c := &Conn{url: address, node: config.ServerName, latencies: &d.latencies, pool: &http.Transport{
+		MaxIdleConnsPerHost:   maxIdleConns,
+		IdleConnTimeout:       idleTimeout,
+		ExpectContinueTimeout: idleTimeout, // a probe waits for its turn
+		DisableCompression:    true,
+	}}
+	c.pool.DialTLSContext = func(ctx context.Context, _, hostPort string) (net.Conn, error) {
+		start := time.Now()
+		conn, err := dialTLS(ctx, hostPort, config)
+		if err == nil {
+			d.latencies.note(c.node, time.Since(start))
+		}
+		return conn, err
+	}
+	c.sender = withTLSState{c.pool}
+	if d.Wrap != nil {
+		c.sender = d.Wrap(c.sender)
+	}
+	c.liveness.ping, c.liveness.expected = c.ping, func() time.Duration { return d.latencies.expected(c.node) }
+	return c
+}
+
+func dialTLS(ctx context.Context, hostPort string, config *tls.Config) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Handshake)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+	if err != nil {
+		return nil, err
+	}
+	conn := newBatchedConn(socket, tls.Client, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return conn, nil
+}

@@ -1,0 +1,49 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// latencyMemory is how long one node's slow answer says something about the others.
+const latencyMemory = timing.Handshake
+
+// latencies is what one caller's Conns have learnt together about how long a working
+// node takes to answer. A bank calls each of a hundred nodes only a few times, so no
+// Conn could learn that alone. A bank that mistook overloaded nodes for dead ones
+// would send its pieces again, and add to the overload.
+type latencies struct {
+	mu      sync.Mutex
+	samples map[string]sample // the last of each node
+}
+
+type sample struct {
+	took time.Duration
+	at   time.Time
+}
+
+// note records a handshake or a ping that succeeded.
+func (l *latencies) note(node string, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.samples == nil {
+		l.samples = map[string]sample{}
+	}
+	l.samples[node] = sample{took, time.Now()}
+}
+
+// expected is how long a node may take to answer a ping: as long as it last
+// did, or as two nodes lately have. One slow node says nothing about the rest.
+func (l *latencies) expected(node string) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var slowest, second time.Duration
+	for _, s := range l.samples {
+		if time.Since(s.at) < latencyMemory {
+			slowest, second = max(slowest, s.took), max(second, min(slowest, s.took))
+		}
+	}
+	return max(second, l.samples[node].took)
+}

@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// withCluster runs the banks' real retries and failover, package remote, over the
+// simulated network. Each call is like one run of the command, with a kit that lists
+// the nodes of the moment.
+func (c client) withCluster(use func(context.Context, *remote.Cluster) error) (err error) {
+	var addresses []api.Address
+	for _, m := range c.w.machines {
+		addresses = append(addresses, api.Address{Name: m.record.Name, URL: m.record.URL})
+	}
+	c.w.unlocked(func() {
+		cluster := remote.NewIn(environment{c}, round.Bank(c.name), addresses)
+		cluster.Patience = 3 * callTimeout
+		err = use(c.w.ctx, cluster)
+	})
+	return err
+}
+
+// untilFinal repeats withCluster for as long as the error tells a bank to try again.
+func (c client) untilFinal(use func(context.Context, *remote.Cluster) error) error {
+	for {
+		if err := c.withCluster(use); err == nil || !refusal.From(err).Retry || !c.rest() {
+			return err
+		}
+	}
+}
+
+// environment is remote.Environment. Its methods, and those of remoteNode, are
+// called without the world's lock.
+type environment struct{ client }
+
+func (e environment) Dial(a api.Address) remote.Node { return remoteNode{e.client, a.Name} }
+func (e environment) Now() time.Time                 { return time.Now() }
+
+func (e environment) Sleep(ctx context.Context, d time.Duration) bool {
+	e.w.mu.Lock()
+	defer e.w.mu.Unlock()
+	return e.w.sleep(ctx, d)
+}
+
+func (e environment) IntN(n int) int {
+	e.w.mu.Lock()
+	defer e.w.mu.Unlock()
+	return e.dice.IntN(n)
+}
+
+// VerifyNode accepts anything, since simulated nodes have no certificates.
+func (environment) VerifyNode(string, []byte, identity.Signature) (identity.Identity, error) {
+	return identity.Identity{}, nil
+}
+
+// remoteNode is remote.Node. It stands in for HTTP, between a bank and one node.
+type remoteNode struct {
+	client
+	node round.NodeName
+}
+
+func askRemote[T any](ctx context.Context, r remoteNode, what string, h handler[T]) (T, error) {
+	r.w.mu.Lock()
+	defer r.w.mu.Unlock()
+	value, err := askUntil(ctx, r.client, r.w.machine(r.node), what, h)
+	if duplicate, ok := errors.AsType[*ingest.DuplicateError](err); ok {
+		refused := refusal.From(err)
+		refused.Receipt, _ = json.Marshal(api.Receipt{Round: duplicate.Round, Entry: duplicate.Entry})
+		return value, refused
+	}
+	return value, err
+}
+
+func (r remoteNode) Suspect() bool { return false }
+func (r remoteNode) CloseIdle()    {}
+
+func (r remoteNode) Round(ctx context.Context, number round.Number) (*api.RoundInfo, error) {
+	return askRemote(ctx, r, fmt.Sprint("round ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
+		return n.Download.Round(ctx, number)
+	})
+}
+
+func (r remoteNode) Begin(ctx context.Context, number round.Number, b api.Begin) (*api.RoundInfo, error) {
+	return askRemote(ctx, r, fmt.Sprint("begin ", number, b.Weight), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
+		return n.Ingest.Begin(ctx, number, round.Bank(r.name), b)
+	})
+}
+
+// Probe gives no verdict, since simulated links have no speed.
+func (r remoteNode) Probe(context.Context, round.Number, []byte) (api.Probed, error) {
+	return api.Probed{}, nil
+}
+
+func (r remoteNode) PutPiece(ctx context.Context, number round.Number, hash round.Hash, _ string, parts ...[]byte) ([]round.Ack, error) {
+	piece, release := lend(ingest.Piece{Round: number, Hash: hash, Data: slices.Concat(parts...)})
+	return askRemote(ctx, r, "piece "+hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
+		return n.Ingest.Accept(ctx, round.Bank(r.name), piece, release)
+	})
+}
+
+func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int, hash round.Hash, _ string) ([]round.Ack, error) {
+	return askRemote(ctx, r, "ack again "+hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
+		return n.Ingest.AckAgain(ctx, round.Bank(r.name), number, shard, hash, nil, func() {})
+	})
+}
+
+func (r remoteNode) Commit(ctx context.Context, number round.Number, claim round.Claim) (*api.Receipt, error) {
+	claim.Pieces = slices.Clone(claim.Pieces) // the node may read it after the bank has given up
+	return askRemote(ctx, r, fmt.Sprint("commit ", number, claim.Upload), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
+		entry, err := n.Ingest.Commit(ctx, number, round.Bank(r.name), claim)
+		return &api.Receipt{Round: number, Entry: entry}, err
+	})
+}
+
+func (r remoteNode) Manifest(ctx context.Context, number round.Number, wait time.Duration) (*api.SignedManifest, error) {
+	m, err := askRemote(ctx, r, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
+		return n.Download.Manifest(ctx, number, wait)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.SignedManifest{Bytes: m.Encoded}, nil
+}
+
+func (r remoteNode) Shard(ctx context.Context, number round.Number, shard int, part api.Part, _ []byte) ([]byte, error) {
+	return askRemote(ctx, r, fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {
+		return n.Download.Shard(ctx, number, shard, part)
+	})
+}
