@@ -1,4 +1,4 @@
-# make build   bin/sealedsum and bin/sealedsumd, static
+# make build   bin/sealedsum, bin/sealedsumd and bin/sealedsum-lab, static
 # make test    linters, then every test; with 4 cores or more, under the race detector
 # make demo    a few rounds on a local cluster, with a node killed in one
 # python/python.mk has the targets for the Python package and its examples.
@@ -13,7 +13,7 @@ TOOLS       := $(CURDIR)/bin/tools
 .PHONY: build demo test lint test-go simulate clean
 
 build:
-	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/... ./lab/cmd/...
 
 demo: build
 	@CGO_ENABLED=0 $(GO) run -trimpath ./examples/demo bin/sealedsum
@@ -21,10 +21,10 @@ demo: build
 test: lint test-go test-python
 
 lint: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
-	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l $$($(GO) list -f '{{.Dir}}' ./...)); \
+	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l $$($(GO) list -f '{{.Dir}}' ./... ./lab/...)); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	$(GO) vet ./...
-	$< ./...
+	$(GO) vet ./... ./lab/...
+	$< ./... ./lab/...
 
 # Many tests run whole clusters, which starve each other if too many run at once.
 # So each package gets four cores. The race detector needs a C compiler, and on
@@ -33,8 +33,8 @@ PACKAGES ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 4 )))
 RACE     ?= $(shell [ $(CORES) -ge 4 ] && [ "$$($(GO) env CGO_ENABLED)" = 1 ] && echo -race)
 
 test-go:
-	$(GO) build $(RACE) -trimpath ./...
-	$(GO) test $(RACE) -trimpath -p $(PACKAGES) -timeout 2h ./...
+	$(GO) build $(RACE) -trimpath ./... ./lab/...
+	$(GO) test $(RACE) -trimpath -p $(PACKAGES) -timeout 2h ./... ./lab/...
 
 SEEDS      ?= 10000
 FIRST_SEED ?= 1

@@ -3,7 +3,6 @@ module github.com/sealedsum/sealedsum
 go 1.26.8
 
 require (
-	github.com/anishathalye/porcupine v1.3.1
 	github.com/chromedp/chromedp v0.25.0
 	github.com/getkin/kin-openapi v0.154.0
 	github.com/pelletier/go-toml/v2 v2.4.3

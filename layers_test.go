@@ -54,7 +54,7 @@ func within(name string, folders ...string) bool {
 }
 
 func TestImportsPointOneWay(t *testing.T) {
-	for _, line := range goList(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...") {
+	for _, line := range goList(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...", "./lab/...") {
 		fields := strings.Fields(line)
 		name := strings.TrimPrefix(fields[0], module)
 		for _, path := range fields[1:] {
@@ -102,6 +102,24 @@ func TestNodeLinksNoDecryption(t *testing.T) {
 			imported, linked := strings.Contains(dependencies, code), bytes.Contains(binary, []byte(code))
 			if imported != decrypts || linked != decrypts {
 				t.Errorf("%s and %s: imported %v, in the binary %v", program, code, imported, linked)
+			}
+		}
+	}
+}
+
+// The lab is a module of its own, which the product's module does not require.
+func TestProgramsLinkNothingOfTheLab(t *testing.T) {
+	if dependencies := strings.Join(goList(t, "-deps", "-test", "./..."), "\n"); strings.Contains(dependencies, module+"lab/") {
+		t.Error("the product imports the lab")
+	}
+	for _, program := range []string{"sealedsum", "sealedsumd"} {
+		binary, err := os.ReadFile(filepath.Join(clustertest.Binaries(t), program))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, code := range []string{module + "lab/", "anishathalye/porcupine"} {
+			if bytes.Contains(binary, []byte(code)) {
+				t.Errorf("%s links %s", program, code)
 			}
 		}
 	}

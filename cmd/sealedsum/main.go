@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "To set up a federation:", newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand())
 	addSection(root, "For operators:", newRoundCommand(), newSettingsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(),
 		newLogCommand(), newAuditCommand(), newExportCommand(), newBackupCommand())
-	addSection(root, "To try, test and measure:", newDevCommand(), newCampaignCommand(), newBenchCommand(), newFloorCommand())
+	addSection(root, "To try, test and measure:", append(newLabCommands(), newDevCommand())...)
 	return root
 }
 

@@ -78,7 +78,7 @@ type benchReport struct {
 
 func runBench(t *testing.T, path string) (report benchReport) {
 	dir := t.TempDir()
-	cmd := exec.CommandContext(t.Context(), filepath.Join(clustertest.Binaries(t), "sealedsum"), "bench", path, "--json", "--dir", dir, "--keep")
+	cmd := exec.CommandContext(t.Context(), filepath.Join(clustertest.LabBinaries(t), "sealedsum"), "bench", path, "--json", "--dir", dir, "--keep")
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
 	output, _ := cmd.Output() // the report says whether it passed

@@ -98,22 +98,36 @@ func Context(t testing.TB) context.Context {
 // checkout, with the race detector if the test has it.
 func Binaries(t testing.TB) string {
 	t.Helper()
-	dir, err := build()
+	dir, err := buildProduct()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return dir
 }
 
+// LabBinaries is Binaries with sealedsum-lab in the folder too.
+func LabBinaries(t testing.TB) string {
+	t.Helper()
+	if _, err := buildLab(); err != nil {
+		t.Fatal(err)
+	}
+	return Binaries(t)
+}
+
+var (
+	buildProduct = sync.OnceValues(func() (string, error) { return build(".", "client", "cmd", "internal", "go.mod") })
+	buildLab     = sync.OnceValues(func() (string, error) { return build("lab", "lab") })
+)
+
 // build links into the checkout's bin folder, where the test processes of all
 // packages share the result: go build leaves a current binary alone.
-var build = sync.OnceValues(func() (string, error) {
-	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+func build(module string, sources ...string) (string, error) {
+	listed, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/sealedsum/sealedsum").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
-	root := filepath.Dir(string(bytes.TrimSpace(goMod)))
-	noteSources(root)
+	root := string(bytes.TrimSpace(listed))
+	noteSources(root, sources)
 
 	dir, args := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
 	// With the test's own flags, its compiled packages are reused.
@@ -134,17 +148,17 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	cmd := exec.Command("go", append(args, "-o", dir, "./cmd/...")...)
-	cmd.Dir = root
+	cmd.Dir = filepath.Join(root, module)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building the programs: %w\n%s", err, output)
 	}
 	return dir, nil
-})
+}
 
 // noteSources looks at every source file, so that go test, which records what a
 // test looks at, does not reuse a cached result after the programs change.
-func noteSources(root string) {
-	for _, dir := range []string{"client", "cmd", "internal", "lab", "go.mod"} {
+func noteSources(root string, sources []string) {
+	for _, dir := range sources {
 		filepath.WalkDir(filepath.Join(root, dir), func(path string, _ fs.DirEntry, _ error) error {
 			if !strings.HasSuffix(path, "_test.go") {
 				os.Stat(path)

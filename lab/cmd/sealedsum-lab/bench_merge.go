@@ -16,11 +16,11 @@ func newBenchMergeCommand() *cobra.Command {
 		Use:   "merge WORKLOAD.toml RECORD.json...",
 		Short: "Merge and check the records that a run's generators wrote with --out",
 		Args:  cobra.MinimumNArgs(2),
-		RunE:  func(cmd *cobra.Command, args []string) error { return mergeRecords(cmd, args[0], args[1:]) },
+		RunE:  func(_ *cobra.Command, args []string) error { return mergeRecords(args[0], args[1:]) },
 	}
 }
 
-func mergeRecords(cmd *cobra.Command, workloadFile string, paths []string) error {
+func mergeRecords(workloadFile string, paths []string) error {
 	w, err := workload.Load(workloadFile)
 	if err != nil {
 		return err
@@ -36,5 +36,5 @@ func mergeRecords(cmd *cobra.Command, workloadFile string, paths []string) error
 			return fmt.Errorf("%s is not a generator's record: %w", path, err)
 		}
 	}
-	return printReport(cmd, w, records)
+	return printReport(w, records)
 }

@@ -3,12 +3,12 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/lab/bench"
 	"github.com/sealedsum/sealedsum/lab/floor"
 	"github.com/sealedsum/sealedsum/lab/workload"
@@ -67,20 +67,19 @@ func runBench(cmd *cobra.Command, path string, f benchFlags) error {
 		}
 	}
 	if f.Share.Index > 0 {
-		return printResult(cmd, records[0].Hello, func(w io.Writer) { io.WriteString(w, "This share is done. Generator 0 has the report.\n") })
+		return printResult(records[0].Hello, func(w io.Writer) { io.WriteString(w, "This share is done. Generator 0 has the report.\n") })
 	}
-	return printReport(cmd, w, records)
+	return printReport(w, records)
 }
 
-func printReport(cmd *cobra.Command, w *workload.Workload, records []*bench.Record) error {
+func printReport(w *workload.Workload, records []*bench.Record) error {
 	report, err := bench.Judge(w, records)
 	if err != nil {
 		return err
 	}
-	var failure error
+	var violation string
 	if !report.OK {
-		failure = refusal.New(refusal.VerificationFailed, "the run does not count; the first of its %d violations is: %s",
-			len(report.Violations), report.Violations[0])
+		violation = fmt.Sprintf("the run does not count; the first of its %d violations is: %s", len(report.Violations), report.Violations[0])
 	}
-	return printFindings(cmd, report, report.Print, failure)
+	return printFindings(report, report.Print, violation)
 }

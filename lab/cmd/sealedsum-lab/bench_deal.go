@@ -73,7 +73,7 @@ func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
 		Dir   string        `json:"dir"`
 		Nodes []kit.Address `json:"nodes"`
 	}{f.out, nodes}
-	return printResult(cmd, result, func(out io.Writer) {
+	return printResult(result, func(out io.Writer) {
 		fmt.Fprintf(out, "Dealt kits for %d banks and %d nodes.\n\nNext:\n", len(spec.Banks), len(nodes))
 		fmt.Fprintf(out, "  on each host:      sealedsumd init --kit %s, then sealedsumd run --kit %[1]s\n", dealer.NodeDir(f.out, "NAME"))
 		fmt.Fprintf(out, "  on each generator: sealedsum bench %s --kits %s --share I/N --coordinator HOST:PORT\n", path, f.out)

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/lab/campaign"
 	"github.com/sealedsum/sealedsum/lab/history"
 )
@@ -75,7 +74,7 @@ func (f campaignFlags) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	return printVerdict(cmd, report)
+	return printVerdict(report)
 }
 
 func (f campaignFlags) runLocal(cmd *cobra.Command) (report *history.Report, err error) {
@@ -92,7 +91,7 @@ func (f campaignFlags) runLocal(cmd *cobra.Command) (report *history.Report, err
 	return report, errors.Join(err, os.RemoveAll(f.cluster.Dir))
 }
 
-func checkRecord(cmd *cobra.Command, args []string) error {
+func checkRecord(_ *cobra.Command, args []string) error {
 	file, err := os.Open(args[0])
 	if err != nil {
 		return err
@@ -106,10 +105,10 @@ func checkRecord(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	return printVerdict(cmd, report)
+	return printVerdict(report)
 }
 
-func printVerdict(cmd *cobra.Command, report *history.Report) error {
+func printVerdict(report *history.Report) error {
 	text := func(w io.Writer) {
 		fmt.Fprintf(w, "%d rounds, %d more abandoned, %d receipts, largest error %.1e\n", report.Rounds, report.Abandoned, report.Receipts, report.MaxError)
 		fmt.Fprintf(w, "calls:  %v\nfaults: %v\n", report.Calls, report.Faults)
@@ -118,9 +117,9 @@ func printVerdict(cmd *cobra.Command, report *history.Report) error {
 		}
 		fmt.Fprintf(w, "%d violations\n", len(report.Violations))
 	}
-	var failure error
+	var violation string
 	if !report.OK {
-		failure = refusal.New(refusal.VerificationFailed, "the record breaks a guarantee; keep it and the nodes' logs, and report it")
+		violation = "the record breaks a guarantee; keep it and the nodes' logs, and report it"
 	}
-	return printFindings(cmd, report, text, failure)
+	return printFindings(report, text, violation)
 }

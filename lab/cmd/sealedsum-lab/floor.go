@@ -28,5 +28,7 @@ func newFloorCommand() *cobra.Command {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Listening on %s.\n", listener.Addr())
 		return floor.Serve(cmd.Context(), listener, *dir)
 	}
-	return newGroup("floor", "Measure what the machines can do when they only move bytes", serve)
+	group := &cobra.Command{Use: "floor", Short: "Measure what the machines can do when they only move bytes"}
+	group.AddCommand(serve)
+	return group
 }
