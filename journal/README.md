@@ -40,6 +40,8 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [placement](placement.md) | rings, triples and random sets |
 | **Using it** | |
 | [python-package](python-package.md) | the package and its integrations |
+| [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
+| [python-training](python-training.md) | one source of initial weights, and FedAdam without a server |
 | [administration](administration.md) | membership, rotation, backup |
 | [status-page](status-page.md) | the page and the metrics |
 | **The end** | |

@@ -3,6 +3,7 @@
 Run it with `make example-flower`. Everything listens on loopback only.
 """
 
+import json
 import os
 import signal
 import socket
@@ -58,6 +59,17 @@ class Deployment(ExitStack):
         settings = f"--run-config=banks={BANKS} rounds={ROUNDS}"
         command = ["flwr", "run", str(Path(__file__).parent), "example", settings, "--stream"]
         subprocess.run(command, env=self._environment("cli"), check=True)
+        # `flwr run` exits 0 once the run has been started, whatever becomes of it.
+        while not (status := self._status()).startswith("finished"):
+            time.sleep(0.5)
+        if status != "finished:completed":
+            raise RuntimeError(f"the run ended as {status}")
+
+    def _status(self) -> str:
+        listing = subprocess.check_output(
+            ["flwr", "ls", "example", "--format=json"], env=self._environment("cli")
+        )
+        return str(json.loads(listing)["runs"][0]["status"])
 
     def _start(self, name: str, *command: str) -> subprocess.Popen[bytes]:
         with (self.home / f"{name}.log").open("w") as log:

@@ -88,10 +88,12 @@ def average_precision(scores: NDArray[np.float32], fraud: NDArray[np.float32]) -
 def average_in_plaintext(learners: list[Learner], shared: str) -> None:
     total = sum(learner.weight for learner in learners)
     states = [shared_tensors(learner.model, shared) for learner in learners]
-    for name in states[0]:
-        mean = sum(state[name] * (one.weight / total) for state, one in zip(states, learners, strict=True))
-        for state in states:
-            state[name].copy_(mean)
+    mean = {
+        name: sum(state[name] * (one.weight / total) for state, one in zip(states, learners, strict=True))
+        for name in states[0]
+    }
+    for learner in learners:
+        learner.model.load_state_dict(mean, strict=False)
 
 
 @contextmanager

@@ -1,15 +1,20 @@
 """What several test files share."""
 
 import re
+import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import psutil
 from numpy.typing import NDArray
+
+from sealedsum import LocalCluster
 
 REPOSITORY = Path(__file__).parents[2]
 TOLERANCE = 1e-3
@@ -40,6 +45,20 @@ def assert_close(actual: Mapping[str, Any], expected: Mapping[str, Any]) -> None
 def command(*args: object) -> None:
     """Runs the wheel's sealedsum command."""
     subprocess.run([sys.executable, "-m", "sealedsum", *map(str, args)], check=True)
+
+
+@contextmanager
+def stopped(cluster: LocalCluster) -> Iterator[None]:
+    """Kills every node, and starts them all again afterwards."""
+    folders = sorted((cluster.dir / "nodes").iterdir())
+    for folder in folders:
+        psutil.Process(int((folder / "pid").read_text())).send_signal(signal.SIGKILL)
+    try:
+        yield
+    finally:
+        start = [sys.executable, "-m", "sealedsum", "dev", "start", "--dir", str(cluster.dir)]
+        processes = [subprocess.Popen([*start, folder.name]) for folder in folders]
+        assert [process.wait() for process in processes] == [0] * len(folders)
 
 
 def eventually(condition: Callable[[], object]) -> None:

@@ -4,7 +4,7 @@ import pickle
 import re
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal
 
@@ -13,7 +13,7 @@ import pytest
 
 import sealedsum
 from sealedsum import LocalCluster, _progress, errors
-from support import PATIENCE_S, REPOSITORY, assert_close, average, command, make_base
+from support import PATIENCE_S, REPOSITORY, assert_close, average, command, eventually, make_base, stopped
 
 
 @pytest.mark.parametrize("profile", ["compact", "standard"])
@@ -70,6 +70,38 @@ def test_clipping_is_asked_for_and_spares_the_callers_arrays(cluster: LocalClust
         bank.submit(update, round=1, weight=1, clip=True)
     assert update["dense.weight"].max() > 8
     assert_close(bank.fetch(1, wait=PATIENCE_S).tensors, {n: np.clip(a, -8, 8) for n, a in update.items()})
+
+
+def test_clipping_says_what_it_changed(cluster: LocalCluster, caplog: pytest.LogCaptureFixture) -> None:
+    update = make_base(1)
+    update["dense.bias"][:2] = -40, 9
+    cluster.banks()[0].submit(update, round=1, weight=1, clip=True)
+    assert caplog.messages == [
+        'bank-0001 clipped 2 of the 300 values of "dense.bias" to the bound of 8; the largest was 40'
+    ]
+
+
+def test_running_statistics_are_never_clipped() -> None:
+    update = {"norm.running_var": np.full(4, 2440.0)}
+    with sealedsum.local_cluster(update, banks=1) as cluster:
+        for clip in (False, True):
+            with pytest.raises(sealedsum.BadUpdate, match="running_var") as refused:
+                cluster.banks()[0].submit(update, round=1, weight=1, clip=clip)
+            assert "clip the update" not in str(refused.value)
+
+
+def test_waiting_outlasts_an_outage(cluster: LocalCluster, caplog: pytest.LogCaptureFixture) -> None:
+    first, second = (sealedsum.Bank(kit, retry_for=0.1) for kit in cluster.kits)
+    with ThreadPoolExecutor() as pool:
+        with stopped(cluster):
+            calls: list[Future[Any]] = [
+                pool.submit(first.submit, make_base(1), round=1, weight=1, wait=PATIENCE_S),
+                pool.submit(second.submit, make_base(1), round=1, weight=1, wait=PATIENCE_S),
+            ]
+            eventually(lambda: caplog.text.count("is waiting") >= 2 or any(call.done() for call in calls))
+        for call in calls:
+            assert isinstance(call.exception(), sealedsum.Duplicate | None)
+    assert_close(first.fetch(1, wait=PATIENCE_S).tensors, make_base(1))
 
 
 def test_refusals_are_exceptions(cluster: LocalCluster, tmp_path: Path) -> None:

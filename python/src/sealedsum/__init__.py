@@ -9,11 +9,14 @@ The modules `sealedsum.torch`, `sealedsum.flower` and `sealedsum.flare` each nee
 
 from sealedsum._bank import Bank
 from sealedsum._cluster import LocalCluster, local_cluster
+from sealedsum._fedadam import FedAdam
 from sealedsum._records import Aggregate, Manifest, Receipt, Status
+from sealedsum._start import agree_on_start
 from sealedsum.errors import (
     Abandoned,
     BadRequest,
     BadUpdate,
+    CheckpointError,
     Duplicate,
     Expired,
     Forbidden,
@@ -36,8 +39,10 @@ __all__ = [
     "BadRequest",
     "BadUpdate",
     "Bank",
+    "CheckpointError",
     "Duplicate",
     "Expired",
+    "FedAdam",
     "Forbidden",
     "LocalCluster",
     "Manifest",
@@ -54,5 +59,6 @@ __all__ = [
     "Unavailable",
     "VerificationFailed",
     "WrongKey",
+    "agree_on_start",
     "local_cluster",
 ]

@@ -2,7 +2,6 @@
 
 import operator
 import os
-import time
 from pathlib import Path
 
 import safetensors.numpy
@@ -10,11 +9,12 @@ import safetensors.numpy
 from sealedsum import _tensors
 from sealedsum._command import Command, duration, flags, run
 from sealedsum._progress import Progress, reporter
-from sealedsum._records import Aggregate, Manifest, Receipt, Status
+from sealedsum._records import Aggregate, Arrays, Manifest, Receipt, Status
 from sealedsum._tensors import Tensors
-from sealedsum.errors import BadRequest, BadUpdate, RoundNotOpen
+from sealedsum._waiting import Deadline
+from sealedsum.errors import BadRequest, BadUpdate, NotPublished, RoundNotOpen
 
-POLL_S = 0.25
+LONGEST_COMMAND_S = 3600
 
 
 class Bank:
@@ -22,8 +22,8 @@ class Bank:
 
     Args:
         kit: the folder that the bank was dealt.
-        state_dir: where receipts and unpublished ciphertext are kept; by default inside the kit.
-        retry_for: seconds to keep trying through an outage before raising `Unavailable`.
+        state_dir: the folder for receipts, unpublished ciphertext and the checkpoint; by default in the kit.
+        retry_for: seconds to keep trying through an outage, in a call that has no longer `wait`.
         uplink_mb_s: the speed of the bank's link. A very slow link then starts with one piece at a time.
         progress: whether to show long transfers on standard error, or a function to call instead.
     """
@@ -42,12 +42,18 @@ class Bank:
         self.name: str = about["bank"]
         self.bound: float = about["bound"]
         """The largest magnitude that a value may have."""
+        self.error_bound: float = about.get("error_bound", 1e-3)
+        """The largest error in any averaged value."""
+        self.noise: float = about.get("noise", self.error_bound / 10)
+        """The typical error in an averaged value."""
         self.layout: dict[str, tuple[int, ...]] = {t["name"]: tuple(t["shape"]) for t in about["model"]}
         """The shape of each tensor of the federation's shared base."""
         self._progress = progress
         self._uplink = flags(uplink_mb_s=uplink_mb_s)
         self._access = flags(kit=self.kit, retry_for=duration(retry_for))
         state = None if state_dir is None else Path(state_dir).absolute()
+        self.checkpoint = (state or self.kit / "state") / "checkpoints" / "head.safetensors"
+        """The file in which the PyTorch, Flower and FLARE integrations keep the private tensors."""
         self._transfer = [*self._access, *flags(state_dir=state, progress="json")]
 
     def __repr__(self) -> str:
@@ -65,40 +71,42 @@ class Bank:
             tensors: exactly the tensors of `layout`, in any floating-point type.
             round: the open round.
             weight: a whole number from 1 to the bank's cap, such as its number of transactions.
-            clip: clip values to the bound, instead of raising `BadUpdate`.
-            wait: seconds to wait for the round to open.
+            clip: clip values to the bound and log what changed, instead of raising `BadUpdate`.
+            wait: seconds to wait for the round to open, or for an outage to end.
         """
         if operator.index(weight) < 1:
             raise BadUpdate(f"the weight must be at least 1, not {weight}")
-        self.check_layout(tensors)
-        arrays = _tensors.to_float32(tensors)
+        arrays = self.to_layout(tensors)
         if clip:
-            arrays = {name: _tensors.clip(array, self.bound) for name, array in arrays.items()}
+            arrays = _tensors.clip(arrays, self.bound, self.name)
         update = safetensors.numpy.save(arrays)
         terms = flags(round=_checked(round), weight=operator.index(weight))
         args = ["submit", "-", *self._transfer, *self._uplink, *terms]
-        deadline = time.monotonic() + wait
-        while True:
-            try:
-                with reporter(self._progress, self.name, "uploading") as report, Command(args) as command:
-                    return Receipt.from_json(command.result(update, report)["receipt"])
-            except RoundNotOpen:
-                if time.monotonic() >= deadline:
-                    raise
-                time.sleep(POLL_S)
+
+        def attempt() -> Receipt:
+            with reporter(self._progress, self.name, "uploading") as report, Command(args) as command:
+                receipt = Receipt.from_json(command.result(update, report)["receipt"])
+            command.log_warnings()
+            return receipt
+
+        return Deadline(wait).persist(self.name, attempt, RoundNotOpen)
 
     def fetch(self, round: int | None = None, *, wait: float = 0) -> Aggregate:
         """Downloads, verifies and decrypts a round's aggregate, by default the latest.
 
-        Raises `NotPublished` if there is none after wait seconds.
+        It waits up to wait seconds for the round to publish, or for an outage to end.
         """
-        number = None if round is None else _checked(round)
-        args = ["fetch", *self._transfer, *flags(round=number, wait=duration(wait))]
+        number, deadline = None if round is None else _checked(round), Deadline(wait)
+        return deadline.persist(self.name, lambda: self._fetch(number, deadline.left()), NotPublished)
+
+    def _fetch(self, round: int | None, wait: float) -> Aggregate:
+        args = ["fetch", *self._transfer, *flags(round=round, wait=duration(min(wait, LONGEST_COMMAND_S)))]
         with (
             reporter(self._progress, self.name, "downloading") as report,
             Command(args, output=True) as command,
         ):
             manifest = Manifest.from_json(command.result(progress=report)["manifest"])
+        command.log_warnings()
         tensors = safetensors.numpy.load(bytes(command.output))
         return Aggregate(manifest, {name: tensors[name] for name in self.layout})
 
@@ -106,16 +114,14 @@ class Bank:
         """Asks the cluster which round is open and which was published last."""
         return Status.from_json(run("status", *self._access))
 
-    def check_layout(self, tensors: Tensors) -> None:
-        """Raises `BadUpdate` unless tensors have exactly the names and shapes of `layout`."""
-        for name in tensors:
-            if name not in self.layout:
-                raise BadUpdate(f'tensor "{name}" is not in the federation\'s base: leave it out')
-        for name, shape in self.layout.items():
-            if name not in tensors:
-                raise BadUpdate(f'tensor "{name}" of the base is missing: add it, with shape {shape}')
-            if (actual := _tensors.shape(tensors[name])) != shape:
-                raise BadUpdate(f'tensor "{name}" has shape {actual}, but the federation needs {shape}')
+    def to_layout(self, tensors: Tensors) -> Arrays:
+        """Returns tensors as float32, or raises `BadUpdate` unless they are exactly those of `layout`."""
+        found = _tensors.find(self.layout, tensors, missing="of the federation's base is missing: add it")
+        if extra := tensors.keys() - set(found.values()):
+            raise BadUpdate(f'tensor "{min(extra)}" is not in the federation\'s base: leave it out')
+        for name, own in found.items():
+            _tensors.check_shape(own, tensors[own], self.layout[name])
+        return _tensors.to_float32({name: tensors[own] for name, own in found.items()})
 
 
 def _checked(round: int) -> int:

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from sealedsum import errors
+from sealedsum._waiting import log
 
 EXECUTABLE = str(Path(__file__).parent / "bin" / "sealedsum")
 CHUNK_BYTES = 1 << 20
@@ -111,12 +112,17 @@ class Command:
                         selector.unregister(key.fileobj)
                 self._read_log(progress)
         if not self._answered():
-            log = "\n".join(self._log[-20:])
-            raise errors.Unavailable(f"sealedsum ended with status {self._process.wait()}; try again\n{log}")
+            tail = "\n".join(self._log[-20:])
+            raise errors.Unavailable(f"sealedsum ended with status {self._process.wait()}; try again\n{tail}")
         answer = json.loads(self._stdout)
         if "error" in answer:
             raise errors.from_json(answer["error"])
         return answer
+
+    def log_warnings(self) -> None:
+        """Passes on what a command that succeeded wrote to standard error."""
+        for line in self._log:
+            log.warning("%s", line)
 
     def _answered(self) -> bool:
         """The answer is one line, and the last thing that a command writes."""
@@ -144,4 +150,6 @@ class Command:
 def run(*args: str) -> Any:
     """Runs a command that takes no input."""
     with Command(args) as command:
-        return command.result()
+        answer = command.result()
+    command.log_warnings()
+    return answer

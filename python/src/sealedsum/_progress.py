@@ -21,9 +21,12 @@ class _Line:
         self._live = sys.stderr.isatty() or "ipykernel" in sys.modules
         self._due: float | None = None
         self._shown = False
+        self._done = -1
 
     def update(self, done: int, total: int) -> None:
-        now = time.monotonic()
+        if done == self._done:
+            return
+        self._done, now = done, time.monotonic()
         if self._due is None:
             self._due = now + QUIET_S
         if now >= self._due or (self._shown and done == total):

@@ -1,5 +1,6 @@
 """What the cluster answers."""
 
+import hashlib
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -7,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Arrays = dict[str, NDArray[np.float32]]
+Model = dict[str, NDArray[Any]]
 
 
 @dataclass(frozen=True)
@@ -31,10 +33,13 @@ class Manifest:
     total_weight: int
     banks: dict[str, int]
     """Each bank's weight, by name."""
+    previous: int
+    """The round that published before this one, or 0."""
 
     @classmethod
     def from_json(cls, fields: dict[str, Any]) -> "Manifest":
-        return cls(fields["round"], fields["total_weight"], {e["bank"]: e["weight"] for e in fields["banks"]})
+        banks = {entry["bank"]: entry["weight"] for entry in fields["banks"]}
+        return cls(fields["round"], fields["total_weight"], banks, fields["previous"])
 
 
 @dataclass(frozen=True, eq=False)
@@ -43,6 +48,14 @@ class Aggregate:
 
     manifest: Manifest
     tensors: Arrays = field(repr=False)
+
+    @property
+    def digest(self) -> str:
+        """The SHA-256 of the values, by which banks can see that they hold the same bytes."""
+        digest = hashlib.sha256()
+        for name in sorted(self.tensors):
+            digest.update(self.tensors[name].astype("<f4").tobytes())
+        return digest.hexdigest()
 
 
 @dataclass(frozen=True)

@@ -1,78 +1,109 @@
 """What a bank does around each training task of another framework.
 
-The framework's server holds one number: the SealedSum round whose aggregate is the
-current base, or 0 at the start. It sends that number with each task, gets receipts
-back, and takes the next number from them.
+The framework's server holds one number: the round to which its last task was submitted, or 0 at the start
+of a job. A site waits for that round and then trains from the latest base, so a server that has forgotten
+everything cannot set the model back.
 """
 
-import logging
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from sealedsum import _tensors
-from sealedsum._bank import POLL_S, Bank
-from sealedsum._records import Receipt
+from sealedsum._bank import Bank
+from sealedsum._fedadam import FedAdam
+from sealedsum._member import Member
+from sealedsum._records import Aggregate, Model, Receipt
+from sealedsum._rounds import LeftOut
 from sealedsum._tensors import Tensors
-from sealedsum.errors import BadUpdate, RoundClosed, RoundNotOpen
-
-Model = dict[str, NDArray[Any]]
-
-log = logging.getLogger("sealedsum")
+from sealedsum._waiting import Deadline, log
+from sealedsum.errors import Abandoned, BadUpdate
 
 
-@dataclass
-class Site:
-    """The kit's layout says which tensors are shared. All others are private, and stay here."""
+@dataclass(frozen=True)
+class Options:
+    """The settings that Flower's mod and FLARE's filters have in common."""
 
-    bank: Bank
     clip: bool
+    max_lag: int
     wait: float
+    initial_from: str | None
+    optimizer: FedAdam | None
 
-    def load(self, model: Tensors, round: int) -> tuple[Model, int]:
-        """Returns model with a round's aggregate as its base, and the round that an update of it follows."""
-        arrays = {name: _tensors.to_numpy(tensor) for name, tensor in model.items()}
-        self.bank.check_layout(self._base_of(arrays))
-        if round == 0:
-            return arrays, self.bank.status().latest_published
-        base = self.bank.fetch(round, wait=self.wait).tensors
-        return arrays | {name: array.astype(arrays[name].dtype) for name, array in base.items()}, round
 
-    def submit(self, model: Tensors, weight: Any, follows: int) -> Receipt:
-        """Submits the base to the open round, unless a round has published since load."""
+class Task:
+    """One task at a site. The kit's layout says which tensors are shared, and all others are private."""
+
+    def __init__(self, bank: Bank, initial: Tensors, after: int, options: Options, *, restore: bool) -> None:
+        self._options = options
+        self._member = member = Member(bank, initial, clip=options.clip, optimizer=options.optimizer)
+        self.model: Model = {name: _tensors.to_numpy(tensor).copy() for name, tensor in initial.items()}
+        """The model to train or evaluate."""
+        if restore:
+            self._replace(member.restore_head(self.model))
+        else:
+            member.replace_head(self.model)
+        if aggregate := self._await_base(after, Deadline(options.wait)):
+            self._replace(member.adopt(aggregate))
+        self._started = time.monotonic()
+
+    def submit(self, trained: Tensors, weight: Any) -> Receipt | None:
+        """Saves the private tensors and submits the base. Returns None if the bank was too late."""
         if not isinstance(weight, int | float | np.number) or not float(weight).is_integer():
             raise BadUpdate(f"the weight must be a whole number, not {weight}: report one with the update")
-        round = self._await_opening(follows)
         try:
-            return self.bank.submit(self._base_of(model), round=round, weight=int(weight), clip=self.clip)
+            return self._submit(trained, int(weight))
         except BadUpdate as error:
             # The message may quote a parameter, and frameworks send exceptions to their server.
-            log.warning("%s: %s", self.bank.name, error)
-        raise BadUpdate(f"the update was refused; the log of {self.bank.name} says why")
+            log.warning("%s: %s", self._member.bank.name, error)
+        raise BadUpdate(f"the update was refused; the log of {self._member.bank.name} says why")
 
-    def _await_opening(self, follows: int) -> int:
-        deadline = time.monotonic() + self.wait
-        while True:
-            status = self.bank.status()
-            if status.latest_published > follows:
-                raise RoundClosed(f"round {status.latest_published} published during training; join the next")
-            if status.open_round is not None:
-                return status.open_round
-            if time.monotonic() >= deadline:
-                raise RoundNotOpen(f"no round opened in {self.wait:g} s ({status.why}); ask the operator")
-            time.sleep(POLL_S)
+    def _submit(self, trained: Tensors, weight: int) -> Receipt | None:
+        member, training_s = self._member, time.monotonic() - self._started
+        # A tensor that `initial` does not have would be neither shared nor saved.
+        found = _tensors.find(trained, self.model, missing="is not among those that `initial` returns")
+        trained = {found[name]: _tensors.to_numpy(tensor) for name, tensor in trained.items()}
+        self._check_for_unknown_ties(trained)
+        update = member.prepare({name: self.model[name] for name in member.sharing.private} | trained)
+        stale_after = member.round + self._options.max_lag if member.round else 0
+        outcome = member.rounds.submit(update, weight, Deadline(self._options.wait), stale_after=stale_after)
+        if isinstance(outcome, LeftOut):
+            member.report(outcome, training_s)
+            return None
+        return outcome
 
-    def _base_of(self, model: Tensors) -> Tensors:
-        return {name: tensor for name, tensor in model.items() if name in self.bank.layout}
+    def _await_base(self, after: int, deadline: Deadline) -> Aggregate | None:
+        member = self._member
+        if after > member.rounds.status(deadline).latest_published:
+            try:
+                return member.bank.fetch(after, wait=deadline.left())
+            except Abandoned:
+                log.warning("%s: round %d was abandoned, and its updates are lost", member.bank.name, after)
+        return member.catch_up(deadline, self._options.initial_from)
+
+    def _replace(self, tensors: Model) -> None:
+        self.model |= {name: array.astype(self.model[name].dtype) for name, array in tensors.items()}
+
+    def _check_for_unknown_ties(self, trained: Model) -> None:
+        """Loading a tied weight as if it were private would overwrite the average with this bank's copy."""
+        sharing = self._member.sharing
+        shared = [own for names in sharing.names.values() for own in names if own in trained]
+        for name in (name for name in sharing.private if name in trained):
+            for twin in (twin for twin in shared if np.array_equal(trained[twin], trained[name])):
+                if not np.array_equal(trained[twin], self.model[twin]) and np.ptp(trained[twin]) > 0:
+                    raise BadUpdate(
+                        f'"{name}" is tied to shared "{twin}" in training, but not in `initial`: '
+                        "have that return the state_dict() of a real model"
+                    )
 
 
-def next_base(current: int, receipts: Iterable[Receipt]) -> int:
-    """Returns the round that the sites load next.
+def next_round(current: int, receipts: Iterable[Receipt]) -> int:
+    """Returns the round that the sites wait for before their next task.
 
-    Receipts differ only if a site got its first task after that task's round had published.
+    Receipts differ only if a site got its task after that task's round had published. The later round
+    cannot publish until the others have had another task, so waiting for it would never end.
     """
     return min((receipt.round for receipt in receipts), default=current)

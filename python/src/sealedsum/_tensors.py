@@ -8,13 +8,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sealedsum._records import Arrays
+from sealedsum._waiting import log
 from sealedsum.errors import BadRequest, BadUpdate
 
 Tensors = Mapping[str, Any]
 """NumPy arrays or PyTorch tensors, by name."""
 
 Patterns = str | Iterable[str]
-"""Names of tensors or of modules, with the shell's wildcards: "base", "layers.[0-3]", "*.running_var"."""
+"""Names of tensors or of modules, with the shell's wildcards: "base", "layers.[0-3]", "*.bias"."""
+
+WRAPPERS = ("_orig_mod", "module")
+"""What `torch.compile` and `DataParallel` add to the names of tensors."""
+STATISTICS = ("running_mean", "running_var", "moving_mean", "moving_variance")
+"""What PyTorch and Keras call the running statistics of batch normalization."""
 
 
 def is_floating(tensor: Any) -> bool:
@@ -46,9 +52,74 @@ def to_float32(tensors: Tensors) -> Arrays:
     return arrays
 
 
-def clip(array: NDArray[np.float32], bound: float) -> NDArray[np.float32]:
-    """Infinity stays, to be refused: it means that training diverged."""
-    return np.where(np.isinf(array), array, np.clip(array, -bound, bound))
+def is_statistic(name: str) -> bool:
+    return name.endswith(STATISTICS)
+
+
+def check_shape(name: str, tensor: Any, needed: tuple[int, ...]) -> None:
+    if shape(tensor) != needed:
+        raise BadUpdate(f'tensor "{name}" has shape {shape(tensor)}, but must have {needed}')
+
+
+def root_mean_square(arrays: Arrays) -> float:
+    squares = sum(float(np.square(array).sum(dtype=np.float64)) for array in arrays.values())
+    return float(np.sqrt(squares / max(sum(array.size for array in arrays.values()), 1)))
+
+
+def clip(arrays: Arrays, bound: float, bank: str) -> Arrays:
+    """Clips to the bound, and logs what that changed. Infinity stays, to be refused as divergence."""
+    clipped = dict(arrays)
+    for name, array in arrays.items():
+        beyond = np.isfinite(array) & (np.abs(array) > np.float32(bound))
+        if not beyond.any():
+            continue
+        largest = np.abs(array[beyond]).max()
+        if is_statistic(name):
+            raise BadUpdate(
+                f'tensor "{name}" has {largest:g}, and clipping a running statistic to {bound:g} would ruin '
+                "batch normalization: keep it at the bank, as SharedBase does"
+            )
+        log.warning(
+            '%s clipped %d of the %d values of "%s" to the bound of %g; the largest was %g',
+            *(bank, beyond.sum(), array.size, name, bound, largest),
+        )
+        clipped[name] = np.where(beyond, np.copysign(np.float32(bound), array), array)
+    return clipped
+
+
+def find(wanted: Iterable[str], names: Iterable[str], missing: str = "is missing") -> dict[str, str]:
+    """Returns which of names stands for each wanted one, if need be without the parts that wrappers add."""
+    by_plain_name: dict[str, list[str]] = {}
+    for name in names:
+        by_plain_name.setdefault(_plain(name), []).append(name)
+    found = {}
+    for name in wanted:
+        candidates = by_plain_name.get(_plain(name), [])
+        if name not in candidates and len(candidates) != 1:
+            raise BadUpdate(f'tensor "{name}" {missing}')
+        found[name] = name if name in candidates else candidates[0]
+    return found
+
+
+def _plain(name: str) -> str:
+    return ".".join(part for part in name.split(".") if part not in WRAPPERS)
+
+
+def ties(tensors: Tensors) -> dict[str, list[str]]:
+    """Returns, for each tensor, the other names under which the same memory appears."""
+    places = {name: _place(tensor) for name, tensor in tensors.items()}
+    names: dict[object, list[str]] = {}
+    for name, place in places.items():
+        names.setdefault(place, []).append(name)
+    return {name: [twin for twin in names[place] if twin != name] for name, place in places.items()}
+
+
+def _place(tensor: Any) -> object:
+    if hasattr(tensor, "data_ptr") and tensor.numel():
+        return tensor.device, tensor.data_ptr(), tensor.shape, tensor.stride()
+    if isinstance(tensor, np.ndarray) and tensor.size:
+        return tensor.ctypes.data, tensor.shape, tensor.strides
+    return object()  # It is tied to nothing.
 
 
 def matching(names: Iterable[str], patterns: Patterns) -> set[str]:
@@ -60,9 +131,3 @@ def matching(names: Iterable[str], patterns: Patterns) -> set[str]:
             raise BadRequest(f'"{pattern}" matches no tensor: choose from {", ".join(names)}')
         found |= matches
     return found
-
-
-def select(tensors: Tensors, shared: Patterns, private: Patterns = ()) -> dict[str, Any]:
-    """Returns the floating-point tensors that shared names and private does not."""
-    chosen = matching(tensors, shared) - matching(tensors, private)
-    return {name: tensor for name, tensor in tensors.items() if name in chosen and is_floating(tensor)}

@@ -1,6 +1,6 @@
 """One exception class for each of SealedSum's refusal codes."""
 
-from typing import Any, ClassVar
+from typing import Any
 
 from sealedsum._records import Receipt
 
@@ -8,8 +8,8 @@ from sealedsum._records import Receipt
 class SealedSumError(Exception):
     """Any failure. Its message says what to do next."""
 
-    code: ClassVar[str] = ""
-    retry: ClassVar[bool] = False
+    code: str = ""
+    retry: bool = False
     """Whether the same call may succeed later."""
 
 
@@ -111,12 +111,18 @@ class Terms(SealedSumError):
     code = "terms"
 
 
-BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__()}
+class CheckpointError(SealedSumError):
+    """Going on would lose training: the private head, or the federation's base, is missing or damaged."""
+
+
+BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__() if kind.code}
 
 
 def from_json(fields: dict[str, Any]) -> SealedSumError:
     """Returns the exception for the "error" object that the executable prints."""
     error = BY_CODE.get(fields["code"], SealedSumError)(fields["message"])
+    if not error.code:  # It has no class of its own.
+        error.code, error.retry = fields["code"], bool(fields.get("retry"))
     if isinstance(error, Duplicate):
         error.receipt = Receipt.from_json(fields["receipt"])
     return error

@@ -9,7 +9,7 @@ The training script stays as it is. Jobs that are not built from a recipe can us
 """
 
 import pkgutil
-from dataclasses import asdict, dataclass
+from dataclasses import asdict
 from typing import Any
 
 from nvflare.apis.dxo import DXO, DataKind, MetaKey, from_shareable
@@ -31,8 +31,10 @@ from nvflare.recipe.spec import Recipe
 
 from sealedsum import _tensors
 from sealedsum._bank import Bank
+from sealedsum._fedadam import FedAdam
 from sealedsum._records import Receipt
-from sealedsum._site import Model, Site, next_base
+from sealedsum._site import Options, Task, next_round
+from sealedsum._waiting import log
 from sealedsum.errors import BadRequest
 
 __all__ = ["LoadBase", "ReceiptAggregator", "SealedSumRecipe", "SubmitBase"]
@@ -41,41 +43,60 @@ ROUND = "sealedsum_round"
 """The one entry of the server's "model"."""
 RECEIPT = "sealedsum_receipt"
 """The one entry of a site's "update"."""
+LEFT_OUT = "left out"
+"""Stands in for the receipt of a site that was too late."""
 TASK = "sealedsum_task"
 """A private property of a site's run, which the two filters share."""
-
-
-@dataclass
-class _Task:
-    site: Site
-    model: Model
-    follows: int
 
 
 class LoadBase(Filter):
     """A site's task-data filter: replaces the server's round number with the current model.
 
-    Tensors that are not in the kit's layout are private, and carry over from task to task.
+    The model is the federation's latest base, whichever job trained it. Tensors that are not in the kit's
+    layout are private, and are kept in the bank's checkpoint.
 
     Args:
         kit: the path of the bank's kit at the site, where {site} stands for the site's name.
         initial: "module:function" that returns the untrained model's tensors.
-        clip: clip values to the federation's bound, instead of failing the task.
-        wait: seconds to wait for a round to publish or to open.
+        initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
+            Without it, initial must return the same base at every bank.
+        state_dir: the folder for receipts and the checkpoint, with {site} as in kit; by default in the kit.
+        fedadam: the arguments of `FedAdam`, to take its step with each average.
+        restore_head: False starts each job with the untrained head, instead of the checkpoint's.
+        clip: clip values to the federation's bound and log it, instead of failing the task.
+        max_lag: how many rounds may publish during training before an update is too stale to submit.
+        wait: seconds to wait for a round to publish or to open, or for an outage to end.
     """
 
-    def __init__(self, kit: str, initial: str, clip: bool = False, wait: float = 3600) -> None:
+    def __init__(
+        self,
+        kit: str,
+        initial: str,
+        initial_from: str | None = None,
+        state_dir: str | None = None,
+        fedadam: dict[str, Any] | None = None,
+        restore_head: bool = True,
+        clip: bool = False,
+        max_lag: int = 0,
+        wait: float = 3600,
+    ) -> None:
         super().__init__()
-        self.kit, self.initial, self.clip, self.wait = kit, initial, clip, wait
+        # FLARE writes a job's configuration from the attributes that are named like these arguments.
+        self.kit, self.initial, self.initial_from, self.state_dir = kit, initial, initial_from, state_dir
+        self.fedadam, self.restore_head = fedadam, restore_head
+        self.clip, self.max_lag, self.wait = clip, max_lag, wait
 
     def process(self, shareable: Shareable, fl_ctx: FLContext) -> Shareable:
         dxo = from_shareable(shareable)
         if ROUND not in dxo.data:
             raise BadRequest("the server wants parameters in the clear: give it a ReceiptAggregator")
-        site = Site(Bank(self.kit.format(site=fl_ctx.get_identity_name())), self.clip, self.wait)
-        last: _Task | None = fl_ctx.get_prop(TASK)
-        kept = pkgutil.resolve_name(self.initial)() if last is None else last.model
-        task = _Task(site, *site.load(kept, dxo.data[ROUND]))
+        site = fl_ctx.get_identity_name()
+        bank = Bank(self.kit.format(site=site), state_dir=self.state_dir and self.state_dir.format(site=site))
+        optimizer = None if self.fedadam is None else FedAdam(**self.fedadam)
+        options = Options(self.clip, self.max_lag, self.wait, self.initial_from, optimizer)
+        # A site that restarts in the middle of a job has lost its properties, but is past the first round.
+        restore = self.restore_head or dxo.data[ROUND] > 0 or fl_ctx.get_prop(TASK) is not None
+        task = Task(bank, pkgutil.resolve_name(self.initial)(), dxo.data[ROUND], options, restore=restore)
         fl_ctx.set_prop(TASK, task, private=True, sticky=True)
         dxo.data = {name: array.copy() for name, array in task.model.items()}
         return dxo.update_shareable(shareable)
@@ -93,19 +114,20 @@ class SubmitBase(Filter):
         dxo = from_shareable(shareable)
         if dxo.data_kind == DataKind.METRICS:
             return shareable
-        task: _Task = fl_ctx.get_prop(TASK)
+        task: Task = fl_ctx.get_prop(TASK)
         trained = {name: _tensors.to_numpy(tensor) for name, tensor in dxo.data.items()}
         if dxo.data_kind == DataKind.WEIGHT_DIFF:
             trained = {name: _undo_diff(task.model[name], diff) for name, diff in trained.items()}
-        weight = dxo.get_meta_prop(MetaKey.NUM_STEPS_CURRENT_ROUND, 1)
-        receipt = task.site.submit(trained, weight, task.follows)
-        task.model |= trained
+        if MetaKey.NUM_STEPS_CURRENT_ROUND not in dxo.meta:
+            log.warning("the result has no %s, so its weight is 1", MetaKey.NUM_STEPS_CURRENT_ROUND)
+        receipt = task.submit(trained, dxo.get_meta_prop(MetaKey.NUM_STEPS_CURRENT_ROUND, 1))
         meta = {
             k: dxo.meta[k]
             for k in (MetaKey.NUM_STEPS_CURRENT_ROUND, MetaKey.INITIAL_METRICS)
             if k in dxo.meta
         }
-        return DXO(DataKind.WEIGHTS, {RECEIPT: asdict(receipt)}, meta).update_shareable(shareable)
+        update = {RECEIPT: asdict(receipt) if receipt else LEFT_OUT}
+        return DXO(DataKind.WEIGHTS, update, meta).update_shareable(shareable)
 
 
 def _undo_diff(before: Any, diff: Any) -> Any:
@@ -117,15 +139,21 @@ class ReceiptAggregator(ModelAggregator):
 
     def __init__(self) -> None:
         super().__init__()
+        self._round = 0
         self.reset_stats()
 
     def reset_stats(self) -> None:
         self._receipts: list[Receipt] = []
+        self._late = 0
         self._metrics = WeightedAggregationHelper()
 
     def accept_model(self, model: FLModel) -> None:
         if RECEIPT not in model.params:
             raise BadRequest("a site answered without a receipt: give it the filter SubmitBase")
+        if model.params[RECEIPT] == LEFT_OUT:
+            self.warning("a site was too late, and is left out of this round")
+            self._late += 1
+            return
         receipt = Receipt.from_json(model.params[RECEIPT])
         self.info(str(receipt))
         self._receipts.append(receipt)
@@ -134,21 +162,22 @@ class ReceiptAggregator(ModelAggregator):
         )
 
     def aggregate_model(self) -> FLModel:
-        if not self._receipts:
+        if not self._receipts and not self._late:
             raise BadRequest("no site returned a receipt: see the sites' logs")
-        base = {ROUND: next_base(0, self._receipts)}
+        self._round = next_round(self._round, self._receipts)
+        base = {ROUND: self._round}
         return FLModel(params_type=ParamsType.FULL, params=base, metrics=self._metrics.get_result() or None)
 
 
 class SealedSumRecipe(Recipe):
     """FLARE's FedAvg workflow, with the averaging done in SealedSum.
 
-    The server saves only the last round's number. Banks get the final model with `Bank.fetch`.
+    A job continues from the federation's latest round. Banks get the final model with `Bank.fetch`.
 
     Args:
-        initial, kit, clip, wait: as for `LoadBase`. The initial base must be the same at every bank.
+        initial, initial_from, kit, state_dir, restore_head, clip, max_lag, wait: as for `LoadBase`.
+        optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
         min_clients: the sites in each round; at least the federation's quorum.
-        resume_from: a published round to start from, instead of the untrained model.
         name, num_rounds, train_script, train_args, stop_cond, patience: as for FLARE's FedAvgRecipe.
         script_options: for FLARE's ScriptRunner, such as framework or params_transfer_type.
     """
@@ -165,8 +194,12 @@ class SealedSumRecipe(Recipe):
         train_args: str = "",
         stop_cond: str | None = None,
         patience: int | None = None,
-        resume_from: int = 0,
+        initial_from: str | None = None,
+        state_dir: str | None = None,
+        optimizer: FedAdam | None = None,
+        restore_head: bool = True,
         clip: bool = False,
+        max_lag: int = 0,
         wait: float = 3600,
         **script_options: Any,
     ) -> None:
@@ -174,7 +207,7 @@ class SealedSumRecipe(Recipe):
         workflow = FedAvg(
             num_clients=min_clients,
             num_rounds=num_rounds,
-            model={ROUND: resume_from},
+            model={ROUND: 0},
             aggregator=ReceiptAggregator(),
             persistor_id="",
             save_filename=f"{ROUND}.fobs",
@@ -183,6 +216,8 @@ class SealedSumRecipe(Recipe):
         )
         job.to_server(workflow)
         job.to_clients(ScriptRunner(script=train_script, script_args=train_args, **script_options))
-        job.to_clients(LoadBase(kit, initial, clip, wait), tasks=["train"], filter_type=FilterType.TASK_DATA)
+        fedadam = None if optimizer is None else asdict(optimizer) | {"betas": list(optimizer.betas)}
+        load = LoadBase(kit, initial, initial_from, state_dir, fedadam, restore_head, clip, max_lag, wait)
+        job.to_clients(load, tasks=["train"], filter_type=FilterType.TASK_DATA)
         job.to_clients(SubmitBase(), tasks=["train"], filter_type=FilterType.TASK_RESULT)
         super().__init__(job)

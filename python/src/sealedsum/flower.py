@@ -1,46 +1,71 @@
-"""SealedSum for Flower's Message API. The Flower server sees receipts and metrics, never parameters.
+"""SealedSum for Flower. The Flower server sees receipts and metrics, never parameters.
 
-    client = ClientApp(mods=[SealedSumMod(initial_state)])
+    client = ClientApp(mods=[SealedSumMod(initial_state)])  # or ClientApp(client_fn, mods=...)
     SealedSumFedAvg().start(grid, initial_arrays=ArrayRecord(), num_rounds=10)
 
 Each SuperNode names its bank's kit: `flower-supernode --node-config 'sealedsum-kit="/path"'`.
 """
 
+import os
 from collections.abc import Callable, Iterable
 from dataclasses import asdict
+from pathlib import Path
 from typing import Any, cast
 
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord
 from flwr.serverapp import Grid
-from flwr.serverapp.strategy import FedAvg
+from flwr.serverapp.strategy import FedAvg, Result
 
+from sealedsum import _flower_legacy
 from sealedsum._bank import Bank
+from sealedsum._fedadam import FedAdam
 from sealedsum._records import Receipt
-from sealedsum._site import Model, Site, next_base
+from sealedsum._site import Options, Task, next_round
 from sealedsum._tensors import Tensors
-from sealedsum.errors import BadRequest, BadUpdate
+from sealedsum._waiting import log
+from sealedsum.errors import BadRequest, BadUpdate, SealedSumError
 
 __all__ = ["SealedSumFedAvg", "SealedSumMod"]
 
-KIT_SETTING = "sealedsum-kit"
+KIT_SETTING, STATE_SETTING, KITS_SETTING = "sealedsum-kit", "sealedsum-state", "sealedsum-kits"
 RECORD = "sealedsum"
-"""Names the task's terms on the way out, the receipt on the way back, and the model in a node's state."""
+"""Names the task's terms on the way out, the receipt on the way back, and a note in a node's state."""
 
 
 class SealedSumMod:
     """Gives each task the current model, and replaces a trained model with its receipt.
 
-    Tensors that are not in the kit's layout are private: they carry over from task to task in the
-    node's own state. No array of any reply passes this mod, so list it first.
+    The model is the federation's latest base, whichever run trained it. Tensors that are not in the kit's
+    layout are private, and are kept in the bank's checkpoint. No array of any reply passes this mod, so
+    list it first.
 
     Args:
-        initial: returns the untrained model's tensors. The base must be the same at every bank.
-        clip: clip values to the federation's bound, instead of failing the task.
-        wait: seconds to wait for a round to publish or to open.
+        initial: returns the untrained model's tensors, by name. A `NumPyClient` gets them in that order.
+        initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
+            Without it, initial must return the same base at every bank.
+        kits: for Flower's simulator, a folder of kits, of which each node takes the one at its partition's
+            position. The run's setting "sealedsum-kits" does the same.
+        optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
+        restore_head: False starts each run with the untrained head, instead of the checkpoint's.
+        clip: clip values to the federation's bound and log it, instead of failing the task.
+        max_lag: how many rounds may publish during training before an update is too stale to submit.
+        wait: seconds to wait for a round to publish or to open, or for an outage to end.
     """
 
-    def __init__(self, initial: Callable[[], Tensors], *, clip: bool = False, wait: float = 3600) -> None:
-        self._initial, self._clip, self._wait = initial, clip, wait
+    def __init__(
+        self,
+        initial: Callable[[], Tensors],
+        *,
+        initial_from: str | None = None,
+        kits: str | os.PathLike[str] | None = None,
+        optimizer: FedAdam | None = None,
+        restore_head: bool = True,
+        clip: bool = False,
+        max_lag: int = 0,
+        wait: float = 3600,
+    ) -> None:
+        self._initial, self._kits, self._restore_head = initial, kits, restore_head
+        self._options = Options(clip, max_lag, wait, initial_from, optimizer)
 
     def __call__(
         self, message: Message, context: Context, call_next: Callable[[Message, Context], Message]
@@ -50,26 +75,36 @@ class SealedSumMod:
             return _without_arrays(call_next(message, context))
         if RECORD not in message.content.config_records:
             raise BadRequest("the server wants parameters in the clear: give it the strategy SealedSumFedAvg")
-        if KIT_SETTING not in context.node_config:
-            raise BadRequest(f"this node has no kit: start it with --node-config '{KIT_SETTING}=\"PATH\"'")
         terms = cast(dict[str, Any], message.content.pop(RECORD))
-        site = Site(Bank(str(context.node_config[KIT_SETTING])), self._clip, self._wait)
+        restore = self._restore_head or RECORD in context.state
+        task = Task(self._bank(context), self._initial(), terms["round"], self._options, restore=restore)
+        context.state[RECORD] = ConfigRecord({"started": True})
 
-        kept = context.state.array_records.get(RECORD)
-        model, follows = site.load(self._initial() if kept is None else _arrays(kept), terms["round"])
-        message.content[terms["arrays"]] = ArrayRecord({name: Array(array) for name, array in model.items()})
+        message.content[terms["arrays"]] = ArrayRecord({name: Array(a) for name, a in task.model.items()})
+        _flower_legacy.add_instructions(message.content, category, terms)
         reply = call_next(message, context)
+        if reply.has_content():
+            reply.content = _flower_legacy.translate_result(reply.content, list(task.model), terms)
         if category == MessageType.TRAIN and reply.has_content():
             trained = _only(reply.content.array_records.values(), "ArrayRecord")
             weight = _only(reply.content.metric_records.values(), "MetricRecord").get(terms["weight"])
-            receipt = site.submit(_arrays(trained), weight, follows)
-            context.state[RECORD] = trained
-            reply.content[RECORD] = ConfigRecord(asdict(receipt))
+            receipt = task.submit({name: array.numpy() for name, array in trained.items()}, weight)
+            reply.content[RECORD] = ConfigRecord(asdict(receipt) if receipt else {})
         return _without_arrays(reply)
 
-
-def _arrays(record: ArrayRecord) -> Model:
-    return {name: array.numpy() for name, array in record.items()}
+    def _bank(self, context: Context) -> Bank:
+        node, folder = context.node_config, self._kits or context.run_config.get(KITS_SETTING)
+        if KIT_SETTING in node:
+            return Bank(str(node[KIT_SETTING]), state_dir=cast(str | None, node.get(STATE_SETTING)))
+        if not folder or "partition-id" not in node:
+            raise BadRequest(
+                f"this node has no kit: start a SuperNode with --node-config '{KIT_SETTING}=\"PATH\"', "
+                f'or give the simulator a folder of kits, with kits= or the run\'s setting "{KITS_SETTING}"'
+            )
+        kits = sorted(path for path in Path(str(folder)).iterdir() if path.is_dir())
+        if (partition := int(node["partition-id"])) >= len(kits):
+            raise BadRequest(f"{folder} has only {len(kits)} kits: simulate no more nodes than that")
+        return Bank(kits[partition])
 
 
 def _only(records: Iterable[Any], kind: str) -> Any:
@@ -87,21 +122,29 @@ def _without_arrays(reply: Message) -> Message:
 
 
 class SealedSumFedAvg(FedAvg):
-    """FedAvg whose averaging happens in SealedSum. Sampling and metrics work as in FedAvg.
+    """FedAvg whose averaging happens in SealedSum. Its options, sampling and metrics are those of FedAvg.
 
-    It must sample at least the federation's quorum. Its arrays stay empty, so evaluate on the
-    clients, and get the final model with `Bank.fetch`.
-
-    Args:
-        resume_from: a published round to start from, instead of the untrained model.
-        options: those of FedAvg.
+    It must sample at least the federation's quorum. Its arrays stay empty, so evaluate on the clients, and
+    get the final model with `Bank.fetch`. Unlike FedAvg, it fails the run if every client of a round fails.
     """
 
-    def __init__(self, *, resume_from: int = 0, **options: Any) -> None:
+    def __init__(self, **options: Any) -> None:
         super().__init__(**options)
-        self.round = resume_from
-        """The SealedSum round whose aggregate is the current base."""
+        self.round = 0
+        """The SealedSum round to which the last training was submitted."""
         self.receipts: list[Receipt] = []
+        self._asked = 0
+
+    def start(self, grid: Grid, initial_arrays: ArrayRecord, *args: Any, **options: Any) -> Result:
+        if initial_arrays:
+            raise BadRequest(
+                "the server's initial arrays would be ignored: pass ArrayRecord(), and give the initial "
+                "weights to one bank's SealedSumMod, with initial_from"
+            )
+        result = super().start(grid, initial_arrays, *args, **options)
+        if result.train_metrics_clientapp and not self.receipts:
+            raise SealedSumError("every client was too late for every round: see the banks' logs")
+        return result
 
     def configure_train(
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
@@ -116,19 +159,37 @@ class SealedSumFedAvg(FedAvg):
     def aggregate_train(
         self, server_round: int, replies: Iterable[Message]
     ) -> tuple[ArrayRecord | None, MetricRecord | None]:
-        replies = list(replies)
+        replies = self._require_an_answer(server_round, replies)
         contents = [reply.content for reply in replies if reply.has_content()]
         if any(RECORD not in content for content in contents):
             raise BadRequest("a client answered without a receipt: add SealedSumMod to its ClientApp")
-        receipts = [Receipt.from_json(dict(content[RECORD])) for content in contents]
+        receipts = [Receipt.from_json(dict(content[RECORD])) for content in contents if content[RECORD]]
+        if late := len(contents) - len(receipts):
+            log.warning(
+                "round %d of this run: %d clients were too late, and are left out", server_round, late
+            )
         self.receipts += receipts
-        self.round = next_base(self.round, receipts)
+        self.round = next_round(self.round, receipts)
         return super().aggregate_train(server_round, replies)
+
+    def aggregate_evaluate(self, server_round: int, replies: Iterable[Message]) -> MetricRecord | None:
+        return super().aggregate_evaluate(server_round, self._require_an_answer(server_round, replies))
+
+    def _require_an_answer(self, server_round: int, replies: Iterable[Message]) -> list[Message]:
+        replies = list(replies)
+        if self._asked and not any(reply.has_content() for reply in replies):
+            reason = replies[0].error.reason if replies else "none answered in time"
+            raise SealedSumError(f"every client failed in round {server_round} of this run: {reason}")
+        return replies
 
     def _with_terms(self, messages: Iterable[Message]) -> list[Message]:
         messages = list(messages)
+        self._asked = len(messages)
+        keys = {
+            "arrays": self.arrayrecord_key,
+            "config": self.configrecord_key,
+            "weight": self.weighted_by_key,
+        }
         for message in messages:
-            message.content[RECORD] = ConfigRecord(
-                {"round": self.round, "arrays": self.arrayrecord_key, "weight": self.weighted_by_key}
-            )
+            message.content[RECORD] = ConfigRecord({"round": self.round, **keys})
         return messages

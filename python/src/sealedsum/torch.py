@@ -1,46 +1,92 @@
 """Personalization in PyTorch: a base that all banks share, and layers that each keeps to itself.
 
 model = torch.nn.Sequential(OrderedDict(base=base, head=head))
-shared = SharedBase(bank, model, shared="base")
-shared.catch_up()
-while True:
-    train(model)
-    shared.exchange(weight=n_transactions)
+SharedBase(bank, model, shared="base").run(train)  # train() trains for a round, and returns its weight
 """
 
+import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import torch
 
 from sealedsum import _tensors
-from sealedsum._bank import POLL_S, Bank
-from sealedsum._records import Aggregate, Manifest, Receipt
+from sealedsum._bank import Bank
+from sealedsum._fedadam import FedAdam
+from sealedsum._member import Member
+from sealedsum._records import Aggregate, Arrays, Manifest, Model, Receipt
+from sealedsum._rounds import LeftOut
 from sealedsum._tensors import Patterns
-from sealedsum.errors import Abandoned, BadUpdate, Duplicate, Expired, NotPublished, RoundClosed
+from sealedsum._waiting import Deadline, T, log
+from sealedsum.errors import BadUpdate, Forbidden, Terms, WrongKey
 
-__all__ = ["Exchange", "SharedBase", "shared_tensors"]
+__all__ = ["Exchange", "SharedBase", "proximal_term", "shared_tensors"]
+
+LOCKED_OUT_PAUSE_S = 60
 
 
 def shared_tensors(
     model: torch.nn.Module, shared: Patterns, private: Patterns = ()
 ) -> dict[str, torch.Tensor]:
-    """Returns the tensors that make up the base, not copies of them.
+    """Returns a copy of the base, which can be saved with safetensors to deal kits for.
 
-    They are the floating-point parameters and buffers that shared names and private does not.
-    Integer and boolean buffers, such as batch counters, have no meaningful average and stay local.
+    The base is the floating-point parameters and buffers that shared names and private does not. Integer
+    buffers and the running statistics of batch normalization stay at the bank. A tied weight appears once,
+    and names are the same with and without `torch.compile` or `DataParallel`.
     """
-    state = {name: t for name, t in model.state_dict(keep_vars=True).items() if isinstance(t, torch.Tensor)}
-    chosen = _tensors.select(state, shared, private)
-    places = {_place(t): name for name, t in chosen.items() if t.numel()}
+    state = _state(model)
+    base: dict[str, torch.Tensor] = {}
+    twins = _tensors.ties(state)
+    for name in _marked(state, shared, private):
+        if not any(twin in base for twin in twins[name]):
+            base[name] = state[name].detach().clone(memory_format=torch.contiguous_format)
+    return base
+
+
+def proximal_term(
+    model: torch.nn.Module, mu: float, *, shared: Patterns, private: Patterns = ()
+) -> Callable[[], torch.Tensor]:
+    """Returns FedProx's penalty, to add to the loss at each step. Call it anew at the start of each round.
+
+    The penalty is mu / 2 times the squared distance of the base from where it is now. It keeps banks with
+    unlike data from drifting apart (Li et al., "Federated Optimization in Heterogeneous Networks", 2020).
+    """
+    anchors, state = shared_tensors(model, shared, private), _state(model)
+
+    def penalty() -> torch.Tensor:
+        distances = [(state[name] - anchor).float().square().sum() for name, anchor in anchors.items()]
+        return mu / 2 * torch.stack([distance.to(distances[0].device) for distance in distances]).sum()
+
+    return penalty
+
+
+def _state(model: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """Returns the model's own tensors, without the parts that wrappers add to their names."""
+    parallel = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
+    state = model.state_dict(keep_vars=True)
+    tensors = {}
     for name, tensor in state.items():
-        if name not in chosen and (twin := places.get(_place(tensor))):
+        if not isinstance(tensor, torch.Tensor):
+            continue
+        parts, module = [], model
+        for part in name.split("."):
+            if part != "_orig_mod" and not (part == "module" and isinstance(module, parallel)):
+                parts.append(part)
+            module = getattr(module, part, module)
+        tensors[".".join(parts)] = tensor
+    return tensors
+
+
+def _marked(state: dict[str, torch.Tensor], shared: Patterns, private: Patterns) -> list[str]:
+    """Returns the names of the base. A weight that is tied to a shared one is shared as well."""
+    kept = _tensors.matching(state, private)
+    chosen = _tensors.matching(state, shared) - kept
+    twins = _tensors.ties(state)
+    for name in sorted(kept):
+        if twin := next((twin for twin in twins[name] if twin in chosen), None):
             raise BadUpdate(f'private "{name}" is tied to shared "{twin}": untie them, or mark both alike')
-    return {name: tensor.detach() for name, tensor in chosen.items()}
-
-
-def _place(tensor: torch.Tensor) -> tuple[torch.device, int]:
-    return tensor.device, tensor.data_ptr()
+    return [n for n in state if n in chosen and state[n].is_floating_point() and not _tensors.is_statistic(n)]
 
 
 @dataclass(frozen=True)
@@ -54,19 +100,22 @@ class Exchange:
 
 
 class SharedBase:
-    """Keeps the shared part of a model in step with the federation.
+    """Keeps the shared part of a model in step with the federation, and the rest in a checkpoint.
 
-    Tensors keep their type and device. They are averaged as float32 and loaded in place,
-    so optimizers stay attached. No other tensor of the model leaves this process.
+    Tensors keep their type and device. They are averaged as float32 and loaded in place, so optimizers
+    stay attached. The private tensors are saved in `bank.checkpoint` at each exchange, and are loaded
+    from there when this object is made.
 
     Args:
         bank: the bank.
         model: the whole model.
         shared: the modules or tensors of the base, by name. Wildcards work.
-        private: exceptions to shared, such as "*.running_var".
-        clip: clip values to the federation's bound, instead of raising `BadUpdate`.
+        private: exceptions to shared, such as "*.bias".
+        clip: clip values to the federation's bound and log it, instead of raising `BadUpdate`.
         max_lag: how many rounds may publish during training before an update is too stale to submit.
-        round: the round whose base the model started from, when resuming from a checkpoint.
+        optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
+        restore_head: False keeps the private tensors that the model has now, instead of the checkpoint's.
+        round: the round whose base the model has, if you restored the whole model yourself.
     """
 
     def __init__(
@@ -78,66 +127,141 @@ class SharedBase:
         private: Patterns = (),
         clip: bool = False,
         max_lag: int = 0,
+        optimizer: FedAdam | None = None,
+        restore_head: bool = True,
         round: int = 0,
     ) -> None:
-        self.bank = bank
-        self.round = round
-        """The last round loaded, or 0."""
-        self._model, self._clip, self._max_lag = model, clip, max_lag
-        self._names = list(shared_tensors(model, shared, private))
-        self._receipt: Receipt | None = None  # of an exchange that has not finished
-        bank.check_layout(self._tensors())
+        self.bank, self._model, self._max_lag = bank, model, max_lag
+        state = _state(model)
+        marked = _marked(state, shared, private)
+        self._member = member = Member(bank, state, clip=clip, optimizer=optimizer)
+        self._check_marking(marked)
+        if member.sharing.statistics:
+            log.warning("%s keeps its batch normalization statistics, and sends placeholders", bank.name)
+        if round and optimizer is not None:
+            member.adopt(bank.fetch(round))  # Only that round has Adam's state.
+        member.round = round
+        if round or not restore_head:
+            member.replace_head(state)
+        elif head := member.restore_head(state):
+            self._copy_in(head)
+            log.warning("%s continues with the private head in %s", bank.name, bank.checkpoint)
+        self._loaded_at = time.monotonic()
 
-    def catch_up(self) -> Manifest | None:
-        """Loads the latest base, and returns its manifest. Before the first round, does nothing."""
-        try:
-            return self._load(self.bank.fetch())
-        except NotPublished:
-            return None
+    @property
+    def round(self) -> int:
+        """The last round loaded, or 0."""
+        return self._member.round
+
+    def run(
+        self,
+        train: Callable[[], int],
+        *,
+        after_round: Callable[[Exchange], object] | None = None,
+        until_round: float = math.inf,
+        initial_from: str | None = None,
+    ) -> None:
+        """Trains and exchanges, round after round. If the process ends, start it again with the same call.
+
+        It waits for as long as the cluster is away or the bank is locked out, and logs why. It stops for
+        what waiting cannot mend: a refused update, a failed verification, or an error in your functions.
+
+        Args:
+            train: trains the model for one round, and returns the update's weight.
+            after_round: is called once each new base is loaded, to refit the head or to evaluate.
+            until_round: return once this round, or a later one, is loaded.
+            initial_from: as for `catch_up`.
+        """
+        self._despite_lockouts(lambda: self.catch_up(initial_from=initial_from, wait=math.inf))
+        while self.round < until_round:
+            result = self._exchange_patiently(train())
+            if after_round is not None:
+                after_round(result)
+                self.save()
+
+    def catch_up(
+        self, *, initial_from: str | None = None, weight: int = 1, wait: float = 3600
+    ) -> Manifest | None:
+        """Loads the latest base, and returns its manifest. Before the first round, it does nothing.
+
+        Args:
+            initial_from: the bank from whose base a new federation starts, as in `agree_on_start`.
+                Without it, every bank must make the same initial base by itself.
+            weight: this bank's weight in the two rounds of such a start.
+            wait: seconds to wait through an outage, or for the other banks to start.
+        """
+        aggregate = self._member.catch_up(Deadline(wait), initial_from, weight)
+        return None if aggregate is None else self._load(aggregate)
 
     def exchange(self, *, weight: int, wait: float = 3600) -> Exchange:
-        """Submits the base to the open round, waits for the average and loads it.
+        """Saves the head, submits the base to the open round, waits for the average and loads it.
 
-        A bank that has fallen behind submits nothing, since its base would pull the others
-        back, and loads the latest one. After any exception the model is unchanged, and
-        calling again is safe.
+        A bank that has fallen behind submits nothing, since its base would pull the others back. It logs
+        that and loads the latest base. After any exception the model is unchanged, and calling again is safe.
 
-        Raises `NotPublished` if there is no new base after wait seconds.
+        Raises `NotPublished` or `Unavailable` if there is no new base after wait seconds.
         """
-        deadline = time.monotonic() + wait
+        member, deadline, training_s = self._member, Deadline(wait), time.monotonic() - self._loaded_at
+        if not self.round and (latest := member.catch_up(deadline, None)) and not member.rounds.has_sent:
+            # The model never had the federation's base, so no lag is small enough to submit it.
+            member.report(LeftOut("it did not call catch_up() before it trained"), training_s)
+            return Exchange(self._load(latest), None)
+        update = member.prepare(_state(self._model))
+        stale_after = self.round + self._max_lag if self.round else 0
+        outcome, aggregate = member.rounds.exchange(update, weight, deadline, stale_after=stale_after)
+        if isinstance(outcome, LeftOut):
+            member.report(outcome, training_s)
+            return Exchange(self._load(aggregate), None)
+        if not self.round:
+            self._check_common_start(update, aggregate)
+        log.info("%s is in round %d, with weight %d", self.bank.name, outcome.round, outcome.weight)
+        return Exchange(self._load(aggregate), outcome)
+
+    def save(self) -> None:
+        """Writes the private tensors to the checkpoint now. `exchange` and `run` do so by themselves."""
+        self._member.save(_state(self._model))
+
+    def _exchange_patiently(self, weight: int) -> Exchange:
+        return self._despite_lockouts(lambda: self.exchange(weight=weight, wait=math.inf))
+
+    def _despite_lockouts(self, call: Callable[[], T]) -> T:
+        """Each call reads the kit again, so a renewed certificate or a new key takes effect by itself."""
         while True:
-            status = self.bank.status()
-            already_in = self._receipt is not None and self._receipt.round <= status.latest_published
-            if already_in or status.latest_published > self.round + self._max_lag:
-                return self._finish(self.bank.fetch())
-            if status.open_round is not None:
-                try:
-                    return self._take_part(status.open_round, weight, deadline)
-                except Abandoned:
-                    self._receipt = None
-                except (RoundClosed, Expired):
-                    pass  # the next status says what became of the round
-            if time.monotonic() >= deadline:
-                raise NotPublished(f"no new base after {wait:g} s ({status.why}); call exchange again")
-            time.sleep(POLL_S)
+            try:
+                return call()
+            except (Forbidden, Terms, WrongKey) as error:
+                log.warning("%s is left out until somebody mends this: %s", self.bank.name, error)
+            time.sleep(LOCKED_OUT_PAUSE_S)
 
-    def _take_part(self, round: int, weight: int, deadline: float) -> Exchange:
-        try:
-            self._receipt = self.bank.submit(self._tensors(), round=round, weight=weight, clip=self._clip)
-        except Duplicate as duplicate:  # an earlier call got this far
-            self._receipt = duplicate.receipt
-        return self._finish(self.bank.fetch(round, wait=max(deadline - time.monotonic(), 0)))
+    def _check_marking(self, marked: list[str]) -> None:
+        """The kit must not make the bank share a tensor that it did not mark."""
+        sharing = self._member.sharing
+        for name, names in sharing.names.items():
+            if not set(names) & set(marked):
+                raise BadUpdate(f'tensor "{name}" of the federation\'s base is not marked as shared: add it')
+        for name in marked:
+            if name in sharing.private:
+                raise BadUpdate(f'tensor "{name}" is not in the federation\'s base: mark it as private')
 
-    def _finish(self, aggregate: Aggregate) -> Exchange:
-        receipt, self._receipt = self._receipt, None
-        return Exchange(self._load(aggregate), receipt)
-
-    def _tensors(self) -> dict[str, torch.Tensor]:
-        state = self._model.state_dict()
-        return {name: state[name] for name in self._names}
+    def _check_common_start(self, update: Arrays, first: Aggregate) -> None:
+        """The average of unrelated random models is far from each, however little they were trained."""
+        start, size = self._member.base, _tensors.root_mean_square
+        trained = size({name: update[name] - start[name] for name in start})
+        averaged = size({name: first.tensors[name] - start[name] for name in start})
+        if averaged > max(5 * trained, 0.3 * size(start), self.bank.error_bound):
+            log.warning(
+                "%s: the first average is far from this bank's initial base, so the banks probably did not "
+                "start from the same one. Use initial_from to start from one bank's weights.",
+                self.bank.name,
+            )
 
     def _load(self, aggregate: Aggregate) -> Manifest:
-        base = {name: torch.from_numpy(array) for name, array in aggregate.tensors.items()}
-        self._model.load_state_dict(base, strict=False)
-        self.round = aggregate.manifest.round
+        self._copy_in(self._member.adopt(aggregate))
+        self._loaded_at = time.monotonic()
         return aggregate.manifest
+
+    def _copy_in(self, tensors: Model) -> None:
+        state = _state(self._model)
+        with torch.no_grad():
+            for name, array in tensors.items():
+                state[name].copy_(torch.from_numpy(array))

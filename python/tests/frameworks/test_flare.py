@@ -8,6 +8,7 @@ from nvflare.apis.dxo import from_shareable
 from nvflare.client.config import TransferType
 from nvflare.recipe import SimEnv
 
+import sealedsum
 from example_apps import load, plaintext_bases
 from flare_spy import Spy
 from support import assert_close
@@ -33,3 +34,26 @@ def test_training_matches_plaintext_and_the_server_sees_only_receipts(
     assert entries.count("sealedsum_receipt") == example.BANKS * example.ROUNDS
     assert set(entries) == {"sealedsum_receipt", "sealedsum_round"}
     assert not any(b"numpy" in message or b"torch" in message for message in messages)
+
+
+def test_a_second_job_continues_the_base_and_the_heads(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    example = load("flare/job.py", monkeypatch)
+    expected = plaintext_bases(example.task, example.BANKS, 2 * example.ROUNDS)
+    with example.start_cluster() as cluster:
+        for job in (1, 2):
+            sites = SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=f"{tmp_path}/{job}")
+            example.make_recipe(cluster).execute(sites)
+            round = job * example.ROUNDS
+            assert_close(cluster.banks()[0].fetch(round, wait=60).tensors, expected[round - 1])
+
+
+def test_a_job_with_fedadam_from_one_banks_weights(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    example, adam = load("flare/job.py", monkeypatch), sealedsum.FedAdam(lr=0.02, betas=(0.5, 0.9))
+    base = {name: t for name, t in example.task.initial_state().items() if name.startswith("base.")}
+    with sealedsum.local_cluster(adam.layout(base), banks=example.BANKS, tolerance=1e-5) as cluster:
+        recipe = example.make_recipe(cluster, optimizer=adam, initial_from="bank-0002")
+        recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=str(tmp_path)))
+        before, last = (cluster.banks()[0].fetch(example.ROUNDS + n, wait=60).tensors for n in (1, 2))
+    assert_close({name: last[f"fedadam/start/{name}"] for name in base}, adam.step(before)[0])

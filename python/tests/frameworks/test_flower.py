@@ -1,10 +1,14 @@
 """The Flower example, on a real SuperLink and SuperNodes."""
 
+import os
 import socket
 import socketserver
+import subprocess
+import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -12,7 +16,7 @@ import pytest
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, MetricRecord, RecordDict
 
 import sealedsum
-from example_apps import load, plaintext_bases
+from example_apps import EXAMPLES, load, plaintext_bases
 from sealedsum import LocalCluster
 from sealedsum.flower import SealedSumMod
 from support import assert_close, make_base
@@ -66,17 +70,108 @@ def test_training_matches_plaintext_and_the_server_sees_only_receipts(
     assert b"base.0.weight" not in traffic
 
 
-def call_mod(cluster: LocalCluster, kind: str, terms: bool, trained: dict[str, Any]) -> Message:
+def simulate(kits: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, str(Path(__file__).with_name("flower_simulation.py")), str(kits)]
+    settings = {
+        "PYTHONPATH": str(EXAMPLES / "flower"),
+        "FLWR_TELEMETRY_ENABLED": "0",
+        "RAY_USAGE_STATS_ENABLED": "0",
+    }
+    return subprocess.run(command, env=os.environ | settings, capture_output=True, text=True)
+
+
+def test_numpy_clients_in_the_simulator_continue_in_a_second_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    example = load("flower/run.py", monkeypatch)
+    expected = plaintext_bases(example.task, example.BANKS, 4)
+    with example.start_cluster() as cluster:
+        for last_round in (2, 4):
+            run = simulate(cluster.kits[0].parent)
+            assert run.returncode == 0 and "loss:" in run.stdout, run.stderr
+            assert_close(cluster.banks()[0].fetch(last_round).tensors, expected[last_round - 1])
+
+
+def test_a_simulation_in_which_every_client_fails_does_not_exit_0() -> None:
+    run = simulate(kits="")
+    assert run.returncode != 0
+    assert "every client failed" in run.stderr and "this node has no kit" in run.stderr
+
+
+def test_a_deployment_in_which_every_client_fails_is_an_error(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    example = load("flower/run.py", monkeypatch)
+    with example.Deployment() as flower:
+        port = flower.start_superlink()
+        flower.start_supernodes(port, [tmp_path / f"no-kit-{bank}" for bank in range(example.BANKS)])
+        with pytest.raises(RuntimeError, match="finished:failed"):
+            flower.run_app(port)
+
+
+Model = dict[str, Any]
+
+
+def run_task(
+    cluster: LocalCluster, kind: str, initial: Model, train: Callable[[Model], Model], terms: bool = True
+) -> Message:
+    """Gives the first bank the first task of a new run."""
+
     def client(message: Message, context: Context) -> Message:
-        arrays = ArrayRecord({name: Array(array) for name, array in trained.items()})
+        given = message.content.array_records.get("arrays", ArrayRecord())
+        trained = train({name: array.numpy() for name, array in given.items()})
+        arrays = ArrayRecord({name: Array(np.asarray(array)) for name, array in trained.items()})
         return Message(RecordDict({"arrays": arrays, "metrics": MetricRecord({"n": 1})}), reply_to=message)
 
     content = RecordDict()
     if terms:
-        content["sealedsum"] = ConfigRecord({"round": 0, "arrays": "arrays", "weight": "n"})
+        content["sealedsum"] = ConfigRecord({"round": 0, "arrays": "arrays", "config": "c", "weight": "n"})
     message = Message(content, metadata=Metadata(1, "id", 1, 2, "", "", 0, 1e12, kind))  # type: ignore[call-overload]
     context = Context(1, 2, {"sealedsum-kit": str(cluster.kits[0])}, RecordDict(), {})
-    return SealedSumMod(lambda: make_base(0))(message, context, client)
+    return SealedSumMod(lambda: initial)(message, context, client)
+
+
+def call_mod(cluster: LocalCluster, kind: str, terms: bool, trained: Model) -> Message:
+    return run_task(cluster, kind, make_base(0), lambda _: trained, terms)
+
+
+def add_one(model: Model) -> Model:
+    return {name: array + 1 for name, array in model.items()}
+
+
+def test_a_new_run_gets_the_trained_base_and_head() -> None:
+    initial, given = {"base": np.zeros(3), "head": np.zeros(2)}, []
+
+    def train(model: Model) -> Model:
+        given.append(model)
+        return add_one(model)
+
+    with sealedsum.local_cluster({"base": initial["base"]}, banks=1) as cluster:
+        for round in (1, 2):
+            run_task(cluster, "train", initial, train)
+            cluster.banks()[0].fetch(round, wait=60)
+    assert_close(given[1], add_one(initial))
+
+
+def test_a_run_that_died_in_a_round_leaves_nothing_to_clear_up(cluster: LocalCluster) -> None:
+    first, again = (run_task(cluster, "train", make_base(0), add_one) for _ in range(2))
+    assert again.content["sealedsum"] == first.content["sealedsum"]
+
+
+def test_tied_and_wrapped_weights_get_the_average() -> None:
+    weight, given = np.arange(3.0), []
+
+    def train(model: Model) -> Model:
+        given.append(model)
+        return add_one(model)
+
+    with sealedsum.local_cluster({"embedding": weight}, banks=2) as cluster:
+        with pytest.raises(sealedsum.BadUpdate):  # The tie cannot be seen in copies.
+            run_task(cluster, "train", {"embedding": weight, "output": weight.copy()}, add_one)
+        tied = {"_orig_mod.embedding": weight, "_orig_mod.output": weight}
+        run_task(cluster, "train", tied, add_one)
+        cluster.banks()[1].submit({"embedding": weight + 3}, round=1, weight=1)
+        cluster.banks()[1].fetch(1, wait=60)
+        run_task(cluster, "train", tied, train)
+    assert_close(given[0], dict.fromkeys(tied, weight + 2))
 
 
 def test_the_mod_lets_no_parameter_out(cluster: LocalCluster, caplog: pytest.LogCaptureFixture) -> None:

@@ -52,12 +52,12 @@ def test_one_call_averages_the_base_and_spares_the_rest() -> None:
 def test_a_decrypted_upload_holds_nothing_private() -> None:
     """The aggregate of a round with one bank in it is that bank's upload, which a second bank decrypts."""
     model = make_model(1)
-    for private in shared_tensors(model, ["base_head", "*.running_var"]).values():
-        private.fill_(7)
-    base = {name: array for name, array in copy_of(model).items() if not name.endswith("running_var")}
+    for private in ("base_head.weight", "base.0.bias", "base.1.running_var"):
+        model.state_dict()[private].fill_(7)
+    base = {name: array for name, array in copy_of(model).items() if name != "base.0.bias"}
     with sealedsum.local_cluster(base, banks=2, quorum=1, deadline=0.1) as cluster:
         owner, spy = cluster.banks()
-        SharedBase(owner, model, shared="base", private="*.running_var").exchange(weight=1)
+        SharedBase(owner, model, shared="base", private="base.0.bias").exchange(weight=1)
         upload = spy.fetch(1)
     assert list(upload.manifest.banks) == [owner.name]
     assert_close(upload.tensors, base)
@@ -110,15 +110,17 @@ def test_an_exchange_survives_a_timeout_and_an_abandoned_round() -> None:
 
 def test_a_value_beyond_the_bound_is_an_error_unless_clipped() -> None:
     model = make_model(1)
-    model.state_dict()["base.1.running_var"][3] = 40
+    model.state_dict()["base.1.weight"][3] = 40
     with sealedsum.local_cluster(copy_of(model), banks=1) as cluster:
         (bank,) = cluster.banks()
-        with pytest.raises(sealedsum.BadUpdate, match=r'"base.1.running_var" has 40 at \[3\]'):
+        with pytest.raises(sealedsum.BadUpdate, match=r'"base.1.weight" has 40 at \[3\]'):
             SharedBase(bank, model, shared="base").exchange(weight=1)
         with pytest.raises(sealedsum.BadUpdate, match=r'"base_head.weight" is not in'):
             SharedBase(bank, model, shared="*")
+        with pytest.raises(sealedsum.BadUpdate, match=r'"base.0.bias" .* is not marked as shared'):
+            SharedBase(bank, model, shared="base", private="*.bias")
         SharedBase(bank, model, shared="base", clip=True).exchange(weight=1)
-    assert model.state_dict()["base.1.running_var"][3].item() == pytest.approx(8, abs=1e-3)
+    assert model.state_dict()["base.1.weight"][3].item() == pytest.approx(8, abs=1e-3)
 
 
 def test_marking_mistakes_are_refused() -> None:
@@ -127,7 +129,7 @@ def test_marking_mistakes_are_refused() -> None:
     embedding, head = nn.Embedding(4, 4), nn.Linear(4, 4)
     head.weight = embedding.weight
     with pytest.raises(sealedsum.BadUpdate, match=r'private "1.weight" is tied to shared "0.weight"'):
-        shared_tensors(nn.Sequential(embedding, head), "0")
+        shared_tensors(nn.Sequential(embedding, head), "0", private="1")
 
 
 @pytest.mark.filterwarnings("ignore:.*(fork|worker processes).*")

@@ -1,0 +1,63 @@
+"""FedAdam, computed at the banks."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from sealedsum import _tensors
+from sealedsum._records import Arrays, Model
+from sealedsum._tensors import Tensors
+
+PREFIX = "fedadam/"
+START, MEAN, SPREAD = f"{PREFIX}start/", f"{PREFIX}mean/", f"{PREFIX}spread/"
+
+
+@dataclass(frozen=True)
+class FedAdam:
+    """The server optimizer of Reddi et al., "Adaptive Federated Optimization" (2021), without a server.
+
+    Adam's step needs the average in the clear, so every bank takes it for itself. A bank that missed a
+    round would lack Adam's state, so the state travels with each update, and any one aggregate is enough
+    to compute the next base. That makes an update four times as large. Deal the kits for
+    `FedAdam.layout(base)`, and give every bank the same settings.
+
+    Args:
+        lr: the server's learning rate.
+        betas: how slowly the running mean and the running square of the changes forget.
+        tau: keeps the step small where the changes are tiny. It should be well above the noise.
+    """
+
+    lr: float = 0.01
+    betas: tuple[float, float] = (0.9, 0.99)
+    tau: float = 1e-3
+
+    @staticmethod
+    def layout(base: Tensors) -> Arrays:
+        """Returns the base with room for Adam's state, to deal kits or start a local cluster with."""
+        arrays = _tensors.to_float32(base)
+        return arrays | initial_state(arrays)
+
+    def step(self, aggregate: Mapping[str, np.ndarray]) -> tuple[Arrays, Arrays]:
+        """Returns the next base, and the state to send with updates of it."""
+        base: Model = {}
+        state: Model = {}
+        forget_mean, forget_square = self.betas
+        for name in (name for name in aggregate if START + name in aggregate):
+            start = aggregate[START + name]
+            change = aggregate[name] - start
+            mean = forget_mean * aggregate[MEAN + name] + (1 - forget_mean) * change
+            # The root travels, and not the square, which would be lost in the noise.
+            spread = np.sqrt(forget_square * aggregate[SPREAD + name] ** 2 + (1 - forget_square) * change**2)
+            base[name] = start + self.lr * mean / (spread + self.tau)
+            state |= {START + name: base[name], MEAN + name: mean, SPREAD + name: spread}
+        return _tensors.to_float32(base), _tensors.to_float32(state)
+
+
+def initial_state(base: Arrays) -> Arrays:
+    state = {}
+    for name, array in base.items():
+        if not _tensors.is_statistic(name):
+            state[START + name] = array.copy()
+            state |= {MEAN + name: np.zeros_like(array), SPREAD + name: np.zeros_like(array)}
+    return state

@@ -1,0 +1,39 @@
+"""Translates between Flower's Message API and the records that a `NumPyClient` reads and writes."""
+
+from typing import Any
+
+from flwr.app import ArrayRecord, ConfigRecord, MessageType, MetricRecord, RecordDict
+from flwr.common import Code
+from flwr.compat.common.recorddict_compat import recorddict_to_evaluateres, recorddict_to_fitres
+
+from sealedsum.errors import BadUpdate
+
+
+def add_instructions(content: RecordDict, category: str, terms: dict[str, Any]) -> None:
+    """A mod cannot tell which kind of client is behind it, so the task is given in both forms."""
+    prefix = "fitins" if category == MessageType.TRAIN else "evaluateins"
+    content[f"{prefix}.parameters"] = content[terms["arrays"]]
+    content[f"{prefix}.config"] = content.get(terms["config"], ConfigRecord())
+
+
+def translate_result(content: RecordDict, names: list[str], terms: dict[str, Any]) -> RecordDict:
+    """Returns a `NumPyClient`'s result in the form of the Message API, and any other as it is."""
+    if "evaluateres.status" in content:
+        evaluated = recorddict_to_evaluateres(content)
+        return RecordDict({"metrics": _metrics(evaluated, terms["weight"], loss=evaluated.loss)})
+    if "fitres.status" not in content:
+        return content
+    metrics = _metrics(recorddict_to_fitres(content, keep_input=True), terms["weight"])
+    arrays = list(content.array_records["fitres.parameters"].values())
+    if len(arrays) != len(names):
+        raise BadUpdate(f"fit returned {len(arrays)} arrays, but `initial` has {len(names)}: return them all")
+    return RecordDict(
+        {terms["arrays"]: ArrayRecord(dict(zip(names, arrays, strict=True))), "metrics": metrics}
+    )
+
+
+def _metrics(result: Any, weight_key: str, **more: float) -> MetricRecord:
+    if result.status.code != Code.OK:
+        raise BadUpdate(f"the client failed: {result.status.message}")
+    numbers = {name: value for name, value in result.metrics.items() if type(value) in (int, float)}
+    return MetricRecord({**numbers, **more, weight_key: result.num_examples})

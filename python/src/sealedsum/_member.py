@@ -1,0 +1,152 @@
+"""Keeps one bank's model in step with the federation, whichever framework trains it.
+
+A model is the latest published base and the private tensors of the bank's checkpoint. Neither lives in a
+process or in a framework's server, so a job that is started again continues where the last one stopped.
+"""
+
+import numpy as np
+
+from sealedsum import _checkpoint, _fedadam, _start, _tensors
+from sealedsum._bank import Bank
+from sealedsum._checkpoint import REMEDY, Checkpoint
+from sealedsum._fedadam import FedAdam
+from sealedsum._records import Aggregate, Arrays, Manifest, Model
+from sealedsum._rounds import LeftOut, Rounds
+from sealedsum._sharing import Sharing
+from sealedsum._tensors import Tensors
+from sealedsum._waiting import Deadline, log
+from sealedsum.errors import BadRequest, BadUpdate, CheckpointError
+
+NEAR_THE_NOISE = 10
+"""A round's typical change draws a warning if it is less than this many times the noise."""
+
+
+class Member:
+    """One bank's model. It is given the model's tensors, and returns those that are to be replaced."""
+
+    def __init__(self, bank: Bank, model: Tensors, *, clip: bool, optimizer: FedAdam | None) -> None:
+        layout = {name: shape for name, shape in bank.layout.items() if not name.startswith(_fedadam.PREFIX)}
+        if optimizer is None and layout != bank.layout:
+            raise BadRequest("the federation trains with FedAdam: pass optimizer=FedAdam(...)")
+        if optimizer is not None and layout == bank.layout:
+            raise BadRequest("FedAdam needs room for its state: deal the kits for FedAdam.layout(base)")
+        self.bank, self.rounds, self.sharing = bank, Rounds(bank), Sharing(layout, model)
+        self.round = 0
+        """The last round loaded, or 0."""
+        self.base = self.sharing.base_of(model)
+        """The base from which the current training started."""
+        self._clip, self._optimizer = clip, optimizer
+        self._optimizer_state = {} if optimizer is None else _fedadam.initial_state(self.base)
+        self._saved: Checkpoint | None = None
+        self._head_is_in_doubt = False
+        self._warned_of_noise = False
+
+    def restore_head(self, model: Tensors) -> Model:
+        """Returns the private tensors of the checkpoint, or nothing if the bank has none."""
+        self._saved = _checkpoint.read(self.bank.checkpoint)
+        if self._saved is None:
+            has_head = any(
+                _tensors.is_floating(model[name]) and not _tensors.is_statistic(name)
+                for name in self.sharing.private
+            )
+            self._head_is_in_doubt = has_head and not _start.marker(self.bank).exists()
+            return {}
+        saved = self._saved.tensors
+        try:
+            found = _tensors.find(self.sharing.private, saved)
+            for name, kept in found.items():
+                _tensors.check_shape(name, model[name], saved[kept].shape)
+            if extra := saved.keys() - set(found.values()):
+                raise BadUpdate(f'the model has no private tensor "{min(extra)}"')
+        except BadUpdate as error:
+            raise CheckpointError(f"{self.bank.checkpoint} is of another model: {error}. {REMEDY}") from error
+        return {name: saved[kept] for name, kept in found.items()}
+
+    def replace_head(self, model: Tensors) -> None:
+        """Goes on with the model's own private tensors, whatever the checkpoint holds."""
+        if old := _checkpoint.set_aside(self.bank.checkpoint):
+            log.warning(
+                "%s does not restore its private head, as asked; it is now in %s", self.bank.name, old
+            )
+        self.save(model)
+
+    def save(self, model: Tensors) -> None:
+        """Writes the private tensors to the checkpoint, unless training has spoiled them."""
+        private = {name: _tensors.to_numpy(model[name]) for name in self.sharing.private}
+        for name, array in private.items():
+            # Infinity is allowed, since attention masks hold it on purpose.
+            if array.dtype.kind == "f" and np.isnan(array).any():
+                raise BadUpdate(f'private tensor "{name}" has NaN: check whether training diverged')
+        _checkpoint.write(self.bank.checkpoint, Checkpoint(self.round, private))
+        self._head_is_in_doubt = False
+
+    def catch_up(self, deadline: Deadline, initial_from: str | None, weight: int = 1) -> Aggregate | None:
+        """Returns the aggregate to train from, or None if the federation has yet to publish one."""
+        latest = self.rounds.latest(deadline)
+        seen = max(self.round, self._saved.round if self._saved else 0)
+        if latest is None and seen:
+            raise CheckpointError(
+                f"{self.bank.name} has trained from round {seen}, but the cluster has published no round, "
+                "so the model would start again untrained. Ask the operator to restore the cluster."
+            )
+        if initial_from is None or (latest is not None and latest.manifest.previous):
+            return latest
+        initial = self.base | self.sharing.placeholders(self.bank.bound) | self._optimizer_state
+        agreed = _start.agree_on_start(
+            self.bank, initial, source=initial_from, weight=weight, wait=deadline.left()
+        )
+        self._head_is_in_doubt = False
+        return agreed
+
+    def adopt(self, aggregate: Aggregate) -> Model:
+        """Returns the base that follows from an aggregate, under the model's names."""
+        self._check_head(aggregate.manifest)
+        if self._optimizer is None:
+            self.base = {name: aggregate.tensors[name] for name in self.sharing.names}
+        else:
+            self.base, self._optimizer_state = self._optimizer.step(aggregate.tensors)
+        self.round = aggregate.manifest.round
+        return self.sharing.spread(self.base)
+
+    def prepare(self, model: Tensors) -> Arrays:
+        """Returns the update to submit, and saves the head first, so that none with a receipt is lost."""
+        base = self.sharing.base_of(model)
+        self._check_size_of_change(base)
+        if self._clip:
+            base = _tensors.clip(base, self.bank.bound, self.bank.name)
+        self.save(model)
+        return base | self.sharing.placeholders(self.bank.bound) | self._optimizer_state
+
+    def report(self, outcome: LeftOut, training_s: float) -> None:
+        log.warning(
+            "%s is left out: %s. It trained from round %d for %.1f s, and now goes on from the latest base. "
+            "If this happens often, train less in a round, raise max_lag, or ask for a longer deadline.",
+            *(self.bank.name, outcome.why, self.round, training_s),
+        )
+
+    def _check_head(self, manifest: Manifest) -> None:
+        if not self._head_is_in_doubt:
+            return
+        if self.bank.name in manifest.banks:
+            raise CheckpointError(
+                f"{self.bank.name} took part in round {manifest.round}, but its private head is not in "
+                f"{self.bank.checkpoint}. {REMEDY}"
+            )
+        log.warning(
+            "%s joins at round %d with the head that its program made, since there is no %s",
+            *(self.bank.name, manifest.round, self.bank.checkpoint),
+        )
+        self._head_is_in_doubt = False
+
+    def _check_size_of_change(self, base: Arrays) -> None:
+        changes = {name: base[name] - self.base[name] for name in base}
+        moved = {name: change for name, change in changes.items() if change.any()}  # Some layers are frozen.
+        change = _tensors.root_mean_square(moved)
+        near = bool(moved) and change < NEAR_THE_NOISE * self.bank.noise
+        if near and not self._warned_of_noise:
+            log.warning(
+                "%s: training moved the weights by about %.1g, which is near the noise of about %.1g that "
+                "each round adds. Train longer in a round, or ask the federation for a smaller tolerance.",
+                *(self.bank.name, change, self.bank.noise),
+            )
+        self._warned_of_noise = near

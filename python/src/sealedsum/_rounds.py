@@ -1,0 +1,107 @@
+"""Gets one update into whichever round is open, without ever sending it to two."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from sealedsum._bank import Bank
+from sealedsum._records import Aggregate, Receipt, Status
+from sealedsum._tensors import Tensors
+from sealedsum._waiting import Deadline, log
+from sealedsum.errors import Abandoned, Duplicate, Expired, NotPublished, RoundClosed
+
+
+@dataclass(frozen=True)
+class LeftOut:
+    """An update that is in no round."""
+
+    why: str
+
+
+class Rounds:
+    """One bank's way through the federation's rounds."""
+
+    def __init__(self, bank: Bank) -> None:
+        self.bank = bank
+        # The round to which the current update was sent. The answer may have been lost, so the update
+        # goes to no other round until we know that this one did not take it.
+        self._sent_to: int | None = None
+
+    @property
+    def has_sent(self) -> bool:
+        """Whether an earlier call sent an update and ended before it had the aggregate."""
+        return self._sent_to is not None
+
+    def status(self, deadline: Deadline) -> Status:
+        return deadline.persist(self.bank.name, self.bank.status)
+
+    def latest(self, deadline: Deadline) -> Aggregate | None:
+        """Returns the latest aggregate, or None if no round has published."""
+        try:
+            return deadline.persist(self.bank.name, self.bank.fetch)
+        except NotPublished:
+            return None
+
+    def submit(
+        self,
+        update: Tensors,
+        weight: int,
+        deadline: Deadline,
+        *,
+        stale_after: int,
+        ready: Callable[[Status], bool] = lambda _: True,
+    ) -> Receipt | LeftOut:
+        """Submits to the open round once it is ready, unless a round beyond stale_after has published."""
+        while True:
+            if self._sent_to is None:
+                status = self.status(deadline)
+                if status.latest_published > stale_after:
+                    return LeftOut(f"round {status.latest_published} published before the update was ready")
+                if status.open_round is None or not ready(status):
+                    if not deadline.left():
+                        raise NotPublished(
+                            f"no round took the update in {deadline.seconds:g} s: {status.why}"
+                        )
+                    deadline.pause()
+                    continue
+                self._sent_to = status.open_round
+            try:
+                return self.bank.submit(update, round=self._sent_to, weight=weight, wait=deadline.left())
+            except Duplicate as duplicate:
+                log.warning(
+                    "%s already has an update in round %d, from an earlier call or run; that one counts",
+                    *(self.bank.name, self._sent_to),
+                )
+                return duplicate.receipt
+            except (RoundClosed, Abandoned, Expired) as error:
+                log.warning("%s is left out of round %d: %s", self.bank.name, self._sent_to, error)
+                self._sent_to = None
+                deadline.pause()
+
+    def exchange(
+        self,
+        update: Tensors,
+        weight: int,
+        deadline: Deadline,
+        *,
+        stale_after: int,
+        ready: Callable[[Status], bool] = lambda _: True,
+    ) -> tuple[Receipt | LeftOut, Aggregate]:
+        """Submits, and returns the outcome with the aggregate to go on from."""
+        while True:
+            outcome = self.submit(update, weight, deadline, stale_after=stale_after, ready=ready)
+            round = outcome.round if isinstance(outcome, Receipt) else None
+            try:
+                aggregate = self._fetch(round, deadline)
+            except Abandoned:
+                log.warning("%s: round %d was abandoned; the update goes to the next", self.bank.name, round)
+                self._sent_to = None
+                deadline.pause()
+                continue
+            self._sent_to = None
+            return outcome, aggregate
+
+    def _fetch(self, round: int | None, deadline: Deadline) -> Aggregate:
+        try:
+            return self.bank.fetch(round, wait=deadline.left())
+        except Expired:  # The bank was cut off for so long that its round is no longer kept.
+            return self.bank.fetch(wait=deadline.left())

@@ -1,0 +1,119 @@
+"""A program that is started again never resets the base or the private head."""
+
+import shutil
+from collections import OrderedDict
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import sealedsum
+from sealedsum import Bank
+from sealedsum.torch import SharedBase, shared_tensors
+from support import assert_close, command, eventually
+
+
+def make_model(outputs: int = 1) -> nn.Module:
+    torch.manual_seed(0)
+    return nn.Sequential(OrderedDict(base=nn.Linear(8, 16), head=nn.Linear(16, outputs)))
+
+
+def train(model: nn.Module) -> int:
+    with torch.no_grad():
+        for parameter in model.parameters():
+            parameter.add_(0.25)
+    return 1
+
+
+def values(model: nn.Module, part: str) -> dict[str, np.ndarray]:
+    return {name: tensor.numpy().copy() for name, tensor in shared_tensors(model, part).items()}
+
+
+@pytest.fixture
+def trained() -> Iterator[tuple[Bank, nn.Module]]:
+    """A bank, and its model after one round."""
+    model = make_model()
+    with sealedsum.local_cluster(values(model, "base"), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        SharedBase(bank, model, shared="base").exchange(weight=train(model))
+        yield bank, model
+
+
+def test_a_new_process_gets_the_base_and_the_head_back(trained: tuple[Bank, nn.Module]) -> None:
+    bank, before = trained
+    after = make_model()
+    SharedBase(bank, after, shared="base").catch_up()
+    np.testing.assert_equal(values(after, "*"), values(before, "*"))
+
+
+def test_no_lag_lets_an_untrained_model_in(trained: tuple[Bank, nn.Module]) -> None:
+    bank, before = trained
+    assert SharedBase(bank, make_model(), shared="base", max_lag=5).exchange(weight=1).receipt is None
+    assert_close(bank.fetch().tensors, values(before, "base"))
+
+
+def test_a_lost_head_is_an_error(trained: tuple[Bank, nn.Module]) -> None:
+    bank, _ = trained
+    shutil.rmtree(bank.checkpoint.parent)
+    for start in (SharedBase.catch_up, lambda shared: shared.exchange(weight=1)):
+        with pytest.raises(sealedsum.CheckpointError, match="took part in round 1"):
+            start(SharedBase(bank, make_model(), shared="base"))
+
+
+def test_a_damaged_or_unfit_checkpoint_is_an_error(trained: tuple[Bank, nn.Module]) -> None:
+    bank, _ = trained
+    with pytest.raises(sealedsum.CheckpointError, match="of another model"):
+        SharedBase(bank, make_model(outputs=2), shared="base")
+    sound = bank.checkpoint.read_bytes()
+    flips = [sound[:i] + bytes([sound[i] ^ 1]) + sound[i + 1 :] for i in range(len(sound))]
+    for damaged in [b"", sound[:-1], *flips]:
+        bank.checkpoint.write_bytes(damaged)
+        with pytest.raises(sealedsum.CheckpointError, match="from a backup"):
+            SharedBase(bank, make_model(), shared="base")
+
+
+def test_a_head_is_reset_when_asked_and_the_old_one_is_kept(trained: tuple[Bank, nn.Module]) -> None:
+    bank, _ = trained
+    old, model = bank.checkpoint.read_bytes(), make_model()
+    SharedBase(bank, model, shared="base", restore_head=False).catch_up()
+    np.testing.assert_equal(values(model, "head"), values(make_model(), "head"))
+    assert old in [path.read_bytes() for path in bank.checkpoint.parent.iterdir()]
+
+
+def test_a_diverged_head_does_not_replace_the_checkpoint(trained: tuple[Bank, nn.Module]) -> None:
+    bank, model = trained
+    shared, sound = SharedBase(bank, model, shared="base"), bank.checkpoint.read_bytes()
+    shared.catch_up()
+    model.state_dict()["head.bias"].fill_(torch.nan)
+    with pytest.raises(sealedsum.BadUpdate, match="diverged"):
+        shared.exchange(weight=1)
+    assert bank.checkpoint.read_bytes() == sound
+
+
+def test_an_empty_cluster_does_not_restart_the_training(trained: tuple[Bank, nn.Module]) -> None:
+    bank, model = trained
+    shared = SharedBase(bank, model, shared="base")
+    shared.catch_up()
+    shared.save()
+    with sealedsum.local_cluster(values(model, "base"), banks=1) as empty:
+        (moved,) = empty.banks()
+        shutil.copytree(bank.checkpoint.parent, moved.checkpoint.parent)
+        with pytest.raises(sealedsum.CheckpointError, match="published no round"):
+            SharedBase(moved, make_model(), shared="base").catch_up()
+
+
+def test_a_receipt_of_an_abandoned_round_is_not_reported_as_counted() -> None:
+    model = make_model()
+    with sealedsum.local_cluster(values(model, "base"), banks=3, quorum=2, deadline=0.1) as cluster:
+        first, *others = cluster.banks()
+        shared = SharedBase(first, model, shared="base")
+        with pytest.raises(sealedsum.NotPublished):
+            shared.exchange(weight=1, wait=0)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
+        for bank in others:
+            bank.submit(values(model, "base"), round=2, weight=1, wait=60)
+        eventually(lambda: first.status().latest_published == 2)
+        result = shared.exchange(weight=1)
+    assert (result.receipt, result.manifest.round) == (None, 2)
