@@ -127,8 +127,11 @@ func TestResultUnderAReplacedKeyIsRefused(t *testing.T) {
 
 func TestRoundBelowTheKitsQuorumIsRefused(t *testing.T) {
 	spec := clustertest.Small()
-	spec.Federation.Quorum = 4
+	spec.Federation.Quorum, spec.Federation.LeastQuorum = 4, 3
 	c := clustertest.Up(t, spec)
+	federation := must.Get(kit.ReadFederation(c.BankKit(0)))
+	federation.Terms.Quorum = 4
+	must.Do(federation.Write(c.BankKit(0)))
 	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
 	must.Get(operator.Amend(ctx, round.Amendment{Quorum: new(3)}))
 	must.Get(operator.SetCap(ctx, "bank-0004", 0))

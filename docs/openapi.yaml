@@ -159,84 +159,35 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Bytes'}
         default: {$ref: '#/components/responses/Refusal'}
-  /v1/rounds/{round}/open:
+  /v1/orders/tip:
+    get:
+      operationId: tip
+      summary: Where the chain of orders ends and how far the rounds have come, which the next order must name; linearizable
+      x-roles: [operator]
+      responses:
+        '200':
+          description: The place of the next order.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tip'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/orders:
+    get:
+      operationId: orders
+      summary: Up to 200 signed orders, oldest first; linearizable
+      x-roles: [bank, operator]
+      parameters:
+        - {name: after, in: query, description: How many orders to skip., schema: {type: integer, minimum: 0}}
+      responses:
+        '200':
+          description: A page of the chain. One of fewer than 200 is the last.
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/SignedOrder'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
     post:
-      operationId: open
-      summary: Open the next round now
-      x-roles: [operator]
-      parameters:
-        - $ref: '#/components/parameters/round'
-      responses:
-        '200': {$ref: '#/components/responses/Done'}
-        default: {$ref: '#/components/responses/Refusal'}
-  /v1/rounds/{round}/abandon:
-    post:
-      operationId: abandon
-      summary: Give up a round for good
-      x-roles: [operator]
-      parameters:
-        - $ref: '#/components/parameters/round'
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Abandon'}}}
-      responses:
-        '200': {$ref: '#/components/responses/Done'}
-        default: {$ref: '#/components/responses/Refusal'}
-  /v1/banks/{name}/cap:
-    put:
-      operationId: setCap
-      summary: Enrol a bank, change its cap or, with 0, suspend it, from the next round
-      x-roles: [operator]
-      parameters:
-        - $ref: '#/components/parameters/name'
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Cap'}}}
-      responses:
-        '200': {$ref: '#/components/responses/Done'}
-        default: {$ref: '#/components/responses/Refusal'}
-  /v1/revocations:
-    post:
-      operationId: revoke
-      summary: Bar a certificate, or all those of one holder, at once and for good
+      operationId: order
+      summary: Give a signed order; `unavailable` if the tip has moved since it was signed
       x-roles: [operator]
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Revocation'}}}
-      responses:
-        '200': {$ref: '#/components/responses/Done'}
-        default: {$ref: '#/components/responses/Refusal'}
-  /v1/settings:
-    patch:
-      operationId: amend
-      summary: Change settings or rotate the key, from the next round
-      x-roles: [operator]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}
-      responses:
-        '200': {$ref: '#/components/responses/Done'}
-        default: {$ref: '#/components/responses/Refusal'}
-  /v1/nodes/{name}/draining:
-    put:
-      operationId: drain
-      summary: Start or stop moving a node's shards and vote to others
-      x-roles: [operator]
-      parameters:
-        - $ref: '#/components/parameters/name'
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Draining'}}}
-      responses:
-        '200': {$ref: '#/components/responses/Done'}
-        default: {$ref: '#/components/responses/Refusal'}
-  /v1/nodes/{name}:
-    delete:
-      operationId: remove
-      summary: Remove a drained node for good, or learn why it is still needed
-      x-roles: [operator]
-      parameters:
-        - $ref: '#/components/parameters/name'
+        content: {application/json: {schema: {$ref: '#/components/schemas/SignedOrder'}}}
       responses:
         '200': {$ref: '#/components/responses/Done'}
         default: {$ref: '#/components/responses/Refusal'}
@@ -247,14 +198,6 @@ paths:
       x-roles: [operator]
       responses:
         '200': {$ref: '#/components/responses/Snapshot'}
-        default: {$ref: '#/components/responses/Refusal'}
-  /v1/log:
-    get:
-      operationId: log
-      summary: What operators did, oldest first
-      x-roles: [operator]
-      responses:
-        '200': {$ref: '#/components/responses/Log'}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/peer/rounds/{round}/pieces/{hash}:
     put:
@@ -319,7 +262,6 @@ paths:
         default: {$ref: '#/components/responses/Refusal'}
 components:
   parameters:
-    name: {name: name, in: path, required: true, schema: {type: string, pattern: '^[a-z0-9-]{1,48}$'}}
     round: {name: round, in: path, required: true, schema: {type: integer, minimum: 0}}
     shard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
     hash: {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/Hash'}}
@@ -359,9 +301,6 @@ components:
     Snapshot:
       description: What a backup keeps of the ledger.
       content: {application/json: {schema: {$ref: '#/components/schemas/Snapshot'}}}
-    Log:
-      description: The operators' actions.
-      content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/Action'}}}}
     Holding:
       description: The shards and manifests that are durable on the node.
       content: {application/json: {schema: {$ref: '#/components/schemas/Holding'}}}
@@ -405,21 +344,31 @@ components:
         key: {$ref: '#/components/schemas/Hex16'}
         weight: {type: integer}
         ticket: {type: string, description: "The ticket of an earlier answer, which keeps the bank's place."}
-    Abandon:
+    Position:
       type: object
-      required: [reason]
+      description: A place in the chain of orders. With a count of 0, the hash is that of the genesis.
+      required: [count, hash]
       properties:
-        reason: {type: string, minLength: 1, maxLength: 200}
-    Cap:
+        count: {type: integer}
+        hash: {$ref: '#/components/schemas/Hash'}
+    Tip:
       type: object
-      required: [cap]
+      required: [position, moment]
       properties:
-        cap: {type: integer, minimum: 0}
-    Draining:
+        position: {$ref: '#/components/schemas/Position'}
+        moment: {type: object, required: [newest, latest]}
+    SignedOrder:
       type: object
-      required: [draining]
+      required: [text, signature]
       properties:
-        draining: {type: boolean}
+        text: {type: string, maxLength: 4096, description: The order in JSON. protocol.md lists its fields.}
+        signature: {$ref: '#/components/schemas/Signature'}
+    Terms:
+      type: object
+      required: [quorum]
+      properties:
+        quorum: {type: integer, minimum: 1}
+        largest_share: {type: integer, minimum: 0, maximum: 99, description: In percent. 0 is no limit.}
     Revocation:
       type: object
       description: Either a serial number, in hexadecimal, or a role and a name.
@@ -444,28 +393,24 @@ components:
         revision: {type: integer, description: A node whose health shows this revision knows of the change.}
         next_round: {type: integer, description: The first round that had not opened.}
         warning: {type: string, description: Set while a quorum is out of reach.}
-        waiting: {type: string, description: Why the node has not been removed yet.}
-    Action:
-      type: object
-      required: [sequence, time, operator, what]
-      properties:
-        sequence: {type: integer}
-        time: {type: string, format: date-time}
-        operator: {type: string}
-        what: {type: string}
+        waiting: {type: string, description: Why a node has not been removed yet or new terms do not apply yet.}
     Snapshot:
       type: object
-      required: [head, members, revoked, rounds]
+      required: [head, orders, settings, terms, members, revoked, rounds]
       properties:
         head:
           type: object
-          required: [settings, nodes, newest, latest, latest_manifest]
+          required: [nodes, newest, latest, latest_manifest]
           properties:
-            settings: {$ref: '#/components/schemas/Settings'}
             nodes: {type: array, items: {type: object}}
             newest: {type: integer}
             latest: {type: integer}
             latest_manifest: {$ref: '#/components/schemas/Hash'}
+        orders: {$ref: '#/components/schemas/Position'}
+        settings: {$ref: '#/components/schemas/Settings'}
+        terms: {$ref: '#/components/schemas/Terms'}
+        proposals: {type: array, items: {type: object, required: [operator, terms]}}
+        gaps: {type: array, items: {type: object, required: [first, last, reason]}}
         members: {type: array, items: {type: object, required: [bank, cap]}}
         revoked: {type: array, nullable: true, items: {$ref: '#/components/schemas/Revocation'}}
         rounds: {type: array, items: {type: object, required: [number, key, results, manifest]}}

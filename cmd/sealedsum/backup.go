@@ -32,7 +32,7 @@ func newBackupCommand() *cobra.Command {
 
 func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {
 	summary := *index
-	summary.Ledger, summary.Log = nil, nil
+	summary.Ledger, summary.Orders = nil, nil
 	return printResult(cmd, summary, func(w io.Writer) {
 		fmt.Fprintf(w, "%s has the manifests of rounds %d to %d, and the ciphertext of %d of them.\n", dir, index.First, index.Last, len(index.WithSums))
 	})

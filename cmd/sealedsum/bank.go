@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -67,12 +65,12 @@ func newBankListCommand() *cobra.Command {
 			Banks     []bankListing `json:"banks"`
 			Caps      uint64        `json:"sum_of_caps"`
 			MaxWeight uint64        `json:"max_total_weight"`
-		}{MaxWeight: ledger.Head.Settings.Key.Residue.MaxWeight}
+		}{MaxWeight: ledger.Settings.Key.Residue.MaxWeight}
 		for _, m := range ledger.Members {
 			state := "suspended"
 			if m.Cap > 0 {
 				state = "active"
-			} else if slices.Contains(ledger.Revoked, round.Revocation{Role: string(identity.Bank), Name: string(m.Bank)}) {
+			} else if m.Revoked {
 				state = "revoked"
 			}
 			result.Banks, result.Caps = append(result.Banks, bankListing{m.Bank, state, m.Cap}), result.Caps+m.Cap

@@ -14,7 +14,7 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "log --kit KIT", Short: "Show what operators have done, and who", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "log --kit KIT", Short: "Show what operators have done, and check their signatures", Args: cobra.NoArgs}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		log, err := c.Log(ctx)
 		if err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 func newRoundCommand() *cobra.Command {
-	return newGroup("round", "An operator's orders about a round", newRoundOpenCommand(), newRoundAbandonCommand())
+	return newGroup("round", "An operator's orders about a round", newRoundOpenCommand(), newRoundAbandonCommand(), newRoundResumeCommand())
 }
 
 func newRoundOpenCommand() *cobra.Command {
@@ -40,6 +40,23 @@ func newRoundAbandonCommand() *cobra.Command {
 			return err
 		}
 		return printRoundState(cmd, *number, "abandoned")
+	})
+}
+
+func newRoundResumeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "resume --kit KIT", Args: cobra.NoArgs,
+		Short: "Confirm that the cluster was restored from a backup, and let rounds open again",
+		Long: "Confirm that the cluster was restored from a backup, and let rounds open again.\n\n" +
+			"Banks take this order as proof that the rounds since the backup are lost, so give it only\n" +
+			"after a restore that you know of. First repeat every order that came after the backup.",
+	}
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		outcome, err := c.Order(ctx, round.Instruction{Resume: true})
+		if err != nil {
+			return err
+		}
+		return printOutcome(cmd, outcome, "Rounds go on")
 	})
 }
 

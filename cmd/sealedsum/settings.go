@@ -17,7 +17,7 @@ func newSettingsCommand() *cobra.Command {
 		Short: "Show the rules of the next round, or change them",
 	}
 	flags := cmd.Flags()
-	quorum := flags.Int("quorum", 0, "banks needed to publish")
+	quorum := flags.Int("quorum", 0, "banks needed to publish; at least what the banks agreed to")
 	deadline := flags.Duration("deadline", 0, "from a round's opening to its planned close")
 	cadence := flags.Duration("cadence", 0, "from one opening to the next; 0 is as soon as the last publishes")
 	manual := flags.Bool("manual", false, "an operator opens each round; --manual=false ends that")
@@ -52,7 +52,7 @@ func showSettings(cmd *cobra.Command, c *remote.Cluster) error {
 	if err != nil {
 		return err
 	}
-	s := ledger.Head.Settings
+	s := ledger.Settings
 	return printResult(cmd, s, func(w io.Writer) {
 		fmt.Fprintf(w, "key            %s\nquorum         %d\ndeadline       %s\ncadence        %s\n", s.Key.ID, s.Quorum, s.Deadline, s.Cadence)
 		fmt.Fprintf(w, "manual         %t\nretain-rounds  %d\nreplace-after  %s\n", s.Manual, s.RetainRounds, s.ReplaceAfter)

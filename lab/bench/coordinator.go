@@ -233,7 +233,8 @@ func (c *coordinator) open(ctx context.Context, number round.Number) (openedAt t
 		} else {
 			return err
 		}
-		return conn.OpenRound(ctx, number)
+		_, err := conn.Order(ctx, c.operator.Credentials(), round.Instruction{Open: number})
+		return err
 	})
 	if err != nil {
 		c.logf("round %d did not open: %v", number, err)

@@ -19,9 +19,8 @@ func (w *world) drain(m *machine, _ dice, _ time.Duration) {
 	m.leaving = true
 	w.addMachine()
 	c, name := w.newClient("drainer"), m.record.Name
-	drain := func(s *round.State, o round.Order) (*round.Change, error) { return s.Drain(o, name, true) }
 	w.spawn(func() {
-		for c.order(c.anyNode(), "drain "+m.name, drain) != nil && c.rest() {
+		for c.order(c.anyNode(), "drain "+m.name, round.Instruction{Drain: name}, round.Handover{}) != nil && c.rest() {
 			if _, known := w.oracle.state.Node(name); m.lost && !known {
 				m.removed = true // it was lost before it ever joined
 				return
@@ -29,8 +28,7 @@ func (w *world) drain(m *machine, _ dice, _ time.Duration) {
 		}
 		for !m.removed && c.rest() {
 			h := c.handover()
-			remove := func(s *round.State, o round.Order) (*round.Change, error) { return s.Remove(o, name, h) }
-			_ = c.order(c.anyNode(), "remove "+m.name, remove) // the oracle sees whether it worked
+			_ = c.order(c.anyNode(), "remove "+m.name, round.Instruction{Remove: name}, h) // the oracle sees whether it worked
 		}
 	})
 }

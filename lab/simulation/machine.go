@@ -108,7 +108,7 @@ func (w *world) boot(m *machine) {
 	if w.log != nil {
 		log = slog.New(slog.NewTextHandler(nodeLog{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
-	view := ledger.New(kv{p}, log)
+	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), log)
 	p.node = aggregator.New(aggregator.Config{
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
 		Ledger: view, Disk: disk{p}, Peers: peers{p}, Workers: w.Workers, Log: log,

@@ -72,7 +72,7 @@ func newOracle(w *world) *oracle {
 		w: w, tap: tap{KV: w.store, ready: make(chan struct{})},
 		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{},
 	}
-	o.view = ledger.New(&o.tap, slog.New(slog.DiscardHandler))
+	o.view = ledger.New(&o.tap, w.federation.Policy(w.genesis()), slog.New(slog.DiscardHandler))
 	if err := o.view.Create(w.ctx, w.genesis()); err != nil {
 		panic(err)
 	}
@@ -81,12 +81,14 @@ func newOracle(w *world) *oracle {
 	o.state, o.changed = o.view.State()
 	if n := w.UsedRounds; n > 0 {
 		head := o.state.Head
-		head.Newest = n
-		used := &round.Change{Head: &head, Gaps: []round.Gap{{First: 1, Last: n}}}
-		if _, err := o.view.Update(w.ctx, func(*round.State) (*round.Change, error) { return used, nil }); err != nil {
-			panic(err)
+		head.Newest, head.RestoredAt = n, n+1
+		restore := func(*round.State) (*round.Change, error) { return &round.Change{Head: &head}, nil }
+		for _, rule := range []ledger.Rule{restore, w.federation.Order("restorer", round.Instruction{Resume: true}, round.Handover{})} {
+			if _, err := o.view.Update(w.ctx, rule); err != nil {
+				panic(err)
+			}
+			o.follow()
 		}
-		o.follow()
 	}
 	return o
 }

@@ -118,21 +118,21 @@ func (w *world) operate() {
 	c := w.newClient("opener")
 	for w.Settings.Manual && w.await(time.Hour, func() bool { return w.oracle.state.Current() == nil }) && c.rest() {
 		n := w.oracle.state.Newest + 1
-		c.order(c.anyNode(), fmt.Sprint("open ", n), func(s *round.State, o round.Order) (*round.Change, error) { return s.OpenRound(o, n) })
+		c.order(c.anyNode(), fmt.Sprint("open ", n), round.Instruction{Open: n}, round.Handover{})
 	}
 }
 
 func (c client) abandon(at *machine, n round.Number) {
-	err := c.order(at, fmt.Sprint("abandon ", n), func(s *round.State, o round.Order) (*round.Change, error) { return s.Abandon(o, n, "a drill") })
+	err := c.order(at, fmt.Sprint("abandon ", n), round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: "a drill"}}, round.Handover{})
 	if err == nil && !c.w.oracle.history(n).abandoned() {
 		c.w.violate("%s said that it had abandoned round %d, and had not", at.name, n)
 	}
 }
 
-func (c client) order(at *machine, what string, rule func(*round.State, round.Order) (*round.Change, error)) error {
-	o := round.Order{Operator: c.name, Now: time.Now().UTC()}
+func (c client) order(at *machine, what string, instruction round.Instruction, h round.Handover) error {
+	rule := c.w.federation.Order(c.name, instruction, h)
 	_, err := ask(c, at, what, func(ctx context.Context, n *aggregator.Node) (*round.Change, error) {
-		return n.View.Update(ctx, func(s *round.State) (*round.Change, error) { return rule(s, o) })
+		return n.View.Update(ctx, rule)
 	})
 	return err
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
 // patience is how long a healed cluster may take over its next round, and then
@@ -53,6 +54,8 @@ type world struct {
 
 	store  *ledgertest.Memory
 	oracle *oracle
+	// federation has everybody's certificates.
+	federation *roundtest.Federation
 	// committed is told of each transaction before anything else happens.
 	committed func()
 	machines  []*machine
@@ -88,6 +91,7 @@ func newWorld(s Scenario, log io.Writer) *world {
 	w := &world{
 		Scenario: s, Outcome: Outcome{Counts: map[string]int{}}, log: log, began: time.Now(),
 		store: ledgertest.NewMemory(), cuts: map[link]time.Time{}, hung: map[string]*machine{}, committed: func() {},
+		federation: roundtest.New(),
 	}
 	w.ctx, w.end = context.WithCancel(context.Background())
 	return w

@@ -37,9 +37,9 @@ type Index struct {
 	LastManifest round.Hash   `json:"last_manifest"`
 	// WithSums lists the rounds whose ciphertext it has too.
 	WithSums []round.Number `json:"with_sums"`
-	// Ledger and Log are set in a backup.
-	Ledger *round.Snapshot `json:"ledger,omitempty"`
-	Log    []round.Action  `json:"log,omitempty"`
+	// Ledger and Orders are set in a backup.
+	Ledger *round.Snapshot      `json:"ledger,omitempty"`
+	Orders []*round.SignedOrder `json:"orders,omitempty"`
 }
 
 // folder is the path of an export.

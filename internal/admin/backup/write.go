@@ -57,14 +57,15 @@ func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
 	if err := s.checkContinues(ctx, f); err != nil {
 		return nil, err
 	}
-	log, err := s.cluster.Log(ctx)
+	orders, err := s.cluster.Orders(ctx)
 	if err != nil {
 		return nil, err
 	}
-	index := &Index{
-		Version: version, First: 1, Last: ledger.Head.Latest, Ledger: ledger,
-		Log: slices.DeleteFunc(log, func(a round.Action) bool { return a.Sequence > ledger.Head.Actions }),
+	orders = orders[:min(uint64(len(orders)), ledger.Orders.Count)]
+	if _, err := round.ReadLog(s.cluster.Credentials(), s.cluster.Federation().Genesis, orders); err != nil {
+		return nil, err
 	}
+	index := &Index{Version: version, First: 1, Last: ledger.Head.Latest, Ledger: ledger, Orders: orders}
 	if err := s.copyRounds(ctx, f, index, ledger.Rounds); err != nil {
 		return nil, err
 	}

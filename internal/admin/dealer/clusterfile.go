@@ -54,6 +54,8 @@ type federationTable struct {
 	TotalWeight  uint64       `toml:"total_weight"`
 	KeyFile      string       `toml:"key_file"`
 	Quorum       int          `toml:"quorum"`
+	LeastQuorum  int          `toml:"least_quorum"`
+	LargestShare int          `toml:"largest_share"`
 	Deadline     string       `toml:"deadline"`
 	Cadence      string       `toml:"cadence"`
 	Manual       bool         `toml:"manual"`
@@ -133,7 +135,7 @@ func (c *clusterFile) federation() Federation {
 	f := Federation{
 		Name: t.Name, Model: model.Flat(t.Parameters),
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight,
-		Quorum: t.Quorum, Manual: t.Manual, RetainRounds: t.RetainRounds,
+		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare, Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),
 		Cadence:      c.duration("cadence", t.Cadence),
 		ReplaceAfter: c.duration("replace_after", t.ReplaceAfter),
@@ -154,8 +156,8 @@ func (c *clusterFile) federation() Federation {
 	if t.Deadline == "" {
 		c.refuse(`federation.deadline is missing: say how long a round takes uploads, such as "150s"`)
 	}
-	if f.Quorum < round.MinQuorum {
-		c.refuse("a quorum of %d lets a bank work out another's update: set federation.quorum to at least %d", f.Quorum, round.MinQuorum)
+	if least := f.terms().Quorum; least < round.MinQuorum {
+		c.refuse("a quorum of %d lets a bank work out another's update: set federation.quorum to at least %d", least, round.MinQuorum)
 	}
 	if f.Cadence > 0 && f.Cadence < f.Deadline {
 		c.refuse("rounds cannot open every %v if each takes %v: raise federation.cadence or lower federation.deadline", f.Cadence, f.Deadline)

@@ -13,7 +13,6 @@
 package dealer
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -27,6 +26,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Notice is shown to whoever deals a new key.
@@ -68,8 +68,7 @@ func Deal(spec Spec, out string) (*ckks.Key, error) {
 	if _, err := genesis.Head(); err != nil {
 		return nil, err
 	}
-	genesisJSON, err := json.MarshalIndent(genesis, "", "  ")
-	if err != nil {
+	if _, err := genesis.Policy(nil); err != nil {
 		return nil, err
 	}
 	for _, folder := range folders {
@@ -77,7 +76,7 @@ func Deal(spec Spec, out string) (*ckks.Key, error) {
 			return nil, fmt.Errorf("%s already holds kits, and their keys cannot be made again: choose an empty folder", out)
 		}
 	}
-	if err := write(spec, key, genesisJSON, out); err != nil {
+	if err := write(spec, key, genesis, out); err != nil {
 		for _, folder := range folders {
 			os.RemoveAll(filepath.Join(out, folder))
 		}
@@ -86,8 +85,10 @@ func Deal(spec Spec, out string) (*ckks.Key, error) {
 	return key, nil
 }
 
-func write(spec Spec, key *ckks.Key, genesisJSON []byte, out string) error {
-	d, err := create(AuthorityDir(out), spec.public())
+func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
+	federation := spec.public()
+	federation.Genesis = genesis.Hash()
+	d, err := create(AuthorityDir(out), federation, genesis)
 	if err != nil {
 		return err
 	}
@@ -95,7 +96,7 @@ func write(spec Spec, key *ckks.Key, genesisJSON []byte, out string) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	seeds := spec.seeds()
 	for _, node := range spec.Nodes {
-		group.Go(func() error { return d.founderKit(out, node, seeds, genesisJSON) })
+		group.Go(func() error { return d.founderKit(out, node, seeds, genesis) })
 	}
 	for _, operator := range spec.operators() {
 		group.Go(func() error { return d.OperatorKit(OperatorDir(out, operator.Name), operator) })
@@ -143,9 +144,10 @@ func Add(spec Spec, out, name string) (string, error) {
 type Dealer struct {
 	authority      *identity.Authority
 	federationJSON []byte
+	genesis        round.Genesis // without its founders
 }
 
-func create(dir string, federation kit.Federation) (*Dealer, error) {
+func create(dir string, federation kit.Federation, genesis round.Genesis) (*Dealer, error) {
 	authority, err := identity.NewAuthority(federation.Name)
 	if err != nil {
 		return nil, err
@@ -157,7 +159,8 @@ func create(dir string, federation kit.Federation) (*Dealer, error) {
 	if err := authority.Save(dir); err != nil {
 		return nil, err
 	}
-	return &Dealer{authority, text}, os.WriteFile(filepath.Join(dir, kit.FederationFile), text, 0o644)
+	genesis.Nodes = nil
+	return &Dealer{authority, text, genesis}, errors.Join(os.WriteFile(filepath.Join(dir, kit.FederationFile), text, 0o644), kit.WriteGenesis(dir, genesis))
 }
 
 // Open reads the authority folder of a deal.
@@ -167,7 +170,11 @@ func Open(authorityDir string) (*Dealer, error) {
 		return nil, err
 	}
 	text, err := os.ReadFile(filepath.Join(authorityDir, kit.FederationFile))
-	return &Dealer{authority, text}, err
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := kit.ReadGenesis(authorityDir)
+	return &Dealer{authority, text, genesis}, err
 }
 
 // BankKit writes a bank's kit into dir. It does not enrol the bank.
@@ -200,7 +207,7 @@ func (d *Dealer) NodeKit(dir string, node Node) error {
 	if err := d.kit(dir, subject, node.Request); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, kit.NodeFile), text, 0o644)
+	return errors.Join(os.WriteFile(filepath.Join(dir, kit.NodeFile), text, 0o644), kit.WriteGenesis(dir, d.genesis))
 }
 
 func hostsOf(c kit.NodeConfig) []string {

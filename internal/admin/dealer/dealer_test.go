@@ -80,7 +80,7 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 	}
 	var genesis round.Genesis
 	err = json.Unmarshal(must.Get(os.ReadFile(filepath.Join(node.Dir, kit.GenesisFile))), &genesis)
-	if err != nil || must.Get(genesis.Head()).Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
+	if err != nil || genesis.Hash() != node.Federation.Genesis || genesis.Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
 		t.Errorf("%+v, %v", genesis, err)
 	}
 

@@ -1,10 +1,8 @@
 package dealer
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -12,7 +10,7 @@ import (
 
 // Refound deals founders' kits for the nodes of spec under the authority that
 // is already in out, for a cluster that is to be restored from a backup. Their
-// genesis names only the nodes, so they cannot start again from round 1.
+// genesis says so, and they cannot start again from round 1.
 func Refound(spec Spec, out string) error {
 	if err := spec.check(); err != nil {
 		return err
@@ -32,12 +30,10 @@ func Refound(spec Spec, out string) error {
 	if d.federationJSON, err = federation.Encode(); err != nil {
 		return err
 	}
-	genesisJSON, err := json.MarshalIndent(round.Genesis{Nodes: spec.founders()}, "", "  ")
-	if err != nil {
-		return err
-	}
+	genesis := d.genesis
+	genesis.Nodes, genesis.Refounded = spec.founders(), true
 	for _, node := range spec.Nodes {
-		if err := d.founderKit(out, node, spec.seeds(), genesisJSON); err != nil {
+		if err := d.founderKit(out, node, spec.seeds(), genesis); err != nil {
 			os.RemoveAll(NodeDir(out, ""))
 			return err
 		}
@@ -45,11 +41,11 @@ func Refound(spec Spec, out string) error {
 	return kit.SetNodes(AuthorityDir(out), federation.Nodes)
 }
 
-func (d *Dealer) founderKit(out string, node Node, seeds []kit.LedgerPeer, genesisJSON []byte) error {
+func (d *Dealer) founderKit(out string, node Node, seeds []kit.LedgerPeer, genesis round.Genesis) error {
 	node.Config.Ledger.Seeds = seeds
 	dir := NodeDir(out, node.Config.Name)
 	if err := d.NodeKit(dir, node); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, kit.GenesisFile), genesisJSON, 0o644)
+	return kit.WriteGenesis(dir, genesis)
 }

@@ -38,6 +38,10 @@ type Federation struct {
 	// Key is a ceremony's key. If it is nil, the dealer draws one.
 	Key *ckks.Key
 
+	// LeastQuorum and LargestShare are the terms in the banks' kits. The least quorum
+	// is Quorum unless it is given.
+	LeastQuorum, LargestShare int
+
 	// These are as in round.Settings.
 	Quorum       int
 	Deadline     time.Duration
@@ -144,7 +148,7 @@ func (s Spec) key() (*ckks.Key, error) {
 
 func (s Spec) genesis(key *ckks.Key) round.Genesis {
 	f := s.Federation
-	g := round.Genesis{Settings: round.Settings{
+	g := round.Genesis{Terms: f.terms(), Settings: round.Settings{
 		Key:          round.Key{ID: key.ID(), Residue: key.Plan().Residue},
 		Quorum:       f.Quorum,
 		Deadline:     f.Deadline,
@@ -160,6 +164,10 @@ func (s Spec) genesis(key *ckks.Key) round.Genesis {
 	return g
 }
 
+func (f Federation) terms() round.Terms {
+	return round.Terms{Quorum: cmp.Or(f.LeastQuorum, f.Quorum), LargestShare: f.LargestShare}
+}
+
 func (s Spec) founders() (nodes []round.Node) {
 	for _, node := range s.Nodes {
 		nodes = append(nodes, node.Config.Record())
@@ -168,7 +176,7 @@ func (s Spec) founders() (nodes []round.Node) {
 }
 
 func (s Spec) public() kit.Federation {
-	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: kit.Terms{Quorum: s.Federation.Quorum}}
+	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms()}
 	for _, node := range s.Nodes {
 		f.Nodes = append(f.Nodes, node.Config.Address())
 	}

@@ -43,7 +43,8 @@ type Node interface {
 // network is the real Environment.
 type network struct {
 	*identity.Credentials
-	dialer transport.Dialer
+	federation kit.Federation
+	dialer     transport.Dialer
 }
 
 func (n *network) Dial(a api.Address) Node {
@@ -60,7 +61,7 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	for _, n := range k.Federation.Nodes {
 		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
 	}
-	env := &network{k.Credentials, transport.Dialer{Wrap: wrap}}
+	env := &network{k.Credentials, k.Federation, transport.Dialer{Wrap: wrap}}
 	return NewIn(env, round.Bank(k.Credentials.Self().Name), addresses)
 }
 

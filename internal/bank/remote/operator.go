@@ -35,30 +35,37 @@ func (c *Cluster) Overview(ctx context.Context) (overview *api.Overview, err err
 	return nil, err
 }
 
+// Order signs an order and gives it. Giving the same order again does nothing.
+func (c *Cluster) Order(ctx context.Context, what round.Instruction) (*api.Outcome, error) {
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Order(ctx, c.Credentials(), what) })
+}
+
 // OpenRound opens round n now.
 func (c *Cluster) OpenRound(ctx context.Context, n round.Number) error {
-	return c.Any(ctx, func(conn *api.Conn) error { return conn.OpenRound(ctx, n) })
+	_, err := c.Order(ctx, round.Instruction{Open: n})
+	return err
 }
 
 // Abandon gives up round n for good.
 func (c *Cluster) Abandon(ctx context.Context, n round.Number, reason string) error {
-	return c.Any(ctx, func(conn *api.Conn) error { return conn.Abandon(ctx, n, reason) })
+	_, err := c.Order(ctx, round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: reason}})
+	return err
 }
 
 // SetCap enrols a bank, changes its cap or, with 0, suspends it.
 func (c *Cluster) SetCap(ctx context.Context, bank round.Bank, limit uint64) (*api.Outcome, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetCap(ctx, bank, limit) })
+	return c.Order(ctx, round.Instruction{Cap: &round.CapChange{Bank: bank, Cap: limit}})
 }
 
 // Amend changes settings, or rotates the key.
 func (c *Cluster) Amend(ctx context.Context, a round.Amendment) (*api.Outcome, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Amend(ctx, a) })
+	return c.Order(ctx, round.Instruction{Amend: &a})
 }
 
 // Revoke bars a certificate or a holder. Each node refuses it as soon as it
 // has the outcome's revision, which Spread waits for.
 func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Revoke(ctx, r) })
+	return c.Order(ctx, round.Instruction{Revoke: new(r.Canonical())})
 }
 
 // Spread waits until every node that is not marked down has followed the
@@ -83,13 +90,16 @@ func (c *Cluster) Spread(ctx context.Context, revision int64, wait time.Duration
 
 // SetDraining starts or stops moving a node's shards and vote to others.
 func (c *Cluster) SetDraining(ctx context.Context, name round.NodeName, draining bool) (*api.Outcome, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.SetDraining(ctx, name, draining) })
+	if draining {
+		return c.Order(ctx, round.Instruction{Drain: name})
+	}
+	return c.Order(ctx, round.Instruction{Keep: name})
 }
 
 // Remove removes a draining node for good, unless the outcome says that it is
 // waiting for something.
 func (c *Cluster) Remove(ctx context.Context, name round.NodeName) (*api.Outcome, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Remove(ctx, name) })
+	return c.Order(ctx, round.Instruction{Remove: name})
 }
 
 // Drain takes a node out of service, waits until nothing needs it, and removes
@@ -121,9 +131,4 @@ func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(r
 // Snapshot returns the settings, the roster, the revocations and the retained rounds.
 func (c *Cluster) Snapshot(ctx context.Context) (*round.Snapshot, error) {
 	return ask(ctx, c.Any, func(conn *api.Conn) (*round.Snapshot, error) { return conn.Snapshot(ctx) })
-}
-
-// Log returns what operators did, oldest first.
-func (c *Cluster) Log(ctx context.Context) ([]round.Action, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) ([]round.Action, error) { return conn.Log(ctx) })
 }

@@ -110,8 +110,8 @@ func (x *fixture) rot(f File) {
 }
 
 func (x *fixture) drain() {
-	x.ledger.Actions++
-	x.ledger.Nodes[0].Draining, x.ledger.Nodes[0].DrainOrder = true, x.ledger.Actions
+	x.ledger.Orders = append(x.ledger.Orders, nil)
+	x.ledger.Nodes[0].Draining, x.ledger.Nodes[0].DrainOrder = true, uint64(len(x.ledger.Orders))
 }
 
 // pass is the part of Run's pass that comes before the scrub.

@@ -8,14 +8,14 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// moment is a point in time, by the clock and by the count of operators' actions
+// moment is a point in time, by the clock and by the count of operators' orders
 // in the node's view. The count proves that it came after an order to drain.
 type moment struct {
 	time    time.Time
 	actions uint64
 }
 
-func now(state *round.State) moment { return moment{time.Now(), state.Actions} }
+func now(state *round.State) moment { return moment{time.Now(), uint64(len(state.Orders))} }
 
 // entry is what this process has learnt about one file.
 type entry struct {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
-	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -25,15 +23,18 @@ import (
 // leaves the genesis in the data folder, and the first start uses it up. So a
 // node that later loses its disk joins the cluster, and never founds another.
 func Init(kitDir string) error {
-	_, config, err := kit.OpenNode(kitDir)
+	k, config, err := kit.OpenNode(kitDir)
 	if err != nil {
 		return err
 	}
-	genesis, err := readGenesis(kitDir)
+	genesis, err := k.Genesis()
 	if err != nil {
-		return fmt.Errorf("%w; a node that joins a running cluster needs no init", err)
+		return err
 	}
-	if genesis.Members == nil {
+	if genesis.Nodes == nil {
+		return errors.New("this is not a founder's kit; a node that joins a running cluster needs no init")
+	}
+	if genesis.Refounded {
 		return errors.New("this kit was dealt to carry on from a backup; run 'sealedsumd restore' instead")
 	}
 	if _, err := genesis.Head(); err != nil {
@@ -64,11 +65,7 @@ func found(config kit.NodeConfig, genesis round.Genesis) error {
 			return err
 		}
 	}
-	data, err := json.Marshal(genesis)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(config.DataDir, kit.GenesisFile), data, 0o600)
+	return kit.WriteGenesis(config.DataDir, genesis)
 }
 
 // Override lets a stopped voter's next start go on without the missing voters.
@@ -78,14 +75,6 @@ func Override(kitDir string) error {
 		return err
 	}
 	return voter.Override(filepath.Join(config.DataDir, ledgerDir))
-}
-
-func readGenesis(dir string) (g round.Genesis, err error) {
-	data, err := os.ReadFile(filepath.Join(dir, kit.GenesisFile))
-	if err == nil {
-		err = json.Unmarshal(data, &g)
-	}
-	return g, err
 }
 
 func isExternal(c kit.NodeConfig) bool { return len(c.Ledger.External.Endpoints) > 0 }
@@ -100,6 +89,14 @@ func seeds(c kit.NodeConfig) []voter.Peer {
 
 // connectLedger starts the embedded ledger or dials the existing one.
 func (d *daemon) connectLedger() (closeLedger func() error, err error) {
+	genesis, err := d.kit.Genesis()
+	if err != nil {
+		return nil, err
+	}
+	policy, err := genesis.Policy(d.kit.Credentials)
+	if err != nil {
+		return nil, err
+	}
 	c := d.config.Ledger
 	var conn *voter.Conn
 	if isExternal(d.config) {
@@ -120,13 +117,13 @@ func (d *daemon) connectLedger() (closeLedger func() error, err error) {
 		}
 		conn, closeLedger = d.voter.Conn(), d.voter.Close
 	}
-	d.ledger = ledger.New(ledger.Etcd{Connection: conn}, d.log)
+	d.ledger = ledger.New(ledger.Etcd{Connection: conn}, policy, d.log)
 	return closeLedger, nil
 }
 
 // createLedger writes the genesis that Init left, if it is still there.
 func (d *daemon) createLedger(ctx context.Context) error {
-	genesis, err := readGenesis(d.config.DataDir)
+	genesis, err := kit.ReadGenesis(d.config.DataDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -2,10 +2,8 @@ package daemon
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
@@ -22,9 +20,12 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 	if err != nil {
 		return err
 	}
-	founding, err := readGenesis(kitDir)
+	founding, err := k.Genesis()
 	if err != nil {
-		return fmt.Errorf("%w; only a founder's kit can restore, so deal some with 'sealedsum deal --refound'", err)
+		return err
+	}
+	if founding.Nodes == nil {
+		return errors.New("only a founder's kit can restore, so deal some with 'sealedsum deal --refound'")
 	}
 	if err := checkUnused(config); err != nil {
 		return err
@@ -36,9 +37,7 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 	if err := b.CheckBackup(); err != nil {
 		return err
 	}
-	// Whoever can run this on the founders' machines needs no operator's kit.
-	order := round.Order{Operator: "(sealedsumd restore)", Now: time.Now().UTC()}
-	genesis, err := b.Ledger.Restore(order, b.Log, founding.Nodes, first)
+	genesis, err := b.Ledger.Restore(founding, k.Credentials, b.Orders, first)
 	if err != nil {
 		return err
 	}

@@ -121,7 +121,7 @@ func TestTrafficMatchesOpenAPI(t *testing.T) {
 	}
 	must.Get(operator.Snapshot(ctx))
 	must.Get(operator.Log(ctx))
-	const ids = "status overview latest round manifest aggregate begin putPiece ackAgain commit sum open abandon setCap amend revoke drain remove snapshot log"
+	const ids = "status overview latest round manifest aggregate begin putPiece ackAgain commit sum tip order snapshot orders"
 	for _, id := range strings.Fields(ids) {
 		if _, ok := seen.Load(id); !ok {
 			t.Errorf("%s was not exercised", id)

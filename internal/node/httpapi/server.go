@@ -72,6 +72,7 @@ const (
 var Routes = []Route{
 	{pingPattern, anyone, (*Server).ping},
 	{"GET /v1/status", members, (*Server).status},
+	{"GET /v1/orders", members, (*Server).orders},
 	{"GET /v1/latest", members, (*Server).latest},
 	{"GET /v1/rounds/{round}", members, (*Server).round},
 	{"GET /v1/rounds/{round}/manifest", members, (*Server).manifest},
@@ -85,15 +86,9 @@ var Routes = []Route{
 
 	{"GET /v1/overview", operators, (*Server).overview},
 	{"GET /v1/rounds/{round}/shards/{shard}/sum", operators, (*Server).sum},
-	{"POST /v1/rounds/{round}/open", operators, (*Server).open},
-	{"POST /v1/rounds/{round}/abandon", operators, (*Server).abandon},
-	{"PUT /v1/banks/{name}/cap", operators, (*Server).setCap},
-	{"POST /v1/revocations", operators, (*Server).revoke},
-	{"PATCH /v1/settings", operators, (*Server).amend},
-	{"PUT /v1/nodes/{name}/draining", operators, (*Server).drain},
-	{"DELETE /v1/nodes/{name}", operators, (*Server).remove},
+	{"GET /v1/orders/tip", operators, (*Server).tip},
+	{"POST /v1/orders", operators, (*Server).order},
 	{"GET /v1/ledger", operators, (*Server).snapshot},
-	{"GET /v1/log", operators, (*Server).actions},
 
 	{copyPiecePattern, nodes, (*Server).copyPiece},
 	{"GET /v1/peer/rounds/{round}/shards/{shard}/files/{hash}", nodes, (*Server).peerFile},

@@ -22,22 +22,16 @@ func TestTransactionsDoNotGrowWithHistory(t *testing.T) {
 			}
 			return store.Txn(ctx, guards, ops)
 		}
-		n, o := start(t, kv), round.Order{Operator: "ops"}
+		n := start(t, kv)
 		rotate := func(id byte) ledger.Rule {
 			key := genesis().Settings.Key
 			key.ID[0] = id
-			return func(s *round.State) (*round.Change, error) { return s.Amend(o, round.Amendment{Key: &key}) }
+			return order(round.Instruction{Amend: &round.Amendment{Key: &key}})
 		}
 		var costs []int
 		for i := 1; i <= 200; i++ {
 			written = 0
-			n.commit(
-				func(s *round.State) (*round.Change, error) { return s.Abandon(o, s.Newest, "a test") },
-				func(s *round.State) (*round.Change, error) {
-					return s.Revoke(o, round.Revocation{Serial: fmt.Sprint(i)})
-				},
-				rotate(byte(i)), next,
-			)
+			n.commit(abandon, order(round.Instruction{Revoke: &round.Revocation{Serial: fmt.Sprint(i)}}), rotate(byte(i)), next)
 			costs = append(costs, written)
 		}
 		if first, last := costs[0], costs[len(costs)-1]; last > first+first/10 {

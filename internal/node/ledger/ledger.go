@@ -10,7 +10,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -67,10 +66,10 @@ type Ledger struct {
 // Mark is a moment in a Ledger's life.
 type Mark uint64
 
-// New returns a ledger with an empty view. Run keeps it up to date.
-func New(kv KV, log *slog.Logger) *Ledger {
+// New returns a ledger whose view has only the policy of the genesis. Run keeps it up to date.
+func New(kv KV, first round.Policy, log *slog.Logger) *Ledger {
 	return &Ledger{
-		kv: kv, log: log, kick: make(chan struct{}, 1), state: &round.State{},
+		kv: kv, log: log, kick: make(chan struct{}, 1), state: &round.State{Policy: first},
 		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
 		readWarnings: rate.Sometimes{Interval: warnEvery}, writeWarnings: rate.Sometimes{Interval: warnEvery},
 	}
@@ -210,24 +209,12 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 		return err
 	}
 	var changes []*round.Change
-	for members := range slices.Chunk(g.Members, recordsPerTxn) {
-		changes = append(changes, &round.Change{Members: members})
-	}
 	if past := g.Past; past != nil {
-		for revoked := range slices.Chunk(past.Revoked, recordsPerTxn) {
-			changes = append(changes, &round.Change{Revoked: revoked})
-		}
-		for gaps := range slices.Chunk(past.Gaps, recordsPerTxn) {
-			changes = append(changes, &round.Change{Gaps: gaps})
-		}
-		for keys := range slices.Chunk(past.FormerKeys, recordsPerTxn) {
-			changes = append(changes, &round.Change{FormerKeys: keys})
-		}
 		for rounds := range slices.Chunk(past.Rounds, 1) {
 			changes = append(changes, &round.Change{Rounds: rounds})
 		}
-		if err := l.restoreLog(ctx, past.Log); err != nil {
-			return err
+		for first := 0; first < len(past.Orders); first += recordsPerTxn {
+			changes = append(changes, &round.Change{Orders: past.Orders[first:min(first+recordsPerTxn, len(past.Orders))], FirstOrder: uint64(first) + 1})
 		}
 	}
 	for _, change := range append(changes, &round.Change{Head: head}) {
@@ -240,34 +227,6 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 		}
 	}
 	return nil
-}
-
-// restoreLog writes a restored cluster's log, unless the ledger has a genesis.
-func (l *Ledger) restoreLog(ctx context.Context, log []round.Action) error {
-	for actions := range slices.Chunk(log[max(len(log)-KeptActions, 0):], recordsPerTxn) {
-		var ops []Op
-		for _, a := range actions {
-			value, err := json.Marshal(a)
-			if err != nil {
-				return err
-			}
-			ops = append(ops, Op{actionKey(a.Sequence), value})
-		}
-		if done, err := l.kv.Txn(ctx, []Guard{{headKey, 0}}, ops); err != nil || !done {
-			return err
-		}
-	}
-	return nil
-}
-
-// Actions returns the log of what operators did, oldest first.
-func (l *Ledger) Actions(ctx context.Context) ([]round.Action, error) {
-	entries, err := l.kv.List(ctx, actionPrefix)
-	actions := make([]round.Action, len(entries))
-	for i := 0; err == nil && i < len(entries); i++ {
-		err = json.Unmarshal(entries[i].Value, &actions[i])
-	}
-	return actions, err
 }
 
 // follow lists the state and then watches it, for ever.
@@ -308,7 +267,8 @@ func (l *Ledger) list(ctx context.Context) (version int64, err error) {
 	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Key == tickKey }); i >= 0 {
 		version = entries[i].Version
 	}
-	return version, l.advance(&round.State{}, entries)
+	known, _ := l.State()
+	return version, l.advance(&round.State{Policy: known.Policy, Tampering: known.Tampering}, entries)
 }
 
 func (l *Ledger) watch(ctx context.Context, version *int64, listed int64) error {
@@ -346,6 +306,9 @@ func (l *Ledger) advance(base *round.State, entries []Entry) error {
 		if err := b.apply(e); err != nil {
 			return fmt.Errorf("%w: %s: %v", errDamaged, e.Key, err)
 		}
+	}
+	if b.applyOrders(); b.Tampering != base.Tampering {
+		l.log.Error("a node has tampered with the ledger", "what", b.Tampering)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -17,9 +17,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
-// genesis has more banks than one transaction takes.
+var kits = roundtest.New()
+
+func order(what round.Instruction) ledger.Rule { return kits.Order("ops", what, round.Handover{}) }
+
 func genesis() round.Genesis {
 	g := round.Genesis{
 		Settings: round.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
@@ -63,7 +67,7 @@ type node struct {
 }
 
 func start(t *testing.T, kv ledger.KV) node {
-	n := node{ledger.New(kv, slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
+	n := node{ledger.New(kv, kits.Policy(genesis()), slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
 	go func() { n.ended <- n.Run(t.Context()) }()
 	synctest.Wait()
 	return n
@@ -106,7 +110,7 @@ func withOpenRound(t *testing.T, test func(t *testing.T, store *ledgertest.Memor
 func next(s *round.State) (*round.Change, error) { return s.Next(round.Clock{SinceOpening: time.Hour}) }
 
 func abandon(s *round.State) (*round.Change, error) {
-	return s.Abandon(round.Order{Operator: "ops"}, 1, "a test")
+	return order(round.Instruction{Abandon: &round.Abandonment{Round: s.Newest, Reason: "a test"}})(s)
 }
 
 // receipt is the rule for a receipt in round 1, without its acks.
@@ -161,7 +165,7 @@ func TestListingAndWatchingGiveOneView(t *testing.T) {
 		if opened.Rounds[1].Phase != round.Open || banksOf(opened) != "" || len(opened.Reports) != 0 || len(opened.Members) != 250 {
 			t.Error("an old view has changed")
 		}
-		if actions, err := watcher.Actions(t.Context()); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
+		if actions, err := round.ReadLog(kits.Bank("x"), opened.Genesis, watcher.sync().Orders); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
 			t.Errorf("the log of actions is %v, %v", actions, err)
 		}
 	})
@@ -176,15 +180,17 @@ func TestCreateIsAllOrNothingAndHappensOnce(t *testing.T) {
 			return false, errLost
 		}
 		n := start(t, store)
-		if err := start(t, kv).Create(t.Context(), genesis()); err == nil || n.sync().HeadRevision != 0 {
+		restored := genesis()
+		restored.Past = &round.Past{Rounds: []*round.Round{{Number: 1, Phase: round.Retired, Key: restored.Settings.Key}}}
+		if err := start(t, kv).Create(t.Context(), restored); err == nil || n.sync().HeadRevision != 0 {
 			t.Fatal("half a genesis made a ledger")
 		}
 		other := genesis()
-		other.Settings.Quorum, other.Members[0].Cap = 2, 2
-		if err := errors.Join(n.Create(t.Context(), genesis()), n.Create(t.Context(), other)); err != nil {
+		other.Nodes[0].Name = "d"
+		if err := errors.Join(n.Create(t.Context(), restored), n.Create(t.Context(), other)); err != nil {
 			t.Fatal(err)
 		}
-		if s := n.sync(); s.Settings.Quorum != 1 || s.Members["bank-0"].Cap != 1 || len(s.Members) != 250 {
+		if s := n.sync(); s.Nodes[0].Name != "a" || len(s.Rounds) != 1 {
 			t.Error("the ledger is not that of the first genesis")
 		}
 	})
@@ -368,7 +374,7 @@ func TestTheCauseOfAFailedWriteIsReportedAndLogged(t *testing.T) {
 				return false, failure
 			}
 			var logged strings.Builder
-			l := ledger.New(kv, slog.New(slog.NewTextHandler(&logged, nil)))
+			l := ledger.New(kv, kits.Policy(genesis()), slog.New(slog.NewTextHandler(&logged, nil)))
 			go l.Run(t.Context())
 			synctest.Wait()
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)

@@ -19,18 +19,11 @@ const (
 	// tickKey is put by every transaction. Its revision says whether a view is
 	// up to date, and its version whether a watch has skipped anything.
 	tickKey = statePrefix + "tick"
-	// Actions lie outside the state, so that nodes do not follow them.
-	actionPrefix = "sealedsum/v1/action/"
-	// KeptActions bounds the log of operators' actions.
-	KeptActions = 100_000
 )
 
-func memberKey(bank round.Bank) string     { return statePrefix + "member/" + string(bank) }
-func revokedKey(r round.Revocation) string { return statePrefix + "revoked/" + r.String() }
-func roundKey(n round.Number) string       { return fmt.Sprintf("%sround/%020d", statePrefix, n) }
-func receiptPrefix(n round.Number) string  { return fmt.Sprintf("%sreceipt/%020d/", statePrefix, n) }
-func reportPrefix(n round.Number) string   { return fmt.Sprintf("%sreport/%020d/", statePrefix, n) }
-func actionKey(sequence uint64) string     { return fmt.Sprintf("%s%020d", actionPrefix, sequence) }
+func roundKey(n round.Number) string      { return fmt.Sprintf("%sround/%020d", statePrefix, n) }
+func receiptPrefix(n round.Number) string { return fmt.Sprintf("%sreceipt/%020d/", statePrefix, n) }
+func reportPrefix(n round.Number) string  { return fmt.Sprintf("%sreport/%020d/", statePrefix, n) }
 
 // transaction turns a change made against s into guards and operations. Each
 // one changes a key that it is guarded by, so none can take effect twice.
@@ -48,18 +41,6 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 	for _, r := range c.Rounds {
 		put(roundKey(r.Number), r)
 	}
-	for _, m := range c.Members {
-		put(memberKey(m.Bank), m)
-	}
-	for _, r := range c.Revoked {
-		put(revokedKey(r), r)
-	}
-	for _, gap := range c.Gaps {
-		put(fmt.Sprintf("%sgap/%020d", statePrefix, gap.First), gap)
-	}
-	for _, id := range c.FormerKeys {
-		put(statePrefix+"former-key/"+id.String(), id)
-	}
 	if r := c.Receipt; r != nil {
 		key := receiptPrefix(r.Round) + string(r.Bank)
 		guards, ops = append(guards, Guard{key, 0}), append(ops, Op{key, r.Bytes()})
@@ -69,11 +50,8 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 		guards = append(guards, Guard{key, r.Revision})
 		put(key, r)
 	}
-	if a := c.Action; a != nil {
-		put(actionKey(a.Sequence), a)
-		if a.Sequence > KeptActions {
-			ops = append(ops, Op{Key: actionKey(a.Sequence - KeptActions)})
-		}
+	for i, order := range c.Orders {
+		put(orderKey(c.FirstOrder+uint64(i)), order)
 	}
 	for _, n := range c.Retire {
 		ops = append(ops, Op{Key: receiptPrefix(n)}, Op{Key: reportPrefix(n)})
@@ -87,8 +65,7 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 // builder makes the next snapshot from the last, sharing what did not change.
 type builder struct {
 	*round.State
-	ownsMembers bool
-	ownsRevoked bool
+	orders      []orderRecord
 	ownsReports map[round.Number]bool
 }
 
@@ -117,14 +94,9 @@ func (b *builder) apply(e Entry) error {
 	case "head":
 		b.Head, b.HeadRevision = round.Head{}, e.Revision
 		return json.Unmarshal(e.Value, &b.Head)
-	case "member":
-		return b.applyMember(e)
-	case "revoked":
-		return b.applyRevocation(e)
-	case "gap":
-		return appendRecord(&b.Gaps, e)
-	case "former-key":
-		return appendRecord(&b.FormerKeys, e)
+	case "order":
+		b.noteOrder(number, e)
+		return nil
 	case "round":
 		return b.applyRound(n, e)
 	case "receipt":
@@ -133,35 +105,6 @@ func (b *builder) apply(e Entry) error {
 		return b.applyReport(n, e)
 	}
 	return errors.New("unknown kind of record")
-}
-
-// appendRecord extends a list that only grows. Older snapshots share its
-// memory, and never look past their own length.
-func appendRecord[List ~[]T, T any](list *List, e Entry) error {
-	var item T
-	err := json.Unmarshal(e.Value, &item)
-	*list = append(*list, item)
-	return err
-}
-
-func (b *builder) applyMember(e Entry) error {
-	if !b.ownsMembers {
-		b.Members, b.ownsMembers = clone(b.Members), true
-	}
-	var m round.Member
-	err := json.Unmarshal(e.Value, &m)
-	b.Members[m.Bank] = m
-	return err
-}
-
-func (b *builder) applyRevocation(e Entry) error {
-	if !b.ownsRevoked {
-		b.Revoked, b.ownsRevoked = clone(b.Revoked), true
-	}
-	var r round.Revocation
-	err := json.Unmarshal(e.Value, &r)
-	b.Revoked[r] = true
-	return err
 }
 
 func (b *builder) applyRound(n round.Number, e Entry) (err error) {
@@ -175,7 +118,7 @@ func (b *builder) applyRound(n round.Number, e Entry) (err error) {
 	}
 	// Parameters carry tables, so the rounds of one key share theirs.
 	for _, other := range b.Rounds {
-		if other.Key.ID == r.Key.ID {
+		if other.Key.Equal(r.Key) {
 			r.Params = other.Params
 		}
 	}

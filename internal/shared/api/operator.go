@@ -4,27 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// The calls that only operators may make, and their messages.
+// The calls about operators' orders, and their messages.
 
-// Abandon gives the reason for giving up a round.
-type Abandon struct {
-	Reason string `json:"reason"`
-}
-
-// Cap is the highest weight that a bank may declare. 0 suspends it.
-type Cap struct {
-	Cap *uint64 `json:"cap"`
-}
-
-// Draining says whether a node is to be taken out of service.
-type Draining struct {
-	Draining bool `json:"draining"`
-}
+// OrdersPerPage bounds one answer about the chain of orders.
+const OrdersPerPage = 200
 
 // Outcome is the answer to an operator's order.
 type Outcome struct {
@@ -32,9 +20,9 @@ type Outcome struct {
 	Revision int64 `json:"revision"`
 	// NextRound is the first round that had not opened.
 	NextRound round.Number `json:"next_round"`
-	// Warning is set while a quorum is out of reach.
+	// Warning is set while rounds cannot go on without another order.
 	Warning string `json:"warning,omitempty"`
-	// Waiting says why a node has not been removed yet.
+	// Waiting says why a node has not been removed yet, or why new terms do not apply yet.
 	Waiting string `json:"waiting,omitempty"`
 }
 
@@ -43,50 +31,27 @@ func (c *Conn) Overview(ctx context.Context) (*Overview, error) {
 	return callFor[Overview](ctx, c, http.MethodGet, "/v1/overview", nil)
 }
 
-// OpenRound opens round n now.
-func (c *Conn) OpenRound(ctx context.Context, n round.Number) error {
-	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/open", n), nil, nil)
+// Order asks where the chain of orders ends, signs the next order and gives it. If
+// the chain or the rounds move on in between, it fails with Unavailable, and may be repeated.
+func (c *Conn) Order(ctx context.Context, operator round.Signer, what round.Instruction) (*Outcome, error) {
+	tip, err := callFor[round.Tip](ctx, c, http.MethodGet, "/v1/orders/tip", nil)
+	if err != nil {
+		return nil, err
+	}
+	order, err := tip.Sign(operator, time.Now(), what)
+	if err != nil {
+		return nil, err
+	}
+	return callFor[Outcome](ctx, c, http.MethodPost, "/v1/orders", order)
 }
 
-// Abandon gives up round n.
-func (c *Conn) Abandon(ctx context.Context, n round.Number, reason string) error {
-	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/abandon", n), Abandon{Reason: reason}, nil)
+// Orders asks for a page of the chain, skipping the first after orders.
+func (c *Conn) Orders(ctx context.Context, after int) ([]*round.SignedOrder, error) {
+	page, err := callFor[[]*round.SignedOrder](ctx, c, http.MethodGet, fmt.Sprintf("/v1/orders?after=%d", after), nil)
+	return *page, err
 }
-
-// SetCap enrols a bank, changes its cap or, with 0, suspends it.
-func (c *Conn) SetCap(ctx context.Context, bank round.Bank, limit uint64) (*Outcome, error) {
-	return callFor[Outcome](ctx, c, http.MethodPut, "/v1/banks/"+url.PathEscape(string(bank))+"/cap", Cap{Cap: &limit})
-}
-
-// Amend changes settings, or rotates the key.
-func (c *Conn) Amend(ctx context.Context, a round.Amendment) (*Outcome, error) {
-	return callFor[Outcome](ctx, c, http.MethodPatch, "/v1/settings", a)
-}
-
-// Revoke bars a certificate or a holder.
-func (c *Conn) Revoke(ctx context.Context, r round.Revocation) (*Outcome, error) {
-	return callFor[Outcome](ctx, c, http.MethodPost, "/v1/revocations", r)
-}
-
-// SetDraining starts or stops moving a node's shards and vote to others.
-func (c *Conn) SetDraining(ctx context.Context, name round.NodeName, draining bool) (*Outcome, error) {
-	return callFor[Outcome](ctx, c, http.MethodPut, nodePath(name)+"/draining", Draining{Draining: draining})
-}
-
-// Remove removes a draining node, or says what that is waiting for.
-func (c *Conn) Remove(ctx context.Context, name round.NodeName) (*Outcome, error) {
-	return callFor[Outcome](ctx, c, http.MethodDelete, nodePath(name), nil)
-}
-
-func nodePath(name round.NodeName) string { return "/v1/nodes/" + url.PathEscape(string(name)) }
 
 // Snapshot asks for the settings, the roster, the revocations and the retained rounds.
 func (c *Conn) Snapshot(ctx context.Context) (*round.Snapshot, error) {
 	return callFor[round.Snapshot](ctx, c, http.MethodGet, "/v1/ledger", nil)
-}
-
-// Log asks what operators did, oldest first.
-func (c *Conn) Log(ctx context.Context) ([]round.Action, error) {
-	log, err := callFor[[]round.Action](ctx, c, http.MethodGet, "/v1/log", nil)
-	return *log, err
 }

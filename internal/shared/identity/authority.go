@@ -179,7 +179,7 @@ func (a *Authority) SignRequest(requestPEM []byte, s Subject) (certPEM []byte, e
 }
 
 func (a *Authority) certify(s Subject, key *ecdsa.PublicKey) ([]byte, error) {
-	if err := errors.Join(checkRole(s.Role), CheckName(s.Name)); err != nil {
+	if err := errors.Join(CheckRole(s.Role), CheckName(s.Name)); err != nil {
 		return nil, err
 	}
 	if s.NotAfter.IsZero() {

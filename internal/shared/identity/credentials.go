@@ -98,6 +98,9 @@ func (c *Credentials) readPair() (*keyPair, error) {
 // current returns the newest usable pair. The two files cannot be replaced in
 // one step, so while they do not match, the previous pair stays in use.
 func (c *Credentials) current() *keyPair {
+	if c.dir == "" {
+		return c.pair // it was made in memory, and is never renewed
+	}
 	version := c.filesVersion()
 	c.mu.Lock()
 	defer c.mu.Unlock()

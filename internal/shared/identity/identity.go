@@ -58,7 +58,8 @@ func CheckName(name string) error {
 	return nil
 }
 
-func checkRole(role Role) error {
+// CheckRole reports whether role is one of a federation's.
+func CheckRole(role Role) error {
 	if role != Bank && role != Node && role != Operator {
 		return fmt.Errorf("%q is not a role: use bank, node or operator", role)
 	}
@@ -75,7 +76,7 @@ func Of(cert *x509.Certificate) (Identity, error) {
 		Name:   cert.Subject.CommonName,
 		Serial: cert.SerialNumber.Text(16),
 	}
-	if err := errors.Join(checkRole(id.Role), CheckName(id.Name)); err != nil {
+	if err := errors.Join(CheckRole(id.Role), CheckName(id.Name)); err != nil {
 		return Identity{}, err
 	}
 	return id, nil

@@ -6,10 +6,11 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"time"
 )
 
-// maxSigners bounds the cache of verified node certificates.
-const maxSigners = 4096
+// maxSigners bounds the cache of verified certificates. A node meets one for each bank.
+const maxSigners = 1 << 16
 
 // Signature is a signature together with the certificate that made it, so that
 // the authority's certificate is all that a verifier needs.
@@ -18,8 +19,15 @@ type Signature struct {
 	Value       []byte `json:"value"`       // ECDSA, ASN.1 DER
 }
 
+// Signer is the holder of the certificate that made a signature.
+type Signer struct {
+	Identity
+	// NotAfter is when that certificate expires.
+	NotAfter time.Time
+}
+
 type signer struct {
-	id  Identity
+	Signer
 	key *ecdsa.PublicKey
 }
 
@@ -42,21 +50,31 @@ func (c *Credentials) Sign(purpose string, message []byte) (Signature, error) {
 	return Signature{Certificate: pair.cert.Leaf.Raw, Value: value}, nil
 }
 
-// VerifyNode checks that a node of this federation signed message for purpose,
-// and returns which. The certificate may have expired since: a manifest has to
-// stay verifiable for longer than any certificate lives.
-func (c *Credentials) VerifyNode(purpose string, message []byte, s Signature) (Identity, error) {
-	by, err := c.nodeSigner(s.Certificate)
+// Verify checks that a holder of one role in this federation signed message for
+// purpose, and returns which. Whether the certificate has expired or been revoked
+// is the caller's to judge: a manifest has to stay verifiable for longer than any
+// certificate lives.
+func (c *Credentials) Verify(role Role, purpose string, message []byte, s Signature) (Signer, error) {
+	by, err := c.signerOf(s.Certificate)
 	if err != nil {
-		return Identity{}, fmt.Errorf("signer of the %s: %w", purpose, err)
+		return Signer{}, fmt.Errorf("signer of the %s: %w", purpose, err)
+	}
+	if by.Role != role {
+		return Signer{}, fmt.Errorf("signer of the %s: %s is not a %s", purpose, by.Identity, role)
 	}
 	if !ecdsa.VerifyASN1(by.key, digest(purpose, message), s.Value) {
-		return Identity{}, fmt.Errorf("the signature of %s does not match the %s", by.id, purpose)
+		return Signer{}, fmt.Errorf("the signature of %s does not match the %s", by.Identity, purpose)
 	}
-	return by.id, nil
+	return by.Signer, nil
 }
 
-func (c *Credentials) nodeSigner(der []byte) (signer, error) {
+// VerifyNode is Verify for a node's signature.
+func (c *Credentials) VerifyNode(purpose string, message []byte, s Signature) (Identity, error) {
+	by, err := c.Verify(Node, purpose, message, s)
+	return by.Identity, err
+}
+
+func (c *Credentials) signerOf(der []byte) (signer, error) {
 	c.signersMu.RLock()
 	by, known := c.signers[string(der)]
 	c.signersMu.RUnlock()
@@ -68,12 +86,10 @@ func (c *Credentials) nodeSigner(der []byte) (signer, error) {
 	if err != nil {
 		return signer{}, err
 	}
-	if by.id, err = c.issued(cert); err != nil {
+	if by.Identity, err = c.issued(cert); err != nil {
 		return signer{}, err
 	}
-	if by.id.Role != Node {
-		return signer{}, fmt.Errorf("%s is not a node", by.id)
-	}
+	by.NotAfter = cert.NotAfter
 	if by.key, err = publicKey(cert.PublicKey); err != nil {
 		return signer{}, err
 	}

@@ -5,7 +5,7 @@
 //	federation.json              the model's layout, the terms, and where the nodes are
 //	keys/*.pem                   banks only: the federation's secret keys
 //	node.toml                    nodes only: addresses, folders and limits
-//	genesis.json                 founding nodes only: the ledger's first state
+//	genesis.json                 nodes only: the first roster, settings and terms
 package kit
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // The files of a kit, besides those that package identity reads.
@@ -33,19 +34,17 @@ const Version = 1
 
 // Federation is what every holder knows before it reaches a node.
 type Federation struct {
-	Name  string       `json:"name"`
-	Model model.Layout `json:"model"`
-	Terms Terms        `json:"terms"`
-	Nodes []Address    `json:"nodes"`
+	Name string `json:"name"`
+	// Genesis is the hash of genesis.json, where the chain of operators' orders starts.
+	Genesis round.Hash   `json:"genesis"`
+	Model   model.Layout `json:"model"`
+	Terms   Terms        `json:"terms"`
+	Nodes   []Address    `json:"nodes"`
 }
 
-// Terms are what the banks agreed to when their kits were dealt. A bank holds the
-// cluster to them, whatever its nodes or its operator say later.
-type Terms struct {
-	// Quorum is the fewest banks that a published round may have. The average of
-	// too few would give away their updates.
-	Quorum int `json:"quorum"`
-}
+// Terms are what the bank has agreed to. It holds the cluster to them, whatever
+// the nodes or the operators say later.
+type Terms = round.Terms
 
 // Address is where banks and operators reach a node.
 type Address struct {

@@ -7,10 +7,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
-// Drain starts to take a node out of service, or with false puts it back.
-func (s *State) Drain(o Order, name NodeName, draining bool) (*Change, error) {
+// drain starts to take a node out of service, or with false puts it back.
+func (s *State) drain(o *Order, name NodeName, draining bool) (*Change, error) {
 	i, known := s.findNode(name)
-	revoked := s.Revoked[Revocation{Role: nodeRole, Name: string(name)}]
+	revoked := s.Revoked.Has(revocationOfNode(name))
 	switch {
 	case revoked && !draining:
 		return nil, refusal.New(refusal.BadRequest, "%s has gone for good; add a node under a new name", name)
@@ -21,13 +21,9 @@ func (s *State) Drain(o Order, name NodeName, draining bool) (*Change, error) {
 	case draining && len(slices.DeleteFunc(s.UsableNodes(), func(n NodeName) bool { return n == name })) < Replicas:
 		return nil, refusal.New(refusal.BadRequest, "fewer than %d working nodes would be left without %s; add one first", Replicas, name)
 	}
-	verb := "drain"
-	if !draining {
-		verb = "stop draining"
-	}
-	c := s.act(o, "%s %s", verb, name)
+	c := s.edit()
 	if c.Head.Nodes[i].Draining = draining; draining {
-		c.Head.Nodes[i].DrainOrder = c.Action.Sequence
+		c.Head.Nodes[i].DrainOrder = o.Sequence()
 	}
 	return c, nil
 }
@@ -119,20 +115,19 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 	return ""
 }
 
-// Remove forgets a drained node, and revokes its name so that it cannot join
+// remove forgets a drained node. The order revokes its name, so that it cannot join
 // again. It does nothing while the node is still needed.
-func (s *State) Remove(o Order, name NodeName, h Handover) (*Change, error) {
-	revocation := Revocation{Role: nodeRole, Name: string(name)}
+func (s *State) remove(name NodeName, h Handover) (*Change, error) {
 	i, known := s.findNode(name)
 	switch {
-	case !known && s.Revoked[revocation]:
+	case !known && s.Revoked.Has(revocationOfNode(name)):
 		return nil, nil
 	case !known || !s.Nodes[i].Draining:
 		return nil, refusal.New(refusal.BadRequest, "%q is not a node that is draining; drain it first", name)
 	case s.StillNeeded(name, h) != "":
 		return nil, nil
 	}
-	c := s.act(o, "remove %s", name)
-	c.Head.Nodes, c.Revoked = slices.Delete(c.Head.Nodes, i, i+1), []Revocation{revocation}
+	c := s.edit()
+	c.Head.Nodes = slices.Delete(c.Head.Nodes, i, i+1)
 	return c, nil
 }

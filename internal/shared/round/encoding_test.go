@@ -95,7 +95,8 @@ func TestGenesisRefusesWhatCannotWork(t *testing.T) {
 	} {
 		g := testGenesis()
 		spoil(&g)
-		if _, err := g.Head(); err == nil {
+		_, errOfNodes := g.Head()
+		if _, err := g.Policy(nil); err == nil && errOfNodes == nil {
 			t.Errorf("took a genesis with %s", name)
 		}
 	}
@@ -188,12 +189,9 @@ func FuzzGenesis(f *testing.F) {
 		if json.Unmarshal(data, &g) != nil {
 			return
 		}
-		if head, err := g.Head(); err == nil && g.Past == nil {
-			members := map[round.Bank]round.Member{}
-			for i, m := range g.Members {
-				members[round.Bank(rune('0'+i))] = round.Member{Cap: m.Cap}
-			}
-			if _, err := (&round.State{Head: *head, Members: members}).OpenRound(round.Order{}, 1); err != nil {
+		policy, errOfPolicy := g.Policy(nil)
+		if head, err := g.Head(); err == nil && errOfPolicy == nil && g.Past == nil {
+			if _, err := (&round.State{Head: *head, Policy: policy}).Next(round.Clock{}); err != nil {
 				t.Fatal(err)
 			}
 		}

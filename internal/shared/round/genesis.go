@@ -2,13 +2,10 @@ package round
 
 import (
 	"cmp"
-	"errors"
+	"encoding/json"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
-
-	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
 // The settings that apply where a genesis leaves them out.
@@ -17,38 +14,65 @@ const (
 	DefaultReplaceAfter = 20 * time.Second
 )
 
-// Genesis is the ledger's first content, as the dealer writes it.
+// Genesis is how a federation starts, as the dealer writes it. Every node's kit
+// has it, and every other kit has its hash.
 type Genesis struct {
 	Settings Settings `json:"settings"`
-	Members  []Member `json:"members"`
-	Nodes    []Node   `json:"nodes"`
+	// Terms.Quorum may be left out, and is then the settings' quorum.
+	Terms   Terms    `json:"terms"`
+	Members []Member `json:"members"`
+
+	// The rest describes a cluster and not the federation, so the hash leaves it out.
+
+	// Nodes are the founders. Only their kits have them.
+	Nodes []Node `json:"nodes,omitempty"`
+	// Refounded founders may only carry on from a backup, and never start at round 1.
+	Refounded bool `json:"refounded,omitempty"`
 	// Past is set only in a cluster that is restored from a backup.
 	Past *Past `json:"past,omitempty"`
 }
 
-// Head checks the genesis and returns the head that it starts with.
+// Hash is where the chain of orders starts. It names the federation in all that is signed.
+func (g Genesis) Hash() Hash {
+	// These fields are plain numbers and strings, which always encode.
+	text, _ := json.Marshal(Genesis{Settings: g.Settings, Terms: g.Terms, Members: g.Members})
+	return HashOf(text)
+}
+
+// Policy checks the genesis and returns the policy before any order. The verifier
+// will check every signature that a rule depends on.
+func (g Genesis) Policy(v Verifier) (Policy, error) {
+	p := Policy{Genesis: g.Hash(), Settings: g.Settings, Terms: g.Terms, Members: map[Bank]Member{}, Revoked: Revocations{}, verifier: v}
+	p.Settings.RetainRounds = cmp.Or(p.Settings.RetainRounds, DefaultRetainRounds)
+	p.Settings.ReplaceAfter = cmp.Or(p.Settings.ReplaceAfter, DefaultReplaceAfter)
+	p.Terms.Quorum = cmp.Or(p.Terms.Quorum, p.Settings.Quorum)
+	p.eras = []era{{key: p.Settings.Key, terms: p.roundTerms()}}
+	if err := checkNames(g.Members, func(m Member) string { return string(m.Bank) }); err != nil {
+		return p, err
+	}
+	for _, m := range g.Members {
+		if err := p.Settings.checkCaps(p.caps, m.Cap); err != nil {
+			return p, err
+		}
+		p.setMember(m)
+	}
+	if p.Terms.Quorum > p.Settings.Quorum {
+		return p, fmt.Errorf("the quorum of %d is below the least quorum of %d", p.Settings.Quorum, p.Terms.Quorum)
+	}
+	return p, cmp.Or(p.Settings.check(p.active, p.caps), p.Terms.Check())
+}
+
+// Head checks the founders and returns the head that the ledger starts with.
 func (g Genesis) Head() (*Head, error) {
 	if len(g.Nodes) < Replicas {
 		return nil, fmt.Errorf("a cluster needs at least %d nodes, not %d", Replicas, len(g.Nodes))
-	}
-	if err := cmp.Or(
-		checkNames(g.Nodes, func(n Node) string { return string(n.Name) }),
-		checkNames(g.Members, func(m Member) string { return string(m.Bank) }),
-	); err != nil {
-		return nil, err
 	}
 	h := &Head{}
 	if g.Past != nil {
 		*h = g.Past.Head
 	}
-	h.Settings, h.Nodes = g.Settings, slices.Clone(g.Nodes)
-	h.Settings.RetainRounds = cmp.Or(h.Settings.RetainRounds, DefaultRetainRounds)
-	h.Settings.ReplaceAfter = cmp.Or(h.Settings.ReplaceAfter, DefaultReplaceAfter)
-	slices.SortFunc(h.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
-	if g.Past != nil {
-		return h, h.Settings.checkCaps(g.Members) // revocations may have left too few banks for the quorum
-	}
-	return h, h.Settings.Check(g.Members)
+	h.Nodes = slices.SortedFunc(slices.Values(g.Nodes), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	return h, checkNames(g.Nodes, func(n Node) string { return string(n.Name) })
 }
 
 func checkNames[T any](list []T, nameOf func(T) string) error {
@@ -59,41 +83,6 @@ func checkNames[T any](list []T, nameOf func(T) string) error {
 			return fmt.Errorf("the name %q is empty, longer than %d bytes or used twice; choose another", name, MaxNameBytes)
 		}
 		seen[name] = true
-	}
-	return nil
-}
-
-// Check refuses settings under which a round with this roster could overflow
-// the modulus or could never reach its quorum.
-func (s Settings) Check(roster []Member) error {
-	banks := 0
-	for _, m := range roster {
-		if m.Cap > 0 {
-			banks++
-		}
-	}
-	switch {
-	case s.Quorum < 1 || s.Quorum > banks:
-		return fmt.Errorf("the quorum must be between 1 and the %d active banks, not %d", banks, s.Quorum)
-	case s.Deadline <= 0 || s.Cadence < 0 || s.ReplaceAfter <= 0:
-		return errors.New("the deadline and the time to replace a node must be positive, and the cadence not negative")
-	case s.RetainRounds < 1:
-		return errors.New("at least one published round must be retained")
-	}
-	return s.checkCaps(roster)
-}
-
-func (s Settings) checkCaps(roster []Member) error {
-	params, err := residue.New(s.Key.Residue)
-	if err != nil {
-		return err
-	}
-	var total, carry uint64
-	for _, m := range roster {
-		if total, carry = bits.Add64(total, m.Cap, 0); carry != 0 || total > params.MaxWeight() {
-			return fmt.Errorf("the banks' caps add up to more than %d, which could overflow this key's modulus; "+
-				"lower the caps or rotate to a key planned for more", params.MaxWeight())
-		}
 	}
 	return nil
 }

@@ -3,111 +3,142 @@ package round
 import (
 	"fmt"
 	"maps"
-	"reflect"
+	"math/big"
 	"slices"
 	"strings"
-	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
-// The roles whose names the ledger knows.
-const (
-	bankRole = "bank"
-	nodeRole = "node"
-)
-
-// Revocation bars, for good, either one certificate, by Serial, or every
-// certificate of one holder, by Role and Name.
-type Revocation struct {
-	Role   string `json:"role,omitempty"`
-	Name   string `json:"name,omitempty"`
-	Serial string `json:"serial,omitempty"`
+// Member is a bank's place on the roster.
+type Member struct {
+	Bank Bank `json:"bank"`
+	// Index counts the banks that were enrolled before this one. It never changes.
+	Index int `json:"index,omitempty"`
+	// Cap is the highest weight that the bank may declare. A cap of 0 keeps it out.
+	Cap uint64 `json:"cap"`
+	// Revoked keeps the bank out at once and for good.
+	Revoked bool `json:"revoked,omitempty"`
+	// From is the first round that this record applies to, and former is the record before it.
+	From   Number `json:"from,omitempty"`
+	former *Member
 }
 
-func (r Revocation) String() string {
-	if r.Serial != "" {
-		return "certificate " + r.Serial
-	}
-	return r.Role + " " + r.Name
-}
-
-// CheckRevoked refuses a certificate that is revoked, or whose holder is.
-func (s *State) CheckRevoked(role, name, serial string) error {
-	for _, r := range []Revocation{{Role: role, Name: name}, {Serial: serial}} {
-		if s.Revoked[r] {
-			return refusal.New(refusal.Forbidden, "%s has been revoked for good; ask the operator for a new kit", r)
+// In returns the record that applies to round n, whether or not the bank has been revoked since.
+func (m Member) In(n Number) Member {
+	for n < m.From {
+		if m.former == nil {
+			return Member{Bank: m.Bank, Index: m.Index}
 		}
+		m = *m.former
 	}
-	return nil
+	return m
 }
 
-// SetCap gives a bank a cap from the next round on. It enrols a bank that is
+// CapIn returns the highest weight with which the bank may still get a receipt in round n.
+func (m Member) CapIn(n Number) uint64 {
+	if m.Revoked {
+		return 0
+	}
+	return m.In(n).Cap
+}
+
+// CapChange gives a bank a cap from the next round on. It enrols a bank that is
 // new, and a cap of 0 suspends one.
-func (s *State) SetCap(o Order, bank Bank, limit uint64) (*Change, error) {
-	before, enrolled := s.Members[bank]
+type CapChange struct {
+	Bank Bank   `json:"bank"`
+	Cap  uint64 `json:"cap"`
+}
+
+func (p *Policy) decideCap(o *Order) (effect, error) {
+	bank, limit := o.Cap.Bank, o.Cap.Cap
+	if err := identity.CheckName(string(bank)); err != nil {
+		return nil, refusal.New(refusal.BadRequest, "%v", err)
+	}
+	m, enrolled := p.Members[bank]
+	var err error
 	switch {
 	case !enrolled && limit == 0:
-		return nil, refusal.New(refusal.BadRequest, "%q is not enrolled; check its spelling", bank)
-	case before.Cap == limit:
+		return nil, notEnrolled(bank)
+	case m.Cap == limit:
 		return nil, nil
-	case s.Revoked[Revocation{Role: bankRole, Name: string(bank)}]:
+	case m.Revoked:
 		return nil, refusal.New(refusal.BadRequest, "%s has been revoked for good; enrol it under a new name", bank)
+	case limit == 0:
+		err = p.Settings.check(p.active-1, p.caps-m.Cap)
+	default:
+		// Enrolling must stay possible while revocations have left too few banks.
+		err = p.Settings.checkCaps(p.caps-m.Cap, limit)
 	}
-	after := Member{Bank: bank, Cap: limit, From: s.Newest + 1, FormerCap: before.CapIn(s.Newest)}
-	roster := append(slices.DeleteFunc(s.Roster(), func(m Member) bool { return m.Bank == bank }), after)
-	// Enrolling must stay possible while revocations have left too few banks.
-	check, what := s.Settings.checkCaps, fmt.Sprintf("set the cap of %s to %d", bank, limit)
-	if limit == 0 {
-		check, what = s.Settings.Check, fmt.Sprintf("suspend %s", bank)
-	} else if !enrolled {
-		what = fmt.Sprintf("enrol %s with a cap of %d", bank, limit)
+	if err != nil {
+		return nil, refusal.New(refusal.BadRequest, "cannot %s: %v", o, err)
 	}
-	if err := check(roster); err != nil {
-		return nil, refusal.New(refusal.BadRequest, "cannot %s: %v", what, err)
-	}
-	c := s.act(o, "%s from round %d", what, after.From)
-	c.Members = []Member{after}
-	return c, nil
+	m.Bank, m.Cap, m.From = bank, limit, o.from()
+	return func(p *Policy) { p.setMember(m) }, nil
 }
 
-// Revoke bars a certificate or a holder at once. It is never refused for the
-// harm that it does to a quorum, which Shortfall reports instead. A receipt
-// that a revoked bank has already stands.
-func (s *State) Revoke(o Order, r Revocation) (*Change, error) {
-	if s.Revoked[r] {
+func notEnrolled(bank Bank) error {
+	return refusal.New(refusal.BadRequest, "%q is not enrolled; check its spelling", bank)
+}
+
+// setMember enrols a bank, or gives it a new record.
+func (p *Policy) setMember(m Member) {
+	m.Index = len(p.Members)
+	if before, enrolled := p.Members[m.Bank]; enrolled {
+		m.Index, m.former = before.Index, &before
+		p.active, p.caps = p.active-int(min(before.Cap, 1)), p.caps-before.Cap
+	}
+	p.active, p.caps = p.active+int(min(m.Cap, 1)), p.caps+m.Cap
+	p.Members[m.Bank] = m
+}
+
+// decideRevocation never refuses for the harm that it does to a quorum, which
+// Shortfall reports instead.
+func (p *Policy) decideRevocation(o *Order, by identity.Identity, r Revocation) (effect, error) {
+	m, enrolled := p.Members[Bank(r.Name)]
+	switch {
+	case !r.isWellFormed():
+		return nil, refusal.New(refusal.BadRequest, "give either a serial number in hexadecimal, or a role and a name")
+	case Revocations{r: o.At}.check(by, always) != nil:
+		return nil, refusal.New(refusal.BadRequest, "you would lock yourself out; revoke %s with another operator's kit", r)
+	case r.Role == string(identity.Bank) && !enrolled:
+		return nil, notEnrolled(Bank(r.Name))
+	case p.Revoked.Has(r) && o.Remove != "":
+		return func(*Policy) {}, nil // a revoked node has yet to be taken off the list
+	case p.Revoked.Has(r):
 		return nil, nil
 	}
-	c := s.act(o, "revoke %s", r)
-	c.Revoked = []Revocation{r}
-	switch r.Role {
-	case bankRole:
-		m, enrolled := s.Members[Bank(r.Name)]
-		if !enrolled {
-			return nil, refusal.New(refusal.BadRequest, "%q is not enrolled; check its spelling", r.Name)
+	return func(p *Policy) {
+		if p.Revoked[r] = o.At; r.Role == string(identity.Bank) {
+			p.setMember(Member{Bank: m.Bank, Revoked: true, From: o.from()})
 		}
-		c.Members = []Member{{Bank: m.Bank}}
-		if open := s.Current(); open != nil && m.CapIn(open.Number) > 0 {
-			c.editRound(open).Barred = append(slices.Clone(open.Barred), m.Bank)
-		}
-	case nodeRole:
-		i, known := s.findNode(NodeName(r.Name))
-		if !known {
-			return nil, refusal.New(refusal.BadRequest, "there is no node %q; check its spelling", r.Name)
-		}
-		// Its acks and reports are void, and its shards and its vote move.
-		node := &c.Head.Nodes[i]
-		node.Incarnation, node.AckKey, node.Down, node.Draining = node.Incarnation+1, nil, true, true
-		node.DrainOrder = c.Action.Sequence
+	}, nil
+}
+
+// Canonical returns r with its serial number written as certificates' are here.
+// Other tools print one in upper case, with colons or leading zeros.
+func (r Revocation) Canonical() Revocation {
+	if serial, ok := new(big.Int).SetString(strings.ReplaceAll(r.Serial, ":", ""), 16); ok {
+		r.Serial = serial.Text(16)
 	}
-	return c, nil
+	return r
+}
+
+func (r Revocation) isWellFormed() bool {
+	const maxSerialBits = 160 // RFC 5280
+	if r.Serial == "" {
+		return identity.CheckRole(identity.Role(r.Role)) == nil && identity.CheckName(r.Name) == nil
+	}
+	serial, ok := new(big.Int).SetString(r.Serial, 16)
+	return ok && serial.Sign() > 0 && serial.BitLen() <= maxSerialBits && r == Revocation{Serial: serial.Text(16)}
 }
 
 // Roster returns the members, sorted by name.
-func (s *State) Roster() []Member {
-	roster := make([]Member, 0, len(s.Members))
-	for _, bank := range slices.Sorted(maps.Keys(s.Members)) {
-		roster = append(roster, s.Members[bank])
+func (p *Policy) Roster() []Member {
+	roster := make([]Member, 0, len(p.Members))
+	for _, bank := range slices.Sorted(maps.Keys(p.Members)) {
+		roster = append(roster, p.Members[bank])
 	}
 	return roster
 }
@@ -135,75 +166,24 @@ func (s *State) reachable(r *Round) int {
 	return banks
 }
 
-// Shortfall says what to do if revocations have put a quorum out of reach, and
-// otherwise returns "".
+// Shortfall says what an operator must do if the open round cannot meet its terms
+// or the next cannot open, and otherwise returns "".
 func (s *State) Shortfall() string {
 	var advice []string
 	if r := s.Current(); r != nil && r.Phase == Open && s.reachable(r) < r.Quorum {
 		advice = append(advice, fmt.Sprintf("Round %d cannot reach its quorum of %d with the %d banks left to it: abandon it.",
 			r.Number, r.Quorum, s.reachable(r)))
 	}
+	if r := s.Current(); r != nil && r.Phase == Open && s.Receipts[r.Number].Len() >= s.reachable(r) && s.isLopsided(r) {
+		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than %d%% of its weight and no other can join: abandon it.",
+			r.Number, r.LargestShare))
+	}
+	if s.awaitsResumption() {
+		advice = append(advice, "The cluster was restored from a backup. Give again every order that came after the backup, and then run 'sealedsum round resume'.")
+	}
 	if banks := s.banksIn(s.Newest + 1); banks < s.Settings.Quorum {
 		advice = append(advice, fmt.Sprintf("Round %d will not open with %d active banks for a quorum of %d: enrol more or lower the quorum.",
 			s.Newest+1, banks, s.Settings.Quorum))
 	}
 	return strings.Join(advice, " ")
-}
-
-// MinQuorum is the least quorum that hides anything: of two banks, each can
-// work out the other's update from the average.
-const MinQuorum = 3
-
-// Amendment names the settings to change. The others keep their values.
-type Amendment struct {
-	Key          *Key           `json:"key,omitempty"`
-	Quorum       *int           `json:"quorum,omitempty"`
-	Deadline     *time.Duration `json:"deadline_ns,omitempty"`
-	Cadence      *time.Duration `json:"cadence_ns,omitempty"`
-	Manual       *bool          `json:"manual,omitempty"`
-	RetainRounds *int           `json:"retain_rounds,omitempty"`
-	ReplaceAfter *time.Duration `json:"replace_after_ns,omitempty"`
-}
-
-// Amend changes settings, the key among them. A round keeps the key, quorum
-// and deadline that it opened with.
-func (s *State) Amend(o Order, a Amendment) (*Change, error) {
-	set := s.Settings
-	changes := slices.Concat(
-		amend("quorum", &set.Quorum, a.Quorum), amend("deadline", &set.Deadline, a.Deadline),
-		amend("cadence", &set.Cadence, a.Cadence), amend("manual", &set.Manual, a.Manual),
-		amend("retain_rounds", &set.RetainRounds, a.RetainRounds), amend("replace_after", &set.ReplaceAfter, a.ReplaceAfter),
-	)
-	rotating := a.Key != nil && !reflect.DeepEqual(*a.Key, set.Key)
-	if rotating {
-		// A revoked bank may hold any key that has been in use.
-		if a.Key.ID == set.Key.ID || slices.Contains(s.FormerKeys, a.Key.ID) {
-			return nil, refusal.New(refusal.BadRequest, "key %s has been in use before; have a new one made", a.Key.ID)
-		}
-		set.Key, changes = *a.Key, append(changes, "key "+a.Key.ID.String())
-	}
-	if len(changes) == 0 {
-		return nil, nil
-	}
-	if set.Quorum < min(MinQuorum, s.Settings.Quorum) {
-		return nil, refusal.New(refusal.BadRequest, "a quorum of %d lets a bank work out another's update; keep it at %d or more", set.Quorum, MinQuorum)
-	}
-	if err := set.Check(s.Roster()); err != nil {
-		return nil, refusal.New(refusal.BadRequest, "%v", err)
-	}
-	c := s.act(o, "set %s from round %d", strings.Join(changes, ", "), s.Newest+1)
-	c.Head.Settings = set
-	if rotating {
-		c.FormerKeys = []KeyID{s.Settings.Key.ID}
-	}
-	return c, nil
-}
-
-// amend sets one setting, and describes the change if it is one.
-func amend[T comparable](name string, setting, to *T) []string {
-	if to == nil || *to == *setting {
-		return nil
-	}
-	*setting = *to
-	return []string{fmt.Sprint(name, " ", *to)}
 }

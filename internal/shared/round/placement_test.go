@@ -98,10 +98,11 @@ func TestPlacementUsesUnusableNodesLast(t *testing.T) {
 
 func TestReplacementKeepsZonesAndSharesTheLoad(t *testing.T) {
 	h := cluster(10, 10, 10)
-	h.Newest, h.Settings.RetainRounds = 1, 1
+	h.Newest = 1
 	before := round.Place(h.Nodes, ciphertexts, ciphertextBytes)
 	h.Nodes[7].Down = true
 	s := &round.State{Head: *h, Rounds: map[round.Number]*round.Round{1: {Number: 1, Phase: round.Open, Quorum: 1, Placement: before}}}
+	s.Settings.RetainRounds = 1
 	change, err := s.Next(round.Clock{})
 	if err != nil || change == nil {
 		t.Fatal(change, err)

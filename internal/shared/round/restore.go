@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,76 +13,79 @@ import (
 // Snapshot is the part of the ledger that outlives a cluster. Receipts of an
 // unpublished round are not in it: without their pieces they are of no use.
 type Snapshot struct {
-	Head       Head         `json:"head"`
-	Members    []Member     `json:"members"`
-	Revoked    []Revocation `json:"revoked"`
-	Gaps       Gaps         `json:"gaps"`
-	FormerKeys []KeyID      `json:"former_keys"`
+	Head Head `json:"head"`
 	// Rounds has the published rounds that are retained, oldest first.
 	Rounds []*Round `json:"rounds"`
+	// Orders is how far the chain of orders had come.
+	Orders Position `json:"orders"`
+
+	// The rest shows operators what those orders add up to. A restore works it out afresh.
+	Settings  Settings     `json:"settings"`
+	Terms     Terms        `json:"terms"`
+	Proposals []Proposal   `json:"proposals,omitempty"`
+	Members   []Member     `json:"members"`
+	Revoked   []Revocation `json:"revoked"`
+	Gaps      Gaps         `json:"gaps,omitempty"`
 }
 
 // Snapshot returns what a backup keeps of s.
 func (s *State) Snapshot() *Snapshot {
 	return &Snapshot{
-		Head: s.Head, Members: s.Roster(), Gaps: s.Gaps, FormerKeys: s.FormerKeys,
+		Head: s.Head, Orders: s.Position(), Settings: s.Settings, Terms: s.Terms, Proposals: s.Proposals, Members: s.Roster(), Gaps: s.Gaps,
 		Revoked: slices.SortedFunc(maps.Keys(s.Revoked), func(a, b Revocation) int { return cmp.Compare(a.String(), b.String()) }),
 		Rounds:  slices.DeleteFunc(s.SortedRounds(), func(r *Round) bool { return !r.IsPublished() }),
 	}
 }
 
-// Past is what a restored cluster starts with, beside its settings and roster.
+// Past is what a restored cluster starts with.
 type Past struct {
-	Head       Head         `json:"head"` // its settings and nodes are not used
-	Revoked    []Revocation `json:"revoked"`
-	Rounds     []*Round     `json:"rounds"`
-	Gaps       Gaps         `json:"gaps"`
-	FormerKeys []KeyID      `json:"former_keys"`
-	Log        []Action     `json:"log"`
+	Head   Head           `json:"head"` // its nodes are not used
+	Rounds []*Round       `json:"rounds"`
+	Orders []*SignedOrder `json:"orders"`
 }
 
 // maxFirstRound keeps round numbers exact in every language's JSON.
 const maxFirstRound Number = 1 << 48
 
-// Restore returns the genesis of a cluster of the given nodes that carries on
-// from a snapshot and its log. first, the next round, must be above any that
-// the lost cluster ever opened, which the snapshot cannot know: two sums of
-// one round would give away their difference.
-//
-// No round opens until an operator says so, because a revocation or a rotation
-// that came after the snapshot has to be made again first.
-func (b *Snapshot) Restore(o Order, log []Action, nodes []Node, first Number) (Genesis, error) {
+// Restore returns the genesis with which the founders in g carry on from a
+// snapshot and its orders. first, the next round, must be above any that the lost
+// cluster ever opened, which the snapshot cannot know: two sums of one round would
+// give away their difference.
+func (b *Snapshot) Restore(g Genesis, v Verifier, orders []*SignedOrder, first Number) (Genesis, error) {
 	if first <= b.Head.Newest {
-		return Genesis{}, fmt.Errorf("round %d had opened when the backup was made, and more may have since: "+
+		return g, fmt.Errorf("round %d had opened when the backup was made, and more may have since: "+
 			"give a first round above any that was ever opened", b.Head.Newest)
 	}
 	if first > maxFirstRound {
-		return Genesis{}, fmt.Errorf("give a first round of at most %d", maxFirstRound)
+		return g, fmt.Errorf("give a first round of at most %d", maxFirstRound)
 	}
-	if len(nodes) < Replicas {
-		return Genesis{}, fmt.Errorf("a cluster needs at least %d nodes, not %d", Replicas, len(nodes))
+	_, errOfNodes := g.Head()
+	p, err := g.Policy(v)
+	if err = cmp.Or(errOfNodes, err); err != nil {
+		return g, err
 	}
-	for _, n := range nodes {
-		if slices.Contains(b.Revoked, Revocation{Role: nodeRole, Name: string(n.Name)}) {
-			return Genesis{}, fmt.Errorf("%s was removed or revoked for good: deal kits for nodes with other names", n.Name)
+	if p, err = p.With(orders...); err != nil || p.Position() != b.Orders {
+		return g, errors.Join(errors.New("the backup's orders are not this federation's, or some are missing: use another backup"), err)
+	}
+	for _, n := range g.Nodes {
+		if p.Revoked.Has(revocationOfNode(n.Name)) {
+			return g, fmt.Errorf("%s was removed or revoked for good: deal kits for nodes with other names", n.Name)
 		}
 	}
-	c := (&State{Head: b.Head}).act(o, "restore a backup whose latest round is %d, and go on from round %d", b.Head.Latest, first)
-	if first > b.Head.Latest+1 {
-		c.Gaps = append(c.Gaps, Gap{First: b.Head.Latest + 1, Last: first - 1, Reason: "the cluster was restored from a backup that does not have it"})
-	}
-	c.Head.Newest, c.Head.RestoredAt = first-1, first
+	g.Past = &Past{Head: b.Head, Orders: orders}
+	g.Past.Head.Newest, g.Past.Head.RestoredAt = first-1, first
 	for _, r := range b.Rounds {
-		restored := c.editRound(r)
-		restored.Phase, restored.Former, restored.Placement = Retired, nil, placeOn(ringOf(nodes), len(r.Results))
+		restored := *r
+		restored.Phase, restored.Former, restored.Placement = Retired, nil, placeOn(ringOf(g.Nodes), len(r.Results))
+		g.Past.Rounds = append(g.Past.Rounds, &restored)
 	}
-	g := Genesis{
-		Settings: b.Head.Settings, Members: b.Members, Nodes: nodes,
-		Past: &Past{Head: *c.Head, Revoked: b.Revoked, Gaps: slices.Concat(b.Gaps, c.Gaps), FormerKeys: b.FormerKeys, Rounds: c.Rounds, Log: append(slices.Clone(log), *c.Action)},
-	}
-	g.Settings.Manual = true
 	return g, nil
 }
+
+// awaitsResumption reports whether the cluster was restored, and no operator has
+// confirmed that yet. No round opens until one does, because a revocation or a
+// rotation that came after the backup has to be made again first.
+func (s *State) awaitsResumption() bool { return s.RestoredAt > s.ResumedAt }
 
 // CheckLatest refuses to name the latest round if there is none, or if banks
 // may have seen a later one from a cluster that has been lost.

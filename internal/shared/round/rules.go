@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -50,25 +49,25 @@ func (s *State) Next(clock Clock) (*Change, error) {
 }
 
 func (s *State) isOpeningDue(clock Clock) bool {
-	return !s.Settings.Manual && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
+	return !s.Settings.Manual && !s.awaitsResumption() && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
 		s.banksIn(s.Newest+1) >= s.Settings.Quorum
 }
 
 func (s *State) isCloseDue(r *Round, clock Clock) bool {
 	in := s.Receipts[r.Number].Len()
-	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline)
+	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
 }
 
 // open adds the opening of the next round to c.
 func (s *State) open(c *Change, now time.Time) error {
-	set := c.Head.Settings
+	set := s.Settings
 	params, err := residue.New(set.Key.Residue)
 	if err != nil {
 		return err
 	}
 	c.Head.Newest++
 	r := &Round{
-		Number: c.Head.Newest, Phase: Open, Key: set.Key, Quorum: set.Quorum, Deadline: set.Deadline, OpenedAt: now,
+		Number: c.Head.Newest, Phase: Open, Key: set.Key, Quorum: set.Quorum, LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
 		Placement: Place(c.Head.Nodes, params.Ciphertexts(), params.UploadBytes()),
 		Previous:  c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
@@ -220,7 +219,7 @@ func (s *State) Report(report Report) *Change {
 // Join starts a new incarnation of a node, which voids its earlier acks and
 // reports. The node's ack key tells a repeated attempt from a new start.
 func (s *State) Join(node Node) *Change {
-	if s.Revoked[Revocation{Role: nodeRole, Name: string(node.Name)}] {
+	if s.Revoked.Has(revocationOfNode(node.Name)) {
 		return nil
 	}
 	c := s.edit()
@@ -261,50 +260,6 @@ func (s *State) Readable(n Number) error {
 		return refusal.New(refusal.NotPublished, "round %d is not published yet; wait for it", n)
 	}
 	return nil
-}
-
-// Order is who asks for an operator's action, and when.
-type Order struct {
-	Operator string
-	Now      time.Time
-}
-
-// act starts a change that is logged as an operator's action.
-func (s *State) act(o Order, format string, args ...any) *Change {
-	c := s.edit()
-	c.Head.Actions++
-	c.Action = &Action{Sequence: c.Head.Actions, Time: o.Now, Operator: o.Operator, What: fmt.Sprintf(format, args...)}
-	return c
-}
-
-// OpenRound opens round n now. It does nothing if n was opened already.
-func (s *State) OpenRound(o Order, n Number) (*Change, error) {
-	switch {
-	case n <= s.Newest:
-		return nil, nil
-	case n > s.Newest+1:
-		return nil, refusal.New(refusal.BadRequest, "the next round is %d, not %d", s.Newest+1, n)
-	case s.Current() != nil:
-		return nil, refusal.New(refusal.NotPublished, "round %d has not published; wait for it or abandon it", s.Newest)
-	case s.Shortfall() != "":
-		return nil, refusal.New(refusal.BadRequest, "%s", s.Shortfall())
-	}
-	c := s.act(o, "open round %d", n)
-	return c, s.open(c, o.Now)
-}
-
-// Abandon gives up round n for good, and its number with it.
-func (s *State) Abandon(o Order, n Number, reason string) (*Change, error) {
-	if _, done := s.Gap(n); done {
-		return nil, nil
-	}
-	if r := s.Current(); r == nil || r.Number != n {
-		return nil, refusal.New(refusal.BadRequest, "only a round that has opened and not published can be abandoned, and round %d is not one", n)
-	}
-	c := s.act(o, "abandon round %d: %s", n, reason)
-	c.Gaps = append(c.Gaps, Gap{First: n, Last: n, Reason: fmt.Sprintf("abandoned by %s: %s", o.Operator, reason)})
-	c.Retire, c.Drop = []Number{n}, []Number{n}
-	return c, nil
 }
 
 // CheckEnrolled refuses a bank that is not on the roster.

@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
 // TestScenarios plays testdata/scenarios. A line is a command of federation.do
@@ -69,10 +70,12 @@ func testGenesis() round.Genesis {
 // federation stands in for the ledger, the nodes and the banks.
 type federation struct {
 	*round.State
-	since  time.Duration
-	starts int
-	keys   map[round.NodeName]ed25519.PrivateKey
-	claims map[round.Bank]*round.Claim
+	kits     *roundtest.Federation
+	operator string
+	since    time.Duration
+	starts   int
+	keys     map[round.NodeName]ed25519.PrivateKey
+	claims   map[round.Bank]*round.Claim
 
 	holdings map[round.NodeName]round.Holding
 }
@@ -83,16 +86,16 @@ func newFederation(t testing.TB) *federation {
 	if err != nil {
 		t.Fatal(err)
 	}
+	kits := roundtest.New()
 	f := &federation{
+		kits: kits, operator: "olga",
 		State: &round.State{
-			Head: *head, Rounds: map[round.Number]*round.Round{}, Members: map[round.Bank]round.Member{},
-			Revoked:  map[round.Revocation]bool{},
+			Head: *head, Rounds: map[round.Number]*round.Round{}, Policy: kits.Policy(g),
 			Receipts: map[round.Number]round.Receipts{}, Reports: map[round.Number]map[round.NodeName]*round.Report{},
 		},
 		keys: map[round.NodeName]ed25519.PrivateKey{}, claims: map[round.Bank]*round.Claim{},
 		holdings: map[round.NodeName]round.Holding{},
 	}
-	f.apply(&round.Change{Members: g.Members}, nil)
 	for _, node := range g.Nodes {
 		f.restart(node.Name)
 	}
@@ -114,9 +117,9 @@ func (f *federation) do(command string, args []string) string {
 	case "next":
 		return f.apply(f.Next(round.Clock{SinceOpening: f.since}))
 	case "open": // ROUND
-		return f.apply(f.OpenRound(round.Order{}, n))
+		return f.order(round.Instruction{Open: n})
 	case "abandon": // ROUND
-		return f.apply(f.Abandon(round.Order{}, n, "a test"))
+		return f.order(round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: "a test"}})
 	case "read": // ROUND
 		return answer(f.Readable(n))
 	case "restart": // NODE
@@ -141,25 +144,32 @@ func (f *federation) do(command string, args []string) string {
 }
 
 func (f *federation) administer(command string, args []string) string {
-	var o round.Order
 	name, node := args[0], round.NodeName(args[0])
 	number := func(i int) uint64 { n, _ := strconv.ParseUint(args[i], 10, 64); return n }
 	switch command {
 	case "cap": // BANK CAP
-		return f.apply(f.SetCap(o, round.Bank(name), number(1)))
+		return f.order(round.Instruction{Cap: &round.CapChange{Bank: round.Bank(name), Cap: number(1)}})
 	case "revoke": // NAME ROLE
-		return f.apply(f.Revoke(o, round.Revocation{Role: args[1], Name: name}))
+		return f.order(round.Instruction{Revoke: &round.Revocation{Role: args[1], Name: name}})
 	case "quorum": // BANKS
-		return f.apply(f.Amend(o, round.Amendment{Quorum: new(int(number(0)))}))
+		return f.order(round.Instruction{Amend: &round.Amendment{Quorum: new(int(number(0)))}})
+	case "as": // OPERATOR, who gives the orders from now on
+		f.operator = name
+	case "propose": // QUORUM LARGEST_SHARE
+		return f.order(round.Instruction{Terms: &round.Terms{Quorum: int(number(0)), LargestShare: int(number(1))}})
+	case "terms":
+		return fmt.Sprint(f.Terms.Quorum, " ", f.Terms.LargestShare)
 	case "rotate": // ID MAX_WEIGHT
 		key := testKey
 		key.ID[0], key.Residue.MaxWeight = byte(number(0)), number(1)
-		return f.apply(f.Amend(o, round.Amendment{Key: &key}))
+		return f.order(round.Instruction{Amend: &round.Amendment{Key: &key}})
 	case "shortfall":
 		advice, _, _ := strings.Cut(cmp.Or(f.Shortfall(), "none"), " with ")
 		return advice
-	case "drain", "keep": // NODE
-		return f.apply(f.Drain(o, node, command == "drain"))
+	case "drain": // NODE
+		return f.order(round.Instruction{Drain: node})
+	case "keep": // NODE
+		return f.order(round.Instruction{Keep: node})
 	case "holds": // NODE: it says that it has all that it should
 		f.holdings[node] = f.holding(node)
 	case "remove": // NODE, and then the voters
@@ -167,11 +177,15 @@ func (f *federation) administer(command string, args []string) string {
 		for _, voter := range args[1:] {
 			h.Voters = append(h.Voters, round.NodeName(voter))
 		}
-		return f.apply(f.Remove(o, node, h))
+		return f.apply(f.kits.Order(f.operator, round.Instruction{Remove: node}, h)(f.State))
 	default:
 		return "no such command"
 	}
 	return "ok"
+}
+
+func (f *federation) order(what round.Instruction) string {
+	return f.apply(f.kits.Order(f.operator, what, round.Handover{})(f.State))
 }
 
 func (f *federation) holding(name round.NodeName) round.Holding {
@@ -252,13 +266,9 @@ func (f *federation) apply(c *round.Change, err error) string {
 		}
 		f.Head = *c.Head
 	}
-	for _, m := range c.Members {
-		f.Members[m.Bank] = m
+	if f.Policy, err = f.With(c.Orders...); err != nil {
+		return err.Error()
 	}
-	for _, r := range c.Revoked {
-		f.Revoked[r] = true
-	}
-	f.Gaps, f.FormerKeys = append(f.Gaps, c.Gaps...), append(f.FormerKeys, c.FormerKeys...)
 	for _, r := range c.Rounds {
 		what := string(r.Phase)
 		if was := f.Rounds[r.Number]; was != nil && len(was.Barred) < len(r.Barred) {

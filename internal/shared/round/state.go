@@ -13,17 +13,14 @@ import (
 // State is one consistent snapshot of the ledger. Nothing in it may be changed.
 type State struct {
 	Head
+	Policy
+	// Tampering, if not empty, describes something in the ledger that no honest node would have written.
+	Tampering string
 	// Revision is the ledger's revision, and HeadRevision that of its last
 	// change to the head.
 	Revision, HeadRevision int64
 	// Rounds has every round that is not yet past retention.
-	Rounds  map[Number]*Round
-	Members map[Bank]Member
-	Revoked map[Revocation]bool
-	// Gaps are the rounds up to Newest that will never have a manifest, in order.
-	Gaps Gaps
-	// FormerKeys have been rotated out, and are never used again.
-	FormerKeys []KeyID
+	Rounds map[Number]*Round
 	// Receipts and Reports cover the rounds that are not yet retired.
 	Receipts map[Number]Receipts
 	Reports  map[Number]map[NodeName]*Report
@@ -34,8 +31,7 @@ type State struct {
 // round, a placement or an incarnation that has been superseded. Because it is
 // rewritten so often, nothing that grows with the federation's age belongs in it.
 type Head struct {
-	Settings Settings `json:"settings"`
-	Nodes    []Node   `json:"nodes"` // sorted by name
+	Nodes []Node `json:"nodes"` // sorted by name
 	// Newest is the highest round ever opened.
 	Newest Number `json:"newest"`
 	// Latest is the highest round ever published, and LatestManifest its hash.
@@ -43,8 +39,6 @@ type Head struct {
 	LatestManifest Hash   `json:"latest_manifest"`
 	// RestoredAt is the first round after the last restore from a backup.
 	RestoredAt Number `json:"restored_at,omitempty"`
-	// Actions counts the operators' actions.
-	Actions uint64 `json:"actions"`
 }
 
 // Gap is a run of round numbers that were used up without publishing.
@@ -93,30 +87,12 @@ type Node struct {
 	// operator's. Either way the node's shards move, if they can.
 	Down     bool `json:"down,omitempty"`
 	Draining bool `json:"draining,omitempty"`
-	// DrainOrder is the sequence number of the action that last began to drain it.
+	// DrainOrder is the sequence number of the order that last began to drain it.
 	DrainOrder uint64 `json:"drain_order,omitempty"`
 }
 
 // Usable reports whether the node may be given shards.
 func (n Node) Usable() bool { return !n.Down && !n.Draining }
-
-// Member is a bank's place on the roster.
-type Member struct {
-	Bank Bank `json:"bank"`
-	// Cap is the highest weight that the bank may declare from round From on,
-	// and FormerCap the one before. A cap of 0 keeps the bank out.
-	Cap       uint64 `json:"cap"`
-	From      Number `json:"from,omitempty"`
-	FormerCap uint64 `json:"former_cap,omitempty"`
-}
-
-// CapIn returns the bank's cap in round n.
-func (m Member) CapIn(n Number) uint64 {
-	if n < m.From {
-		return m.FormerCap
-	}
-	return m.Cap
-}
 
 // Phase is how far a round has come. It only moves forward.
 type Phase string
@@ -131,12 +107,13 @@ const (
 
 // Round is the ledger's record of one round.
 type Round struct {
-	Number   Number        `json:"number"`
-	Phase    Phase         `json:"phase"`
-	Key      Key           `json:"key"`
-	Quorum   int           `json:"quorum"`
-	Banks    int           `json:"banks"` // how many may take part
-	Deadline time.Duration `json:"deadline_ns"`
+	Number       Number        `json:"number"`
+	Phase        Phase         `json:"phase"`
+	Key          Key           `json:"key"`
+	Quorum       int           `json:"quorum"`
+	LargestShare int           `json:"largest_share,omitempty"` // as in Terms
+	Banks        int           `json:"banks"`                   // how many may take part
+	Deadline     time.Duration `json:"deadline_ns"`
 	// The times come from whichever node made the change, and decide nothing.
 	OpenedAt    time.Time `json:"opened_at"`
 	ClosedAt    time.Time `json:"closed_at,omitzero"`
@@ -206,25 +183,15 @@ type Report struct {
 	Revision int64 `json:"-"`
 }
 
-// Action is an entry in the log of what operators did.
-type Action struct {
-	Sequence uint64    `json:"sequence"`
-	Time     time.Time `json:"time"`
-	Operator string    `json:"operator"`
-	What     string    `json:"what"`
-}
-
 // Change is what one transaction does to the ledger. A nil Change does nothing.
 type Change struct {
-	Head       *Head
-	Rounds     []*Round
-	Members    []Member
-	Revoked    []Revocation
-	Gaps       []Gap
-	FormerKeys []KeyID
-	Receipt    *Receipt
-	Report     *Report
-	Action     *Action
+	Head    *Head
+	Rounds  []*Round
+	Receipt *Receipt
+	Report  *Report
+	// Orders are added to the chain. FirstOrder is the sequence number of the first.
+	Orders     []*SignedOrder
+	FirstOrder uint64
 	// Retire deletes the receipts and reports of these rounds.
 	Retire []Number
 	// Drop deletes the records of these rounds.
@@ -254,7 +221,12 @@ func (h *Head) Node(name NodeName) (Node, bool) {
 }
 
 // Gap returns the gap that round n lies in, if any.
-func (s *State) Gap(n Number) (Gap, bool) { return s.Gaps.Of(n) }
+func (s *State) Gap(n Number) (Gap, bool) {
+	if s.awaitsResumption() && n > s.Latest && n <= s.Newest {
+		return lostInRestore(s.Tip().Moment), true
+	}
+	return s.Gaps.Of(n)
+}
 
 // Gaps is a list of gaps, in order.
 type Gaps []Gap

@@ -35,7 +35,7 @@ func (sc scene) state() *round.State {
 	}
 	s := &round.State{
 		Head: round.Head{Newest: 7}, Rounds: map[round.Number]*round.Round{7: r},
-		Members: map[round.Bank]round.Member{"suspended": {}}, Receipts: map[round.Number]round.Receipts{},
+		Policy: round.Policy{Members: map[round.Bank]round.Member{"suspended": {}}}, Receipts: map[round.Number]round.Receipts{},
 	}
 	for i := range r.Banks {
 		if s.Members[bank(i)] = (round.Member{Cap: 1}); i < sc.in {

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func newTermsCommand() *cobra.Command {
+	cmd := newGroup("terms", "The least quorum and the largest share of one bank, which the banks agreed to",
+		newTermsShowCommand(), newTermsProposeCommand(), newTermsAcceptCommand())
+	cmd.Long = cmd.Short + ".\n\n" +
+		"The terms keep a bank's update hidden among others. To change them, each bank runs\n" +
+		"'terms accept', and two different operators run the same 'terms propose'. A bank that\n" +
+		"has not accepted weaker terms takes no part in rounds that have them."
+	return cmd
+}
+
+func termsFlags(cmd *cobra.Command) *round.Terms {
+	terms := new(round.Terms)
+	cmd.Flags().IntVar(&terms.Quorum, "quorum", 0, "the fewest banks that a published round may have")
+	cmd.Flags().IntVar(&terms.LargestShare, "largest-share", 0, "the most of a round's weight that one bank may have, in `percent`; 0 is no limit")
+	require(cmd, "quorum", "largest-share")
+	return terms
+}
+
+func newTermsShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show --kit KIT", Short: "Show what a bank has accepted, or with an operator's kit what the cluster enforces", Args: cobra.NoArgs}
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		result := struct {
+			Terms     round.Terms      `json:"terms"`
+			Proposals []round.Proposal `json:"proposals,omitempty"`
+		}{Terms: c.Federation().Terms}
+		if c.Credentials().Self().Role == identity.Operator {
+			ledger, err := c.Snapshot(ctx)
+			if err != nil {
+				return err
+			}
+			result.Terms, result.Proposals = ledger.Terms, ledger.Proposals
+		}
+		return printResult(cmd, result, func(w io.Writer) {
+			fmt.Fprintf(w, "The terms are %s.\n", result.Terms)
+			for _, p := range result.Proposals {
+				fmt.Fprintf(w, "%s has proposed %s.\n", p.Operator.Name, p.Terms)
+			}
+		})
+	})
+}
+
+func newTermsProposeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "propose --kit KIT --quorum N --largest-share PERCENT", Args: cobra.NoArgs,
+		Short: "As an operator, propose terms; they apply once a second operator has proposed the same",
+	}
+	terms := termsFlags(cmd)
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		outcome, err := c.Order(ctx, round.Instruction{Terms: terms})
+		if err != nil {
+			return err
+		}
+		if outcome.Waiting != "" {
+			return printResult(cmd, outcome, func(w io.Writer) { fmt.Fprintf(w, "Proposed. Nothing has changed yet: %s.\n", outcome.Waiting) })
+		}
+		return printOutcome(cmd, outcome, fmt.Sprintf("The terms are %s", terms))
+	})
+}
+
+func newTermsAcceptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "accept --kit KIT --quorum N --largest-share PERCENT", Args: cobra.NoArgs,
+		Short: "As a bank, take part in any round whose terms are at least these",
+	}
+	terms, dir := termsFlags(cmd), cmd.Flags().String("kit", "", "your kit")
+	require(cmd, "kit")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if err := terms.Check(); err != nil {
+			return refusal.New(refusal.BadRequest, "%v", err)
+		}
+		federation, err := kit.ReadFederation(*dir)
+		if err != nil {
+			return err
+		}
+		federation.Terms = *terms
+		if err := federation.Write(*dir); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]any{"terms": terms}, func(w io.Writer) { fmt.Fprintf(w, "This kit now accepts %s.\n", terms) })
+	}
+	return cmd
+}

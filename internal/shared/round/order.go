@@ -1,0 +1,209 @@
+package round
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+const (
+	purposeOrder  = "order"
+	maxOrderBytes = 4 << 10
+)
+
+// Instruction is what an operator asks for. Exactly one field is set.
+type Instruction struct {
+	// Open opens the next round now.
+	Open Number `json:"open,omitempty"`
+	// Abandon gives up a round for good, and its number with it.
+	Abandon *Abandonment `json:"abandon,omitempty"`
+	// Cap enrols a bank, changes its cap or suspends it.
+	Cap *CapChange `json:"cap,omitempty"`
+	// Amend changes settings, or rotates the key.
+	Amend *Amendment `json:"amend,omitempty"`
+	// Terms proposes new terms. They apply once two operators have proposed the same.
+	Terms *Terms `json:"terms,omitempty"`
+	// Revoke bars a certificate or a holder at once.
+	Revoke *Revocation `json:"revoke,omitempty"`
+	// Drain starts to take a node out of service, and Keep calls that off.
+	Drain NodeName `json:"drain,omitempty"`
+	Keep  NodeName `json:"keep,omitempty"`
+	// Remove forgets a drained node, and revokes its name.
+	Remove NodeName `json:"remove,omitempty"`
+	// Resume lets a cluster that was restored from a backup open rounds again. It
+	// tells the banks that the rounds since the backup are lost.
+	Resume bool `json:"resume,omitempty"`
+}
+
+// Abandonment names a round to give up, and says why.
+type Abandonment struct {
+	Round  Number `json:"round"`
+	Reason string `json:"reason"`
+}
+
+// Moment says how far the rounds had come when an order was given. The operator
+// signs it, so no node can move an order to other rounds afterwards.
+type Moment struct {
+	// Newest is the highest round that had opened, and Latest the highest that had published.
+	Newest Number `json:"newest"`
+	Latest Number `json:"latest"`
+}
+
+// Position is a place in the chain of orders: how many came before it, and the
+// hash of the last of them. Before the first order, that is the hash of the genesis.
+type Position struct {
+	Count uint64 `json:"count"`
+	Hash  Hash   `json:"hash"`
+}
+
+// Order is one link in the chain of operators' orders.
+type Order struct {
+	After    Position  `json:"after"`
+	At       Moment    `json:"at"`
+	Time     time.Time `json:"time"`
+	Operator string    `json:"operator"`
+	Instruction
+}
+
+// Sequence numbers the orders from 1.
+func (o *Order) Sequence() uint64 { return o.After.Count + 1 }
+
+// from is the first round that the order applies to.
+func (o *Order) from() Number { return o.At.Newest + 1 }
+
+// SignedOrder is an order as it is stored and sent.
+type SignedOrder struct {
+	// Text is the order in JSON, exactly as it was signed and hashed.
+	Text      string             `json:"text"`
+	Signature identity.Signature `json:"signature"`
+}
+
+// Hash is what the next order names.
+func (s *SignedOrder) Hash() Hash { return HashOf([]byte(s.Text)) }
+
+// Tip is what an operator needs to know of the ledger to give the next order.
+type Tip struct {
+	Position Position `json:"position"`
+	Moment   Moment   `json:"moment"`
+}
+
+// Tip returns the place of the next order.
+func (s *State) Tip() Tip { return Tip{s.Position(), Moment{s.Newest, s.Latest}} }
+
+// Sign makes the order that follows the tip.
+func (t Tip) Sign(operator Signer, now time.Time, what Instruction) (*SignedOrder, error) {
+	text, err := json.Marshal(Order{After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Self().Name, Instruction: what})
+	if err != nil {
+		return nil, refusal.New(refusal.BadRequest, "%v", err)
+	}
+	signature, err := operator.Sign(purposeOrder, text)
+	return &SignedOrder{Text: string(text), Signature: signature}, err
+}
+
+// open checks that an operator signed the order who was not among the revoked.
+func (s *SignedOrder) open(v Verifier, revoked Revocations) (*Order, identity.Identity, error) {
+	bad := func(format string, args ...any) (*Order, identity.Identity, error) {
+		return nil, identity.Identity{}, refusal.New(refusal.BadRequest, format, args...)
+	}
+	if len(s.Text) > maxOrderBytes {
+		return bad("an order may have at most %d bytes", maxOrderBytes)
+	}
+	by, err := v.Verify(identity.Operator, purposeOrder, []byte(s.Text), s.Signature)
+	if err != nil {
+		return bad("%v", err)
+	}
+	o, decoder := new(Order), json.NewDecoder(bytes.NewReader([]byte(s.Text)))
+	decoder.DisallowUnknownFields()
+	switch err := decoder.Decode(o); {
+	case err != nil:
+		return bad("the order cannot be read (%v); check the client's version", err)
+	case o.Instruction.count() != 1:
+		return bad("an order must have exactly one instruction")
+	case o.Operator != by.Name || o.Time.After(by.NotAfter):
+		return bad("the order of %q was signed by %s, or after the certificate had expired", o.Operator, by.Identity)
+	}
+	return o, by.Identity, revoked.check(by.Identity, always)
+}
+
+func (i Instruction) count() (set int) {
+	for _, field := range reflect.ValueOf(i).Fields() {
+		if !field.IsZero() {
+			set++
+		}
+	}
+	return set
+}
+
+// String says in words what the order does.
+func (o *Order) String() string {
+	switch {
+	case o.Open != 0:
+		return fmt.Sprintf("open round %d", o.Open)
+	case o.Abandon != nil:
+		return fmt.Sprintf("abandon round %d: %s", o.Abandon.Round, o.Abandon.Reason)
+	case o.Cap != nil && o.Cap.Cap == 0:
+		return fmt.Sprintf("suspend %s from round %d", o.Cap.Bank, o.from())
+	case o.Cap != nil:
+		return fmt.Sprintf("let %s take part with a cap of %d from round %d", o.Cap.Bank, o.Cap.Cap, o.from())
+	case o.Amend != nil:
+		return fmt.Sprintf("set %s from round %d", strings.Join(o.Amend.applyTo(&Settings{}), ", "), o.from())
+	case o.Terms != nil:
+		return fmt.Sprintf("propose %s from round %d", o.Terms, o.from())
+	case o.Revoke != nil:
+		return fmt.Sprintf("revoke %s", o.Revoke)
+	case o.Drain != "":
+		return fmt.Sprintf("drain %s", o.Drain)
+	case o.Keep != "":
+		return fmt.Sprintf("stop draining %s", o.Keep)
+	case o.Remove != "":
+		return fmt.Sprintf("remove %s", o.Remove)
+	}
+	return fmt.Sprintf("resume with round %d, from a backup whose latest round is %d", o.from(), o.At.Latest)
+}
+
+// revocation returns what the order revokes, if anything.
+func (o *Order) revocation() (Revocation, bool) {
+	switch {
+	case o.Revoke != nil:
+		return *o.Revoke, true
+	case o.Remove != "":
+		return revocationOfNode(o.Remove), true
+	}
+	return Revocation{}, false
+}
+
+// Action is an order as the log shows it.
+type Action struct {
+	Sequence uint64    `json:"sequence"`
+	Time     time.Time `json:"time"`
+	Operator string    `json:"operator"`
+	What     string    `json:"what"`
+	Hash     Hash      `json:"hash"`
+}
+
+// ReadLog checks that orders form one chain from the genesis, and that each was
+// signed by an operator who had not been revoked. It needs no roster, so a bank can do it.
+func ReadLog(v Verifier, genesis Hash, orders []*SignedOrder) ([]Action, error) {
+	log, at, revoked := []Action{}, Position{Hash: genesis}, Revocations{}
+	for _, signed := range orders {
+		o, _, err := signed.open(v, revoked)
+		if err == nil && o.After != at {
+			err = fmt.Errorf("it does not follow order %d", at.Count)
+		}
+		if err != nil {
+			return nil, refusal.New(refusal.VerificationFailed, "order %d of the log is forged (%v); tell the other banks and operators", at.Count+1, err)
+		}
+		if r, ok := o.revocation(); ok {
+			revoked[r] = o.At
+		}
+		at = Position{o.Sequence(), signed.Hash()}
+		log = append(log, Action{at.Count, o.Time, o.Operator, o.String(), at.Hash})
+	}
+	return log, nil
+}

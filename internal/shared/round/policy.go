@@ -1,0 +1,172 @@
+package round
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+const maxReasonBytes = 200
+
+// Policy is all that the operators have decided: the genesis, with each signed
+// order applied in turn. Every node works it out for itself, and the ledger has
+// no other record of it that could be forged. Nothing in it may be changed.
+type Policy struct {
+	// Genesis is the hash that every kit of the federation holds.
+	Genesis Hash
+	// Orders is the chain so far.
+	Orders []*SignedOrder
+
+	Settings Settings
+	// Terms bound what a single operator may do to the settings.
+	Terms Terms
+	// Proposals are the terms that wait for a second operator.
+	Proposals []Proposal
+	Members   map[Bank]Member
+	Revoked   Revocations
+	// Gaps are the rounds that will never have a manifest.
+	Gaps Gaps
+	// FormerKeys have been rotated out, and are never used again.
+	FormerKeys []KeyID
+	// ResumedAt is the first round after the last restore that an operator has confirmed.
+	ResumedAt Number
+
+	verifier Verifier
+	// active counts the members whose cap is not 0, and caps adds those up. They
+	// save each order a pass over the roster.
+	active int
+	caps   uint64
+	// eras has the key and terms of every round, the oldest first.
+	eras []era
+}
+
+// era is a run of rounds with one key and the same terms.
+type era struct {
+	from  Number
+	key   Key
+	terms Terms
+}
+
+// eraOf returns the key and terms that round n must have.
+func (p *Policy) eraOf(n Number) era {
+	i := len(p.eras) - 1
+	for i > 0 && p.eras[i].from > n {
+		i--
+	}
+	return p.eras[i]
+}
+
+// roundTerms are the terms of the next round, whose quorum may be above the least.
+func (p *Policy) roundTerms() Terms {
+	return Terms{Quorum: p.Settings.Quorum, LargestShare: p.Terms.LargestShare}
+}
+
+// Position returns the end of the chain.
+func (p *Policy) Position() Position { return p.positionAt(uint64(len(p.Orders))) }
+
+func (p *Policy) positionAt(count uint64) Position {
+	if count == 0 {
+		return Position{Hash: p.Genesis}
+	}
+	return Position{count, p.Orders[count-1].Hash()}
+}
+
+// Has reports whether an order is in the chain, with a given sequence number.
+func (p *Policy) Has(sequence uint64, o *SignedOrder) bool {
+	return sequence >= 1 && sequence <= uint64(len(p.Orders)) && p.Orders[sequence-1].Text == o.Text
+}
+
+// With returns the policy after more orders. It stops at the first that was not
+// signed, does not follow the one before or breaks a rule, and says why.
+//
+// The result shares memory with p and appends to it, so only the newest policy may be extended.
+func (p Policy) With(orders ...*SignedOrder) (Policy, error) {
+	p.Members, p.Revoked = maps.Clone(p.Members), maps.Clone(p.Revoked)
+	for _, signed := range orders {
+		if err := p.add(signed); err != nil {
+			return p, fmt.Errorf("order %d: %w", len(p.Orders)+1, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *Policy) add(signed *SignedOrder) error {
+	o, by, err := signed.open(p.verifier, p.Revoked)
+	if err != nil {
+		return err
+	}
+	if o.After != p.Position() {
+		return errors.New("it does not follow the order before it")
+	}
+	apply, err := p.decide(o, by)
+	if err != nil {
+		return err
+	}
+	if apply != nil {
+		apply(p)
+	}
+	p.Orders = append(p.Orders, signed)
+	return nil
+}
+
+// effect is what an order does to a policy. A nil effect means that the policy
+// is already as the order asks.
+type effect func(*Policy)
+
+// decide refuses an order, or returns its effect. It looks only at the policy, so
+// every node comes to the same answer, however much later it reads the order.
+func (p *Policy) decide(o *Order, by identity.Identity) (effect, error) {
+	if r, ok := o.revocation(); ok {
+		return p.decideRevocation(o, by, r)
+	}
+	switch {
+	case o.Abandon != nil:
+		return p.decideAbandonment(o)
+	case o.Cap != nil:
+		return p.decideCap(o)
+	case o.Amend != nil:
+		return p.decideAmendment(o)
+	case o.Terms != nil:
+		return p.decideTerms(o, by)
+	case o.Resume:
+		return func(p *Policy) { p.resume(o.At) }, nil
+	}
+	// Opening a round and draining a node change only the ledger's head.
+	return func(*Policy) {}, nil
+}
+
+func (p *Policy) decideAbandonment(o *Order) (effect, error) {
+	n, reason := o.Abandon.Round, o.Abandon.Reason
+	if reason == "" || len(reason) > maxReasonBytes {
+		return nil, refusal.New(refusal.BadRequest, "give a reason of 1 to %d bytes", maxReasonBytes)
+	}
+	if _, done := p.Gaps.Of(n); done {
+		return nil, nil
+	}
+	if n != o.At.Newest || n <= o.At.Latest {
+		return nil, cannotAbandon(n)
+	}
+	gap := Gap{First: n, Last: n, Reason: fmt.Sprintf("abandoned by %s: %s", o.Operator, reason)}
+	return func(p *Policy) { p.Gaps = append(p.Gaps, gap) }, nil
+}
+
+func cannotAbandon(n Number) error {
+	return refusal.New(refusal.BadRequest, "only a round that has opened and not published can be abandoned, and round %d is not one", n)
+}
+
+// resume records that a restore has lost the rounds after the latest.
+func (p *Policy) resume(at Moment) {
+	p.ResumedAt = at.Newest + 1
+	if at.Newest > at.Latest {
+		earlier := slices.DeleteFunc(slices.Clone(p.Gaps), func(g Gap) bool { return g.Last > at.Latest })
+		p.Gaps = append(earlier, lostInRestore(at))
+	}
+}
+
+func lostInRestore(at Moment) Gap {
+	return Gap{First: at.Latest + 1, Last: at.Newest, Reason: "the cluster was restored from a backup that does not have it"}
+}

@@ -1,0 +1,77 @@
+// Package roundtest gives tests and the simulation a federation whose
+// certificates are real, but live only in memory.
+package roundtest
+
+import (
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Federation certifies whoever is asked for. It is safe for concurrent use.
+type Federation struct {
+	authority *identity.Authority
+
+	mu      sync.Mutex
+	holders map[identity.Identity]*identity.Credentials
+}
+
+// New returns a federation with authorities of its own.
+func New() *Federation {
+	return &Federation{authority: succeed(identity.NewAuthority("test")), holders: map[identity.Identity]*identity.Credentials{}}
+}
+
+// succeed is for steps that fail only if the test is wrong.
+func succeed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Issue returns new credentials.
+func (f *Federation) Issue(s identity.Subject) *identity.Credentials {
+	return succeed(f.authority.Credentials(s))
+}
+
+func (f *Federation) holder(role identity.Role, name string) *identity.Credentials {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	id := identity.Identity{Role: role, Name: name}
+	if f.holders[id] == nil {
+		f.holders[id] = f.Issue(identity.Subject{Role: role, Name: name})
+	}
+	return f.holders[id]
+}
+
+// Operator returns an operator's credentials, the same each time.
+func (f *Federation) Operator(name string) *identity.Credentials {
+	return f.holder(identity.Operator, name)
+}
+
+// Node returns a node's credentials, the same each time.
+func (f *Federation) Node(name round.NodeName) *identity.Credentials {
+	return f.holder(identity.Node, string(name))
+}
+
+// Bank returns a bank's credentials, the same each time.
+func (f *Federation) Bank(name round.Bank) *identity.Credentials {
+	return f.holder(identity.Bank, string(name))
+}
+
+// Policy returns the first policy of a genesis.
+func (f *Federation) Policy(g round.Genesis) round.Policy {
+	return succeed(g.Policy(f.Operator("operator")))
+}
+
+// Order returns a rule that has an operator sign an order for the state that the
+// rule is given, and carries it out.
+func (f *Federation) Order(operator string, what round.Instruction, h round.Handover) func(*round.State) (*round.Change, error) {
+	signer := f.Operator(operator)
+	return func(s *round.State) (*round.Change, error) {
+		now := time.Now()
+		return s.CarryOut(succeed(s.Tip().Sign(signer, now, what)), now, h)
+	}
+}

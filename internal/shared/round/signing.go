@@ -1,0 +1,86 @@
+package round
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// Any node can write anything to the ledger, so a record there only says in
+// which order things happened. Whether they were allowed to happen is decided
+// by signatures, which every reader checks for itself.
+
+// Signer signs as the holder of a kit. *identity.Credentials is one.
+type Signer interface {
+	Self() identity.Identity
+	Sign(purpose string, message []byte) (identity.Signature, error)
+}
+
+// Verifier says whose certificate made a signature. *identity.Credentials is one.
+type Verifier interface {
+	Verify(role identity.Role, purpose string, message []byte, s identity.Signature) (identity.Signer, error)
+}
+
+// Revocation bars, for good, either one certificate, by Serial, or every
+// certificate of one holder, by Role and Name.
+type Revocation struct {
+	Role   string `json:"role,omitempty"`
+	Name   string `json:"name,omitempty"`
+	Serial string `json:"serial,omitempty"`
+}
+
+func (r Revocation) String() string {
+	if r.Serial != "" {
+		return "certificate " + r.Serial
+	}
+	return r.Role + " " + r.Name
+}
+
+func revocationOfNode(name NodeName) Revocation {
+	return Revocation{Role: string(identity.Node), Name: string(name)}
+}
+
+// Revocations says what has been revoked, and how far the rounds had come by then.
+type Revocations map[Revocation]Moment
+
+// Has reports whether r has been ordered.
+func (all Revocations) Has(r Revocation) bool {
+	_, revoked := all[r]
+	return revoked
+}
+
+// check refuses a certificate that was revoked at a moment for which counts is true.
+func (all Revocations) check(id identity.Identity, counts func(Moment) bool) error {
+	for _, r := range []Revocation{{Role: string(id.Role), Name: id.Name}, {Serial: id.Serial}} {
+		if at, revoked := all[r]; revoked && counts(at) {
+			return refusal.New(refusal.Forbidden, "%s has been revoked for good; ask the operator for a new kit", r)
+		}
+	}
+	return nil
+}
+
+func always(Moment) bool { return true }
+
+// CheckRevoked refuses a certificate that is revoked, or whose holder is.
+func (p *Policy) CheckRevoked(role, name, serial string) error {
+	return p.Revoked.check(identity.Identity{Role: identity.Role(role), Name: name, Serial: serial}, always)
+}
+
+// CheckSignedByNode returns nil only if the named node signed message, with a
+// certificate that has not been revoked and has not expired by now. A node signs
+// with its Signer. The message must name its round, or it could be used in another.
+func (p *Policy) CheckSignedByNode(name NodeName, purpose string, message []byte, s identity.Signature, now time.Time) error {
+	by, err := p.verifier.Verify(identity.Node, purpose, message, s)
+	if err != nil {
+		return err
+	}
+	if by.Name != string(name) {
+		return fmt.Errorf("the %s of %s was signed by %s", purpose, name, by.Name)
+	}
+	if now.After(by.NotAfter) {
+		return fmt.Errorf("the certificate with which %s signed its %s has expired", name, purpose)
+	}
+	return p.Revoked.check(by.Identity, always)
+}
