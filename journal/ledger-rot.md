@@ -52,6 +52,8 @@ cut and with a rolling restart.
 - We believed that the write-ahead log was fully checked. A record's type is outside its checksum, and one bit turns a
   vote into an entry whose term is a member's ID. That log would have been the newest. Entries now end at the first whose
   term is impossible.
+- The first scrub read the records through etcd, which can return one twice, from its buffer and from the file. The first
+  campaign with rot failed on that: a sound voter stopped itself while another was lost for good. The scrub now reads the file.
 - bbolt trusts its page numbers, so a flipped one can form a loop. Files at rest are read by a small reader of our own.
 
 ## Limits

@@ -3,7 +3,7 @@ package voter
 import (
 	"bytes"
 	"errors"
-	"math"
+	"os"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -113,26 +113,27 @@ func checkNoGaps(keys [][]byte) error {
 	return nil
 }
 
-// scrub checks the whole database, and so finds damage that nobody reads.
+// scrub checks the whole database, and so finds damage that nobody reads. It
+// reads the file as of the last commit. A range read through etcd will not do,
+// since that can return a record twice, from its buffer and from the file.
 func (b *checkedBackend) scrub() {
-	tx := b.Backend.ConcurrentReadTx()
-	defer tx.RUnlock()
-	err := survivingFaults(func() error {
-		var s seal
-		_, lines := tx.UnsafeRange(schema.Meta, sealKey, nil, 0)
-		if err := decodeChecked("the database's seal", bytes.Join(lines, nil), &s); err != nil {
-			return err
-		}
-		var records recordChecker
-		keys, values := tx.UnsafeRange(schema.Key, []byte{0}, []byte{math.MaxUint8}, 0)
-		for i, key := range keys {
-			if err := records.check(key, values[i]); err != nil {
-				return err
-			}
-		}
-		return records.finish(s)
-	})
+	f, err := os.Open(b.srv.Cfg.BackendPath())
 	if err != nil {
+		return // The next scrub tries again.
+	}
+	defer f.Close()
+	// No commit happens under the lock, and the open read keeps later commits from
+	// reusing the pages of this one.
+	lock := b.Backend.BatchTx()
+	lock.LockOutsideApply()
+	pin := b.Backend.ConcurrentReadTx()
+	defer pin.RUnlock()
+	file, err := openBolt(f)
+	lock.Unlock()
+	if err == nil {
+		_, err = file.readRecords(func(_, _ []byte) error { return nil })
+	}
+	if errors.Is(err, errDamaged) {
 		b.condemn(err)
 	}
 }

@@ -7,12 +7,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
 	"syscall"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -44,7 +46,9 @@ func TestEveryBitOfADatabaseIsCheckedOrUnused(t *testing.T) {
 	must(t, err)
 
 	read := func() (records []byte, s seal, err error) {
-		s, err = readRecords(bytes.NewReader(data), func(key, stored []byte) error {
+		file, err := openBolt(bytes.NewReader(data))
+		must(t, err)
+		s, err = file.readRecords(func(key, stored []byte) error {
 			records = append(append(records, key...), stored...)
 			return nil
 		})
@@ -176,6 +180,33 @@ func TestDamageIsMendedAndDoesNotSpread(t *testing.T) {
 			}
 			c.verify(c.nodes...)
 		})
+	}
+}
+
+// A voter that wrongly believes itself damaged stops voting, and can take the quorum with it.
+func TestScrubFindsNothingInASoundLedger(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	cfg := c.nodes[0].cfg
+	cfg.Logger = slog.New(slog.DiscardHandler)
+	must(t, Init(cfg.Dir, cfg.Seeds))
+	v, err := startOnFreePorts(&cfg)
+	must(t, err)
+	defer v.Close()
+	c.await("it leads", func() bool { return v.Status().Role == RoleLeader })
+	m := v.running()
+	for i := range 300 {
+		put, err := m.srv.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, i%10), Value: make([]byte, 1000)})
+		must(t, err)
+		_, err = m.srv.Range(t.Context(), &pb.RangeRequest{Key: []byte("0")})
+		must(t, err)
+		if i%3 == 0 {
+			m.srv.KV().Commit()
+		} else if i%7 == 0 {
+			must(t, m.compact(t.Context(), put.Header.Revision))
+		}
+		m.db.scrub()
+		must(t, m.db.err())
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 
@@ -26,18 +25,18 @@ func readDB(path string, visit func(key, stored []byte) error) (seal, error) {
 		return seal{}, err
 	}
 	defer f.Close()
-	return readRecords(f, visit)
+	file, err := openBolt(f)
+	if err != nil {
+		return seal{}, err
+	}
+	return file.readRecords(visit)
 }
 
 func checkDB(path string) (seal, error) {
 	return readDB(path, func(_, _ []byte) error { return nil })
 }
 
-func readRecords(r io.ReaderAt, visit func(key, stored []byte) error) (s seal, err error) {
-	f, err := openBolt(r)
-	if err != nil {
-		return seal{}, err
-	}
+func (f *boltFile) readRecords(visit func(key, stored []byte) error) (s seal, err error) {
 	var line []byte
 	err = f.forEach(schema.Meta.Name(), func(key, value []byte) error {
 		if bytes.Equal(key, sealKey) {
