@@ -104,9 +104,9 @@ func (b *Bank) checkManifest(m *round.Manifest, hash round.Hash) error {
 func shardDecrypter(key *ckks.Key, m *round.Manifest, values []float32) func(shard int, data []byte) error {
 	banks := make([]ckks.Contributor, len(m.Banks))
 	for i, e := range m.Banks {
-		banks[i] = ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight}
+		banks[i] = ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight, Nonce: e.Nonce}
 	}
-	decryptor := key.NewDecryptor(uint64(m.Round), banks)
+	decryptor := key.Round("", uint64(m.Round)).NewDecryptor(banks)
 	size, shares := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(values, key.Plan().ValuesPerCiphertext))
 	return func(shard int, data []byte) error {
 		span := m.Span(shard)

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -26,10 +25,10 @@ import (
 
 // label describes a spool. It is written last, so a spool that has one is whole.
 type label struct {
-	Round  round.Number   `json:"round"`
-	Key    round.KeyID    `json:"key"`
-	Upload round.UploadID `json:"upload"`
-	Weight uint64         `json:"weight"`
+	Round  round.Number `json:"round"`
+	Key    round.KeyID  `json:"key"`
+	Nonce  round.Nonce  `json:"nonce"`
+	Weight uint64       `json:"weight"`
 	// Values identifies the plaintext, under the key.
 	Values       round.Hash            `json:"values"`
 	Fingerprints []residue.Fingerprint `json:"fingerprints"`
@@ -39,11 +38,11 @@ type label struct {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (l label) name() string { return fmt.Sprintf("%d-%s", l.Round, l.Upload) }
+func (l label) name() string { return fmt.Sprintf("%d-%s", l.Round, l.Nonce) }
 
 // spool is one encryption of an update, in a file. Each ciphertext is made
 // once, by whoever wants it first: the upload, or a worker that runs ahead of
-// it. Retries send the same bytes, so no seed is ever used twice.
+// it. Retries send the same bytes, because a key must never encrypt twice.
 type spool struct {
 	label
 	dir    stateDir
@@ -73,7 +72,8 @@ func tag(key *ckks.Key, values []float32) round.Hash {
 
 // newSpool starts a new encryption of values.
 func (d stateDir) newSpool(l label, key *ckks.Key, bank round.Bank, values []float32) (*spool, error) {
-	rand.Read(l.Upload[:])
+	encryptor := key.Round("", uint64(l.Round)).NewEncryptor(string(bank), l.Weight)
+	l.Nonce = encryptor.Nonce()
 	l.Fingerprints = make([]residue.Fingerprint, key.Params().Ciphertexts())
 	l.Checksums = make([]uint32, len(l.Fingerprints))
 	path := d.path(outboxDir, l.name()+".bin")
@@ -85,37 +85,30 @@ func (d stateDir) newSpool(l label, key *ckks.Key, bank round.Bank, values []flo
 		return nil, err
 	}
 	s := &spool{label: l, dir: d, params: key.Params(), file: file}
-	s.prepare(key, bank, values)
+	s.prepare(key, encryptor, values)
 	return s, nil
 }
 
-func (s *spool) prepare(key *ckks.Key, bank round.Bank, values []float32) {
-	type worker struct {
-		*ckks.Encryptor
-		buf []byte
-	}
+func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values []float32) {
 	ctx, stop := context.WithCancel(context.Background())
-	workers := make(chan worker, runtime.GOMAXPROCS(0))
-	for range cap(workers) {
-		workers <- worker{}
+	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
+	for range cap(buffers) {
+		buffers <- make([]byte, s.params.UploadBytes())
 	}
 	for share := range slices.Chunk(values, key.Plan().ValuesPerCiphertext) {
 		index := len(s.encrypt)
 		s.encrypt = append(s.encrypt, sync.OnceValue(func() (err error) {
-			w := <-workers
-			defer func() { workers <- w }()
+			buf := <-buffers
+			defer func() { buffers <- buf }()
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if w.buf == nil {
-				w = worker{key.NewEncryptor(uint64(s.Round), string(bank)), make([]byte, s.params.UploadBytes())}
-			}
-			if err = w.Encrypt(w.buf, index, share); err == nil {
-				s.Checksums[index] = crc32.Checksum(w.buf, castagnoli)
-				s.Fingerprints[index], err = s.params.Check(index, w.buf)
+			if err = encryptor.Encrypt(buf, index, share); err == nil {
+				s.Checksums[index] = crc32.Checksum(buf, castagnoli)
+				s.Fingerprints[index], err = s.params.Check(index, buf)
 			}
 			if err == nil {
-				_, err = s.file.WriteAt(w.buf, int64(index)*int64(len(w.buf)))
+				_, err = s.file.WriteAt(buf, int64(index)*int64(len(buf)))
 			}
 			return err
 		}))
@@ -193,7 +186,7 @@ func (d stateDir) dropSpools(upTo round.Number) {
 }
 
 func (s *spool) upload() remote.Upload {
-	return remote.Upload{Round: s.Round, Key: s.Key, ID: s.Upload, Weight: s.Weight, Source: s, Resume: s.seal == nil}
+	return remote.Upload{Round: s.Round, Key: s.Key, Nonce: s.Nonce, Weight: s.Weight, Source: s, Resume: s.seal == nil}
 }
 
 func (s *spool) size() int64 { return int64(len(s.Fingerprints)) * int64(s.params.UploadBytes()) }

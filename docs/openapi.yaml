@@ -318,6 +318,7 @@ components:
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
   schemas:
     Hash: {type: string, pattern: '^[0-9a-f]{64}$'}
+    Nonce: {type: string, pattern: '^[0-9a-f]{24}$'}
     Hex16: {type: string, pattern: '^[0-9a-f]{32}$'}
     Phase: {type: string, enum: [open, closed, published, retired]}
     Problem:
@@ -472,10 +473,10 @@ components:
         acks: {type: array, nullable: true, items: {$ref: '#/components/schemas/Ack'}}
     Claim:
       type: object
-      required: [key, upload, weight, pieces]
+      required: [key, nonce, weight, pieces]
       properties:
         key: {$ref: '#/components/schemas/Hex16'}
-        upload: {$ref: '#/components/schemas/Hex16'}
+        nonce: {$ref: '#/components/schemas/Nonce'}
         weight: {type: integer}
         pieces: {type: array, nullable: true, items: {$ref: '#/components/schemas/PieceClaim'}}
     Signature:
@@ -486,11 +487,12 @@ components:
         value: {type: string, format: byte}
     Receipt:
       type: object
-      required: [round, bank, weight, digest, fingerprint, signature]
+      required: [round, bank, weight, nonce, digest, fingerprint, signature]
       properties:
         round: {type: integer}
         bank: {type: string}
         weight: {type: integer}
+        nonce: {$ref: '#/components/schemas/Nonce'}
         digest: {$ref: '#/components/schemas/Hash'}
         fingerprint: {$ref: '#/components/schemas/Hex16'}
         signature: {$ref: '#/components/schemas/Signature'}

@@ -20,16 +20,17 @@ func newBankCommand() *cobra.Command {
 
 func newBankEnrolCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "enrol --kit KIT --cap CAP NAME", Aliases: []string{"enroll", "cap"}, Args: cobra.ExactArgs(1),
-		Short: "Enrol a bank, change its cap, or end its suspension",
+		Use: "enrol --kit KIT --cap CAP [--min-weight W] NAME", Aliases: []string{"enroll", "cap"}, Args: cobra.ExactArgs(1),
+		Short: "Enrol a bank, change its cap or its least weight, or end its suspension",
 	}
 	limit := cmd.Flags().Uint64("cap", 0, "the highest weight that the bank may declare")
+	least := cmd.Flags().Uint64("min-weight", 0, "the lowest weight that it may declare (default: as it is, or 1 for a new bank)")
 	require(cmd, "cap")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		if *limit == 0 {
 			return errors.New("--cap must be at least 1; to keep a bank out, use 'sealedsum bank suspend'")
 		}
-		outcome, err := c.SetCap(ctx, round.Bank(args[0]), *limit)
+		outcome, err := c.SetWeights(ctx, round.Bank(args[0]), *least, *limit)
 		if err != nil {
 			return err
 		}
@@ -52,6 +53,7 @@ type bankListing struct {
 	Bank  round.Bank `json:"bank"`
 	State string     `json:"state"`
 	Cap   uint64     `json:"cap"`
+	Least uint64     `json:"min_weight"`
 }
 
 func newBankListCommand() *cobra.Command {
@@ -73,13 +75,13 @@ func newBankListCommand() *cobra.Command {
 			} else if m.Revoked {
 				state = "revoked"
 			}
-			result.Banks, result.Caps = append(result.Banks, bankListing{m.Bank, state, m.Cap}), result.Caps+m.Cap
+			result.Banks, result.Caps = append(result.Banks, bankListing{m.Bank, state, m.Cap, max(m.Least, 1)}), result.Caps+m.Cap
 		}
 		return printResult(cmd, result, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "BANK\tSTATE\tCAP")
+			fmt.Fprintln(table, "BANK\tSTATE\tCAP\tMIN WEIGHT")
 			for _, b := range result.Banks {
-				fmt.Fprintf(table, "%s\t%s\t%d\n", b.Bank, b.State, b.Cap)
+				fmt.Fprintf(table, "%s\t%s\t%d\t%d\n", b.Bank, b.State, b.Cap, b.Least)
 			}
 			table.Flush()
 			fmt.Fprintf(w, "\nThe caps add up to %d of the %d that the key takes.\n", result.Caps, result.MaxWeight)

@@ -24,12 +24,12 @@ func newDevCommand() *cobra.Command {
 }
 
 type devUpFlags struct {
-	spec              devcluster.Spec
-	banks, parameters int
-	maxWeight         uint64
-	model             string
-	timeout           time.Duration
-	attach            bool
+	spec                 devcluster.Spec
+	banks, parameters    int
+	minWeight, maxWeight uint64
+	model                string
+	timeout              time.Duration
+	attach               bool
 }
 
 func newDevUpCommand() *cobra.Command {
@@ -53,7 +53,8 @@ func newDevUpCommand() *cobra.Command {
 	flags.StringVar(&f.model, "model", "", "take the model's layout from this safetensors `file`")
 	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
-	flags.Float64Var(&federation.Tolerance, "tolerance", plan.DefaultTolerance, "largest error in any averaged value")
+	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)
+	flags.Uint64Var(&f.minWeight, "min-weight", 1, "each bank's least weight; the nearer to the cap, the smaller a compact upload")
 	flags.Uint64Var(&f.maxWeight, "max-weight", 1_000_000, "each bank's weight cap")
 	flags.Uint64Var(&federation.TotalWeight, "total-weight", 0, "plan the key for this sum of caps, to leave room for more banks")
 	flags.DurationVar(&federation.Deadline, "deadline", time.Minute, "time from a round's opening to its close")
@@ -76,6 +77,7 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	spec := f.spec
 	spec.Detach = !f.attach
 	spec.Caps = slices.Repeat([]uint64{f.maxWeight}, max(0, f.banks))
+	spec.LeastWeights = slices.Repeat([]uint64{f.minWeight}, max(0, f.banks))
 	if !cmd.Flags().Changed("quorum") {
 		spec.Federation.Quorum = (3*f.banks + 3) / 4
 	}

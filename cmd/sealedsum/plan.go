@@ -11,6 +11,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
+const toleranceUsage = "largest error allowed in any averaged value (default 1e-5, or the bound over 800,000 if that is more)"
+
 func newPlanCommand() *cobra.Command {
 	var req plan.Request
 	var load sizing.Load
@@ -28,7 +30,7 @@ func newPlanCommand() *cobra.Command {
 	flags.StringVar((*string)(&req.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.IntVar(&req.Parameters, "parameters", 0, "number of values in an update")
 	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
-	flags.Float64Var(&req.Tolerance, "tolerance", plan.DefaultTolerance, "largest error allowed in any averaged value")
+	flags.Float64Var(&req.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
 	flags.IntVar(&load.Banks, "banks", 0, "number of banks to size a cluster for")
 	flags.DurationVar(&load.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time in which all banks upload")

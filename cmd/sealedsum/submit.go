@@ -42,7 +42,7 @@ func newSubmitCommand() *cobra.Command {
 	}
 	flags.add(cmd)
 	cmd.Flags().Uint64Var(&number, "round", 0, "the open round")
-	cmd.Flags().Uint64Var(&weight, "weight", 0, "the update's weight, from 1 to the bank's cap")
+	cmd.Flags().Uint64Var(&weight, "weight", 0, "the update's weight, from the bank's least weight to its cap")
 	cmd.Flags().Float64Var(&flags.uplinkMBS, "uplink-mb-s", 0, "the speed of this bank's link; a very slow link then starts with one piece at a time")
 	require(cmd, "round", "weight")
 	return cmd

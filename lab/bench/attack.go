@@ -30,7 +30,7 @@ type piece struct {
 func (b *bank) piece(s *sealed, shard, shards int) piece {
 	span := round.SpanOf(shard, shards, len(s.fingerprints))
 	return piece{round.Header{
-		Key: s.key, Round: s.number, Bank: b.name, Upload: s.id, Weight: b.weight,
+		Key: s.key, Round: s.number, Bank: b.name, Nonce: s.id, Weight: b.weight,
 		Shard: shard, Span: span, Fingerprint: s.fingerprint(span),
 	}, [][]byte{s.run(span)}}
 }
@@ -144,6 +144,6 @@ func (t *turn) malformed(ctx context.Context) {
 	good.Weight++
 	t.offer(ctx, info, "piece above the weight cap", good, refusal.BadUpdate)
 	t.attempt("upload above the weight cap", func() error {
-		return t.send(ctx, remote.Upload{Round: t.number, Key: t.first.key, ID: t.first.id, Weight: t.weight + 1, Source: t.first})
+		return t.send(ctx, remote.Upload{Round: t.number, Key: t.first.key, Nonce: t.first.id, Weight: t.limit + 1, Source: t.first})
 	}, refusal.BadUpdate, refusal.RoundClosed)
 }

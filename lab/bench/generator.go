@@ -67,7 +67,7 @@ func newGenerator(r *run, m meeting) (*generator, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := r.Share.Index; i < len(weights); i += r.Share.Of {
-		b := &bank{index: i, name: round.Bank(devcluster.BankName(i)), weight: weights[i]}
+		b := &bank{index: i, name: round.Bank(devcluster.BankName(i)), limit: weights[i]}
 		g.banks = append(g.banks, b)
 		group.Go(func() (err error) {
 			b.kit, err = kit.Open(dealer.BankDir(r.Kits, string(b.name)))
@@ -89,8 +89,8 @@ func (g *generator) loadKeys() error {
 		return err
 	}
 	p, f := g.key.Plan(), g.w.Federation
-	if len(files) > 1 || p.Parameters != f.Parameters || string(p.Profile) != f.Profile || p.Bound != f.Bound {
-		return fmt.Errorf("the kits in %s were not dealt for this workload's parameters, profile and bound: deal them with 'sealedsum bench deal'", g.Kits)
+	if len(files) > 1 || p.Parameters != f.Parameters || string(p.Profile) != f.Profile || p.Bound != f.Bound || p.Tolerance != f.Tolerance {
+		return fmt.Errorf("the kits in %s were not dealt for this workload's parameters, profile, bound and tolerance: deal them with 'sealedsum bench deal'", g.Kits)
 	}
 	g.foreignKey, err = ckks.GenerateKey(p)
 	return err
@@ -179,9 +179,11 @@ func (g *generator) prepare(ctx context.Context, n int, parts []workload.Part, r
 		if *into == nil && err == nil {
 			*into, err = newSealed(key.Params())
 		}
-		jobs = append(jobs, sealing{*into, key, r.Number - round.Number(back), b.name, g.w.Update(n-back, b.index, version), version})
+		jobs = append(jobs, sealing{*into, key, r.Number - round.Number(back), b.name, b.weight, g.w.Update(n-back, b.index, version), version})
 	}
+	weights := g.w.WeightsIn(n)
 	for _, b := range g.banks {
+		b.weight = weights[b.index]
 		switch parts[b.index].Behaviour {
 		case workload.Absent:
 		case workload.WrongKey:

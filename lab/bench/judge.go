@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	tolerance = 1e-3
 	// marginS is how long before the deadline a bank must be able to finish for
 	// its place in the round to be owed to it.
 	marginS = 10
@@ -50,7 +49,7 @@ func Judge(w *workload.Workload, records []*Record) (*Report, error) {
 		}
 	}
 	for i, r := range cluster.Rounds {
-		t := &trial{w: w, n: i + 1, params: params, weights: w.BankWeights(), ClusterRound: r, manifests: manifests}
+		t := &trial{w: w, n: i + 1, params: params, weights: w.WeightsIn(i + 1), ClusterRound: r, manifests: manifests}
 		if err := t.gather(records); err != nil {
 			return nil, err
 		}
@@ -253,7 +252,7 @@ func (t *trial) checkAccuracy() {
 		case a.Problem != "":
 			t.fail(4, "generator %d: %s", i, a.Problem)
 			return
-		case !(a.MaxError <= tolerance):
+		case !(a.MaxError <= t.w.Federation.Tolerance):
 			t.fail(4, "a decrypted parameter is %g from the plaintext average", a.MaxError)
 		}
 		compared += g.Accuracy.Parameters

@@ -26,7 +26,7 @@ const retainRounds = 2
 func FederationOf(w *workload.Workload) dealer.Federation {
 	f := w.Federation
 	return dealer.Federation{
-		Name: "bench", Model: model.Flat(f.Parameters), Profile: plan.Profile(f.Profile), Bound: f.Bound,
+		Name: "bench", Model: model.Flat(f.Parameters), Profile: plan.Profile(f.Profile), Bound: f.Bound, Tolerance: f.Tolerance,
 		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true, RetainRounds: retainRounds,
 	}
 }
@@ -48,7 +48,7 @@ func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
 		log = r.Log
 	}
 	own := &ownCluster{injector: fault.New(r.w, slog.New(slog.NewTextHandler(log, nil))), keep: r.Keep}
-	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), Nodes: r.w.Cluster.Nodes, Options: r.Cluster}
+	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), LeastWeights: r.w.LeastWeights(), Nodes: r.w.Cluster.Nodes, Options: r.Cluster}
 	own.injector.Shim(&spec.Options)
 	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
 	if own.Cluster, err = devcluster.Create(ctx, spec); err != nil {

@@ -131,10 +131,10 @@ func (r *result) comparison(key *ckks.Key, w *workload.Workload, n int, second [
 	// by the workload's own weights.
 	var contributors []ckks.Contributor
 	for _, e := range r.manifest.Banks {
-		contributors = append(contributors, ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight})
+		contributors = append(contributors, ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight, Nonce: e.Nonce})
 	}
 	var total float64
-	for bank, weight := range w.BankWeights() {
+	for bank, weight := range w.WeightsIn(n) {
 		if _, in := r.manifest.Entry(round.Bank(devcluster.BankName(bank))); in {
 			version := 0
 			if slices.Contains(second, bank) {
@@ -148,7 +148,7 @@ func (r *result) comparison(key *ckks.Key, w *workload.Workload, n int, second [
 		c.fractions[i] /= total
 	}
 	return c, c.cpu.measure(func() error {
-		c.decryptor = key.NewDecryptor(uint64(r.manifest.Round), contributors)
+		c.decryptor = key.Round("", uint64(r.manifest.Round)).NewDecryptor(contributors)
 		return nil
 	})
 }

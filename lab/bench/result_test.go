@@ -19,9 +19,9 @@ func TestComparisonSeesAWrongAggregate(t *testing.T) {
 	defer update.free()
 	for bank := range 2 {
 		name := round.Bank(devcluster.BankName(bank))
-		must.Get(seal(t.Context(), []sealing{{update, key, 1, name, w.Update(1, bank, bank), bank}}))
+		must.Get(seal(t.Context(), []sealing{{update, key, 1, name, 1, w.Update(1, bank, bank), bank}}))
 		sum.Add(update.bytes, 1)
-		manifest.Banks = append(manifest.Banks, round.Entry{Bank: name, Weight: 1})
+		manifest.Banks = append(manifest.Banks, round.Entry{Bank: name, Weight: 1, Nonce: update.id})
 	}
 	r := &result{manifest: manifest, shards: make([]keptShard, 1)}
 	aggregate := must.Get(params.Shrink(sum.Bytes(), 2))
@@ -30,14 +30,14 @@ func TestComparisonSeesAWrongAggregate(t *testing.T) {
 	compared := 0
 	for i := range 3 {
 		a := r.compare(t.Context(), key, w, 1, []int{1}, Share{i, 3})
-		if compared += a.Parameters; a.Problem != "" || a.MaxError > tolerance {
+		if compared += a.Parameters; a.Problem != "" || a.MaxError > w.Federation.Tolerance {
 			t.Errorf("the right plaintexts: %+v", a)
 		}
 	}
 	if compared != w.Federation.Parameters {
 		t.Errorf("three shares compared %d parameters", compared)
 	}
-	if a := r.compare(t.Context(), key, w, 1, nil, Share{0, 1}); a.MaxError <= tolerance {
+	if a := r.compare(t.Context(), key, w, 1, nil, Share{0, 1}); a.MaxError <= w.Federation.Tolerance {
 		t.Errorf("another plaintext: %+v", a)
 	}
 	manifest.Round++

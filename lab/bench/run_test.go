@@ -201,7 +201,7 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 	w := parse(t, 2, 7, 7, 600, "[weights]\nkind = 'zipf'\nmax = 1000"+group(workload.Equivocate, "pick = 'heaviest'")+
 		"[[fault]]\nat = 'receipts:50%'\naction = 'kill'\ntarget = 'busiest'\nrounds = [2]\n"+
 		"[[fault]]\nat = 'close'\naction = 'bitrot'\nrounds = [2]")
-	cluster := clustertest.Up(t, devcluster.Spec{Federation: FederationOf(w), Caps: w.BankWeights(), Nodes: 3})
+	cluster := clustertest.Up(t, devcluster.Spec{Federation: FederationOf(w), Caps: w.BankWeights(), LeastWeights: w.LeastWeights(), Nodes: 3})
 	port, err := devcluster.ReservePorts(cluster.Dir)
 	if err != nil {
 		t.Fatal(err)

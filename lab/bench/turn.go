@@ -27,7 +27,8 @@ const forever = math.MaxInt64 / 2
 type bank struct {
 	index  int
 	name   round.Bank
-	weight uint64
+	limit  uint64 // its cap
+	weight uint64 // in this round
 	kit    *kit.Kit
 	// first is its update. second is another, for banks that encrypt twice.
 	first, second *sealed
@@ -168,7 +169,7 @@ func (t *turn) attempt(what string, ask func() error, want ...refusal.Code) erro
 
 func (t *turn) uploadOf(s *sealed) remote.Upload {
 	return remote.Upload{
-		Round: t.number, Key: s.key, ID: s.id, Weight: t.weight, Source: s,
+		Round: t.number, Key: s.key, Nonce: s.id, Weight: t.weight, Source: s,
 		Progress: func(bytes int) {
 			t.ackedBytes.Add(int64(bytes))
 			t.tally.acked.Add(int64(bytes))

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"runtime"
 	"sync/atomic"
@@ -27,7 +26,7 @@ type sealed struct {
 
 	key     round.KeyID
 	number  round.Number
-	id      round.UploadID
+	id      round.Nonce
 	version int
 }
 
@@ -71,33 +70,63 @@ type sealing struct {
 	key     *ckks.Key
 	number  round.Number
 	bank    round.Bank
+	weight  uint64
 	values  workload.Update
 	version int
 }
 
 // seal does the encryptions on all cores, and returns the CPU time that they
-// took, not counting the drawing of values.
+// took, not counting the drawing of values. The banks of a round share its
+// public masks, but each is charged for making them, as a real bank would be.
 func seal(ctx context.Context, jobs []sealing) (time.Duration, error) {
 	var cpu cpuMeter
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	rounds := map[roundOfKey]preparedRound{}
 	for _, job := range jobs {
+		r := prepareRound(rounds, roundOfKey{job.key, job.number})
+		cpu.nanoseconds.Add(int64(r.took))
+		encryptor := r.NewEncryptor(string(job.bank), job.weight)
 		s := job.into
 		s.key, s.number, s.version = job.key.ID(), job.number, job.version
-		rand.Read(s.id[:])
+		s.id = encryptor.Nonce()
 		// A few large updates are cut up, so that no core stands idle.
 		parts := min(4*runtime.GOMAXPROCS(0)/len(jobs)+1, len(s.fingerprints))
 		for part := range parts {
-			group.Go(func() error { return job.encrypt(ctx, round.SpanOf(part, parts, len(s.fingerprints)), &cpu) })
+			group.Go(func() error { return job.encrypt(ctx, encryptor, round.SpanOf(part, parts, len(s.fingerprints)), &cpu) })
 		}
 	}
 	err := group.Wait()
 	return cpu.total(), err
 }
 
-func (j sealing) encrypt(ctx context.Context, span round.Span, cpu *cpuMeter) error {
+type roundOfKey struct {
+	key    *ckks.Key
+	number round.Number
+}
+
+// A preparedRound has its masks worked out, which took so much CPU time.
+type preparedRound struct {
+	*ckks.Round
+	took time.Duration
+}
+
+func prepareRound(rounds map[roundOfKey]preparedRound, which roundOfKey) preparedRound {
+	r, prepared := rounds[which]
+	if !prepared {
+		var cpu cpuMeter
+		cpu.measure(func() error {
+			r.Round = which.key.Round("", uint64(which.number)).WithMasksKept()
+			return nil
+		})
+		r.took = cpu.total()
+		rounds[which] = r
+	}
+	return r
+}
+
+func (j sealing) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span round.Span, cpu *cpuMeter) error {
 	plan := j.key.Plan()
-	encryptor := j.key.NewEncryptor(uint64(j.number), string(j.bank))
 	buffer := make([]float32, plan.ValuesPerCiphertext)
 	for index := span.First; index < span.First+span.Count && ctx.Err() == nil; index++ {
 		first := index * plan.ValuesPerCiphertext

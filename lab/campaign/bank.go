@@ -2,7 +2,6 @@ package campaign
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +32,7 @@ type bank struct {
 // update is one encryption, in memory.
 type update struct {
 	history.Update
-	id     round.UploadID
+	id     round.Nonce
 	params *residue.Params
 	bytes  []byte
 	// beforeCommit, if set, holds back the request for the receipt.
@@ -161,8 +160,8 @@ func (t *turn) encrypt(n round.Number) *update {
 	params, seed := t.key.Params(), t.random.Uint64()
 	u := &update{params: params, bytes: make([]byte, params.Ciphertexts()*params.UploadBytes())}
 	u.Bank, u.Weight = t.bank.Bank, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
-	cryptorand.Read(u.id[:])
-	encryptor, index := t.roundKey.NewEncryptor(uint64(n), string(u.Bank)), 0
+	encryptor, index := t.roundKey.Round("", uint64(n)).NewEncryptor(string(u.Bank), u.Weight), 0
+	u.id = encryptor.Nonce()
 	var err error
 	for share := range slices.Chunk(plaintext(t.key, seed), t.key.Plan().ValuesPerCiphertext) {
 		if err == nil {
@@ -193,7 +192,7 @@ func (t *turn) submit(ctx context.Context, u *update) {
 func (t *turn) submitOnce(ctx context.Context, limit time.Duration, n round.Number, u *update) history.Outcome {
 	began := time.Now()
 	return t.call(ctx, limit, history.Event{Op: history.Submit, Round: n, Sent: &u.Update}, func(ctx context.Context, e *history.Event) error {
-		receipt, err := t.bank.cluster.Send(ctx, remote.Upload{Round: n, Key: t.roundKey.ID(), ID: u.id, Weight: u.Weight, Source: u, BeforeCommit: u.beforeCommit})
+		receipt, err := t.bank.cluster.Send(ctx, remote.Upload{Round: n, Key: t.roundKey.ID(), Nonce: u.id, Weight: u.Weight, Source: u, BeforeCommit: u.beforeCommit})
 		if err == nil {
 			t.uploadTook.Store(int64(min(time.Since(began), t.deadline/3)))
 			t.receipts.Add(1)

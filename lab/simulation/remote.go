@@ -120,7 +120,7 @@ func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int
 
 func (r remoteNode) Commit(ctx context.Context, number round.Number, claim round.Claim) (*api.Receipt, error) {
 	claim.Pieces = slices.Clone(claim.Pieces) // the node may read it after the bank has given up
-	return askRemote(ctx, r, fmt.Sprint("commit ", number, claim.Upload), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
+	return askRemote(ctx, r, fmt.Sprint("commit ", number, claim.Nonce), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 		entry, err := n.Ingest.Commit(ctx, number, round.Bank(r.name), claim)
 		return &api.Receipt{Round: number, Entry: entry}, err
 	})

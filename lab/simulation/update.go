@@ -27,22 +27,18 @@ type update struct {
 func newUpdate(r *round.Round, bank round.Bank, weight uint64, d dice) *update {
 	format := r.Key.Residue
 	u := &update{header: round.Header{
-		Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Upload: round.UploadID(d.bytes(len(round.UploadID{}))),
+		Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Nonce: round.Nonce(d.bytes(len(round.Nonce{}))),
 	}}
-	u.claim = round.Claim{Key: r.Key.ID, Upload: u.header.Upload, Weight: weight, Pieces: make([]round.PieceClaim, len(r.Placement))}
+	u.claim = round.Claim{Key: r.Key.ID, Nonce: u.header.Nonce, Weight: weight, Pieces: make([]round.PieceClaim, len(r.Placement))}
 	u.pieces = make([]ingest.Piece, len(r.Placement))
 	for shard := range r.Placement {
 		h := u.header
 		h.Shard, h.Span = shard, r.Span(shard)
 		var body []byte
 		for range h.Count {
-			rows, seed := randomRows(format, d), []byte(nil)
-			if format.Seeded {
-				seed = d.bytes(residue.SeedBytes)
-				r.Params.ExpandSeed(rows[1], seed)
-			}
+			rows := randomRows(format, d)
 			packed := make([]byte, r.Params.UploadBytes())
-			r.Params.PackUpload(packed, seed, rows)
+			r.Params.PackUpload(packed, rows)
 			u.rows, body = append(u.rows, rows), append(body, packed...)
 		}
 		h.Fingerprint, _ = r.Params.Check(h.First, body) // the rows are reduced
@@ -51,9 +47,17 @@ func newUpdate(r *round.Round, bank round.Bank, weight uint64, d dice) *update {
 	return u
 }
 
+// rowPrimes has the prime of each row of a ciphertext. A common mask is not sent.
+func rowPrimes(format residue.Literal) []uint64 {
+	if format.CommonMask {
+		return format.Primes
+	}
+	return slices.Repeat(format.Primes, 2)
+}
+
 func randomRows(format residue.Literal, d dice) [][]uint64 {
 	var rows [][]uint64
-	for _, q := range slices.Repeat(format.Primes, 2) {
+	for _, q := range rowPrimes(format) {
 		row := make([]uint64, format.Degree)
 		for i := range row {
 			row[i] = pick(d, d.Uint64N(q), d.Uint64N(q), q-1)
@@ -70,7 +74,7 @@ func (u *update) setPiece(shard int, h round.Header, body []byte) {
 }
 
 func (u *update) forRemote() remote.Upload {
-	return remote.Upload{Round: u.header.Round, Key: u.header.Key, ID: u.header.Upload, Weight: u.header.Weight, Source: u}
+	return remote.Upload{Round: u.header.Round, Key: u.header.Key, Nonce: u.header.Nonce, Weight: u.header.Weight, Source: u}
 }
 
 // Ciphertexts implements remote.Source.
@@ -94,8 +98,7 @@ func (u *update) digest() round.Hash {
 // exactSum works out one shard's weighted sum by long division, from the
 // numbers that the banks drew. It shares no arithmetic with the fold.
 func exactSum(format residue.Literal, span round.Span, updates []*update) []byte {
-	// A sum is laid out like an upload without a seed.
-	format.Seeded = false
+	// In the simulation's formats, a sum is laid out like an upload.
 	layout, err := residue.New(format)
 	if err != nil {
 		panic(err)
@@ -103,18 +106,22 @@ func exactSum(format residue.Literal, span round.Span, updates []*update) []byte
 	var sum []byte
 	for index := span.First; index < span.First+span.Count; index++ {
 		var rows [][]uint64
-		for i, q := range slices.Repeat(format.Primes, 2) {
+		for i, q := range rowPrimes(format) {
 			row := make([]uint64, format.Degree)
 			for j := range row {
 				for _, u := range updates {
-					hi, lo := bits.Mul64(u.rows[index][i][j], u.header.Weight)
+					multiplier := u.header.Weight
+					if format.CommonMask {
+						multiplier = 1 // The bank has applied its weight.
+					}
+					hi, lo := bits.Mul64(u.rows[index][i][j], multiplier)
 					row[j] = (row[j] + bits.Rem64(hi, lo, q)) % q
 				}
 			}
 			rows = append(rows, row)
 		}
 		packed := make([]byte, layout.UploadBytes())
-		layout.PackUpload(packed, nil, rows)
+		layout.PackUpload(packed, rows)
 		sum = append(sum, packed...)
 	}
 	return sum

@@ -39,6 +39,8 @@ func (w *Workload) check() error {
 	oneOf(&p, "federation.profile", f.Profile, "standard", "compact")
 	p.need(f.Bound > 0 && f.Bound <= math.MaxFloat32, "federation.bound must be above 0")
 	p.need(f.Deadline > 0 && f.Deadline <= maxSeconds, "federation.deadline_s must be above 0")
+	p.need(f.Tolerance > 0 && f.Tolerance <= math.MaxFloat32, "federation.tolerance must be above 0")
+	p.need(within(w.Weights.Vary, 1, math.MaxFloat64), "weights.vary must be at least 1")
 	p.need(w.Cluster.Nodes >= replicas, "cluster.nodes must be at least %d", replicas)
 	oneOf(&p, "weights.kind", w.Weights.Kind, Equal, Zipf, OneGiant)
 	p.need(w.Weights.Max >= 1, "weights.max must be at least 1")

@@ -19,7 +19,7 @@ func (w *Workload) Rand(purpose string, index ...int) *rand.Rand {
 // byRank lists the banks from the heaviest to the lightest.
 func (w *Workload) byRank() []int { return w.Rand("ranks").Perm(w.Federation.Banks) }
 
-// BankWeights returns each bank's weight, which is also its cap.
+// BankWeights returns each bank's cap, which is also its weight unless weights vary.
 func (w *Workload) BankWeights() []uint64 {
 	weights := make([]uint64, w.Federation.Banks)
 	for i, bank := range w.byRank() {
@@ -31,6 +31,34 @@ func (w *Workload) BankWeights() []uint64 {
 		default:
 			weights[bank] = 1
 		}
+	}
+	return weights
+}
+
+// LeastWeight returns the least weight of a bank with the given cap.
+func (w *Workload) LeastWeight(limit uint64) uint64 {
+	if w.Weights.Vary <= 1 {
+		return limit // A float64 could not hold every cap exactly.
+	}
+	return min(limit, uint64(math.Ceil(float64(limit)/w.Weights.Vary)))
+}
+
+// LeastWeights returns each bank's least weight.
+func (w *Workload) LeastWeights() []uint64 {
+	weights := w.BankWeights()
+	for bank, limit := range weights {
+		weights[bank] = w.LeastWeight(limit)
+	}
+	return weights
+}
+
+// WeightsIn returns the weight that each bank declares in round n, drawn evenly
+// from its least weight to its cap.
+func (w *Workload) WeightsIn(n int) []uint64 {
+	weights, r := w.BankWeights(), w.Rand("weights", n)
+	for bank, limit := range weights {
+		least := w.LeastWeight(limit)
+		weights[bank] = least + r.Uint64N(limit-least+1)
 	}
 	return weights
 }

@@ -51,6 +51,7 @@ type Federation struct {
 	Profile    string  `toml:"profile"`
 	Bound      float64 `toml:"bound"`
 	Deadline   Seconds `toml:"deadline_s"`
+	Tolerance  float64 `toml:"tolerance"`
 }
 
 // Cluster is the [cluster] table.
@@ -63,6 +64,8 @@ type Weights struct {
 	Kind WeightKind `toml:"kind"`
 	Max  uint64     `toml:"max"`
 	Skew float64    `toml:"skew"`
+	// Vary is each bank's cap over its least weight.
+	Vary float64 `toml:"vary"`
 }
 
 // A WeightKind says how weight is spread over the banks.
@@ -284,9 +287,9 @@ func Load(path string) (*Workload, error) {
 func Parse(text []byte) (*Workload, error) {
 	w := &Workload{
 		Rounds:     1,
-		Federation: Federation{Profile: "compact", Bound: 8},
+		Federation: Federation{Profile: "compact", Bound: 8, Tolerance: 1e-3},
 		Cluster:    Cluster{Nodes: 3},
-		Weights:    Weights{Kind: Equal, Max: 1, Skew: 1},
+		Weights:    Weights{Kind: Equal, Max: 1, Skew: 1, Vary: 1},
 		Values:     Values{Kind: Gaussian, Scale: 0.05},
 		Arrival:    Arrival{Kind: Uniform},
 	}

@@ -10,7 +10,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"log"
@@ -41,6 +40,7 @@ type bank struct {
 	cluster *remote.Cluster
 	key     *ckks.Key
 	layout  model.Layout
+	nonce   round.Nonce
 	weight  uint64
 	values  []float32
 
@@ -80,7 +80,8 @@ func openBank(kitDir, update, weight string) (b *bank, err error) {
 }
 
 func (b *bank) encrypt(context.Context) error {
-	params, encryptor := b.key.Params(), b.key.NewEncryptor(firstRound, b.client.Name())
+	params, encryptor := b.key.Params(), b.key.Round("", firstRound).NewEncryptor(b.client.Name(), b.weight)
+	b.nonce = encryptor.Nonce()
 	b.ciphertext = make([]byte, params.WholeUpdateBytes())
 	for share := range slices.Chunk(b.values, b.key.Plan().ValuesPerCiphertext) {
 		index := len(b.fingerprints)
@@ -107,8 +108,7 @@ func (b *bank) Ciphertexts(_ context.Context, span round.Span) (data []byte, tot
 }
 
 func (b *bank) takePart(ctx context.Context) (err error) {
-	upload := remote.Upload{Round: firstRound, Key: b.key.ID(), Weight: b.weight, Source: b}
-	rand.Read(upload.ID[:])
+	upload := remote.Upload{Round: firstRound, Key: b.key.ID(), Nonce: b.nonce, Weight: b.weight, Source: b}
 	if _, err = b.cluster.Send(ctx, upload); err == nil {
 		b.aggregate, err = b.client.Fetch(ctx, firstRound, patience)
 	}

@@ -31,6 +31,7 @@ type clusterFile struct {
 	Nodes      []nodeTable     `toml:"node"`
 	Banks      []struct {
 		Name    string `toml:"name"`
+		Least   uint64 `toml:"min_weight"`
 		Cap     uint64 `toml:"cap"`
 		Request string `toml:"request"`
 	} `toml:"bank"`
@@ -91,7 +92,7 @@ func ReadClusterFile(path string) (Spec, error) {
 	}
 	spec := Spec{Federation: file.federation()}
 	for _, bank := range file.Banks {
-		spec.Banks = append(spec.Banks, Bank{bank.Name, bank.Cap, file.read(bank.Request)})
+		spec.Banks = append(spec.Banks, Bank{bank.Name, bank.Least, bank.Cap, file.read(bank.Request)})
 	}
 	for _, operator := range file.Operators {
 		spec.Operators = append(spec.Operators, Operator{operator.Name, file.read(operator.Request)})

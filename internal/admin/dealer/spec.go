@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -54,7 +54,9 @@ type Federation struct {
 // Bank is a member of the first roster.
 type Bank struct {
 	Name string
-	Cap  uint64
+	// Least and Cap are the lowest and the highest weight that it may declare.
+	// A Least of 0 means 1.
+	Least, Cap uint64
 	// Request is the holder's signing request, in PEM. With one, the kit is
 	// dealt without a private key, which never leaves its holder.
 	Request []byte
@@ -93,6 +95,8 @@ func (s Spec) check() error {
 	for _, bank := range s.Banks {
 		if names = append(names, bank.Name); bank.Cap == 0 {
 			return fmt.Errorf("bank %q has no weight cap: set it to at least 1", bank.Name)
+		} else if bank.Least > bank.Cap {
+			return fmt.Errorf("the least weight of bank %q is above its cap: lower the one or raise the other", bank.Name)
 		}
 	}
 	for _, operator := range s.operators() {
@@ -113,22 +117,30 @@ func (s Spec) check() error {
 	return nil
 }
 
-// key returns the ceremony's key if it suits the federation, or draws one.
-func (s Spec) key() (*ckks.Key, error) {
-	f := s.Federation
-	var caps, carry uint64
+// Roster returns the weights that the banks may declare.
+func (s Spec) Roster() (roster residue.Roster) {
 	for _, bank := range s.Banks {
-		if caps, carry = bits.Add64(caps, bank.Cap, 0); carry != 0 {
-			return nil, errors.New("the weight caps add up to more than 64 bits: divide them by a common factor")
-		}
+		roster = append(roster, residue.WeightRange{Least: bank.Least, Cap: bank.Cap})
 	}
-	request := plan.Request{
+	return roster
+}
+
+// Request returns what the federation needs of its key. It plans for the least
+// quorum that the banks agreed to, so that an operator can go down that far.
+func (s Spec) Request() plan.Request {
+	f := s.Federation
+	return plan.Request{
 		Profile:     f.Profile,
 		Parameters:  f.Model.Parameters(),
 		Bound:       f.Bound,
-		Tolerance:   cmp.Or(f.Tolerance, plan.DefaultTolerance),
-		TotalWeight: max(caps, f.TotalWeight),
-	}
+		Tolerance:   cmp.Or(f.Tolerance, plan.DefaultTolerance(f.Bound)),
+		TotalWeight: f.TotalWeight,
+	}.ForRoster(s.Roster(), min(cmp.Or(f.LeastQuorum, f.Quorum), f.Quorum))
+}
+
+// key returns the ceremony's key if it suits the federation, or draws one.
+func (s Spec) key() (*ckks.Key, error) {
+	f, request := s.Federation, s.Request()
 	if f.Key == nil {
 		p, err := plan.New(request)
 		if err != nil {
@@ -143,7 +155,7 @@ func (s Spec) key() (*ckks.Key, error) {
 			"make the federation's settings agree with it, or have a key made for them",
 			p.Profile, p.Parameters, p.Bound, p.ErrorBound, p.Residue.MaxWeight)
 	}
-	return f.Key, nil
+	return f.Key, p.Residue.CheckRoster(s.Roster(), request.Quorum)
 }
 
 func (s Spec) genesis(key *ckks.Key) round.Genesis {
@@ -158,7 +170,7 @@ func (s Spec) genesis(key *ckks.Key) round.Genesis {
 		ReplaceAfter: f.ReplaceAfter,
 	}}
 	for _, bank := range s.Banks {
-		g.Members = append(g.Members, round.Member{Bank: round.Bank(bank.Name), Cap: bank.Cap})
+		g.Members = append(g.Members, round.Member{Bank: round.Bank(bank.Name), Least: bank.Least, Cap: bank.Cap})
 	}
 	g.Nodes = s.founders()
 	return g

@@ -29,9 +29,11 @@ type Spec struct {
 	Dir        string
 	Federation dealer.Federation // its name defaults to "dev"
 	Caps       []uint64          // one bank for each, named by BankName
-	Nodes      int
-	Zones      []string           // dealt to the nodes in turn; may be empty
-	External   kit.ExternalLedger // an existing etcd cluster; by default the ledger is embedded
+	// LeastWeights has the least weight of each bank. If it is nil, they are all 1.
+	LeastWeights []uint64
+	Nodes        int
+	Zones        []string           // dealt to the nodes in turn; may be empty
+	External     kit.ExternalLedger // an existing etcd cluster; by default the ledger is embedded
 	Options
 }
 
@@ -146,6 +148,9 @@ func (c *Cluster) deal(spec Spec) error {
 	deal.Federation.Name = cmp.Or(deal.Federation.Name, "dev")
 	for i, weightCap := range spec.Caps {
 		deal.Banks = append(deal.Banks, dealer.Bank{Name: BankName(i), Cap: weightCap})
+		if i < len(spec.LeastWeights) {
+			deal.Banks[i].Least = spec.LeastWeights[i]
+		}
 	}
 	for i := range spec.Nodes {
 		zone := ""

@@ -13,7 +13,7 @@ import (
 )
 
 func loadOf(t *testing.T, banks, parameters int, profile plan.Profile) sizing.Load {
-	p, err := plan.New(plan.Request{Profile: profile, Parameters: parameters, Bound: 8, Tolerance: plan.DefaultTolerance, TotalWeight: 50_000_000})
+	p, err := plan.New(plan.Request{Profile: profile, Parameters: parameters, Bound: 8, Tolerance: 1e-3, TotalWeight: 50_000_000})
 	if err != nil {
 		t.Fatal(err)
 	}

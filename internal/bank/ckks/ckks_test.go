@@ -24,14 +24,14 @@ func TestEveryBankGetsTheSameFloats(t *testing.T) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
 		k := smallKey(profile)
 		a := runRound(k, []uint64{5, 7}, uniform)
-		want := must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk))
+		want := must.Get(a.decrypt(k))
 
 		other := must.Get(ParseKey(k.Marshal()))
 		if other.ID() != k.ID() || smallKey(profile).ID() == k.ID() {
 			t.Error("the id does not name the key")
 		}
 		got, size := make([]float32, len(want)), k.params.ShrunkBytes()
-		d := other.NewDecryptor(testRound, a.banks)
+		d := thisRound(other).NewDecryptor(a.banks)
 		var workers sync.WaitGroup
 		for i, share := range slices.Collect(slices.Chunk(got, k.plan.ValuesPerCiphertext)) {
 			workers.Go(func() {
@@ -47,7 +47,7 @@ func TestEveryBankGetsTheSameFloats(t *testing.T) {
 	})
 }
 
-func TestMarkersCatchAccidents(t *testing.T) {
+func TestDecryptionCatchesAccidents(t *testing.T) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
 		k := smallKey(profile)
 		a := runRound(k, []uint64{5, 7, 9}, uniform)
@@ -56,25 +56,32 @@ func TestMarkersCatchAccidents(t *testing.T) {
 		for end := size; end <= len(damaged); end += size {
 			clear(damaged[end-100 : end])
 		}
-		decrypt := func(k *Key, round uint64, banks []Contributor, shrunk []byte) error {
-			_, err := decryptUpdate(k, round, banks, shrunk)
+		swapped := slices.Clone(a.banks)
+		swapped[0].Weight, swapped[2].Weight = 9, 5
+		otherPlan := k.Plan()
+		otherPlan.TotalWeight--
+		decrypt := func(r *Round, banks []Contributor, shrunk []byte) error {
+			_, err := decryptUpdate(r.NewDecryptor(banks), shrunk)
 			return err
 		}
+		r := thisRound(k)
 		for name, err := range map[string]error{
-			"wrong key":       decrypt(smallKey(profile), testRound, a.banks, a.shrunk),
-			"wrong round":     decrypt(k, testRound+1, a.banks, a.shrunk),
-			"missing bank":    decrypt(k, testRound, a.banks[1:], a.shrunk),
-			"swapped weights": decrypt(k, testRound, []Contributor{{"bank-0", 9}, {"bank-1", 7}, {"bank-2", 5}}, a.shrunk),
-			"wrong order":     decrypt(k, testRound, a.banks, slices.Concat(a.shrunk[size:], a.shrunk[:size])),
-			"damaged mask":    decrypt(k, testRound, a.banks, damaged),
-			"zeros":           decrypt(k, testRound, a.banks, make([]byte, len(a.shrunk))),
+			"wrong secret":    decrypt(thisRound(smallKey(profile)), a.banks, a.shrunk),
+			"wrong plan":      decrypt(thisRound(must.Get(ImportKey(otherPlan, k.secret))), a.banks, a.shrunk),
+			"wrong model":     decrypt(k.Round("other", testRound), a.banks, a.shrunk),
+			"wrong round":     decrypt(k.Round("", testRound+1), a.banks, a.shrunk),
+			"missing bank":    decrypt(r, a.banks[1:], a.shrunk),
+			"swapped weights": decrypt(r, swapped, a.shrunk),
+			"wrong order":     decrypt(r, a.banks, slices.Concat(a.shrunk[size:], a.shrunk[:size])),
+			"damaged end":     decrypt(r, a.banks, damaged),
+			"zeros":           decrypt(r, a.banks, make([]byte, len(a.shrunk))),
 		} {
-			if !errors.Is(err, ErrMarker) {
+			if !errors.Is(err, ErrWrongSum) {
 				t.Errorf("%s: got %v", name, err)
 			}
 		}
-		for _, banks := range [][]Contributor{nil, {{"a", math.MaxUint64}, {"b", 22}}} {
-			if decrypt(k, testRound, banks, a.shrunk) == nil {
+		for _, banks := range [][]Contributor{nil, {{Bank: "a", Weight: math.MaxUint64}, {Bank: "b", Weight: 22}}} {
+			if decrypt(r, banks, a.shrunk) == nil {
 				t.Errorf("%v was accepted", banks)
 			}
 		}
@@ -84,12 +91,14 @@ func TestMarkersCatchAccidents(t *testing.T) {
 func TestEncryptRefusesBadInput(t *testing.T) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
 		k := smallKey(profile)
-		e, dst := k.NewEncryptor(1, "bank"), make([]byte, k.params.UploadBytes())
+		e, dst := thisRound(k).NewEncryptor("bank", 1), make([]byte, k.params.UploadBytes())
 		values := make([]float32, k.plan.ValuesPerCiphertext)
 		for name, err := range map[string]error{
 			"short share": e.Encrypt(dst, 0, values[1:]),
 			"long share":  e.Encrypt(dst, k.params.Ciphertexts()-1, values),
 			"index":       e.Encrypt(dst, k.params.Ciphertexts(), nil),
+			"no weight":   thisRound(k).NewEncryptor("bank", 0).Encrypt(dst, 0, values),
+			"too heavy":   thisRound(k).NewEncryptor("bank", k.params.MaxWeight()+1).Encrypt(dst, 0, values),
 			"buffer":      e.Encrypt(dst[1:], 0, values),
 		} {
 			if err == nil {
@@ -108,11 +117,11 @@ func TestEncryptRefusesBadInput(t *testing.T) {
 func TestRandomnessIsFresh(t *testing.T) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
 		k := smallKey(profile)
-		e, values := k.NewEncryptor(1, "bank"), make([]float32, k.plan.ValuesPerCiphertext)
+		values := make([]float32, k.plan.ValuesPerCiphertext)
 		seen := map[string]bool{}
 		for range 3 {
 			dst := make([]byte, k.params.UploadBytes())
-			if err := e.Encrypt(dst, 0, values); err != nil {
+			if err := thisRound(k).NewEncryptor("bank", 1).Encrypt(dst, 0, values); err != nil {
 				t.Fatal(err)
 			}
 			for chunk := range slices.Chunk(dst, 32) {
@@ -156,7 +165,7 @@ func FuzzParseKey(f *testing.F) {
 			t.Fatal("the key did not survive")
 		}
 		values := make([]float32, min(k.plan.Parameters, k.plan.ValuesPerCiphertext))
-		if err := k.NewEncryptor(1, "bank").Encrypt(make([]byte, k.params.UploadBytes()), 0, values); err != nil {
+		if err := thisRound(k).NewEncryptor("bank", 1).Encrypt(make([]byte, k.params.UploadBytes()), 0, values); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -175,7 +184,7 @@ func FuzzDecrypt(f *testing.F) {
 		size := k.params.ShrunkBytes()
 		shrunk := bytes.Repeat(motif, size/len(motif)+1)[:size-missing&7]
 		values := make([]float32, k.plan.ValuesPerCiphertext)
-		err := k.NewDecryptor(1, []Contributor{{"bank", weight}}).Decrypt(values, index, shrunk)
+		err := thisRound(k).NewDecryptor([]Contributor{{Bank: "bank", Weight: weight}}).Decrypt(values, index, shrunk)
 		for _, v := range values {
 			if !(math.Abs(float64(v)) <= k.plan.Bound) || err != nil && v != 0 {
 				t.Fatalf("wrote %v, with error %v", v, err)

@@ -1,10 +1,10 @@
 // Package ckks is the banks' side of the cryptography: keys, encryption and
 // decryption. It is the only importer of Lattigo, and no server links it.
 //
-// The banks share one 32-byte secret. Every body of every round's aggregate
-// has its own CKKS key, derived from that secret, because approximate
-// decryption leaks a little about its key each time. SECURITY.md gives the
-// argument and docs/ciphertexts.md the formats.
+// The banks share one 32-byte secret, from which every CKKS key is derived. In
+// the compact profile each upload has its own key, and in the standard profile
+// each ciphertext of each round has. SECURITY.md gives the argument and
+// docs/ciphertexts.md the formats.
 package ckks
 
 import (
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 	lattigo "github.com/tuneinsight/lattigo/v6/schemes/ckks"
@@ -27,7 +28,7 @@ import (
 
 const (
 	pemType     = "SEALEDSUM SECRET KEY"
-	keyVersion  = 1
+	keyVersion  = 2
 	secretBytes = 32
 
 	// liftPrime is so much larger than a downloaded mask that multiplying the
@@ -45,7 +46,9 @@ type Key struct {
 	params   *residue.Params
 	scheme   lattigo.Parameters
 	encoder  *lattigo.Encoder
-	liftRing *ring.Ring
+	liftRing *ring.Ring // only for the standard profile
+
+	workspaces sync.Pool
 }
 
 // GenerateKey draws a new secret for p.
@@ -79,7 +82,7 @@ func ParseKey(data []byte) (*Key, error) {
 
 func newKey(file []byte) (*Key, error) {
 	if len(file) <= 1+secretBytes || file[0] != keyVersion {
-		return nil, errors.New("the key file is damaged or of a newer version: get a fresh copy, or upgrade")
+		return nil, errors.New("the key file is damaged or of another version: get a fresh copy that was made by this version")
 	}
 	k := &Key{file: file, secret: file[1 : 1+secretBytes]}
 	planJSON := file[1+secretBytes:]
@@ -92,7 +95,7 @@ func newKey(file []byte) (*Key, error) {
 		return nil, fmt.Errorf("the key's plan is unusable: %w", err)
 	}
 	planHash := sha256.Sum256(planJSON)
-	copy(k.id[:], k.derive(idLabel, 0, planHash[:]))
+	copy(k.id[:], k.expand(append([]byte(idLabel), planHash[:]...)))
 	return k, nil
 }
 
@@ -104,19 +107,20 @@ func (k *Key) build() (err error) {
 	if k.params, err = residue.New(lit); err != nil {
 		return err
 	}
-	if k.liftRing, err = ring.NewRing(lit.Degree, []uint64{liftPrime}); err != nil {
-		return err
-	}
 	k.scheme, err = lattigo.NewParametersFromLiteral(lattigo.ParametersLiteral{
 		LogN: bits.TrailingZeros(uint(lit.Degree)),
-		Q:    lit.Primes,
+		Q:    k.plan.RingPrimes(),
 	})
-	if err != nil {
+	if err != nil || k.plan.Profile == plan.Compact {
 		return err
 	}
 	k.encoder = lattigo.NewEncoder(k.scheme)
-	return nil
+	k.liftRing, err = ring.NewRing(lit.Degree, []uint64{liftPrime})
+	return err
 }
+
+// ring is the ring that banks encrypt in.
+func (k *Key) ring() *ring.Ring { return k.scheme.RingQ() }
 
 // Marshal returns the key file, as PEM.
 func (k *Key) Marshal() []byte { return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.file}) }

@@ -2,14 +2,19 @@ package ckks
 
 import (
 	"math"
+	"math/big"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/tuneinsight/lattigo/v6/core/rlwe"
+	"github.com/tuneinsight/lattigo/v6/ring"
 	lattigo "github.com/tuneinsight/lattigo/v6/schemes/ckks"
 
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
 // readRows unpacks len(rows) rows of one width, a bit at a time.
@@ -25,47 +30,76 @@ func readRows(rows [][]uint64, packed []byte, width int) {
 	}
 }
 
-// Lattigo's own Decryptor and Encoder must read a folded upload, and find in it
-// as much noise as the plan assumes: too little would be insecure.
-func TestLattigoDecryptsOurCiphertexts(t *testing.T) {
-	forProfiles(t, func(t *testing.T, profile plan.Profile) {
-		p := oneCiphertextKey(profile).Plan()
-		p.Residue.DroppedBits = 0 // their rounding would hide the noise
-		k := must.Get(GenerateKey(p))
-		a := runRound(k, []uint64{1}, uniform)
+// decodeWithLattigo has Lattigo's own Decryptor and Encoder read a ciphertext.
+func decodeWithLattigo(k *Key, ciphertext *rlwe.Ciphertext, secret ring.Poly, values any) {
+	ciphertext.IsNTT, ciphertext.IsBatched, ciphertext.Scale = false, k.plan.Profile == plan.Standard, rlwe.NewScale(k.plan.Scale)
+	key := rlwe.NewSecretKey(k.scheme)
+	key.Value.Q.Copy(secret)
+	must.Do(lattigo.NewEncoder(k.scheme).Decode(rlwe.NewDecryptor(k.scheme, key).DecryptNew(ciphertext), values))
+}
 
-		ciphertext := lattigo.NewCiphertext(k.scheme, 1, k.scheme.MaxLevel())
-		ciphertext.IsNTT, ciphertext.IsBatched, ciphertext.Scale = false, profile == plan.Standard, rlwe.NewScale(p.Scale)
-		modulusBits, _ := p.ModulusBits()
-		readRows(slices.Concat(ciphertext.Value[0].Coeffs, ciphertext.Value[1].Coeffs), a.sum, modulusBits/len(p.Residue.Primes))
-		secret := rlwe.NewSecretKey(k.scheme)
-		k.secretKey(k.scheme.RingQ(), secret.Value.Q, testRound, 0, 0)
-		plaintext := rlwe.NewDecryptor(k.scheme, secret).DecryptNew(ciphertext)
+// checkNoise wants as much noise as the plan assumes. Too little would be insecure.
+func checkNoise(t *testing.T, values, truth []float64, scale, want float64) {
+	t.Helper()
+	variance := 0.0
+	for i, v := range truth {
+		variance += math.Pow((values[i]-v)*scale, 2) / float64(len(truth))
+	}
+	if math.Abs(variance/want-1) > 0.2 {
+		t.Errorf("the noise has variance %g, want %g", variance, want)
+	}
+}
 
-		n := k.scheme.N()
-		values, want := make([]float64, n), 10.5+1.0/12
-		if profile == plan.Compact {
-			if err := k.encoder.Decode(plaintext, values); err != nil {
-				t.Fatal(err)
+func TestLattigoDecryptsStandardCiphertexts(t *testing.T) {
+	k := oneCiphertextKey(plan.Standard)
+	a, n := runRound(k, []uint64{1}, uniform), k.ring().N()
+	ciphertext, secret := lattigo.NewCiphertext(k.scheme, 1, k.scheme.MaxLevel()), k.ring().NewPoly()
+	readRows(slices.Concat(ciphertext.Value[0].Coeffs, ciphertext.Value[1].Coeffs), a.sum, 40)
+	thisRound(k).secretKey(k.ring(), secret, 0)
+	values, slots := make([]float64, n), make([]complex128, n/2)
+	decodeWithLattigo(k, ciphertext, secret, slots)
+	for i, slot := range slots {
+		values[i], values[i+n/2] = real(slot), imag(slot)
+	}
+	checkNoise(t, values, a.average, k.plan.Scale, 10.5*(4*float64(n)/3+1)*float64(n))
+}
+
+// A sum, raised to the ring's prime again and joined with the public mask, is an
+// ordinary CKKS ciphertext under the sum of the keys.
+func TestLattigoDecryptsCompactCiphertexts(t *testing.T) {
+	// These weights take the widest upload, whose rounding does not hide the noise.
+	k := newTestKey(plan.Request{Profile: plan.Compact, Parameters: 4092, Bound: 8, TotalWeight: 1 << 40})
+	k.plan.Residue.Primes = []uint64{1<<56 - 5}
+	k.params = must.Get(residue.New(k.plan.Residue))
+	r, a := thisRound(k), runRound(k, []uint64{1, 1}, uniform)
+	ciphertext := lattigo.NewCiphertext(k.scheme, 1, 0)
+	readRows(ciphertext.Value[0].Coeffs, a.sum, 56)
+	for i, y := range ciphertext.Value[0].Coeffs[0] {
+		hi, lo := bits.Mul64(y, plan.CompactPrime)
+		ciphertext.Value[0].Coeffs[0][i], _ = bits.Div64(hi, lo, k.plan.Residue.Primes[0])
+	}
+	k.ring().INTT(r.mask(k.workspace(), 0), ciphertext.Value[1])
+	values := make([]float64, k.ring().N())
+	decodeWithLattigo(k, ciphertext, k.transformKey(r.keySum(a.banks), 1), values)
+	for i := range values {
+		values[i] /= 2
+	}
+	checkNoise(t, values, a.average, 2*k.plan.Scale, 2*(48+32*32/12.0))
+}
+
+func TestRescalerRoundsExactly(t *testing.T) {
+	const q = plan.CompactPrime
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, modulus := range []uint64{2097143, 1 << 24, 1 << 40, 1<<56 - 5} {
+		for i := range 20_000 {
+			x := []uint64{0, q - 1, q, 4*q - 1, q / 2 / modulus, q/2/modulus + 1, random.Uint64N(4 * q)}[min(i, 6)]
+			want := new(big.Int).Mul(new(big.Int).SetUint64(x), new(big.Int).SetUint64(modulus))
+			want.Add(want, big.NewInt(q/2)).Div(want, big.NewInt(q))
+			if got := newRescaler(modulus).round(x); got != want.Uint64()%modulus {
+				t.Fatalf("%d modulo %d became %d, want %d", x, modulus, got, want)
 			}
-		} else {
-			slots := make([]complex128, n/2)
-			if err := k.encoder.Decode(plaintext, slots); err != nil {
-				t.Fatal(err)
-			}
-			for i, slot := range slots {
-				values[i], values[i+n/2] = real(slot), imag(slot)
-			}
-			want = 10.5 * (4*float64(n)/3 + 1) * float64(n)
 		}
-		variance := 0.0
-		for i, v := range a.average {
-			variance += math.Pow((values[i]-v)*p.Scale, 2) / float64(len(a.average))
-		}
-		if math.Abs(variance/want-1) > 0.2 {
-			t.Errorf("the noise has variance %g, want %g", variance, want)
-		}
-	})
+	}
 }
 
 func TestDigitsAreUniform(t *testing.T) {

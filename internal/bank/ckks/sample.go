@@ -76,10 +76,10 @@ func sampleDigits(digits []uint64, random keystream) {
 // also uses. It takes the same time whatever it draws. scratch holds 8 bytes
 // for each coefficient.
 func sampleNoise(noise []int64, random keystream, scratch []byte) {
-	const coins = 1<<(2*plan.NoiseBound) - 1
-	random.fill(scratch)
+	const coins = 1<<(2*plan.StandardNoiseBound) - 1
+	random.fill(scratch[:8*len(noise)])
 	for i := range noise {
-		noise[i] = int64(bits.OnesCount64(binary.LittleEndian.Uint64(scratch[8*i:])&coins) - plan.NoiseBound)
+		noise[i] = int64(bits.OnesCount64(binary.LittleEndian.Uint64(scratch[8*i:])&coins) - plan.StandardNoiseBound)
 	}
 }
 

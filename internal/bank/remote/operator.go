@@ -54,7 +54,12 @@ func (c *Cluster) Abandon(ctx context.Context, n round.Number, reason string) er
 
 // SetCap enrols a bank, changes its cap or, with 0, suspends it.
 func (c *Cluster) SetCap(ctx context.Context, bank round.Bank, limit uint64) (*api.Outcome, error) {
-	return c.Order(ctx, round.Instruction{Cap: &round.CapChange{Bank: bank, Cap: limit}})
+	return c.SetWeights(ctx, bank, 0, limit)
+}
+
+// SetWeights is SetCap that also gives the bank a least weight, unless that is 0.
+func (c *Cluster) SetWeights(ctx context.Context, bank round.Bank, least, limit uint64) (*api.Outcome, error) {
+	return c.Order(ctx, round.Instruction{Cap: &round.CapChange{Bank: bank, Cap: limit, Least: least}})
 }
 
 // Amend changes settings, or rotates the key.

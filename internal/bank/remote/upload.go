@@ -23,7 +23,7 @@ type Source interface {
 type Upload struct {
 	Round  round.Number
 	Key    round.KeyID
-	ID     round.UploadID
+	Nonce  round.Nonce
 	Weight uint64
 	Source Source
 	// Resume says that the cluster may hold some pieces from an earlier attempt.
@@ -47,7 +47,7 @@ type uploader struct {
 
 func newUploader(t *transfer, u Upload) *uploader {
 	pieces := make([]round.PieceClaim, len(t.info.Load().Placement))
-	return &uploader{t, u, round.Claim{Key: u.Key, Upload: u.ID, Weight: u.Weight, Pieces: pieces}}
+	return &uploader{t, u, round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces}}
 }
 
 // Send uploads an update and returns its receipt, verified. If the bank had a
@@ -154,7 +154,7 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 		return err
 	}
 	header := round.Header{
-		Key: s.Key, Round: s.Round, Bank: s.Bank(), Upload: s.ID, Weight: s.Weight,
+		Key: s.Key, Round: s.Round, Bank: s.Bank(), Nonce: s.Nonce, Weight: s.Weight,
 		Shard: r.shard, Span: span, Fingerprint: fingerprint,
 	}.Bytes()
 	hasher := sha256.New()

@@ -105,7 +105,7 @@ func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.Rou
 		"a piece short":     {refusal.BadUpdate, func(c *round.Claim) { c.Pieces = c.Pieces[1:] }},
 		"weight over cap":   {refusal.BadUpdate, func(c *round.Claim) { c.Weight = 1001 }},
 		"another weight":    {refusal.MissingAcks, func(c *round.Claim) { c.Weight = 2 }},
-		"another upload":    {refusal.MissingAcks, func(c *round.Claim) { c.Upload[0]++ }},
+		"another upload":    {refusal.MissingAcks, func(c *round.Claim) { c.Nonce[0]++ }},
 		"another hash":      {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Hash[0]++ }},
 		"false fingerprint": {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Fingerprint[0] ^= 1 }},
 		"one ack":           {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Acks = c.Pieces[0].Acks[:1] }},
@@ -179,7 +179,7 @@ func TestOneBanksUnfinishedUploadsAreBounded(t *testing.T) {
 		} else if err != nil || acked == mostAcked {
 			t.Fatalf("after %d uploads: %v", acked, err)
 		}
-		h.Upload[0]++
+		h.Nonce[0]++
 	}
 	for _, b := range []*bank{b, newBank(c, 1, 1, nil)} {
 		must.Get(b.Send(ctx, b.upload))

@@ -2,7 +2,6 @@ package httpapi_test
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"testing"
 	"time"
@@ -31,8 +30,8 @@ func newBank(c *devcluster.Cluster, i int, value float32, wrap api.Wrap) *bank {
 	k := must.Get(kit.Open(c.BankKit(i)))
 	b := &bank{Cluster: remote.New(k, wrap), key: must.Get(ckks.ParseKey(must.Get(k.SecretKeys())[0]))}
 	b.upload = remote.Upload{Round: 1, Key: b.key.ID(), Weight: 1, Source: b}
-	rand.Read(b.upload.ID[:])
-	encryptor, plan := b.key.NewEncryptor(1, string(b.Bank())), b.key.Plan()
+	encryptor, plan := b.key.Round("", 1).NewEncryptor(string(b.Bank()), 1), b.key.Plan()
+	b.upload.Nonce = encryptor.Nonce()
 	for index, share := range slices.Collect(slices.Chunk(slices.Repeat([]float32{value}, plan.Parameters), plan.ValuesPerCiphertext)) {
 		ciphertext := make([]byte, b.key.Params().UploadBytes())
 		must.Do(encryptor.Encrypt(ciphertext, index, share))
@@ -52,7 +51,7 @@ func (b *bank) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.
 func (b *bank) piece(info *api.RoundInfo, shard int) (round.Header, []byte) {
 	data, fingerprint, err := b.Ciphertexts(context.Background(), info.Span(shard))
 	return round.Header{
-		Key: b.upload.Key, Round: 1, Bank: b.Bank(), Upload: b.upload.ID, Weight: 1,
+		Key: b.upload.Key, Round: 1, Bank: b.Bank(), Nonce: b.upload.Nonce, Weight: 1,
 		Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint,
 	}, slices.Clone(must.Get(data, err))
 }
@@ -60,7 +59,7 @@ func (b *bank) piece(info *api.RoundInfo, shard int) (round.Header, []byte) {
 // claim uploads every piece and stops short of the commit.
 func (b *bank) claim(ctx context.Context, t *testing.T, info *api.RoundInfo) round.Claim {
 	t.Helper()
-	claim := round.Claim{Key: b.upload.Key, Upload: b.upload.ID, Weight: 1}
+	claim := round.Claim{Key: b.upload.Key, Nonce: b.upload.Nonce, Weight: 1}
 	for shard, replicas := range info.Placement {
 		h, data := b.piece(info, shard)
 		p := round.PieceClaim{Hash: round.HashOf(append(h.Bytes(), data...)), Fingerprint: h.Fingerprint}

@@ -1,17 +1,14 @@
 // Package plan derives a federation's CKKS parameters from what it needs: the
 // size of its model, the bound on its values, the error it tolerates and the
-// sum of its weight caps. A sum that overflows cannot be detected afterwards,
-// so the planner refuses whatever could overflow.
+// weights that its banks may have. A sum that overflows cannot be detected
+// afterwards, so the planner refuses whatever could overflow.
 package plan
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"math/big"
-	"math/bits"
 
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -20,15 +17,15 @@ import (
 type Profile string
 
 const (
-	// Standard is public-key CKKS with 4,096 slots: 40 bytes a parameter.
-	// Its ring ciphertexts travel in pairs, and a pair counts as one ciphertext.
+	// Standard is public-key CKKS with 4,096 slots, and servers apply the
+	// weights. It takes 40 bytes a parameter. Its ring ciphertexts travel in
+	// pairs, and a pair counts as one ciphertext.
 	Standard Profile = "standard"
-	// Compact is secret-key CKKS with seeded, shared masks and the smallest modulus that fits.
+	// Compact is secret-key CKKS with values in the coefficients. Every upload
+	// has its own key under a common public mask, and banks apply the weights.
+	// It takes 3 to 7 bytes a parameter.
 	Compact Profile = "compact"
 )
-
-// DefaultTolerance stands in for a Tolerance of zero.
-const DefaultTolerance = 1e-3
 
 const (
 	// coarsest is the largest error relative to the bound, whatever the
@@ -38,24 +35,17 @@ const (
 	budgetShare = 0.95
 	// margin is the room above the bound that keeps noise from wrapping around.
 	margin = 1 + 1.0/1024
+	// A round exceeds the error bound with probability below 2^-failureBits.
+	failureBits = 40
 
 	minBound, maxBound = 1e-12, 1e12
 	minBodyBits        = 12 // fewer cannot reach the coarsest error
-
-	standardDegree    = 8192
-	standardPrimeBits = 40
-	compactDegree     = 4096
-	// compactDroppedBits makes the encryption noise small beside the rounding
-	// of an upload, so that no uploaded bit is spent on noise.
-	compactDroppedBits = 8
-	// Up to compactMaxBodies share a mask, but a small model is still cut into
-	// compactMinCiphertexts, so that little is padding.
-	compactMaxBodies      = 16
-	compactMinCiphertexts = 32
-	// compactMinPrimeBits keeps the prime so close to a power of two, in
-	// proportion, that masks can be expanded without rejection.
-	compactMinPrimeBits = 36
 )
+
+// DefaultTolerance stands in for a Tolerance of zero. It is fine enough that
+// training steps of 1e-4 add up as they do in plaintext (journal/precision.md).
+// Above a bound of 8 it grows with the bound, as float32's own rounding does.
+func DefaultTolerance(bound float64) float64 { return max(1e-5, bound/800_000) }
 
 // Request is what a federation needs.
 type Request struct {
@@ -67,58 +57,65 @@ type Request struct {
 	Tolerance float64 `json:"tolerance"`
 	// TotalWeight is the sum of the roster's weight caps.
 	TotalWeight uint64 `json:"total_weight"`
+
+	// The other fields matter only to the compact profile, and may be zero.
+
+	// Quorum is the fewest banks that a round may have, and QuorumWeight the
+	// least that so many banks can weigh together. The heavier that is, the
+	// smaller an upload can be. Zero plans for any banks at any weights.
+	Quorum       int    `json:"quorum,omitempty"`
+	QuorumWeight uint64 `json:"quorum_weight,omitempty"`
+	// NormLimit is the largest L2 norm of an update, if uploads are screened for
+	// that. LargestCap must then be the largest weight of any one bank.
+	NormLimit  float64 `json:"norm_limit,omitempty"`
+	LargestCap uint64  `json:"largest_cap,omitempty"`
+}
+
+// ForRoster returns req with the weights that a roster and a quorum call for. It
+// keeps a larger TotalWeight, which leaves room to enrol more banks.
+func (req Request) ForRoster(roster residue.Roster, quorum int) Request {
+	req.TotalWeight, req.LargestCap = max(req.TotalWeight, roster.Heaviest()), roster.LargestCap()
+	req.Quorum = max(0, min(quorum, len(roster)))
+	req.QuorumWeight = roster.Lightest(req.Quorum)
+	return req
 }
 
 // Plan is a set of parameters that meets a Request.
 type Plan struct {
 	Request
 	Residue residue.Literal `json:"residue"`
-	// ValuesPerCiphertext does not count the marker.
+	// ValuesPerCiphertext does not count the marker or the check slots.
 	ValuesPerCiphertext int `json:"values_per_ciphertext"`
 	// Scale is what a value is multiplied by to become a whole number.
 	Scale float64 `json:"scale"`
-	// Grid is the power of two to whose multiples decrypted values are rounded.
-	Grid float64 `json:"grid"`
-	// ErrorBound holds for every decrypted value, with any banks and any total
-	// weight up to Residue.MaxWeight, except in fewer than 2^-40 of rounds.
+	// Grid is the step to which the standard profile rounds decrypted values,
+	// a power of two. The compact profile has none.
+	Grid float64 `json:"grid,omitempty"`
+	// ErrorBound holds for every decrypted value of every sum that
+	// Residue.CheckSum accepts, except in fewer than 2^-40 of rounds.
 	ErrorBound float64 `json:"error_bound"`
 }
 
 // New returns the smallest plan that meets req, or explains why there is none.
 func New(req Request) (Plan, error) {
 	if req.Tolerance == 0 {
-		req.Tolerance = DefaultTolerance
+		req.Tolerance = DefaultTolerance(req.Bound)
 	}
 	if err := req.check(); err != nil {
 		return Plan{}, err
 	}
-	target := min(req.Tolerance, req.Bound*coarsest)
-	p := Plan{Request: req, Grid: math.Exp2(math.Floor(math.Log2(target / 2)))}
-	budget := target * budgetShare
-	if p.outputError() > budget*0.8 {
+	if req.float32Error() > req.budget()/2 {
 		return Plan{}, fmt.Errorf("float32 cannot hold values up to %g to within %g: lower the bound or raise the tolerance", req.Bound, req.Tolerance)
 	}
+	newPlan := newCompact
 	if req.Profile == Standard {
-		p.shapeStandard(budget)
-	} else {
-		// Dropped bits widen the prime, so the largest weights must do with fewer.
-		for dropped := compactDroppedBits; dropped >= 0 && p.Residue.MaxWeight < req.TotalWeight; dropped-- {
-			p.shapeCompact(budget, dropped)
-		}
+		newPlan = newStandard
 	}
-	if p.ErrorBound == 0 {
-		return Plan{}, fmt.Errorf("the %s profile cannot reach a tolerance of %g at a bound of %g: lower the bound or raise the tolerance",
-			req.Profile, req.Tolerance, req.Bound)
-	}
-	if p.Residue.MaxWeight < req.TotalWeight {
-		return Plan{}, fmt.Errorf("the %s profile takes a total weight of at most %d at a bound of %g and a tolerance of %g, not %d: "+
-			"divide the weight caps by a common factor, lower the bound or raise the tolerance",
-			req.Profile, p.Residue.MaxWeight, req.Bound, req.Tolerance, req.TotalWeight)
-	}
-	if err := p.Check(); err != nil {
+	p, err := newPlan(req)
+	if err != nil {
 		return Plan{}, err
 	}
-	return p, nil
+	return p, p.Check()
 }
 
 func (req Request) check() error {
@@ -133,95 +130,76 @@ func (req Request) check() error {
 		return fmt.Errorf("the tolerance must be a positive number, not %g", req.Tolerance)
 	case req.TotalWeight < 1:
 		return errors.New("the total weight must be at least 1: give the sum of the banks' weight caps")
+	case req.Quorum < 0 || req.QuorumWeight < uint64(req.Quorum) || req.QuorumWeight > req.TotalWeight || req.Quorum == 0 && req.QuorumWeight > 0:
+		return fmt.Errorf("a quorum of %d banks cannot weigh %d when the caps add up to %d: check the least weights", req.Quorum, req.QuorumWeight, req.TotalWeight)
+	case !(req.NormLimit >= 0) || math.IsInf(req.NormLimit, 0):
+		return fmt.Errorf("the norm limit must be a positive number, not %g", req.NormLimit)
+	case req.NormLimit > 0 && (req.Profile != Compact || req.LargestCap < 1):
+		return errors.New("a norm limit needs the compact profile, and the largest cap of any bank")
 	}
 	return nil
 }
 
-// shapeStandard has a given modulus, which it spends on precision and headroom.
-// It picks the smallest download whose error is within budget.
-func (p *Plan) shapeStandard(budget float64) {
-	p.setFormat(residue.Literal{Degree: standardDegree, Primes: primesBelow(standardPrimeBits, standardDegree, 2), Bodies: 1, Paired: true})
-	p.Scale = p.slotTail(freshSlotVariance(standardDegree), 0) / (budget / 32)
-	p.Residue.FullWeight = p.fullWeight()
-	p.Residue.MaxWeight = min(p.Residue.FullWeight/32, p.Residue.Primes[1]-1)
+// tooHeavy is the refusal of a request whose weights no plan can hold.
+func (req Request) tooHeavy(most uint64) error {
+	return fmt.Errorf("the %s profile takes a total weight of at most %d at a bound of %g and a tolerance of %g, not %d: "+
+		"divide the weight caps by a common factor, lower the bound or raise the tolerance",
+		req.Profile, most, req.Bound, req.Tolerance, req.TotalWeight)
+}
 
-	for trial := range p.downloads() {
-		if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.gridHidesKey() && trial.beats(*p) {
-			*p = trial
-		}
+// target is the largest error that the request allows.
+func (req Request) target() float64 { return min(req.Tolerance, req.Bound*coarsest) }
+
+// budget is the largest error that a new plan may have.
+func (req Request) budget() float64 { return req.target() * budgetShare }
+
+// float32Error is the most that converting a value to float32 can change it.
+func (req Request) float32Error() float64 {
+	_, exponent := math.Frexp(req.Bound)
+	return math.Ldexp(0.5, exponent-24)
+}
+
+// errorBound is the largest error of a decrypted value. journal/parameters.md
+// and journal/one-time-keys.md derive the terms.
+func (p Plan) errorBound() float64 {
+	if p.Profile == Standard {
+		return p.standardError()
 	}
+	return p.compactUploadError() + p.compactDownloadError()
 }
 
-// shapeCompact shares the budget between the rounding of the upload and that of
-// the download, so that the two together are as small as they can be. If no
-// prime holds the total weight, it leaves the plan that holds the most.
-func (p *Plan) shapeCompact(budget float64, dropped int) {
-	bodies := max(1, min(p.Parameters/(compactDegree*compactMinCiphertexts), compactMaxBodies))
-	p.setFormat(residue.Literal{Degree: compactDegree, Seeded: true, Bodies: bodies, DroppedBits: dropped})
-	downloads := p.downloads()
-	for width := compactMinPrimeBits; width <= residue.MaxPrimeBits; width++ {
-		primes := primesBelow(width, compactDegree, 1)
-		for trial := range downloads {
-			// A gain fills at least half of the modulus. The hair of extra room is
-			// for rounding the full weight down to a whole number.
-			spare := budget - trial.compactDownloadError(4*trial.reach()*1.001)
-			if spare <= 0 {
-				continue
-			}
-			trial.Scale, trial.Residue.Primes = trial.compactUploadNoise()/spare, primes
-			trial.Residue.FullWeight = trial.fullWeight()
-			trial.Residue.MaxWeight = trial.Residue.FullWeight
-			if trial.ErrorBound = trial.errorBound(); trial.ErrorBound <= budget && trial.gridHidesKey() && trial.beats(*p) {
-				*p = trial
-			}
-		}
+// tailExponent is L such that, if each value errs in each direction with
+// probability e^-L, a round fails with probability below 2^-failureBits.
+func (p Plan) tailExponent() float64 {
+	return (failureBits+1)*math.Ln2 + math.Log(float64(p.Residue.Ciphertexts)*float64(p.Residue.Degree))
+}
+
+// RingPrimes are the factors of the modulus that banks encrypt under.
+func (p Plan) RingPrimes() []uint64 {
+	if p.Profile == Compact {
+		return []uint64{CompactPrime}
 	}
+	return p.Residue.Primes
 }
 
-func (p *Plan) setFormat(lit residue.Literal) {
-	p.ValuesPerCiphertext = lit.Bodies*lit.Degree - 1
-	lit.Ciphertexts = (p.Parameters-1)/p.ValuesPerCiphertext + 1
-	p.Residue, p.ErrorBound = lit, 0
-}
-
-// downloads yields p as it is now, with every pair of download widths.
-func (p Plan) downloads() iter.Seq[Plan] {
-	return func(yield func(Plan) bool) {
-		for body := minBodyBits; body <= residue.MaxShrunkBits; body++ {
-			for mask := body; mask <= residue.MaxShrunkBits; mask++ {
-				p.Residue.BodyBits, p.Residue.MaskBits = body, mask
-				if !yield(p) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// beats orders plans that are within budget: first by holding the total weight,
-// then by bits up and down, then by bits down, then by error.
-func (p Plan) beats(other Plan) bool {
-	if other.ErrorBound == 0 {
-		return true // other is unfinished
-	}
-	a, b := p.Residue, other.Residue
-	down := func(lit residue.Literal) int { return lit.Bodies*lit.BodyBits + lit.MaskBits }
-	up := func(lit residue.Literal) int { return lit.Bodies * bits.Len64(lit.Primes[0]) }
-	return cmp.Or(
-		cmp.Compare(min(b.MaxWeight, p.TotalWeight), min(a.MaxWeight, p.TotalWeight)),
-		cmp.Compare(up(a)+down(a), up(b)+down(b)),
-		cmp.Compare(down(a), down(b)),
-		cmp.Compare(p.ErrorBound, other.ErrorBound),
-	) < 0
-}
-
-// Modulus is the product of the primes.
+// Modulus is the product of RingPrimes.
 func (p Plan) Modulus() float64 {
 	modulus := 1.0
-	for _, q := range p.Residue.Primes {
+	for _, q := range p.RingPrimes() {
 		modulus *= float64(q)
 	}
 	return modulus
+}
+
+// reach is the largest coefficient of an averaged message, in units of values.
+func (p Plan) reach() float64 {
+	if p.Profile == Compact {
+		return p.Bound * margin
+	}
+	// A coefficient is an average of the slots, each turned by some angle. A slot
+	// holds two values, as its real and imaginary parts, so its magnitude is at
+	// most the bound times the root of two. A bank can choose values that reach this.
+	return p.Bound * margin * math.Sqrt2
 }
 
 // fullWeight is the total weight at which the sum's coefficients fill the modulus.
@@ -229,11 +207,24 @@ func (p Plan) fullWeight() uint64 {
 	return uint64(min(p.Modulus()/(2*p.reach()*p.Scale), 1<<62))
 }
 
-// primesBelow returns the count largest primes of the given width that support
-// a negacyclic transform of the given degree.
-func primesBelow(width, degree, count int) []uint64 {
+// turn is what the whole modulus is worth in values, at the total weight that
+// the shrink's whole-number gain suits worst.
+func (p Plan) turn() float64 {
+	lit := p.Residue
+	filled := max(float64(lit.FullWeight)/2, float64(lit.FullWeight-lit.MaxWeight))
+	return p.Modulus() / (filled * p.Scale)
+}
+
+// newFormat starts a plan whose ciphertexts hold so many values each.
+func newFormat(req Request, lit residue.Literal, values int) Plan {
+	lit.Ciphertexts = (req.Parameters-1)/values + 1
+	return Plan{Request: req, Residue: lit, ValuesPerCiphertext: values}
+}
+
+// primesBelow returns the count largest primes of the given width that are 1
+// modulo step.
+func primesBelow(width int, step uint64, count int) []uint64 {
 	var primes []uint64
-	step := 2 * uint64(degree)
 	for q := uint64(1)<<width - step + 1; len(primes) < count; q -= step {
 		if new(big.Int).SetUint64(q).ProbablyPrime(0) {
 			primes = append(primes, q)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,20 +24,66 @@ func mustPlan(t *testing.T, req Request) (Plan, *residue.Params) {
 	return p, params
 }
 
+// zipf has caps of 1e7/rank^1.2, and least weights of those over vary.
+func zipf(banks int, vary float64) (roster residue.Roster) {
+	for rank := range banks {
+		limit := math.Floor(1e7 / math.Pow(float64(rank+1), 1.2))
+		roster = append(roster, residue.WeightRange{Least: uint64(math.Ceil(limit / vary)), Cap: uint64(limit)})
+	}
+	return roster
+}
+
+func alike(banks int, least, limit uint64) residue.Roster {
+	return slices.Repeat(residue.Roster{{Least: least, Cap: limit}}, banks)
+}
+
 func TestSizesForFiveMillion(t *testing.T) {
-	for profile, limits := range map[Profile][2]int{Standard: {200e6, 201e6}, Compact: {20e6, 30e6}} {
-		_, params := mustPlan(t, Request{Profile: profile, Parameters: 5e6, Bound: 8, TotalWeight: 1 << 32})
-		if size := params.Ciphertexts() * params.UploadBytes(); size < limits[0] || size > limits[1] {
-			t.Errorf("%s: an update takes %d bytes, want %d to %d", profile, size, limits[0], limits[1])
+	for _, c := range []struct {
+		name     string
+		profile  Profile
+		roster   residue.Roster
+		up, down float64 // the most MB
+	}{
+		{"standard", Standard, alike(256, 1, 1<<24), 201, 35},
+		{"equal", Compact, alike(300, 1e6, 1e6), 13.5, 10.5},
+		{"Zipf", Compact, zipf(300, 1), 15, 10.5},
+		{"Zipf, varying fourfold", Compact, zipf(300, 4), 16, 10.5},
+		{"Zipf, from 1", Compact, zipf(300, 1e7), 25, 10.5},
+		{"a giant", Compact, append(alike(299, 1, 1), alike(1, 1e7, 1e7)...), 23, 10.5},
+		{"a giant of 2^32", Compact, append(alike(299, 1, 1), alike(1, 1, 1<<32-299)...), 28, 10.5},
+		{"10,000 equal", Compact, alike(10_000, 1e5, 1e5), 15, 10.5},
+		{"10,000 Zipf", Compact, zipf(10_000, 1), 17.5, 10.5},
+	} {
+		for _, tolerance := range []float64{1e-3, 0} {
+			req := Request{Profile: c.profile, Parameters: 5e6, Bound: 8, Tolerance: tolerance}.ForRoster(c.roster, len(c.roster)*4/5)
+			p, params := mustPlan(t, req)
+			up, down := float64(params.WholeUpdateBytes())/1e6, float64(params.WholeAggregateBytes())/1e6
+			t.Logf("%s, tolerance %g: %.2f MB up, %.2f MB down", c.name, p.Tolerance, up, down)
+			if tolerance > 0 && (up > c.up || down > c.down) {
+				t.Errorf("%s: %.2f MB up and %.2f MB down, want at most %g and %g", c.name, up, down, c.up, c.down)
+			}
+			if err := p.Residue.CheckRoster(c.roster, req.Quorum); err != nil {
+				t.Errorf("%s: the plan does not carry its own roster: %v", c.name, err)
+			}
 		}
 	}
 }
 
-func TestDownloadsForFiveMillion(t *testing.T) {
-	for profile, limit := range map[Profile]int{Standard: 35e6, Compact: 12e6} {
-		_, params := mustPlan(t, Request{Profile: profile, Parameters: 5e6, Bound: 8, TotalWeight: 1 << 32})
-		if size := params.Ciphertexts() * params.ShrunkBytes(); size > limit {
-			t.Errorf("%s: an aggregate takes %d bytes, want at most %d", profile, size, limit)
+// A small quorum gains nothing from its least weights, and is then not held to them.
+func TestAPlanForAnyWeightsTakesAnyQuorum(t *testing.T) {
+	roster := alike(8, 1, 1e6)
+	p, _ := mustPlan(t, Request{Profile: Compact, Parameters: 1e5, Bound: 8}.ForRoster(roster, 6))
+	if err := p.Residue.CheckRoster(roster, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNormLimitLeavesRoomForTheScreen(t *testing.T) {
+	roster := zipf(300, 1)
+	for _, limit := range []float64{10, 112, 200, 5000} {
+		p, _ := mustPlan(t, Request{Profile: Compact, Parameters: 5e6, Bound: 8, Tolerance: 1e-3, NormLimit: limit}.ForRoster(roster, 240))
+		if norm := p.Scale * float64(p.Residue.MaxCap) * limit / p.Modulus(); norm > screenReach || p.Residue.CheckRoster(roster, 240) != nil {
+			t.Errorf("limit %g: the largest cap is %d, where an honest norm is %g times the modulus", limit, p.Residue.MaxCap, norm)
 		}
 	}
 }
@@ -45,10 +92,10 @@ func TestEverySensibleRequestIsMet(t *testing.T) {
 	for _, profile := range []Profile{Standard, Compact} {
 		for _, parameters := range []int{1, 100_000, 100_000_000} {
 			for _, bound := range []float64{0.01, 8, 4000} {
-				for _, weight := range []uint64{1, 50_000_000} {
+				for _, weight := range []uint64{1, 50_000_000, 1 << 32} {
 					req := Request{Profile: profile, Parameters: parameters, Bound: bound, TotalWeight: weight}
 					p, params := mustPlan(t, req)
-					if params.MaxWeight() < weight || p.ErrorBound > min(0.95e-3, bound/8000) {
+					if params.MaxWeight() < weight || p.ErrorBound > min(DefaultTolerance(bound), bound/8000) {
 						t.Errorf("%+v: weight %d, error %g", req, params.MaxWeight(), p.ErrorBound)
 					}
 				}
@@ -58,16 +105,21 @@ func TestEverySensibleRequestIsMet(t *testing.T) {
 }
 
 func TestRefusalsExplain(t *testing.T) {
+	request := func(profile Profile, parameters int, bound, tolerance float64, weight uint64) Request {
+		return Request{Profile: profile, Parameters: parameters, Bound: bound, Tolerance: tolerance, TotalWeight: weight}
+	}
 	for want, req := range map[string]Request{
-		"unknown profile":        {"tiny", 1, 8, 0, 1},
-		"at least one parameter": {Compact, 0, 8, 0, 1},
-		"the bound must":         {Compact, 1, math.NaN(), 0, 1},
-		"the tolerance must":     {Compact, 1, 8, -1, 1},
-		"the total weight must":  {Compact, 1, 8, 0, 0},
-		"float32 cannot":         {Compact, 1, 1e6, 0, 1},
-		"compact profile takes":  {Compact, 1, 8, 0, 1 << 50},
-		"standard profile takes": {Standard, 1, 8, 0, math.MaxUint64},
-		"ciphertexts, want 1 to": {Compact, math.MaxInt, 8, 0, 1},
+		"unknown profile":         request("tiny", 1, 8, 0, 1),
+		"at least one parameter":  request(Compact, 0, 8, 0, 1),
+		"the bound must":          request(Compact, 1, math.NaN(), 0, 1),
+		"the tolerance must":      request(Compact, 1, 8, -1, 1),
+		"the total weight must":   request(Compact, 1, 8, 0, 0),
+		"float32 cannot":          request(Compact, 1, 1e6, 1e-3, 1),
+		"compact profile takes":   request(Compact, 1, 8, 0, 1<<50),
+		"standard profile takes":  request(Standard, 1, 8, 0, math.MaxUint64),
+		"check the least weights": request(Compact, 1, 8, 0, 1).ForRoster(alike(3, 5, 1), 3),
+		"a norm limit needs":      {Profile: Standard, Parameters: 1, Bound: 8, TotalWeight: 1, NormLimit: 1},
+		"ciphertexts, want 1 to":  request(Compact, math.MaxInt, 8, 0, 1),
 	} {
 		if _, err := New(req); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", req, err, want)
@@ -81,8 +133,7 @@ func TestCheckRefusesAlteredPlans(t *testing.T) {
 		"overflow":     func(p *Plan) { p.Residue.FullWeight *= 2 },
 		"larger bound": func(p *Plan) { p.Bound *= 2 },
 		"more weight":  func(p *Plan) { p.TotalWeight = p.Residue.MaxWeight + 1 },
-		"no rounding":  func(p *Plan) { p.Grid /= 1024 },
-		"narrow":       func(p *Plan) { p.Residue.BodyBits-- },
+		"narrow":       func(p *Plan) { p.Residue.BodyBits -= 2 },
 		"short":        func(p *Plan) { p.Parameters *= 2 },
 		"no scale":     func(p *Plan) { p.Scale = 0 },
 	} {
@@ -91,6 +142,24 @@ func TestCheckRefusesAlteredPlans(t *testing.T) {
 			if change(&p); p.Check() == nil {
 				t.Errorf("%s, %s: accepted", profile, name)
 			}
+		}
+	}
+}
+
+func TestCheckRefusesAlteredPlansOfOneProfile(t *testing.T) {
+	for name, c := range map[string]struct {
+		profile Profile
+		change  func(*Plan)
+	}{
+		"no rounding":    {Standard, func(p *Plan) { p.Grid /= 1024 }},
+		"lighter quorum": {Compact, func(p *Plan) { p.Residue.LightWeight /= 2 }},
+		"any quorum":     {Compact, func(p *Plan) { p.Residue.LightBanks, p.Residue.LightWeight = 0, 0 }},
+		"narrow upload":  {Compact, func(p *Plan) { p.Residue.Primes = primesBelow(minUploadBits, 2, 1) }},
+		"no check slots": {Compact, func(p *Plan) { p.ValuesPerCiphertext = p.Residue.Degree }},
+	} {
+		p, _ := mustPlan(t, Request{Profile: c.profile, Parameters: 1000, Bound: 8}.ForRoster(zipf(300, 1), 240))
+		if c.change(&p); p.Check() == nil {
+			t.Errorf("%s: accepted", name)
 		}
 	}
 }

@@ -61,31 +61,23 @@ func (l *lane) coefficient(label byte, n uint64) uint64 {
 // Check verifies that upload is whole, well-formed ciphertexts of an update,
 // starting at index first, and returns their fingerprint.
 func (p *Params) Check(first int, upload []byte) (Fingerprint, error) {
-	if err := p.checkRun(first, len(upload), p.uploadBytes); err != nil {
-		return Fingerprint{}, err
-	}
-	var f Fingerprint
-	scratch := p.seedScratch()
-	for index := first; len(upload) > 0; index, upload = index+1, upload[p.uploadBytes:] {
-		for i, r := range p.rows {
-			if !p.absorb(&f, index, i, r.parts, upload, scratch) {
-				return Fingerprint{}, errBeyondModulus(index)
-			}
-		}
-	}
-	return f, nil
+	return p.fingerprint(first, upload, p.uploadBytes)
 }
 
 // SumFingerprint is Check for a packed sum, as Sum.Bytes returns it.
 func (p *Params) SumFingerprint(first int, sum []byte) (Fingerprint, error) {
-	if err := p.checkRun(first, len(sum), p.sumBytes); err != nil {
+	return p.fingerprint(first, sum, p.sumBytes)
+}
+
+// fingerprint covers a run of uploaded or summed ciphertexts of the given size.
+func (p *Params) fingerprint(first int, run []byte, size int) (Fingerprint, error) {
+	if err := p.checkRun(first, len(run), size); err != nil {
 		return Fingerprint{}, err
 	}
 	var f Fingerprint
-	for index := first; len(sum) > 0; index, sum = index+1, sum[p.sumBytes:] {
-		for i, r := range p.rows {
-			whole := part{at: r.at, size: p.rowBytes(r.width), width: r.width, limit: r.q, count: p.lit.Degree, factor: 1}
-			if !p.absorb(&f, index, i, []part{whole}, sum, nil) {
+	for index := first; len(run) > 0; index, run = index+1, run[size:] {
+		for i := range p.rows {
+			if !p.absorb(&f, index, i, run[:size]) {
 				return Fingerprint{}, errBeyondModulus(index)
 			}
 		}
@@ -97,18 +89,18 @@ func errBeyondModulus(index int) error {
 	return fmt.Errorf("ciphertext %d has a residue beyond the modulus", index)
 }
 
-// absorb adds to f what the parts of a ciphertext contribute to its row i. It
-// reports whether all their values are within their limits.
-func (p *Params) absorb(f *Fingerprint, index, i int, parts []part, ciphertext, scratch []byte) bool {
-	q := p.rows[i].q
-	for _, pt := range parts {
-		packed := pt.packed(ciphertext, scratch)
+// absorb adds to f what a ciphertext contributes to its row i. It reports
+// whether all those values are below the row's prime.
+func (p *Params) absorb(f *Fingerprint, index, i int, ciphertext []byte) bool {
+	r := &p.rows[i]
+	q := r.q
+	for _, pt := range r.partsIn(ciphertext) {
 		for n := range p.lanes {
 			l := &p.lanes[n]
 			if l.q != q {
 				continue
 			}
-			product, ok := p.kernel.dot(l.columns[pt.column:][:pt.count], packed, pt.width, pt.limit)
+			product, ok := p.kernel.dot(l.columns[pt.column:][:pt.count], pt.packed(ciphertext), r.width, q)
 			if !ok {
 				return false
 			}
@@ -119,11 +111,13 @@ func (p *Params) absorb(f *Fingerprint, index, i int, parts []part, ciphertext, 
 	return true
 }
 
-// AddScaled returns acc + weight*f. It accepts any input.
+// AddScaled returns the fingerprint that a sum with fingerprint acc has after
+// Sum.Add of an upload with fingerprint f and this weight. With a weight of 1 it
+// simply adds two fingerprints. It accepts any input.
 func (p *Params) AddScaled(acc, f Fingerprint, weight uint64) Fingerprint {
 	for n := range p.lanes {
 		q := p.lanes[n].q
-		acc[n] = reduceOnce(acc[n]%q+mulMod(f[n], weight, q), q)
+		acc[n] = reduceOnce(acc[n]%q+mulMod(f[n], p.multiplier(weight), q), q)
 	}
 	return acc
 }

@@ -90,14 +90,14 @@ func FuzzKernels(f *testing.F) {
 // cache, and on a whole update of 5 million parameters, which does not.
 func BenchmarkKernels(b *testing.B) {
 	profiles := map[string]Literal{
-		"standard": {Degree: 8192, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, Ciphertexts: 611},
-		"compact":  {Degree: 4096, Primes: []uint64{281474976694273}, Seeded: true, Bodies: 16, DroppedBits: 8, Ciphertexts: 77},
+		"standard": {Degree: 8192, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, MaskBits: 28, Ciphertexts: 611},
+		"compact":  {Degree: 4096, Primes: []uint64{16777213}, CommonMask: true, Ciphertexts: 1222},
 	}
 	for profile, lit := range profiles {
-		lit.BodyBits, lit.MaskBits, lit.MaxWeight = 20, 28, 1<<25
+		lit.BodyBits, lit.MaxWeight = 20, 1<<25
 		p := must.Get(New(lit))
 		whole := randomUpdate(p, rand.New(rand.NewPCG(9, 10))).upload
-		for _, count := range []int{6, lit.Ciphertexts} {
+		for _, count := range []int{2e6 / p.UploadBytes(), lit.Ciphertexts} {
 			upload, sum := whole[:count*p.UploadBytes()], p.NewSum(0, count)
 			sum.Add(upload, 1)
 			for _, p.kernel = range append(vectorKernels(), portable) {

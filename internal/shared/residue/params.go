@@ -2,8 +2,9 @@
 // it checks and fingerprints uploads, folds them into exact weighted sums, and
 // shrinks a sum for download. It holds no keys and does no I/O.
 //
-// A ciphertext is a few polynomials in coefficient form. Its bodies carry the
-// values and its mask is the random part that decryption multiplies by a key.
+// A ciphertext is two polynomials in coefficient form. Its body carries the
+// values, and its mask is the random part that decryption multiplies by a key.
+// When all banks use the same public mask, only the body is sent and summed.
 // A row is one polynomial modulo one prime, bit-packed. The formats are
 // specified in docs/ciphertexts.md.
 package residue
@@ -17,8 +18,6 @@ import (
 )
 
 const (
-	// SeedBytes is the length of the seed that stands for a mask.
-	SeedBytes = 32
 	// MaxPrimeBits lets one 64-bit load reach any residue at any bit offset.
 	MaxPrimeBits = 56
 	// MaxShrunkBits is the widest coefficient that a download may have.
@@ -28,7 +27,6 @@ const (
 
 	minDegree     = 16
 	maxDegree     = 1 << 15
-	maxBodies     = 64
 	minPrimeBits  = 16
 	minShrunkBits = 4 // so that every packed polynomial fills a 64-bit word
 )
@@ -39,19 +37,16 @@ type Literal struct {
 	Degree int `json:"degree"`
 	// Primes are the one or two factors of the modulus.
 	Primes []uint64 `json:"primes"`
-	// Seeded says that an upload carries a seed in place of its mask.
-	Seeded bool `json:"seeded"`
-	// Bodies is the number of bodies that share a seeded mask, each under its
-	// own key. Zero means one.
-	Bodies int `json:"bodies"`
-	// DroppedBits is the number of low bits rounded off an uploaded body, in a
-	// seeded format.
-	DroppedBits int `json:"dropped_bits"`
+	// CommonMask says that an upload is only a body, under a mask that every
+	// bank derives for itself. Multiplying such a body would multiply its bank's
+	// key as well, so banks apply their own weights and servers only add.
+	CommonMask bool `json:"common_mask"`
 	// Paired says that an upload is two ring ciphertexts A and B, of which a sum
 	// keeps A + B*X^(Degree/2). Real slots leave their imaginary parts empty,
 	// and that product moves B's values there.
 	Paired bool `json:"paired"`
 	// BodyBits and MaskBits are the widths of a coefficient in the download.
+	// A common mask is not downloaded, so its width is zero.
 	BodyBits int `json:"body_bits"`
 	MaskBits int `json:"mask_bits"`
 	// Ciphertexts is the length of an update.
@@ -61,12 +56,19 @@ type Literal struct {
 	// FullWeight is the total weight at which a sum fills the modulus. Shrink
 	// scales every sum up towards it. Zero means MaxWeight.
 	FullWeight uint64 `json:"full_weight"`
+	// A sum of LightBanks uploads must have a total weight of at least
+	// LightWeight to be precise enough. CheckSum says what that means for other
+	// numbers of banks. Zero means that no sum is too light.
+	LightBanks  int    `json:"light_banks,omitempty"`
+	LightWeight uint64 `json:"light_weight,omitempty"`
+	// MaxCap is the largest weight that one bank may have. Zero means MaxWeight.
+	MaxCap uint64 `json:"max_cap,omitempty"`
 }
 
 // Params is a checked Literal. It is immutable and safe for concurrent use.
 type Params struct {
 	lit         Literal
-	rows        []row // of a sum: the bodies', then the mask's; each in the order of the primes
+	rows        []row // of a sum: the body's, then the mask's; each in the order of the primes
 	uploadBytes int
 	sumBytes    int
 	lanes       [2]lane
@@ -77,17 +79,15 @@ type Params struct {
 type row struct {
 	q     uint64
 	width int // bits of a residue
-	at    int // byte offset in a packed sum
+	// parts are what an upload adds to the row. The first covers the whole row,
+	// and a packed sum has the row in that same place.
 	parts []part
 }
 
 // part is a run of packed values in an upload. Times factor, they are added to
 // consecutive columns of a row. Every upload format is a list of these.
 type part struct {
-	at, size int  // bytes of the upload, or of the keystream
-	seeded   bool // expanded from the seed
-	width    int
-	limit    uint64 // every value is below it
+	at, size int // bytes of the upload
 	column   int
 	count    int
 	factor   uint64
@@ -100,20 +100,14 @@ func New(lit Literal) (*Params, error) {
 	if lit.FullWeight == 0 {
 		lit.FullWeight = lit.MaxWeight
 	}
-	if lit.Bodies == 0 {
-		lit.Bodies = 1
-	}
 	if err := lit.check(); err != nil {
 		return nil, fmt.Errorf("ciphertext format: %w", err)
 	}
 	p := &Params{lit: lit, kernel: fastestKernel(slices.Max(lit.Primes))}
-	if lit.Seeded {
-		p.uploadBytes = SeedBytes
+	p.addPolynomial()
+	if !lit.CommonMask {
+		p.addPolynomial()
 	}
-	for range lit.Bodies {
-		p.addPolynomial(lit.DroppedBits, false)
-	}
-	p.addPolynomial(0, lit.Seeded)
 	if lit.Paired {
 		p.addPartner()
 	}
@@ -123,23 +117,14 @@ func New(lit Literal) (*Params, error) {
 	return p, nil
 }
 
-func (p *Params) addPolynomial(dropped int, seeded bool) {
+func (p *Params) addPolynomial() {
 	for _, q := range p.lit.Primes {
-		r := row{q: q, width: bits.Len64(q), at: p.sumBytes}
-		p.sumBytes += p.rowBytes(r.width)
-		whole := part{
-			size: p.rowBytes(r.width - dropped), seeded: seeded, width: r.width - dropped,
-			limit: (q-1)>>dropped + 1, count: p.lit.Degree, factor: 1 << dropped,
-		}
-		if seeded {
-			whole.limit = 1 << r.width // a keystream is taken modulo q, not refused
-		} else {
-			whole.at = p.uploadBytes
-			p.uploadBytes += whole.size
-		}
-		r.parts = []part{whole}
-		p.rows = append(p.rows, r)
+		width := bits.Len64(q)
+		whole := part{at: p.sumBytes, size: p.rowBytes(width), count: p.lit.Degree, factor: 1}
+		p.rows = append(p.rows, row{q: q, width: width, parts: []part{whole}})
+		p.sumBytes += whole.size
 	}
+	p.uploadBytes = p.sumBytes
 }
 
 // addPartner appends the second ring ciphertext of a pair. Multiplying it by
@@ -150,8 +135,8 @@ func (p *Params) addPartner() {
 		r := &p.rows[i]
 		size := p.rowBytes(r.width) / 2
 		r.parts = append(r.parts,
-			part{at: p.uploadBytes, size: size, width: r.width, limit: r.q, column: half, count: half, factor: 1},
-			part{at: p.uploadBytes + size, size: size, width: r.width, limit: r.q, column: 0, count: half, factor: r.q - 1})
+			part{at: p.uploadBytes, size: size, column: half, count: half, factor: 1},
+			part{at: p.uploadBytes + size, size: size, column: 0, count: half, factor: r.q - 1})
 		p.uploadBytes += 2 * size
 	}
 }
@@ -164,14 +149,14 @@ func (lit Literal) check() error {
 		return fmt.Errorf("%d primes, want 1 or 2", len(lit.Primes))
 	case len(lit.Primes) == 2 && lit.Primes[0] == lit.Primes[1]:
 		return errors.New("the two primes are equal")
-	case lit.Seeded && (len(lit.Primes) != 1 || lit.Paired):
-		return errors.New("a seeded format takes one prime and no pairs")
-	case !lit.Seeded && (lit.Bodies != 1 || lit.DroppedBits != 0):
-		return errors.New("only a seeded format can share its mask or drop bits")
-	case lit.Bodies < 1 || lit.Bodies > maxBodies:
-		return fmt.Errorf("%d bodies, want 1 to %d", lit.Bodies, maxBodies)
-	case lit.BodyBits < minShrunkBits || lit.BodyBits > lit.MaskBits || lit.MaskBits > MaxShrunkBits:
-		return fmt.Errorf("download widths %d and %d, want %d <= body <= mask <= %d", lit.BodyBits, lit.MaskBits, minShrunkBits, MaxShrunkBits)
+	case lit.CommonMask && (len(lit.Primes) != 1 || lit.Paired || lit.MaskBits != 0):
+		return errors.New("a format with a common mask takes one prime, no pairs and no width for the mask")
+	case lit.BodyBits < minShrunkBits || lit.BodyBits > MaxShrunkBits:
+		return fmt.Errorf("a downloaded body of %d bits, want %d to %d", lit.BodyBits, minShrunkBits, MaxShrunkBits)
+	case !lit.CommonMask && (lit.MaskBits < lit.BodyBits || lit.MaskBits > MaxShrunkBits):
+		return fmt.Errorf("a downloaded mask of %d bits, want %d to %d", lit.MaskBits, lit.BodyBits, MaxShrunkBits)
+	case lit.LightBanks < 0 || (lit.LightBanks == 0) != (lit.LightWeight == 0):
+		return errors.New("the lightest sum needs both a number of banks and a weight, or neither")
 	case lit.Ciphertexts < 1 || lit.Ciphertexts > MaxCiphertexts:
 		return fmt.Errorf("%d ciphertexts, want 1 to %d", lit.Ciphertexts, MaxCiphertexts)
 	case lit.MaxWeight < 1 || lit.MaxWeight > lit.FullWeight:
@@ -181,12 +166,8 @@ func (lit Literal) check() error {
 		if n := bits.Len64(q); n < minPrimeBits || n > MaxPrimeBits || !new(big.Int).SetUint64(q).ProbablyPrime(0) {
 			return fmt.Errorf("%d is not a prime of %d to %d bits", q, minPrimeBits, MaxPrimeBits)
 		}
-		// With q = 1 modulo 2^DroppedBits, rounding cannot lift a residue past q.
-		if lit.DroppedBits < 0 || lit.DroppedBits > min(bits.Len64(q)-minPrimeBits, bits.TrailingZeros64(q-1)) {
-			return fmt.Errorf("%d bits cannot be dropped modulo %d", lit.DroppedBits, q)
-		}
 		// A weight that is a multiple of a prime would vanish from a fingerprint.
-		if lit.MaxWeight >= q {
+		if !lit.CommonMask && lit.MaxWeight >= q {
 			return fmt.Errorf("maximum weight %d is not below the prime %d", lit.MaxWeight, q)
 		}
 	}
@@ -202,13 +183,12 @@ func (p *Params) MaxWeight() uint64 { return p.lit.MaxWeight }
 // UploadBytes is the size of one ciphertext as a bank sends it.
 func (p *Params) UploadBytes() int { return p.uploadBytes }
 
-// SumBytes is the size of one ciphertext of an unshrunk sum.
+// SumBytes is the size of one ciphertext of an unshrunk sum. With a common
+// mask, a sum has exactly the size and the layout of an upload.
 func (p *Params) SumBytes() int { return p.sumBytes }
 
 // ShrunkBytes is the size of one ciphertext as a bank downloads it.
-func (p *Params) ShrunkBytes() int {
-	return p.rowBytes(p.lit.Bodies*p.lit.BodyBits + p.lit.MaskBits)
-}
+func (p *Params) ShrunkBytes() int { return p.rowBytes(p.lit.BodyBits + p.lit.MaskBits) }
 
 // WholeUpdateBytes is the size of all the ciphertexts that a bank sends.
 func (p *Params) WholeUpdateBytes() int64 { return int64(p.Ciphertexts()) * int64(p.UploadBytes()) }

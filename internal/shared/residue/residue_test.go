@@ -13,12 +13,12 @@ import (
 )
 
 var formats = map[string]Literal{
-	"two primes": {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, BodyBits: 23, MaskBits: 31, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 42},
-	"seeded":     {Degree: 64, Primes: []uint64{70368743669761}, Seeded: true, BodyBits: 17, MaskBits: 25, Ciphertexts: 5, MaxWeight: 1 << 33},
-	"paired":     {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, BodyBits: 20, MaskBits: 28, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 45},
-	"shared":     {Degree: 64, Primes: []uint64{281474976694273}, Seeded: true, Bodies: 3, DroppedBits: 8, BodyBits: 16, MaskBits: 27, Ciphertexts: 5, MaxWeight: 1 << 33},
-	"widest":     {Degree: 32, Primes: []uint64{72057594037641217}, Seeded: true, BodyBits: 46, MaskBits: 46, Ciphertexts: 5, MaxWeight: 1 << 55},
-	"narrowest":  {Degree: 16, Primes: []uint64{40961}, Seeded: true, BodyBits: 4, MaskBits: 4, Ciphertexts: 5, MaxWeight: 40960},
+	"two primes":  {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, BodyBits: 23, MaskBits: 31, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 42},
+	"one prime":   {Degree: 64, Primes: []uint64{70368743669761}, BodyBits: 17, MaskBits: 25, Ciphertexts: 5, MaxWeight: 1 << 33},
+	"paired":      {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, BodyBits: 20, MaskBits: 28, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 45},
+	"common mask": {Degree: 64, Primes: []uint64{8388593}, CommonMask: true, BodyBits: 16, Ciphertexts: 5, MaxWeight: 1 << 33},
+	"widest":      {Degree: 32, Primes: []uint64{72057594037641217}, CommonMask: true, BodyBits: 46, Ciphertexts: 5, MaxWeight: 1 << 55},
+	"narrowest":   {Degree: 16, Primes: []uint64{40961}, BodyBits: 4, MaskBits: 4, Ciphertexts: 5, MaxWeight: 40960},
 }
 
 func forFormats(t *testing.T, test func(*testing.T, *Params, *rand.Rand)) {
@@ -36,22 +36,10 @@ type update struct {
 func randomUpdate(p *Params, random *rand.Rand) update {
 	var u update
 	for range p.Ciphertexts() {
-		var seed []byte
 		var sent [][]uint64
 		for _, r := range p.rows {
 			values := randomRow(p, r.q, random)
-			if r.parts[0].seeded {
-				for range SeedBytes {
-					seed = append(seed, byte(random.Uint32()))
-				}
-				p.ExpandSeed(values, seed)
-			} else {
-				sent = append(sent, slices.Clone(values))
-				step := uint64(1) << p.lit.DroppedBits
-				for i, x := range values {
-					values[i] = (x + step/2) / step * step
-				}
-			}
+			sent = append(sent, slices.Clone(values))
 			u.rows = append(u.rows, values)
 		}
 		if p.lit.Paired {
@@ -62,7 +50,7 @@ func randomUpdate(p *Params, random *rand.Rand) update {
 			}
 		}
 		ciphertext := make([]byte, p.UploadBytes())
-		p.PackUpload(ciphertext, seed, sent)
+		p.PackUpload(ciphertext, sent)
 		u.upload = append(u.upload, ciphertext...)
 	}
 	return u
@@ -92,7 +80,7 @@ func sumRows(p *Params, sum []byte) (rows [][]uint64) {
 	for ciphertext := range slices.Chunk(sum, p.SumBytes()) {
 		for _, r := range p.rows {
 			values := make([]uint64, p.lit.Degree)
-			unpack(values, ciphertext[r.at:], r.width)
+			unpack(values, r.parts[0].packed(ciphertext), r.width)
 			rows = append(rows, values)
 		}
 	}
@@ -115,7 +103,11 @@ func TestSumMatchesBigIntegers(t *testing.T) {
 			for i, got := range values {
 				want := new(big.Int)
 				for bank, u := range updates {
-					want.Add(want, new(big.Int).Mul(bigInt(u.rows[n][i]), bigInt(weights[bank])))
+					term := bigInt(u.rows[n][i])
+					if !p.lit.CommonMask {
+						term.Mul(term, bigInt(weights[bank]))
+					}
+					want.Add(want, term)
 				}
 				if want.Mod(want, bigInt(p.rows[n%len(p.rows)].q)); got != want.Uint64() {
 					t.Fatalf("row %d, column %d is %d, want %d", n, i, got, want)
@@ -142,22 +134,37 @@ func TestOrderAndSubtractionLeaveNoTrace(t *testing.T) {
 	})
 }
 
+func TestSumsOfGroupsAddUpExactly(t *testing.T) {
+	forFormats(t, func(t *testing.T, p *Params, random *rand.Rand) {
+		direct, merged := p.NewSum(0, p.Ciphertexts()), p.NewSum(0, p.Ciphertexts())
+		for range 3 {
+			group := p.NewSum(0, p.Ciphertexts())
+			for range 4 {
+				upload, weight := randomUpdate(p, random).upload, 1+random.Uint64N(1000)
+				group.Add(upload, weight)
+				direct.Add(upload, weight)
+			}
+			merged.AddSum(group.Bytes())
+		}
+		if !bytes.Equal(direct.Bytes(), merged.Bytes()) {
+			t.Error("the sums differ")
+		}
+	})
+}
+
 func TestShrinkMatchesBigIntegers(t *testing.T) {
 	forFormats(t, func(t *testing.T, p *Params, random *rand.Rand) {
 		sum := p.NewSum(0, 1)
 		sum.Add(randomUpdate(p, random).upload[:p.UploadBytes()], 12345)
 		for _, total := range []uint64{1, 300, p.MaxWeight()} {
-			body, mask := make([]uint64, p.lit.Bodies*p.lit.Degree), make([]uint64, p.lit.Degree)
+			body, mask := make([]uint64, p.lit.Degree), make([]uint64, p.lit.Degree)
 			if err := p.UnpackShrunk(body, mask, must.Get(p.Shrink(sum.Bytes(), total))); err != nil {
 				t.Fatal(err)
 			}
 			polynomials := slices.Collect(slices.Chunk(sumRows(p, sum.Bytes()), len(p.lit.Primes)))
 			gain := must.Get(p.Gain(total))
-			var want []uint64
-			for _, rows := range polynomials[:p.lit.Bodies] {
-				want = append(want, exactShrink(p, rows, gain, p.lit.BodyBits)...)
-			}
-			if !slices.Equal(body, want) || !slices.Equal(mask, exactShrink(p, polynomials[p.lit.Bodies], gain, p.lit.MaskBits)) {
+			if !slices.Equal(body, exactShrink(p, polynomials[0], gain, p.lit.BodyBits)) ||
+				!p.lit.CommonMask && !slices.Equal(mask, exactShrink(p, polynomials[1], gain, p.lit.MaskBits)) {
 				t.Errorf("total weight %d: the download is not the rounded sum", total)
 			}
 		}
@@ -209,7 +216,7 @@ func TestShardsMakeTheWhole(t *testing.T) {
 
 // No tolerance could see these: the bank has one part in 2^32 of the weight.
 func TestFingerprintSeesTheLightestBank(t *testing.T) {
-	for _, name := range []string{"paired", "shared"} {
+	for _, name := range []string{"paired", "common mask"} {
 		p, random := must.Get(New(formats[name])), rand.New(rand.NewPCG(3, 4))
 		giant, light := randomUpdate(p, random).upload, randomUpdate(p, random).upload
 		size := p.UploadBytes()
@@ -217,18 +224,14 @@ func TestFingerprintSeesTheLightestBank(t *testing.T) {
 
 		halfFolded := slices.Clone(light)
 		clear(halfFolded[len(light)/2:])
-		otherMask := slices.Clone(light)
-		if p.lit.Seeded {
-			otherMask[0] ^= 1
-		} else {
-			clear(otherMask[size/2 : size])
-		}
+		halfOfOne := slices.Clone(light)
+		clear(halfOfOne[size/2 : size])
 		cases := map[string][][]byte{
 			"once":        {light},
 			"missing":     {},
 			"doubled":     {light, light},
 			"half folded": {halfFolded},
-			"other mask":  {otherMask},
+			"half of one": {halfOfOne},
 			"swapped":     {slices.Concat(light[size:2*size], light[:size], light[2*size:])},
 		}
 		for miscount, folded := range cases {
@@ -252,16 +255,16 @@ func TestEveryResidueIsChecked(t *testing.T) {
 		for _, r := range p.rows {
 			for i := range p.lit.Degree {
 				sum := make([]byte, p.SumBytes())
-				setField(sum[r.at:], i, r.width, r.q)
+				setField(sum[r.parts[0].at:], i, r.width, r.q)
 				_, fingerprintErr := p.SumFingerprint(0, sum)
 				if _, err := p.Shrink(sum, 1); err == nil || fingerprintErr == nil {
 					t.Fatalf("a sum with q in column %d was accepted", i)
 				}
 			}
 			for _, pt := range r.parts {
-				for i := 0; i < pt.count && !pt.seeded; i++ {
+				for i := range pt.count {
 					upload := make([]byte, p.UploadBytes())
-					setField(upload[pt.at:], i, pt.width, (r.q-1)>>p.lit.DroppedBits+1)
+					setField(upload[pt.at:], i, r.width, r.q)
 					if _, err := p.Check(0, upload); err == nil {
 						t.Fatalf("an upload beyond q in column %d was accepted", i)
 					}
@@ -300,9 +303,9 @@ func TestBadFormatsAreRefused(t *testing.T) {
 		"composite":    func(l *Literal) { l.Primes = []uint64{1<<40 - 1} },
 		"equal primes": func(l *Literal) { l.Primes = []uint64{l.Primes[0], l.Primes[0]} },
 		"wide prime":   func(l *Literal) { l.Primes = []uint64{1<<61 - 1} },
-		"two seeded":   func(l *Literal) { l.Seeded = true },
-		"bodies":       func(l *Literal) { l.Bodies = 2 },
-		"dropped":      func(l *Literal) { l.Primes, l.Seeded, l.DroppedBits = l.Primes[:1], true, 20 },
+		"common mask":  func(l *Literal) { l.CommonMask = true },
+		"no mask":      func(l *Literal) { l.MaskBits = 0 },
+		"half a limit": func(l *Literal) { l.LightBanks = 3 },
 		"widths":       func(l *Literal) { l.BodyBits = l.MaskBits + 1 },
 		"empty":        func(l *Literal) { l.Ciphertexts = 0 },
 		"weight":       func(l *Literal) { l.MaxWeight = 1 << 41 },
@@ -316,7 +319,7 @@ func TestBadFormatsAreRefused(t *testing.T) {
 }
 
 func FuzzCheck(f *testing.F) {
-	params := []*Params{must.Get(New(formats["paired"])), must.Get(New(formats["shared"])), must.Get(New(formats["narrowest"]))}
+	params := []*Params{must.Get(New(formats["paired"])), must.Get(New(formats["common mask"])), must.Get(New(formats["narrowest"]))}
 	for i, p := range params {
 		f.Add(uint8(i), 1, uint64(7), randomUpdate(p, rand.New(rand.NewPCG(5, 6))).upload[:p.UploadBytes()])
 		f.Add(uint8(i), 0, uint64(1), make([]byte, p.SumBytes()))
@@ -340,7 +343,7 @@ func FuzzCheck(f *testing.F) {
 }
 
 func FuzzFingerprintText(f *testing.F) {
-	p := must.Get(New(formats["seeded"]))
+	p := must.Get(New(formats["one prime"]))
 	f.Add([]byte(`"ffffffffffffffff0123456789abcdef"`))
 	f.Add([]byte(`"00"`))
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -15,7 +15,7 @@ func (p *Params) Gain(totalWeight uint64) (uint64, error) {
 }
 
 // Shrink turns a packed sum into what banks download. It multiplies by Gain,
-// and switches the bodies and the mask to small power-of-two moduli. It works on
+// and switches the body and the mask to small power-of-two moduli. It works on
 // each ciphertext alone, and in integers, so every CPU gives the same bytes.
 func (p *Params) Shrink(sum []byte, totalWeight uint64) ([]byte, error) {
 	if err := p.checkRun(0, len(sum), p.sumBytes); err != nil {
@@ -28,17 +28,14 @@ func (p *Params) Shrink(sum []byte, totalWeight uint64) ([]byte, error) {
 	steps := p.steps(gain)
 	out := make([]byte, len(sum)/p.sumBytes*p.ShrunkBytes())
 	turns := make([]uint64, p.lit.Degree)
+	widths := []int{p.lit.BodyBits, p.lit.MaskBits}[:len(p.rows)/len(steps)]
 	dst := out
 	for index := 0; len(sum) > 0; index, sum = index+1, sum[p.sumBytes:] {
-		for polynomial := range p.lit.Bodies + 1 {
-			width := p.lit.BodyBits
-			if polynomial == p.lit.Bodies {
-				width = p.lit.MaskBits
-			}
+		for polynomial, width := range widths {
 			clear(turns)
 			for i, step := range steps {
 				r := p.rows[polynomial*len(steps)+i]
-				if largest := addTurns(turns, p.packedRow(r, sum), r.width, step); largest >= r.q {
+				if largest := addTurns(turns, r.parts[0].packed(sum), r.width, step); largest >= r.q {
 					return nil, errBeyondModulus(index)
 				}
 			}

@@ -9,7 +9,6 @@ type Sum struct {
 	p        *Params
 	count    int
 	residues []uint64 // row after row, each value in [0, 2q)
-	scratch  []byte
 }
 
 // NewSum returns an empty sum of count ciphertexts from index first. It panics
@@ -18,29 +17,47 @@ func (p *Params) NewSum(first, count int) *Sum {
 	if err := p.checkRun(first, count, 1); err != nil {
 		panic("residue: " + err.Error())
 	}
-	return &Sum{p: p, count: count, residues: make([]uint64, count*len(p.rows)*p.lit.Degree), scratch: p.seedScratch()}
+	return &Sum{p: p, count: count, residues: make([]uint64, count*len(p.rows)*p.lit.Degree)}
 }
 
-// Add adds weight times upload, which must have passed Check for the same run
-// of ciphertexts. It panics if upload has another length.
-func (s *Sum) Add(upload []byte, weight uint64) { s.fold(upload, weight, false) }
+// Add adds a bank's upload at its weight. The upload must have passed Check for
+// the same run of ciphertexts. It panics if upload has another length.
+func (s *Sum) Add(upload []byte, weight uint64) {
+	s.fold(upload, s.p.uploadBytes, s.p.multiplier(weight), false)
+}
 
 // Sub undoes an Add with the same arguments.
-func (s *Sum) Sub(upload []byte, weight uint64) { s.fold(upload, weight, true) }
+func (s *Sum) Sub(upload []byte, weight uint64) {
+	s.fold(upload, s.p.uploadBytes, s.p.multiplier(weight), true)
+}
 
-func (s *Sum) fold(upload []byte, weight uint64, negate bool) {
-	p, acc := s.p, s.residues
-	if len(upload) != s.count*p.uploadBytes {
-		panic(fmt.Sprintf("residue: %d bytes folded into a sum that takes %d", len(upload), s.count*p.uploadBytes))
+// AddSum adds the packed sum of other banks, which must have passed
+// SumFingerprint for the same run of ciphertexts. The result is exactly that of
+// adding their uploads one by one. It panics if sum has another length.
+func (s *Sum) AddSum(sum []byte) { s.fold(sum, s.p.sumBytes, 1, false) }
+
+// multiplier is what a server multiplies an upload of the given weight by.
+func (p *Params) multiplier(weight uint64) uint64 {
+	if p.lit.CommonMask {
+		return 1 // The bank has applied the weight already.
 	}
-	for ; len(upload) > 0; upload = upload[p.uploadBytes:] {
+	return weight
+}
+
+// fold adds or subtracts a multiple of a run of ciphertexts of the given size.
+func (s *Sum) fold(run []byte, size int, multiplier uint64, negate bool) {
+	p, acc := s.p, s.residues
+	if len(run) != s.count*size {
+		panic(fmt.Sprintf("residue: %d bytes folded into a sum that takes %d", len(run), s.count*size))
+	}
+	for ; len(run) > 0; run = run[size:] {
 		for _, r := range p.rows {
-			w := weight % r.q
+			w := multiplier % r.q
 			if negate {
 				w = (r.q - w) % r.q
 			}
-			for _, pt := range r.parts {
-				p.kernel.mulAdd(acc[pt.column:][:pt.count], pt.packed(upload, s.scratch), pt.width, mulMod(w, pt.factor, r.q), r.q)
+			for _, pt := range r.partsIn(run[:size]) {
+				p.kernel.mulAdd(acc[pt.column:][:pt.count], pt.packed(run), r.width, mulMod(w, pt.factor, r.q), r.q)
 			}
 			acc = acc[p.lit.Degree:]
 		}
@@ -57,7 +74,7 @@ func (s *Sum) Bytes() []byte {
 			for i, x := range values {
 				values[i] = reduceOnce(x, r.q)
 			}
-			pack(dst[r.at:], values, r.width)
+			pack(r.parts[0].packed(dst), values, r.width)
 			acc = acc[p.lit.Degree:]
 		}
 	}

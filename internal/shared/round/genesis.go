@@ -51,15 +51,12 @@ func (g Genesis) Policy(v Verifier) (Policy, error) {
 		return p, err
 	}
 	for _, m := range g.Members {
-		if err := p.Settings.checkCaps(p.caps, m.Cap); err != nil {
-			return p, err
-		}
 		p.setMember(m)
 	}
 	if p.Terms.Quorum > p.Settings.Quorum {
 		return p, fmt.Errorf("the quorum of %d is below the least quorum of %d", p.Settings.Quorum, p.Terms.Quorum)
 	}
-	return p, cmp.Or(p.Settings.check(p.active, p.caps), p.Terms.Check())
+	return p, cmp.Or(p.Settings.check(p.active), p.checkWeights(p.Settings, Member{}), p.Terms.Check())
 }
 
 // Head checks the founders and returns the head that the ledger starts with.

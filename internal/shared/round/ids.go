@@ -33,16 +33,17 @@ type (
 	Hash [sha256.Size]byte
 	// KeyID names one generation of the banks' key.
 	KeyID [16]byte
-	// UploadID is drawn by a bank for each encryption of an update.
-	UploadID [16]byte
+	// Nonce names one encryption of an update. The bank draws it at random, and
+	// in the compact profile it goes into that encryption's key.
+	Nonce [12]byte
 )
 
 // HashOf hashes data.
 func HashOf(data []byte) Hash { return sha256.Sum256(data) }
 
-func (h Hash) String() string     { return hex.EncodeToString(h[:]) }
-func (k KeyID) String() string    { return hex.EncodeToString(k[:]) }
-func (u UploadID) String() string { return hex.EncodeToString(u[:]) }
+func (h Hash) String() string  { return hex.EncodeToString(h[:]) }
+func (k KeyID) String() string { return hex.EncodeToString(k[:]) }
+func (n Nonce) String() string { return hex.EncodeToString(n[:]) }
 
 // MarshalText writes hexadecimal.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
@@ -51,7 +52,7 @@ func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:])
 func (k KeyID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
 // MarshalText writes hexadecimal.
-func (u UploadID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, u[:]), nil }
+func (n Nonce) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, n[:]), nil }
 
 // UnmarshalText reads hexadecimal.
 func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
@@ -60,7 +61,7 @@ func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
 func (k *KeyID) UnmarshalText(text []byte) error { return unhex(k[:], text) }
 
 // UnmarshalText reads hexadecimal.
-func (u *UploadID) UnmarshalText(text []byte) error { return unhex(u[:], text) }
+func (n *Nonce) UnmarshalText(text []byte) error { return unhex(n[:], text) }
 
 func unhex(dst, text []byte) error {
 	if len(text) != 2*len(dst) {

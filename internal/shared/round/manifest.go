@@ -90,9 +90,9 @@ func (m *Manifest) AuditShard(params *residue.Params, shard int, sum, aggregate 
 }
 
 const (
-	manifestMagic = "SSM1"
+	manifestMagic = "SSM2"
 	resultBytes   = 32 + 32 + 16
-	minEntryBytes = 1 + 8 + 32 + 16
+	minEntryBytes = 1 + 8 + 12 + 32 + 16
 )
 
 // Bytes encodes the manifest. These are the bytes that are hashed and signed.
@@ -159,12 +159,15 @@ func (m *Manifest) check() error {
 		}
 	}
 	switch {
-	case total != m.TotalWeight || total > m.Key.Residue.MaxWeight:
+	case total != m.TotalWeight:
 		return errors.New("manifest: the total weight is wrong")
 	case m.Quorum < 1 || len(m.Banks) < m.Quorum:
 		return errors.New("manifest: fewer banks than the quorum")
 	case len(m.Shards) < 1 || len(m.Shards) > min(MaxShards, m.Key.Residue.Ciphertexts):
 		return errors.New("manifest: impossible number of shards")
+	}
+	if err := m.Key.Residue.CheckSum(len(m.Banks), total); err != nil {
+		return fmt.Errorf("manifest: %w", err)
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ type Member struct {
 	Index int `json:"index,omitempty"`
 	// Cap is the highest weight that the bank may declare. A cap of 0 keeps it out.
 	Cap uint64 `json:"cap"`
+	// Least is the lowest weight that it may declare. Zero means 1.
+	Least uint64 `json:"min_weight,omitempty"`
 	// Revoked keeps the bank out at once and for good.
 	Revoked bool `json:"revoked,omitempty"`
 	// From is the first round that this record applies to, and former is the record before it.
@@ -44,11 +46,16 @@ func (m Member) CapIn(n Number) uint64 {
 	return m.In(n).Cap
 }
 
+// LeastIn returns the lowest weight that the bank may declare in round n.
+func (m Member) LeastIn(n Number) uint64 { return max(m.In(n).Least, 1) }
+
 // CapChange gives a bank a cap from the next round on. It enrols a bank that is
 // new, and a cap of 0 suspends one.
 type CapChange struct {
 	Bank Bank   `json:"bank"`
 	Cap  uint64 `json:"cap"`
+	// Least is a new least weight. Zero keeps the one that the bank has.
+	Least uint64 `json:"min_weight,omitempty"`
 }
 
 func (p *Policy) decideCap(o *Order) (effect, error) {
@@ -57,24 +64,25 @@ func (p *Policy) decideCap(o *Order) (effect, error) {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
 	m, enrolled := p.Members[bank]
+	least := cmp.Or(o.Cap.Least, m.Least)
 	var err error
 	switch {
 	case !enrolled && limit == 0:
 		return nil, notEnrolled(bank)
-	case m.Cap == limit:
+	case m.Cap == limit && max(m.Least, 1) == max(least, 1):
 		return nil, nil
 	case m.Revoked:
 		return nil, refusal.New(refusal.BadRequest, "%s has been revoked for good; enrol it under a new name", bank)
 	case limit == 0:
-		err = p.Settings.check(p.active-1, p.caps-m.Cap)
+		err = p.Settings.check(p.active - 1)
 	default:
 		// Enrolling must stay possible while revocations have left too few banks.
-		err = p.Settings.checkCaps(p.caps-m.Cap, limit)
+		err = p.checkWeights(p.Settings, Member{Bank: bank, Least: least, Cap: limit})
 	}
 	if err != nil {
 		return nil, refusal.New(refusal.BadRequest, "cannot %s: %v", o, err)
 	}
-	m.Bank, m.Cap, m.From = bank, limit, o.from()
+	m.Bank, m.Least, m.Cap, m.From = bank, least, limit, o.from()
 	return func(p *Policy) { p.setMember(m) }, nil
 }
 
@@ -87,9 +95,9 @@ func (p *Policy) setMember(m Member) {
 	m.Index = len(p.Members)
 	if before, enrolled := p.Members[m.Bank]; enrolled {
 		m.Index, m.former = before.Index, &before
-		p.active, p.caps = p.active-int(min(before.Cap, 1)), p.caps-before.Cap
+		p.active -= int(min(before.Cap, 1))
 	}
-	p.active, p.caps = p.active+int(min(m.Cap, 1)), p.caps+m.Cap
+	p.active += int(min(m.Cap, 1))
 	p.Members[m.Bank] = m
 }
 

@@ -149,6 +149,8 @@ func (o *Order) String() string {
 		return fmt.Sprintf("abandon round %d: %s", o.Abandon.Round, o.Abandon.Reason)
 	case o.Cap != nil && o.Cap.Cap == 0:
 		return fmt.Sprintf("suspend %s from round %d", o.Cap.Bank, o.from())
+	case o.Cap != nil && o.Cap.Least > 0:
+		return fmt.Sprintf("let %s take part with weights of %d to %d from round %d", o.Cap.Bank, o.Cap.Least, o.Cap.Cap, o.from())
 	case o.Cap != nil:
 		return fmt.Sprintf("let %s take part with a cap of %d from round %d", o.Cap.Bank, o.Cap.Cap, o.from())
 	case o.Amend != nil:

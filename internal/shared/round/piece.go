@@ -10,9 +10,9 @@ import (
 )
 
 // HeaderBytes is the size of a piece's header.
-const HeaderBytes = 128
+const HeaderBytes = 124
 
-var pieceMagic = [4]byte{'S', 'S', 'P', '1'}
+var pieceMagic = [4]byte{'S', 'S', 'P', '2'}
 
 // Header is the start of a piece; the ciphertexts follow it. The piece's hash
 // covers both, so a piece cannot be moved to another key, round, bank, upload
@@ -21,7 +21,7 @@ type Header struct {
 	Key    KeyID
 	Round  Number
 	Bank   Bank
-	Upload UploadID
+	Nonce  Nonce
 	Weight uint64
 	Shard  int
 	Span
@@ -35,7 +35,7 @@ type wireHeader struct {
 	Key                 KeyID
 	Round               uint64
 	Bank                [MaxNameBytes]byte
-	Upload              UploadID
+	Nonce               Nonce
 	Shard, First, Count uint32
 	Weight              uint64
 	Fingerprint         [2]uint64
@@ -44,7 +44,7 @@ type wireHeader struct {
 // Bytes encodes the header.
 func (h Header) Bytes() []byte {
 	w := wireHeader{
-		Magic: pieceMagic, Key: h.Key, Round: uint64(h.Round), Upload: h.Upload,
+		Magic: pieceMagic, Key: h.Key, Round: uint64(h.Round), Nonce: h.Nonce,
 		Shard: uint32(h.Shard), First: uint32(h.First), Count: uint32(h.Count),
 		Weight: h.Weight, Fingerprint: h.Fingerprint,
 	}
@@ -62,7 +62,7 @@ func ParseHeader(piece []byte) (Header, error) {
 	}
 	return Header{
 		Key: w.Key, Round: Number(w.Round), Bank: Bank(bytes.TrimRight(w.Bank[:], "\x00")),
-		Upload: w.Upload, Weight: w.Weight, Shard: int(w.Shard),
+		Nonce: w.Nonce, Weight: w.Weight, Shard: int(w.Shard),
 		Span: Span{First: int(w.First), Count: int(w.Count)}, Fingerprint: w.Fingerprint,
 	}, nil
 }
@@ -113,14 +113,15 @@ func (s *State) CheckHeader(r *Round, h Header) error {
 
 // checkTerms refuses a bank, key or weight that round r does not allow.
 func (s *State) checkTerms(r *Round, bank Bank, key KeyID, weight uint64) error {
-	limit := s.Members[bank].CapIn(r.Number)
+	least, limit := s.Members[bank].LeastIn(r.Number), s.Members[bank].CapIn(r.Number)
 	switch {
 	case limit == 0:
 		return refusal.New(refusal.Forbidden, "%q is not enrolled for round %d; ask the operator", bank, r.Number)
 	case key != r.Key.ID:
 		return refusal.New(refusal.WrongKey, "round %d uses key %s, not %s; get the federation's current key", r.Number, r.Key.ID, key)
-	case weight < 1 || weight > limit:
-		return refusal.New(refusal.BadUpdate, "weight %d is outside 1 to %d, the cap of %s; lower it or ask the operator for a higher cap", weight, limit, bank)
+	case weight < least || weight > limit:
+		return refusal.New(refusal.BadUpdate, "weight %d is outside %d to %d, the least weight and the cap of %s; "+
+			"declare a weight in that range, or ask the operator to change it", weight, least, limit, bank)
 	}
 	return nil
 }

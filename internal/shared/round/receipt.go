@@ -15,6 +15,8 @@ import (
 type Entry struct {
 	Bank   Bank   `json:"bank"`
 	Weight uint64 `json:"weight"`
+	// Nonce is needed, with the name and the weight, to decrypt a compact round.
+	Nonce Nonce `json:"nonce"`
 	// Digest is the hash of the update's piece hashes, in shard order.
 	Digest Hash `json:"digest"`
 	// Fingerprint is the sum of the pieces' fingerprints.
@@ -28,12 +30,15 @@ func (e Entry) Statement(n Number) []byte {
 
 func (e Entry) appendTo(b []byte) []byte {
 	b = append(append(b, byte(len(e.Bank))), e.Bank...)
-	b = binary.BigEndian.AppendUint64(b, e.Weight)
+	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
 	return appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint)
 }
 
 func (d *decoder) entry() Entry {
-	return Entry{Bank: Bank(d.take(int(d.take(1)[0]))), Weight: d.uint64(), Digest: d.hash(), Fingerprint: d.fingerprint()}
+	return Entry{
+		Bank: Bank(d.take(int(d.take(1)[0]))), Weight: d.uint64(), Nonce: Nonce(d.take(len(Nonce{}))),
+		Digest: d.hash(), Fingerprint: d.fingerprint(),
+	}
 }
 
 // Receipt is the ledger's record that an update is saved.
@@ -53,7 +58,7 @@ func Digest(pieces []Hash) Hash {
 	return Hash(h.Sum(nil))
 }
 
-const receiptMagic = "SSR1"
+const receiptMagic = "SSR2"
 
 // Bytes encodes the receipt for the ledger.
 func (r *Receipt) Bytes() []byte {
@@ -116,7 +121,7 @@ func (rs Receipts) Of(bank Bank) *Receipt {
 // Claim is what a bank presents to get its receipt.
 type Claim struct {
 	Key    KeyID        `json:"key"`
-	Upload UploadID     `json:"upload"`
+	Nonce  Nonce        `json:"nonce"`
 	Weight uint64       `json:"weight"`
 	Pieces []PieceClaim `json:"pieces"`
 }
@@ -166,11 +171,11 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 	if len(c.Pieces) != len(r.Placement) {
 		return nil, refusal.New(refusal.BadUpdate, "round %d has %d shards, not %d; send one piece for each", n, len(r.Placement), len(c.Pieces))
 	}
-	receipt := &Receipt{Round: n, Entry: Entry{Bank: bank, Weight: c.Weight}}
+	receipt := &Receipt{Round: n, Entry: Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce}}
 	var lacking []int
 	for shard, p := range c.Pieces {
 		h := Header{
-			Key: c.Key, Round: n, Bank: bank, Upload: c.Upload, Weight: c.Weight,
+			Key: c.Key, Round: n, Bank: bank, Nonce: c.Nonce, Weight: c.Weight,
 			Shard: shard, Span: r.Span(shard), Fingerprint: p.Fingerprint,
 		}
 		if !s.isAcked(r.Placement[shard], h, p) {

@@ -206,7 +206,7 @@ func (f *federation) restart(name round.NodeName) string {
 func (f *federation) header(bank round.Bank, shard int) round.Header {
 	c := f.claims[bank]
 	return round.Header{
-		Key: c.Key, Round: round.Number(c.Upload[0]), Bank: bank, Upload: c.Upload, Weight: c.Weight,
+		Key: c.Key, Round: round.Number(c.Nonce[0]), Bank: bank, Nonce: c.Nonce, Weight: c.Weight,
 		Shard: shard, Span: round.Span{First: shard, Count: 1}, Fingerprint: fingerprintOf(bank, shard),
 	}
 }
@@ -217,7 +217,7 @@ func fingerprintOf(bank round.Bank, shard int) residue.Fingerprint {
 
 // upload makes a claim for the newest round. Its upload ID remembers which.
 func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
-	claim := &round.Claim{Key: testKey.ID, Upload: round.UploadID{byte(f.Newest)}, Weight: weight}
+	claim := &round.Claim{Key: testKey.ID, Nonce: round.Nonce{byte(f.Newest)}, Weight: weight}
 	if f.claims[bank] = claim; len(ackers) == 0 {
 		ackers = []string{"a", "b", "c", "d"}
 	}

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -57,7 +58,7 @@ func (p *Policy) decideAmendment(o *Order) (effect, error) {
 		return nil, refusal.New(refusal.Terms, "the banks agreed to a quorum of at least %d, not %d; lowering that takes two operators and each bank's consent: "+
 			"see 'sealedsum terms --help'", p.Terms.Quorum, set.Quorum)
 	}
-	if err := set.check(p.active, p.caps); err != nil {
+	if err := cmp.Or(set.check(p.active), p.checkWeights(set, Member{})); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
 	return func(p *Policy) { p.setSettings(set, o.from()) }, nil
@@ -75,8 +76,8 @@ func (p *Policy) setSettings(set Settings, from Number) {
 func (k Key) Equal(other Key) bool { return reflect.DeepEqual(k, other) }
 
 // check refuses settings under which a round could never reach its quorum with so
-// many active banks, or could overflow the modulus with caps that add up to so much.
-func (s Settings) check(active int, caps uint64) error {
+// many active banks.
+func (s Settings) check(active int) error {
 	switch {
 	case s.Quorum < 1 || s.Quorum > active:
 		return fmt.Errorf("the quorum must be between 1 and the %d active banks, not %d", active, s.Quorum)
@@ -85,17 +86,26 @@ func (s Settings) check(active int, caps uint64) error {
 	case s.RetainRounds < 1:
 		return errors.New("at least one published round must be retained")
 	}
-	if _, err := residue.New(s.Key.Residue); err != nil {
-		return err
-	}
-	return s.checkCaps(0, caps)
+	_, err := residue.New(s.Key.Residue)
+	return err
 }
 
-// checkCaps refuses to add more to caps that fit the key, if the sum would not.
-func (s Settings) checkCaps(caps, more uint64) error {
-	if limit := s.Key.Residue.MaxWeight; more > limit-caps {
-		return fmt.Errorf("the banks' caps add up to more than %d, which could overflow this key's modulus; "+
-			"lower the caps or rotate to a key planned for more", limit)
+// checkWeights makes sure that the key carries every set of banks that could
+// publish under these settings, so that no sum overflows or misses the tolerance,
+// and no round has to wait for more weight. It takes changed, unless that is
+// empty, in place of the roster's record of that bank.
+func (p *Policy) checkWeights(s Settings, changed Member) error {
+	if changed.Least > changed.Cap {
+		return fmt.Errorf("a least weight of %d is above its cap of %d; lower the one or raise the other", changed.Least, changed.Cap)
 	}
-	return nil
+	active := make(residue.Roster, 0, p.active+1)
+	for bank, m := range p.Members {
+		if m.Cap > 0 && bank != changed.Bank {
+			active = append(active, residue.WeightRange{Least: m.Least, Cap: m.Cap})
+		}
+	}
+	if changed.Cap > 0 {
+		active = append(active, residue.WeightRange{Least: changed.Least, Cap: changed.Cap})
+	}
+	return s.Key.Residue.CheckRoster(active, s.Quorum)
 }

@@ -16,11 +16,11 @@ import (
 func TestProtocolDocumentIsTrue(t *testing.T) {
 	fill := func(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
 	header := round.Header{
-		Key: round.KeyID(fill(1, 16)), Upload: round.UploadID(fill(2, 16)), Round: 7, Bank: "bank-0001", Weight: 1000,
+		Key: round.KeyID(fill(1, 16)), Nonce: round.Nonce(fill(2, 12)), Round: 7, Bank: "bank-0001", Weight: 1000,
 		Shard: 1, Span: round.Span{First: 2, Count: 3}, Fingerprint: residue.Fingerprint{5, 6},
 	}
 	pieces := []round.Hash{round.Hash(fill(3, 32)), round.Hash(fill(4, 32))}
-	entry := round.Entry{Bank: header.Bank, Weight: header.Weight, Digest: round.Digest(pieces), Fingerprint: header.Fingerprint}
+	entry := round.Entry{Bank: header.Bank, Weight: header.Weight, Nonce: header.Nonce, Digest: round.Digest(pieces), Fingerprint: header.Fingerprint}
 	ack := round.SignAck(ed25519.NewKeyFromSeed(fill(0, 32)), "node-1", 2, header, pieces[0])
 	wanted := []string{
 		fmt.Sprintf("header %x", header.Bytes()),

@@ -49,7 +49,7 @@ func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
 	}
 	spec := dealer.Spec{Federation: bench.FederationOf(w)}
 	for i, weight := range w.BankWeights() {
-		spec.Banks = append(spec.Banks, dealer.Bank{Name: devcluster.BankName(i), Cap: weight})
+		spec.Banks = append(spec.Banks, dealer.Bank{Name: devcluster.BankName(i), Least: w.LeastWeight(weight), Cap: weight})
 	}
 	var nodes []kit.Address
 	placed := map[string]int{}

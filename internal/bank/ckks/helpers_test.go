@@ -1,6 +1,7 @@
 package ckks
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -15,7 +16,14 @@ const testRound = 7
 
 var profiles = []plan.Profile{plan.Standard, plan.Compact}
 
-func newTestKey(req plan.Request) *Key { return must.Get(GenerateKey(must.Get(plan.New(req)))) }
+// newTestKey plans for a tolerance of 1e-3 unless req has another.
+func newTestKey(req plan.Request) *Key {
+	req.Tolerance = cmp.Or(req.Tolerance, 1e-3)
+	return must.Get(GenerateKey(must.Get(plan.New(req))))
+}
+
+// thisRound is the round that the tests use unless they need another.
+func thisRound(k *Key) *Round { return k.Round("", testRound) }
 
 func forProfiles(t *testing.T, test func(*testing.T, plan.Profile)) {
 	for _, profile := range profiles {
@@ -50,25 +58,25 @@ func constant(ofBound float64) pattern {
 	return func(_ int, p plan.Plan) []float32 { return generate(0, p, func(*rand.Rand) float64 { return ofBound }) }
 }
 
-func encryptUpdate(k *Key, round uint64, bank string, values []float32) []byte {
-	return encryptInto(make([]byte, k.params.WholeUpdateBytes()), k, round, bank, values)
+// encryptUpdate returns an upload, and its entry in the manifest.
+func encryptUpdate(r *Round, bank string, weight uint64, values []float32) ([]byte, Contributor) {
+	e := r.NewEncryptor(bank, weight)
+	return encryptInto(make([]byte, r.key.params.WholeUpdateBytes()), e, values), Contributor{bank, weight, e.Nonce()}
 }
 
-func encryptInto(upload []byte, k *Key, round uint64, bank string, values []float32) []byte {
+func encryptInto(upload []byte, e *Encryptor, values []float32) []byte {
+	k := e.round.key
 	size := k.params.UploadBytes()
-	e := k.NewEncryptor(round, bank)
 	for i, share := range slices.Collect(slices.Chunk(values, k.plan.ValuesPerCiphertext)) {
-		if err := e.Encrypt(upload[i*size:][:size], i, share); err != nil {
-			panic(err)
-		}
+		must.Do(e.Encrypt(upload[i*size:][:size], i, share))
 	}
 	return upload
 }
 
-func decryptUpdate(k *Key, round uint64, banks []Contributor, shrunk []byte) ([]float32, error) {
+func decryptUpdate(d *Decryptor, shrunk []byte) ([]float32, error) {
+	k := d.round.key
 	size := k.params.ShrunkBytes()
 	values := make([]float32, k.plan.Parameters)
-	d := k.NewDecryptor(round, banks)
 	for i, share := range slices.Collect(slices.Chunk(values, k.plan.ValuesPerCiphertext)) {
 		if err := d.Decrypt(share, i, shrunk[i*size:][:size]); err != nil {
 			return nil, err
@@ -85,28 +93,29 @@ type aggregate struct {
 }
 
 func runRound(k *Key, weights []uint64, values pattern) aggregate {
-	return runSharedRound(k, weights, values, 1)
+	return runSharedRound(thisRound(k), weights, values, 1)
 }
 
-// runSharedRound lets each run of sharers banks send one encryption.
-func runSharedRound(k *Key, weights []uint64, values pattern, sharers int) aggregate {
+// runSharedRound lets each run of sharers banks, of equal weights, send one encryption.
+func runSharedRound(r *Round, weights []uint64, values pattern, sharers int) aggregate {
+	k := r.key
 	a := aggregate{average: make([]float64, k.plan.Parameters)}
 	var total uint64
 	for _, w := range weights {
 		total += w
 	}
 	sum := k.params.NewSum(0, k.params.Ciphertexts())
-	var bank string
+	var bank Contributor
 	var update []float32
 	var upload []byte
 	for i, w := range weights {
 		if i%sharers == 0 {
-			bank, update = fmt.Sprintf("bank-%d", i), values(i, k.plan)
-			upload = encryptUpdate(k, testRound, bank, update)
+			update = values(i, k.plan)
+			upload, bank = encryptUpdate(r, fmt.Sprintf("bank-%d", i), w, update)
 			must.Get(k.params.Check(0, upload))
 		}
 		sum.Add(upload, w)
-		a.banks = append(a.banks, Contributor{bank, w})
+		a.banks = append(a.banks, bank)
 		for j, v := range update {
 			a.average[j] += float64(v) * float64(w) / float64(total)
 		}
@@ -114,6 +123,10 @@ func runSharedRound(k *Key, weights []uint64, values pattern, sharers int) aggre
 	a.sum = sum.Bytes()
 	a.shrunk = must.Get(k.params.Shrink(a.sum, total))
 	return a
+}
+
+func (a aggregate) decrypt(k *Key) ([]float32, error) {
+	return decryptUpdate(thisRound(k).NewDecryptor(a.banks), a.shrunk)
 }
 
 // checkRound runs a round, and holds every value to the plan's error bound.
@@ -124,16 +137,20 @@ func checkRound(t *testing.T, k *Key, weights []uint64, values pattern) {
 
 func checkAggregate(t *testing.T, k *Key, a aggregate) {
 	t.Helper()
-	got, err := decryptUpdate(k, testRound, a.banks, a.shrunk)
+	got, err := a.decrypt(k)
 	if err != nil {
 		t.Fatal(err)
 	}
-	worst := 0.0
-	for i, v := range got {
-		worst = max(worst, math.Abs(float64(v)-a.average[i]))
-	}
+	worst := a.largestError(got)
 	t.Logf("largest error %.2e, bound %.2e", worst, k.plan.ErrorBound)
 	if !(worst <= k.plan.ErrorBound && k.plan.ErrorBound <= k.plan.Tolerance) {
 		t.Errorf("error %g, bound %g, tolerance %g", worst, k.plan.ErrorBound, k.plan.Tolerance)
 	}
+}
+
+func (a aggregate) largestError(got []float32) (worst float64) {
+	for i, v := range got {
+		worst = max(worst, math.Abs(float64(v)-a.average[i]))
+	}
+	return worst
 }

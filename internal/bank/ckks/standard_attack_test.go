@@ -14,12 +14,12 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
-// The attacker is a server that has got hold of a bank's decrypted output.
-// SECURITY.md discusses both attacks.
+// These are attacks on the standard profile, by a server that has got hold of a
+// bank's decrypted output. SECURITY.md discusses both.
 
 // oneCiphertextKey has updates that fill exactly one ciphertext, with one body.
 func oneCiphertextKey(profile plan.Profile) *Key {
-	count := map[plan.Profile]int{plan.Standard: 8191, plan.Compact: 4095}[profile]
+	count := map[plan.Profile]int{plan.Standard: 8191, plan.Compact: 4092}[profile]
 	return newTestKey(plan.Request{Profile: profile, Parameters: count, Bound: 8, TotalWeight: 5e7})
 }
 
@@ -30,7 +30,7 @@ func smallValues(bank int, p plan.Plan) []float32 {
 // trueKey returns the coefficients of the key that the attacker is after.
 func trueKey(k *Key) []int64 {
 	s := k.liftRing.NewPoly()
-	k.secretKey(k.liftRing, s, testRound, 0, 0)
+	thisRound(k).secretKey(k.liftRing, s, 0)
 	k.liftRing.IMForm(s, s)
 	return untransform(k.liftRing, s)
 }
@@ -52,21 +52,17 @@ func untransform(r *ring.Ring, p ring.Poly) (coefficients []int64) {
 
 // encodeAgain turns output back into coefficients, in steps of the mask.
 func encodeAgain(d *Decryptor, output []float64) (coefficients []int64) {
-	values := slices.Clone(output)
-	if d.key.plan.Profile == plan.Standard {
-		slots := make([]complex128, len(values)/2)
-		for i := range slots {
-			slots[i] = complex(values[i], values[i+len(slots)])
-		}
-		if err := d.key.encoder.IFFT(slots, d.key.scheme.LogMaxSlots()); err != nil {
-			panic(err)
-		}
-		for i, slot := range slots {
-			values[i], values[i+len(slots)] = real(slot), imag(slot)
-		}
+	k, values := d.round.key, slices.Clone(output)
+	slots := make([]complex128, len(values)/2)
+	for i := range slots {
+		slots[i] = complex(values[i], values[i+len(slots)])
+	}
+	must.Do(k.encoder.IFFT(slots, k.scheme.LogMaxSlots()))
+	for i, slot := range slots {
+		values[i], values[i+len(slots)] = real(slot), imag(slot)
 	}
 	for _, v := range values {
-		coefficients = append(coefficients, int64(math.Round(v/d.unit)))
+		coefficients = append(coefficients, int64(math.Round(math.Ldexp(v/d.turn, k.plan.Residue.MaskBits))))
 	}
 	return coefficients
 }
@@ -83,8 +79,8 @@ func unpackShrunk(p *residue.Params, degree int, shrunk []byte) (body, mask []ui
 // key = (output - body)/mask. Modulo 4 is enough to tell -1, 0 and 1 apart.
 // It reports false for the half of all masks that have no inverse.
 func solveForKey(d *Decryptor, shrunk []byte, output []float64) ([]int64, bool) {
-	r, lit := d.key.liftRing, d.key.plan.Residue
-	body, mask := unpackShrunk(d.key.params, lit.Degree, shrunk)
+	r, lit := d.round.key.liftRing, d.round.key.plan.Residue
+	body, mask := unpackShrunk(d.round.key.params, lit.Degree, shrunk)
 	key, power, parity := encodeAgain(d, output), make([]int64, lit.Degree), uint64(0)
 	for i := range key {
 		key[i] = (key[i] - int64(body[i]<<(lit.MaskBits-lit.BodyBits))) & 3
@@ -117,32 +113,30 @@ func agreement(a, b []int64) float64 {
 }
 
 func TestOnlyRawOutputSolvesForTheKey(t *testing.T) {
-	forProfiles(t, func(t *testing.T, profile plan.Profile) {
-		k := oneCiphertextKey(profile)
-		for {
-			a := runRound(k, []uint64{100, 100, 100}, smallValues)
-			d := k.NewDecryptor(testRound, a.banks)
-			raw := d.workspace()
-			if err := d.open(raw, 0, a.shrunk); err != nil {
-				t.Fatal(err)
-			}
-			fromRaw, invertible := solveForKey(d, a.shrunk, raw.values)
-			if !invertible {
-				continue
-			}
-			output := slices.Clone(raw.values) // the attacker may keep the raw marker
-			for i, v := range must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
-				output[i] = float64(v)
-			}
-			fromOurs, _ := solveForKey(d, a.shrunk, output)
-			rawShare, ourShare := agreement(fromRaw, trueKey(k)), agreement(fromOurs, trueKey(k))
-			t.Logf("right: %.1f%% of the key from raw output, %.1f%% from ours", 100*rawShare, 100*ourShare)
-			if rawShare != 1 || ourShare > 0.34 {
-				t.Error("want all of it from raw output, and no better than a guess from ours")
-			}
-			return
+	k := oneCiphertextKey(plan.Standard)
+	for {
+		a := runRound(k, []uint64{100, 100, 100}, smallValues)
+		d := thisRound(k).NewDecryptor(a.banks)
+		raw := k.workspace()
+		if err := d.openStandard(raw, 0, a.shrunk); err != nil {
+			t.Fatal(err)
 		}
-	})
+		fromRaw, invertible := solveForKey(d, a.shrunk, raw.values)
+		if !invertible {
+			continue
+		}
+		output := slices.Clone(raw.values) // the attacker may keep the raw marker
+		for i, v := range must.Get(a.decrypt(k)) {
+			output[i] = float64(v)
+		}
+		fromOurs, _ := solveForKey(d, a.shrunk, output)
+		rawShare, ourShare := agreement(fromRaw, trueKey(k)), agreement(fromOurs, trueKey(k))
+		t.Logf("right: %.1f%% of the key from raw output, %.1f%% from ours", 100*rawShare, 100*ourShare)
+		if rawShare != 1 || ourShare > 0.34 {
+			t.Error("want all of it from raw output, and no better than a guess from ours")
+		}
+		return
+	}
 }
 
 // correlate is the attack that rounding does not stop. Part of an output's
@@ -150,14 +144,14 @@ func TestOnlyRawOutputSolvesForTheKey(t *testing.T) {
 // knows the latter. One that also knows the true average adds their
 // correlation to evidence.
 func correlate(k *Key, exact *residue.Params, a aggregate, evidence ring.Poly) {
-	r, lit, d := k.liftRing, k.plan.Residue, k.NewDecryptor(testRound, a.banks)
+	r, lit, d := k.liftRing, k.plan.Residue, thisRound(k).NewDecryptor(a.banks)
 	body, mask := unpackShrunk(k.params, lit.Degree, a.shrunk)
 	exactBody, exactMask := unpackShrunk(exact, lit.Degree, must.Get(exact.Shrink(a.sum, a.banks[0].Weight)))
 	roundedOff := func(x uint64, width int, exactX uint64) int64 { // in 2^-64 of a turn
 		return int64(x<<(64-width) - exactX<<(64-residue.MaxShrunkBits))
 	}
 	errs := make([]float64, lit.Degree)
-	for i, v := range must.Get(decryptUpdate(k, testRound, a.banks, a.shrunk)) {
+	for i, v := range must.Get(a.decrypt(k)) {
 		errs[i] = float64(v) - a.average[i]
 	}
 	residual, mirrored := encodeAgain(d, errs), make([]int64, lit.Degree)
@@ -183,39 +177,40 @@ func guessKey(r *ring.Ring, evidence ring.Poly) []int64 {
 	return guess
 }
 
-// This is why no key serves twice. The test uses one 1,221 times, as a single
-// round of 5 million parameters would under a long-lived key.
+// This is why no key serves twice. The test uses one 1,222 times, as two rounds
+// of 5 million parameters would under a long-lived key.
 func TestOnlyAReusedKeyFallsToStatistics(t *testing.T) {
 	t.Parallel()
-	k := oneCiphertextKey(plan.Compact)
+	k := oneCiphertextKey(plan.Standard)
 	lit := k.Plan().Residue
 	lit.BodyBits, lit.MaskBits = residue.MaxShrunkBits, residue.MaxShrunkBits
 	exact, evidence := must.Get(residue.New(lit)), k.liftRing.NewPoly()
+	seed := 0
 	shareAfter := func(uses int) float64 {
 		for range uses {
-			correlate(k, exact, runRound(k, []uint64{lit.MaxWeight/2 + 1}, smallValues), evidence)
+			seed++
+			values := func(_ int, p plan.Plan) []float32 { return smallValues(seed, p) }
+			correlate(k, exact, runRound(k, []uint64{lit.MaxWeight/2 + 1}, values), evidence)
 		}
 		return agreement(guessKey(k.liftRing, evidence), trueKey(k))
 	}
-	once, often := shareAfter(1), shareAfter(1220)
-	t.Logf("right: %.1f%% of the key after one use, %.1f%% after 1,221; a guess gets 33.3%%", 100*once, 100*often)
+	once, often := shareAfter(1), shareAfter(1221)
+	t.Logf("right: %.1f%% of the key after one use, %.1f%% after 1,222; a guess gets 33.3%%", 100*once, 100*often)
 	if once > 0.45 || often < 0.9 {
 		t.Error("want little more than a guess after one use, and most of the key after many")
 	}
 }
 
-func TestNoKeyServesTwice(t *testing.T) {
-	k := newTestKey(plan.Request{Profile: plan.Compact, Parameters: 5e6, Bound: 8, TotalWeight: 5e7})
+func TestNoStandardKeyServesTwice(t *testing.T) {
+	k := smallKey(plan.Standard)
 	s, seen := k.liftRing.NewPoly(), map[[4]uint64]bool{}
-	for round := range uint64(3) {
+	for _, r := range []*Round{k.Round("", 1), k.Round("", 2), k.Round("a", 1), k.Round("b", 1)} {
 		for index := range 3 {
-			for body := range k.plan.Residue.Bodies {
-				k.secretKey(k.liftRing, s, round, index, body)
-				if seen[[4]uint64(s.Coeffs[0])] {
-					t.Fatalf("round %d, ciphertext %d, body %d repeats a key", round, index, body)
-				}
-				seen[[4]uint64(s.Coeffs[0])] = true
+			r.secretKey(k.liftRing, s, index)
+			if seen[[4]uint64(s.Coeffs[0])] {
+				t.Fatalf("ciphertext %d in the context %x repeats a key", index, r.context)
 			}
+			seen[[4]uint64(s.Coeffs[0])] = true
 		}
 	}
 }

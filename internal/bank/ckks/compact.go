@@ -1,0 +1,194 @@
+package ckks
+
+// This file is the compact profile. Every upload has a key of its own, and all
+// uploads of a round use the same public masks. The sum of the uploads is then a
+// ciphertext under the sum of the keys, and no mask ever has to be sent.
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/tuneinsight/lattigo/v6/ring"
+
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+)
+
+// UploadKey is the key of one upload, or a sum of such keys: the coefficients of
+// a polynomial, each below plan.CompactPrime.
+type UploadKey []uint64
+
+var errNoUploadKeys = errors.New("only the compact profile has a key for each upload")
+
+// Add adds another key to this one.
+func (sum UploadKey) Add(key UploadKey) {
+	for i, x := range key {
+		sum[i] = reduceOnce(sum[i]+x, plan.CompactPrime)
+	}
+}
+
+// keySum derives the keys of these uploads from the federation's secret, and adds
+// them up. A key depends on its bank's weight, so that a manifest which misstates
+// a weight fails the check slots too.
+func (r *Round) keySum(banks []Contributor) UploadKey {
+	n := r.key.ring().N()
+	sum, key, scratch := make(UploadKey, n), make(UploadKey, n), make([]byte, 8*n)
+	for _, b := range banks {
+		sampleUniform(key, r.derive(uploadKeyLabel, slices.Concat(b.Nonce[:], bigEndian(b.Weight), []byte(b.Bank))), scratch)
+		sum.Add(key)
+	}
+	return sum
+}
+
+func (k *Key) checkUploadKey(key UploadKey) error {
+	if k.plan.Profile != plan.Compact {
+		return errNoUploadKeys
+	}
+	if n := k.ring().N(); len(key) != n || slices.Max(key) >= plan.CompactPrime {
+		return fmt.Errorf("a sum of keys must have %d coefficients, all below the modulus", n)
+	}
+	return nil
+}
+
+// transformKey returns factor times key, in the form that multiplies a mask.
+func (k *Key) transformKey(key UploadKey, factor uint64) ring.Poly {
+	r := k.ring()
+	s := r.NewPoly()
+	copy(s.Coeffs[0], key)
+	r.MulScalar(s, factor, s)
+	r.NTT(s, s)
+	r.MForm(s, s)
+	return s
+}
+
+// WithMasksKept returns the same round with all its masks worked out in advance,
+// which takes 8 bytes a parameter. That saves time only in a process that
+// encrypts for many banks, such as a load generator.
+func (r *Round) WithMasksKept() *Round {
+	kept := &Round{key: r.key, context: r.context}
+	if r.key.plan.Profile != plan.Compact {
+		return kept
+	}
+	w := r.key.workspace()
+	defer r.key.workspaces.Put(w)
+	for index := range r.key.params.Ciphertexts() {
+		mask := r.mask(w, index)
+		kept.masks = append(kept.masks, *mask.CopyNew())
+	}
+	return kept
+}
+
+// mask returns the public mask of a ciphertext, transformed. Each bank derives
+// it for itself, because a mask that a server had chosen could expose the key.
+func (r *Round) mask(w *workspace, index int) ring.Poly {
+	if r.masks != nil {
+		return r.masks[index]
+	}
+	seed := sha256.Sum256(slices.Concat([]byte(maskLabel), r.context, bigEndian(uint64(index))))
+	sampleUniform(w.mask.Coeffs[0], newKeystream(seed[:]), w.random)
+	r.key.ring().NTT(w.mask, w.mask)
+	return w.mask
+}
+
+// timesMask returns the coefficients of a transformed key times a ciphertext's mask.
+func (r *Round) timesMask(w *workspace, index int, key ring.Poly) []uint64 {
+	r.key.ring().MulCoeffsMontgomeryLazy(r.mask(w, index), key, w.product)
+	r.key.ring().INTT(w.product, w.product)
+	return w.product.Coeffs[0]
+}
+
+// encryptCompact works out weight*message + noise - mask*key, and rounds it from
+// the ring's prime to the much smaller one of the upload.
+func (e *Encryptor) encryptCompact(w *workspace, dst []byte, index int) {
+	const q = plan.CompactPrime
+	k := e.round.key
+	body, scale := e.round.timesMask(w, index, e.secret), k.plan.Scale*float64(e.weight)
+	sampleWideNoise(w.terms, freshKeystream(), w.random)
+	toUpload := newRescaler(k.plan.Residue.Primes[0])
+	values, noise := w.values[:len(body)], w.terms[:len(body)]
+	for i, product := range body {
+		term := int64(math.RoundToEven(values[i]*scale)) + noise[i]
+		body[i] = toUpload.round(2*q + uint64(term) - product) // Adding 2q keeps the number positive.
+	}
+	k.params.PackUpload(dst, [][]uint64{body})
+}
+
+// decryptCompact sets w.values to the decrypted values, and checks the check slots.
+//
+// The key's part is rounded before it is added, like the download itself. So
+// even exact output shows only the top bits of mask*key, from which the key
+// cannot be solved, and the output needs no further rounding.
+func (d *Decryptor) decryptCompact(w *workspace, index int, shrunk []byte) error {
+	k := d.round.key
+	if err := k.params.UnpackShrunk(w.body, nil, shrunk); err != nil {
+		return err
+	}
+	width := k.plan.Residue.BodyBits + plan.GuardBits
+	toDownload, unit := newRescaler(1<<width), math.Ldexp(d.turn, -width)
+	for i, product := range d.round.timesMask(w, index, d.secret) {
+		// At the top of a word, arithmetic wraps as the download's modulus does.
+		top := (w.body[i]<<plan.GuardBits + toDownload.round(product)) << (64 - width)
+		w.values[i] = float64(int64(top)>>(64-width)) * unit
+	}
+	for _, slot := range w.values[k.plan.ValuesPerCiphertext:] {
+		if !(math.Abs(slot) <= k.plan.ErrorBound) {
+			return ErrWrongSum
+		}
+	}
+	return nil
+}
+
+// rescaler switches residues from plan.CompactPrime to a smaller modulus.
+type rescaler struct {
+	modulus uint64
+	ratio   uint64 // the first 64 binary places of modulus/CompactPrime
+}
+
+func newRescaler(modulus uint64) rescaler {
+	ratio, _ := bits.Div64(modulus, 0, plan.CompactPrime)
+	return rescaler{modulus, ratio}
+}
+
+// round returns the whole number nearest to x*modulus/CompactPrime, reduced by
+// the modulus. It is exact for any x below four times CompactPrime.
+func (r rescaler) round(x uint64) uint64 {
+	const q = plan.CompactPrime
+	x = reduceOnce(reduceOnce(x, 2*q), q)
+	estimate, _ := bits.Mul64(x, r.ratio) // It is short by at most one.
+	remainder := x*r.modulus + q/2 - estimate*q
+	return reduceOnce(estimate+(q-1-remainder)>>63, r.modulus)
+}
+
+// reduceOnce maps x in [0, 2q) to [0, q).
+func reduceOnce(x, q uint64) uint64 { return min(x, x-q) }
+
+// sampleUniform draws coefficients modulo plan.CompactPrime, each from the low 61
+// bits of 8 bytes of scratch. The prime is so near 2^61 that only one in 2^40
+// needs reducing, so nothing is rejected.
+func sampleUniform(coefficients []uint64, random keystream, scratch []byte) {
+	random.fill(scratch[:8*len(coefficients)])
+	for i := range coefficients {
+		coefficients[i] = reduceOnce(binary.LittleEndian.Uint64(scratch[8*i:])&(1<<61-1), plan.CompactPrime)
+	}
+}
+
+// wideNoiseBytes is the randomness that sampleWideNoise needs for one coefficient.
+const wideNoiseBytes = 2 * plan.CompactNoiseBound / 8
+
+// sampleWideNoise draws from a centred binomial distribution that is twice as
+// wide as the usual one, because whoever knows the sum of the keys also learns
+// the sum of the noises. It takes the same time whatever it draws.
+func sampleWideNoise(noise []int64, random keystream, scratch []byte) {
+	random.fill(scratch[:wideNoiseBytes*len(noise)])
+	for i := range noise {
+		coins := (*[wideNoiseBytes]byte)(scratch[wideNoiseBytes*i:])
+		heads := bits.OnesCount64(binary.LittleEndian.Uint64(coins[:])) +
+			bits.OnesCount64(binary.LittleEndian.Uint64(coins[8:])) +
+			bits.OnesCount64(binary.LittleEndian.Uint64(coins[16:]))
+		noise[i] = int64(heads - plan.CompactNoiseBound)
+	}
+}
