@@ -20,9 +20,14 @@ func newDescribeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result := map[string]any{"bank": bank.Name(), "bound": bank.Bound(), "model": bank.Layout()}
+			precision := bank.Precision()
+			result := map[string]any{
+				"bank": bank.Name(), "bound": bank.Bound(), "model": bank.Layout(),
+				"error_bound": precision.ErrorBound, "noise": precision.Noise,
+			}
 			return printResult(cmd, result, func(w io.Writer) {
 				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), bank.Parameters(), bank.Bound())
+				fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n", precision.ErrorBound, precision.Noise)
 				for _, tensor := range bank.Layout() {
 					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)
 				}

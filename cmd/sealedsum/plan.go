@@ -1,11 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/sizing"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
@@ -13,72 +17,156 @@ import (
 
 const toleranceUsage = "largest error allowed in any averaged value (default 1e-5, or the bound over 800,000 if that is more)"
 
+// maxPlannedBanks keeps a slip of the finger from filling the memory.
+const maxPlannedBanks = 10_000_000
+
+type planFlags struct {
+	request     plan.Request
+	load        sizing.Load
+	weights     residue.WeightRange
+	quorum      int
+	clusterFile string
+}
+
 func newPlanCommand() *cobra.Command {
-	var req plan.Request
-	var load sizing.Load
+	var f planFlags
 	cmd := &cobra.Command{
-		Use:   "plan --parameters N --total-weight W",
+		Use:   "plan (--cluster CLUSTER.toml | --parameters N (--total-weight W | --banks N --max-weight W))",
 		Short: "Show the sizes, headroom and error bound that a federation would get",
 		Long: "Show the sizes, headroom and error bound that a federation would get, or why its\n" +
-			"needs cannot be met. The dealer makes the same plan. This needs no kit and no cluster.\n" +
-			"With --banks, also show how many nodes they need, and the disk and bandwidth of each.",
-		Example: "  sealedsum plan --profile compact --parameters 5000000 --bound 8 --total-weight 50000000 --banks 300",
-		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return showPlan(cmd, req, load) },
+			"needs cannot be met. Also show what other tolerances would cost, and what tighter\n" +
+			"ranges of weights would save. The dealer makes the same plan. This needs no kit and no cluster.\n" +
+			"Given the banks, also show how many nodes they need, and the disk and bandwidth of each.",
+		Example: "  sealedsum plan --cluster cluster.toml\n" +
+			"  sealedsum plan --parameters 5000000 --banks 300 --quorum 240 --min-weight 50000 --max-weight 200000",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
-	flags := cmd.Flags()
+	flags, req := cmd.Flags(), &f.request
+	flags.StringVar(&f.clusterFile, "cluster", "", "take the model, the banks and the quorum from this cluster `file`")
 	flags.StringVar((*string)(&req.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.IntVar(&req.Parameters, "parameters", 0, "number of values in an update")
 	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&req.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
-	flags.IntVar(&load.Banks, "banks", 0, "number of banks to size a cluster for")
-	flags.DurationVar(&load.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time in which all banks upload")
-	flags.DurationVar(&load.DownloadWindow, "download-window", sizing.DefaultDownloadWindow, "time in which all banks download")
-	require(cmd, "parameters", "total-weight")
+	flags.IntVar(&f.load.Banks, "banks", 0, "number of banks")
+	flags.IntVar(&f.quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
+	flags.Uint64Var(&f.weights.Least, "min-weight", 1, "each bank's least weight")
+	flags.Uint64Var(&f.weights.Cap, "max-weight", 0, "each bank's weight cap")
+	flags.DurationVar(&f.load.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time in which all banks upload")
+	flags.DurationVar(&f.load.DownloadWindow, "download-window", sizing.DefaultDownloadWindow, "time in which all banks download")
+	cmd.MarkFlagsOneRequired("cluster", "parameters")
+	cmd.MarkFlagsOneRequired("cluster", "total-weight", "max-weight")
+	for _, name := range []string{"profile", "parameters", "bound", "tolerance", "total-weight", "banks", "quorum", "min-weight", "max-weight"} {
+		cmd.MarkFlagsMutuallyExclusive("cluster", name)
+	}
 	return cmd
 }
 
-type planReport struct {
-	Plan           plan.Plan `json:"plan"`
-	UpdateBytes    int64     `json:"update_bytes"`
-	AggregateBytes int64     `json:"aggregate_bytes"`
-	MaxWeight      uint64    `json:"max_total_weight"`
-	Headroom       float64   `json:"headroom"`
-	ErrorBound     float64   `json:"error_bound"`
-	ModulusBits    int       `json:"modulus_bits"`
-	SecureBits     int       `json:"secure_modulus_bits"`
-
-	Cluster *sizing.Cluster `json:"cluster,omitempty"`
+// needs returns the request, and the roster behind it if the flags give one.
+func (f planFlags) needs(cmd *cobra.Command) (plan.Request, residue.Roster, error) {
+	switch given := cmd.Flags().Changed; {
+	case f.clusterFile != "":
+		spec, err := dealer.ReadClusterFile(f.clusterFile)
+		return spec.Request(), spec.Roster(), err
+	case !given("max-weight") && !given("min-weight") && !given("quorum"):
+		return f.request, nil, nil
+	case f.load.Banks < 1 || f.load.Banks > maxPlannedBanks || f.weights.Least < 1 || f.weights.Cap < f.weights.Least:
+		return f.request, nil, errors.New("give --banks, and a --max-weight that is at least the --min-weight; or give a cluster file")
+	case !given("quorum"):
+		f.quorum = (3*f.load.Banks + 3) / 4
+	case f.quorum < 1 || f.quorum > f.load.Banks:
+		return f.request, nil, fmt.Errorf("the quorum must be from 1 to the %d banks", f.load.Banks)
+	}
+	roster := slices.Repeat(residue.Roster{f.weights}, f.load.Banks)
+	return f.request.ForRoster(roster, f.quorum), roster, nil
 }
 
-func showPlan(cmd *cobra.Command, req plan.Request, load sizing.Load) error {
+type planReport struct {
+	Plan plan.Plan `json:"plan"`
+	planSizes
+	MaxWeight   uint64  `json:"max_total_weight"`
+	Headroom    float64 `json:"headroom"`
+	ErrorBound  float64 `json:"error_bound"`
+	ModulusBits int     `json:"modulus_bits"`
+	SecureBits  int     `json:"secure_modulus_bits"`
+
+	Alternatives []planAlternative `json:"alternatives"`
+	Cluster      *sizing.Cluster   `json:"cluster,omitempty"`
+}
+
+type planSizes struct {
+	UpdateBytes    int64 `json:"update_bytes"`
+	AggregateBytes int64 `json:"aggregate_bytes"`
+}
+
+// planAlternative is what the sizes would be if one thing were different.
+type planAlternative struct {
+	If string `json:"if"`
+	planSizes
+}
+
+func makePlan(req plan.Request) (plan.Plan, *residue.Params, planSizes, error) {
 	p, err := plan.New(req)
+	if err != nil {
+		return p, nil, planSizes{}, err
+	}
+	params, err := residue.New(p.Residue)
+	if err != nil {
+		return p, nil, planSizes{}, err
+	}
+	return p, params, planSizes{params.WholeUpdateBytes(), params.WholeAggregateBytes()}, nil
+}
+
+func (f planFlags) run(cmd *cobra.Command) error {
+	req, roster, err := f.needs(cmd)
 	if err != nil {
 		return err
 	}
-	params, err := residue.New(p.Residue)
+	p, params, sizes, err := makePlan(req)
 	if err != nil {
 		return err
 	}
 	report := planReport{
-		Plan:           p,
-		UpdateBytes:    params.WholeUpdateBytes(),
-		AggregateBytes: params.WholeAggregateBytes(),
-		MaxWeight:      params.MaxWeight(),
-		Headroom:       float64(params.MaxWeight()) / float64(p.TotalWeight),
-		ErrorBound:     p.ErrorBound,
+		Plan: p, planSizes: sizes, ErrorBound: p.ErrorBound, Alternatives: alternativesTo(p.Request, roster),
+		MaxWeight: params.MaxWeight(), Headroom: float64(params.MaxWeight()) / float64(p.TotalWeight),
 	}
 	report.ModulusBits, report.SecureBits = p.ModulusBits()
-	if cmd.Flags().Changed("banks") {
-		load.Params = params
-		cluster, err := sizing.For(load)
+	if roster != nil || cmd.Flags().Changed("banks") {
+		f.load.Params, f.load.Banks = params, max(f.load.Banks, len(roster))
+		cluster, err := sizing.For(f.load)
 		if err != nil {
 			return err
 		}
 		report.Cluster = &cluster
 	}
 	return printResult(cmd, report, report.write)
+}
+
+// alternativesTo prices other tolerances and tighter ranges of weights. It leaves
+// out whatever cannot be planned.
+func alternativesTo(req plan.Request, roster residue.Roster) (list []planAlternative) {
+	try := func(req plan.Request, format string, args ...any) {
+		if _, _, sizes, err := makePlan(req); err == nil {
+			list = append(list, planAlternative{fmt.Sprintf(format, args...), sizes})
+		}
+	}
+	for _, tolerance := range []float64{1e-3, 1e-4, 1e-5, 2e-6} {
+		if other := req; tolerance != req.Tolerance {
+			other.Tolerance = tolerance
+			try(other, "the tolerance were %.0e", tolerance)
+		}
+	}
+	for _, part := range []uint64{16, 4, 2, 1} {
+		tighter := slices.Clone(roster)
+		for i, bank := range tighter {
+			tighter[i].Least = max(bank.Least, (bank.Cap-1)/part+1)
+		}
+		if other := req.ForRoster(tighter, req.Quorum); req.Profile == plan.Compact && other.QuorumWeight > req.QuorumWeight {
+			try(other, "every least weight were %g%% of its cap", 100/float64(part))
+		}
+	}
+	return list
 }
 
 func (r planReport) write(w io.Writer) {
@@ -91,16 +179,27 @@ func (r planReport) write(w io.Writer) {
 	fmt.Fprintf(w, "upload        %s\n", size(r.UpdateBytes))
 	fmt.Fprintf(w, "download      %s\n", size(r.AggregateBytes))
 	fmt.Fprintf(w, "total weight  up to %d, %.2f times the %d asked for\n", r.MaxWeight, r.Headroom, p.TotalWeight)
+	if least := p.Residue.LeastTotal(p.Quorum); least > 1 {
+		fmt.Fprintf(w, "quorum        %d banks must weigh at least %d, and the lightest weigh %d\n", p.Quorum, least, p.QuorumWeight)
+	}
 	fmt.Fprintf(w, "error         at most %.2e, against a tolerance of %.2e\n", p.ErrorBound, p.Tolerance)
 	fmt.Fprintf(w, "security      a %d-bit modulus at degree %d, where 128-bit security allows %d\n", r.ModulusBits, p.Residue.Degree, r.SecureBits)
-	c := r.Cluster
-	if c == nil {
-		return
+	if c := r.Cluster; c != nil {
+		fmt.Fprintf(w, "nodes         %d, of 2 cores and 4 GB, for %d shards\n", c.Nodes, c.Shards)
+		fmt.Fprintf(w, "node's disk   %.0f GB, and %.2f GB a year for manifests\n", c.DiskBytes/1e9, c.ArchiveBytes/1e9)
+		fmt.Fprintf(w, "node's link   %.2f Gbit/s in, %.2f Gbit/s out\n", c.InRate*8/1e9, c.OutRate*8/1e9)
+		if !c.Enough {
+			fmt.Fprintln(w, "warning       these are too few, and more would hold no shard; use larger machines or longer windows")
+		}
 	}
-	fmt.Fprintf(w, "nodes         %d, of 2 cores and 4 GB, for %d shards\n", c.Nodes, c.Shards)
-	fmt.Fprintf(w, "node's disk   %.0f GB, and %.2f GB a year for manifests\n", c.DiskBytes/1e9, c.ArchiveBytes/1e9)
-	fmt.Fprintf(w, "node's link   %.2f Gbit/s in, %.2f Gbit/s out\n", c.InRate*8/1e9, c.OutRate*8/1e9)
-	if !c.Enough {
-		fmt.Fprintln(w, "warning       these are too few, and more would hold no shard; use larger machines or longer windows")
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nIF\tUPLOAD\tDOWNLOAD")
+	for _, a := range r.Alternatives {
+		fmt.Fprintf(table, "%s\t%.2f MB\t%.2f MB\n", a.If, float64(a.UpdateBytes)/1e6, float64(a.AggregateBytes)/1e6)
+	}
+	table.Flush()
+	if p.Profile == plan.Compact && p.Quorum == 0 {
+		fmt.Fprintln(w, "\nThis plan allows a round of total weight 1. Give --cluster, or --banks with --min-weight and --max-weight,\n"+
+			"to see how much smaller the upload is when the banks have least weights.")
 	}
 }

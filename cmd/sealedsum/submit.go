@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
@@ -15,6 +16,7 @@ import (
 func newSubmitCommand() *cobra.Command {
 	var flags bankFlags
 	var number, weight uint64
+	var previous string
 	cmd := &cobra.Command{
 		Use:   "submit --kit KIT --round R --weight W UPDATE.safetensors",
 		Short: "Encrypt an update, upload it and get its receipt",
@@ -28,6 +30,9 @@ func newSubmitCommand() *cobra.Command {
 			}
 			values, err := readUpdate(args[0], layoutOf(bank))
 			if err != nil {
+				return err
+			}
+			if err := warnOfNoise(cmd, bank, previous, values); err != nil {
 				return err
 			}
 			s, err := bank.Submit(cmd.Context(), number, weight, values)
@@ -44,8 +49,22 @@ func newSubmitCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&number, "round", 0, "the open round")
 	cmd.Flags().Uint64Var(&weight, "weight", 0, "the update's weight, from the bank's least weight to its cap")
 	cmd.Flags().Float64Var(&flags.uplinkMBS, "uplink-mb-s", 0, "the speed of this bank's link; a very slow link then starts with one piece at a time")
+	cmd.Flags().StringVar(&previous, "previous", "", "the model `file` that training started from, to be warned if the step is near the noise")
 	require(cmd, "round", "weight")
 	return cmd
+}
+
+func warnOfNoise(cmd *cobra.Command, bank *client.Bank, previousFile string, values []float32) (err error) {
+	var previous []float32
+	if previousFile != "" {
+		if previous, err = readUpdate(previousFile, layoutOf(bank)); err != nil {
+			return err
+		}
+	}
+	if warning := bank.Precision().Warning(previous, values); warning != "" {
+		cmd.PrintErrln("warning:", warning)
+	}
+	return nil
 }
 
 func readUpdate(path string, layout model.Layout) (values []float32, err error) {

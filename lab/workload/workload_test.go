@@ -192,3 +192,16 @@ func BenchmarkStudentT(b *testing.B) {
 		u.Fill(v, 0)
 	}
 }
+
+func TestWeightsVaryWithinTheirRanges(t *testing.T) {
+	w := parse(t, "[weights]\nmax = 1001\nvary = 4.0")
+	if least := w.LeastWeights()[0]; least != 251 {
+		t.Errorf("the least weight is %d, want 251", least)
+	}
+	if weights := w.WeightsIn(1); slices.Min(weights) < 251 || slices.Max(weights) > 1001 || slices.Equal(weights, w.WeightsIn(2)) {
+		t.Errorf("the weights are %v, and then %v", weights, w.WeightsIn(2))
+	}
+	if w := parse(t, "[weights]\nmax = 1001"); !slices.Equal(w.WeightsIn(1), w.BankWeights()) {
+		t.Error("weights vary without being asked to")
+	}
+}

@@ -51,7 +51,7 @@ var forgeries = map[string]struct {
 }{
 	"a weight raised": {func(f forger) {
 		f.editManifest(2, func(m *round.Manifest) { m.Banks[0].Weight, m.TotalWeight = 2, m.TotalWeight+1 })
-	}, "not the weighted sum"},
+	}, "is not its sum shrunk"}, // In the compact profile the total weight sets the gain.
 	"a bank taken off the list": {func(f forger) {
 		f.editManifest(2, func(m *round.Manifest) { m.Banks, m.TotalWeight = m.Banks[1:], m.TotalWeight-1 })
 	}, "not the weighted sum"},

@@ -27,7 +27,7 @@ const (
 
 const (
 	// entryBytes is a manifest's entry for a bank with a name of 16 bytes.
-	entryBytes = 57 + 16
+	entryBytes = 69 + 16
 	// roundsOnDisk allows for a round that opens before the last one is deleted,
 	// and for shards taken over from a failed node.
 	roundsOnDisk = 2

@@ -51,12 +51,12 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 }
 
 func TestMoreNodesCannotSplitAShard(t *testing.T) {
-	load := loadOf(t, 100_000, 5_000_000, plan.Compact)
+	load := loadOf(t, 200_000, 300_000, plan.Compact)
 	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Shards {
 		t.Errorf("in two minutes: %+v, %v", c, err)
 	}
-	load.UploadWindow, load.DownloadWindow = 10*time.Minute, 10*time.Minute
+	load.UploadWindow, load.DownloadWindow = time.Hour, time.Hour
 	if c, err := sizing.For(load); err != nil || !c.Enough {
-		t.Errorf("in ten minutes: %+v, %v", c, err)
+		t.Errorf("in an hour: %+v, %v", c, err)
 	}
 }

@@ -146,6 +146,14 @@ func checkAggregate(t *testing.T, k *Key, a aggregate) {
 	if !(worst <= k.plan.ErrorBound && k.plan.ErrorBound <= k.plan.Tolerance) {
 		t.Errorf("error %g, bound %g, tolerance %g", worst, k.plan.ErrorBound, k.plan.Tolerance)
 	}
+	squares := 0.0
+	for i, v := range got {
+		squares += math.Pow(float64(v)-a.average[i], 2)
+	}
+	// Noise leaves out the conversion to float32, which a bound of 8 makes small.
+	if noise := math.Sqrt(squares / float64(len(got))); len(got) >= 4000 && k.plan.Bound == 8 && noise > 1.1*k.plan.Noise() {
+		t.Errorf("the error has a deviation of %g, and the plan says at most %g", noise, k.plan.Noise())
+	}
 }
 
 func (a aggregate) largestError(got []float32) (worst float64) {

@@ -114,13 +114,27 @@ func (p Plan) compactUploadError() float64 {
 func (p Plan) roundingPerWeight() (certain, probable float64) {
 	const encoding = 0.5 // A bank's values decide this one, so it is taken at its worst.
 	lit := p.Residue
-	step := CompactPrime / float64(lit.Primes[0])
-	certain = encoding + CompactNoiseBound + step/2
+	certain = encoding + CompactNoiseBound + p.uploadStep()/2
 	if lit.LightWeight == 0 {
 		return certain, math.Inf(1)
 	}
-	variance := float64(lit.LightBanks) * (step*step*roundingVariance + CompactNoiseBound/2.0)
+	variance := float64(lit.LightBanks) * p.uploadVariance()
 	return certain, encoding + math.Sqrt(2*p.tailExponent()*variance)/float64(lit.LightWeight)
+}
+
+// uploadStep is how far apart the coefficients are that an upload can express.
+func (p Plan) uploadStep() float64 { return CompactPrime / float64(p.Residue.Primes[0]) }
+
+// uploadVariance is that of the rounding and the noise in one uploaded coefficient.
+func (p Plan) uploadVariance() float64 {
+	return p.uploadStep()*p.uploadStep()*roundingVariance + CompactNoiseBound/2.0
+}
+
+// compactVariance is that of a decrypted value, for the lightest sum and the worst gain.
+func (p Plan) compactVariance() float64 {
+	lit := p.Residue
+	divisor, downloadStep := p.Scale*float64(max(lit.LightWeight, 1)), math.Ldexp(p.turn(), -lit.BodyBits)
+	return float64(max(lit.LightBanks, 1))*p.uploadVariance()/(divisor*divisor) + downloadStep*downloadStep*roundingVariance
 }
 
 // compactDownloadError is all of the error that arises after the sum. It is certain.

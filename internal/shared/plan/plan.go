@@ -168,6 +168,15 @@ func (p Plan) errorBound() float64 {
 	return p.compactUploadError() + p.compactDownloadError()
 }
 
+// Noise is the standard deviation of a decrypted value's error, in the round
+// that the plan suits worst. The error's mean is zero.
+func (p Plan) Noise() float64 {
+	if p.Profile == Standard {
+		return math.Sqrt(p.keyedVariance() + p.bodyVariance() + p.Grid*p.Grid*roundingVariance)
+	}
+	return math.Sqrt(p.compactVariance())
+}
+
 // tailExponent is L such that, if each value errs in each direction with
 // probability e^-L, a round fails with probability below 2^-failureBits.
 func (p Plan) tailExponent() float64 {

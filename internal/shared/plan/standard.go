@@ -63,14 +63,17 @@ func (p Plan) withSmallestDownload() (best Plan, ok bool) {
 // noises is no larger than one of them, so neither the number of banks nor their
 // weights appear.
 func (p Plan) standardError() float64 {
-	lit := p.Residue
-	// The real or imaginary part of a slot has Degree/2 times a coefficient's variance.
-	bodyStep := math.Ldexp(p.turn(), -lit.BodyBits)
-	bodyVariance := bodyStep * bodyStep * roundingVariance * float64(lit.Degree) / 2
 	// A bank chooses its values, and so what encoding rounds off. That term is
 	// therefore taken at its worst: half a unit in each coefficient of the pair.
-	encoding := float64(lit.Degree) / p.Scale
-	return p.Grid/2 + p.float32Error() + encoding + p.slotTail(p.keyedVariance(), bodyVariance)
+	encoding := float64(p.Residue.Degree) / p.Scale
+	return p.Grid/2 + p.float32Error() + encoding + p.slotTail(p.keyedVariance(), p.bodyVariance())
+}
+
+// bodyVariance is what rounding the body adds to a value. The real or imaginary
+// part of a slot has Degree/2 times a coefficient's variance.
+func (p Plan) bodyVariance() float64 {
+	step := math.Ldexp(p.turn(), -p.Residue.BodyBits)
+	return step * step * roundingVariance * float64(p.Residue.Degree) / 2
 }
 
 // gridHidesKey reports whether the grid is at least 8 deviations of the noise

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"fmt"
+	"math"
+)
+
+// Precision says how exact an aggregate is.
+type Precision struct {
+	// ErrorBound is the most that any value differs from the true weighted average.
+	ErrorBound float64 `json:"error_bound"`
+	// Noise is the standard deviation of that difference, for the least favourable
+	// weights that a round may have. Its mean is zero.
+	Noise float64 `json:"noise"`
+}
+
+// Precision is that of the coarsest key in the kit.
+func (b *Bank) Precision() (p Precision) {
+	for _, key := range b.keys {
+		plan := key.Plan()
+		p = Precision{max(p.ErrorBound, plan.ErrorBound), max(p.Noise, plan.Noise())}
+	}
+	return p
+}
+
+// nearNoise is how many times the noise a typical step must be for no warning.
+const nearNoise = 3
+
+// Warning returns advice if the step from previous to values is so small that the
+// encryption's noise would drown much of it, and otherwise "". previous is the
+// model that training started from, or nil if values are differences already.
+// Values that did not change, such as a frozen layer's, are not counted.
+func (p Precision) Warning(previous, values []float32) string {
+	var squares, changed float64
+	for i, v := range values {
+		step := float64(v)
+		if i < len(previous) {
+			step -= float64(previous[i])
+		}
+		if step != 0 {
+			squares, changed = squares+step*step, changed+1
+		}
+	}
+	if changed == 0 || math.Sqrt(squares/changed) >= nearNoise*p.Noise {
+		return ""
+	}
+	return fmt.Sprintf("this update moves a typical value by %.1e, and encryption adds noise of up to %.1e to each average; "+
+		"train for longer between rounds, or have the federation rotate to a key with a finer tolerance", math.Sqrt(squares/changed), p.Noise)
+}

@@ -1,0 +1,25 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/sealedsum/sealedsum/client"
+)
+
+func TestWarningOnlyForStepsNearTheNoise(t *testing.T) {
+	p := client.Precision{Noise: 1e-4}
+	for name, c := range map[string]struct {
+		previous, values []float32
+		warned           bool
+	}{
+		"a small step":                     {[]float32{0.5, 0.5}, []float32{0.5001, 0.4999}, true},
+		"a large step":                     {[]float32{0.5, 0.5}, []float32{0.51, 0.49}, false},
+		"small differences":                {nil, []float32{1e-4, -1e-4}, true},
+		"no step":                          {[]float32{0.5}, []float32{0.5}, false},
+		"a fair step beside frozen values": {nil, append(make([]float32, 1000), 1e-3), false},
+	} {
+		if warning := p.Warning(c.previous, c.values); (warning != "") != c.warned {
+			t.Errorf("%s: got %q", name, warning)
+		}
+	}
+}
