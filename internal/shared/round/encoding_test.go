@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -197,19 +196,4 @@ func FuzzGenesis(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestAQuorumTooLightForTheKeyIsRefused(t *testing.T) {
-	settings := round.Settings{Key: testKey, Quorum: 4, Deadline: time.Minute, ReplaceAfter: time.Minute, RetainRounds: 1}
-	settings.Key.Residue.LightBanks, settings.Key.Residue.LightWeight = 4, 40
-	roster := slices.Repeat([]round.Member{{Least: 10, Cap: 20}}, 5)
-	if err := settings.Check(append(roster, round.Member{Least: 1})); err != nil {
-		t.Errorf("with a light bank that is suspended: %v", err)
-	}
-	if err := settings.Check(append(roster, round.Member{Cap: 1})); err == nil {
-		t.Error("a light bank was accepted")
-	}
-	if settings.Quorum = 3; settings.Check(roster) == nil {
-		t.Error("a lower quorum was accepted")
-	}
 }

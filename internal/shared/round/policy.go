@@ -36,10 +36,8 @@ type Policy struct {
 	ResumedAt Number
 
 	verifier Verifier
-	// active counts the members whose cap is not 0, and caps adds those up. They
-	// save each order a pass over the roster.
+	// active counts the members whose cap is not 0.
 	active int
-	caps   uint64
 	// eras has the key and terms of every round, the oldest first.
 	eras []era
 }

@@ -149,6 +149,12 @@ func (f *federation) administer(command string, args []string) string {
 	switch command {
 	case "cap": // BANK CAP
 		return f.order(round.Instruction{Cap: &round.CapChange{Bank: round.Bank(name), Cap: number(1)}})
+	case "weights": // BANK LEAST CAP
+		return f.order(round.Instruction{Cap: &round.CapChange{Bank: round.Bank(name), Least: number(1), Cap: number(2)}})
+	case "tighten": // ID BANKS LEAST_TOTAL, which rotates to a key that needs so much weight
+		key := testKey
+		key.ID[0], key.Residue.LightBanks, key.Residue.LightWeight = byte(number(0)), int(number(1)), number(2)
+		return f.order(round.Instruction{Amend: &round.Amendment{Key: &key}})
 	case "revoke": // NAME ROLE
 		return f.order(round.Instruction{Revoke: &round.Revocation{Role: args[1], Name: name}})
 	case "quorum": // BANKS

@@ -110,7 +110,7 @@ func (p *Policy) decideTerms(o *Order, by identity.Identity) (effect, error) {
 	if terms.Quorum < min(MinQuorum, p.Terms.Quorum) {
 		return nil, refusal.New(refusal.Terms, "a quorum of %d lets a bank work out another's update; keep it at %d or more", terms.Quorum, MinQuorum)
 	}
-	if err := cmp.Or(terms.Check(), settings.check(p.active, p.caps)); err != nil {
+	if err := cmp.Or(terms.Check(), settings.check(p.active), p.checkWeights(settings, Member{})); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
 	seconds := func(other Proposal) bool {
