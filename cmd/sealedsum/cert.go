@@ -15,7 +15,8 @@ import (
 
 func newCertCommand() *cobra.Command {
 	return newGroup("cert", "Get or renew a certificate, without its private key leaving the kit",
-		newCertRequestCommand(), newCertSignCommand(), newCertInstallCommand(), newCertShowCommand())
+		newCertRequestCommand(), newCertSignCommand(), newCertInstallCommand(), newCertShowCommand(),
+		newCertRotateCommand(), newCertTrustCommand(), newCertRetireCommand())
 }
 
 func newCertRequestCommand() *cobra.Command {

@@ -3,14 +3,15 @@ package identity
 import (
 	"crypto/ecdsa"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,12 +27,11 @@ const (
 )
 
 // Authority holds both of a federation's certificate authorities, with their
-// keys. It belongs in no kit. It is safe for concurrent use.
-type Authority struct{ nodes, members issuer }
-
-type issuer struct {
-	cert *x509.Certificate
-	key  *ecdsa.PrivateKey
+// keys. It belongs in no kit. Issuing is safe for concurrent use.
+type Authority struct {
+	trust
+	// keys has the key of each active certificate. The newest certificate signs.
+	keys map[*x509.Certificate]*ecdsa.PrivateKey
 }
 
 // Subject says what a certificate is to state.
@@ -44,21 +44,14 @@ type Subject struct {
 
 // NewAuthority creates the two authorities of a new federation.
 func NewAuthority(federation string) (*Authority, error) {
-	nodes, err := newIssuer(federation, "SealedSum node CA")
-	if err != nil {
-		return nil, err
-	}
-	members, err := newIssuer(federation, "SealedSum member CA")
-	if err != nil {
-		return nil, err
-	}
-	return &Authority{nodes, members}, nil
+	a := &Authority{keys: map[*x509.Certificate]*ecdsa.PrivateKey{}}
+	return a, errors.Join(a.addGeneration(&a.nodes, federation, "SealedSum node CA"), a.addGeneration(&a.members, federation, "SealedSum member CA"))
 }
 
-func newIssuer(federation, name string) (issuer, error) {
+func (a *Authority) addGeneration(g *generations, federation, name string) error {
 	key, err := newKey()
 	if err != nil {
-		return issuer{}, err
+		return err
 	}
 	template := &x509.Certificate{
 		Subject:               pkix.Name{Organization: []string{federation}, CommonName: name},
@@ -71,63 +64,104 @@ func newIssuer(federation, name string) (issuer, error) {
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
-		return issuer{}, err
+		return err
 	}
 	cert, err := x509.ParseCertificate(der)
-	return issuer{cert, key}, err
+	if err == nil {
+		g.active, a.keys[cert] = slices.Insert(g.active, 0, cert), key
+	}
+	return err
 }
 
-func (a *Authority) issuersByFile() map[string]*issuer {
-	return map[string]*issuer{NodeCAFile: &a.nodes, MemberCAFile: &a.members}
+// Rotate adds a new certificate to each authority, and saves both in dir. From now on
+// the new ones sign, and the old ones are still accepted. Repeating it changes nothing.
+func (a *Authority) Rotate(dir string) error {
+	for _, g := range a.byFile() {
+		if len(g.active) > 1 {
+			continue
+		}
+		name := g.active[0].Subject
+		if err := a.addGeneration(g, strings.Join(name.Organization, " "), name.CommonName); err != nil {
+			return err
+		}
+	}
+	return a.Save(dir)
+}
+
+// Retire ends a rotation: the old certificates open no more connections, and their
+// keys are deleted from dir. Repeating it changes nothing.
+func (a *Authority) Retire(dir string) error {
+	for _, g := range a.byFile() {
+		g.active, g.retired = g.active[:1], slices.Concat(g.active[1:], g.retired)
+	}
+	// The certificates go first, so that a crash never leaves an active one without its key.
+	if err := a.write(dir, durable.WriteFile); err != nil {
+		return err
+	}
+	return a.Save(dir)
 }
 
 func keyFileOf(certFile string) string { return strings.TrimSuffix(certFile, ".pem") + "-key.pem" }
 
-// Save writes the authority, keys included, into dir.
+// Save writes the authority, keys included, into dir. The keys go first, for the same reason as in Retire.
 func (a *Authority) Save(dir string) error {
-	if err := a.WriteTrust(dir); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	for file, ca := range a.issuersByFile() {
-		keyPEM, err := encodeKey(ca.key)
-		if err != nil {
-			return err
+	for file, g := range a.byFile() {
+		var text []byte
+		for _, cert := range g.active {
+			keyPEM, err := encodeKey(a.keys[cert])
+			if err != nil {
+				return err
+			}
+			text = append(text, keyPEM...)
 		}
-		if err := durable.WriteFile(filepath.Join(dir, keyFileOf(file)), keyPEM, 0o600); err != nil {
+		if err := durable.WriteFile(filepath.Join(dir, keyFileOf(file)), text, 0o600); err != nil {
 			return err
 		}
 	}
-	return nil
+	return a.write(dir, durable.WriteFile)
 }
 
 // LoadAuthority reads what [Authority.Save] wrote.
 func LoadAuthority(dir string) (*Authority, error) {
-	a := &Authority{}
-	for file, ca := range a.issuersByFile() {
-		pair, err := tls.LoadX509KeyPair(filepath.Join(dir, file), filepath.Join(dir, keyFileOf(file)))
-		if err != nil {
-			return nil, fmt.Errorf("%s is not a federation's authority folder: %w", dir, err)
+	t, err := readTrust(dir)
+	a := &Authority{t, map[*x509.Certificate]*ecdsa.PrivateKey{}}
+	for file, g := range a.byFile() {
+		for _, cert := range g.active {
+			if err == nil {
+				a.keys[cert], err = readKeyOf(cert, filepath.Join(dir, keyFileOf(file)))
+			}
 		}
-		key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
-		if !ok {
-			return nil, fmt.Errorf("%s: %w", file, errNotP256)
-		}
-		*ca = issuer{pair.Leaf, key}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a federation's authority folder: %w", dir, err)
 	}
 	return a, nil
 }
 
-// WriteTrust writes the two authorities' certificates, without keys, into dir.
+// readKeyOf finds a certificate's key in a file of one or more keys.
+func readKeyOf(cert *x509.Certificate, path string) (*ecdsa.PrivateKey, error) {
+	text, err := ReadProtected(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // a damaged key matches no certificate
+		if key, ok := parsed.(*ecdsa.PrivateKey); ok && key.PublicKey.Equal(cert.PublicKey) {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s does not hold the key of %s", path, cert.Subject.CommonName)
+}
+
+// WriteTrust writes the authorities' certificates, without keys, into dir.
 func (a *Authority) WriteTrust(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	for file, ca := range a.issuersByFile() {
-		if err := os.WriteFile(filepath.Join(dir, file), encodePEM(certBlock, ca.cert.Raw), 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
+	return a.write(dir, os.WriteFile)
 }
 
 // Issue makes a key and a certificate for s, and writes into dir all that
@@ -185,10 +219,10 @@ func (a *Authority) certify(s Subject, key *ecdsa.PublicKey) ([]byte, error) {
 	if s.NotAfter.IsZero() {
 		s.NotAfter = time.Now().Add(DefaultLifetime)
 	}
-	ca := a.members
+	ca := a.of(s.Role).active[0]
 	template := &x509.Certificate{
 		Subject: pkix.Name{
-			Organization:       ca.cert.Subject.Organization,
+			Organization:       ca.Subject.Organization,
 			OrganizationalUnit: []string{string(s.Role)},
 			CommonName:         s.Name,
 		},
@@ -198,7 +232,6 @@ func (a *Authority) certify(s Subject, key *ecdsa.PublicKey) ([]byte, error) {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if s.Role == Node {
-		ca = a.nodes
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{s.Name}
 		for _, host := range s.Hosts {
@@ -209,7 +242,7 @@ func (a *Authority) certify(s Subject, key *ecdsa.PublicKey) ([]byte, error) {
 			}
 		}
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, ca.cert, key, ca.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, ca, key, a.keys[ca])
 	if err != nil {
 		return nil, fmt.Errorf("certifying %s: %w", s.Name, err)
 	}

@@ -19,8 +19,8 @@ const resumableSessions = 128
 // Credentials are one holder's certificate and key, and the two authorities
 // that it trusts. They are safe for concurrent use.
 type Credentials struct {
-	dir              string
-	nodeCA, memberCA *x509.Certificate
+	dir string
+	trust
 
 	mu      sync.Mutex
 	pair    *keyPair
@@ -43,25 +43,13 @@ type keyPair struct {
 // replaced by a valid one for the same holder, new connections and signatures
 // use it, with no restart.
 func Load(dir string) (*Credentials, error) {
-	c, err := loadTrust(dir)
+	t, err := readTrust(dir)
 	if err != nil {
 		return nil, err
 	}
+	c := &Credentials{dir: dir, trust: t, signers: map[string]signer{}}
 	c.version = c.filesVersion()
 	if c.pair, err = c.readPair(); err != nil {
-		return nil, err
-	}
-	return c, nil
-}
-
-// loadTrust returns credentials that can verify others but have no pair yet.
-func loadTrust(dir string) (*Credentials, error) {
-	c := &Credentials{dir: dir, signers: map[string]signer{}}
-	var err error
-	if c.nodeCA, err = readCertificate(filepath.Join(dir, NodeCAFile)); err != nil {
-		return nil, err
-	}
-	if c.memberCA, err = readCertificate(filepath.Join(dir, MemberCAFile)); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -80,7 +68,12 @@ func sameVersion(a, b os.FileInfo) bool {
 
 func (c *Credentials) readPair() (*keyPair, error) {
 	certPath := filepath.Join(c.dir, CertFile)
-	cert, err := tls.LoadX509KeyPair(certPath, filepath.Join(c.dir, KeyFile))
+	certPEM, certErr := ReadProtected(certPath)
+	keyPEM, keyErr := ReadProtected(filepath.Join(c.dir, KeyFile))
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return nil, err
+	}
+	cert, err := tls.X509KeyPair(certPEM, keyPEM)
 	if err != nil {
 		return nil, fmt.Errorf("reading %s and its key: %w", certPath, err)
 	}
@@ -88,7 +81,7 @@ func (c *Credentials) readPair() (*keyPair, error) {
 	if !ok {
 		return nil, fmt.Errorf("%s: %w", certPath, errNotP256)
 	}
-	self, err := c.issued(cert.Leaf)
+	self, err := c.usable(cert.Leaf)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", certPath, err)
 	}
@@ -114,25 +107,6 @@ func (c *Credentials) current() *keyPair {
 	return c.pair
 }
 
-func (c *Credentials) issuerOf(role Role) *x509.Certificate {
-	if role == Node {
-		return c.nodeCA
-	}
-	return c.memberCA
-}
-
-// issued checks that the authority for cert's role signed it. It ignores dates.
-func (c *Credentials) issued(cert *x509.Certificate) (Identity, error) {
-	id, err := Of(cert)
-	if err != nil {
-		return Identity{}, err
-	}
-	if err := cert.CheckSignatureFrom(c.issuerOf(id.Role)); err != nil {
-		return Identity{}, fmt.Errorf("the certificate of %s was not issued by this federation: %w", id, err)
-	}
-	return id, nil
-}
-
 // Self returns the holder of the credentials.
 func (c *Credentials) Self() Identity { return c.current().self }
 
@@ -155,9 +129,7 @@ func baseTLS() *tls.Config {
 func (c *Credentials) ServerTLS() *tls.Config {
 	config := baseTLS()
 	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = x509.NewCertPool()
-	config.ClientCAs.AddCert(c.nodeCA)
-	config.ClientCAs.AddCert(c.memberCA)
+	config.ClientCAs = poolOf(slices.Concat(c.nodes.active, c.members.active)...)
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return &c.current().cert, nil
 	}
@@ -169,8 +141,7 @@ func (c *Credentials) ServerTLS() *tls.Config {
 func (c *Credentials) ClientTLS(node string) *tls.Config {
 	config := baseTLS()
 	config.ServerName = node
-	config.RootCAs = x509.NewCertPool()
-	config.RootCAs.AddCert(c.nodeCA)
+	config.RootCAs = poolOf(c.nodes.active...)
 	config.ClientSessionCache = sessions{c}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &c.current().cert, nil
@@ -209,7 +180,7 @@ func (c *Credentials) Peer(state *tls.ConnectionState) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if len(chain) != 2 || !chain[1].Equal(c.issuerOf(id.Role)) {
+	if len(chain) != 2 || !slices.ContainsFunc(c.of(id.Role).active, chain[1].Equal) {
 		return Identity{}, fmt.Errorf("the certificate of %s is not from the authority for that role", id)
 	}
 	if err := checkExpiry(chain[0]); err != nil {
@@ -224,6 +195,18 @@ var ErrExpired = errors.New("expired")
 // CheckExpiry reports whether the holder's own certificate has expired, which
 // would otherwise show only as a failed handshake with every node.
 func (c *Credentials) CheckExpiry() error { return checkExpiry(c.Certificate()) }
+
+// RenewWithin is how long before its end a certificate's holder and the operators are warned.
+const RenewWithin = 21 * 24 * time.Hour
+
+// ExpiryWarning returns a sentence if the holder's own certificate expires soon, and otherwise "".
+func (c *Credentials) ExpiryWarning() string {
+	end := c.Certificate().NotAfter
+	if time.Until(end) > RenewWithin {
+		return ""
+	}
+	return fmt.Sprintf("the certificate of %s expires at %s: renew it with 'sealedsum cert request'", c.Self(), end.Format(time.RFC3339))
+}
 
 func checkExpiry(cert *x509.Certificate) error {
 	if time.Now().After(cert.NotAfter) {

@@ -47,7 +47,7 @@ func NewRequest(dir, name string) ([]byte, error) {
 
 func nextKey(dir string) ([]byte, error) {
 	path := filepath.Join(dir, NextKeyFile)
-	if keyPEM, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+	if keyPEM, err := ReadProtected(path); !errors.Is(err, fs.ErrNotExist) {
 		return keyPEM, err
 	}
 	key, err := newKey()
@@ -67,7 +67,7 @@ func nextKey(dir string) ([]byte, error) {
 // Install puts into use the certificate that answers a [NewRequest], with the
 // key that was waiting for it. A running program picks both up by itself.
 func Install(dir string, certPEM []byte) (Identity, error) {
-	keyPEM, err := os.ReadFile(filepath.Join(dir, NextKeyFile))
+	keyPEM, err := ReadProtected(filepath.Join(dir, NextKeyFile))
 	if err != nil {
 		return Identity{}, fmt.Errorf("no key is waiting for a certificate: make a signing request first: %w", err)
 	}
@@ -75,19 +75,19 @@ func Install(dir string, certPEM []byte) (Identity, error) {
 	if err != nil {
 		return Identity{}, fmt.Errorf("the certificate does not answer this kit's request: %w", err)
 	}
-	c, err := loadTrust(dir)
+	t, err := readTrust(dir)
 	if err != nil {
 		return Identity{}, err
 	}
-	id, err := c.issued(pair.Leaf)
+	id, err := t.usable(pair.Leaf)
 	if err != nil {
 		return Identity{}, err
 	}
 	if time.Now().After(pair.Leaf.NotAfter) {
 		return Identity{}, errors.New("the certificate has expired already: have the request signed again")
 	}
-	if old, err := readCertificate(filepath.Join(dir, CertFile)); err == nil {
-		if was, err := Of(old); err == nil && (was.Role != id.Role || was.Name != id.Name) {
+	if old, err := readCertificates(filepath.Join(dir, CertFile)); err == nil {
+		if was, err := Of(old[0]); err == nil && (was.Role != id.Role || was.Name != id.Name) {
 			return Identity{}, fmt.Errorf("the certificate is for %s, but the kit belongs to %s: have the request signed again", id, was)
 		}
 	}

@@ -74,7 +74,7 @@ func readKeyFiles(dir string) ([]KeyFile, error) {
 			return nil, fmt.Errorf("nothing says which of %s and %s in %s is the newer key: move it out, and add it with 'sealedsum key install'",
 				files[i].name, file.name, dir)
 		}
-		if file.PEM, err = os.ReadFile(filepath.Join(dir, file.name)); err != nil {
+		if file.PEM, err = identity.ReadProtected(filepath.Join(dir, file.name)); err != nil {
 			return nil, err
 		}
 		files = append(files, file)

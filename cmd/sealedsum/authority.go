@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+)
+
+// The three commands that replace a federation's certificate authorities.
+
+func newCertRotateCommand() *cobra.Command {
+	return authorityCommand("rotate", "Start to replace the certificate authorities: make new ones, and trust both",
+		(*identity.Authority).Rotate, "Once every kit has them and every node has restarted, renew every certificate, and then run 'sealedsum cert retire'.")
+}
+
+func newCertRetireCommand() *cobra.Command {
+	return authorityCommand("retire", "Finish replacing the certificate authorities: stop accepting the old ones",
+		(*identity.Authority).Retire, "A node refuses the old certificates from its next restart.")
+}
+
+func authorityCommand(name, short string, step func(a *identity.Authority, dir string) error, next string) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " --authority DIR --out DIR", Short: short, Args: cobra.NoArgs}
+	dir := cmd.Flags().String("authority", "", "the authority folder that 'deal' wrote")
+	out := cmd.Flags().String("out", "", "`folder` for the authorities' certificates, which are not secret")
+	require(cmd, "authority", "out")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		authority, err := identity.LoadAuthority(*dir)
+		if err != nil {
+			return err
+		}
+		if err := step(authority, *dir); err != nil {
+			return err
+		}
+		if err := authority.WriteTrust(*out); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]string{"trust": *out}, func(w io.Writer) {
+			fmt.Fprintf(w, "Send the certificates in %s to every holder, for 'sealedsum cert trust'. %s\n", *out, next)
+		})
+	}
+	return cmd
+}
+
+func newCertTrustCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trust --kit KIT DIR",
+		Short: "Put the certificate authorities that 'cert rotate' or 'cert retire' wrote into a kit",
+		Long: "Put the certificate authorities that 'cert rotate' or 'cert retire' wrote into a kit. Whoever holds\n" +
+			"their keys can speak as anyone, so first make sure, by other means, who sent them.",
+		Args: cobra.ExactArgs(1),
+	}
+	dir := cmd.Flags().String("kit", "", "the kit")
+	require(cmd, "kit")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := identity.InstallTrust(*dir, args[0]); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]string{"kit": *dir}, func(w io.Writer) {
+			fmt.Fprintln(w, "Done. A node, or any other program that has the kit open, must be restarted.")
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,170 @@
+package identity
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+)
+
+// trust is the authorities that a holder accepts.
+type trust struct{ nodes, members generations }
+
+// generations are the certificates that one authority has had, newest first.
+type generations struct {
+	// active has two during a rotation, and otherwise one.
+	active []*x509.Certificate
+	// retired ones open no connection. They are kept so that old receipts, manifests
+	// and orders can still be verified.
+	retired []*x509.Certificate
+}
+
+func retiredFileOf(file string) string { return "retired-" + file }
+
+func (t *trust) byFile() map[string]*generations {
+	return map[string]*generations{NodeCAFile: &t.nodes, MemberCAFile: &t.members}
+}
+
+func (t *trust) of(role Role) generations {
+	if role == Node {
+		return t.nodes
+	}
+	return t.members
+}
+
+func (g generations) all() []*x509.Certificate { return slices.Concat(g.active, g.retired) }
+
+func readTrust(dir string) (t trust, err error) {
+	for file, g := range t.byFile() {
+		if g.active, err = readCertificates(filepath.Join(dir, file)); err != nil {
+			return t, err
+		}
+		if g.retired, err = readCertificates(filepath.Join(dir, retiredFileOf(file))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return t, err
+		}
+	}
+	return t, nil
+}
+
+// readCertificates reads a file of one or more certificates.
+func readCertificates(path string) (certs []*x509.Certificate, err error) {
+	text, err := ReadProtected(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		certs = append(certs, cert)
+	}
+	if certs == nil {
+		return nil, fmt.Errorf("%s holds no certificate in PEM form", path)
+	}
+	return certs, nil
+}
+
+// write saves the retired certificates first, so that a crash never loses one.
+func (t *trust) write(dir string, writeFile func(string, []byte, fs.FileMode) error) error {
+	writeAll := func(file string, certs []*x509.Certificate) error {
+		var text []byte
+		for _, cert := range certs {
+			text = append(text, encodePEM(certBlock, cert.Raw)...)
+		}
+		if text == nil {
+			return nil
+		}
+		return writeFile(filepath.Join(dir, file), text, 0o644)
+	}
+	for file, g := range t.byFile() {
+		if err := writeAll(retiredFileOf(file), g.retired); err != nil {
+			return err
+		}
+		if err := writeAll(file, g.active); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// issued checks that the authority for cert's role signed it, now or before a
+// rotation. It ignores dates.
+func (t *trust) issued(cert *x509.Certificate) (Identity, error) {
+	id, err := Of(cert)
+	if err == nil && !signedByAny(cert, t.of(id.Role).all()) {
+		return Identity{}, fmt.Errorf("the certificate of %s was not issued by this federation", id)
+	}
+	return id, err
+}
+
+// usable is issued for a certificate that is to open connections.
+func (t *trust) usable(cert *x509.Certificate) (Identity, error) {
+	id, err := t.issued(cert)
+	if err == nil && !signedByAny(cert, t.of(id.Role).active) {
+		return Identity{}, fmt.Errorf("the certificate of %s is from a retired authority: renew it with 'sealedsum cert request'", id)
+	}
+	return id, err
+}
+
+func signedByAny(cert *x509.Certificate, authorities []*x509.Certificate) bool {
+	return slices.ContainsFunc(authorities, func(ca *x509.Certificate) bool { return cert.CheckSignatureFrom(ca) == nil })
+}
+
+func poolOf(certs ...*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, cert := range certs {
+		pool.AddCert(cert)
+	}
+	return pool
+}
+
+// InstallTrust makes the kit in dir accept the authorities in the folder from, which
+// [Authority.WriteTrust] wrote. It refuses any that would lock the holder out, that
+// belong to another federation, or that would undo a rotation.
+func InstallTrust(dir, from string) error {
+	old, err := readTrust(dir)
+	if err != nil {
+		return err
+	}
+	next, err := readTrust(from)
+	if err != nil {
+		return err
+	}
+	for file, g := range next.byFile() {
+		was := old.byFile()[file]
+		for _, cert := range was.all() {
+			if !slices.ContainsFunc(g.all(), cert.Equal) || slices.ContainsFunc(was.retired, cert.Equal) && slices.ContainsFunc(g.active, cert.Equal) {
+				return fmt.Errorf("%s is older than the kit's own, or is another federation's: get the newest from the authority", filepath.Join(from, file))
+			}
+		}
+	}
+	own, err := readCertificates(filepath.Join(dir, CertFile))
+	if err == nil {
+		_, err = next.usable(own[0])
+	}
+	if err != nil {
+		return err
+	}
+	return next.write(dir, durable.WriteFile)
+}
+
+// ReadProtected reads a key or a certificate, unless other users could have replaced it.
+func ReadProtected(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	// Windows has no such bits, and reports every writable file as writable by all.
+	if info.Mode().Perm()&0o022 != 0 && runtime.GOOS != "windows" {
+		return nil, fmt.Errorf("other users can write to %s: check that it is the file you were given, and run 'chmod go-w' on it", path)
+	}
+	return os.ReadFile(path)
+}
