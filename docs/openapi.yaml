@@ -510,6 +510,7 @@ components:
         deadline_in_s: {type: number}
         why: {type: string}
         blocked: {type: boolean}
+        warnings: {type: array, items: {type: string}, description: "For operators: throttled banks and expiring certificates."}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/NodeStatus'}}
         rounds: {type: array, nullable: true, items: {$ref: '#/components/schemas/RoundSummary'}}
     Overview:
@@ -565,6 +566,10 @@ components:
         round_age_ns: {type: integer, description: 'How long ago it saw that round open, by its own clock.'}
         unfinished: {type: integer}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
+        expiring:
+          type: array
+          description: Certificates of banks and operators that end within three weeks, the earliest first.
+          items: {type: object, properties: {holder: {type: string}, at: {type: string, format: date-time}}}
         throttled: {type: array, items: {type: string}, description: Banks that keep asking this node for far more than a round needs.}
         ingest_bytes: {type: integer}
         fsyncs: {type: integer}

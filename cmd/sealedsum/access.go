@@ -13,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -28,6 +29,12 @@ func (f *kitFlags) add(cmd *cobra.Command, patience time.Duration) {
 	cmd.Flags().StringVar(&f.dir, "kit", "", "your kit")
 	cmd.Flags().DurationVar(&f.patience, "retry-for", patience, "how long to keep trying while the cluster is unavailable")
 	require(cmd, "kit")
+	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
+		// The command itself reports a kit that cannot be read.
+		if credentials, err := identity.Load(f.dir); err == nil && credentials.CheckExpiry() == nil && credentials.ExpiryWarning() != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", credentials.ExpiryWarning())
+		}
+	}
 }
 
 func (f *kitFlags) cluster() (*remote.Cluster, error) {

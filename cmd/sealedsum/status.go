@@ -41,7 +41,14 @@ func newStatusCommand() *cobra.Command {
 
 func printStatus(w io.Writer, s *api.Status) {
 	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %d\n\n", s.Why, s.Receipts, s.Banks, s.Quorum, s.LatestPublished)
+	printWarnings(w, s)
 	printNodes(w, s.Nodes, isSurveyed(s))
+}
+
+func printWarnings(w io.Writer, s *api.Status) {
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "%s\n\n", warning)
+	}
 }
 
 // isSurveyed is false of a bank's status. An operator's has the health of at

@@ -89,6 +89,7 @@ func printOverview(w io.Writer, o *api.Overview) {
 	if len(o.Ingest) > 0 {
 		fmt.Fprintf(w, "ingest    %s  %.1f MB/s\n", sparkline(o.Ingest), float64(o.Ingest[len(o.Ingest)-1])/1e6)
 	}
+	printWarnings(w, &o.Status)
 	printRoster(w, o.Roster)
 	printShards(w, o)
 

@@ -160,3 +160,18 @@ groups:
         annotations:
           summary: Many requests are refused as {{ $labels.code }}.
           runbook: docs/runbook.md#sealedsumbaduploads
+
+      - alert: SealedSumBankThrottled
+        expr: max by (job) (sealedsum_throttled_banks) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A bank keeps asking for far more than a round needs. The status names it.
+          runbook: docs/runbook.md#sealedsumbankthrottled
+
+      - alert: SealedSumMemberCertificateExpiring
+        expr: max by (job) (sealedsum_expiring_certificates) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of a bank or an operator expires within three weeks. The status names it.
+          runbook: docs/runbook.md#sealedsummembercertificateexpiring

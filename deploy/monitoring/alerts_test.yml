@@ -197,6 +197,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="SealedSumCertificateExpiring"}', value: 1}
 
+  - name: a bank floods, and another's certificate ends soon
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_throttled_banks{job="sealedsum", instance="node-1"}', values: '0 0 1x10'}
+      - {series: 'sealedsum_expiring_certificates{job="sealedsum", instance="node-1"}', values: '0 0 1x10'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumBankThrottled"}', value: 1}
+          - {labels: '{alertname="SealedSumMemberCertificateExpiring"}', value: 1}
+
   - name: a restart of the whole cluster is not a run of elections
     interval: 1m
     input_series:

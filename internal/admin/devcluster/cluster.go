@@ -175,7 +175,7 @@ func (c *Cluster) newConfig(name, zone string, external kit.ExternalLedger) (kit
 		return kit.NodeConfig{}, err
 	}
 	config := dealer.NewNodeConfig(name, loopback, loopback, port, external)
-	config.Zone = zone
+	config.Zone, config.Profiling = zone, true
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
 	}

@@ -85,6 +85,10 @@ func newKey(file []byte) (*Key, error) {
 		return nil, errors.New("the key file is damaged or of another version: get a fresh copy that was made by this version")
 	}
 	k := &Key{file: file, secret: file[1 : 1+secretBytes]}
+	// A random secret has so few different bytes less than once in 2^64.
+	if distinct := slices.Compact(slices.Sorted(slices.Values(k.secret))); len(distinct) <= 13 {
+		return nil, errors.New("the secret is plainly not random, since it repeats a few bytes: draw a new one")
+	}
 	planJSON := file[1+secretBytes:]
 	decoder := json.NewDecoder(bytes.NewReader(planJSON))
 	decoder.DisallowUnknownFields()

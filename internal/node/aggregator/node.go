@@ -69,7 +69,7 @@ func New(c Config) *Node {
 		View: n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge,
 	})
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs}
-	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Peers: c.Peers})
+	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Peers: c.Peers, Log: c.Log})
 	return n
 }
 

@@ -123,6 +123,9 @@ func (s *Server) serve(route Route, c *call) (err error) {
 	if !slices.Contains(route.Roles, c.caller.Role) {
 		return refusal.New(refusal.Forbidden, "a %s may not call %s; use a kit of the right role", c.caller.Role, route.Pattern)
 	}
+	if c.caller.Role != identity.Node {
+		s.Node.Status.SawCertificate(c.caller, c.TLS.PeerCertificates[0].NotAfter)
+	}
 	defer func() {
 		for _, lease := range c.leases {
 			lease.Done(err)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -30,23 +31,27 @@ type Config struct {
 	Fold    *fold.Service
 	Control *control.Controller
 	Peers   control.Peers
+	Log     *slog.Logger
 }
 
 // Service describes the node and the cluster.
 type Service struct {
 	Config
-	surveys singleflight.Group
+	surveys  singleflight.Group
+	expiries expiries
 }
 
 // New returns a service, which needs no loop of its own.
-func New(c Config) *Service { return &Service{Config: c} }
+func New(c Config) *Service {
+	return &Service{Config: c, expiries: expiries{seen: map[string]sighting{}}}
+}
 
 // Health is the node's account of itself. Package daemon adds the voter and the process.
 func (s *Service) Health() *api.Health {
 	state, _ := s.View.State()
 	h := &api.Health{
 		Problem: s.Control.Problem(), Revision: state.Revision, FreeBytes: s.Blobs.FreeBytes(),
-		IngestBytes: s.Ingest.Bytes(), Repairs: s.Blobs.Repairs(),
+		IngestBytes: s.Ingest.Bytes(), Repairs: s.Blobs.Repairs(), Expiring: s.expiries.list(),
 	}
 	h.Round, h.RoundAge = s.Control.NewestSeen()
 	h.Unfinished, h.Lacking = s.Fold.Backlog(state)
@@ -91,7 +96,7 @@ func Unsurveyed(records []round.Node) []api.NodeStatus {
 
 // Describe makes a status of a view, however old, and of what is known of the nodes.
 func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Status {
-	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes}
+	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes, Warnings: warnings(nodes)}
 	for _, r := range state.SortedRounds() {
 		status.Rounds = append(status.Rounds, api.RoundSummary{
 			Round: r.Number, Phase: r.Phase, OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, PublishedAt: r.PublishedAt,
@@ -154,11 +159,11 @@ func (s *Service) why(state *round.State, status *api.Status) string {
 	case r.Phase == round.Closed:
 		return whyUnpublished(state, r)
 	case status.Receipts >= r.Quorum:
-		return fmt.Sprintf("Round %d has its quorum, and closes at its deadline or when the last %d banks are in.", r.Number, r.Banks-status.Receipts)
+		return fmt.Sprintf("Round %d has its quorum, and closes at its deadline or after %s.", r.Number, count(r.Banks-status.Receipts, "more receipt"))
 	case status.DeadlineInS < 0:
-		return fmt.Sprintf("Round %d is delayed: it has %d receipts and needs %d. It takes uploads until it has them.", r.Number, status.Receipts, r.Quorum)
+		return fmt.Sprintf("Round %d is delayed: it has %s and needs %d. It takes uploads until it has them.", r.Number, count(status.Receipts, "receipt"), r.Quorum)
 	default:
-		return fmt.Sprintf("Round %d is open, and needs %d more receipts for its quorum.", r.Number, r.Quorum-status.Receipts)
+		return fmt.Sprintf("Round %d is open, and needs %s for its quorum.", r.Number, count(r.Quorum-status.Receipts, "more receipt"))
 	}
 }
 

@@ -166,9 +166,11 @@ type Status struct {
 	// Why says in plain words what the round is waiting for.
 	Why string `json:"why"`
 	// Blocked means that it will not publish until someone acts.
-	Blocked bool           `json:"blocked,omitempty"`
-	Nodes   []NodeStatus   `json:"nodes"`
-	Rounds  []RoundSummary `json:"rounds"`
+	Blocked bool `json:"blocked,omitempty"`
+	// Warnings tell an operator of throttled banks and expiring certificates.
+	Warnings []string       `json:"warnings,omitempty"`
+	Nodes    []NodeStatus   `json:"nodes"`
+	Rounds   []RoundSummary `json:"rounds"`
 }
 
 // WithLedgerRole names the nodes that say they have one of some roles in the ledger.
@@ -223,6 +225,8 @@ type Health struct {
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.
 	Lacking []Lack `json:"lacking,omitempty"`
+	// Expiring lists callers' certificates that end soon, the earliest first.
+	Expiring []Expiry `json:"expiring,omitempty"`
 	// Throttled names the banks that keep asking it for far more than a round needs.
 	Throttled   []round.Bank `json:"throttled,omitempty"`
 	IngestBytes int64        `json:"ingest_bytes"`
@@ -232,6 +236,12 @@ type Health struct {
 	CPUSeconds  float64      `json:"cpu_s"`
 	RSSBytes    int64        `json:"rss_bytes"`
 	PeakRSS     int64        `json:"peak_rss_bytes"`
+}
+
+// Expiry is when the certificate of a bank or an operator ends.
+type Expiry struct {
+	Holder string    `json:"holder"`
+	At     time.Time `json:"at"`
 }
 
 // Lack names a missing piece.

@@ -23,7 +23,8 @@ type NodeConfig struct {
 	Listen      string       `toml:"listen" comment:"The listener for banks, operators and other nodes. Mutual TLS."`
 	URL         string       `toml:"url" comment:"Where banks reach that listener."`
 	PeerURL     string       `toml:"peer_url" comment:"Where other nodes reach it."`
-	AdminListen string       `toml:"admin_listen" comment:"Status page, metrics and health. No authentication: keep it private."`
+	AdminListen string       `toml:"admin_listen" comment:"Status page, metrics and health. No authentication, so the page is served only over loopback."`
+	Profiling   bool         `toml:"profiling" comment:"Serve /debug/pprof/ there too, over loopback."`
 	DataDir     string       `toml:"data_dir" comment:"Absolute, or relative to this file."`
 	BufferMB    int          `toml:"buffer_mb" comment:"Memory for pieces in flight. 0 is the default."`
 	ReserveMB   int          `toml:"reserve_mb" comment:"Disk space that pieces never take. 0 is the default."`

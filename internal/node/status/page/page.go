@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -43,24 +44,29 @@ func New(overview func() *api.Overview, manifest func(context.Context, round.Num
 		}
 		sendJSON(w, r, m)
 	})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isRebound(r) {
-			http.Error(w, "on loopback the status page answers only to localhost or an IP address; a proxy must set the Host header to one", http.StatusForbidden)
-			return
-		}
+	return LocalOnly(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		mux.ServeHTTP(w, r)
-	})
+	}))
 }
 
-// isRebound reports a request to loopback under some other name. That is how a
+// LocalOnly serves only callers on this machine, since the admin port has no authentication.
+// It also refuses a request under any name but localhost or an IP address, which is how a
 // web site would read the page through an operator's browser and tunnel.
-func isRebound(r *http.Request) bool {
-	local, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	host := (&url.URL{Host: r.Host}).Hostname()
-	return ok && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil
+func LocalOnly(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, _ := netip.ParseAddrPort(r.RemoteAddr) // a malformed address is not loopback
+		switch host := (&url.URL{Host: r.Host}).Hostname(); {
+		case !caller.Addr().IsLoopback():
+			http.Error(w, "this is served only over loopback: use a tunnel, or 'sealedsum status' with an operator's kit", http.StatusForbidden)
+		case host != "localhost" && net.ParseIP(host) == nil:
+			http.Error(w, "this answers only to localhost or an IP address; a proxy must set the Host header to one", http.StatusForbidden)
+		default:
+			h.ServeHTTP(w, r)
+		}
+	})
 }
 
 // sendJSON compresses, since the page is often at the end of a tunnel. It can

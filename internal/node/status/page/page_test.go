@@ -62,6 +62,7 @@ func TestPageFollowsACluster(t *testing.T) {
 	b.shows("#node-problems", "node-3: not answering")
 	b.shows("#shards .bad", "node-3")
 	b.photograph("one-node-dead")
+	b.await("[...document.querySelectorAll('#nodes small')].every((e) => e.scrollWidth <= e.clientWidth)")
 
 	kill("node-2")
 	b.shows("#outlook", "Ledger unreachable")
@@ -89,7 +90,8 @@ func network() *api.Overview {
 	o := &api.Overview{
 		Status: api.Status{
 			NewestRound: 212, OpenRound: 212, LatestPublished: 210, Phase: round.Open, Receipts: 7000, Quorum: 8000, Banks: 10_000, DeadlineInS: -75,
-			Why: "Round 212 is delayed: it has 7000 receipts and needs 8000. It takes uploads until it has them.",
+			Why:      "Round 212 is delayed: it has 7000 receipts and needs 8000. It takes uploads until it has them.",
+			Warnings: []string{"Slowed down for asking far more than a round needs: bank-00042."},
 		},
 		Node: "node-1", Outlook: api.Delayed, DeadlineS: 600, IngestStepS: 2, Gaps: []round.Gap{{First: 211, Last: 211, Reason: markup}},
 	}
@@ -127,6 +129,7 @@ func TestPageOfALargeFederation(t *testing.T) {
 	b.has(10_000, "#banks i")
 	b.has(1000, "#banks .warn")
 	b.shows("#bank-legend", "1,000 straggling")
+	b.shows("#warnings", "bank-00042")
 	b.has(100, "#nodes div")
 	b.shows("#node-problems", "node-8, node-33, node-58, node-83: not answering")
 	b.has(1200, "#shards i")
@@ -172,6 +175,16 @@ func TestPageIsReadOnlyAndLocal(t *testing.T) {
 		}
 		if response.Body.Close(); response.StatusCode != c.want {
 			t.Errorf("%s for %s: %s", c.method, c.host, response.Status)
+		}
+	}
+}
+
+func TestPageNamesNoBankBeyondLoopback(t *testing.T) {
+	for _, path := range []string{"/", "/overview.json", "/manifests/1"} {
+		request, response := httptest.NewRequest("GET", "http://localhost"+path, nil), httptest.NewRecorder()
+		request.RemoteAddr = "10.0.0.7:40000"
+		if page.New(network, nil).ServeHTTP(response, request); response.Code != http.StatusForbidden {
+			t.Errorf("%s: %d", path, response.Code)
 		}
 	}
 }

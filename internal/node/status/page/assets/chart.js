@@ -40,7 +40,9 @@ export function draw(svg, { points, from, to, most, tone, timeLabel, valueLabel,
   for (const { label, time, value } of limits) {
     if (time === undefined) {
       add('path', { class: 'limit', d: `M${x(from)},${y(value)}H${x(to)}` });
-      add('text', { class: 'limit', x: x(from) + 4, y: y(value) - 5 }, label);
+      // The label keeps to the side that is further from the deadline's line, which would otherwise cross it.
+      const right = limits.some((other) => other.time < (from + to) / 2);
+      add('text', { class: 'limit', x: right ? x(to) - 4 : x(from) + 4, y: y(value) - 5, 'text-anchor': right ? 'end' : 'start' }, label);
     } else {
       add('path', { class: 'limit', d: `M${x(time)},${y(top)}V${y(0)}` });
       add('text', { class: 'limit', x: x(time), y: y(top) - 5, 'text-anchor': 'middle' }, label);

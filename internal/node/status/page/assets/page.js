@@ -54,6 +54,7 @@ function showVerdict(o) {
   $('outlook').textContent = label;
   $('why').textContent = o.why;
   $('forecast').textContent = o.forecast ?? '';
+  update($('warnings'), (o.warnings ?? []).map((warning) => make('li', { className: 'warn' }, warning)));
   document.title = `SealedSum: ${label}`;
 
   const figure = (name, value, note) => make('div', {}, make('dt', {}, name), make('dd', {}, value, make('small', {}, note)));

@@ -1,0 +1,98 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+)
+
+const (
+	// expiryMemory is how long a certificate is reported after its last use here. Its
+	// holder may have renewed it and called only other nodes since.
+	expiryMemory = 24 * time.Hour
+	maxNamed     = 20
+)
+
+// expiries remembers the banks and operators whose certificates end soon. A node sees
+// a certificate only when its holder calls.
+type expiries struct {
+	mu   sync.Mutex
+	seen map[string]sighting // by holder
+}
+
+type sighting struct{ at, expires time.Time }
+
+// SawCertificate notes the end of the certificate with which a bank or an operator called.
+func (s *Service) SawCertificate(holder identity.Identity, expires time.Time) {
+	e, name := &s.expiries, holder.String()
+	e.mu.Lock()
+	_, known := e.seen[name]
+	soon := time.Until(expires) < identity.RenewWithin
+	if soon {
+		e.seen[name] = sighting{time.Now(), expires}
+	} else {
+		delete(e.seen, name)
+	}
+	e.mu.Unlock()
+	if soon && !known {
+		s.Log.Warn("a certificate expires soon", "holder", name, "expires", expires)
+	}
+}
+
+// list returns the certificates that end first.
+func (e *expiries) list() (list []api.Expiry) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maps.DeleteFunc(e.seen, func(_ string, s sighting) bool { return time.Since(s.at) > expiryMemory })
+	for holder, s := range e.seen {
+		list = append(list, api.Expiry{Holder: holder, At: s.expires})
+	}
+	slices.SortFunc(list, func(a, b api.Expiry) int { return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Holder, b.Holder)) })
+	return list[:min(len(list), maxNamed+1)]
+}
+
+// warnings says what an operator should attend to, although no round is held up by it yet.
+func warnings(nodes []api.NodeStatus) (sentences []string) {
+	var throttled, expiring []string
+	for _, node := range nodes {
+		if node.Health == nil {
+			continue
+		}
+		for _, bank := range node.Health.Throttled {
+			throttled = append(throttled, string(bank))
+		}
+		for _, e := range node.Health.Expiring {
+			expiring = append(expiring, fmt.Sprintf("%s (%s)", e.Holder, e.At.Format(time.DateOnly)))
+		}
+	}
+	if throttled != nil {
+		sentences = append(sentences, "Slowed down for asking far more than a round needs: "+someOf(throttled)+".")
+	}
+	if expiring != nil {
+		sentences = append(sentences, "Certificates that expire soon: "+someOf(expiring)+".")
+	}
+	return sentences
+}
+
+func someOf(names []string) string {
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) > maxNamed {
+		return strings.Join(names[:maxNamed], ", ") + " and more"
+	}
+	return strings.Join(names, ", ")
+}
+
+// count writes a number with a noun in the singular or the plural.
+func count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
