@@ -188,3 +188,14 @@ func TestPageNamesNoBankBeyondLoopback(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadlineCrossesNoLabelInALongOverdueRound(t *testing.T) {
+	o := network()
+	o.DeadlineS, o.DeadlineInS = 30, -645
+	server := httptest.NewServer(page.New(func() *api.Overview { return o }, nil))
+	defer server.Close()
+	b := openTab(t)
+	b.do(chromedp.Navigate(server.URL))
+	b.has(2, "#progress text.limit")
+	b.await("document.querySelector('#progress text.limit').getBBox().x > document.querySelectorAll('#progress path.limit')[1].getBBox().x")
+}
