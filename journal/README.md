@@ -13,6 +13,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
+| [node-parts](node-parts.md) | the parts of a node, and one loop for its files |
 | [identity](identity.md) | two certificate authorities |
 | [bank-memory](bank-memory.md) | keys and rounds only move forward at a bank |
 | **The cryptography** | |

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
@@ -28,6 +27,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
@@ -37,10 +37,6 @@ const (
 	minWorkers       = 4 // a worker may be waiting for the disk
 	maxWorkers       = 8
 	maxConnections   = 8192
-	headerTimeout    = 15 * time.Second
-	idleTimeout      = 30 * time.Second
-	// drainTimeout is how long requests under way may take after SIGTERM.
-	drainTimeout = 5 * time.Second
 
 	// The folders of the data folder.
 	ledgerDir = "ledger"
@@ -63,7 +59,7 @@ type daemon struct {
 	metrics   *metrics.Metrics
 }
 
-// Run runs the node of a kit until ctx ends, and then drains it.
+// Run runs the node of a kit until ctx ends, and then lets the requests under way finish.
 func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 	k, config, err := kit.OpenNode(kitDir)
 	if err != nil {
@@ -143,7 +139,7 @@ func (d *daemon) run(stop context.Context, listener, adminListener net.Listener)
 	}))
 	admin := d.httpServer(d.adminHandler())
 
-	// The work outlives stop, because the requests that drain depend on it.
+	// The work outlives stop, because the requests that are still finishing depend on it.
 	work, endWork := context.WithCancel(context.WithoutCancel(stop))
 	defer endWork()
 	g, work := errgroup.WithContext(work)
@@ -162,9 +158,9 @@ func (d *daemon) run(stop context.Context, listener, adminListener net.Listener)
 	select {
 	case <-stop.Done():
 		d.log.Info("draining")
-		drain, cancel := context.WithTimeout(work, drainTimeout)
+		finishing, cancel := context.WithTimeout(work, timing.Shutdown)
 		defer cancel()
-		_ = public.Shutdown(drain) // what is still under way is cut off below, and its client retries
+		_ = public.Shutdown(finishing) // what is still under way is cut off below, and its client retries
 	case <-work.Done():
 	}
 	endWork()
@@ -180,7 +176,7 @@ func served(err error) error {
 
 func (d *daemon) httpServer(h http.Handler) *http.Server {
 	return &http.Server{
-		Handler: h, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
+		Handler: h, ReadHeaderTimeout: timing.Handshake, IdleTimeout: timing.Stall, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
 	}
 }

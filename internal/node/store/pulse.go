@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
-	pulseEvery = 2 * time.Second
-	pulseFile  = temporaryPrefix + "pulse"
+	pulseFile = temporaryPrefix + "pulse"
 )
 
 // pulse tells a disk that has stopped from one that is busy. A piece may wait
@@ -42,7 +42,7 @@ func (p *pulse) beat() {
 // TakePulse syncs one byte every few seconds until ctx ends, so that Silence
 // can tell of a disk that hangs while the store is idle.
 func (s *Store) TakePulse(ctx context.Context) {
-	for clock.Sleep(ctx, pulseEvery) {
+	for clock.Sleep(ctx, timing.DiskProbeEvery) {
 		s.pulse.set(time.Now())
 		// A failure is an answer too, and those who write will meet it themselves.
 		if f, err := os.OpenFile(filepath.Join(s.root, pulseFile), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
