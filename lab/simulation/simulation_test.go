@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -35,6 +36,7 @@ var (
 // play runs a scenario. Its label names the seed if a node panics or hangs.
 func play(t *testing.T, s Scenario, log io.Writer) (o Outcome) {
 	pprof.Do(t.Context(), pprof.Labels("seed", strconv.FormatUint(s.Seed, 10)), func(context.Context) {
+		cryptotest.SetGlobalRandom(t, s.Seed) // for keys and signatures
 		synctest.Test(t, func(*testing.T) { o = Run(s, log) })
 	})
 	return o
