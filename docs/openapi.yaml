@@ -570,6 +570,7 @@ components:
           type: array
           description: Certificates of banks and operators that end within three weeks, the earliest first.
           items: {type: object, properties: {holder: {type: string}, at: {type: string, format: date-time}}}
+        buffer_bytes: {type: integer, description: The memory that requests under way hold.}
         throttled: {type: array, items: {type: string}, description: Banks that keep asking this node for far more than a round needs.}
         ingest_bytes: {type: integer}
         fsyncs: {type: integer}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -42,6 +43,7 @@ type process struct {
 	ctx         context.Context
 	stop        context.CancelFunc
 	node        *aggregator.Node
+	admission   *admission.Controller
 	pausedUntil time.Time
 	trap        *trap
 }
@@ -113,6 +115,7 @@ func (w *world) boot(m *machine) {
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
 		Ledger: view, Disk: disk{p}, Peers: peers{p}, Workers: w.Workers, Log: log,
 	})
+	p.admission = w.newAdmission(m, log)
 	m.process = p
 	w.tasks.Go(func() { p.node.Run(p.ctx) })
 	w.spawn(func() {

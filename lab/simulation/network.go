@@ -63,7 +63,7 @@ func call[T any](ctx context.Context, w *world, from string, to *machine, what s
 
 func serve[T any](caller context.Context, p *process, d dice, h handler[T]) (value T, err error) {
 	p.useClock()
-	ctx, cancel := context.WithCancel(p.ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(p.ctx, processKey{}, p))
 	defer cancel()
 	if err := p.leg(ctx, opCall, d, d.upTo(time.Millisecond)); err != nil {
 		return value, err
@@ -78,13 +78,6 @@ func serve[T any](caller context.Context, p *process, d dice, h handler[T]) (val
 		err = died
 	}
 	return value, err
-}
-
-// lend copies a piece into a buffer of the server's, and returns the function
-// that takes the buffer back and reuses it.
-func lend(p ingest.Piece) (ingest.Piece, func()) {
-	p.Data = slices.Clone(p.Data)
-	return p, func() { clear(p.Data) }
 }
 
 // peers is aggregator.Peers.
@@ -115,11 +108,17 @@ func codeOf(err error) refusal.Code {
 
 func (p peers) KeepCopy(ctx context.Context, to round.Node, piece ingest.Piece) (round.Ack, error) {
 	defer p.enter()()
-	piece, release := lend(piece)
-	return callPeer(ctx, p, opCall, to, "copy "+piece.Hash.String(), func(ctx context.Context, n *aggregator.Node) (round.Ack, error) {
-		defer release()
-		return n.Ingest.KeepCopy(ctx, piece)
+	piece.Data = slices.Clone(piece.Data) // the copy may arrive after this call has ended
+	answer, err := callPeer(ctx, p, opCall, to, "copy "+piece.Hash.String(), func(ctx context.Context, _ *aggregator.Node) (api.Acks, error) {
+		return serving(ctx).keepCopy(ctx, piece)
 	})
+	if err != nil {
+		return round.Ack{}, err
+	}
+	if answer.Behind {
+		p.admission.NoteBehind(to.Name)
+	}
+	return answer.Acks[0], nil
 }
 
 func (p peers) File(ctx context.Context, from round.Node, number round.Number, shard int, hash round.Hash) ([]byte, error) {

@@ -89,6 +89,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"stale refusal", "false refusal"},
 		{"unverified read", "that was not published"},
 		{"one clock decides", "closed early"},
+		{"memory is not given back", "memory leaked"},
 		{"no scrub", "no repair"},
 		{"trusts another's clock", "no progress"},
 	} {

@@ -77,6 +77,9 @@ func askRemote[T any](ctx context.Context, r remoteNode, what string, h handler[
 	r.w.mu.Lock()
 	defer r.w.mu.Unlock()
 	value, err := askUntil(ctx, r.client, r.w.machine(r.node), what, h)
+	if refusal.Is(err, refusal.Overloaded) {
+		r.w.note("refused as overloaded", r.name, what)
+	}
 	if duplicate, ok := errors.AsType[*ingest.DuplicateError](err); ok {
 		refused := refusal.From(err)
 		refused.Receipt, _ = json.Marshal(api.Receipt{Round: duplicate.Round, Entry: duplicate.Entry})
@@ -95,26 +98,29 @@ func (r remoteNode) Round(ctx context.Context, number round.Number) (*api.RoundI
 }
 
 func (r remoteNode) Begin(ctx context.Context, number round.Number, b api.Begin) (*api.RoundInfo, error) {
-	return askRemote(ctx, r, fmt.Sprint("begin ", number, b.Weight), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
-		return n.Ingest.Begin(ctx, number, round.Bank(r.name), b)
+	return askRemote(ctx, r, fmt.Sprint("begin ", number, b.Weight), func(ctx context.Context, _ *aggregator.Node) (*api.RoundInfo, error) {
+		return serving(ctx).begin(ctx, number, round.Bank(r.name), b)
 	})
 }
 
-// Probe gives no verdict, since simulated links have no speed.
-func (r remoteNode) Probe(context.Context, round.Number, []byte) (api.Probed, error) {
-	return api.Probed{}, nil
-}
-
-func (r remoteNode) PutPiece(ctx context.Context, number round.Number, hash round.Hash, _ string, parts ...[]byte) ([]round.Ack, error) {
-	piece, release := lend(ingest.Piece{Round: number, Hash: hash, Data: slices.Concat(parts...)})
-	return askRemote(ctx, r, "piece "+hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
-		return n.Ingest.Accept(ctx, round.Bank(r.name), piece, release)
+// Probe finds some banks slow, although simulated links have no speed.
+func (r remoteNode) Probe(ctx context.Context, number round.Number, _ []byte) (api.Probed, error) {
+	took := time.Duration(environment{r.client}.IntN(int(time.Second / 2)))
+	return askRemote(ctx, r, fmt.Sprint("probe ", number), func(ctx context.Context, _ *aggregator.Node) (api.Probed, error) {
+		return serving(ctx).probe(ctx, number, round.Bank(r.name), took)
 	})
 }
 
-func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int, hash round.Hash, _ string) ([]round.Ack, error) {
-	return askRemote(ctx, r, "ack again "+hash.String(), func(ctx context.Context, n *aggregator.Node) ([]round.Ack, error) {
-		return n.Ingest.AckAgain(ctx, round.Bank(r.name), number, shard, hash, nil, func() {})
+func (r remoteNode) PutPiece(ctx context.Context, number round.Number, hash round.Hash, ticket string, parts ...[]byte) ([]round.Ack, error) {
+	piece := ingest.Piece{Round: number, Hash: hash, Data: slices.Concat(parts...)}
+	return askRemote(ctx, r, "piece "+hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]round.Ack, error) {
+		return serving(ctx).putPiece(ctx, round.Bank(r.name), ticket, piece)
+	})
+}
+
+func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error) {
+	return askRemote(ctx, r, "ack again "+hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]round.Ack, error) {
+		return serving(ctx).ackAgain(ctx, round.Bank(r.name), ticket, number, shard, hash)
 	})
 }
 

@@ -136,6 +136,7 @@ func (w *world) direct() {
 		}
 	}
 	w.readEverything()
+	w.checkAdmission()
 	w.Counts["simulated seconds"] = int(time.Since(w.began).Seconds())
 }
 

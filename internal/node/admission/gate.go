@@ -71,7 +71,7 @@ func (a *Controller) NoteBehind(node round.NodeName) { a.gate.noteBehind(node) }
 // memory of banks' pieces does not count, since slow links fill it on an idle node.
 // Other nodes' links are not slow, so their copies pile up only if this node is.
 func (a *Controller) IsBehind() bool {
-	behind := a.turns.contended() || a.pools[PeerPiece].halfLent()
+	behind := a.turns.contended() || 2*a.pools[PeerPiece].held() > a.pools[PeerPiece].size
 	if behind {
 		a.gate.noteBehind(a.Self)
 	}

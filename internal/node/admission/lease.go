@@ -177,6 +177,14 @@ func (l *Lease) Release() {
 	l.giveBack()
 }
 
+// HeldBytes is the memory that is leased now.
+func (a *Controller) HeldBytes() (bytes int) {
+	for use := range a.pools {
+		bytes += a.pools[use].held()
+	}
+	return bytes
+}
+
 // pool is a queue for memory. It keeps the buffers that come back, because memory
 // that the kernel must map afresh costs more than the piece that is read into it.
 type pool struct {

@@ -85,8 +85,8 @@ func (q *queue) contended() bool {
 	return len(q.waiters) > 0
 }
 
-func (q *queue) halfLent() bool {
+func (q *queue) held() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return 2*q.lent > q.size
+	return q.lent
 }

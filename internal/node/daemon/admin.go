@@ -71,7 +71,7 @@ func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 func (d *daemon) health() *api.Health {
 	h := d.node.Status.Health()
 	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
-	h.Throttled = d.admission.Throttled()
+	h.Throttled, h.BufferBytes = d.admission.Throttled(), d.admission.HeldBytes()
 	if d.voter != nil {
 		status := d.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes

@@ -227,6 +227,8 @@ type Health struct {
 	Lacking []Lack `json:"lacking,omitempty"`
 	// Expiring lists callers' certificates that end soon, the earliest first.
 	Expiring []Expiry `json:"expiring,omitempty"`
+	// BufferBytes is the memory that requests under way hold.
+	BufferBytes int `json:"buffer_bytes"`
 	// Throttled names the banks that keep asking it for far more than a round needs.
 	Throttled   []round.Bank `json:"throttled,omitempty"`
 	IngestBytes int64        `json:"ingest_bytes"`

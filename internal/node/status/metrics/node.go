@@ -62,6 +62,7 @@ func (s sink) node(h *api.Health) {
 	s.gauge("unfinished_shards", "Shards for which it has yet to fetch or fold something.", float64(h.Unfinished))
 	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))
 	s.gauge("disk_free_bytes", "Room for pieces, above the reserve.", float64(h.FreeBytes))
+	s.gauge("buffer_bytes", "Memory that requests under way hold.", float64(h.BufferBytes))
 	s.gauge("throttled_banks", "Banks that it has lately slowed down for asking too much. The status names them.", float64(len(h.Throttled)))
 	s.gauge("expiring_certificates", "Banks and operators whose certificates end within three weeks; a lower bound.", float64(len(h.Expiring)))
 	s.counter("ingest_bytes_total", "Pieces checked, from banks and from other replicas.", h.IngestBytes)
