@@ -386,6 +386,7 @@ func (c *coordinator) conclude() {
 			c.cluster.Notes = append(c.cluster.Notes, "the nodes' data was in memory, where fsync costs nothing: give --dir a folder on a disk")
 		}
 	}
+	c.cluster.Throttled = c.monitor.everThrottled()
 	for _, m := range []*meter{&c.monitor.reported, &c.monitor.measured} {
 		cpuS, peakRSS := m.read()
 		c.cluster.NodeCPUS, c.cluster.PeakRSSBytes = max(c.cluster.NodeCPUS, cpuS), max(c.cluster.PeakRSSBytes, peakRSS)

@@ -193,7 +193,7 @@ func (g *generator) prepare(ctx context.Context, n int, parts []workload.Part, r
 			if b.first == nil || b.first.number != r.Number-1 {
 				add(b, &b.first, g.key, 1, 0)
 			}
-		case workload.Restart:
+		case workload.Restart, workload.Flood:
 			add(b, &b.first, g.key, 0, 0)
 			add(b, &b.second, g.key, 0, 0)
 		case workload.Equivocate:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type monitor struct {
 	health map[round.NodeName]api.Health
 	fsyncs map[life]int64
 	term   uint64
+	// throttled has every bank that a node has named, in order.
+	throttled []round.Bank
 }
 
 // look asks for the status now.
@@ -48,6 +51,7 @@ func (m *monitor) look(ctx context.Context) (*api.Status, error) {
 	for _, n := range status.Nodes {
 		if h := n.Health; h != nil {
 			m.health[n.Name], m.term = *h, max(m.term, h.LedgerTerm)
+			m.throttled = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.throttled, h.Throttled))))
 			m.fsyncs[life{string(n.Name), n.Incarnation}] = h.Fsyncs
 			m.reported.add(string(n.Name), n.Incarnation, h.CPUSeconds, h.PeakRSS)
 		}
@@ -60,6 +64,12 @@ func (m *monitor) last() (*api.Status, map[round.NodeName]api.Health) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.status, maps.Clone(m.health)
+}
+
+func (m *monitor) everThrottled() []round.Bank {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.throttled
 }
 
 // usage returns the totals so far.

@@ -141,6 +141,7 @@ type Sighting struct {
 type ClusterRecord struct {
 	Rounds       []ClusterRound `json:"rounds"`
 	NodeCPUS     float64        `json:"node_cpu_s"`
+	Throttled    []round.Bank   `json:"throttled,omitempty"`
 	PeakRSSBytes int64          `json:"peak_rss_bytes"`
 	Faults       []fault.Strike `json:"faults,omitempty"`
 	Floor        *floor.Result  `json:"floor,omitempty"`

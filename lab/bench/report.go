@@ -27,7 +27,9 @@ type Report struct {
 	OK         bool     `json:"ok"`
 	Violations []string `json:"violations"`
 	Notes      []string `json:"notes"`
-	Generators int      `json:"generators"`
+	// Throttled names the banks that the cluster's status ever named for asking too much.
+	Throttled  []round.Bank `json:"throttled,omitempty"`
+	Generators int          `json:"generators"`
 
 	PeakNodeRSSMB float64 `json:"peak_node_rss_mb"`
 	NodeCPUS      float64 `json:"node_cpu_s"`
@@ -107,9 +109,12 @@ type Timeline struct {
 func newReport(w *workload.Workload, records []*Record) *Report {
 	cluster := records[0].Cluster
 	report := &Report{
-		Name: w.Name, Violations: []string{}, Generators: len(records), Faults: cluster.Faults,
+		Name: w.Name, Violations: []string{}, Generators: len(records), Faults: cluster.Faults, Throttled: cluster.Throttled,
 		PeakNodeRSSMB: float64(cluster.PeakRSSBytes) / workload.MB, NodeCPUS: cluster.NodeCPUS,
 		Notes: append([]string{"the banks encrypted before the clock started, and each generator decrypted after it stopped"}, cluster.Notes...),
+	}
+	if cluster.Throttled != nil {
+		report.Notes = append(report.Notes, fmt.Sprint("the cluster's status named these banks for asking too much: ", cluster.Throttled))
 	}
 	var encrypted, decrypted float64
 	for _, record := range records {
@@ -211,6 +216,9 @@ func (t *trial) measureWaits(r *RoundReport) {
 	var readers, receipted []Timeline
 	for _, b := range t.banks {
 		part := t.ideal.parts[b.Bank]
+		if part.Behaviour == workload.Flood {
+			continue // the cluster is meant to slow it down
+		}
 		line := Timeline{
 			Bank: devcluster.BankName(b.Bank), Behaviour: part.Behaviour, StartS: part.Start.Seconds(),
 			FirstByteS: b.FirstByteAt, LastByteS: b.LastByteAt, ManifestS: b.ManifestAt, DoneS: b.DoneAt,

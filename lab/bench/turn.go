@@ -74,7 +74,9 @@ func newTurn(b *bank, s *stage, part workload.Part) *turn {
 		record: BankRecord{Bank: b.index, Refusals: map[refusal.Code]int{}},
 	}
 	t.cluster = remote.New(b.kit, t.wrap)
-	t.cluster.UplinkMBS = part.Up / workload.MB
+	if part.DeclareLink {
+		t.cluster.UplinkMBS = part.Up / workload.MB
+	}
 	return t
 }
 
@@ -89,6 +91,9 @@ func (t *turn) play(ctx context.Context) {
 		t.stopwatch.sleepUntil(uploading, t.deadline)
 		t.read(ctx)
 	})
+	if t.part.Behaviour == workload.Flood {
+		t.lingering.Go(t.flood)
+	}
 	if t.part.Behaviour == workload.Poll {
 		t.lingering.Go(t.poll)
 	}

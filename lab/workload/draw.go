@@ -86,12 +86,13 @@ func (w *Workload) bankGroups() []*Group {
 
 // A Part is what one bank does in one round.
 type Part struct {
-	Behaviour Behaviour
-	Start     time.Duration // since the round opened
-	Up, Down  float64       // bytes a second; 0 is unlimited
-	Delay     time.Duration
-	Fraction  float64
-	Times     float64
+	Behaviour   Behaviour
+	Start       time.Duration // since the round opened
+	Up, Down    float64       // bytes a second; 0 is unlimited
+	DeclareLink bool
+	Delay       time.Duration
+	Fraction    float64
+	Times       float64
 }
 
 // Parts returns every bank's part in round n.
@@ -101,7 +102,7 @@ func (w *Workload) Parts(n int) []Part {
 	link := w.Arrival.LinkMBs * MB
 	for bank, g := range w.bankGroups() {
 		p := &parts[bank]
-		*p = Part{Behaviour: Ordinary, Start: starts[bank], Up: link, Down: link}
+		*p = Part{Behaviour: Ordinary, Start: starts[bank], Up: link, Down: link, DeclareLink: w.Arrival.DeclareLink}
 		if g == nil || !g.Rounds.Has(n) {
 			continue
 		}

@@ -100,6 +100,8 @@ type Arrival struct {
 	Kind    ArrivalKind `toml:"kind"`
 	Window  Seconds     `toml:"window_s"`
 	LinkMBs float64     `toml:"link_mb_s"` // 0 is unlimited
+	// DeclareLink tells each bank's client the speed of its link.
+	DeclareLink bool `toml:"declare_link"`
 }
 
 // An ArrivalKind says how start times are spread over the window.
@@ -162,11 +164,12 @@ const (
 	WrongKey    Behaviour = "wrong-key"
 	Malformed   Behaviour = "malformed"
 	Poll        Behaviour = "poll"
+	Flood       Behaviour = "flood"
 )
 
 // Behaviours lists those that a file may name.
 var Behaviours = []Behaviour{Slow, Absent, Late, Abandon, Stall, Resume, Duplicate, Equivocate,
-	Corrupt, LoseReceipt, Restart, Replay, Impersonate, WrongKey, Malformed, Poll}
+	Corrupt, LoseReceipt, Restart, Replay, Impersonate, WrongKey, Malformed, Poll, Flood}
 
 // A Fault is something that happens to nodes during a round.
 type Fault struct {

@@ -1,0 +1,88 @@
+package bench
+
+import (
+	"context"
+	"encoding/base64"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// floodLoops is how many times at once a flooding bank repeats each call at each node.
+const floodLoops = 2
+
+// forgedTicket claims to have been admitted long ago.
+var forgedTicket = base64.StdEncoding.EncodeToString([]byte("\x00\x00\x00\x00\x00\x00\x00\x01\x01{}"))
+
+// flood repeats every costly call at every node until the round is over, and ignores
+// every request to slow down. It has connections of its own, with no limit on their
+// speed. Its pieces are of a second encryption, which it never commits.
+func (t *turn) flood() {
+	ctx, cluster := t.lasting, remote.New(t.kit, nil)
+	defer cluster.CloseIdle()
+	info := t.placement(ctx)
+	if info == nil {
+		return
+	}
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	for _, node := range info.Nodes {
+		if conn := cluster.Conn(node.Name); conn != nil {
+			for _, call := range slices.Repeat(t.costlyCalls(ctx, conn, info, node.Name), floodLoops) {
+				loops.Go(func() {
+					for i := 0; ctx.Err() == nil; i++ {
+						// Calling a dead node in a tight loop would load only the generator.
+						if err := call(i); err != nil && refusal.From(err).Code == refusal.Unavailable {
+							clock.Sleep(ctx, retryPause)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func (t *turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundInfo, node round.NodeName) []func(i int) error {
+	begin := api.Begin{Key: t.second.key, Weight: t.weight}
+	// A bank that begins early has a true ticket too, which gives its pieces an early place.
+	ticket := forgedTicket
+	if early, err := conn.Begin(ctx, t.number, begin); err == nil {
+		ticket = early.Ticket
+	}
+	falseAck := round.Ack{Node: node, Signature: make([]byte, 64)}
+	claim := round.Claim{Key: t.second.key, Nonce: t.second.id, Weight: t.weight}
+	var shards []int
+	var pieces [][][]byte
+	for shard, replicas := range info.Placement {
+		parts, hash, _ := t.piece(t.second, shard, len(info.Placement)).encode()
+		pieces, claim.Pieces = append(pieces, parts), append(claim.Pieces, round.PieceClaim{Hash: hash, Acks: []round.Ack{falseAck, falseAck}})
+		if replicas.Has(node) {
+			shards = append(shards, shard)
+		}
+	}
+	if shards == nil {
+		shards = []int{0}
+	}
+	shard := func(i int) int { return shards[i%len(shards)] }
+	begin.Ticket = forgedTicket
+	return []func(int) error{
+		func(int) error { return errorOf(conn.Begin(ctx, t.number, begin)) },
+		func(int) error { return errorOf(conn.Commit(ctx, t.number, claim)) },
+		func(int) error { return errorOf(conn.Status(ctx)) },
+		func(int) error { return errorOf(conn.Manifest(ctx, max(t.number-1, 1), 0)) },
+		func(i int) error { return errorOf(conn.Shard(ctx, max(t.number-1, 1), shard(i), api.Aggregate, nil)) },
+		func(i int) error {
+			return errorOf(conn.PutPiece(ctx, t.number, claim.Pieces[shard(i)].Hash, ticket, pieces[shard(i)]...))
+		},
+		func(i int) error {
+			return errorOf(conn.AckAgain(ctx, t.number, shard(i), claim.Pieces[shard(i)].Hash, ticket))
+		},
+	}
+}
+
+func errorOf[T any](_ T, err error) error { return err }
