@@ -28,10 +28,12 @@ import (
 // TestScripts runs testdata/*.txtar against the real programs. A cluster in any
 // folder at the top of a script's work folder is cleaned up and has its logs
 // checked.
-func TestScripts(t *testing.T) {
-	bin := clustertest.Binaries(t)
+func TestScripts(t *testing.T) { runScripts(t, clustertest.Binaries(t), "testdata") }
+
+// runScripts runs the scripts in dir against the programs in bin.
+func runScripts(t *testing.T, bin, dir string) {
 	testscript.Run(t, testscript.Params{
-		Dir:                 "testdata",
+		Dir:                 dir,
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("PATH", bin+string(os.PathListSeparator)+env.Getenv("PATH"))

@@ -1,0 +1,137 @@
+package ckks
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"math"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+// readVectors decodes the nth JSON block of the specification.
+func readVectors(t *testing.T, n int, vectors any) {
+	t.Helper()
+	blocks := regexp.MustCompile("(?s)```json(.*?)```").FindAllSubmatch(must.Get(os.ReadFile("../../../docs/ciphertexts.md")), -1)
+	if err := json.Unmarshal(blocks[n][1], vectors); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// wantField compares what the code gives with a field of the specification.
+func wantField(t *testing.T, name string, got, documented any) {
+	t.Helper()
+	if text := must.Get(json.Marshal(got)); !bytes.Equal(text, must.Get(json.Marshal(documented))) {
+		t.Errorf("%q should be %s", name, text)
+	}
+}
+
+// toNinePlaces returns the first two values and the last, rounded as in the specification.
+func toNinePlaces(values []float64) (rounded []float64) {
+	for _, v := range []float64{values[0], values[1], values[len(values)-1]} {
+		rounded = append(rounded, math.Round(v*1e9)/1e9)
+	}
+	return rounded
+}
+
+func TestDocumentedArithmetic(t *testing.T) {
+	var vectors [2]struct {
+		Format              residue.Literal
+		Index               int
+		Weight              uint64
+		Fingerprint         residue.Fingerprint
+		Upload, Sum, Shrunk string
+	}
+	readVectors(t, 0, &vectors)
+	for _, v := range vectors {
+		p, upload := must.Get(residue.New(v.Format)), must.Get(hex.DecodeString(v.Upload))
+		wantField(t, "fingerprint", must.Get(p.Check(v.Index, upload)), v.Fingerprint)
+		sum := p.NewSum(v.Index, 1)
+		sum.Add(upload, v.Weight)
+		sum.Add(upload, v.Weight)
+		wantField(t, "sum", hex.EncodeToString(sum.Bytes()), v.Sum)
+		wantField(t, "shrunk", hex.EncodeToString(must.Get(p.Shrink(sum.Bytes(), 2*v.Weight))), v.Shrunk)
+	}
+}
+
+// keyVector has what both profiles' vectors have.
+type keyVector struct {
+	Plan            json.RawMessage
+	ID, Model, Bank string
+	Round, Weight   uint64
+	Index           int
+	Values          []float64
+}
+
+// open returns the vector's round, and the download that it decrypts.
+func (v keyVector) open(t *testing.T) (*Round, []byte) {
+	file := bytes.NewBuffer([]byte{keyVersion})
+	for b := range byte(secretBytes) {
+		file.WriteByte(b)
+	}
+	must.Do(json.Compact(file, v.Plan))
+	k := must.Get(newKey(file.Bytes()))
+	wantField(t, "id", hex.EncodeToString(k.id[:]), v.ID)
+	shrunk := make([]byte, k.params.ShrunkBytes())
+	for at := range shrunk {
+		shrunk[at] = byte(at % 251)
+	}
+	return k.Round(v.Model, v.Round), shrunk
+}
+
+func TestDocumentedCompactKey(t *testing.T) {
+	var v struct {
+		keyVector
+		Nonce                      string
+		Key, Mask, Product, Upload []uint64
+	}
+	readVectors(t, 1, &v)
+	r, shrunk := v.open(t)
+	k, w := r.key, r.key.workspace()
+	banks := []Contributor{{v.Bank, v.Weight, [NonceBytes]byte(must.Get(hex.DecodeString(v.Nonce)))}}
+	wantField(t, "key", r.keySum(banks)[:2], v.Key)
+	mask := k.ring().NewPoly()
+	k.ring().INTT(r.mask(w, v.Index), mask)
+	wantField(t, "mask", mask.Coeffs[0][:2], v.Mask)
+
+	e := r.newEncryptor(v.Weight)
+	e.secret = k.transformKey(r.keySum(banks), 1)
+	wantField(t, "product", r.timesMask(w, v.Index, e.secret)[:2], v.Product)
+	upload := make([]byte, k.params.UploadBytes())
+	must.Do(e.Encrypt(upload, v.Index, slices.Repeat([]float32{0.5}, k.plan.ValuesPerCiphertext)))
+	wantField(t, "upload", body(k, upload)[:2], v.Upload)
+
+	if err := r.NewDecryptor(banks).decryptCompact(w, v.Index, shrunk); err != ErrWrongSum {
+		t.Fatalf("the check slots of a made-up download gave %v", err)
+	}
+	wantField(t, "values", toNinePlaces(w.values), v.Values)
+}
+
+func TestDocumentedStandardKey(t *testing.T) {
+	var v struct {
+		keyVector
+		Key     []int64
+		Marker  float64
+		Rounded []float64
+	}
+	readVectors(t, 2, &v)
+	r, shrunk := v.open(t)
+	k, w := r.key, r.key.workspace()
+	s := k.liftRing.NewPoly()
+	r.secretKey(k.liftRing, s, v.Index)
+	k.liftRing.IMForm(s, s)
+	wantField(t, "key", untransform(k.liftRing, s)[:12], v.Key)
+	wantField(t, "marker", r.NewEncryptor(v.Bank, v.Weight).markers[v.Index], v.Marker)
+
+	d := r.NewDecryptor([]Contributor{{Bank: v.Bank, Weight: v.Weight}})
+	must.Do(d.openStandard(w, v.Index, shrunk))
+	wantField(t, "values", toNinePlaces(w.values), v.Values)
+	d.markers[v.Index] = w.values[k.plan.ValuesPerCiphertext] // A made-up download has a wrong marker.
+	must.Do(d.decryptStandard(w, v.Index, shrunk))
+	wantField(t, "rounded", toNinePlaces(w.values), v.Rounded)
+}
