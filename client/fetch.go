@@ -27,8 +27,8 @@ type Aggregate struct {
 // Fetch returns a round's aggregate, waiting up to wait for it to publish.
 //
 // It returns nothing unless a node signed the manifest, the bank's own receipt
-// is in it, every shard has the manifest's hash, and every ciphertext's marker
-// decrypts to what the manifest's banks and weights make it. It also refuses a
+// is in it, every shard has the manifest's hash, and every ciphertext's check slots or
+// marker decrypt to what the manifest's banks and weights make it. It also refuses a
 // round with fewer banks than the kit's terms, and a second result for a round.
 func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
 	return call(ctx, b, func(ctx context.Context) (*Aggregate, error) { return b.fetch(ctx, round.Number(number), wait) })

@@ -24,7 +24,7 @@ func (b *Bank) Precision() (p Precision) {
 }
 
 // nearNoise is how many times the noise a typical step must be for no warning.
-const nearNoise = 3
+const nearNoise = 10
 
 // Warning returns advice if the step from previous to values is so small that the
 // encryption's noise would drown much of it, and otherwise "". previous is the

@@ -16,7 +16,7 @@ func TestWarningOnlyForStepsNearTheNoise(t *testing.T) {
 		"a large step":                     {[]float32{0.5, 0.5}, []float32{0.51, 0.49}, false},
 		"small differences":                {nil, []float32{1e-4, -1e-4}, true},
 		"no step":                          {[]float32{0.5}, []float32{0.5}, false},
-		"a fair step beside frozen values": {nil, append(make([]float32, 1000), 1e-3), false},
+		"a fair step beside frozen values": {nil, append(make([]float32, 1000), 2e-3), false},
 	} {
 		if warning := p.Warning(c.previous, c.values); (warning != "") != c.warned {
 			t.Errorf("%s: got %q", name, warning)
