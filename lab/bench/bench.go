@@ -1,7 +1,7 @@
 // Package bench runs a workload against a cluster, measures it and checks it.
 //
-// Synthetic banks use the real client. A generator plays a share of them and
-// writes down what they saw. Generator 0 also holds the coordinator, which acts
+// A generator plays a share of the banks, with package actor, and writes down
+// what they saw. Generator 0 also holds the coordinator, which acts
 // as the cluster's operator: it opens the rounds, keeps the generators in step,
 // sets off the faults and audits each sum. Judge then works out the report from
 // the records alone. A run on one machine is the same thing with one generator.
@@ -71,57 +71,36 @@ func Run(ctx context.Context, w *workload.Workload, options Options) ([]*Record,
 	}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
-	var records []*Record
-	var err error
-	if r.Share.Index == 0 {
-		records, err = r.lead(ctx)
-	} else {
-		records, err = r.follow(ctx)
+	play := r.lead
+	if r.Share.Index > 0 {
+		play = r.generate
 	}
+	records, err := play(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return records, err
 }
 
-func (r *run) follow(ctx context.Context) ([]*Record, error) {
-	g, err := newGenerator(r, newVisitor(r.Coordinator, r.Share))
-	if err != nil {
-		return nil, err
-	}
-	record, err := g.generate(ctx)
-	return []*Record{record}, err
-}
-
+// lead is generator 0's run: it coordinates, and plays its share like any other.
 func (r *run) lead(ctx context.Context) (records []*Record, err error) {
-	var own *ownCluster
+	c := &coordinator{run: r, hub: newHub(r.Share.Of)}
 	if r.Kits == "" {
-		if own, err = startOwn(ctx, r); err != nil {
+		if c.own, err = startOwn(ctx, r); err != nil {
 			return nil, err
 		}
-		defer func() { err = errors.Join(err, own.close()) }()
-		r.Kits = own.Dir
+		defer func() { err = errors.Join(err, c.own.close()) }()
+		r.Kits = c.own.Dir
 	}
-	c, err := newCoordinator(r, own)
+	stop, err := c.start()
 	if err != nil {
 		return nil, err
 	}
-	if r.Coordinator != "" {
-		stop, err := c.hub.serve(r.Coordinator, c.board)
-		if err != nil {
-			return nil, err
-		}
-		defer stop()
-		defer c.board.close()
-	}
-	g, err := newGenerator(r, seat{c.hub, 0})
-	if err != nil {
-		return nil, err
-	}
+	defer stop()
 	var generating sync.WaitGroup
 	defer generating.Wait()
 	generating.Go(func() {
-		if _, err := g.generate(ctx); err != nil {
+		if _, err := r.generate(ctx); err != nil {
 			r.fail(err)
 		}
 	})

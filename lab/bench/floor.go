@@ -62,7 +62,7 @@ func (c *coordinator) measureFloor(ctx context.Context) error {
 func (c *coordinator) floorServers() (servers map[round.NodeName]string, stop func() error, err error) {
 	servers = map[round.NodeName]string{}
 	if c.own == nil {
-		for _, n := range c.addresses {
+		for _, n := range c.nodes {
 			u, err := url.Parse(n.URL)
 			if err != nil {
 				return nil, nil, err
@@ -85,7 +85,7 @@ func (c *coordinator) floorServers() (servers map[round.NodeName]string, stop fu
 // floorJob has the sizes and the placement of the first round.
 func (c *coordinator) floorJob(servers map[round.NodeName]string) floor.Job {
 	first := c.cluster.Rounds[0]
-	job := floor.Job{Name: first.OpenedAt.String(), AllBanks: c.w.Federation.Banks, Passes: min(c.w.Rounds, maxFloorPasses)}
+	job := floor.Job{Name: c.cluster.Began.String(), AllBanks: c.w.Federation.Banks, Passes: min(c.w.Rounds, maxFloorPasses)}
 	for shard, replicas := range first.Placement {
 		count := round.SpanOf(shard, len(first.Placement), c.params.Ciphertexts()).Count
 		s := floor.Shard{PieceBytes: round.HeaderBytes + count*c.params.UploadBytes(), AggregateBytes: count * c.params.ShrunkBytes()}
@@ -106,7 +106,7 @@ func (r *run) shareOf(job floor.Job) floor.Job {
 // and has the figures.
 func (g *generator) playFloor(ctx context.Context) error {
 	var job *floor.Job
-	if err := meet(ctx, g.meeting, stepFloor, 0, nil, &job); err != nil || job == nil || g.Share.Index == 0 {
+	if err := g.meet(ctx, stepFloor, 0, nil, &job); err != nil || job == nil || g.Share.Index == 0 {
 		return err
 	}
 	if _, err := floor.Measure(ctx, g.shareOf(*job)); err != nil {

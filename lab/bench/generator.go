@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,183 +16,157 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
-	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 // A generator plays one share of the banks.
 type generator struct {
 	*run
-	meeting meeting
-	banks   []*bank
+	toHub    http.Transport
+	recorder *actor.Recorder
+	banks    []*bank
 	// key is the federation's, and foreignKey that of another like it.
 	key, foreignKey *ckks.Key
-
-	// published is the highest round that any of its banks has read.
-	published atomic.Uint64
-	playing   atomic.Pointer[stage]
+	playing         atomic.Pointer[playing]
 }
 
-// A stage is what a generator's banks share during one round.
-type stage struct {
-	*generator
-	n         int // within the run
-	number    round.Number
-	stopwatch stopwatch
-	deadline  time.Duration
-	tally     tally
-	result    result
-	giveUp    context.CancelFunc
-	holdBack  *holdBack
+// A bank's two updates keep their memory from one round to the next.
+type bank struct {
+	*actor.Bank
+	index         int
+	first, second *actor.Update
+}
 
-	uploading, stalled atomic.Int64
-	// waits and transfers have a place for each bank that this process has the
-	// sockets for. shortOfFiles is set if its limit on those held a bank up.
+// playing is the round that a generator's banks are in.
+type playing struct {
+	actor.Round
+	n      int // within the run
+	opened time.Duration
+	giveUp context.CancelFunc
+	// uploading counts the banks that are not done with their uploads.
+	uploading atomic.Int64
+	// waits and transfers have a place for each bank that this process has the sockets for.
 	waits, transfers *semaphore.Weighted
-	shortOfFiles     atomic.Bool
-	// lasting ends with the round, and so does all that is lingering.
-	lasting   context.Context
-	lingering sync.WaitGroup
 }
 
-// tally is the live form of Progress.
-type tally struct{ receipts, sent, acked, downloaded, shardBytes atomic.Int64 }
+// generate plays the whole run, in step with the coordinator.
+func (r *run) generate(ctx context.Context) ([]*Record, error) {
+	g := &generator{run: r}
+	defer g.toHub.CloseIdleConnections()
+	defer func() {
+		for _, b := range g.banks {
+			b.first.Free()
+			b.second.Free()
+		}
+	}()
+	if err := g.openKits(); err != nil {
+		return nil, err
+	}
+	record := &Record{Hello: Hello{g.Share, digestOf(g.w), round.Key{ID: g.key.ID(), Residue: g.key.Plan().Residue}}}
+	var start Start
+	if err := g.meet(ctx, stepJoin, 0, record.Hello, &start); err != nil {
+		return nil, err
+	}
+	// The start comes from another machine's wall clock. From here on, times are monotonic.
+	now := time.Now()
+	g.recorder = &actor.Recorder{Began: now.Add(start.Began.Sub(now)), Clock: g.Share.Index}
+	defer every(ctx, g.progressEvery(), g.reportProgress)()
+	for n, more := 1, true; more; n++ {
+		played := RoundRecord{Number: start.First + round.Number(n-1)}
+		var err error
+		if more, err = g.round(ctx, n, &played); err != nil {
+			return nil, err
+		}
+		if played.Traffic != nil {
+			record.Rounds = append(record.Rounds, played)
+		}
+	}
+	return []*Record{record}, g.playFloor(ctx)
+}
 
-func newGenerator(r *run, m meeting) (*generator, error) {
-	g := &generator{run: r, meeting: m}
-	weights := r.w.BankWeights()
+func (g *generator) openKits() (err error) {
+	weights := g.w.BankWeights()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := r.Share.Index; i < len(weights); i += r.Share.Of {
-		b := &bank{index: i, name: round.Bank(devcluster.BankName(i)), limit: weights[i]}
+	for i := g.Share.Index; i < len(weights); i += g.Share.Of {
+		b := &bank{index: i}
 		g.banks = append(g.banks, b)
 		group.Go(func() (err error) {
-			b.kit, err = kit.Open(dealer.BankDir(r.Kits, string(b.name)))
+			b.Bank, err = actor.OpenBank(g.Kits, round.Bank(devcluster.BankName(i)), weights[i])
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return g, g.loadKeys()
-}
-
-func (g *generator) loadKeys() error {
-	files, err := g.banks[0].kit.SecretKeys()
-	if err != nil {
 		return err
 	}
-	if g.key, err = ckks.ParseKey(files[0]); err != nil {
+	if g.key, err = g.banks[0].NewestKey(); err != nil {
 		return err
 	}
 	p, f := g.key.Plan(), g.w.Federation
-	if len(files) > 1 || p.Parameters != f.Parameters || string(p.Profile) != f.Profile || p.Bound != f.Bound || p.Tolerance != f.Tolerance {
+	if p.Parameters != f.Parameters || string(p.Profile) != f.Profile || p.Bound != f.Bound || p.Tolerance != f.Tolerance {
 		return fmt.Errorf("the kits in %s were not dealt for this workload's parameters, profile, bound and tolerance: deal them with 'sealedsum bench deal'", g.Kits)
 	}
 	g.foreignKey, err = ckks.GenerateKey(p)
 	return err
 }
 
-func (g *generator) sawPublished(n round.Number) {
-	for known := g.published.Load(); uint64(n) > known && !g.published.CompareAndSwap(known, uint64(n)); {
-		known = g.published.Load()
-	}
-}
-
-// victimOf returns another of this generator's banks that has an update, or nil.
-func (g *generator) victimOf(b *bank) *bank {
-	start := slices.Index(g.banks, b)
-	for step := 1; step < len(g.banks); step++ {
-		if other := g.banks[(start+step)%len(g.banks)]; other.first != nil {
-			return other
-		}
-	}
-	return nil
-}
-
-// generate plays the whole run, in step with the coordinator.
-func (g *generator) generate(ctx context.Context) (*Record, error) {
-	defer func() {
-		for _, b := range g.banks {
-			b.first.free()
-			b.second.free()
-		}
-	}()
-	ctx, stop := context.WithCancel(ctx)
-	var heart sync.WaitGroup
-	defer heart.Wait()
-	defer stop()
-
-	record := &Record{Hello: Hello{g.Share, digestOf(g.w), round.Key{ID: g.key.ID(), Residue: g.key.Plan().Residue}}}
-	var first round.Number
-	if err := meet(ctx, g.meeting, stepJoin, 0, record.Hello, &first); err != nil {
-		return nil, err
-	}
-	heart.Go(func() { every(ctx, g.meeting.pulse(), func() { g.beat(ctx) }) })
-	for n, more := 1, true; more; n++ {
-		r := RoundRecord{Number: first + round.Number(n-1), Cores: runtime.GOMAXPROCS(0)}
-		var err error
-		if more, err = g.round(ctx, n, &r); err != nil {
-			return nil, err
-		}
-		if r.Banks != nil {
-			record.Rounds = append(record.Rounds, r)
-		}
-	}
-	return record, g.playFloor(ctx)
-}
-
 // round fills in r, and reports whether another round follows.
 func (g *generator) round(ctx context.Context, n int, r *RoundRecord) (more bool, err error) {
 	parts := g.w.Parts(n)
-	if err := g.prepare(ctx, n, parts, r); err != nil {
+	if err := g.encrypt(ctx, n, parts, r); err != nil {
 		return false, err
 	}
-	var opened time.Time
-	if err := meet(ctx, g.meeting, stepReady, n, nil, &opened); err != nil || opened.IsZero() {
+	p := &playing{Round: actor.Round{Recorder: g.recorder, Number: r.Number, Key: g.key}, n: n}
+	if err := g.meet(ctx, stepReady, n, nil, &p.opened); err != nil || p.opened == 0 {
 		return false, err
 	}
-	s := &stage{generator: g, n: n, number: r.Number, stopwatch: stopwatchFrom(opened), deadline: g.w.Federation.Deadline.Duration()}
-	s.holdBack = newHoldBack(fault.Hold{All: slices.ContainsFunc(g.w.Faults, func(f workload.Fault) bool {
-		return f.At.Kind == workload.AtDownload && f.Rounds.Has(n)
-	})})
-	s.play(ctx, parts, r)
-	g.beat(ctx)
-	var o outcome
-	if err := meet(ctx, g.meeting, stepPlayed, n, r, &o); err != nil {
+	second := g.play(ctx, p, parts, r)
+	g.reportProgress(ctx)
+	if err := g.meet(ctx, stepPlayed, n, second, &second); err != nil {
 		return false, err
 	}
-	if o.Published {
-		r.Accuracy = s.result.compare(ctx, g.key, g.w, n, o.Second, g.Share)
+	if aggregate := p.Aggregate(); aggregate != nil && second != nil {
+		c := newComparison(g.key, p.Result.Manifest, g.w, n, second)
+		p.Call(ctx, 0, history.Event{Op: history.Fetch, Round: r.Number}, func(_ context.Context, e *history.Event) error {
+			defer func() { e.MaxError, r.Compared, r.DecryptCoreS = c.worst, c.compared, c.cpu.Total().Seconds() }()
+			return c.compare(aggregate, g.Share)
+		})
 	}
-	err = meet(ctx, g.meeting, stepChecked, n, r.Accuracy, &more)
+	r.Events, _ = g.recorder.Take() // it writes no file
+	err = g.meet(ctx, stepChecked, n, r, &more)
 	return more, err
 }
 
-// prepare encrypts what the banks will send in round n.
-func (g *generator) prepare(ctx context.Context, n int, parts []workload.Part, r *RoundRecord) (err error) {
-	var jobs []sealing
-	add := func(b *bank, into **sealed, key *ckks.Key, back, version int) {
-		if *into == nil && err == nil {
-			*into, err = newSealed(key.Params())
-		}
-		jobs = append(jobs, sealing{*into, key, r.Number - round.Number(back), b.name, b.weight, g.w.Update(n-back, b.index, version), version})
-	}
+// encrypt prepares what the banks will send in round n.
+func (g *generator) encrypt(ctx context.Context, n int, parts []workload.Part, r *RoundRecord) (err error) {
+	var updates []*actor.Update
 	weights := g.w.WeightsIn(n)
+	add := func(b *bank, into **actor.Update, key *ckks.Key, roundsBack, version int) {
+		if *into == nil && err == nil {
+			*into, err = actor.NewUpdate(key.Params(), "")
+		}
+		if u := *into; err == nil {
+			u.Bank, u.Weight, u.Key = b.Name, weights[b.index], key
+			u.Round, u.Values = r.Number-round.Number(roundsBack), g.w.Update(n-roundsBack, b.index, version)
+			updates = append(updates, u)
+		}
+	}
 	for _, b := range g.banks {
-		b.weight = weights[b.index]
 		switch parts[b.index].Behaviour {
 		case workload.Absent:
 		case workload.WrongKey:
 			add(b, &b.first, g.foreignKey, 0, 0)
 		case workload.Replay:
 			// A bank that encrypted nothing for the last round does so now.
-			if b.first == nil || b.first.number != r.Number-1 {
+			if b.first == nil || b.first.Round != r.Number-1 || b.first.Key != g.key {
 				add(b, &b.first, g.key, 1, 0)
 			}
 		case workload.Restart, workload.Flood:
@@ -207,37 +183,88 @@ func (g *generator) prepare(ctx context.Context, n int, parts []workload.Part, r
 		return err
 	}
 	start := time.Now()
-	cpu, err := seal(ctx, jobs)
-	r.Encrypted, r.EncryptCoreS = len(jobs), cpu.Seconds()
-	g.logf("round %d: encrypted %d updates in %.1f s, before the clock starts", n, len(jobs), time.Since(start).Seconds())
+	cpu, err := actor.Encrypt(ctx, updates...)
+	r.Encrypted, r.EncryptCoreS = len(updates), cpu.Seconds()
+	g.logf("round %d: encrypted %d updates in %.1f s, before the clock starts", n, len(updates), time.Since(start).Seconds())
 	return err
 }
 
-// play runs the banks' turns until each is over or the round is given up.
-func (s *stage) play(ctx context.Context, parts []workload.Part, r *RoundRecord) {
-	ctx, s.giveUp = context.WithCancel(ctx)
-	s.lasting = ctx
-	s.waits, s.transfers = socketsFor(int64(len(s.banks)))
-	s.uploading.Store(int64(len(s.banks)))
-	s.playing.Store(s)
-	cpuBefore := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+// play runs the banks' turns until each is over or the round is given up. It
+// returns the banks whose second plaintext got the receipt.
+func (g *generator) play(ctx context.Context, p *playing, parts []workload.Part, r *RoundRecord) (second []int) {
+	p.Over, p.giveUp = context.WithCancel(ctx)
+	p.waits, p.transfers = socketsFor(int64(len(g.banks)))
+	p.uploading.Store(int64(len(g.banks)))
+	p.HoldBack.Update(fault.Hold{All: slices.ContainsFunc(g.w.Faults, func(f workload.Fault) bool { return f.At.Kind == workload.AtDownload && f.Rounds.Has(p.n) })})
+	g.playing.Store(p)
+	cpuBefore := actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 
-	turns := make([]*turn, len(s.banks))
+	turns := make([]*actor.Turn, len(g.banks))
 	var banks sync.WaitGroup
-	for i, b := range s.banks {
-		turns[i] = newTurn(b, s, parts[b.index])
-		banks.Go(func() { turns[i].play(ctx) })
+	for i, b := range g.banks {
+		b.Reconnect()
+		if parts[b.index].DeclareLink {
+			b.Cluster.UplinkMBS = parts[b.index].Up / workload.MB
+		}
+		turns[i] = b.NewTurn(&p.Round, parts[b.index])
+		turns[i].First, turns[i].Second = b.first, b.second
+		banks.Go(func() { p.playBank(turns[i], g.w.Federation.Deadline.Duration()) })
 	}
-	s.lingering.Go(func() { r.Stalled = s.addStalled(turns, round.SpanOf(s.Share.Index, s.Share.Of, s.Stalled).Count) })
+	p.Background.Go(func() { r.Stalled = p.addStalled(turns, round.SpanOf(g.Share.Index, g.Share.Of, g.Stalled).Count) })
 	banks.Wait()
-	r.BusyCores = (cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - cpuBefore).Seconds() / s.stopwatch.seconds()
-	s.giveUp()
-	s.lingering.Wait()
+	r.CPUShare = float64(actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpuBefore) / float64(p.Now()-p.opened) / float64(runtime.GOMAXPROCS(0))
+	p.giveUp()
+	p.Background.Wait()
 
-	for _, t := range turns {
-		r.Banks = append(r.Banks, t.finish())
+	for i, t := range turns {
+		t.Cluster.CloseIdle()
+		r.Traffic = append(r.Traffic, t.Traffic())
+		if receipt := t.Receipt(); t.Part.Behaviour == workload.Equivocate && receipt != nil && *receipt == t.Second.Update {
+			second = append(second, g.banks[i].index)
+		}
 	}
-	r.Aggregate, r.ShortOfFiles = s.result.digest(), s.shortOfFiles.Load()
+	r.ShortOfFiles = p.ShortOfFiles.Load()
+	return second
+}
+
+// playBank returns when a bank has had all its answers and holds the result. It
+// starts to wait for the result when its upload ends, or at the planned close if
+// that comes first, since fetching does not depend on submitting.
+func (p *playing) playBank(t *actor.Turn, deadline time.Duration) {
+	uploading, uploaded := context.WithCancel(p.Over)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		clock.Sleep(uploading, p.opened+deadline-p.Now())
+		var publication *remote.Publication
+		if p.withSockets(t, p.waits, func() { publication = t.Await(p.Over) }); publication != nil {
+			p.withSockets(t, p.transfers, func() { t.Download(p.Over, publication) })
+		}
+	})
+	if t.Part.Behaviour == workload.Poll && t.Part.Times > 0 {
+		p.Background.Go(t.Poll)
+	} else if t.Part.Behaviour == workload.Flood {
+		p.Background.Go(t.Flood)
+	}
+	// Only ordinary banks take turns: the others might keep a place for the whole round.
+	if clock.Sleep(p.Over, p.opened+t.Part.Start-p.Now()); t.Part.Behaviour == workload.Ordinary {
+		p.withSockets(t, p.transfers, func() { t.Behave(p.Over) })
+	} else {
+		t.Behave(p.Over)
+	}
+	p.uploading.Add(-1)
+	uploaded()
+	reader.Wait()
+}
+
+func (p *playing) withSockets(t *actor.Turn, places *semaphore.Weighted, work func()) {
+	if !places.TryAcquire(1) {
+		p.ShortOfFiles.Store(true)
+		if t.Cluster.CloseIdle(); places.Acquire(p.Over, 1) != nil {
+			return
+		}
+	}
+	defer places.Release(1)
+	work()
 }
 
 // socketsFor keeps thousands of banks from each getting some of the sockets that
@@ -251,20 +278,48 @@ func socketsFor(banks int64) (waits, transfers *semaphore.Weighted) {
 	return semaphore.NewWeighted(waiting), semaphore.NewWeighted(max((files-perWait*waiting)/perTransfer, fewest))
 }
 
-// beat tells the coordinator how far the banks are, and hears when to give up.
-func (g *generator) beat(ctx context.Context) {
-	var p Progress
-	s := g.playing.Load()
-	if s != nil {
-		p = Progress{s.n, s.tally.receipts.Load(), s.tally.sent.Load(), s.tally.acked.Load(), s.tally.downloaded.Load(), s.holdBack.nodes(), 0}
-		p.Held = int64(len(p.Awaited)) * s.tally.shardBytes.Load()
+// addStalled keeps count connections stalled in the middle of a piece for as long
+// as banks are sending, and returns how many there were on average. They use the
+// names of banks with no receipt yet, since the nodes would turn away any other.
+func (p *playing) addStalled(turns []*actor.Turn, count int) (mean float64) {
+	var open atomic.Int64
+	for range count {
+		defer every(p.Over, retryPause, func(ctx context.Context) {
+			if t := turns[rand.IntN(len(turns))]; t.Receipt() == nil && t.First != nil {
+				t.StallConnection(ctx, &open)
+			}
+		})()
 	}
-	o, err := g.meeting.beat(ctx, p)
-	if err != nil && ctx.Err() == nil {
+	for samples := 1.0; count > 0 && p.uploading.Load() > 0 && clock.Sleep(p.Over, retryPause); samples++ {
+		mean += (float64(open.Load()) - mean) / samples
+	}
+	return mean
+}
+
+// progressEvery is short only if faults depend on it, and the hub has few callers.
+func (g *generator) progressEvery() time.Duration {
+	if len(g.w.Faults) == 0 {
+		return retryPause
+	}
+	return min(tick*time.Duration(g.Share.Of), retryPause)
+}
+
+// reportProgress tells the coordinator how far the banks are, and follows its orders.
+func (g *generator) reportProgress(ctx context.Context) {
+	var now progress
+	p := g.playing.Load()
+	if p != nil {
+		awaited := p.HoldBack.Nodes()
+		now = progress{p.n, p.Receipts.Load(), p.Sent.Load(), p.Acked.Load(), p.Downloaded.Load(), awaited, int64(len(awaited)) * p.Result.ShardBytes.Load()}
+	}
+	asking, cancel := context.WithTimeoutCause(ctx, maxSilence, fmt.Errorf("generator 0 has not answered for %v: see its output", maxSilence))
+	defer cancel()
+	var o orders
+	if err := g.meet(asking, "progress", 0, now, &o); err != nil && ctx.Err() == nil {
 		g.fail(err)
-	} else if s != nil && o.GivenUp == s.n {
-		s.giveUp()
-	} else if s != nil && o.Round == s.n {
-		s.holdBack.update(o.Hold)
+	} else if p != nil && o.Round == p.n {
+		if p.HoldBack.Update(o.Hold); o.GiveUp {
+			p.giveUp()
+		}
 	}
 }

@@ -1,116 +1,90 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/lab/fault"
 )
 
 // The generators keep in step by meeting the coordinator at each of these steps.
-// Each brings a small message, and all take away the same answer.
-type stepKind string
-
+// Each brings a message, and all take away the same answer. They meet over plain
+// HTTP: only times, hashes and counts travel, and nothing that arrives is ever run.
 const (
-	stepJoin    stepKind = "join"    // Hello; the cluster's number for the first round
-	stepReady   stepKind = "ready"   // nothing; when the round opened
-	stepPlayed  stepKind = "played"  // RoundRecord; outcome
-	stepChecked stepKind = "checked" // Accuracy; whether another round follows
-	stepFloor   stepKind = "floor"   // nothing; a floor.Job or nothing
+	stepJoin    = "join"    // a Hello; a Start
+	stepReady   = "ready"   // nothing; when the round opened
+	stepPlayed  = "played"  // the banks whose second plaintext got the receipt; all of those, or nil if unpublished
+	stepChecked = "checked" // a RoundRecord; whether another round follows
+	stepFloor   = "floor"   // nothing; a floor.Job or nothing
 )
 
-// outcome is what a generator must know to check its share of an aggregate.
-type outcome struct {
-	Published bool `json:"published"`
-	// Second lists the banks whose second plaintext got the receipt.
-	Second []int `json:"second"`
-}
+const (
+	maxMessageBytes = 256 << 20
+	// maxSilence is how long either side waits for the other during a run, and
+	// maxJoinWait how long a generator waits for generator 0 to start.
+	maxSilence, maxJoinWait = 30 * time.Second, 10 * time.Minute
+)
 
-// Progress is how far some banks have come in a round of the run.
-type Progress struct {
-	Round      int   `json:"round"`
-	Receipts   int64 `json:"receipts"`
-	Sent       int64 `json:"sent_bytes"`
-	Acked      int64 `json:"acked_bytes"`
-	Downloaded int64 `json:"downloaded_bytes"`
+// progress is how far a generator's banks have come in a round of the run.
+type progress struct {
+	Round                             int
+	Receipts, Sent, Acked, Downloaded int64
 	// Awaited has the node of each request that is being held back, and Held is
 	// at least the size of those requests' shards.
-	Awaited []string `json:"awaited,omitempty"`
-	Held    int64    `json:"held_bytes"`
+	Awaited []string
+	Held    int64
 }
 
-// orders is the coordinator's answer to a report of progress.
+// orders is the coordinator's answer to a report of progress in Round.
 type orders struct {
-	// GivenUp is the last round that was given up.
-	GivenUp int `json:"given_up"`
-	// Hold applies to Round.
-	Round int        `json:"round"`
-	Hold  fault.Hold `json:"hold"`
-}
-
-// A meeting is a generator's way to the coordinator.
-type meeting interface {
-	// attend brings a message to a step, and waits for the answer.
-	attend(ctx context.Context, kind stepKind, n int, message []byte) ([]byte, error)
-	// beat reports progress.
-	beat(ctx context.Context, p Progress) (orders, error)
-	// pulse is the time between beats.
-	pulse() time.Duration
-}
-
-func meet(ctx context.Context, m meeting, kind stepKind, n int, message, answer any) error {
-	text, err := json.Marshal(message)
-	if err == nil {
-		text, err = m.attend(ctx, kind, n, text)
-	}
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, answer)
+	Round  int
+	GiveUp bool
+	Hold   fault.Hold
 }
 
 // A hub is the coordinator's side of the meetings.
 type hub struct {
-	mu       sync.Mutex
-	steps    map[stepKey]*step
-	progress []Progress
-	heardAt  []time.Time
-	orders   orders
-}
+	orders atomic.Pointer[orders]
 
-type stepKey struct {
-	kind stepKind
-	n    int
+	mu       sync.Mutex
+	steps    map[string]*step
+	progress []progress
+	heardAt  []time.Time
 }
 
 type step struct {
-	messages [][]byte
-	missing  int
-	full     chan struct{}
-	answer   []byte
-	answered chan struct{}
+	messages       map[int][]byte // by generator
+	answer         []byte
+	full, answered chan struct{}
 }
 
 func newHub(generators int) *hub {
-	return &hub{steps: map[stepKey]*step{}, progress: make([]Progress, generators), heardAt: make([]time.Time, generators)}
+	h := &hub{steps: map[string]*step{}, progress: make([]progress, generators), heardAt: make([]time.Time, generators)}
+	h.orders.Store(&orders{})
+	return h
 }
 
-func (h *hub) step(kind stepKind, n int) *step {
+func (h *hub) step(kind string, n any) *step {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	key := stepKey{kind, n}
-	if h.steps[key] == nil {
-		count := len(h.progress)
-		h.steps[key] = &step{messages: make([][]byte, count), missing: count, full: make(chan struct{}), answered: make(chan struct{})}
+	name := fmt.Sprint(kind, "/", n)
+	if h.steps[name] == nil {
+		h.steps[name] = &step{messages: map[int][]byte{}, full: make(chan struct{}), answered: make(chan struct{})}
 	}
-	return h.steps[key]
+	return h.steps[name]
 }
 
 // collect waits for every generator's message at a step.
-func collect[T any](ctx context.Context, h *hub, kind stepKind, n int) ([]T, error) {
+func collect[T any](ctx context.Context, h *hub, kind string, n int) ([]T, error) {
 	s := h.step(kind, n)
 	select {
 	case <-s.full:
@@ -118,8 +92,8 @@ func collect[T any](ctx context.Context, h *hub, kind stepKind, n int) ([]T, err
 		return nil, context.Cause(ctx)
 	}
 	messages := make([]T, len(s.messages))
-	for i, text := range s.messages {
-		if err := json.Unmarshal(text, &messages[i]); err != nil {
+	for i := range messages {
+		if err := json.Unmarshal(s.messages[i], &messages[i]); err != nil {
 			return nil, fmt.Errorf("generator %d's message: %w", i, err)
 		}
 	}
@@ -127,80 +101,108 @@ func collect[T any](ctx context.Context, h *hub, kind stepKind, n int) ([]T, err
 }
 
 // answer lets the generators go on from a step.
-func (h *hub) answer(kind stepKind, n int, answer any) {
+func (h *hub) answer(kind string, n int, answer any) {
 	s := h.step(kind, n)
 	s.answer, _ = json.Marshal(answer) // plain data always encodes
 	close(s.answered)
 }
 
-func (h *hub) direct(change func(*orders)) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	change(&h.orders)
-}
-
 // total adds up the generators' progress in round n.
-func (h *hub) total(n int) Progress {
+func (h *hub) total(n int) (sum progress) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	sum := Progress{Round: n}
 	for _, p := range h.progress {
 		if p.Round == n {
-			sum = Progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked, sum.Downloaded + p.Downloaded, append(sum.Awaited, p.Awaited...), sum.Held + p.Held}
+			sum = progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked, sum.Downloaded + p.Downloaded, append(sum.Awaited, p.Awaited...), sum.Held + p.Held}
 		}
 	}
 	return sum
 }
 
-// silent returns a generator that has joined and then said nothing for long.
-func (h *hub) silent(limit time.Duration) (index int, found bool) {
+// silent returns a generator that has joined and then said nothing for long, or -1.
+func (h *hub) silent() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for i, at := range h.heardAt {
-		if i > 0 && !at.IsZero() && time.Since(at) > limit {
-			return i, true
+	return slices.IndexFunc(h.heardAt, func(at time.Time) bool { return !at.IsZero() && time.Since(at) > maxSilence })
+}
+
+// ServeHTTP takes a generator's message at /{index}/{of}/{kind}/{n}. A message may
+// be repeated: only the first counts.
+func (h *hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	share, err := ParseShare(r.PathValue("index") + "/" + r.PathValue("of"))
+	message, readErr := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageBytes))
+	kind := r.PathValue("kind")
+	switch {
+	case err != nil || share.Of != len(h.heardAt):
+		http.Error(w, fmt.Sprintf("this run has %d generators: correct --share", len(h.heardAt)), http.StatusBadRequest)
+	case readErr != nil:
+		panic(http.ErrAbortHandler) // the generator sends it again
+	case kind == "progress":
+		h.mu.Lock()
+		h.progress[share.Index], h.heardAt[share.Index] = progress{}, time.Now()
+		json.Unmarshal(message, &h.progress[share.Index])
+		h.mu.Unlock()
+		json.NewEncoder(w).Encode(h.orders.Load())
+	default:
+		s, ready := h.step(kind, r.PathValue("n")), h.step(stepReady, 1)
+		h.mu.Lock()
+		// Such a generator is early for the next run, and calls until that one's hub is up.
+		early := kind == stepJoin && ready.messages[share.Index] != nil
+		if s.messages[share.Index] == nil {
+			if s.messages[share.Index] = message; len(s.messages) == share.Of {
+				close(s.full)
+			}
+		}
+		if h.mu.Unlock(); early {
+			panic(http.ErrAbortHandler)
+		}
+		select {
+		case <-s.answered:
+			w.Write(s.answer)
+		case <-r.Context().Done():
 		}
 	}
-	return 0, false
 }
 
-// A seat is one generator's place at a hub in the same process.
-type seat struct {
-	hub   *hub
-	index int
-}
-
-// attend may be repeated: only the first message counts.
-func (s seat) attend(ctx context.Context, kind stepKind, n int, message []byte) ([]byte, error) {
-	step := s.hub.step(kind, n)
-	s.hub.mu.Lock()
-	if step.messages[s.index] == nil {
-		step.messages[s.index] = message
-		if step.missing--; step.missing == 0 {
-			close(step.full)
+// meet brings a generator's message to a step, and waits for the answer. It tries
+// again for a while if the hub cannot be reached.
+func (g *generator) meet(ctx context.Context, kind string, n int, message, answer any) error {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	patience := maxSilence
+	if kind == stepJoin {
+		patience = maxJoinWait
+	}
+	for failingSince := (time.Time{}); ; {
+		status, text, err := g.post(ctx, fmt.Sprintf("http://%s/generators/%s/%s/%d", g.Coordinator, g.Share, kind, n), body)
+		switch {
+		case err == nil && status == http.StatusOK:
+			return json.Unmarshal(text, answer)
+		case err == nil:
+			return fmt.Errorf("generator 0 says: %s", bytes.TrimSpace(text))
+		case failingSince.IsZero():
+			failingSince = time.Now()
+		case time.Since(failingSince) > patience:
+			return fmt.Errorf("generator 0 cannot be reached (%w): see its output, and check --coordinator", err)
+		}
+		if !clock.Sleep(ctx, retryPause) {
+			return context.Cause(ctx)
 		}
 	}
-	s.hub.mu.Unlock()
-	select {
-	case <-step.answered:
-		return step.answer, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+}
+
+func (g *generator) post(ctx context.Context, url string, body []byte) (status int, answer []byte, err error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
 	}
+	resp, err := g.toHub.RoundTrip(req)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer resp.Body.Close()
+	answer, err = io.ReadAll(io.LimitReader(resp.Body, maxMessageBytes))
+	return resp.StatusCode, answer, err
 }
-
-func (s seat) hasAttended(kind stepKind, n int) bool {
-	step := s.hub.step(kind, n)
-	s.hub.mu.Lock()
-	defer s.hub.mu.Unlock()
-	return step.messages[s.index] != nil
-}
-
-func (s seat) beat(_ context.Context, p Progress) (orders, error) {
-	s.hub.mu.Lock()
-	defer s.hub.mu.Unlock()
-	s.hub.progress[s.index], s.hub.heardAt[s.index] = p, time.Now()
-	return s.hub.orders, nil
-}
-
-func (s seat) pulse() time.Duration { return tick }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -26,12 +27,12 @@ func transfer(bytes int64, bytesPerSecond float64) float64 {
 }
 
 // idealOf works out round n. Banks that send bad pieces before they behave are
-// allowed the time for those, if their records are given.
-func idealOf(w *workload.Workload, n int, updateBytes int64, records ...BankRecord) ideal {
+// allowed the time for those, if every bank's traffic is given.
+func idealOf(w *workload.Workload, n int, updateBytes int64, traffic ...actor.Traffic) ideal {
 	deadline := float64(w.Federation.Deadline)
 	d := ideal{parts: w.Parts(n), finish: make([]float64, w.Federation.Banks), lastEvent: deadline}
-	for _, r := range records {
-		d.finish[r.Bank] = transfer(r.BadBytes, d.parts[r.Bank].Up)
+	for bank, t := range traffic {
+		d.finish[bank] = transfer(t.ForgedBytes, d.parts[bank].Up)
 	}
 	for bank, p := range d.parts {
 		whole := transfer(updateBytes, p.Up)

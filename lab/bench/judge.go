@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
+	"time"
 
-	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
+	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -19,50 +19,48 @@ const (
 	// marginS is how long before the deadline a bank must be able to finish for
 	// its place in the round to be owed to it.
 	marginS = 10
-	// skewS is by how much two machines' clocks may disagree.
-	skewS = 0.1
-	// maxNamed is how many banks one violation names.
-	maxNamed = 8
+	// skew is by how much two machines' clocks may disagree.
+	skew = 100 * time.Millisecond
 )
 
 // Judge merges the records of all a run's generators, in any order, and works
-// out its measurements and checks. An error means that the records are not those
-// of one whole run of w.
+// out its measurements and checks. Package history checks the promises. The checks
+// in this file are those that need the workload. An error means that the records
+// are not those of one whole run of w.
 func Judge(w *workload.Workload, records []*Record) (*Report, error) {
 	records = slices.SortedFunc(slices.Values(records), func(a, b *Record) int { return cmp.Compare(a.Share.Index, b.Share.Index) })
 	if err := checkHellos(w, records); err != nil {
 		return nil, err
 	}
-	cluster := records[0].Cluster
+	cluster, f := records[0].Cluster, w.Federation
 	if cluster == nil || len(cluster.Rounds) == 0 || len(cluster.Rounds) > w.Rounds {
 		return nil, errors.New("generator 0's record does not have the cluster's side of this run")
 	}
-	params, err := residue.New(records[0].Key.Residue)
+	report := newReport(w, records)
+	events := []history.Event{{Op: history.Setup, Terms: &history.Terms{
+		Banks: f.Banks, Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Tolerance: f.Tolerance, Residue: records[0].Key.Residue,
+		First: cluster.First, Retained: retainRounds, Skew: skew * time.Duration(min(len(records)-1, 1)), LoadTest: true,
+	}}}
+	for i := range cluster.Rounds {
+		m, err := merge(w, records, i+1, report)
+		if err != nil {
+			return nil, err
+		}
+		m.check()
+		events, report.Rounds = append(events, m.events...), append(report.Rounds, m.measure())
+	}
+	promises, err := history.Check(events)
 	if err != nil {
 		return nil, err
 	}
-	report := newReport(w, records)
-	manifests := map[round.Number]round.Hash{}
-	for _, r := range cluster.Rounds {
-		if r.Manifest != nil {
-			manifests[r.Number] = round.HashOf(r.Manifest)
-		}
+	for _, v := range promises.Violations {
+		report.Violations = append(report.Violations, v.Check+": "+v.Detail)
 	}
-	for i, r := range cluster.Rounds {
-		t := &trial{w: w, n: i + 1, params: params, weights: w.WeightsIn(i + 1), ClusterRound: r, manifests: manifests}
-		if err := t.gather(records); err != nil {
-			return nil, err
-		}
-		t.check()
-		report.Rounds = append(report.Rounds, t.measure())
-		report.Violations, report.Notes = append(report.Violations, t.violations...), append(report.Notes, t.notes...)
-	}
-	report.Floor = compareWithFloor(w, cluster.Floor, report.Rounds)
 	report.Violations = append(report.Violations, cluster.Violations...)
-	if last := cluster.Rounds[len(cluster.Rounds)-1]; len(cluster.Rounds) < w.Rounds && last.Manifest != nil && last.Doomed == "" {
-		report.Violations = append(report.Violations, fmt.Sprintf("check 8: the run ended after %d of its %d rounds", len(cluster.Rounds), w.Rounds))
+	if last := len(cluster.Rounds) - 1; last+1 < w.Rounds && report.Rounds[last].Published && cluster.Rounds[last].Doomed == "" {
+		report.Violations = append(report.Violations, fmt.Sprintf("progress: the run ended after %d of its %d rounds", last+1, w.Rounds))
 	}
-	report.OK = len(report.Violations) == 0
+	report.Floor, report.OK = compareWithFloor(w, cluster.Floor, report.Rounds), len(report.Violations) == 0
 	return report, nil
 }
 
@@ -83,322 +81,147 @@ func checkHellos(w *workload.Workload, records []*Record) error {
 	return nil
 }
 
-// A trial judges one round.
-type trial struct {
+// A mergedRound is all that the coordinator and the generators saw of one round.
+type mergedRound struct {
 	ClusterRound
-	w         *workload.Workload
-	n         int
-	params    *residue.Params
-	weights   []uint64
-	manifests map[round.Number]round.Hash // the first copy seen of each round's
+	w      *workload.Workload
+	n      int // within the run
+	params *residue.Params
+	report *Report // takes the violations and the notes
 
 	generators []RoundRecord
-	banks      []BankRecord // by index; empty if the round did not open
+	events     []history.Event
+	traffic    []actor.Traffic // by bank; empty if the round did not open
 	ideal      ideal
-	manifest   *round.Manifest // nil if the round did not publish
-	closedAt   float64
-
-	violations, notes []string
+	manifest   *history.Contents // nil if the round did not publish
+	closedAt   float64           // by the manifest, in seconds since the opening
 }
 
-func (t *trial) gather(records []*Record) (err error) {
-	for _, record := range records {
-		if t.OpenedAt.IsZero() {
-			break
-		}
-		if len(record.Rounds) < t.n || record.Rounds[t.n-1].Number != t.Number {
-			return fmt.Errorf("generator %d's record lacks round %d: it is of another run", record.Share.Index, t.Number)
-		}
-		t.generators = append(t.generators, record.Rounds[t.n-1])
-		t.banks = append(t.banks, record.Rounds[t.n-1].Banks...)
+func merge(w *workload.Workload, records []*Record, n int, report *Report) (_ *mergedRound, err error) {
+	cluster := records[0].Cluster
+	m := &mergedRound{ClusterRound: cluster.Rounds[n-1], w: w, n: n, report: report, closedAt: math.Inf(1)}
+	if m.params, err = residue.New(records[0].Key.Residue); err != nil {
+		return nil, err
 	}
-	slices.SortFunc(t.banks, func(a, b BankRecord) int { return cmp.Compare(a.Bank, b.Bank) })
-	for i, b := range t.banks {
-		if b.Bank != i || len(t.banks) != t.w.Federation.Banks {
-			return fmt.Errorf("the records of round %d do not have each bank once", t.Number)
+	if m.events = slices.Clone(m.Events); m.Opened != 0 {
+		m.traffic = make([]actor.Traffic, w.Federation.Banks)
+		for i, record := range records {
+			if len(record.Rounds) < n || record.Rounds[n-1].Number != m.Number || len(record.Rounds[n-1].Traffic) != (len(m.traffic)-i-1)/len(records)+1 {
+				return nil, fmt.Errorf("generator %d's record lacks its banks of round %d: it is of another run", i, m.Number)
+			}
+			m.generators, m.events = append(m.generators, record.Rounds[n-1]), append(m.events, record.Rounds[n-1].Events...)
+			for j, traffic := range record.Rounds[n-1].Traffic {
+				m.traffic[i+j*len(records)] = traffic
+			}
 		}
 	}
-	t.ideal, t.closedAt = idealOf(t.w, t.n, t.params.WholeUpdateBytes(), t.banks...), math.Inf(1)
-	if t.Manifest != nil {
-		if t.manifest, err = round.ParseManifest(t.Manifest); err != nil {
-			return err
-		}
-		t.closedAt = t.manifest.ClosedAt.Sub(t.OpenedAt).Seconds()
+	m.ideal = idealOf(w, n, m.params.WholeUpdateBytes(), m.traffic...)
+	if e := history.First(m.Events, func(e history.Event) bool { return e.Contents != nil }); e != nil {
+		m.manifest, m.closedAt = e.Contents, m.seconds(e.Contents.ClosedAt.Sub(cluster.Began))
 	}
-	return nil
+	return m, nil
 }
 
-func (t *trial) fail(check int, format string, args ...any) {
-	t.violations = append(t.violations, fmt.Sprintf("round %d, check %d: %s", t.n, check, fmt.Sprintf(format, args...)))
+// seconds counts a time of the run from the round's opening. 0 stands for never in both.
+func (m *mergedRound) seconds(at time.Duration) float64 {
+	if at == 0 {
+		return 0
+	}
+	return (at - m.Opened).Seconds()
 }
 
-// failEach makes one violation of all the banks for which problem says something.
-func (t *trial) failEach(check int, problem func(BankRecord) string) {
-	var lines []string
-	for _, b := range t.banks {
-		if text := problem(b); text != "" {
-			lines = append(lines, devcluster.BankName(b.Bank)+" "+text)
-		}
+func (m *mergedRound) fail(check, format string, args ...any) {
+	m.report.Violations = append(m.report.Violations, fmt.Sprintf("%s: round %d: %s", check, m.n, fmt.Sprintf(format, args...)))
+}
+
+func (m *mergedRound) note(format string, args ...any) {
+	m.report.Notes = append(m.report.Notes, fmt.Sprintf("round %d: %s", m.n, fmt.Sprintf(format, args...)))
+}
+
+func (m *mergedRound) check() {
+	if excuse := m.excuse(); excuse != "" {
+		m.note("it did not have to publish or be read: %s", excuse)
+		m.events = append(m.events, history.Event{Op: history.Excuse, Round: m.Number, Note: excuse})
+	} else if m.Opened == 0 {
+		m.fail("progress", "it could not be opened")
+	} else if m.manifest == nil {
+		m.fail("progress", "it had not published after %.0f s, although it could have closed after %.1f s", m.seconds(m.Ended), m.ideal.close)
+	} else {
+		m.checkCompared()
 	}
-	if len(lines) > maxNamed {
-		lines = append(lines[:maxNamed], fmt.Sprintf("and %d more banks", len(lines)-maxNamed))
-	}
-	if len(lines) > 0 {
-		t.fail(check, "%s", strings.Join(lines, "; "))
+	if m.manifest != nil {
+		m.checkFairness()
+		m.checkClose()
+		m.checkSafeguards()
 	}
 }
 
-func (t *trial) check() {
-	if t.manifest != nil {
-		t.checkManifest()
-		t.checkInclusion()
-		t.checkSum()
-		t.checkAccuracy()
-		t.checkClose()
+func (m *mergedRound) excuse() string {
+	switch {
+	case m.manifest != nil || m.Opened == 0:
+	case math.IsInf(m.ideal.close, 1):
+		return "no quorum of banks could finish"
+	case m.w.GiveUp > 0 && m.ideal.close >= float64(m.w.GiveUp):
+		return fmt.Sprintf("it could not close until %.1f s, which is after give_up_s", m.ideal.close)
 	}
-	t.checkReaders()
-	t.checkRefusals()
-	t.checkSafeguards()
-	t.checkPublished()
+	return m.Doomed
 }
 
-func (t *trial) entry(bank int) (round.Entry, bool) {
-	if t.manifest == nil {
-		return round.Entry{}, false
+func (m *mergedRound) checkCompared() {
+	compared := 0
+	for _, g := range m.generators {
+		compared += g.Compared
 	}
-	return t.manifest.Entry(round.Bank(devcluster.BankName(bank)))
-}
-
-// checkManifest is check 1.
-func (t *trial) checkManifest() {
-	known := 0
-	t.failEach(1, func(b BankRecord) string {
-		entry, in := t.entry(b.Bank)
-		if in {
-			known++
-		}
-		switch {
-		case len(b.Receipts) > 1:
-			return "holds two different receipts"
-		case in && len(b.Receipts) == 0 && t.Doomed == "":
-			return "is in the manifest and holds no receipt"
-		case !in && len(b.Receipts) == 1:
-			return "holds a receipt and is not in the manifest"
-		case in && entry.Weight != t.weights[b.Bank]:
-			return fmt.Sprintf("is in the manifest at weight %d, not %d", entry.Weight, t.weights[b.Bank])
-		case len(b.Receipts) == 1 && entry != b.Receipts[0].Entry:
-			return "is in the manifest with another update than its receipt names"
-		}
-		return ""
-	})
-	if known != len(t.manifest.Banks) {
-		t.fail(1, "the manifest has %d banks that are not the workload's", len(t.manifest.Banks)-known)
-	}
-	if quorum := t.w.Federation.Quorum; len(t.manifest.Banks) < quorum || t.manifest.Quorum != quorum {
-		t.fail(1, "the manifest has %d banks and a quorum of %d, but the workload's quorum is %d", len(t.manifest.Banks), t.manifest.Quorum, quorum)
+	if compared != m.w.Federation.Parameters {
+		m.fail("accurate", "%d of %d parameters were compared", compared, m.w.Federation.Parameters)
 	}
 }
 
 // isLeftOut reports whether a bank could have finished in good time and is not in the round.
-func (t *trial) isLeftOut(bank int) bool {
-	_, in := t.entry(bank)
-	return t.manifest != nil && !in && t.ideal.finish[bank] <= float64(t.w.Federation.Deadline)-marginS
+func (m *mergedRound) isLeftOut(bank int) bool {
+	if m.manifest == nil {
+		return false
+	}
+	_, in := m.manifest.Digests[m.traffic[bank].Bank]
+	return !in && m.ideal.finish[bank] <= float64(m.w.Federation.Deadline)-marginS
 }
 
-// checkInclusion is check 2.
-func (t *trial) checkInclusion() {
-	if len(t.w.Faults) > 0 || slices.ContainsFunc(t.ideal.parts, func(p workload.Part) bool { return p.Up == 0 }) {
+func (m *mergedRound) checkFairness() {
+	if len(m.w.Faults) > 0 || slices.ContainsFunc(m.ideal.parts, func(p workload.Part) bool { return p.Up == 0 }) {
 		return
 	}
-	t.failEach(2, func(b BankRecord) string {
-		if t.isLeftOut(b.Bank) {
-			return fmt.Sprintf("could have finished after %.1f s and was left out", t.ideal.finish[b.Bank])
-		}
-		return ""
-	})
-}
-
-// checkSum is check 3.
-func (t *trial) checkSum() {
-	if t.Audit.Problem != "" {
-		if t.Doomed == "" {
-			t.fail(3, "the sum could not be audited: %s", t.Audit.Problem)
-		}
-		return
-	}
-	var sent residue.Fingerprint
-	for _, b := range t.banks {
-		if len(b.Receipts) > 0 {
-			sent = t.params.AddScaled(sent, b.Receipts[0].Sent, t.weights[b.Bank])
-		}
-	}
-	if sent != t.Audit.Fingerprint {
-		t.fail(3, "the published sum has the fingerprint %v, but the weighted sum of what the banks sent has %v", t.Audit.Fingerprint, sent)
-	}
-	for i, g := range t.generators {
-		if g.Aggregate != (round.Hash{}) && g.Aggregate != t.Audit.Aggregate {
-			t.fail(3, "the aggregate that generator %d's banks read is not the published sum shrunk", i)
-		}
-	}
-}
-
-// checkAccuracy is check 4.
-func (t *trial) checkAccuracy() {
-	compared := 0
-	for i, g := range t.generators {
-		switch a := g.Accuracy; {
-		case g.Aggregate == round.Hash{} && t.Doomed != "":
+	for bank, t := range m.traffic {
+		if m.isLeftOut(bank) {
+			m.fail("fairness", "%s could have finished after %.1f s and was left out; left_out lists all such banks", t.Bank, m.ideal.finish[bank])
 			return
-		case a.Problem != "":
-			t.fail(4, "generator %d: %s", i, a.Problem)
-			return
-		case !(a.MaxError <= t.w.Federation.Tolerance):
-			t.fail(4, "a decrypted parameter is %g from the plaintext average", a.MaxError)
 		}
-		compared += g.Accuracy.Parameters
-	}
-	if compared != t.w.Federation.Parameters {
-		t.fail(4, "%d of %d parameters were compared", compared, t.w.Federation.Parameters)
 	}
 }
 
-// checkReaders is check 5.
-func (t *trial) checkReaders() {
-	differs := func(s Sighting) bool {
-		if _, known := t.manifests[s.Number]; !known {
-			t.manifests[s.Number] = s.Manifest
-		}
-		return t.manifests[s.Number] != s.Manifest
+// checkClose holds the cluster to the time of the close that it claims in the
+// manifest, which the measurements use. Package history goes by what banks saw.
+func (m *mergedRound) checkClose() {
+	seen := history.First(m.events, func(e history.Event) bool { return e.Round == m.Number && e.ShowsClosed() })
+	if m.closedAt > m.seconds(seen.End+skew) {
+		m.fail("deadline", "the manifest puts the close at %.2f s, but it was seen after %.2f s", m.closedAt, m.seconds(seen.End))
 	}
-	t.failEach(5, func(b BankRecord) string {
-		switch {
-		case b.Backwards != "":
-			return "saw rounds go backwards: " + b.Backwards
-		case b.Differs, b.ManifestAt > 0 && differs(Sighting{t.Number, b.Manifest}), slices.ContainsFunc(b.Polled, differs):
-			return "read other bytes than the other readers"
-		case t.manifest != nil && b.DoneAt == 0 && t.Doomed == "":
-			return "did not get the aggregate: " + b.ReadProblem
-		}
-		return ""
-	})
+	if f := m.w.Federation; m.closedAt < float64(f.Deadline)-skew.Seconds() && len(m.manifest.Banks) < f.Banks {
+		m.fail("deadline", "it closed after %.2f s, before its deadline of %g s, with %d of %d banks", m.closedAt, f.Deadline, len(m.manifest.Banks), f.Banks)
+	}
 }
 
-// closeSeenAt is the first moment at which anyone knew of the close. The
-// ledger's own time is that of a proposal, which may not have committed yet.
-func (t *trial) closeSeenAt() float64 {
-	seenAt := t.publishSeenAt()
-	for _, b := range t.banks {
-		for _, a := range b.Attempts {
-			if a.Answer == refusal.RoundClosed {
-				seenAt = min(seenAt, a.EndedAt)
-			}
-		}
+func (m *mergedRound) checkSafeguards() {
+	// A killed node takes its count with it, so this holds only until the first fault.
+	if m.Usage.Fsyncs <= 0 && !slices.ContainsFunc(m.report.Faults, func(s fault.Strike) bool { return s.Round <= m.n }) {
+		m.fail("safeguards", "the nodes report no fsync of a stored file")
 	}
-	return seenAt
-}
-
-func (t *trial) publishSeenAt() float64 {
-	seenAt := cmp.Or(t.ManifestAt, math.Inf(1))
-	for _, b := range t.banks {
-		seenAt = min(seenAt, cmp.Or(b.ManifestAt, seenAt))
+	if len(m.Placement) != len(m.manifest.Shards) {
+		m.fail("safeguards", "the replicas of %d of the %d shards are known", len(m.Placement), len(m.manifest.Shards))
 	}
-	return seenAt
-}
-
-// checkRefusals is check 6.
-func (t *trial) checkRefusals() {
-	tooLate := t.closeSeenAt()
-	if len(t.generators) > 1 {
-		tooLate += skewS
-	}
-	t.failEach(6, func(b BankRecord) string {
-		acceptances := 0
-		for _, a := range b.Attempts {
-			if a.Answer == accepted {
-				acceptances++
-			}
-			switch {
-			case a.Answer == unanswered && (t.manifest == nil || t.Doomed != ""):
-				// The run gave up first, which is for check 8 to judge.
-			case !slices.Contains(a.Want, a.Answer):
-				return strings.TrimSpace(fmt.Sprintf("expected %v for its %s, and the answer was %q %s", a.Want, a.What, a.Answer, a.Detail))
-			case a.Answer == accepted && a.BegunAt > tooLate:
-				return fmt.Sprintf("began its %s after the close, and was not refused", a.What)
-			case a.Answer == refusal.RoundClosed && t.manifest != nil && a.EndedAt < t.closedAt-skewS:
-				return fmt.Sprintf("was told %.1f s before the close that the round had closed", t.closedAt-a.EndedAt)
-			case a.Answer == refusal.Duplicate && len(b.Receipts) == 0 && t.manifest != nil:
-				return "was refused as a duplicate, and holds no receipt"
-			case acceptances > 1:
-				return "had two uploads accepted"
-			}
-		}
-		return ""
-	})
-}
-
-// checkSafeguards is check 7.
-func (t *trial) checkSafeguards() {
-	t.failEach(7, func(b BankRecord) string {
-		if b.Plaintext > 0 {
-			return "was answered without TLS 1.3"
-		}
-		return ""
-	})
-	// A killed node takes its count with it.
-	if t.manifest != nil && !t.hasHadFaults() && t.Usage.Fsyncs <= 0 {
-		t.fail(7, "the nodes report no fsync of a stored file")
-	}
-	if t.manifest != nil && len(t.Placement) != len(t.manifest.Shards) {
-		t.fail(7, "the replicas of %d of the %d shards are known", len(t.Placement), len(t.manifest.Shards))
-	}
-	for shard, replicas := range t.Placement {
+	for shard, replicas := range m.Placement {
 		if nodes := slices.Compact(slices.Sorted(slices.Values(replicas[:]))); len(nodes) < 3 || nodes[0] == "" {
-			t.fail(7, "shard %d is on %v, not on three nodes", shard, replicas)
+			m.fail("safeguards", "shard %d is on %v, not on three nodes", shard, replicas)
 			return
 		}
-	}
-}
-
-// hasHadFaults reports whether this round or an earlier one has a fault.
-func (t *trial) hasHadFaults() bool {
-	return slices.ContainsFunc(t.w.Faults, func(f workload.Fault) bool {
-		return f.Rounds == nil || slices.ContainsFunc(f.Rounds, func(n int) bool { return n <= t.n })
-	})
-}
-
-// checkClose is check 9. The manifest's time of the close is only the cluster's
-// claim, so it is also compared with when the banks first heard of the close.
-func (t *trial) checkClose() {
-	seenAt, deadline := t.closeSeenAt(), float64(t.w.Federation.Deadline)
-	if t.closedAt > seenAt+skewS {
-		t.fail(9, "the manifest puts the close at %.2f s, but it was seen after %.2f s", t.closedAt, seenAt)
-	}
-	if at := min(t.closedAt, seenAt); at < deadline-skewS && len(t.manifest.Banks) < t.w.Federation.Banks {
-		t.fail(9, "the round closed after %.2f s, before its deadline of %g s, with %d of %d banks", at, deadline, len(t.manifest.Banks), t.w.Federation.Banks)
-	}
-}
-
-// checkPublished is check 8.
-func (t *trial) checkPublished() {
-	excuse := t.Doomed
-	switch {
-	case t.manifest != nil && t.Doomed != "":
-		t.notes = append(t.notes, fmt.Sprintf("round %d published, but reading and auditing it were not required: %s", t.n, t.Doomed))
-		return
-	case t.manifest != nil:
-		return
-	case t.OpenedAt.IsZero():
-	case math.IsInf(t.ideal.close, 1):
-		excuse = "no quorum of banks could finish"
-	case t.w.GiveUp > 0 && t.ideal.close >= float64(t.w.GiveUp):
-		excuse = fmt.Sprintf("it could not close until %.1f s, which is after give_up_s", t.ideal.close)
-	}
-	switch {
-	case excuse != "":
-		t.notes = append(t.notes, fmt.Sprintf("round %d did not publish, and did not have to: %s", t.n, excuse))
-	case t.OpenedAt.IsZero():
-		t.fail(8, "the round could not be opened")
-	default:
-		t.fail(8, "the round had not published after %.0f s, although it could have closed after %.1f s", t.EndedAt, t.ideal.close)
 	}
 }

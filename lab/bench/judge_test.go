@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,79 +14,92 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
-// A forgery changes the record of a good round.
+// A forgery changes the record of a good round of three banks.
 type forgery struct {
-	t *testing.T
 	*RoundRecord
 	cluster *ClusterRound
 }
 
-func (f forgery) manifest(change func(*round.Manifest)) {
-	m, err := round.ParseManifest(f.cluster.Manifest)
-	if err != nil {
-		f.t.Fatal(err)
-	}
-	change(m)
-	m.TotalWeight = 0
-	for _, e := range m.Banks {
-		m.TotalWeight += e.Weight
-	}
-	f.cluster.Manifest = m.Bytes()
+// event returns the first of a kind that the generator or the coordinator recorded.
+func (f forgery) event(op history.Op) *history.Event {
+	match := func(e history.Event) bool { return e.Op == op && e.Outcome == history.OK }
+	return cmp.Or(history.First(f.Events, match), history.First(f.cluster.Events, match))
 }
 
-func (f forgery) attempt(a Attempt) { f.Banks[0].Attempts = []Attempt{a} }
+func (f forgery) manifest() *history.Contents {
+	return history.First(f.cluster.Events, func(e history.Event) bool { return e.Contents != nil }).Contents
+}
+
+func (f forgery) dropBanks(count int) {
+	m := f.manifest()
+	for _, u := range m.Banks[:count] {
+		delete(m.Digests, u.Bank)
+	}
+	m.Banks = m.Banks[count:]
+}
+
+// add records a copy of an event, changed.
+func (f forgery) add(op history.Op, change func(*history.Event)) {
+	e := *f.event(op)
+	change(&e)
+	f.Events = append(f.Events, e)
+}
 
 var forgeries = []struct {
 	want  string
 	forge func(forgery)
 }{
-	{"check 1: bank-0001 holds a receipt and is not in", func(f forgery) { f.manifest(func(m *round.Manifest) { m.Banks = m.Banks[1:] }) }},
-	{"check 1: bank-0002 is in the manifest and holds no", func(f forgery) { f.Banks[1].Receipts = nil }},
-	{"check 1: bank-0001 is in the manifest at weight 2", func(f forgery) { f.manifest(func(m *round.Manifest) { m.Banks[0].Weight++ }) }},
-	{"check 1: bank-0001 is in the manifest with another", func(f forgery) { f.Banks[0].Receipts[0].Digest[0]++ }},
-	{"check 1: bank-0001 holds two", func(f forgery) { f.Banks[0].Receipts = append(f.Banks[0].Receipts, Held{}) }},
-	{"check 1: the manifest has 1 banks that are not", func(f forgery) {
-		f.manifest(func(m *round.Manifest) { m.Banks = append(m.Banks, round.Entry{Bank: "stranger", Weight: 1}) })
+	{"saved: .* not in the manifest", func(f forgery) { f.dropBanks(1) }},
+	{"saved: .* not in the manifest", func(f forgery) { f.event(history.Submit).Digest[0]++ }},
+	{"same-banks: .* never sent, or was refused", func(f forgery) { f.event(history.Submit).Outcome = refusal.RoundClosed }},
+	{"answered: .* got no answer", func(f forgery) { f.event(history.Submit).Outcome = history.Unknown }},
+	{"same-banks: .* at weight 2", func(f forgery) { f.manifest().Banks[0].Weight++ }},
+	{"same-banks: .* stranger", func(f forgery) { f.manifest().Banks[0].Bank = "stranger" }},
+	{"quorum: .* 1 banks and a quorum of 1", func(f forgery) { f.dropBanks(2); f.manifest().Quorum = 1 }},
+	{"fairness: .* bank-0001 could have finished", func(f forgery) { f.dropBanks(1) }},
+	{"exactly-once: .* fingerprint", func(f forgery) { f.event(history.Audit).Sum[0]++ }},
+	{"exactly-once: .* never be audited", func(f forgery) { f.event(history.Audit).Outcome = history.Unknown }},
+	{"refused: .* for another update", func(f forgery) { f.event(history.Submit).Sent.Fingerprint[0]++ }},
+	{"immutable: .* not the manifest's", func(f forgery) { f.event(history.Shard).Hash[0]++ }},
+	{"accurate: .* off by 0.0011", func(f forgery) { f.event(history.Fetch).MaxError = 0.0011 }},
+	{"accurate: .* off by NaN", func(f forgery) { f.event(history.Fetch).MaxError = math.NaN() }},
+	{"accurate: .* 20010 of 20011", func(f forgery) { f.Compared-- }},
+	{"accurate: .* verification_failed", func(f forgery) { f.event(history.Fetch).Outcome = refusal.VerificationFailed }},
+	{"readable: download", func(f forgery) { f.event(history.Download).Outcome = refusal.VerificationFailed }},
+	{"immutable: .* gave manifest", func(f forgery) { f.event(history.Manifest).Hash[0]++ }},
+	{"reads-in-order", func(f forgery) {
+		f.add(history.Fetch, func(e *history.Event) { e.Op, e.Round, e.Outcome = history.Latest, 0, refusal.NotPublished })
 	}},
-	{"check 1: the manifest has 1 banks and a quorum of 1", func(f forgery) { f.manifest(func(m *round.Manifest) { m.Banks, m.Quorum = m.Banks[:1], 1 }) }},
-	{"check 2: bank-0001 could have finished", func(f forgery) {
-		f.Banks[0].Receipts = nil
-		f.manifest(func(m *round.Manifest) { m.Banks = m.Banks[1:] })
+	{"answered: 2 of 3 banks got", func(f forgery) { f.event(history.Download).Op = history.Latest }},
+	{"refused: .* must get one of", func(f forgery) {
+		f.add(history.Submit, func(e *history.Event) { e.Op, e.Want = history.Attack, []history.Outcome{refusal.Duplicate} })
 	}},
-	{"check 3: the published sum has the fingerprint", func(f forgery) { f.Banks[2].Receipts[0].Sent[0]++ }},
-	{"check 3: the aggregate", func(f forgery) { f.Aggregate[0]++ }},
-	{"check 3: the sum could not be audited", func(f forgery) { f.cluster.Audit.Problem = "gone" }},
-	{"check 4: a decrypted parameter is 0.0011", func(f forgery) { f.Accuracy.MaxError = 0.0011 }},
-	{"check 4: a decrypted parameter is NaN", func(f forgery) { f.Accuracy.MaxError = math.NaN() }},
-	{"check 4: 20010 of 20011", func(f forgery) { f.Accuracy.Parameters-- }},
-	{"check 4: generator 0: marker", func(f forgery) { f.Accuracy.Problem = "marker" }},
-	{"check 5: bank-0001 read other bytes", func(f forgery) { f.Banks[0].Differs = true }},
-	{"check 5: bank-0002 read other bytes", func(f forgery) { f.Banks[1].Manifest[0]++ }},
-	{"check 5: bank-0003 read other bytes", func(f forgery) { f.Banks[2].Polled = []Sighting{{Number: 1}} }},
-	{"check 5: bank-0001 saw rounds go backwards", func(f forgery) { f.Banks[0].Backwards = "2, then 1" }},
-	{"check 5: bank-0001 did not get", func(f forgery) { f.Banks[0].DoneAt = 0 }},
-	{`check 6: bank-0001 expected [duplicate] for its upload, and the answer was "accepted"`, func(f forgery) {
-		f.attempt(Attempt{What: "upload", Answer: accepted, Want: []refusal.Code{refusal.Duplicate}})
+	{"refused: .* was accepted after", func(f forgery) { f.event(history.Submit).Start = f.cluster.Ended + 1 }},
+	{"refused: .* came after the open", func(f forgery) {
+		f.add(history.Submit, func(e *history.Event) { e.Start, e.Outcome = e.End, refusal.RoundNotOpen })
 	}},
-	{`the answer was "unanswered"`, func(f forgery) { f.attempt(Attempt{Answer: unanswered, Want: []refusal.Code{refusal.BadUpdate}}) }},
-	{"check 6: bank-0001 began its upload after the close", func(f forgery) { f.Banks[0].Attempts[0].BegunAt = f.cluster.EndedAt + 1 }},
-	{"before the close that the round had closed", func(f forgery) {
-		f.manifest(func(m *round.Manifest) { m.ClosedAt = m.ClosedAt.Add(time.Minute) })
-		f.attempt(Attempt{Answer: refusal.RoundClosed, Want: []refusal.Code{refusal.RoundClosed}})
+	{"refused: .* first receipt", func(f forgery) {
+		f.add(history.Submit, func(e *history.Event) { e.Outcome, e.Receipt = refusal.Duplicate, nil })
 	}},
-	{"check 6: bank-0001 had two uploads accepted", func(f forgery) { f.Banks[0].Attempts = slices.Repeat(f.Banks[0].Attempts, 2) }},
-	{"check 7: bank-0001 was answered without TLS", func(f forgery) { f.Banks[0].Plaintext = 1 }},
-	{"check 7: the nodes report no fsync", func(f forgery) { f.cluster.Usage.Fsyncs = 0 }},
-	{"check 7: shard 0 is on", func(f forgery) { f.cluster.Placement[0][0] = f.cluster.Placement[0][2] }},
-	{"check 9: the round closed after", func(f forgery) { f.manifest(func(m *round.Manifest) { m.Banks = m.Banks[1:] }) }},
-	{"check 9: the manifest puts the close at", func(f forgery) {
-		f.manifest(func(m *round.Manifest) { m.ClosedAt = m.ClosedAt.Add(time.Hour) })
+	{"refused: .* first receipt", func(f forgery) {
+		f.add(history.Submit, func(e *history.Event) { e.Start, e.Outcome = e.End+1, refusal.RoundClosed })
 	}},
-	{"check 8: the round had not published", func(f forgery) { f.cluster.Manifest = nil }},
-	{"check 8: the round could not be opened", func(f forgery) { *f.cluster = ClusterRound{Number: 1} }},
+	{"refused: .* second receipt", func(f forgery) { f.add(history.Submit, func(e *history.Event) { e.Start = e.End + 1 }) }},
+	{"refused: .* second receipt", func(f forgery) {
+		f.add(history.Submit, func(e *history.Event) { e.Sent = &history.Update{Bank: e.Bank}; e.Receipt = e.Sent })
+	}},
+	{"sealed: .* without TLS", func(f forgery) { f.add(history.Submit, func(e *history.Event) { e.Op = history.Plaintext }) }},
+	{"safeguards: .* no fsync", func(f forgery) { f.cluster.Usage.Fsyncs = 0 }},
+	{"safeguards: .* shard 0 is on", func(f forgery) { f.cluster.Placement[0][0] = f.cluster.Placement[0][2] }},
+	{"deadline: .* before its deadline of", func(f forgery) { f.dropBanks(1) }},
+	{"deadline: .* lacks a bank, but was closed", func(f forgery) { f.dropBanks(1); f.manifest().ClosedAt = time.Now().Add(time.Hour) }},
+	{"deadline: .* the manifest puts the close at", func(f forgery) { f.manifest().ClosedAt = time.Now().Add(time.Hour) }},
+	{"progress: .* had not published", func(f forgery) { f.cluster.Events = nil }},
+	{"progress: .* could not be opened", func(f forgery) { *f.cluster = ClusterRound{Number: 1} }},
 }
 
 func TestEveryCheckCanFail(t *testing.T) {
@@ -101,11 +116,11 @@ func TestEveryCheckCanFail(t *testing.T) {
 		if err := json.Unmarshal(text, &records); err != nil {
 			t.Fatal(err)
 		}
-		test.forge(forgery{t, &records[0].Rounds[0], &records[0].Cluster.Rounds[0]})
+		test.forge(forgery{&records[0].Rounds[0], &records[0].Cluster.Rounds[0]})
 		report, err := Judge(w, records)
 		if err != nil {
 			t.Errorf("%s: %v", test.want, err)
-		} else if report.OK || !strings.Contains(strings.Join(report.Violations, "\n"), test.want) {
+		} else if report.OK || !slices.ContainsFunc(report.Violations, regexp.MustCompile(test.want).MatchString) {
 			t.Errorf("want %q among %q", test.want, report.Violations)
 		}
 	}
@@ -156,10 +171,10 @@ func TestOnlyLossForGoodExcusesARound(t *testing.T) {
 		{"action = 'wipe'\nfor_s = 5", "d e", []api.Lack{{Shard: 0}}, true},
 		{"action = 'wipe'\nfor_s = 5", "d", []api.Lack{{Shard: 0}}, false},
 	} {
-		w := parse(t, 1, 3, 3, 1, "[[fault]]\nat = 'close'\n"+test.fault)
+		f := parse(t, 1, 3, 3, 1, "[[fault]]\nat = 'close'\n"+test.fault).Faults[0]
 		health := map[round.NodeName]api.Health{"a": {LedgerRole: "leader"}, "b": {LedgerRole: "voter"}, "c": {LedgerRole: "voter", Lacking: test.lacking}, "d": {}, "e": {}}
-		strikes := []fault.Strike{{Round: 1, Fired: true, Nodes: strings.Fields(test.nodes)}}
-		if got := doomedBy(w, strikes, health, placement); (got != "") != test.doomed {
+		strikes := []fault.Strike{{Round: 1, Action: f.Action, ForGood: f.For == nil, Fired: true, Nodes: strings.Fields(test.nodes)}}
+		if got := fault.Doom(strikes, health, placement); (got != "") != test.doomed {
 			t.Errorf("%+v: %q", test, got)
 		}
 	}

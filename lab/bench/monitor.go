@@ -37,6 +37,10 @@ type monitor struct {
 	throttled []round.Bank
 }
 
+func newMonitor(operator *remote.Cluster) *monitor {
+	return &monitor{operator: operator, health: map[round.NodeName]api.Health{}, fsyncs: map[life]int64{}}
+}
+
 // look asks for the status now.
 func (m *monitor) look(ctx context.Context) (*api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -108,10 +112,16 @@ func (m *monitor) until(ctx context.Context, patience time.Duration, wanted func
 	}
 }
 
-func every(ctx context.Context, pause time.Duration, do func()) {
-	for clock.Sleep(ctx, pause) {
-		do()
-	}
+// every calls do in the background after each pause, until stop returns.
+func every(ctx context.Context, pause time.Duration, do func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for clock.Sleep(ctx, pause) {
+			do(ctx)
+		}
+	})
+	return func() { cancel(); loop.Wait() }
 }
 
 // A meter adds up what the nodes' processes used, the killed ones too.

@@ -3,9 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"log/slog"
 	"os"
 	"strings"
 
@@ -34,8 +31,8 @@ func FederationOf(w *workload.Workload) dealer.Federation {
 // An ownCluster is one that the run started on this machine.
 type ownCluster struct {
 	*devcluster.Cluster
-	injector *fault.Injector
-	keep     bool
+	rig  *fault.Rig
+	keep bool
 }
 
 func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
@@ -43,19 +40,19 @@ func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := io.Discard
-	if r.Log != nil {
-		log = r.Log
+	var actions []workload.Action
+	for _, f := range r.w.Faults {
+		actions = append(actions, f.Action)
 	}
-	own := &ownCluster{injector: fault.New(r.w, slog.New(slog.NewTextHandler(log, nil))), keep: r.Keep}
+	own := &ownCluster{rig: fault.NewRig(r.w.Seed, actions...), keep: r.Keep}
 	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), LeastWeights: r.w.LeastWeights(), Nodes: r.w.Cluster.Nodes, Options: r.Cluster}
-	own.injector.Shim(&spec.Options)
+	own.rig.Shim(&spec.Options)
 	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
 	if own.Cluster, err = devcluster.Create(ctx, spec); err != nil {
-		own.injector.Close()
+		own.rig.Close()
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	own.injector.Attach(own.Cluster)
+	own.rig.Attach(own.Cluster)
 	if err := own.Start(ctx); err != nil {
 		return nil, errors.Join(err, own.close())
 	}
@@ -89,28 +86,12 @@ func inMemory(dir string) bool {
 }
 
 func (o *ownCluster) close() error {
-	o.injector.Close()
+	o.rig.Close()
 	err := errors.Join(o.Kill(), o.Down())
 	if !o.keep {
 		err = errors.Join(err, os.RemoveAll(o.Dir))
 	}
 	return err
-}
-
-// crashes describes the nodes that stopped although no fault called for it.
-func (o *ownCluster) crashes(w *workload.Workload) (lines []string) {
-	exits := o.injector.Exits()
-	for _, n := range o.Nodes() {
-		if len(w.Faults) == 0 && n.Pid() == 0 {
-			exits = append(exits, fault.Exit{Node: n.Name, Log: n.LogTail()})
-		}
-	}
-	for _, exit := range exits {
-		if !exit.Excused {
-			lines = append(lines, fmt.Sprintf("%s stopped by itself; its log ends:\n%s", exit.Node, exit.Log))
-		}
-	}
-	return lines
 }
 
 // measure reads the kernel's account of each node's process, which unlike the

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -120,8 +120,7 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 	for _, record := range records {
 		for _, r := range record.Rounds {
 			report.EncryptCoreS, encrypted = report.EncryptCoreS+r.EncryptCoreS, encrypted+float64(r.Encrypted)
-			report.DecryptCoreS += r.Accuracy.DecryptCoreS
-			decrypted += float64(r.Accuracy.Parameters) / float64(w.Federation.Parameters)
+			report.DecryptCoreS, decrypted = report.DecryptCoreS+r.DecryptCoreS, decrypted+float64(r.Compared)/float64(w.Federation.Parameters)
 		}
 	}
 	report.EncryptCoreS /= max(encrypted, 1)
@@ -129,119 +128,133 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 	return report
 }
 
-func (t *trial) measure() RoundReport {
+func (m *mergedRound) measure() RoundReport {
 	r := RoundReport{
-		Round: t.Number, Published: t.manifest != nil, LeftOut: []string{}, Usage: t.Usage,
-		UpdateBytes: t.params.WholeUpdateBytes(), AggregateBytes: t.params.WholeAggregateBytes(),
+		Round: m.Number, Published: m.manifest != nil, LeftOut: []string{}, Usage: m.Usage,
+		UpdateBytes: m.params.WholeUpdateBytes(), AggregateBytes: m.params.WholeAggregateBytes(),
 		Refusals: map[refusal.Code]int{}, WireRefusals: map[refusal.Code]int{},
 	}
-	if !math.IsInf(t.ideal.close, 1) {
-		r.IdealCloseS = t.ideal.close
+	if !math.IsInf(m.ideal.close, 1) {
+		r.IdealCloseS = m.ideal.close
 	}
-	if t.manifest != nil {
-		r.BanksIn, r.TotalWeight = len(t.manifest.Banks), t.manifest.TotalWeight
-		r.CloseS, r.CloseToPublishS = t.closedAt, max(t.publishSeenAt()-t.closedAt, 0)
+	if m.manifest != nil {
+		seen := history.First(m.events, func(e history.Event) bool {
+			return e.Op == history.Manifest && e.Outcome == history.OK && e.Round == m.Number
+		})
+		r.BanksIn, r.TotalWeight = len(m.manifest.Banks), m.manifest.TotalWeight
+		r.CloseS, r.CloseToPublishS = m.closedAt, max(m.seconds(seen.End)-m.closedAt, 0)
 	}
-	for _, g := range t.generators {
-		r.MaxError = max(r.MaxError, g.Accuracy.MaxError)
-		r.GeneratorCPU = max(r.GeneratorCPU, g.BusyCores/float64(max(g.Cores, 1)))
-		r.StalledConnCount += g.Stalled
+	for _, g := range m.generators {
+		r.GeneratorCPU, r.StalledConnCount = max(r.GeneratorCPU, g.CPUShare), r.StalledConnCount+g.Stalled
 	}
 	if r.GeneratorCPU > busyShare {
-		t.notes = append(t.notes, fmt.Sprintf("round %d: a generator used %.0f%% of its cores, and may have been the bottleneck", t.n, 100*r.GeneratorCPU))
+		m.note("a generator used %.0f%% of its cores, and may have been the bottleneck", 100*r.GeneratorCPU)
 	}
-	if slices.ContainsFunc(t.generators, func(g RoundRecord) bool { return g.ShortOfFiles }) {
-		t.notes = append(t.notes, fmt.Sprintf("round %d: banks waited for a generator's sockets: raise 'ulimit -n', or use more generators", t.n))
+	if slices.ContainsFunc(m.generators, func(g RoundRecord) bool { return g.ShortOfFiles }) {
+		m.note("banks waited for a generator's sockets: raise 'ulimit -n', or use more generators")
 	}
-	t.countBanks(&r)
-	t.measureIngest(&r)
-	t.measureWaits(&r)
+	lines := m.timelines(&r)
+	m.countTraffic(&r, lines)
+	m.measureIngest(&r, lines)
+	m.measureWaits(&r, lines)
 	return r
 }
 
-func (t *trial) countBanks(r *RoundReport) {
-	for _, b := range t.banks {
-		r.BytesUpPerBank, r.BytesDownPerBank = r.BytesUpPerBank+b.UpBytes, r.BytesDownPerBank+b.DownBytes
-		if t.isLeftOut(b.Bank) {
-			r.LeftOut = append(r.LeftOut, devcluster.BankName(b.Bank))
-			if t.ideal.parts[b.Bank].Behaviour == workload.Slow {
+// timelines returns each bank's. It also counts the refusals and finds the worst error.
+func (m *mergedRound) timelines(r *RoundReport) []Timeline {
+	lines, byName := make([]Timeline, len(m.traffic)), map[round.Bank]*Timeline{}
+	for bank, t := range m.traffic {
+		part := m.ideal.parts[bank]
+		lines[bank] = Timeline{Bank: string(t.Bank), Behaviour: part.Behaviour, StartS: part.Start.Seconds(), FirstByteS: m.seconds(t.FirstByte), LastByteS: m.seconds(t.LastByte)}
+		byName[t.Bank] = &lines[bank]
+	}
+	for _, e := range m.events {
+		r.MaxError = max(r.MaxError, e.MaxError)
+		line := byName[e.Bank]
+		if line == nil {
+			continue
+		}
+		if e.Receipt != nil {
+			line.ReceiptS = cmp.Or(line.ReceiptS, m.seconds(e.End))
+		}
+		switch {
+		case e.Outcome == history.OK && e.Op == history.Manifest:
+			line.ManifestS = m.seconds(e.End)
+		case e.Outcome == history.OK && e.Op == history.Download:
+			line.DoneS = m.seconds(e.End)
+		case e.Outcome != history.OK && e.Outcome != history.Unknown && e.Outcome != "":
+			r.Refusals[e.Outcome]++
+		}
+	}
+	return lines
+}
+
+func (m *mergedRound) countTraffic(r *RoundReport, lines []Timeline) {
+	for bank, t := range m.traffic {
+		r.BytesUpPerBank, r.BytesDownPerBank = r.BytesUpPerBank+t.UpBytes, r.BytesDownPerBank+t.DownBytes
+		if m.isLeftOut(bank) {
+			if r.LeftOut = append(r.LeftOut, string(t.Bank)); lines[bank].Behaviour == workload.Slow {
 				r.StragglersLeftOut++
 			}
 		}
-		if len(b.Receipts) == 0 && b.AckedBytes > 0 && !math.IsInf(t.ideal.finish[b.Bank], 1) {
-			r.Unfinished, r.UnfinishedBytes = r.Unfinished+1, r.UnfinishedBytes+b.AckedBytes
+		if lines[bank].ReceiptS == 0 && t.AckedBytes > 0 && !math.IsInf(m.ideal.finish[bank], 1) {
+			r.Unfinished, r.UnfinishedBytes = r.Unfinished+1, r.UnfinishedBytes+t.AckedBytes
 		}
-		for _, a := range b.Attempts {
-			if a.Answer != accepted && a.Answer != unanswered {
-				r.Refusals[a.Answer]++
-			}
-		}
-		for code, count := range b.Refusals {
-			r.WireRefusals[code] += count
-			if code == refusal.Overloaded || code == refusal.Unavailable {
+		for code, count := range t.Refusals {
+			if r.WireRefusals[code] += count; code == refusal.Overloaded || code == refusal.Unavailable {
 				r.Refusals[code] += count
 			}
 		}
 	}
-	r.BytesUpPerBank /= int64(t.w.Federation.Banks)
-	r.BytesDownPerBank /= int64(t.w.Federation.Banks)
+	r.BytesUpPerBank /= int64(m.w.Federation.Banks)
+	r.BytesDownPerBank /= int64(m.w.Federation.Banks)
 }
 
-func (t *trial) measureIngest(r *RoundReport) {
-	deadline, megabytes := float64(t.w.Federation.Deadline), float64(r.UpdateBytes)/workload.MB
+func (m *mergedRound) measureIngest(r *RoundReport, lines []Timeline) {
+	deadline, megabytes := float64(m.w.Federation.Deadline), float64(r.UpdateBytes)/workload.MB
 	firstByteAt, lastReceiptAt := math.Inf(1), 0.0
 	var receipts, inTime int
-	for _, b := range t.banks {
-		firstByteAt = min(firstByteAt, cmp.Or(b.FirstByteAt, firstByteAt))
-		if len(b.Receipts) == 0 {
+	for _, line := range lines {
+		if firstByteAt = min(firstByteAt, cmp.Or(line.FirstByteS, firstByteAt)); line.ReceiptS == 0 {
 			continue
 		}
-		at := b.Receipts[0].At
-		receipts, lastReceiptAt = receipts+1, max(lastReceiptAt, at)
-		if at <= deadline {
+		if receipts, lastReceiptAt = receipts+1, max(lastReceiptAt, line.ReceiptS); line.ReceiptS <= deadline {
 			inTime++
 		}
-		for len(r.ReceiptedMBS) <= int(at/rateWindowS) {
+		window := int(line.ReceiptS / rateWindowS)
+		for len(r.ReceiptedMBS) <= window {
 			r.ReceiptedMBS = append(r.ReceiptedMBS, 0)
 		}
-		r.ReceiptedMBS[int(at/rateWindowS)] += megabytes / rateWindowS
+		r.ReceiptedMBS[window] += megabytes / rateWindowS
 	}
 	if lastReceiptAt > firstByteAt {
 		r.IngestMBS = float64(receipts) * megabytes / (lastReceiptAt - firstByteAt)
 	}
-	r.Delayed = inTime < t.w.Federation.Quorum && min(t.closedAt, t.EndedAt) > deadline
+	r.Delayed = inTime < m.w.Federation.Quorum && min(m.closedAt, m.seconds(m.Ended)) > deadline
 }
 
-func (t *trial) measureWaits(r *RoundReport) {
-	var readers, receipted []Timeline
-	for _, b := range t.banks {
-		part := t.ideal.parts[b.Bank]
-		if part.Behaviour == workload.Flood {
+func (m *mergedRound) measureWaits(r *RoundReport, lines []Timeline) {
+	var readers, senders []Timeline
+	for bank, line := range lines {
+		if line.Behaviour == workload.Flood {
 			continue // the cluster is meant to slow it down
 		}
-		line := Timeline{
-			Bank: devcluster.BankName(b.Bank), Behaviour: part.Behaviour, StartS: part.Start.Seconds(),
-			FirstByteS: b.FirstByteAt, LastByteS: b.LastByteAt, ManifestS: b.ManifestAt, DoneS: b.DoneAt,
+		if line.DoneS > 0 {
+			line.AddedWaitS = line.DoneS - r.IdealCloseS - transfer(r.AggregateBytes, m.ideal.parts[bank].Down)
 		}
-		if b.DoneAt > 0 {
-			line.AddedWaitS = b.DoneAt - r.IdealCloseS - transfer(r.AggregateBytes, part.Down)
+		// Leaving the slowest banks out must not improve the receipt wait, so each
+		// of them counts with the time that it had waited at the close.
+		if finish := m.ideal.finish[bank]; (line.ReceiptS > 0 && !math.IsInf(finish, 1)) || m.isLeftOut(bank) {
+			line.ReceiptWaitS = cmp.Or(line.ReceiptS, m.closedAt) - finish
+			senders = append(senders, line)
 		}
-		if finish := t.ideal.finish[b.Bank]; len(b.Receipts) > 0 && !math.IsInf(finish, 1) {
-			line.ReceiptS, line.ReceiptWaitS = b.Receipts[0].At, b.Receipts[0].At-finish
-			receipted = append(receipted, line)
-		} else if t.isLeftOut(b.Bank) {
-			// Leaving the slowest banks out must not improve the figure, so each
-			// counts with the time that it had waited at the close.
-			line.ReceiptWaitS = t.closedAt - finish
-			receipted = append(receipted, line)
-		}
-		if b.DoneAt > 0 {
+		if line.DoneS > 0 {
 			readers = append(readers, line)
 		}
 	}
 	r.RoundTimeS, _ = rank(readers, func(l Timeline) float64 { return l.DoneS })
 	r.AddedWaitS, r.SlowestReaders = rank(readers, func(l Timeline) float64 { return l.AddedWaitS })
-	r.ReceiptWaitS, r.SlowestReceipts = rank(receipted, func(l Timeline) float64 { return l.ReceiptWaitS })
+	r.ReceiptWaitS, r.SlowestReceipts = rank(senders, func(l Timeline) float64 { return l.ReceiptWaitS })
 }
 
 // rank returns the spread of one time, and the banks for which it was longest.

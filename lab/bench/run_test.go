@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/lab/floor"
+	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -86,11 +87,9 @@ func TestEveryBehaviour(t *testing.T) {
 			t.Errorf("round %d has %d banks, and the refusals %v", r.Round, r.BanksIn, r.Refusals)
 		}
 	}
-	polled := 0
-	for _, b := range records[0].Rounds[1].Banks {
-		polled += len(b.Polled)
-	}
-	if polled == 0 {
+	if history.First(records[0].Rounds[1].Events, func(e history.Event) bool {
+		return e.Op == history.Manifest && e.Outcome == history.OK && e.Nodes != nil
+	}) == nil {
 		t.Error("the polling bank never saw a manifest")
 	}
 }
@@ -233,7 +232,7 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if v := report.Violations; !report.Faults[0].Fired || len(v) != 1 || !strings.Contains(v[0], `"bitrot aggregator at close" was not observed`) {
+		if v := report.Violations; !report.Faults[0].Fired || len(v) != 1 || !strings.Contains(v[0], `"bitrot aggregator at close" did not fire: it fell due`) {
 			t.Errorf("faults %+v, violations %q", report.Faults, v)
 		}
 		if report.Floor == nil || report.Floor.IngestRatio <= 0 {

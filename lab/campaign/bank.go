@@ -4,135 +4,99 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
-	"sync"
-	"sync/atomic"
+	"runtime"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/bank/ckks"
-	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/history"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
-// bank uploads through package remote and not package client, which would give
-// the cluster back a receipted piece that it had lost, and so hide the loss.
-type bank struct {
-	round.Member
-	kit     *kit.Kit
-	cluster *remote.Cluster
-	// stateDir is for package client, through which the bank fetches.
-	stateDir string
-}
-
-// update is one encryption, in memory.
-type update struct {
-	history.Update
-	id     round.Nonce
-	params *residue.Params
-	bytes  []byte
-	// beforeCommit, if set, holds back the request for the receipt.
-	beforeCommit func() error
-}
-
-// Ciphertexts implements remote.Source.
-func (u *update) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.Fingerprint, error) {
-	data := u.bytes[span.First*u.params.UploadBytes():][:span.Count*u.params.UploadBytes()]
-	fingerprint, err := u.params.Check(span.First, data)
-	return data, fingerprint, err
-}
-
-// plaintext returns the values that a seed stands for. They span the whole bound.
-func plaintext(key *ckks.Key, seed uint64) []float32 {
-	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, key.Plan().Parameters)
-	for i := range values {
-		values[i] = float32((2*random.Float64() - 1) * 0.999 * key.Plan().Bound)
-	}
-	return values
-}
-
-// turn is one bank's part in one round, or the operator's.
-type turn struct {
-	*load
-	*play
-	bank   *bank
-	random *rand.Rand
-}
-
-// play is what the banks of one round share.
+// play is one round of a campaign.
 type play struct {
-	number   round.Number
-	roundKey *ckks.Key
-	began    time.Time
-	receipts atomic.Int64
-	// over ends when the round is seen published or abandoned.
-	over context.Context
+	*load
+	*actor.Round
+	began time.Time
 }
 
-// The quorum's worth of banks that get a receipt in the end, and the others.
+// turn is one bank's part in a round, or with no bank the operator's.
+type turn struct {
+	*play
+	bank   *actor.Turn
+	random *rand.Rand
+	made   []*actor.Update
+}
+
+type part func(*turn, context.Context)
+
+// The quorum's worth of banks that get a receipt in the end, and the others. They
+// share some behaviours with the workloads, and add those that depend on luck.
 var (
-	dependable = []func(*turn, context.Context){(*turn).behave, (*turn).behave, (*turn).repeat, (*turn).equivocate, (*turn).restart}
-	wayward    = []func(*turn, context.Context){(*turn).behave, (*turn).equivocate, (*turn).raceClose, (*turn).raceClose, (*turn).beLate, (*turn).giveUp, (*turn).beEarly}
+	behave, equivocate = as(workload.Ordinary), as(workload.Equivocate)
+
+	dependable = []part{behave, behave, (*turn).repeat, equivocate, (*turn).restart, as(workload.Resume, workload.Corrupt, workload.LoseReceipt)}
+	wayward    = []part{behave, equivocate, (*turn).raceClose, (*turn).raceClose, (*turn).beLate, (*turn).giveUp, (*turn).beEarly}
 )
 
-func (t *turn) behave(ctx context.Context) { t.submit(ctx, t.encrypt(t.number)) }
+// as returns the part that draws one of some behaviours.
+func as(behaviours ...workload.Behaviour) part {
+	return func(t *turn, ctx context.Context) {
+		t.bank.Part = workload.Part{Behaviour: behaviours[t.random.IntN(len(behaviours))], Fraction: t.random.Float64()}
+		if t.bank.First = t.encrypt(t.Number); t.bank.Part.Behaviour == workload.Equivocate {
+			t.bank.Second = t.encrypt(t.Number)
+		}
+		if ctx.Err() == nil {
+			t.bank.Behave(ctx)
+		}
+	}
+}
 
 // repeat sends the same update again after its receipt, and then another.
 func (t *turn) repeat(ctx context.Context) {
-	u := t.encrypt(t.number)
-	t.submit(ctx, u)
-	t.submit(ctx, u)
+	u := t.bank.Upload(t.encrypt(t.Number))
+	t.bank.Submit(ctx, u)
+	t.bank.Submit(ctx, u)
 	t.wait(t.deadline)
-	t.behave(ctx)
-}
-
-func (t *turn) equivocate(ctx context.Context) {
-	var both sync.WaitGroup
-	for _, u := range []*update{t.encrypt(t.number), t.encrypt(t.number)} {
-		both.Go(func() { t.submit(ctx, u) })
-	}
-	both.Wait()
+	behave(t, ctx)
 }
 
 // giveUp hangs up at some point of an upload, perhaps during its commit.
 func (t *turn) giveUp(ctx context.Context) {
-	limit := time.Duration(t.random.Float64() * 1.2 * float64(t.uploadTook.Load()))
-	t.submitOnce(ctx, limit, t.number, t.encrypt(t.number))
+	limit := 1 + time.Duration(t.random.Float64()*1.2*float64(t.uploadTook.Load()))
+	t.bank.SubmitOnce(ctx, limit, t.bank.Upload(t.encrypt(t.Number)))
 }
 
 func (t *turn) restart(ctx context.Context) {
 	t.giveUp(ctx)
-	t.behave(ctx)
+	behave(t, ctx)
 }
 
 // raceClose sends its pieces early, and its commit at about the moment when the
 // round can close: the deadline has passed, and the quorum is all but reached.
 func (t *turn) raceClose(ctx context.Context) {
-	u := t.encrypt(t.number)
-	u.beforeCommit = func() error {
+	u := t.bank.Upload(t.encrypt(t.Number))
+	u.BeforeCommit = func() error {
 		const spread = 30 * time.Millisecond
-		clock.Sleep(t.over, time.Until(t.began.Add(t.deadline-spread)))
-		for t.receipts.Load() < int64(t.terms.Quorum)-1 && clock.Sleep(t.over, time.Millisecond) {
-		}
+		t.waitUntil(t.deadline-spread, t.terms.Quorum-1)
 		t.wait(spread)
 		return nil
 	}
-	t.submit(ctx, u)
+	t.bank.Submit(ctx, u)
 }
 
 func (t *turn) beLate(ctx context.Context) {
-	<-t.over.Done()
-	t.behave(ctx)
+	<-t.Over.Done()
+	behave(t, ctx)
 }
 
 // beEarly submits to a round that no campaign reaches.
 func (t *turn) beEarly(ctx context.Context) {
 	const never = math.MaxUint32
-	t.submitOnce(ctx, callLimit, never, t.encrypt(never))
+	u := t.bank.Upload(t.encrypt(never))
+	u.Round = never
+	t.bank.SubmitOnce(ctx, callLimit, u)
 }
 
 // abandon gives the round up among its uploads, or races its publication.
@@ -140,72 +104,46 @@ func (t *turn) abandon(ctx context.Context) {
 	if t.random.IntN(2) == 0 {
 		t.wait(t.deadline)
 	} else {
-		clock.Sleep(t.over, time.Until(t.began.Add(t.deadline)))
-		for t.receipts.Load() < int64(t.terms.Quorum) && clock.Sleep(t.over, time.Millisecond) {
-		}
+		t.waitUntil(t.deadline, t.terms.Quorum)
 		t.wait(time.Duration(t.uploadTook.Load()))
 	}
-	t.persist(ctx, history.Event{Op: history.Abandon, Round: t.number}, func(ctx context.Context, _ *history.Event) error {
-		return t.operator.Abandon(ctx, t.number, "a drill")
+	t.Persist(ctx, history.Event{Op: history.Abandon, Round: t.Number}, func(ctx context.Context, _ *history.Event) error {
+		return t.Operator.Abandon(ctx, t.Number, "a drill")
 	})
 }
 
 func (t *turn) wait(atMost time.Duration) {
-	clock.Sleep(t.over, time.Duration(t.random.Float64()*float64(atMost)))
+	clock.Sleep(t.Over, time.Duration(t.random.Float64()*float64(atMost)))
 }
 
-// encrypt draws new values, and a weight from 1 to the bank's cap, evenly on a
-// log scale.
-func (t *turn) encrypt(n round.Number) *update {
-	params, seed := t.key.Params(), t.random.Uint64()
-	u := &update{params: params, bytes: make([]byte, params.Ciphertexts()*params.UploadBytes())}
-	u.Bank, u.Weight = t.bank.Bank, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
-	encryptor, index := t.roundKey.Round("", uint64(n)).NewEncryptor(string(u.Bank), u.Weight), 0
-	u.id = encryptor.Nonce()
-	var err error
-	for share := range slices.Chunk(plaintext(t.key, seed), t.key.Plan().ValuesPerCiphertext) {
-		if err == nil {
-			err = encryptor.Encrypt(u.bytes[index*params.UploadBytes():][:params.UploadBytes()], index, share)
-		}
-		index++
+// waitUntil returns once the round is so old and has so many receipts, or is over.
+func (t *turn) waitUntil(age time.Duration, receipts int) {
+	clock.Sleep(t.Over, time.Until(t.began.Add(age)))
+	for t.Receipts.Load() < int64(receipts) && clock.Sleep(t.Over, time.Millisecond) {
 	}
+}
+
+// encrypt draws new values, and a weight from 1 to the bank's cap, evenly on a log
+// scale. The ciphertext is in a file until the turn ends, and afterwards only the
+// seed of its values is kept. On a failure it ends the campaign and the turn.
+func (t *turn) encrypt(n round.Number) *actor.Update {
+	u, err := actor.NewUpdate(t.key.Params(), t.scratch)
 	if err == nil {
-		u.Fingerprint, err = params.Check(0, u.bytes)
+		t.made = append(t.made, u)
+		u.Key, u.Round, u.Values = t.Key, n, workload.SpanningUpdate(t.random.Uint64(), t.key.Plan().Bound)
+		u.Bank, u.Weight = t.bank.Name, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
+		_, err = actor.Encrypt(context.Background(), u)
 	}
 	if err != nil {
 		t.abort(err)
+		runtime.Goexit()
 	}
-	t.seeds.Store(u.Update, seed)
+	t.plaintexts.Store(u.Update, u.Values)
 	return u
 }
 
-// submit retries until the answer is final.
-func (t *turn) submit(ctx context.Context, u *update) {
-	for {
-		outcome := t.submitOnce(ctx, callLimit, t.number, u)
-		if (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !clock.Sleep(ctx, retryPause) {
-			return
-		}
+func (t *turn) freeUpdates() {
+	for _, u := range t.made {
+		u.Free()
 	}
-}
-
-func (t *turn) submitOnce(ctx context.Context, limit time.Duration, n round.Number, u *update) history.Outcome {
-	began := time.Now()
-	return t.call(ctx, limit, history.Event{Op: history.Submit, Round: n, Sent: &u.Update}, func(ctx context.Context, e *history.Event) error {
-		receipt, err := t.bank.cluster.Send(ctx, remote.Upload{Round: n, Key: t.roundKey.ID(), Nonce: u.id, Weight: u.Weight, Source: u, BeforeCommit: u.beforeCommit})
-		if err == nil {
-			t.uploadTook.Store(int64(min(time.Since(began), t.deadline/3)))
-			t.receipts.Add(1)
-			select {
-			case t.receipted <- began:
-			default:
-			}
-		} else if first, ok := remote.ReceiptIn(err); ok && first.Round == n && first.Verify(t.bank.kit.Credentials) == nil {
-			receipt = first
-		} else {
-			return err
-		}
-		e.Receipt = updateOf(receipt.Entry)
-		return err
-	}).Outcome
 }

@@ -111,19 +111,19 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 func run(ctx context.Context, kits string, o Options, faults func(context.Context, *load) bool) (*history.Report, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	stateDir, err := os.MkdirTemp("", "sealedsum-campaign-")
+	scratch, err := os.MkdirTemp("", "sealedsum-campaign-")
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(stateDir)
-	l := &load{recorder: newRecorder(o.Record), Options: o, abort: abort, receipted: make(chan time.Time)}
-	if err := l.open(kits, stateDir); err != nil {
+	defer os.RemoveAll(scratch)
+	l := &load{Options: o, kits: kits, scratch: scratch, abort: abort, receipted: make(chan time.Time)}
+	if err := l.open(kits); err != nil {
 		return nil, err
 	}
 	if err := l.findRound(ctx); err != nil {
 		return nil, err
 	}
-	l.logf("the record starts at %s", l.began.Format(time.RFC3339Nano))
+	l.logf("the record starts at %s", l.Began.Format(time.RFC3339Nano))
 
 	playing, stop := context.WithCancel(ctx)
 	defer stop()
@@ -132,19 +132,20 @@ func run(ctx context.Context, kits string, o Options, faults func(context.Contex
 	clients.Go(func() { l.playRounds(playing); stop() })
 	if faults(playing, l) {
 		l.last.Store(l.current.Load())
-		e := history.Event{Op: history.Stall, Start: l.now(), Note: "the last round, or the reading of earlier ones"}
+		e := history.Event{Op: history.Stall, Start: l.Now(), Note: "the last round, or the reading of earlier ones"}
 		if clock.Sleep(playing, o.Patience) {
-			l.add(e)
+			l.Add(e)
 		}
 	}
 	stop()
 	clients.Wait()
-	if err := errors.Join(context.Cause(ctx), l.err); err != nil {
+	events, err := l.Take()
+	if err := errors.Join(context.Cause(ctx), err); err != nil {
 		return nil, err
 	}
-	return history.Check(l.events)
+	return history.Check(events)
 }
 
 func (l *load) logf(format string, args ...any) {
-	fmt.Fprintf(l.Log, "%7.1f s, round %d: %s\n", l.now().Seconds(), l.current.Load(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(l.Log, "%7.1f s, round %d: %s\n", l.Now().Seconds(), l.current.Load(), fmt.Sprintf(format, args...))
 }

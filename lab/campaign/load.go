@@ -16,31 +16,30 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
-	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/history"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
-const (
-	// callLimit is when a client hangs up, and the outcome is unknown.
-	callLimit  = 15 * time.Second
-	retryPause = 50 * time.Millisecond
-)
+// callLimit is when a client hangs up, and the outcome is unknown.
+const callLimit = 15 * time.Second
 
 // load is the banks, the readers and the auditor of one campaign.
 type load struct {
-	*recorder
+	*actor.Auditor
 	Options
 	// abort ends the campaign for a reason that is not the cluster's fault.
 	abort context.CancelCauseFunc
 
 	key      *ckks.Key // the first; later ones have the same plan
-	banks    []*bank
-	operator *remote.Cluster
+	banks    []*actor.Bank
+	kits     string
+	scratch  string // a folder for the banks' ciphertexts and records
 	terms    history.Terms
 	deadline time.Duration
 	shards   int
@@ -50,36 +49,29 @@ type load struct {
 	last       atomic.Uint64              // the round to stop after, once that is known
 	uploadTook atomic.Int64               // the latest upload, in nanoseconds
 	status     atomic.Pointer[api.Status] // the latest answer from any node
-	seeds      sync.Map                   // the plaintext of each history.Update
+	plaintexts sync.Map                   // the values of each history.Update
 	newKeys    sync.Map                   // each *ckks.Key that an operator ordered, by its id
 	rotating   sync.Mutex
 	receipted  chan time.Time // wakes whoever waits for the next receipt, and says when its upload began
 }
 
-// open reads the kits of a deal. stateDir is for the banks' own records.
-func (l *load) open(kits, stateDir string) error {
+// open reads the kits of a deal.
+func (l *load) open(kits string) error {
 	genesis, err := readGenesis(kits)
 	if err != nil {
 		return err
 	}
-	operator, err := kit.Open(dealer.OperatorDir(kits, dealer.DefaultOperator))
-	if err != nil {
+	if l.Auditor, err = actor.OpenAuditor(kits, &actor.Recorder{Began: time.Now(), CallLimit: callLimit, Out: l.Record}); err != nil {
 		return err
 	}
-	l.operator = remote.New(operator, nil)
 	for _, member := range genesis.Members {
-		b := &bank{Member: member, stateDir: filepath.Join(stateDir, string(member.Bank))}
-		if b.kit, err = kit.Open(dealer.BankDir(kits, string(b.Bank))); err != nil {
+		b, err := actor.OpenBank(kits, member.Bank, member.Cap)
+		if err != nil {
 			return err
 		}
-		b.cluster = remote.New(b.kit, nil)
 		l.banks = append(l.banks, b)
 	}
-	keys, err := l.banks[0].kit.SecretKeys()
-	if err != nil {
-		return err
-	}
-	if l.key, err = ckks.ParseKey(keys[len(keys)-1]); err != nil {
+	if l.key, err = l.banks[0].NewestKey(); err != nil {
 		return err
 	}
 	settings := genesis.Settings
@@ -111,9 +103,9 @@ func readGenesis(kits string) (genesis round.Genesis, err error) {
 func (l *load) findRound(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, l.Patience)
 	defer cancel()
-	status, err := l.operator.Status(ctx)
-	for err == nil && status.OpenRound == 0 && clock.Sleep(ctx, retryPause) {
-		status, err = l.operator.Status(ctx)
+	status, err := l.Operator.Status(ctx)
+	for err == nil && status.OpenRound == 0 && clock.Sleep(ctx, actor.RetryPause) {
+		status, err = l.Operator.Status(ctx)
 	}
 	if err != nil {
 		return err
@@ -121,7 +113,7 @@ func (l *load) findRound(ctx context.Context) error {
 	if status.OpenRound == 0 || status.Receipts > 0 {
 		return fmt.Errorf("a campaign needs rounds that open by themselves, and one open with no receipts yet; the cluster says: %s", status.Why)
 	}
-	info, err := l.operator.Round(ctx, status.OpenRound)
+	info, err := l.Operator.Round(ctx, status.OpenRound)
 	if err != nil {
 		return err
 	}
@@ -129,12 +121,12 @@ func (l *load) findRound(ctx context.Context) error {
 	l.status.Store(status)
 	l.current.Store(uint64(l.terms.First))
 	l.uploadTook.Store(int64(l.deadline / 10))
-	l.add(history.Event{Op: history.Setup, Terms: &l.terms})
+	l.Add(history.Event{Op: history.Setup, Terms: &l.terms})
 	return nil
 }
 
-// random returns the draws for one purpose in one round.
-func (l *load) random(n round.Number, purpose string) *rand.Rand {
+// draws returns the random numbers for one purpose in one round.
+func (l *load) draws(n round.Number, purpose string) *rand.Rand {
 	h := fnv.New64()
 	fmt.Fprint(h, n, purpose)
 	return rand.New(rand.NewPCG(uint64(l.Seed), h.Sum64()))
@@ -143,7 +135,7 @@ func (l *load) random(n round.Number, purpose string) *rand.Rand {
 // nodeNames lists the nodes, with those that joined since the kits were dealt.
 func (l *load) nodeNames() (names []string) {
 	for _, n := range l.status.Load().Nodes {
-		if l.operator.Conn(n.Name) != nil && l.banks[0].cluster.Conn(n.Name) != nil {
+		if l.Operator.Conn(n.Name) != nil && l.banks[0].Cluster.Conn(n.Name) != nil {
 			names = append(names, string(n.Name))
 		}
 	}
@@ -173,7 +165,7 @@ func (l *load) playRounds(ctx context.Context) {
 		go func(n round.Number) { defer readers.Done(); l.verify(ctx, n) }(n)
 	}
 	for old, retained := n-1, l.terms.Retained; old >= l.terms.First && ctx.Err() == nil; old-- {
-		if l.awaitManifest(ctx, old) == history.OK && retained > 0 {
+		if _, outcome := l.AwaitManifest(ctx, old); outcome == history.OK && retained > 0 {
 			retained--
 			l.verify(ctx, old)
 		}
@@ -185,19 +177,20 @@ func isOver(o history.Outcome) bool { return o == history.OK || o == refusal.Aba
 func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGroup) history.Outcome {
 	over, end := context.WithCancel(ctx)
 	defer end()
-	p := &play{number: n, roundKey: l.keyOf(ctx, n), over: over}
-	p.began = time.Now()
-	order := l.random(n, "parts").Perm(len(l.trusted()))
+	p := &play{l, &actor.Round{Recorder: l.Recorder, Number: n, Key: l.keyOf(ctx, n), Over: over, OnReceipt: l.noteReceipt}, time.Now()}
+	order := l.draws(n, "parts").Perm(len(l.trusted()))
 	if l.Administer {
 		order = append(order, len(order))
-		turns.Go(func() { (&turn{load: l, play: p, random: l.random(n, "orders")}).administer(ctx) })
+		turns.Go(func() { (&turn{play: p, random: l.draws(n, "orders")}).administer(ctx) })
 	}
 	for rank, i := range order {
-		t := &turn{load: l, play: p, bank: l.banks[i], random: l.random(n, string(l.banks[i].Bank))}
+		b := l.banks[i]
 		if i == len(l.trusted()) {
-			t.bank = l.reopen(t.bank)
+			b = l.reopen(b)
 		}
+		t := &turn{play: p, bank: b.NewTurn(p.Round, workload.Part{}), random: l.draws(n, string(b.Name))}
 		turns.Go(func() {
+			defer t.freeUpdates()
 			parts := wayward
 			if rank < l.terms.Quorum {
 				parts = dependable
@@ -207,10 +200,20 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 		})
 	}
 	// The seed chooses these rounds, so that none is given up because it is stuck.
-	if random := l.random(n, "abandon"); l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {
-		turns.Go(func() { (&turn{load: l, play: p, random: random}).abandon(ctx) })
+	if random := l.draws(n, "abandon"); l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {
+		turns.Go(func() { (&turn{play: p, random: random}).abandon(ctx) })
 	}
-	return l.awaitManifest(ctx, n)
+	_, outcome := l.AwaitManifest(ctx, n)
+	return outcome
+}
+
+// noteReceipt wakes any fault that waits for a receipt.
+func (l *load) noteReceipt(began time.Time) {
+	l.uploadTook.Store(int64(min(time.Since(began), l.deadline/3)))
+	select {
+	case l.receipted <- began:
+	default:
+	}
 }
 
 // calm records a time without faults. It lasts until a round that began in it
@@ -218,21 +221,24 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
 	ctx, cancel := context.WithTimeout(ctx, l.Patience)
 	defer cancel()
-	e := history.Event{Op: history.Calm, Start: l.now(), Nodes: nodes}
+	e := history.Event{Op: history.Calm, Start: l.Now(), Nodes: nodes}
 	defer func() {
 		if !recovered {
 			e.Note = l.status.Load().Why
-			l.add(history.Event{Op: history.Stall, Start: e.Start, Note: "a whole round, and then an answer from every node"})
+			l.Add(history.Event{Op: history.Stall, Start: e.Start, Note: "a whole round, and then an answer from every node"})
 		}
-		l.add(e)
+		l.Add(e)
 	}()
 	if !l.awaitFreshRound(ctx) {
 		return false
 	}
-	for left := slices.Clone(nodes); len(left) > 0 && clock.Sleep(ctx, retryPause); {
+	for left := slices.Clone(nodes); len(left) > 0 && clock.Sleep(ctx, actor.RetryPause); {
 		left = slices.DeleteFunc(left, func(node string) bool {
-			e, ask := l.askLatest(node)
-			return slices.Contains(l.nodeNames(), node) && l.call(ctx, probeLimit, e, ask).Outcome == history.OK
+			if !slices.Contains(l.nodeNames(), node) {
+				return false
+			}
+			_, outcome := l.banks[0].AskLatest(ctx, l.Recorder, probeLimit, node)
+			return outcome == history.OK
 		})
 	}
 	return ctx.Err() == nil
@@ -241,7 +247,7 @@ func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
 // awaitFreshRound returns once a round that has not yet begun is published.
 func (l *load) awaitFreshRound(ctx context.Context) bool {
 	for now := l.current.Load(); l.published.Load() <= now; {
-		if !clock.Sleep(ctx, retryPause) {
+		if !clock.Sleep(ctx, actor.RetryPause) {
 			return false
 		}
 	}

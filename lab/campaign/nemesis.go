@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/fault"
 	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
@@ -58,7 +59,7 @@ const (
 	longHang = 20 * time.Second
 )
 
-// nemesis injects the faults of a local campaign.
+// A nemesis, as Jepsen calls it, draws and injects the faults of a local campaign.
 type nemesis struct {
 	*load
 	cluster *devcluster.Cluster
@@ -74,7 +75,7 @@ type nemesis struct {
 }
 
 func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
-	return &nemesis{load: l, cluster: cluster, rig: rig, draw: l.random(0, "faults"), stalls: l.random(0, "stalls"), nodes: l.nodeNames()}
+	return &nemesis{load: l, cluster: cluster, rig: rig, draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"), nodes: l.nodeNames()}
 }
 
 // strikeAtRandom injects overlapping faults for the campaign's duration.
@@ -82,7 +83,7 @@ func (n *nemesis) strikeAtRandom(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.must(n.rig.Snapshot())
-	return n.strikeUntil(ctx, func() bool { return n.now() >= n.Duration })
+	return n.strikeUntil(ctx, func() bool { return n.Now() >= n.Duration })
 }
 
 func (n *nemesis) strikeUntil(ctx context.Context, done func() bool) bool {
@@ -193,7 +194,7 @@ func (n *nemesis) awaitReceiptSince(since time.Time, limit time.Duration) {
 
 // strike injects a fault now, and heals it later.
 func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []string, lasts time.Duration) {
-	e := history.Event{Op: history.Fault, Start: n.now(), Note: string(action), Nodes: targets}
+	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: targets}
 	n.logf("%s %v for %.1f s", action, targets, lasts.Seconds())
 	heal, err := n.apply(action, targets)
 	if errors.Is(err, fault.ErrNothingStored) {
@@ -209,7 +210,7 @@ func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []
 	n.healing.Go(func() {
 		clock.Sleep(ctx, lasts)
 		n.must(heal())
-		if n.add(e); destroys {
+		if n.Add(e); destroys {
 			go n.awaitRepair(ctx, action, nodes)
 		}
 	})
@@ -257,8 +258,8 @@ func isWhole(status *api.Status, nodes []string) bool {
 }
 
 func (n *nemesis) awaitStatus(ctx context.Context, good func(*api.Status) bool) bool {
-	for clock.Sleep(ctx, 5*retryPause) {
-		if status, err := n.operator.Status(ctx); err == nil && good(status) {
+	for clock.Sleep(ctx, 5*actor.RetryPause) {
+		if status, err := n.Operator.Status(ctx); err == nil && good(status) {
 			n.status.Store(status)
 			return true
 		}
@@ -274,7 +275,7 @@ func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
 	}
 	voters := len(n.status.Load().WithLedgerRole("leader", "voter"))
 	n.awaitReceipt(n.deadline)
-	e := history.Event{Op: history.Fault, Start: n.now(), Note: string(replace), Nodes: []string{lost}}
+	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(replace), Nodes: []string{lost}}
 	n.logf("%s %s", replace, lost)
 	_, err := n.rig.Apply(workload.Wipe, lost)
 	n.must(err)
@@ -283,7 +284,7 @@ func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
 	if !n.addNode() {
 		return false
 	}
-	n.add(e)
+	n.Add(e)
 	recovered := n.settle(ctx) && n.expect(ctx, "the shards and the vote of "+lost+" to move", func(s *api.Status) bool {
 		return isWhole(s, n.nodes) && len(s.WithLedgerRole("leader", "voter")) >= voters && !hasVote(s, lost)
 	})
@@ -309,11 +310,11 @@ func (n *nemesis) expectWhole(ctx context.Context) bool {
 func (n *nemesis) expect(ctx context.Context, what string, good func(*api.Status) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, n.Patience)
 	defer cancel()
-	e := history.Event{Op: history.Stall, Start: n.now(), Note: what}
+	e := history.Event{Op: history.Stall, Start: n.Now(), Note: what}
 	if n.awaitStatus(ctx, good) {
 		return true
 	}
-	n.add(e)
+	n.Add(e)
 	return false
 }
 
@@ -347,7 +348,7 @@ func (n *nemesis) recordExits() {
 	for _, exit := range n.rig.Exits() {
 		removed := slices.Contains(n.leaving, exit.Node) && strings.Contains(exit.Log, "no longer part of the cluster")
 		if !exit.Excused && !removed {
-			n.add(history.Event{Op: history.Exit, Nodes: []string{exit.Node}, Note: exit.Log})
+			n.Add(history.Event{Op: history.Exit, Nodes: []string{exit.Node}, Note: exit.Log})
 		}
 	}
 }

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
-	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
@@ -28,7 +28,7 @@ const (
 )
 
 // trusted returns the banks that are never revoked.
-func (l *load) trusted() []*bank {
+func (l *load) trusted() []*actor.Bank {
 	if l.Administer {
 		return l.banks[:len(l.banks)-1]
 	}
@@ -36,26 +36,26 @@ func (l *load) trusted() []*bank {
 }
 
 // reopen reads a bank's kit again. No node tells a revoked bank of new nodes.
-func (l *load) reopen(b *bank) *bank {
-	k, err := kit.Open(b.kit.Dir)
+func (l *load) reopen(b *actor.Bank) *actor.Bank {
+	reopened, err := actor.OpenBank(l.kits, b.Name, b.Cap)
 	if err != nil {
 		l.abort(err)
 		return b
 	}
-	return &bank{Member: b.Member, kit: k, cluster: remote.New(k, nil), stateDir: b.stateDir}
+	return reopened
 }
 
 // administer gives one round's orders, among its uploads.
 func (t *turn) administer(ctx context.Context) {
 	t.wait(t.deadline)
-	if t.number == t.terms.First+revokeAfter {
-		expelled := t.banks[len(t.banks)-1].Bank
-		t.persist(ctx, history.Event{Op: history.Revoke, Round: t.number, Bank: expelled}, func(ctx context.Context, _ *history.Event) error {
-			_, err := t.operator.Revoke(ctx, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
+	if t.Number == t.terms.First+revokeAfter {
+		expelled := t.banks[len(t.banks)-1].Name
+		t.Persist(ctx, history.Event{Op: history.Revoke, Round: t.Number, Bank: expelled}, func(ctx context.Context, _ *history.Event) error {
+			_, err := t.Operator.Revoke(ctx, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
 			return err
 		})
 	}
-	if (t.number-t.terms.First)%rotateOneIn == 0 && t.rotating.TryLock() {
+	if (t.Number-t.terms.First)%rotateOneIn == 0 && t.rotating.TryLock() {
 		defer t.rotating.Unlock()
 		t.rotate(ctx)
 	}
@@ -65,7 +65,7 @@ func (l *load) rotate(ctx context.Context) {
 	key, err := ckks.GenerateKey(l.key.Plan())
 	for _, b := range l.banks {
 		if err == nil {
-			err = kit.AddSecretKey(b.kit.Dir, key.ID(), key.Marshal())
+			err = kit.AddSecretKey(b.Kit.Dir, key.ID(), key.Marshal())
 		}
 	}
 	if err != nil {
@@ -73,8 +73,8 @@ func (l *load) rotate(ctx context.Context) {
 		return
 	}
 	l.newKeys.Store(round.KeyID(key.ID()), key)
-	l.persist(ctx, history.Event{Op: history.Rotate, Key: key.ID()}, func(ctx context.Context, e *history.Event) error {
-		outcome, err := l.operator.Amend(ctx, round.Amendment{Key: &round.Key{ID: key.ID(), Residue: key.Plan().Residue}})
+	l.Persist(ctx, history.Event{Op: history.Rotate, Key: key.ID()}, func(ctx context.Context, e *history.Event) error {
+		outcome, err := l.Operator.Amend(ctx, round.Amendment{Key: &round.Key{ID: key.ID(), Residue: key.Plan().Residue}})
 		if err == nil {
 			e.Round = outcome.NextRound
 		}
@@ -85,13 +85,13 @@ func (l *load) rotate(ctx context.Context) {
 // keyOf returns round n's key. If that may be a new one, it waits for the opening.
 func (l *load) keyOf(ctx context.Context, n round.Number) *ckks.Key {
 	for l.Administer {
-		info, err := l.operator.Round(ctx, n)
+		info, err := l.Operator.Round(ctx, n)
 		if err == nil {
 			if key, ok := l.newKeys.Load(info.Key.ID); ok {
 				return key.(*ckks.Key)
 			}
 		}
-		if err == nil || refusal.Is(err, refusal.Abandoned) || !clock.Sleep(ctx, retryPause) {
+		if err == nil || refusal.Is(err, refusal.Abandoned) || !clock.Sleep(ctx, actor.RetryPause) {
 			break
 		}
 	}
@@ -102,7 +102,7 @@ func (l *load) keyOf(ctx context.Context, n round.Number) *ckks.Key {
 func (n *nemesis) drainAtRandom(ctx context.Context) bool {
 	n.must(n.rig.Snapshot())
 	for {
-		if recovered := n.addNode() && n.settle(ctx) && n.expectWhole(ctx) && n.drainNode(ctx); !recovered || n.now() > n.Duration {
+		if recovered := n.addNode() && n.settle(ctx) && n.expectWhole(ctx) && n.drainNode(ctx); !recovered || n.Now() > n.Duration {
 			return recovered
 		}
 	}
@@ -119,20 +119,20 @@ func (n *nemesis) drainNode(ctx context.Context) bool {
 	}
 	leaving, head := n.aim()[0], n.upTo(shortFault)
 	n.leaving = append(n.leaving, leaving)
-	e := history.Event{Op: history.Fault, Start: n.now(), Note: "drain", Nodes: []string{leaving}}
+	e := history.Event{Op: history.Fault, Start: n.Now(), Note: "drain", Nodes: []string{leaving}}
 	var gone atomic.Bool
 	go func() {
 		// A drain is rightly refused while too few other nodes work.
 		for pause := head; !gone.Load() && clock.Sleep(ctx, pause); pause = time.Second {
-			if _, err := n.operator.Drain(ctx, round.NodeName(leaving), func(why string) { n.logf("drain %s: %s", leaving, why) }); err == nil {
+			if _, err := n.Operator.Drain(ctx, round.NodeName(leaving), func(why string) { n.logf("drain %s: %s", leaving, why) }); err == nil {
 				_, err = n.rig.Apply(workload.Wipe, leaving)
 				n.must(err)
-				n.add(e)
+				n.Add(e)
 				gone.Store(true)
 			}
 		}
 	}()
-	if !n.strikeUntil(ctx, func() bool { return gone.Load() || n.now() > e.Start+drainStorm }) ||
+	if !n.strikeUntil(ctx, func() bool { return gone.Load() || n.Now() > e.Start+drainStorm }) ||
 		!n.expect(ctx, leaving+" to be drained", func(*api.Status) bool { return gone.Load() }) {
 		return false
 	}

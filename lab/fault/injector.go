@@ -2,44 +2,50 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 const (
-	reviveEvery = 500 * time.Millisecond
-	retryPause  = 10 * time.Millisecond
-	// lastChance is how long the end of a round waits for a fault that is due but
-	// has yet to find its target.
-	lastChance = 10 * time.Second
+	retryPause = 10 * time.Millisecond
+	// lastChance is how long the end of a round waits for a fault that is due, but
+	// has yet to find its target or to show its effect.
+	lastChance = 20 * time.Second
+	// The phase of a round is asked for hundreds of times a second, but only once
+	// its close is near.
+	phaseWatchers           = 2
+	watchIdly, watchClosely = 200 * time.Millisecond, 2 * time.Millisecond
 )
 
-// Injector applies a workload's faults at their moments. One goroutine calls
-// BeginRound, Opened and EndRound for each round in turn; any may call Observe.
-type Injector struct {
-	*Rig
-	workload *workload.Workload
-	log      *slog.Logger
-
-	ctx     context.Context // ends with Close
-	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
-	reviver sync.Once
-	current atomic.Pointer[attack]
-
-	reportMu sync.Mutex
-	strikes  []*Strike
-	errs     []error
+// An Executor carries faults out. A Rig does so itself, on a local cluster.
+// Outside leaves it to whoever operates the cluster.
+type Executor interface {
+	// Prepare is called before a round with faults opens, and Finish when it is over.
+	Prepare(faults []workload.Fault) error
+	Finish() error
+	State(node string) State
+	// Execute returns once the fault has struck in round n. heal may be nil.
+	Execute(ctx context.Context, n int, f workload.Fault, targets []string) (struck []string, heal func() error, err error)
 }
+
+// State is how badly faults have harmed a node just now.
+type State int
+
+// A Harmed node still answers, but is cut off or has a faulty disk.
+const (
+	Dead State = iota
+	Paused
+	Harmed
+	Sound
+)
 
 // Progress is how far a round has come, each as a share of all the banks' total.
 type Progress struct {
@@ -60,324 +66,249 @@ type Hold struct {
 // Covers reports whether a request to the node is to be held.
 func (h Hold) Covers(node string) bool { return h.All || slices.Contains(h.Nodes, node) }
 
-// Strike is what became of one fault in one round.
-type Strike struct {
-	Round int    `json:"round"`
-	Fault string `json:"fault"`
-	Fired bool   `json:"fired"`
-	// Why says what kept the fault from firing.
-	Why      string    `json:"why,omitempty"`
-	Nodes    []string  `json:"nodes,omitempty"`
-	At       time.Time `json:"at,omitzero"`
-	AfterS   float64   `json:"after_s,omitempty"` // since the opening
-	HealedAt time.Time `json:"healed_at,omitzero"`
-	// Unread is set if a fault during the download struck only nodes from which
-	// no reader wanted anything, as when the ledger's leader holds no shard.
-	Unread bool `json:"unread,omitempty"`
+// Injector sets off a workload's faults at their moments. One goroutine calls
+// BeginRound, Opened and EndRound for each round in turn; any may call the rest.
+type Injector struct {
+	workload *workload.Workload
+	executor Executor
+	targeter *targeter
+	logf     func(format string, args ...any)
+
+	ctx     context.Context // ends with Close
+	cancel  context.CancelFunc
+	healing sync.WaitGroup
+	current atomic.Pointer[roundFaults]
+
+	mu      sync.Mutex
+	strikes []*Strike
+	errs    []error
 }
 
-// NoteReaders sets Unread, given the nodes that readers were waiting for.
-func (s *Strike) NoteReaders(f workload.Fault, targets, awaited []string) {
-	s.Unread = f.At.Kind == workload.AtDownload && !slices.ContainsFunc(targets, func(node string) bool { return slices.Contains(awaited, node) })
-}
-
-// Report is what an Injector did.
-type Report struct {
-	Strikes []Strike `json:"strikes"`
-	Exits   []Exit   `json:"exits,omitempty"`
-	// Failures has a line for each fault that did not fire or could not be undone.
-	Failures []string `json:"failures,omitempty"`
-}
-
-// attack is the faults of one round.
-type attack struct {
-	number   int
+// roundFaults is the faults of one round.
+type roundFaults struct {
+	n        int // within the run
+	number   round.Number
 	ctx      context.Context
 	cancel   context.CancelFunc
-	scout    *scout
-	plans    []*plan
+	faults   []*pending
 	tasks    sync.WaitGroup
-	opened   chan struct{}
 	openedAt time.Time
-	// closing is signalled when the close can no longer be far.
-	closing  signal
 	progress atomic.Pointer[Progress]
+	// nearClose ends when the close can no longer be far.
+	nearClose    context.Context
+	setNearClose context.CancelFunc
 }
 
-// plan is one fault waiting for its moment.
-type plan struct {
+// pending is one fault that waits for its moment.
+type pending struct {
 	workload.Fault
 	index  int
-	due    signal
+	due    context.Context // ends when the moment has come
+	setDue context.CancelFunc
 	done   chan struct{}
 	strike *Strike
 	// targets is set once they are chosen, and emptied once they are struck.
 	targets atomic.Pointer[[]string]
 }
 
-type signal struct {
-	once sync.Once
-	c    chan struct{}
-}
-
-func (s *signal) send() { s.once.Do(func() { close(s.c) }) }
-
-func (s *signal) sent() bool {
-	select {
-	case <-s.c:
-		return true
-	default:
-		return false
+// New returns the injector of a workload's faults. kits is the folder of the
+// cluster's deal, and nodes has addresses that no fault cuts, if there are such.
+func New(w *workload.Workload, executor Executor, kits string, nodes []kit.Address, logf func(string, ...any)) (_ *Injector, err error) {
+	in := &Injector{workload: w, executor: executor, logf: logf}
+	if len(w.Faults) > 0 {
+		if in.targeter, err = newTargeter(executor, kits, nodes); err != nil {
+			return nil, err
+		}
 	}
-}
-
-// New returns the injector of a workload's faults.
-func New(w *workload.Workload, log *slog.Logger) *Injector {
-	var actions []workload.Action
-	for _, f := range w.Faults {
-		actions = append(actions, f.Action)
-	}
-	in := &Injector{Rig: NewRig(w.Seed, actions...), workload: w, log: log}
 	in.ctx, in.cancel = context.WithCancel(context.Background())
-	return in
+	return in, nil
 }
 
-// BeginRound prepares the faults of round n. Call it just before the opening.
-func (in *Injector) BeginRound(n int) error {
-	a := &attack{number: n, opened: make(chan struct{}), closing: signal{c: make(chan struct{})}}
+// BeginRound prepares the faults of the run's round n, which the cluster knows as
+// number. Call it just before the opening.
+func (in *Injector) BeginRound(n int, number round.Number) error {
+	r := &roundFaults{n: n, number: number}
+	var faults []workload.Fault
 	for i, f := range in.workload.Faults {
 		if f.Rounds.Has(n) {
-			strike := &Strike{Round: n, Fault: f.String(), Why: "its moment never came"}
-			a.plans = append(a.plans, &plan{Fault: f, index: i, due: signal{c: make(chan struct{})}, done: make(chan struct{}), strike: strike})
+			strike := &Strike{Round: n, Fault: f.String(), Action: f.Action, ForGood: f.For == nil, Why: "its moment never came"}
+			p := &pending{Fault: f, index: i, done: make(chan struct{}), strike: strike}
+			p.due, p.setDue = context.WithCancel(context.Background())
+			r.faults, faults = append(r.faults, p), append(faults, f)
+			in.note(func() { in.strikes = append(in.strikes, strike) })
 		}
 	}
-	if len(a.plans) == 0 {
+	if len(faults) == 0 {
 		return nil
 	}
-	in.reviver.Do(func() { in.tasks.Go(in.keepReviving) })
-	var err error
-	if a.scout, err = newScout(in.Rig, round.Number(n)); err != nil {
-		return err
+	if err := in.executor.Prepare(faults); err != nil {
+		return fmt.Errorf("preparing the faults: %w", err)
 	}
-	if a.has(func(p *plan) bool { return p.Action == workload.Rollback }) {
-		if err := in.Snapshot(); err != nil {
-			return fmt.Errorf("saving the disks for a rollback: %w", err)
-		}
-	}
-	a.ctx, a.cancel = context.WithCancel(in.ctx)
-	a.progress.Store(&Progress{})
-	if a.has((*plan).needsHealth) {
-		a.scout.askHealth(a.ctx, scoutTimeout)
-	}
-	in.reportMu.Lock()
-	defer in.reportMu.Unlock()
-	for _, p := range a.plans {
-		in.strikes = append(in.strikes, p.strike)
-		a.tasks.Go(func() { in.follow(a, p) })
-	}
-	in.current.Store(a)
+	r.ctx, r.cancel = context.WithCancel(in.ctx)
+	r.nearClose, r.setNearClose = context.WithCancel(r.ctx)
+	r.progress.Store(&Progress{})
+	in.targeter.beginRound(r.ctx, number, r.waits((*pending).needsHealth))
+	in.current.Store(r)
 	return nil
 }
 
-func (a *attack) has(match func(*plan) bool) bool { return slices.ContainsFunc(a.plans, match) }
-
 // waits reports whether a fault that matches has yet to fall due.
-func (a *attack) waits(match func(*plan) bool) bool {
-	return a.has(func(p *plan) bool { return !p.due.sent() && match(p) })
+func (r *roundFaults) waits(match func(*pending) bool) bool {
+	return slices.ContainsFunc(r.faults, func(p *pending) bool { return p.due.Err() == nil && match(p) })
 }
 
-func (p *plan) atPhase() bool {
+func (p *pending) atPhase() bool {
 	return p.At.Kind == workload.AtClose || p.At.Kind == workload.AtPublish
 }
 
 // Opened starts the round's clock.
 func (in *Injector) Opened() {
-	a := in.current.Load()
-	if a == nil {
+	r := in.current.Load()
+	if r == nil {
 		return
 	}
-	a.openedAt = time.Now()
-	close(a.opened)
+	r.openedAt = time.Now()
 	in.Observe(Progress{})
-	a.tasks.Go(func() { a.keepScouting() })
+	for _, p := range r.faults {
+		r.tasks.Go(func() { in.follow(r, p) })
+	}
+	r.tasks.Go(func() { in.targeter.keepFresh(r) })
 	for i := range phaseWatchers {
-		a.tasks.Go(func() { a.watchPhase(i, in.workload.Federation.Deadline.Duration()) })
+		r.tasks.Go(func() { in.watchPhase(r, i*len(in.targeter.nodes)/phaseWatchers) })
 	}
 }
 
 // Observe sets off the faults that are due. It is cheap and never waits.
 func (in *Injector) Observe(now Progress) {
-	a := in.current.Load()
-	if a == nil {
+	r := in.current.Load()
+	if r == nil {
 		return
 	}
-	a.progress.Store(&now)
-	if f := in.workload.Federation; now.Receipts*float64(f.Banks) >= float64(f.Quorum/2) {
-		a.closing.send()
+	r.progress.Store(&now)
+	if banks := float64(in.workload.Federation.Banks); (1-now.Receipts)*banks <= max(banks/20, 4) {
+		r.setNearClose()
 	}
 	const rounding = 1e-9
-	for _, p := range a.plans {
-		reached := -1.0
-		switch p.At.Kind {
-		case workload.AtReceipts:
-			reached = now.Receipts
-		case workload.AtBytes:
-			reached = now.Bytes
-		case workload.AtDownload:
-			reached = now.Download
-		}
+	shares := map[workload.TriggerKind]float64{workload.AtReceipts: now.Receipts, workload.AtBytes: now.Bytes, workload.AtDownload: now.Download}
+	for _, p := range r.faults {
 		// At 0%, a download's fault waits for the first byte.
-		if reached+rounding >= p.At.Fraction && (p.At.Kind != workload.AtDownload || reached > 0) {
-			p.due.send()
+		if share, ok := shares[p.At.Kind]; ok && share+rounding >= p.At.Fraction && (p.At.Kind != workload.AtDownload || share > 0) {
+			p.setDue()
 		}
+	}
+}
+
+// watchPhase sets off the faults at the close and at publication. It starts by
+// asking the node at the given place.
+func (in *Injector) watchPhase(r *roundFaults, place int) {
+	defer time.AfterFunc(in.workload.Federation.Deadline.Duration()-2*watchIdly, r.setNearClose).Stop()
+	for r.waits((*pending).atPhase) && clock.Sleep(r.ctx, watchClosely) {
+		phase := in.targeter.askRound(r.ctx, &place)
+		published := phase == round.Published || phase == round.Retired
+		for _, p := range r.faults {
+			if (published && p.atPhase()) || (phase == round.Closed && p.At.Kind == workload.AtClose) {
+				p.setDue()
+			}
+		}
+		clock.Sleep(r.nearClose, watchIdly)
 	}
 }
 
 // Hold says which requests the round's faults need held back just now.
 func (in *Injector) Hold() (hold Hold) {
-	if a := in.current.Load(); a != nil {
-		for _, p := range a.plans {
-			if p.At.Kind == workload.AtDownload {
-				hold.Add(p.targets.Load())
+	if r := in.current.Load(); r != nil {
+		for _, p := range r.faults {
+			if targets := p.targets.Load(); p.At.Kind == workload.AtDownload && targets == nil {
+				hold.All = true
+			} else if p.At.Kind == workload.AtDownload {
+				hold.Nodes = append(hold.Nodes, *targets...)
 			}
 		}
 	}
 	return hold
 }
 
-// Add extends the hold for one fault, whose targets are nil until they are chosen.
-func (h *Hold) Add(targets *[]string) {
-	if targets == nil {
-		h.All = true
-	} else {
-		h.Nodes = append(h.Nodes, *targets...)
-	}
-}
-
-// follow waits for a fault's moment, and strikes.
-func (in *Injector) follow(a *attack, p *plan) {
+// follow waits for a fault's moment, strikes, and arranges the healing.
+func (in *Injector) follow(r *roundFaults, p *pending) {
 	defer close(p.done)
-	select {
-	case <-a.opened:
-	case <-a.ctx.Done():
-		return
-	}
 	if p.At.Kind == workload.AtTime {
-		timer := time.AfterFunc(p.At.Time.Duration()-time.Since(a.openedAt), p.due.send)
+		timer := time.AfterFunc(p.At.Time.Duration()-time.Since(r.openedAt), p.setDue)
 		defer timer.Stop()
 	}
 	select {
-	case <-p.due.c:
-	case <-a.ctx.Done():
+	case <-p.due.Done():
+	case <-r.ctx.Done():
 		return
 	}
-	awaited := a.progress.Load().Awaited
-	nodes, err := a.scout.aim(a.ctx, p, in.workload.Rand("fault", p.index, a.number), awaited)
-	p.targets.Store(&nodes)
-	at, heal := time.Now(), func() error { return nil }
+	awaited := r.progress.Load().Awaited
+	nodes, err := in.targeter.aim(r.ctx, p, in.workload.Rand("fault", p.index, r.n), awaited)
+	// From outside, a fault that leaves the node answering shows only once the node is used.
+	if _, outside := in.executor.(*Outside); outside && !silences(p.Action) {
+		p.targets.Store(new([]string))
+	} else {
+		p.targets.Store(new(slices.Clone(nodes)))
+	}
+	at, heal := time.Now(), (func() error)(nil)
 	if err == nil {
-		heal, err = in.strike(a.ctx, p.Action, nodes)
+		nodes, heal, err = in.executor.Execute(r.ctx, r.n, p.Fault, nodes)
 	}
 	p.targets.Store(new([]string))
 	in.note(func() {
-		p.strike.NoteReaders(p.Fault, nodes, awaited)
-		p.strike.Nodes, p.strike.Fired, p.strike.Why = nodes, err == nil, ""
-		p.strike.At, p.strike.AfterS = at, at.Sub(a.openedAt).Seconds()
+		s := p.strike
+		s.Nodes, s.Fired, s.Why, s.At, s.AfterS = nodes, err == nil, "", at, at.Sub(r.openedAt).Seconds()
 		if err != nil {
-			p.strike.Why = err.Error()
+			s.Why = err.Error()
+			return
 		}
+		s.Unread = p.At.Kind == workload.AtDownload && !slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(awaited, node) })
+		in.logf("round %d: %s struck %v", r.n, p.Fault, nodes)
 	})
-	if err == nil {
-		in.log.Info("fault", "round", a.number, "what", p.String(), "nodes", nodes)
-	}
-	if p.For != nil {
-		in.tasks.Go(func() {
+	if p.For != nil && heal != nil {
+		in.healing.Go(func() {
 			if clock.Sleep(in.ctx, p.For.Duration()-time.Since(at)) {
-				in.fail(heal())
+				in.Fail(heal())
 				in.note(func() { p.strike.HealedAt = time.Now() })
 			}
 		})
 	}
 }
 
-// strike applies an action. Bit rot waits until each node has something to rot.
-func (in *Injector) strike(ctx context.Context, action workload.Action, nodes []string) (heal func() error, err error) {
-	if action != workload.Bitrot && action != workload.LedgerRot {
-		return in.Apply(action, nodes...)
-	}
-	return func() error { return nil }, in.each(nodes, func(n *node) error {
-		for {
-			if _, err := in.apply(action, n); !errors.Is(err, ErrNothingStored) || !clock.Sleep(ctx, retryPause) {
-				return err
-			}
-		}
-	})
-}
-
 // EndRound gives up the faults whose moment has not come. Those that have struck
-// are undone in their own time, which may be in a later round.
+// are healed in their own time, which may be in a later round.
 func (in *Injector) EndRound() {
-	a := in.current.Swap(nil)
-	if a == nil {
+	r := in.current.Swap(nil)
+	if r == nil {
 		return
 	}
-	a.closing.send()
-	ctx, cancel := context.WithTimeout(in.ctx, lastChance)
-	defer cancel()
-	for _, p := range a.plans {
-		if p.due.sent() || p.atPhase() {
-			select {
-			case <-p.done:
-			case <-ctx.Done():
-			}
+	r.setNearClose()
+	defer time.AfterFunc(lastChance, r.cancel).Stop()
+	for _, p := range r.faults {
+		if !r.openedAt.IsZero() && (p.due.Err() != nil || p.atPhase()) {
+			<-p.done
 		}
 	}
-	a.cancel()
-	a.tasks.Wait()
-	a.scout.close()
-	in.fail(in.DropSnapshots())
-}
-
-func (in *Injector) keepReviving() {
-	for clock.Sleep(in.ctx, reviveEvery) {
-		in.fail(in.Revive())
-	}
+	r.cancel()
+	r.tasks.Wait()
+	in.targeter.rest()
+	in.Fail(in.executor.Finish())
 }
 
 func (in *Injector) note(change func()) {
-	in.reportMu.Lock()
-	defer in.reportMu.Unlock()
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	change()
 }
 
-func (in *Injector) fail(err error) {
+// Fail adds a failure to undo a fault, unless err is nil.
+func (in *Injector) Fail(err error) {
 	if err != nil {
 		in.note(func() { in.errs = append(in.errs, err) })
 	}
 }
 
-// Report returns what has happened so far.
-func (in *Injector) Report() Report {
-	report := Report{Strikes: []Strike{}, Exits: in.Exits()}
-	in.note(func() {
-		for _, s := range in.strikes {
-			report.Strikes = append(report.Strikes, *s)
-			if !s.Fired {
-				report.Failures = append(report.Failures, fmt.Sprintf("round %d: the fault %q did not fire: %s", s.Round, s.Fault, s.Why))
-			}
-		}
-		for _, err := range in.errs {
-			report.Failures = append(report.Failures, "undoing a fault: "+err.Error())
-		}
-	})
-	return report
-}
-
-// Close stops the injector and removes its shims. The cluster is left as it is,
-// fit only to be stopped.
+// Close stops the injector. Faults that it has not healed stay.
 func (in *Injector) Close() {
 	in.cancel()
 	in.EndRound()
-	in.tasks.Wait()
-	in.Rig.Close()
+	in.healing.Wait()
 }

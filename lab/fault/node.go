@@ -34,12 +34,6 @@ type node struct {
 	excused  bool // the present process has met a disk that fails
 }
 
-// answers reports whether the node's process can be asked anything.
-func (n *node) answers() bool { return n.kills.Load() == 0 && n.pauses.Load() == 0 }
-
-// unharmed reports whether no action holds the node.
-func (n *node) unharmed() bool { return n.answers() && n.cuts.Load() == 0 && n.diskFaults.Load() == 0 }
-
 // kill kills the node, and then lets damage at its disk.
 func (n *node) kill(damage func() error) (undo func() error, err error) {
 	n.mu.Lock()

@@ -1,12 +1,13 @@
 // Package fault does harm to the real processes of a local cluster. It needs no
 // root, and the nodes have no hooks for it.
 //
-// A Rig applies one action at a time, for tests. An Injector follows the faults
-// of a workload, for the load generator. Either is set up in the same steps:
-// Shim the cluster's options, create the cluster, Attach, and start it.
+// A Rig applies actions to nodes. To set one up, Shim the cluster's options,
+// create the cluster, Attach it, and start it. An Injector follows the faults of a
+// workload, and has a Rig or someone outside carry them out.
 package fault
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"syscall"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/lab/fault/disk"
 	"github.com/sealedsum/sealedsum/lab/fault/wire"
 	"github.com/sealedsum/sealedsum/lab/workload"
@@ -41,7 +43,7 @@ const (
 // Actions lists all that a Rig can do.
 var Actions = []workload.Action{
 	workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback,
-	workload.Bitrot, workload.DiskFull, workload.SlowDisk, PowerLoss, FailFsync, HungDisk, LateStore, Mute, Deafen, Firewall,
+	workload.Bitrot, workload.DiskFull, workload.SlowDisk, workload.SlowLink, PowerLoss, FailFsync, HungDisk, LateStore, Mute, Deafen, Firewall,
 	workload.LedgerRot, LedgerLogRot, LedgerPageRot,
 }
 
@@ -85,7 +87,7 @@ func (r *Rig) can(action workload.Action) bool { return slices.Contains(r.action
 // Shim sets the Advertise and Launch options of the cluster to be. On a system
 // that lacks what a shim needs, the cluster fails with errors.ErrUnsupported.
 func (r *Rig) Shim(options *devcluster.Options) {
-	if slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := cuts[a]; return ok }) {
+	if r.can(workload.SlowLink) || slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := cuts[a]; return ok }) {
 		options.Advertise = r.advertise
 	}
 	if r.can(PowerLoss) || slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := conditions[a]; return ok }) {
@@ -98,7 +100,7 @@ func (r *Rig) Attach(cluster *devcluster.Cluster) { r.cluster = cluster }
 
 func (r *Rig) advertise(name, link, listen string) (string, error) {
 	forBanks := link == devcluster.BankLink
-	if forBanks && !r.can(workload.Isolate) {
+	if forBanks && !r.can(workload.Isolate) && !r.can(workload.SlowLink) {
 		return listen, nil
 	}
 	return r.network.Relay(name, listen, forBanks)
@@ -168,12 +170,55 @@ func (r *Rig) each(names []string, f func(*node) error) error {
 // unless another action still holds them. It does not wait until they are
 // ready. heal is never nil, and undoes whatever was done before an error.
 func (r *Rig) Apply(action workload.Action, nodes ...string) (heal func() error, err error) {
-	if !r.can(action) {
+	return r.applyAll(workload.Fault{Action: action}, nodes)
+}
+
+// Prepare implements Executor.
+func (r *Rig) Prepare(faults []workload.Fault) error {
+	if slices.ContainsFunc(faults, func(f workload.Fault) bool { return f.Action == workload.Rollback }) {
+		return r.Snapshot()
+	}
+	return nil
+}
+
+// Finish implements Executor. It frees the space that snapshots hold.
+func (r *Rig) Finish() error { return r.each(nil, (*node).dropSnapshot) }
+
+// State implements Executor.
+func (r *Rig) State(name string) State {
+	switch n, err := r.node(name); {
+	case err != nil || n.kills.Load() > 0:
+		return Dead
+	case n.pauses.Load() > 0:
+		return Paused
+	case n.cuts.Load() > 0 || n.diskFaults.Load() > 0:
+		return Harmed
+	}
+	return Sound
+}
+
+// Execute implements Executor. Rot waits until each node has something to rot.
+func (r *Rig) Execute(ctx context.Context, _ int, f workload.Fault, nodes []string) (struck []string, heal func() error, err error) {
+	if f.Action != workload.Bitrot && f.Action != workload.LedgerRot {
+		heal, err = r.applyAll(f, nodes)
+		return nodes, heal, err
+	}
+	return nodes, nil, r.each(nodes, func(n *node) error {
+		for {
+			if _, err := r.apply(f, n); !errors.Is(err, ErrNothingStored) || !clock.Sleep(ctx, retryPause) {
+				return err
+			}
+		}
+	})
+}
+
+func (r *Rig) applyAll(fault workload.Fault, nodes []string) (heal func() error, err error) {
+	if action := fault.Action; !r.can(action) {
 		return func() error { return nil }, fmt.Errorf("the rig was not made for %s: name it to NewRig", action)
 	}
 	var undo sync.Map
 	err = r.each(nodes, func(n *node) error {
-		f, err := r.apply(action, n)
+		f, err := r.apply(fault, n)
 		if f != nil {
 			undo.Store(n, f)
 		}
@@ -189,10 +234,16 @@ func (r *Rig) Apply(action workload.Action, nodes ...string) (heal func() error,
 	}, err
 }
 
-func (r *Rig) apply(action workload.Action, n *node) (undo func() error, err error) {
-	if cut, ok := cuts[action]; ok {
+func (r *Rig) apply(f workload.Fault, n *node) (undo func() error, err error) {
+	action := f.Action
+	if cut, ok := cuts[action]; ok || action == workload.SlowLink {
 		n.cuts.Add(1)
-		heal := r.network.Cut(n.Name, cut)
+		var heal func()
+		if ok {
+			heal = r.network.Cut(n.Name, cut)
+		} else {
+			heal = r.network.Slow(n.Name, f.LinkMBs*workload.MB)
+		}
 		return func() error { heal(); n.cuts.Add(-1); return nil }, nil
 	}
 	if condition, ok := conditions[action]; ok {
@@ -227,9 +278,6 @@ func (r *Rig) apply(action workload.Action, n *node) (undo func() error, err err
 // Each node is paused for the moment that it takes, so that its copy is one that
 // a crash could have left.
 func (r *Rig) Snapshot(nodes ...string) error { return r.each(nodes, (*node).takeSnapshot) }
-
-// DropSnapshots frees the space that snapshots hold.
-func (r *Rig) DropSnapshots() error { return r.each(nil, (*node).dropSnapshot) }
 
 // Revive restarts the nodes that have exited by themselves, as a service manager
 // would. One with a faulty disk waits until that is mended.

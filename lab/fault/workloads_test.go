@@ -36,7 +36,7 @@ func TestWorkloadsTryEachActionAtEachMomentAndTarget(t *testing.T) {
 		}
 	}
 	// Three actions may not strike all nodes, and ledger-rot only the leader.
-	if len(moments) != 10*6 || len(targets) != 9*5-3+1 {
+	if len(moments) != 11*6 || len(targets) != 10*5-3+1 {
 		t.Errorf("they have %d pairs of action and moment, and %d of action and target", len(moments), len(targets))
 	}
 }

@@ -31,8 +31,12 @@ var checks = []struct {
 	{"revoked", checkRevoked},
 	{"rotated", checkRotated},
 	{"one-history", checkOneHistory},
+	{"answered", checkAnswered},
 	{"recovers", checkRecovers},
 }
+
+// maxViolations is how many violations of one check are spelt out.
+const maxViolations = 8
 
 type complain func(format string, args ...any)
 
@@ -64,9 +68,15 @@ func Check(events []Event) (*Report, error) {
 	}
 	report := r.tally()
 	for _, check := range checks {
+		count := 0
 		check.run(r, func(format string, args ...any) {
-			report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf(format, args...)})
+			if count++; count <= maxViolations {
+				report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf(format, args...)})
+			}
 		})
+		if count > maxViolations {
+			report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf("and %d more", count-maxViolations)})
+		}
 	}
 	report.OK = len(report.Violations) == 0
 	return report, nil
@@ -87,6 +97,9 @@ type roundRecord struct {
 	// hash and manifest are those of the first manifest seen, if any.
 	hash     round.Hash
 	manifest *Contents
+	// listed has the updates in that manifest, and receipted those with a receipt.
+	listed, receipted map[Update]bool
+	excused           bool
 }
 
 func index(events []Event) (*record, error) {
@@ -104,21 +117,48 @@ func index(events []Event) (*record, error) {
 		if e.Op == Submit && e.Sent == nil {
 			return nil, fmt.Errorf("the %s does not say what it sent", e)
 		}
-		if e.Outcome == "" || e.Round < r.First {
+		if (e.Outcome == "" && e.Op != Excuse) || e.Round < r.First {
 			continue
 		}
 		if rounds[e.Round] == nil {
-			rounds[e.Round] = &roundRecord{number: e.Round}
+			rounds[e.Round] = &roundRecord{number: e.Round, listed: map[Update]bool{}, receipted: map[Update]bool{}}
 		}
-		n := rounds[e.Round]
-		if n.events = append(n.events, e); n.manifest == nil && e.Contents != nil {
-			n.hash, n.manifest = e.Hash, e.Contents
-		}
+		rounds[e.Round].add(e)
 	}
 	for _, number := range slices.Sorted(maps.Keys(rounds)) {
 		r.rounds = append(r.rounds, rounds[number])
 	}
 	return r, nil
+}
+
+func (n *roundRecord) add(e Event) {
+	n.events, n.excused = append(n.events, e), n.excused || e.Op == Excuse
+	if e.Receipt != nil {
+		n.receipted[*e.Receipt] = true
+	}
+	if n.manifest == nil && e.Contents != nil {
+		n.hash, n.manifest = e.Hash, e.Contents
+		for _, u := range n.manifest.Banks {
+			n.listed[u] = true
+		}
+	}
+}
+
+// First returns the event that ended first among those that match, or nil.
+func First(events []Event, match func(Event) bool) (first *Event) {
+	for i, e := range events {
+		if match(e) && (first == nil || e.End < first.End) {
+			first = &events[i]
+		}
+	}
+	return first
+}
+
+func isOpening(e Event) bool { return e.Op == Open && e.Outcome == OK }
+
+// isBefore reports whether a, which may be nil, certainly ended before b began.
+func (r *record) isBefore(a *Event, b Event) bool {
+	return a != nil && (a.End+r.Skew < b.Start || (a.Clock == b.Clock && a.End < b.Start))
 }
 
 func (r *record) tally() *Report {
@@ -167,8 +207,14 @@ func (e Event) showsAbandoned() bool {
 	return e.Outcome == refusal.Abandoned || (e.Op == Abandon && e.Outcome == OK)
 }
 
+// ShowsClosed reports whether a client could conclude from e that e.Round takes
+// no more uploads.
+func (e Event) ShowsClosed() bool {
+	return e.Outcome == refusal.RoundClosed || e.showsPublished() || e.showsAbandoned()
+}
+
 // showsPublished reports whether a client could conclude from e that e.Round is
 // published.
 func (e Event) showsPublished() bool {
-	return e.Outcome == refusal.Expired || (e.Outcome == OK && slices.Contains([]Op{Latest, Manifest, Shard, Fetch, Audit}, e.Op))
+	return e.Outcome == refusal.Expired || (e.Outcome == OK && slices.Contains([]Op{Latest, Manifest, Shard, Download, Fetch, Audit}, e.Op))
 }

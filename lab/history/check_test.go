@@ -15,10 +15,10 @@ import (
 var (
 	ring = residue.Literal{Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1 << 30}
 
-	alder      = Update{"alder", 1_000_000, residue.Fingerprint{3, 5}}
-	otherAlder = Update{"alder", 1_000_000, residue.Fingerprint{4, 6}}
-	birch      = Update{"birch", 1, residue.Fingerprint{7, 11}}
-	cedar      = Update{"cedar", 2, residue.Fingerprint{13, 17}}
+	alder      = Update{Bank: "alder", Weight: 1_000_000, Fingerprint: residue.Fingerprint{3, 5}}
+	otherAlder = Update{Bank: "alder", Weight: 1_000_000, Fingerprint: residue.Fingerprint{4, 6}}
+	birch      = Update{Bank: "birch", Weight: 1, Fingerprint: residue.Fingerprint{7, 11}}
+	cedar      = Update{Bank: "cedar", Weight: 2, Fingerprint: residue.Fingerprint{13, 17}}
 )
 
 // story is a record in which each event has a name, so that a test can spoil it.
@@ -27,8 +27,8 @@ type story map[string]*Event
 // soundStory has round 1, in which birch never hears of its receipt and cedar is
 // late; round 2, which publishes once a node is back; and round 3, abandoned.
 func soundStory() story {
-	first := &Contents{Banks: []Update{alder, birch}, TotalWeight: 1_000_001, Shards: []round.Hash{{10}, {11}}}
-	second := &Contents{Banks: []Update{birch, cedar}, TotalWeight: 3, Shards: []round.Hash{{20}, {21}}, Previous: 1, PreviousManifest: round.Hash{1}}
+	first := &Contents{Quorum: 2, Banks: []Update{alder, birch}, TotalWeight: 1_000_001, Shards: []round.Hash{{10}, {11}}}
+	second := &Contents{Quorum: 2, Banks: []Update{birch, cedar}, TotalWeight: 3, Shards: []round.Hash{{20}, {21}}, Previous: 1, PreviousManifest: round.Hash{1}}
 	node := []string{"node-1"}
 	return story{
 		"alder":       {Op: Submit, Start: 10, End: 20, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder},
@@ -64,7 +64,8 @@ func soundStory() story {
 func (s story) brokenChecks(t *testing.T) (names []string) {
 	var file bytes.Buffer
 	out := json.NewEncoder(&file)
-	out.Encode(Event{Op: Setup, Terms: &Terms{Quorum: 2, Banks: 3, Deadline: clockSlack + 30, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
+	_, loadTest := s["load test"]
+	out.Encode(Event{Op: Setup, Terms: &Terms{LoadTest: loadTest, Quorum: 2, Banks: 3, Deadline: clockSlack + 30, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
 	for _, e := range s {
 		out.Encode(e)
 	}
@@ -155,6 +156,11 @@ var badRecords = []struct {
 	{"refused", "the receipt is for other bytes", func(s story) { s["alder"].Receipt = &otherAlder }},
 	{"quorum", "one bank is a round", func(s story) { s["manifest"].Contents.Banks = []Update{alder} }},
 	{"quorum", "a shard is served of a round that never publishes", func(s story) { s["shard"].Round = 3 }},
+	{"saved", "the manifest names other pieces", func(s story) { s["alder"].Digest[0]++ }},
+	{"quorum", "the manifest claims a lower one", func(s story) { s["manifest"].Contents.Quorum = 1 }},
+	{"refused", "a bad piece is taken", func(s story) { s["pry"].Op, s["pry"].Outcome, s["pry"].Want = Attack, OK, []Outcome{refusal.BadUpdate} }},
+	{"sealed", "an answer is not encrypted", func(s story) { s["pry"].Op = Plaintext }},
+	{"answered", "a load test's banks get no aggregate", func(s story) { s["load test"] = &Event{} }},
 	{"deadline", "a round closes early without a bank", func(s story) { s.move("fetch 2", 64, 65) }},
 	{"sealed", "a bank reads the sum", func(s story) { s["pry"].Outcome = OK }},
 	{"abandoned", "a round is given up unasked", func(s story) { delete(s, "order") }},

@@ -49,9 +49,22 @@ type bounds struct{ atLeast, atMost round.Number }
 // checkReadsInOrder requires that all readers together saw one number, the
 // latest published round, which never went down.
 func checkReadsInOrder(r *record, complain complain) {
-	t := timeline[bounds]{}
+	byClock := map[int][]Event{}
 	for _, e := range r.events {
-		switch {
+		byClock[e.Clock] = append(byClock[e.Clock], e)
+	}
+	for _, events := range byClock {
+		orderReads(events, 0, complain)
+	}
+	if len(byClock) > 1 {
+		orderReads(r.events, r.Skew, complain)
+	}
+}
+
+func orderReads(events []Event, skew time.Duration, complain complain) {
+	t := timeline[bounds]{}
+	for _, e := range events {
+		switch e.End += skew; {
 		case e.Op == Latest && (e.Outcome == OK || e.Outcome == refusal.NotPublished):
 			t.add(bounds{e.Round, e.Round}, e.Start, e.End)
 		case e.showsPublished():
@@ -111,6 +124,9 @@ type answer struct {
 // have come from one machine that never failed: a receipt only while the round
 // is open and the bank has none, and a manifest of exactly those receipts.
 func checkOneHistory(r *record, complain complain) {
+	if r.LoadTest {
+		return // the search would never end among hundreds of concurrent uploads
+	}
 	for _, n := range r.rounds {
 		result := n.answers().check(porcupine.Model{
 			Init: func() any { return roundState{receipts: map[round.Bank]Update{}} },
@@ -151,10 +167,7 @@ func (n *roundRecord) answers() timeline[answer] {
 
 // tookEffect reports whether anything shows that u got a receipt. An update
 // with an unknown outcome and no such trace is taken to have been lost.
-func (n *roundRecord) tookEffect(u Update) bool {
-	return (n.manifest != nil && slices.Contains(n.manifest.Banks, u)) ||
-		slices.ContainsFunc(n.events, func(e Event) bool { return e.Receipt != nil && *e.Receipt == u })
-}
+func (n *roundRecord) tookEffect(u Update) bool { return n.listed[u] || n.receipted[u] }
 
 func (n *roundRecord) step(s roundState, a answer) (bool, roundState) {
 	held, has := s.receipts[a.update.Bank]

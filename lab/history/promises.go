@@ -14,12 +14,13 @@ import (
 // durable, a lost disk or a power cut leaves its round unpublished or without it.
 func checkSaved(r *record, complain complain) {
 	for _, n := range r.rounds {
+		waived := n.isAbandoned() || (n.excused && n.manifest == nil)
 		for _, e := range only(n.events, Submit, OK, refusal.Duplicate) {
 			switch {
-			case e.Receipt == nil || n.isAbandoned(): // the concern of checkRefused, or of checkAbandoned
+			case e.Receipt == nil || waived: // the concern of checkRefused, or of checkAbandoned
 			case n.manifest == nil:
 				complain("the %s has a receipt, but the round never published", e)
-			case !slices.Contains(n.manifest.Banks, *e.Receipt):
+			case !n.listed[*e.Receipt] || n.manifest.Digests[e.Receipt.Bank] != e.Digest:
 				complain("the %s has a receipt that is not in the manifest", e)
 			}
 		}
@@ -42,7 +43,7 @@ func checkExactlyOnce(r *record, complain complain) {
 				complain("the sum of round %d has the fingerprint %s, but its banks' updates add up to %s", n.number, e.Sum, want)
 			}
 		}
-		if len(only(n.events, Audit, OK)) == 0 {
+		if len(only(n.events, Audit, OK)) == 0 && !n.excused {
 			complain("the sum of round %d could never be audited", n.number)
 		}
 	}
@@ -54,12 +55,15 @@ func checkExactlyOnce(r *record, complain complain) {
 func checkSameBanks(r *record, complain complain) {
 	for _, n := range r.published() {
 		var total uint64
-		listed, submits := map[round.Bank]bool{}, only(n.events, Submit, OK, Unknown)
+		listed, sent := map[round.Bank]bool{}, map[Update]bool{}
+		for _, e := range only(n.events, Submit, OK, Unknown) {
+			sent[*e.Sent] = true
+		}
 		for _, u := range n.manifest.Banks {
 			if listed[u.Bank] {
 				complain("round %d lists %s twice", n.number, u.Bank)
 			}
-			if !slices.ContainsFunc(submits, func(e Event) bool { return *e.Sent == u }) {
+			if !sent[u] {
 				complain("round %d lists an update of %s at weight %d that was never sent, or was refused", n.number, u.Bank, u.Weight)
 			}
 			listed[u.Bank], total = true, total+u.Weight
@@ -108,7 +112,7 @@ func (r *record) mayHaveExpired(e Event) bool {
 // checkAccurate requires that every round was decrypted, and never badly.
 func checkAccurate(r *record, complain complain) {
 	for _, n := range r.published() {
-		if len(only(n.events, Fetch, OK)) == 0 {
+		if len(only(n.events, Fetch, OK)) == 0 && !n.excused {
 			complain("round %d could never be fetched", n.number)
 		}
 	}
@@ -122,34 +126,59 @@ func checkAccurate(r *record, complain complain) {
 }
 
 // checkRefused requires that an upload which began after the bank had a receipt,
-// or after the round was known to be closed, was not accepted, and that a sound
-// upload is refused for no other reason. checkOneHistory covers the races.
+// or after the round was known to be closed, was not accepted; that a sound upload
+// is refused for no other reason; and that each attack got its refusal.
+// checkOneHistory covers the races.
 func checkRefused(r *record, complain complain) {
 	for _, n := range r.rounds {
+		opened, closed := First(n.events, isOpening), First(n.events, Event.ShowsClosed)
+		receipts, abandoned := map[round.Bank]*Event{}, n.isAbandoned()
+		for i, e := range n.events {
+			if e.Receipt != nil && (receipts[e.Receipt.Bank] == nil || e.End < receipts[e.Receipt.Bank].End) {
+				receipts[e.Receipt.Bank] = &n.events[i]
+			}
+		}
 		for _, e := range only(n.events, Submit) {
-			switch e.Outcome {
-			case Unknown, refusal.RoundClosed, refusal.RoundNotOpen:
-			case refusal.Duplicate:
-				if e.Receipt == nil || e.Receipt.Bank != e.Sent.Bank {
-					complain("the %s did not carry the bank's first receipt", e)
-				}
-			case OK:
-				if e.Receipt == nil || *e.Receipt != *e.Sent {
-					complain("the %s got a receipt for another update", e)
-				}
-				if i := slices.IndexFunc(n.events, func(earlier Event) bool { return earlier.rulesOut(e) }); i >= 0 {
-					complain("the %s was accepted after the %s", e, n.events[i])
-				}
-			default:
+			switch receipt := receipts[e.Sent.Bank]; {
+			case !slices.Contains([]Outcome{OK, Unknown, refusal.Duplicate, refusal.RoundClosed, refusal.RoundNotOpen}, e.Outcome):
 				complain("the %s was sound, but: %s", e, e.Note)
+			case e.Outcome == refusal.RoundNotOpen && r.isBefore(opened, e):
+				complain("the %s came after the %s", e, opened)
+			case e.Outcome == refusal.Duplicate && (e.Receipt == nil || e.Receipt.Bank != e.Sent.Bank),
+				e.Outcome == refusal.RoundClosed && r.isBefore(receipt, e) && !abandoned:
+				complain("the %s did not carry the bank's first receipt", e)
+			case e.Outcome == OK && (e.Receipt == nil || *e.Receipt != *e.Sent):
+				complain("the %s got a receipt for another update", e)
+			case e.Outcome == OK && r.isBefore(closed, e):
+				complain("the %s was accepted after the %s", e, closed)
+			case e.Outcome == OK && r.isBefore(receipt, e), e.Receipt != nil && *e.Receipt != *receipt.Receipt:
+				complain("the %s got a second receipt, after the %s", e, receipt)
+			}
+		}
+		for _, e := range only(n.events, Attack) {
+			if e.Outcome != Unknown && !slices.Contains(e.Want, e.Outcome) {
+				complain("the %s was %s, which must get one of %v. %s", e, e.What, e.Want, e.Note)
 			}
 		}
 	}
 }
 
-func (e Event) rulesOut(submit Event) bool {
-	hasReceipt := e.Receipt != nil && e.Receipt.Bank == submit.Sent.Bank
-	return e.End < submit.Start && (hasReceipt || e.Outcome == refusal.RoundClosed || e.showsPublished() || e.showsAbandoned())
+// checkAnswered requires that, in a load test's published round, every bank got a
+// final answer to each of its calls, and the aggregate.
+func checkAnswered(r *record, complain complain) {
+	for _, n := range r.published() {
+		if !r.LoadTest || n.excused {
+			continue
+		}
+		for _, e := range n.events {
+			if e.Bank != "" && e.Outcome == Unknown {
+				complain("the %s got no answer: %s", e, e.Note)
+			}
+		}
+		if readers := len(only(n.events, Download, OK)); readers != r.Banks {
+			complain("%d of %d banks got the aggregate of round %d", readers, r.Banks, n.number)
+		}
+	}
 }
 
 // checkQuorum requires a quorum of banks in every round that anyone saw any
@@ -158,8 +187,8 @@ func checkQuorum(r *record, complain complain) {
 	for _, n := range r.rounds {
 		if i := slices.IndexFunc(n.events, Event.showsPublished); i >= 0 && n.manifest == nil {
 			complain("the %s, but the round has no manifest", n.events[i])
-		} else if n.manifest != nil && len(n.manifest.Banks) < r.Quorum {
-			complain("round %d published with %d banks, and the quorum is %d", n.number, len(n.manifest.Banks), r.Quorum)
+		} else if n.manifest != nil && (len(n.manifest.Banks) < r.Quorum || n.manifest.Quorum != r.Quorum) {
+			complain("round %d published with %d banks and a quorum of %d, and the quorum is %d", n.number, len(n.manifest.Banks), n.manifest.Quorum, r.Quorum)
 		}
 	}
 }
@@ -175,16 +204,15 @@ func checkDeadline(r *record, complain complain) {
 			continue
 		}
 		unopenedAt, known := n.lastAnswer(refusal.RoundNotOpen)
-		if i > 0 {
+		if opened := First(n.events, isOpening); opened != nil {
+			unopenedAt, known = opened.Start, true
+		} else if i > 0 {
 			// A round opens only once the one before it has published or been abandoned.
 			at, ok := r.rounds[i-1].lastAnswer(refusal.NotPublished)
 			unopenedAt, known = max(unopenedAt, at), known || ok
 		}
-		closed := slices.IndexFunc(n.events, func(e Event) bool {
-			return (e.showsPublished() || e.Outcome == refusal.RoundClosed) && e.End < unopenedAt+r.Deadline-clockSlack
-		})
-		if known && closed >= 0 {
-			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s", n.number, unopenedAt.Seconds(), n.events[closed])
+		if closed := First(n.events, Event.ShowsClosed); known && closed.End+r.Skew+clockSlack < unopenedAt+r.Deadline {
+			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s", n.number, unopenedAt.Seconds(), closed)
 		}
 	}
 }
@@ -212,12 +240,16 @@ func (r *record) revokedAndAbsent(n *roundRecord) int {
 }
 
 // checkSealed requires that no bank, which holds the key, got a piece or an
-// unshrunk sum. That no server holds the key cannot be seen from outside.
+// unshrunk sum, and that every answer came over TLS.
+// That no server holds the key cannot be seen from outside.
 func checkSealed(r *record, complain complain) {
 	for _, e := range only(r.events, Pry) {
 		if e.Outcome != refusal.Forbidden && e.Outcome != Unknown {
 			complain("%s, where it should be forbidden", e)
 		}
+	}
+	for _, e := range only(r.events, Plaintext) {
+		complain("%s was answered without TLS 1.3 at %s", e.Bank, e.Note)
 	}
 }
 
@@ -244,7 +276,7 @@ func checkAbandoned(r *record, complain complain) {
 // checkReadable requires that a read is refused only for the state of its round.
 // Anything else, such as a manifest whose signature fails, is a wrong answer.
 func checkReadable(r *record, complain complain) {
-	for _, op := range []Op{Latest, Manifest, Shard, Fetch, Audit} {
+	for _, op := range []Op{Latest, Manifest, Shard, Download, Fetch, Audit} {
 		sound := []Outcome{OK, Unknown, refusal.NotPublished}
 		if op != Latest {
 			sound = append(sound, refusal.Abandoned, refusal.Expired)
@@ -266,7 +298,7 @@ func (r *record) hasShard(number round.Number, shard int) bool {
 // named by the calm then served it, and that no node gave up by itself.
 func checkRecovers(r *record, complain complain) {
 	calms := only(r.events, Calm)
-	if len(calms) == 0 {
+	if len(calms) == 0 && !r.LoadTest {
 		complain("the record has no calm, so it cannot show that the cluster recovers")
 	}
 	for _, calm := range calms {

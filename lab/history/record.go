@@ -3,7 +3,8 @@
 //
 // It was written from the promises, not from the server, and knows nothing of
 // how they are kept. A call that ended without an answer may or may not have
-// taken effect, then or at any later time. Package campaign makes the records.
+// taken effect, then or at any later time. Package actor makes the records, for
+// the fault campaign and for the load generator.
 package history
 
 import (
@@ -27,9 +28,12 @@ const (
 	Latest   Op = "latest"   // which round is the latest; the answer is in Round
 	Manifest Op = "manifest" // read a round's manifest
 	Shard    Op = "shard"    // read one shard of an aggregate, unverified
+	Download Op = "download" // download and verify an aggregate
 	Fetch    Op = "fetch"    // download, verify and decrypt an aggregate
 	Audit    Op = "audit"    // fingerprint the unshrunk sum, and redo its shrink
 	Pry      Op = "pry"      // a bank asks for something that no bank may read
+	Attack   Op = "attack"   // a bank sends What, and must get one of the refusals in Want
+	Open     Op = "open"     // an operator opens a round, which was not open at Start
 	Abandon  Op = "abandon"  // an operator gives up a round
 	Revoke   Op = "revoke"   // an operator expels Bank
 	Rotate   Op = "rotate"   // an operator orders Key; the answer, the first round not yet open, is in Round
@@ -37,11 +41,13 @@ const (
 
 // What went on around them.
 const (
-	Setup Op = "setup" // the first event, with the Terms
-	Fault Op = "fault" // a fault, from when it struck until it was healed
-	Exit  Op = "exit"  // a node with a sound disk ended by itself
-	Calm  Op = "calm"  // a time with no fault, long enough for a round
-	Stall Op = "stall" // with every fault healed, the Note was waited for in vain
+	Setup     Op = "setup"     // the first event, with the Terms
+	Fault     Op = "fault"     // a fault, from when it struck until it was healed
+	Exit      Op = "exit"      // a node with a sound disk ended by itself
+	Calm      Op = "calm"      // a time with no fault, long enough for a round
+	Excuse    Op = "excuse"    // the round need not publish or be readable, for the reason in Note
+	Plaintext Op = "plaintext" // a bank was answered without TLS 1.3
+	Stall     Op = "stall"     // with every fault healed, the Note was waited for in vain
 )
 
 // Outcome is OK, Unknown, or the code of a refusal.
@@ -61,6 +67,8 @@ type Event struct {
 	End     time.Duration `json:"end_ns"`
 	Outcome Outcome       `json:"outcome,omitempty"`
 	Round   round.Number  `json:"round,omitempty"`
+	// Clock says on which machine the times were taken.
+	Clock int `json:"clock,omitempty"`
 	// Nodes is who was asked or struck. A call without it fails over.
 	Nodes []string `json:"nodes,omitempty"`
 	// Note is a failure's message, or a fault's action.
@@ -72,6 +80,10 @@ type Event struct {
 	// Sent is what a Submit sent, and Receipt what it got, as a duplicate too.
 	Sent    *Update `json:"sent,omitempty"`
 	Receipt *Update `json:"receipt,omitempty"`
+	// Digest is the receipt's digest of the update's pieces.
+	Digest round.Hash `json:"digest,omitzero"`
+	What   string     `json:"what,omitempty"`
+	Want   []Outcome  `json:"want,omitempty"`
 	// Hash is that of the manifest or the shard that was read.
 	Hash round.Hash `json:"hash,omitzero"`
 	// Contents comes with the first sight of each manifest's hash.
@@ -97,6 +109,11 @@ type Terms struct {
 	First round.Number `json:"first"`
 	// Retained is how many of the newest aggregates must stay readable.
 	Retained int `json:"retained"`
+	// Skew is by how much the clocks of the recording machines may disagree.
+	Skew time.Duration `json:"skew_ns,omitempty"`
+	// LoadTest says that the banks wait for every answer and never hang up, and
+	// that the run has no calm.
+	LoadTest bool `json:"load_test,omitempty"`
 }
 
 // Update identifies one encryption of a bank's values. Encryption is random, so
@@ -105,22 +122,28 @@ type Update struct {
 	Bank        round.Bank          `json:"bank"`
 	Weight      uint64              `json:"weight"`
 	Fingerprint residue.Fingerprint `json:"fingerprint"`
+	Nonce       round.Nonce         `json:"nonce,omitzero"`
 }
 
 // Contents is what a manifest says.
 type Contents struct {
-	Key              round.KeyID  `json:"key"`
-	Banks            []Update     `json:"banks"`
-	TotalWeight      uint64       `json:"total_weight"`
-	Shards           []round.Hash `json:"shards"`
-	Previous         round.Number `json:"previous"`
-	PreviousManifest round.Hash   `json:"previous_manifest"`
+	Key              round.KeyID               `json:"key"`
+	Banks            []Update                  `json:"banks"`
+	Digests          map[round.Bank]round.Hash `json:"digests,omitempty"`
+	Quorum           int                       `json:"quorum"`
+	ClosedAt         time.Time                 `json:"closed_at,omitzero"`
+	TotalWeight      uint64                    `json:"total_weight"`
+	Shards           []round.Hash              `json:"shards"`
+	Previous         round.Number              `json:"previous"`
+	PreviousManifest round.Hash                `json:"previous_manifest"`
 }
 
 func (e Event) String() string {
 	s := fmt.Sprintf("%s of round %d", e.Op, e.Round)
 	if e.Sent != nil {
 		s += " by " + string(e.Sent.Bank)
+	} else if e.Bank != "" {
+		s += " by " + string(e.Bank)
 	}
 	if len(e.Nodes) > 0 {
 		s += fmt.Sprintf(" at %v", e.Nodes)

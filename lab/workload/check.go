@@ -78,11 +78,12 @@ func (g Group) check(p *problems, where string, w *Workload) {
 
 func (f Fault) check(p *problems, where string, w *Workload) {
 	oneOf(p, where+"at", f.At.Kind, AtReceipts, AtBytes, AtDownload, AtTime, AtClose, AtPublish)
-	oneOf(p, where+"action", f.Action, Kill, Pause, Partition, Isolate, Wipe, Rollback, Bitrot, DiskFull, SlowDisk, LedgerRot)
+	oneOf(p, where+"action", f.Action, Kill, Pause, Partition, Isolate, Wipe, Rollback, Bitrot, DiskFull, SlowDisk, SlowLink, LedgerRot)
 	oneOf(p, where+"target", f.Target, Aggregator, Busiest, SameShard, Leader, All)
 	p.need(f.Count >= 1 && f.Count <= w.Cluster.Nodes, "%scount must be from 1 to the number of nodes", where)
 	p.need(f.Target != SameShard || f.Count <= replicas, "%sa shard has only %d replicas", where, replicas)
 	p.need(f.For == nil || within(*f.For, 0, maxSeconds), "%sfor_s must not be negative", where)
+	p.need(f.Action != SlowLink || within(f.LinkMBs, 1e-3, math.MaxFloat32), "%sslow-link needs a link_mb_s of at least 0.001", where)
 	destroys := f.Action == Wipe || f.Action == Rollback || f.Action == Bitrot
 	p.need(!destroys || f.Target != All, "%snothing could survive a %s of all nodes; choose another target", where, f.Action)
 	p.need(f.Action != LedgerRot || f.Target == Leader, "%sthe target of ledger-rot must be leader", where)

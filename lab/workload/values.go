@@ -27,6 +27,14 @@ func (w *Workload) Update(n, bank, version int) Update {
 	return u
 }
 
+// spanning is the kind of a SpanningUpdate, and cannot be written in a file.
+const spanning ValueKind = "spanning"
+
+// SpanningUpdate returns values that are spread evenly over almost the whole bound.
+func SpanningUpdate(seed uint64, bound float64) Update {
+	return Update{kind: spanning, scale: float32(0.999 * bound), key: seed}
+}
+
 // Fill sets dst to the update's values from index first on.
 func (u Update) Fill(dst []float32, first int) {
 	switch u.kind {
@@ -37,6 +45,10 @@ func (u Update) Fill(dst []float32, first int) {
 	case AtBound:
 		for i := range dst {
 			dst[i] = u.bound * float32(int(u.bits(first+i)>>63)*2-1)
+		}
+	case spanning:
+		for i := range dst {
+			dst[i] = u.scale * (float32(u.bits(first+i)>>40)/(1<<23) - 1)
 		}
 	case Constant:
 		for i := range dst {

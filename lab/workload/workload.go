@@ -173,12 +173,13 @@ var Behaviours = []Behaviour{Slow, Absent, Late, Abandon, Stall, Resume, Duplica
 
 // A Fault is something that happens to nodes during a round.
 type Fault struct {
-	At     Trigger   `toml:"at"`
-	Action Action    `toml:"action"`
-	Target Target    `toml:"target"`
-	Count  int       `toml:"count"` // at least 1 after Parse; ignored with All
-	For    *Seconds  `toml:"for_s"` // nil: the fault is never undone
-	Rounds RoundList `toml:"rounds"`
+	At      Trigger   `toml:"at"`
+	Action  Action    `toml:"action"`
+	Target  Target    `toml:"target"`
+	Count   int       `toml:"count"`     // at least 1 after Parse; ignored with All
+	LinkMBs float64   `toml:"link_mb_s"` // with SlowLink
+	For     *Seconds  `toml:"for_s"`     // nil: the fault is never undone
+	Rounds  RoundList `toml:"rounds"`
 }
 
 // String describes the fault in a few words.
@@ -199,6 +200,7 @@ const (
 	LedgerRot Action = "ledger-rot"
 	DiskFull  Action = "disk-full"
 	SlowDisk  Action = "slow-disk"
+	SlowLink  Action = "slow-link"
 )
 
 // A Target says which nodes a fault strikes.

@@ -13,22 +13,27 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Cut is a way to cut a node off.
 type Cut int
 
-// Only Isolate affects banks.
+// Of the cuts, only Isolate affects banks.
 const (
 	Partition Cut = iota // nothing passes between the node and its peers
 	Isolate              // nothing passes between the node and anyone
 	Mute                 // what it sends to its peers is held
 	Deafen               // what its peers send to it is held
 	Firewall             // it can call its peers, but they cannot call it
+	slow                 // everything passes, at a limited speed
 )
 
 const (
 	bufferBytes = 64 << 10
+	// On a slow link the connections take turns of this size, as packets would.
+	turnBytes = 4 << 10
 	// connectTimeout ends a connection that a cut has kept from its listener.
 	// Callers give up sooner, and would otherwise pile up during a long cut.
 	connectTimeout = 15 * time.Second
@@ -50,6 +55,8 @@ type Network struct {
 type cut struct {
 	node string
 	kind Cut
+	// in and out are the two directions of a slow link.
+	in, out *rate.Limiter
 }
 
 // call is one connection through a relay.
@@ -94,7 +101,17 @@ func (n *Network) Relay(node, listen string, forBanks bool) (string, error) {
 
 // Cut cuts a node off until heal is called. Cuts may overlap.
 func (n *Network) Cut(node string, kind Cut) (heal func()) {
-	c, pid := &cut{node, kind}, n.pidOf(node)
+	return n.add(&cut{node: node, kind: kind})
+}
+
+// Slow limits all of a node's connections together to a speed each way, until heal is called.
+func (n *Network) Slow(node string, bytesPerSecond float64) (heal func()) {
+	limit := rate.Limit(bytesPerSecond)
+	return n.add(&cut{node, slow, rate.NewLimiter(limit, bufferBytes), rate.NewLimiter(limit, bufferBytes)})
+}
+
+func (n *Network) add(c *cut) (heal func()) {
+	node, pid := c.node, n.pidOf(c.node)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cuts = append(n.cuts, c)
@@ -129,12 +146,51 @@ type direction bool
 
 const toCallee, toCaller direction = true, false
 
-func (c *cut) holds(call *call, way direction) bool {
-	from, to := call.caller, call.callee
+func (c *call) ends(way direction) (from, to string) {
 	if way == toCaller {
-		from, to = to, from
+		return c.callee, c.caller
 	}
-	if from == to || (call.fromBank && c.kind != Isolate) {
+	return c.caller, c.callee
+}
+
+// book reserves size bytes on the slow links that they cross, and returns how long they take.
+func (n *Network) book(call *call, way direction, size int) (wait time.Duration, isSlow bool) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	from, to := call.ends(way)
+	for _, c := range n.cuts {
+		if c.kind == slow && from != to && (c.node == from || c.node == to) {
+			limiter := c.in
+			if c.node == from {
+				limiter = c.out
+			}
+			wait, isSlow = max(wait, limiter.ReserveN(time.Now(), size).Delay()), true
+		}
+	}
+	return wait, isSlow
+}
+
+// write delivers data at the speed of any slow link on its way.
+func (n *Network) write(call *call, way direction, to *net.TCPConn, data []byte) (err error) {
+	for len(data) > 0 && err == nil {
+		size := min(len(data), turnBytes)
+		if wait, isSlow := n.book(call, way, size); isSlow {
+			select {
+			case <-time.After(wait):
+			case <-n.closed:
+			}
+		} else {
+			size = len(data)
+		}
+		_, err = to.Write(data[:size])
+		data = data[size:]
+	}
+	return err
+}
+
+func (c *cut) holds(call *call, way direction) bool {
+	from, to := call.ends(way)
+	if c.kind == slow || from == to || (call.fromBank && c.kind != Isolate) {
 		return false
 	}
 	switch c.kind {
@@ -234,7 +290,7 @@ func (n *Network) pump(call *call, way direction, from, to *net.TCPConn) bool {
 		if err != nil {
 			return err == io.EOF && to.CloseWrite() == nil
 		}
-		if _, err := to.Write(buf[:size]); err != nil {
+		if n.write(call, way, to, buf[:size]) != nil {
 			// The other direction first delivers any last words, and then ends.
 			return true
 		}

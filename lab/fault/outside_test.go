@@ -1,21 +1,19 @@
-package bench
+package fault
 
 import (
 	"testing"
-
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Two faults are due, and only the one that named node a is carried out.
 func TestOneOutageDoesNotPassForTwoFaults(t *testing.T) {
-	v := &vigil{blamed: map[round.NodeName]bool{}, awaited: map[round.NodeName]int{}}
-	done, omitted := []round.NodeName{"a"}, []round.NodeName{"b"}
-	v.await(done, +1)
-	v.await(omitted, +1)
+	v := &Outside{blamed: map[string]bool{}, named: map[string]int{}}
+	done, omitted := []string{"a"}, []string{"b"}
+	v.countNamed(done, +1)
+	v.countNamed(omitted, +1)
 	if v.blame("a", omitted) || !v.blame("a", done) {
 		t.Error("the outage went to the fault that saw it first")
 	}
-	if v.await(done, -1); v.blame("a", omitted) {
+	if v.countNamed(done, -1); v.blame("a", omitted) {
 		t.Error("the outage counted again")
 	}
 	if !v.blame("c", omitted) {

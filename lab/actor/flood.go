@@ -1,4 +1,4 @@
-package bench
+package actor
 
 import (
 	"context"
@@ -19,14 +19,15 @@ const floodLoops = 2
 // forgedTicket claims to have been admitted long ago.
 var forgedTicket = base64.StdEncoding.EncodeToString([]byte("\x00\x00\x00\x00\x00\x00\x00\x01\x01{}"))
 
-// flood repeats every costly call at every node until the round is over, and ignores
+// Flood repeats every costly call at every node until the round is over, and ignores
 // every request to slow down. It has connections of its own, with no limit on their
-// speed. Its pieces are of a second encryption, which it never commits.
-func (t *turn) flood() {
-	ctx, cluster := t.lasting, remote.New(t.kit, nil)
+// speed. Its pieces are of a second encryption, which it never commits. The real
+// client makes no such calls, so this is the one bank that writes its own.
+func (t *Turn) Flood() {
+	ctx, cluster := t.Over, remote.New(t.Kit, nil)
 	defer cluster.CloseIdle()
-	info := t.placement(ctx)
-	if info == nil {
+	info, err := cluster.Round(ctx, t.Number)
+	if err != nil {
 		return
 	}
 	var loops sync.WaitGroup
@@ -38,7 +39,7 @@ func (t *turn) flood() {
 					for i := 0; ctx.Err() == nil; i++ {
 						// Calling a dead node in a tight loop would load only the generator.
 						if err := call(i); err != nil && refusal.From(err).Code == refusal.Unavailable {
-							clock.Sleep(ctx, retryPause)
+							clock.Sleep(ctx, RetryPause)
 						}
 					}
 				})
@@ -47,20 +48,23 @@ func (t *turn) flood() {
 	}
 }
 
-func (t *turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundInfo, node round.NodeName) []func(i int) error {
-	begin := api.Begin{Key: t.second.key, Weight: t.weight}
+func (t *Turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundInfo, node round.NodeName) []func(i int) error {
+	u := t.Second
+	begin := api.Begin{Key: u.Key.ID(), Weight: u.Weight}
 	// A bank that begins early has a true ticket too, which gives its pieces an early place.
 	ticket := forgedTicket
-	if early, err := conn.Begin(ctx, t.number, begin); err == nil {
+	if early, err := conn.Begin(ctx, t.Number, begin); err == nil {
 		ticket = early.Ticket
 	}
 	falseAck := round.Ack{Node: node, Signature: make([]byte, 64)}
-	claim := round.Claim{Key: t.second.key, Nonce: t.second.id, Weight: t.weight}
+	claim := round.Claim{Key: u.Key.ID(), Nonce: u.Nonce, Weight: u.Weight}
 	var shards []int
 	var pieces [][][]byte
 	for shard, replicas := range info.Placement {
-		parts, hash, _ := t.piece(t.second, shard, len(info.Placement)).encode()
-		pieces, claim.Pieces = append(pieces, parts), append(claim.Pieces, round.PieceClaim{Hash: hash, Acks: []round.Ack{falseAck, falseAck}})
+		ciphertexts, fingerprint, _ := u.Ciphertexts(ctx, info.Span(shard))
+		header := round.Header{Key: u.Key.ID(), Round: t.Number, Bank: t.Name, Nonce: u.Nonce, Weight: u.Weight, Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint}
+		piece := [][]byte{header.Bytes(), ciphertexts}
+		pieces, claim.Pieces = append(pieces, piece), append(claim.Pieces, round.PieceClaim{Hash: round.HashOf(slices.Concat(piece...)), Acks: []round.Ack{falseAck, falseAck}})
 		if replicas.Has(node) {
 			shards = append(shards, shard)
 		}
@@ -71,16 +75,16 @@ func (t *turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundI
 	shard := func(i int) int { return shards[i%len(shards)] }
 	begin.Ticket = forgedTicket
 	return []func(int) error{
-		func(int) error { return errorOf(conn.Begin(ctx, t.number, begin)) },
-		func(int) error { return errorOf(conn.Commit(ctx, t.number, claim)) },
+		func(int) error { return errorOf(conn.Begin(ctx, t.Number, begin)) },
+		func(int) error { return errorOf(conn.Commit(ctx, t.Number, claim)) },
 		func(int) error { return errorOf(conn.Status(ctx)) },
-		func(int) error { return errorOf(conn.Manifest(ctx, max(t.number-1, 1), 0)) },
-		func(i int) error { return errorOf(conn.Shard(ctx, max(t.number-1, 1), shard(i), api.Aggregate, nil)) },
+		func(int) error { return errorOf(conn.Manifest(ctx, max(t.Number-1, 1), 0)) },
+		func(i int) error { return errorOf(conn.Shard(ctx, max(t.Number-1, 1), shard(i), api.Aggregate, nil)) },
 		func(i int) error {
-			return errorOf(conn.PutPiece(ctx, t.number, claim.Pieces[shard(i)].Hash, ticket, pieces[shard(i)]...))
+			return errorOf(conn.PutPiece(ctx, t.Number, claim.Pieces[shard(i)].Hash, ticket, pieces[shard(i)]...))
 		},
 		func(i int) error {
-			return errorOf(conn.AckAgain(ctx, t.number, shard(i), claim.Pieces[shard(i)].Hash, ticket))
+			return errorOf(conn.AckAgain(ctx, t.Number, shard(i), claim.Pieces[shard(i)].Hash, ticket))
 		},
 	}
 }

@@ -1,4 +1,4 @@
-package bench
+package actor
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault"
 )
 
@@ -18,23 +19,19 @@ const (
 	maxHoldTime = 20 * time.Second
 )
 
-// A holdBack makes a fault during the download meet a reader. Without it, the
+// A HoldBack makes a fault during the download meet a reader. Without it, the
 // node could have put all its bytes into the readers' sockets before the fault
 // struck. So one request to each node stays unsent until the fault has struck
 // that node or has chosen another.
-type holdBack struct {
+type HoldBack struct {
 	mu     sync.Mutex
 	hold   fault.Hold
 	held   map[string]chan struct{} // by node; closed to let the request go
-	byBank map[int]int
-}
-
-func newHoldBack(hold fault.Hold) *holdBack {
-	return &holdBack{hold: hold, held: map[string]chan struct{}{}, byBank: map[int]int{}}
+	byBank map[round.Bank]int
 }
 
 // wait returns when a bank may send a request for a shard to a node.
-func (h *holdBack) wait(ctx context.Context, bank int, node string) {
+func (h *HoldBack) wait(ctx context.Context, bank round.Bank, node string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.hold.Covers(node) || h.held[node] != nil || h.byBank[bank] >= maxHeldPerBank {
@@ -56,11 +53,13 @@ func (h *holdBack) wait(ctx context.Context, bank int, node string) {
 	}
 }
 
-// update releases the requests that no fault needs any more.
-func (h *holdBack) update(hold fault.Hold) {
+// Update says which requests to hold, and releases those that no fault needs any more.
+func (h *HoldBack) Update(hold fault.Hold) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.hold = hold
+	if h.hold = hold; h.held == nil {
+		h.held, h.byBank = map[string]chan struct{}{}, map[round.Bank]int{}
+	}
 	for node, released := range h.held {
 		if !hold.Covers(node) {
 			close(released)
@@ -69,8 +68,8 @@ func (h *holdBack) update(hold fault.Hold) {
 	}
 }
 
-// nodes lists the nodes for which a request is being held.
-func (h *holdBack) nodes() []string {
+// Nodes lists the nodes for which a request is being held.
+func (h *HoldBack) Nodes() []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.Collect(maps.Keys(h.held))

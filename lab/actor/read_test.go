@@ -1,0 +1,19 @@
+package actor
+
+import (
+	"math"
+	"testing"
+)
+
+func TestAChangedShardIsNotTheSameResult(t *testing.T) {
+	r := &Result{shards: make([]keptShard, 1)}
+	if r.takeShard(0, []byte{1}) != nil || r.takeShard(0, []byte{1}) != nil || r.takeShard(0, []byte{2}) == nil || r.takeShard(1, nil) == nil {
+		t.Fail()
+	}
+}
+
+func TestNaNIsTheWorstError(t *testing.T) {
+	if got := WorstError([]Plaintext{{Weight: 1}}, []float32{0, float32(math.NaN()), 0}, 0); got != math.MaxFloat64 {
+		t.Error(got)
+	}
+}

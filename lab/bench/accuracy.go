@@ -1,0 +1,81 @@
+package bench
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+// A comparison decrypts an aggregate and sets it against the float64 average of
+// the plaintexts. Any generator can redraw any plaintext from the seed, so they
+// share this work by parameter, not by bank, and no sums have to travel.
+type comparison struct {
+	key        *ckks.Key
+	decryptor  *ckks.Decryptor
+	plaintexts []actor.Plaintext
+	cpu        actor.CPUMeter
+
+	mu       sync.Mutex
+	compared int
+	worst    float64
+}
+
+// newComparison prepares for round n of w. second lists the banks whose second
+// plaintext got the receipt. The decryptor goes by the manifest, as a bank's
+// would, and the average by the workload's own weights.
+func newComparison(key *ckks.Key, manifest *round.Manifest, w *workload.Workload, n int, second []int) *comparison {
+	c := &comparison{key: key}
+	for bank, weight := range w.WeightsIn(n) {
+		if _, in := manifest.Entry(round.Bank(devcluster.BankName(bank))); in {
+			version := 0
+			if slices.Contains(second, bank) {
+				version = 1
+			}
+			c.plaintexts = append(c.plaintexts, actor.Plaintext{Values: w.Update(n, bank, version), Weight: weight})
+		}
+	}
+	var contributors []ckks.Contributor
+	for _, e := range manifest.Banks {
+		contributors = append(contributors, ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight, Nonce: e.Nonce})
+	}
+	c.cpu.Measure(func() { c.decryptor = key.Round("", uint64(manifest.Round)).NewDecryptor(contributors) })
+	return c
+}
+
+// compare does one share of the aggregate's ciphertexts, on all cores.
+func (c *comparison) compare(aggregate []byte, share Share) error {
+	plan, size, count := c.key.Plan(), c.key.Params().ShrunkBytes(), c.key.Params().Ciphertexts()
+	if len(aggregate) != count*size {
+		return refusal.New(refusal.VerificationFailed, "the aggregate has %d bytes, not %d", len(aggregate), count*size)
+	}
+	if share.Index != 0 {
+		c.cpu = actor.CPUMeter{} // one bank would set up its decryptor only once
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	span := round.SpanOf(share.Index, share.Of, count)
+	for index := span.First; index < span.First+span.Count; index++ {
+		group.Go(func() (err error) {
+			first := index * plan.ValuesPerCiphertext
+			values := make([]float32, min(plan.ValuesPerCiphertext, plan.Parameters-first))
+			if c.cpu.Measure(func() { err = c.decryptor.Decrypt(values, index, aggregate[index*size:][:size]) }); err != nil {
+				return refusal.New(refusal.VerificationFailed, "ciphertext %d: %v", index, err)
+			}
+			worst := actor.WorstError(c.plaintexts, values, first)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.compared, c.worst = c.compared+len(values), max(c.worst, worst)
+			return nil
+		})
+	}
+	return group.Wait()
+}
