@@ -25,6 +25,7 @@ lint: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	$(GO) vet ./... ./lab/...
 	$< ./... ./lab/...
+	for os in windows darwin; do GOOS=$$os $(GO) build -trimpath ./client ./cmd/sealedsum || exit 1; done
 
 # Many tests run whole clusters, which starve each other if too many run at once.
 # So each package gets four cores. The race detector needs a C compiler, and on

@@ -15,6 +15,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |
 | [identity](identity.md) | two certificate authorities |
+| [corporate-networks](corporate-networks.md) | proxies, one address, and the real retries in the simulation |
 | [bank-memory](bank-memory.md) | keys and rounds only move forward at a bank |
 | **The cryptography** | |
 | [parameters](parameters.md) | the two profiles, and the error bound |

@@ -71,9 +71,13 @@ type bankFlags struct {
 	uplinkMBS          float64
 }
 
-func (f *bankFlags) add(cmd *cobra.Command) {
-	f.kitFlags.add(cmd, client.DefaultPatience)
+func (f *bankFlags) addState(cmd *cobra.Command, patience time.Duration) {
+	f.kitFlags.add(cmd, patience)
 	cmd.Flags().StringVar(&f.stateDir, "state-dir", "", "where receipts and unpublished ciphertext are kept (default: the kit's folder \"state\")")
+}
+
+func (f *bankFlags) add(cmd *cobra.Command) {
+	f.addState(cmd, client.DefaultPatience)
 	cmd.Flags().StringVar(&f.progress, "progress", "auto", "progress on standard error: auto (a bar on a terminal), json or none")
 }
 

@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.SetFlagErrorFunc(usageError)
-	addSection(root, "For banks:", newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newStatusCommand())
+	addSection(root, "For banks:", newCheckCommand(), newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newStatusCommand())
 	addSection(root, "To set up a federation:", newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand())
 	addSection(root, "For operators:", newRoundCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(),
 		newLogCommand(), newAuditCommand(), newExportCommand(), newBackupCommand())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -224,6 +225,9 @@ func (c *clusterFile) checkTopology() {
 			c.refuse("nodes %q and %q could not reach each other: do not mix loopback hosts with others", c.Nodes[0].Name, a.Name)
 		}
 		for _, b := range c.Nodes[:i] {
+			if u, err := url.Parse(a.URL); err == nil && a.URL != "" && a.URL == b.URL && net.ParseIP(u.Hostname()) == nil {
+				c.refuse("nodes %q and %q share a url, so a load balancer could not tell them apart: give each its own host name there", b.Name, a.Name)
+			}
 			if gap := c.port(a) - c.port(b); a.Host == b.Host && gap > -PortsPerNode && gap < PortsPerNode {
 				c.refuse("nodes %q and %q share a host: set their ports at least %d apart", b.Name, a.Name, PortsPerNode)
 			}

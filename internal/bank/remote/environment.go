@@ -55,13 +55,14 @@ func (*network) Now() time.Time                                  { return time.N
 func (*network) Sleep(ctx context.Context, d time.Duration) bool { return clock.Sleep(ctx, d) }
 func (*network) IntN(n int) int                                  { return rand.IntN(n) }
 
-// New returns the cluster of a kit, over the real network. wrap may be nil.
+// New returns the cluster of a kit, over the real network and any proxy that the
+// environment names. wrap may be nil.
 func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	var addresses []api.Address
 	for _, n := range k.Federation.Nodes {
 		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
 	}
-	env := &network{k.Credentials, k.Federation, transport.Dialer{Wrap: wrap}}
+	env := &network{k.Credentials, k.Federation, transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}}
 	return NewIn(env, round.Bank(k.Credentials.Self().Name), addresses)
 }
 

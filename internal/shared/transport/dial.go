@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -28,6 +29,8 @@ type Wrap func(http.RoundTripper) http.RoundTripper
 // Dialer makes the Conns of one caller. The zero value is ready to use.
 type Dialer struct {
 	Wrap Wrap
+	// Proxy, if set, returns the proxy through which to reach an address, or nil.
+	Proxy func(*url.URL) (*url.URL, error)
 
 	latencies latencies
 }
@@ -40,6 +43,24 @@ func (d *Dialer) Dial(address string, config *tls.Config) *Conn {
 		ExpectContinueTimeout: idleTimeout, // a probe waits for its turn
 		DisableCompression:    true,
 	}}
+	if err := d.route(c, config); err != nil {
+		c.pool.Proxy = func(*http.Request) (*url.URL, error) { return nil, err } // fails every call
+	}
+	c.sender = withTLSState{c.pool}
+	if d.Wrap != nil {
+		c.sender = d.Wrap(c.sender)
+	}
+	c.liveness.ping, c.liveness.expected = c.ping, func() time.Duration { return d.latencies.expected(c.node) }
+	return c
+}
+
+// route decides how c connects: directly, or through a proxy.
+func (d *Dialer) route(c *Conn, config *tls.Config) error {
+	address, err := url.Parse(c.url)
+	if err != nil {
+		return err
+	}
+	config = forHost(address.Hostname(), config)
 	c.pool.DialTLSContext = func(ctx context.Context, _, hostPort string) (net.Conn, error) {
 		start := time.Now()
 		conn, err := dialTLS(ctx, hostPort, config)
@@ -48,12 +69,14 @@ func (d *Dialer) Dial(address string, config *tls.Config) *Conn {
 		}
 		return conn, err
 	}
-	c.sender = withTLSState{c.pool}
-	if d.Wrap != nil {
-		c.sender = d.Wrap(c.sender)
+	if d.Proxy == nil {
+		return nil
 	}
-	c.liveness.ping, c.liveness.expected = c.ping, func() time.Duration { return d.latencies.expected(c.node) }
-	return c
+	proxy, err := d.Proxy(address)
+	if proxy != nil {
+		tunnelThrough(proxy, c.pool, config)
+	}
+	return err
 }
 
 func dialTLS(ctx context.Context, hostPort string, config *tls.Config) (net.Conn, error) {

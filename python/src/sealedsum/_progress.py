@@ -31,7 +31,7 @@ class _Line:
             self._due = now + QUIET_S
         if now >= self._due or (self._shown and done == total):
             self._due, self._shown = now + (REDRAW_S if self._live else LOG_EVERY_S), True
-            text = f"{self._title}: {done / 1e6:.1f} of {total / 1e6:.1f} MB ({done / total:.0%})"
+            text = f"{self._title}: {done / 1e6:.1f} of {total / 1e6:.1f} MB ({100 * done // total}%)"
             print(f"\r{text}" if self._live else f"{text}\n", end="", file=sys.stderr, flush=True)
 
     def close(self) -> None:

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Verdict is how one of [Check]'s checks turned out.
+type Verdict string
+
+// Only Failed keeps a bank from its receipt or its result.
+const (
+	Passed  Verdict = "ok"
+	Warning Verdict = "warning"
+	Failed  Verdict = "failed"
+)
+
+// Finding is the outcome of one of [Check]'s checks.
+type Finding struct {
+	// Check is kit, certificate, state, model, network, clock, round, key or terms.
+	Check   string  `json:"check"`
+	Verdict Verdict `json:"verdict"`
+	// Detail says in plain words what was found, and what to do about it.
+	Detail string `json:"detail"`
+	// Err is not nil if the verdict is Failed. It matches the [Code] that the bank's
+	// own call would have, where there is one.
+	Err error `json:"-"`
+}
+
+// renewalWarning is how long before its expiry a certificate is mentioned.
+const renewalWarning = 30 * 24 * time.Hour
+
+// Check says what stands between a bank and a receipt. It uploads nothing. Checks
+// that depend on one that has failed are left out.
+func Check(ctx context.Context, kitDir string, o Options) []Finding {
+	c := &checker{}
+	var err error
+	if c.Bank, err = open(kitDir, o); refusal.Is(err, refusal.WrongKey) {
+		c.fail("key", err)
+	} else if err != nil {
+		c.fail("kit", err)
+	} else {
+		defer c.Close()
+		c.pass("kit", "%s, in the federation %q", c.Name(), c.kit.Federation.Name)
+		c.checkCertificate()
+		c.checkState()
+		c.checkModel()
+		if c.checkNodes(ctx) {
+			c.checkCluster(ctx)
+		}
+	}
+	return c.findings
+}
+
+type checker struct {
+	*Bank
+	findings []Finding
+}
+
+func (c *checker) pass(check, format string, args ...any) {
+	c.findings = append(c.findings, Finding{Check: check, Verdict: Passed, Detail: fmt.Sprintf(format, args...)})
+}
+
+func (c *checker) warn(check, format string, args ...any) {
+	c.findings = append(c.findings, Finding{Check: check, Verdict: Warning, Detail: fmt.Sprintf(format, args...)})
+}
+
+func (c *checker) fail(check string, err error) {
+	detail := err.Error()
+	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+		detail = refused.Message
+	}
+	c.findings = append(c.findings, Finding{check, Failed, detail, publicError(err, nil)})
+}
+
+func (c *checker) checkCertificate() {
+	switch cert := c.kit.Credentials.Certificate(); {
+	case time.Now().Before(cert.NotBefore):
+		c.fail("certificate", refusal.New(refusal.Forbidden, "it is not valid until %s, so this machine's clock is probably behind; set it", cert.NotBefore.Format(time.RFC3339)))
+	case time.Until(cert.NotAfter) < renewalWarning:
+		c.warn("certificate", "it expires on %s; renew it with 'sealedsum cert request'", cert.NotAfter.Format(time.DateOnly))
+	default:
+		c.pass("certificate", "valid until %s", cert.NotAfter.Format(time.DateOnly))
+	}
+}
+
+// checkState makes a file in the same way as a receipt is kept.
+func (c *checker) checkState() {
+	probe := c.state.path(outboxDir, "check")
+	err := makeFolderFor(probe)
+	if err == nil {
+		err = durable.Create(probe, nil, 0o600)
+	}
+	if os.Remove(probe); err != nil && !errors.Is(err, fs.ErrExist) {
+		c.fail("state", fmt.Errorf("receipts cannot be kept: %w", err))
+		return
+	}
+	c.pass("state", "%s can be written", c.state)
+}
+
+func (c *checker) checkModel() {
+	if key := c.keys[len(c.keys)-1]; key.Plan().Parameters != c.Parameters() {
+		c.fail("model", refusal.New(refusal.WrongKey, "the kit's model has %d parameters and its newest key is for %d; ask for the federation's current key and federation.json",
+			c.Parameters(), key.Plan().Parameters))
+		return
+	}
+	c.pass("model", "%d parameters, each within ±%g; 'sealedsum describe' lists the tensors", c.Parameters(), c.Bound())
+}
+
+func (c *checker) checkCluster(ctx context.Context) {
+	status, err := c.cluster.Status(ctx)
+	if err != nil {
+		c.fail("round", err)
+		return
+	}
+	if agreed := c.kit.Federation.Terms.Quorum; status.Quorum < agreed {
+		c.fail("terms", refusal.New(refusal.Terms, "the cluster's quorum is %d, and this kit's terms need %d; do not submit, and tell the other banks", status.Quorum, agreed))
+	} else {
+		c.pass("terms", "the cluster's quorum is %d, and this kit's terms need %d", status.Quorum, agreed)
+	}
+	if published, err := c.state.highestRound(resultsDir); err != nil {
+		c.fail("state", err)
+	} else if published > status.NewestRound {
+		c.fail("round", refusal.New(refusal.VerificationFailed, "the cluster's newest round is %d, but this bank has fetched round %d; tell the operator", status.NewestRound, published))
+	} else if status.OpenRound == 0 {
+		c.warn("round", "none is open, so the key and the bank's enrolment could not be checked. %s", status.Why)
+	} else {
+		c.checkOpenRound(ctx, status.OpenRound)
+	}
+}
+
+// checkOpenRound asks to begin an upload, which the cluster judges as it would a real one.
+func (c *checker) checkOpenRound(ctx context.Context, n round.Number) {
+	key := c.keys.forUpload(n).ID()
+	_, err := c.cluster.Begin(ctx, n, api.Begin{Key: key, Weight: 1})
+	switch {
+	case err == nil, refusal.Is(err, refusal.BadUpdate): // only the made-up weight can be bad
+		c.pass("key", "round %d uses this kit's key %s", n, key)
+		c.pass("round", "round %d is open to this bank", n)
+	case refusal.Is(err, refusal.WrongKey):
+		c.fail("key", err)
+	case refusal.Is(err, refusal.Duplicate):
+		c.pass("round", "this bank already has its receipt for round %d", n)
+	case refusal.Is(err, refusal.RoundClosed):
+		c.warn("round", "round %d closed during the check; run it again", n)
+	default:
+		c.fail("round", err)
+	}
+}
+
+// FirstFailure returns the error of the first check that failed, or nil.
+func FirstFailure(findings []Finding) error {
+	if i := slices.IndexFunc(findings, func(f Finding) bool { return f.Err != nil }); i >= 0 {
+		return findings[i].Err
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+func newCheckCommand() *cobra.Command {
+	var flags bankFlags
+	cmd := &cobra.Command{
+		Use:   "check --kit KIT [UPDATE.safetensors]",
+		Short: "Say what stands between a bank and a receipt",
+		Long: "Check a bank's kit, certificate, network, clock, key, model and terms, and an update if one is\n" +
+			"given. Nothing is uploaded. The command fails if any check does; a warning is not a failure.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			options := client.Options{StateDir: flags.stateDir, Patience: flags.patience}
+			findings := client.Check(cmd.Context(), flags.dir, options)
+			if bank, err := client.Open(flags.dir, options); err == nil && len(args) > 0 {
+				findings = append(findings, checkUpdate(bank, args[0]))
+			}
+			failure := client.FirstFailure(findings)
+			return printFindings(cmd, map[string]any{"ok": failure == nil, "checks": findings}, func(w io.Writer) {
+				for _, f := range findings {
+					fmt.Fprintf(w, "%-8s %-12s %s\n", f.Verdict, f.Check, f.Detail)
+				}
+			}, failure)
+		},
+	}
+	flags.addState(cmd, 10*time.Second)
+	return cmd
+}
+
+func checkUpdate(bank *client.Bank, path string) client.Finding {
+	values, err := readUpdate(path, layoutOf(bank))
+	if err == nil {
+		if bad := layoutOf(bank).CheckValues(values, bank.Bound()); bad != nil {
+			err = refusal.New(refusal.BadUpdate, "%s: %v", path, bad)
+		}
+	}
+	if err != nil {
+		return client.Finding{Check: "update", Verdict: client.Failed, Detail: asRefusal(err).Message, Err: err}
+	}
+	return client.Finding{Check: "update", Verdict: client.Passed, Detail: path + " fits the model"}
+}

@@ -1,0 +1,34 @@
+# Proxies, one address, and the bank's retries in the simulation
+
+## Proxies and server names
+
+A new user found that a bank behind a proxy could not connect, and that a cluster could not sit behind one address. The
+client dialled TLS itself, which bypasses `HTTPS_PROXY`, and always sent the node's name as the server name. A load balancer
+that routes by host name never saw one.
+
+| option for the server name | |
+| --- | --- |
+| Always the node's name | Works if the balancer is told those names. Managed balancers, and proxies that compare it with the host in `CONNECT`, need the host. |
+| The host, verified as usual | The certificate must then list every host. An address could not change without a new certificate. |
+| **Send the host, verify the node's name** | Chosen. Go allows it only with `InsecureSkipVerify` and a verifier of one's own, so `TestOnlyTheRightNodeIsAccepted` tries another node, another federation and a stranger on that path. |
+
+A balancer that picks any node was not considered further: a piece must go to one of its three replicas, and forwarding it
+would double the cluster's traffic.
+
+The tunnel is `net/http`'s, which brings passwords and SOCKS with it. It loses the batched writes of a direct connection; the
+cost of that was not measured. Nodes ignore `HTTPS_PROXY`, so that a machine-wide setting cannot send copies through a proxy.
+
+One thing had to change beside the handshake. A caller's memory of how quickly each node answers was kept by URL, which nodes
+at one IP address share. It is now kept by name.
+
+## The real retries in the simulation
+
+The simulation's banks used to be a hundred lines that imitated the client. Package `remote` now takes its connections, time
+and chance from an `Environment`, and the simulation supplies one. A pure state machine for the whole upload would have
+turned straight code into a table of states, and the simulation already controls goroutines and time. Only the choice of
+which shard goes where is one (`schedule.go`).
+
+The first 750 seeds had 3 failures, all the same: every node in a bank's kit was lost for good while it was retrying, and it
+never heard of their successors. The imitation had always known the current nodes. That is the documented limit for which
+`sealedsum node refresh` exists, so simulated banks now give up and start again with a current list. 1,000 seeds then passed,
+and every planted bug was still caught. A bank that remembered the nodes it has heard of would narrow the limit; it does not yet.
