@@ -61,7 +61,7 @@ func (p *process) begin(ctx context.Context, number round.Number, bank round.Ban
 	}
 	load := p.loadOf(number)
 	ticket, err := p.admission.Admit(ctx, bank, load, b.Ticket, func() bool { return p.node.Ingest.HasTimeForAll(number) })
-	if info.Ticket, info.Wait = ticket.Token, !ticket.Admitted; info.Wait && load.Number != 0 {
+	if info.Ticket, info.Wait = ticket.Token, !ticket.Admitted; load.Number != 0 {
 		info.ProbeBytes = load.ProbeBytes()
 	}
 	return info, err

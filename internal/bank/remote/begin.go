@@ -1,7 +1,9 @@
 package remote
 
 import (
+	"cmp"
 	"context"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -9,16 +11,18 @@ import (
 )
 
 // awaitAdmission is Begin for a bank that will wait until the cluster has room.
-// On a cluster that has room it takes one round trip.
-func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
-	probeBytes := 0
-	return c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) {
+// On a cluster that has room it takes one round trip. It also returns the size of a
+// probe, or 0 if the bank's link has been measured meanwhile.
+func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (info *api.RoundInfo, probeBytes int, err error) {
+	info, err = c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) {
 		if b.Ticket == "" {
 			info, err := node.Begin(ctx, n, b)
-			if err != nil || !info.Wait {
-				return info, err
+			if err != nil {
+				return nil, err
 			}
-			b.Ticket, probeBytes = info.Ticket, min(info.ProbeBytes, len(probePadding))
+			if b.Ticket, probeBytes = info.Ticket, min(info.ProbeBytes, len(probePadding)); !info.Wait {
+				return info, nil
+			}
 		}
 		// The probe runs beside the wait, so it delays nobody who is admitted anyway.
 		waiting, stop := context.WithCancel(ctx)
@@ -41,6 +45,38 @@ func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begi
 		}
 		return info, err
 	})
+	return info, probeBytes, err
+}
+
+// place is an admitted upload's standing in the nodes' queues.
+type place struct {
+	mu         sync.Mutex
+	ticket     string
+	probeBytes int // 0 once the link has been measured, or while it is being measured
+}
+
+func (p *place) current() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ticket
+}
+
+// improve has the link measured when a node is first too busy for a piece. A rush of
+// small updates passes the gate before its load shows, so nobody has been measured there.
+func (p *place) improve(ctx context.Context, node Node, n round.Number, outcome error) {
+	if !refusal.Is(outcome, refusal.Overloaded) {
+		return
+	}
+	p.mu.Lock()
+	bytes := p.probeBytes
+	p.probeBytes = 0
+	p.mu.Unlock()
+	if bytes > 0 {
+		ticket, bytes := probeLink(ctx, node, n, bytes)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.ticket, p.probeBytes = cmp.Or(ticket, p.ticket), bytes
+	}
 }
 
 var probePadding [4 << 20]byte

@@ -43,11 +43,12 @@ type uploader struct {
 	*transfer
 	Upload
 	claim round.Claim
+	place place
 }
 
 func newUploader(t *transfer, u Upload) *uploader {
 	pieces := make([]round.PieceClaim, len(t.info.Load().Placement))
-	return &uploader{t, u, round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces}}
+	return &uploader{transfer: t, Upload: u, claim: round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces}}
 }
 
 // Send uploads an update and returns its receipt, verified. If the bank had a
@@ -55,12 +56,13 @@ func newUploader(t *transfer, u Upload) *uploader {
 func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	defer c.CloseIdle()
 	begin := api.Begin{Key: u.Key, Weight: u.Weight}
-	info, err := c.awaitAdmission(ctx, u.Round, begin)
+	info, probeBytes, err := c.awaitAdmission(ctx, u.Round, begin)
 	if err != nil {
 		return nil, err
 	}
 	begin.Ticket = info.Ticket
 	s := newUploader(c.newTransfer(info, func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, begin) }), u)
+	s.place.ticket, s.place.probeBytes = info.Ticket, probeBytes
 	receipt, err := s.send(ctx)
 	if earlier, ok := ReceiptIn(err); ok && earlier.Digest == s.digest() {
 		// This call's own commit went through, and its answer was lost.
@@ -172,13 +174,15 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 	}
 	mayBeHeld := s.Resume
 	deliver := func(node Node) (err error) {
+		defer func() { s.place.improve(ctx, node, s.Round, err) }()
+		ticket := s.place.current()
 		if mayBeHeld {
-			if claim.Acks, err = node.AckAgain(ctx, s.Round, r.shard, claim.Hash, info.Ticket); !refusal.Is(err, refusal.NotHeld) {
+			if claim.Acks, err = node.AckAgain(ctx, s.Round, r.shard, claim.Hash, ticket); !refusal.Is(err, refusal.NotHeld) {
 				return err
 			}
 		}
 		mayBeHeld = true
-		claim.Acks, err = node.PutPiece(ctx, s.Round, claim.Hash, info.Ticket, header, ciphertexts)
+		claim.Acks, err = node.PutPiece(ctx, s.Round, claim.Hash, ticket, header, ciphertexts)
 		return err
 	}
 	for range maxDamaged {

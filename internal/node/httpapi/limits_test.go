@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
-	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -81,7 +80,7 @@ func TestSlowProbesEarnATicketThatEveryNodeAccepts(t *testing.T) {
 	})
 	begin := api.Begin{Key: slow.key.ID(), Weight: 1}
 	info := must.Get(slow.Begin(ctx, 1, begin))
-	padding := make([]byte, admission.Round{Deadline: spec.Federation.Deadline, UpdateBytes: info.UpdateBytes}.ProbeBytes())
+	padding := make([]byte, info.ProbeBytes)
 	first, second := must.Get(slow.Conn("node-1").Probe(ctx, 1, padding)), must.Get(slow.Conn("node-1").Probe(ctx, 1, padding))
 	if !first.Again || first.Ticket != "" || second.Ticket == "" {
 		t.Fatalf("two slow probes got %+v and %+v", first, second)

@@ -36,9 +36,7 @@ func (s *Server) begin(c *call) error {
 	if err != nil {
 		return err
 	}
-	if info.Ticket, info.UpdateBytes = ticket.Token, load.UpdateBytes; !ticket.Admitted {
-		info.Wait, info.ProbeBytes = true, load.ProbeBytes()
-	}
+	info.Ticket, info.Wait, info.UpdateBytes, info.ProbeBytes = ticket.Token, !ticket.Admitted, load.UpdateBytes, load.ProbeBytes()
 	return c.sendJSON(info, nil)
 }
 

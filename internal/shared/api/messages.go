@@ -82,10 +82,10 @@ type RoundInfo struct {
 	Ticket string `json:"ticket,omitempty"`
 	// UpdateBytes is the size of the upload that the ticket is for.
 	UpdateBytes int64 `json:"update_bytes,omitempty"`
-	// Wait says that the cluster is busy: ask again with the ticket, and meanwhile
-	// send a probe of ProbeBytes.
-	Wait       bool `json:"wait,omitempty"`
-	ProbeBytes int  `json:"probe_bytes,omitempty"`
+	// Wait says that the cluster is busy: ask again with the ticket.
+	Wait bool `json:"wait,omitempty"`
+	// ProbeBytes is the size of a probe, by which a busy cluster measures the bank's link.
+	ProbeBytes int `json:"probe_bytes,omitempty"`
 }
 
 // Span returns the ciphertexts of a shard.
