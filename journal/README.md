@@ -45,7 +45,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | **Using it** | |
 | [python-package](python-package.md) | the package and its integrations |
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
-| [python-training](python-training.md) | one source of initial weights, and FedAdam without a server |
+| [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |
 | [administration](administration.md) | membership, rotation, backup |
 | [status-page](status-page.md) | the page and the metrics |
 | **The end** | |

@@ -1,6 +1,6 @@
-# One source of initial weights, and FedAdam without a server
+# One source of initial weights, FedAdam without a server, and real data
 
-Both need something that plain federated learning gets from a server that sees the model. Neither may change the nodes.
+The first two need something that plain federated learning gets from a server that sees the model. Neither may change the nodes.
 
 ## Initial weights
 
@@ -37,3 +37,23 @@ the first round, that it was starting takes part in the second.
 
 Only the third was built. The second moment travels as its square root: a change of 1e-3 has a square of 1e-6, which the noise would drown.
 A test follows the paper's formulas in float64 for seven rounds, with two banks taking turns and two rounds retained, and agrees within 1e-3.
+
+## Small steps
+
+The package could have made training more precise by sending each round's change under a small bound. It still sends the base, so that
+catching up is one download: with unbiased output and a default tolerance of 1e-5, there is nothing left to gain. In a test, three banks
+take 30 steps of Adam at a rate of 1e-4, one in each round, and the held-out loss starts at 0.706850:
+
+| averaging | plaintext | compact | standard |
+| --- | --- | --- | --- |
+| at 6ec6afc | 0.649933 | 0.688098 | 0.704806 |
+| now | 0.649933 | 0.649932 | 0.649932 |
+
+The earlier entry concluded from the fraud example that the coarse grid did no harm. That example's rate was twenty times as large.
+
+## Real data
+
+The default example is now the Give Me Some Credit set, at ten banks, for 30 rounds and two seeds. It took 95 s on two cores of a busy
+machine, in one run. The model and its settings were left as they were for the synthetic data, and nothing was tuned. Two results are less
+flattering than the synthetic ones, and [the example](../examples/fraud/README.md) reports both: one shared model beats private heads, 0.376 to
+0.363, and most of the gap to training alone (0.265) is overfitting, since that reaches 0.343 in its best round.

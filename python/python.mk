@@ -1,7 +1,7 @@
 # make wheel            dist/sealedsum-*.whl, which needs no Go; GOOS and GOARCH choose the platform
 # make test-python      the package with only its core dependencies: ruff, mypy and pytest
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
-# make example-fraud    a personalized fraud model at 20 banks; also example-flower and example-flare
+# make example-fraud    ten banks train together on public credit data; also example-flower and example-flare
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
 #
 # The last two take options in ARGS. Everything is installed in .venv, inside the checkout.
@@ -32,7 +32,7 @@ wheel: | $(VENV)/pyvenv.cfg
 test-python: python-package
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
-	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|flower|flare)\.py$$|/frameworks/'
+	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|flower|_flower_legacy|flare)\.py$$|/frameworks/'
 	$(VENV)/bin/pytest python/tests --ignore python/tests/frameworks
 
 test-frameworks: python-frameworks

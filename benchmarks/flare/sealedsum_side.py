@@ -17,6 +17,7 @@ def run(updates: list[Update], profile: Literal["compact", "standard"], nodes: i
         safetensors.numpy.load_file(updates[0].path),
         banks=len(updates),
         nodes=nodes,
+        tolerance=1e-3,
         profile=profile,
         bound=BOUND,
         max_weight=max(update.weight for update in updates),

@@ -50,9 +50,9 @@ def plot(areas: Areas, sizes: list[int], source: str, path: Path) -> None:
             rounds, curves.min(0), curves.max(0), color=STYLES[case]["color"], alpha=0.1, lw=0
         )
         by_size.plot(sizes, mean(by_seed[:, -1], axis=0), marker=".", **STYLES[case])
-    by_round.set(xlabel="round", ylabel="precision-recall area, held out", ylim=(0, 1))
+    by_round.set(xlabel="round", ylabel="precision-recall area, held out")
     by_round.set_title("Mean over banks (bands: range of seeds)")
-    by_size.set(xlabel="bank's training transactions", xscale="log", title="Each bank, after the last round")
+    by_size.set(xlabel="bank's training rows", xscale="log", title="Each bank, after the last round")
     figure.legend(loc="outside lower center", ncols=len(areas), frameon=False)
-    figure.suptitle(f"Fraud detection at {len(sizes)} banks: {source}, {len(areas[Case.ALONE])} seed(s)")
+    figure.suptitle(f"{source}; {len(sizes)} banks, {len(areas[Case.ALONE])} seed(s)")
     figure.savefig(path, dpi=110)

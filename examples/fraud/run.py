@@ -18,6 +18,7 @@ from training import Case, Settings
 from transactions import Book
 
 WIDTH, LARGE_WIDTH = 128, 2188
+SOURCES = {"credit": "Give Me Some Credit: loan default, not fraud", "synthetic": "synthetic fraud"}
 
 
 def usable_cores() -> int:
@@ -29,13 +30,13 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("--banks", type=int, default=20, help="number of banks")
-    parser.add_argument("--seeds", type=int, default=3, help="runs of each case")
-    parser.add_argument("--rounds", type=int, default=50, help="rounds in each run")
+    parser.add_argument("--banks", type=int, default=10, help="number of banks")
+    parser.add_argument("--seeds", type=int, default=2, help="runs of each case")
+    parser.add_argument("--rounds", type=int, default=30, help="rounds in each run")
     parser.add_argument("--steps", type=int, default=20, help="each bank's training steps in a round")
     parser.add_argument("--bound", type=float, default=2, help="the federation's bound on values")
     parser.add_argument("--large", action="store_true", help="use a base of 5 million parameters")
-    parser.add_argument("--data", type=Path, help="use this .csv or .parquet file, not synthetic data")
+    parser.add_argument("--data", default="credit", help="credit, synthetic, or a .csv or .parquet file")
     parser.add_argument("--label", default="is_fraud", help="the file's column that is 1 for fraud")
     parser.add_argument("--bank-column", help="the file's column that names a row's bank or branch")
     parser.add_argument("--cores", type=int, default=usable_cores(), help="cores to train on")
@@ -44,9 +45,11 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def load(args: argparse.Namespace, seed: int) -> list[Book]:
-    if args.data is None:
+    if args.data == "credit":
+        return transactions.credit(args.banks, seed)
+    if args.data == "synthetic":
         return transactions.generate(args.banks, seed)
-    return transactions.read(args.data, args.label, args.bank_column, args.banks, seed)
+    return transactions.read(Path(args.data), args.label, args.bank_column, args.banks, seed)
 
 
 def run_one(args: argparse.Namespace, case: Case, seed: int, threads: int) -> NDArray[np.float64]:
@@ -63,8 +66,8 @@ def main() -> None:
         sizes = [len(book.train) for book in load(args, seed=0)]
     except (OSError, ValueError) as error:
         sys.exit(str(error))
-    source = "synthetic data" if args.data is None else args.data.name
-    print(f"{len(sizes)} banks of {sizes[0]:,} to {sizes[-1]:,} transactions; {source}", file=sys.stderr)
+    source = SOURCES.get(args.data, Path(args.data).name)
+    print(f"{len(sizes)} banks of {sizes[0]:,} to {sizes[-1]:,} training rows; {source}", file=sys.stderr)
 
     # Small runs go side by side. A large one needs the memory, and can use every core.
     workers, threads = (1, args.cores) if args.large else (min(args.cores, len(Case) * args.seeds), 1)
@@ -79,7 +82,7 @@ def main() -> None:
         finally:
             pool.shutdown(cancel_futures=True)
     report.plot(areas, sizes, source, args.plot)
-    print(f"Precision-recall area on held-out transactions ({source})\n")
+    print(f"Precision-recall area on held-out rows ({source})\n")
     print(f"{report.table(areas)}\nPlot: {args.plot}")
 
 

@@ -61,3 +61,12 @@ def test_a_round_of_training_is_not_taken_for_a_start(cluster: LocalCluster) -> 
     with pytest.raises(sealedsum.NotPublished, match="round of training"):
         agree_on_start(bank, make_base(2), source=bank.name, wait=0)
     assert bank.status().receipts == 0
+
+
+def test_banks_that_have_a_least_weight() -> None:
+    def start(bank: Bank, weight: int) -> Aggregate:
+        return agree_on_start(bank, make_base(weight), source="bank-0001", weight=weight, wait=PATIENCE_S)
+
+    with ThreadPoolExecutor() as pool, sealedsum.local_cluster(make_base(0), min_weight=500) as cluster:
+        for result in pool.map(start, cluster.banks(), [500, 2000, 9000]):
+            assert_close(result.tensors, make_base(500))

@@ -42,10 +42,10 @@ class Bank:
         self.name: str = about["bank"]
         self.bound: float = about["bound"]
         """The largest magnitude that a value may have."""
-        self.error_bound: float = about.get("error_bound", 1e-3)
+        self.error_bound: float = about["error_bound"]
         """The largest error in any averaged value."""
-        self.noise: float = about.get("noise", self.error_bound / 10)
-        """The typical error in an averaged value."""
+        self.noise: float = about["noise"]
+        """The standard deviation of the error in an averaged value, at most."""
         self.layout: dict[str, tuple[int, ...]] = {t["name"]: tuple(t["shape"]) for t in about["model"]}
         """The shape of each tensor of the federation's shared base."""
         self._progress = progress

@@ -64,6 +64,7 @@ def local_cluster(
     profile: Literal["compact", "standard"] = "compact",
     bound: float = 8,
     tolerance: float | None = None,
+    min_weight: int = 1,
     max_weight: int = 1_000_000,
     deadline: float = 60,
     retain_rounds: int | None = None,
@@ -79,7 +80,8 @@ def local_cluster(
         nodes: how many server processes to start.
         profile: the way to encrypt.
         bound: the largest magnitude of any value.
-        tolerance: the largest error in any averaged value; by default 1e-3.
+        tolerance: the largest error in any averaged value; by default 1e-5, up to a bound of 8.
+        min_weight: each bank's least weight.
         max_weight: each bank's weight cap.
         deadline: seconds from a round's opening to its close.
         retain_rounds: how many published aggregates to keep.
@@ -95,6 +97,7 @@ def local_cluster(
         profile=profile,
         bound=bound,
         tolerance=tolerance,
+        min_weight=min_weight,
         max_weight=max_weight,
         deadline=duration(deadline),
         retain_rounds=retain_rounds,

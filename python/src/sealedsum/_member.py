@@ -139,10 +139,11 @@ class Member:
         self._head_is_in_doubt = False
 
     def _check_size_of_change(self, base: Arrays) -> None:
-        changes = {name: base[name] - self.base[name] for name in base}
-        moved = {name: change for name, change in changes.items() if change.any()}  # Some layers are frozen.
+        changes = [base[name] - self.base[name] for name in base]
+        # Frozen layers, and the rows of an embedding that training did not touch, say nothing of the steps.
+        moved = {name: change[change != 0] for name, change in zip(base, changes, strict=True)}
         change = _tensors.root_mean_square(moved)
-        near = bool(moved) and change < NEAR_THE_NOISE * self.bank.noise
+        near = 0 < change < NEAR_THE_NOISE * self.bank.noise
         if near and not self._warned_of_noise:
             log.warning(
                 "%s: training moved the weights by about %.1g, which is near the noise of about %.1g that "

@@ -31,6 +31,7 @@ class Options:
     max_lag: int
     wait: float
     initial_from: str | None
+    initial_weight: int
     optimizer: FedAdam | None
 
 
@@ -82,7 +83,7 @@ class Task:
                 return member.bank.fetch(after, wait=deadline.left())
             except Abandoned:
                 log.warning("%s: round %d was abandoned, and its updates are lost", member.bank.name, after)
-        return member.catch_up(deadline, self._options.initial_from)
+        return member.catch_up(deadline, self._options.initial_from, self._options.initial_weight)
 
     def _replace(self, tensors: Model) -> None:
         self.model |= {name: array.astype(self.model[name].dtype) for name, array in tensors.items()}

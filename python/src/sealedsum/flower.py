@@ -43,6 +43,7 @@ class SealedSumMod:
         initial: returns the untrained model's tensors, by name. A `NumPyClient` gets them in that order.
         initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
             Without it, initial must return the same base at every bank.
+        initial_weight: the weight for such a start, if the banks may not use 1.
         kits: for Flower's simulator, a folder of kits, of which each node takes the one at its partition's
             position. The run's setting "sealedsum-kits" does the same.
         optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
@@ -57,6 +58,7 @@ class SealedSumMod:
         initial: Callable[[], Tensors],
         *,
         initial_from: str | None = None,
+        initial_weight: int = 1,
         kits: str | os.PathLike[str] | None = None,
         optimizer: FedAdam | None = None,
         restore_head: bool = True,
@@ -65,7 +67,7 @@ class SealedSumMod:
         wait: float = 3600,
     ) -> None:
         self._initial, self._kits, self._restore_head = initial, kits, restore_head
-        self._options = Options(clip, max_lag, wait, initial_from, optimizer)
+        self._options = Options(clip, max_lag, wait, initial_from, initial_weight, optimizer)
 
     def __call__(
         self, message: Message, context: Context, call_next: Callable[[Message, Context], Message]

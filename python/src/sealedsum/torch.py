@@ -160,6 +160,7 @@ class SharedBase:
         after_round: Callable[[Exchange], object] | None = None,
         until_round: float = math.inf,
         initial_from: str | None = None,
+        initial_weight: int = 1,
     ) -> None:
         """Trains and exchanges, round after round. If the process ends, start it again with the same call.
 
@@ -170,9 +171,11 @@ class SharedBase:
             train: trains the model for one round, and returns the update's weight.
             after_round: is called once each new base is loaded, to refit the head or to evaluate.
             until_round: return once this round, or a later one, is loaded.
-            initial_from: as for `catch_up`.
+            initial_from, initial_weight: as for `catch_up`.
         """
-        self._despite_lockouts(lambda: self.catch_up(initial_from=initial_from, wait=math.inf))
+        self._despite_lockouts(
+            lambda: self.catch_up(initial_from=initial_from, initial_weight=initial_weight, wait=math.inf)
+        )
         while self.round < until_round:
             result = self._exchange_patiently(train())
             if after_round is not None:
@@ -180,17 +183,17 @@ class SharedBase:
                 self.save()
 
     def catch_up(
-        self, *, initial_from: str | None = None, weight: int = 1, wait: float = 3600
+        self, *, initial_from: str | None = None, initial_weight: int = 1, wait: float = 3600
     ) -> Manifest | None:
         """Loads the latest base, and returns its manifest. Before the first round, it does nothing.
 
         Args:
             initial_from: the bank from whose base a new federation starts, as in `agree_on_start`.
                 Without it, every bank must make the same initial base by itself.
-            weight: this bank's weight in the two rounds of such a start.
+            initial_weight: the weight for such a start, if this bank may not use 1.
             wait: seconds to wait through an outage, or for the other banks to start.
         """
-        aggregate = self._member.catch_up(Deadline(wait), initial_from, weight)
+        aggregate = self._member.catch_up(Deadline(wait), initial_from, initial_weight)
         return None if aggregate is None else self._load(aggregate)
 
     def exchange(self, *, weight: int, wait: float = 3600) -> Exchange:

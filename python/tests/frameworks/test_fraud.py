@@ -25,8 +25,18 @@ def run(plot: Path, *args: object) -> dict[str, float]:
 
 
 def test_sealedsum_agrees_with_plaintext(tmp_path: Path) -> None:
-    areas = run(tmp_path / "plot.png", "--banks=4", "--rounds=8")
+    areas = run(tmp_path / "plot.png", "--data=synthetic", "--banks=4", "--rounds=8")
     assert areas["personalized, in plaintext"] > 0.2  # guessing scores 0.01
+    assert areas["personalized, through SealedSum"] == pytest.approx(
+        areas["personalized, in plaintext"], abs=0.02
+    )
+
+
+def test_the_public_credit_data(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    books = load("fraud/transactions.py", monkeypatch).credit(banks=10, seed=0)
+    assert sum(len(book.train) + len(book.held_out) for book in books) == pytest.approx(150_000, abs=10)
+    areas = run(tmp_path / "plot.png", "--banks=3", "--rounds=4")
+    assert areas["personalized, in plaintext"] > 0.2  # guessing scores 0.07
     assert areas["personalized, through SealedSum"] == pytest.approx(
         areas["personalized, in plaintext"], abs=0.02
     )
