@@ -44,7 +44,7 @@ func budgetOf(w work, r Round) budget {
 	const mb = 1e6
 	up, down := float64(r.UploadShare), float64(r.DownloadShare)
 	return [kindsOfWork]budget{
-		calls:          {256*callBytes + up, 50 * callBytes},
+		calls:          {256*callBytes + up, 20 * callBytes},
 		newPieces:      {32*mb + 3*up, max(up/30, 1*mb)},
 		repeatedPieces: {16*mb + up, max(up/120, 0.5*mb)},
 		downloads:      {64*mb + 4*down, max(down/10, 2*mb)},
