@@ -275,3 +275,25 @@ func TestRepeatsAreSlowedAndNamedButNewPiecesAreNot(t *testing.T) {
 		}
 	})
 }
+
+func TestTricklingSendersYieldOnlyToThoseWhoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		a.pools[BankPiece].size = 5 * pieceBytes
+		var leases []*Lease
+		for i, bank := range []round.Bank{"slow", "slow", "hoarder", "hoarder", "hoarder"} {
+			lease, _ := a.Acquire(t.Context(), piece(bank, "", byte(i)))
+			leases = append(leases, lease)
+		}
+		slow, hoarder := leases[0], leases[2]
+		if time.Sleep(slowPiece + 1); hoarder.MustYield(slowPiece) {
+			t.Error("a sender had to yield with nobody waiting")
+		}
+		var waiter sync.WaitGroup
+		defer waiter.Wait()
+		waiter.Go(func() { _, _ = a.Acquire(t.Context(), piece("waiting", "", 0)) })
+		if synctest.Wait(); slow.MustYield(0) || !hoarder.MustYield(0) || !slow.MustYield(slowPiece) {
+			t.Error("only the silent and those with many slow pieces must yield")
+		}
+	})
+}

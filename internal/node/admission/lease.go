@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Use is what a request needs memory for. Each use has memory of its own. A piece
@@ -27,7 +28,7 @@ const (
 
 // quotas bound one caller's requests of each use at one node, so that no caller
 // can take all the memory.
-var quotas = [uses]int{BankPiece: 16, Download: 32, Message: 4}
+var quotas = [uses]int{BankPiece: 16, Download: 32, Message: 2}
 
 const (
 	// turns is how many banks' pieces a node works on at once: enough to keep its
@@ -35,7 +36,12 @@ const (
 	// updates instead of advancing all of them a little.
 	turns = 16
 	// maxTurnReading is how long a piece may take to arrive before it gives up its turn.
-	maxTurnReading = 100 * time.Millisecond
+	maxTurnReading = timing.RoundTrip * 2 / 5
+	// MaxSilenceWhenBusy is how long a silent sender may keep memory that another is waiting for.
+	MaxSilenceWhenBusy = timing.QueueWait / 2
+	// A bank may have only so many pieces that take this long, while others wait. Our
+	// client keeps to that by itself on a slow link.
+	maxSlowPieces, slowPiece = 2, 2 * timing.QueueWait
 )
 
 // Request asks for a lease.
@@ -61,6 +67,8 @@ type Lease struct {
 
 	a                                *Controller
 	pool                             *pool
+	caller                           Caller
+	since                            time.Time // when it was granted
 	bytes                            int
 	buf                              []byte
 	leave, refund, endTurn, giveBack func()
@@ -71,7 +79,7 @@ type Lease struct {
 // bank's piece, and for memory. If that takes too long it returns the refusal Overloaded.
 func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
 	nothing := func() {}
-	l := &Lease{Place: r.Place, a: a, pool: &a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
+	l := &Lease{Place: r.Place, a: a, caller: r.Caller, pool: &a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
 	if l.Place == 0 {
 		l.Place = placeNow()
 	}
@@ -79,6 +87,7 @@ func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err erro
 		l.Done(err)
 		return nil, err
 	}
+	l.since = time.Now()
 	return l, nil
 }
 
@@ -157,8 +166,15 @@ func (l *Lease) Receive(ctx context.Context, read func() error) error {
 	return l.takeTurn(ctx, math.MinInt64)
 }
 
-// Wanted reports whether another request is waiting for this kind of memory.
-func (l *Lease) Wanted() bool { return l.pool.contended() }
+// MustYield reports whether a piece that is still arriving must give its memory to
+// one that waits. A silent sender must. So must one that has many pieces under way
+// slowly, or a few banks could hold all the memory by sending a byte a second.
+func (l *Lease) MustYield(silence time.Duration) bool {
+	l.a.mu.Lock()
+	hoards := l.caller.Kind == Bank && l.a.account(l.caller).leases[BankPiece] > maxSlowPieces
+	l.a.mu.Unlock()
+	return (silence > MaxSilenceWhenBusy || hoards && time.Since(l.since) > slowPiece) && l.pool.contended()
+}
 
 // Done ends the request's turn and its claim on the caller's quota. The bank pays
 // for a request that succeeded or had a bad piece. Any other outcome took little work

@@ -86,7 +86,7 @@ func (c *call) readJSON(v any) error {
 }
 
 func errStalled() error {
-	return refusal.New(refusal.Overloaded, "the piece stopped arriving; send it again")
+	return refusal.New(refusal.Overloaded, "the piece arrives too slowly; send it again, and fewer at once")
 }
 
 // readFull waits for a slow sender but not for a silent one. Now and then it
@@ -95,7 +95,7 @@ func (c *call) readFull(buf []byte, check func(silence time.Duration) error) err
 	var reads atomic.Int64
 	done, stopped := make(chan struct{}), make(chan error)
 	go func() {
-		ticker := time.NewTicker(maxStallWhenBusy / 4)
+		ticker := time.NewTicker(admission.MaxSilenceWhenBusy / 4)
 		defer ticker.Stop()
 		for seen, movedAt := int64(0), time.Now(); ; {
 			select {

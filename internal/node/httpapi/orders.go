@@ -116,14 +116,16 @@ func (s *Server) snapshot(c *call) error {
 }
 
 func (s *Server) orders(c *call) error {
-	if err := s.hold(c, admission.Request{Use: admission.Message, Bytes: maxJSONBytes}); err != nil {
-		return err
-	}
 	state, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return err
 	}
 	after, _ := strconv.ParseUint(c.URL.Query().Get("after"), 10, 31)
 	rest := state.Orders[min(int(after), len(state.Orders)):]
-	return c.sendJSON(append([]*round.SignedOrder{}, rest[:min(len(rest), api.OrdersPerPage)]...), c.checkRevoked(state))
+	page := append([]*round.SignedOrder{}, rest[:min(len(rest), api.OrdersPerPage)]...)
+	const orderBytes = 2 << 10 // an estimate, with its certificate and signature
+	if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: len(page) * orderBytes}); err != nil {
+		return err
+	}
+	return c.sendJSON(page, c.checkRevoked(state))
 }

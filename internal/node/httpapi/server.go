@@ -120,31 +120,37 @@ func (s *Server) serve(route Route, c *call) (err error) {
 	} else if err != nil {
 		return refusal.New(refusal.Forbidden, "%v", err)
 	}
-	if !slices.Contains(route.Roles, c.caller.Role) {
-		return refusal.New(refusal.Forbidden, "a %s may not call %s; use a kit of the right role", c.caller.Role, route.Pattern)
-	}
-	if c.caller.Role != identity.Node {
-		s.Node.Status.SawCertificate(c.caller, c.TLS.PeerCertificates[0].NotAfter)
-	}
 	defer func() {
 		for _, lease := range c.leases {
 			lease.Done(err)
 			lease.Release()
 		}
 	}()
-	// A ping says only that the process runs, and must wait for nothing.
-	if route.Pattern == pingPattern {
-		err = c.checkRevoked(s.state())
-	} else if err = s.chargeCall(c); err == nil {
-		err = s.Node.View.Authorize(c.Context(), c.caller)
-	}
-	if err != nil {
+	if err := s.authorize(route, c); err != nil {
 		return err
 	}
 	if err := c.parsePath(); err != nil {
 		return refusal.New(refusal.BadRequest, "the path is malformed: %v", err)
 	}
 	return route.handle(s, c)
+}
+
+func (s *Server) authorize(route Route, c *call) error {
+	if c.caller.Role != identity.Node {
+		s.Node.Status.SawCertificate(c.caller, c.TLS.PeerCertificates[0].NotAfter)
+	}
+	// A ping says only that the process runs, and must wait for nothing.
+	if route.Pattern == pingPattern {
+		return c.checkRevoked(s.state())
+	}
+	// The meter comes first, so that forbidden calls cannot be repeated for free.
+	if err := s.chargeCall(c); err != nil {
+		return err
+	}
+	if !slices.Contains(route.Roles, c.caller.Role) {
+		return refusal.New(refusal.Forbidden, "a %s may not call %s; use a kit of the right role", c.caller.Role, route.Pattern)
+	}
+	return s.Node.View.Authorize(c.Context(), c.caller)
 }
 
 func (s *Server) refuse(c *call, err error) {

@@ -16,9 +16,6 @@ import (
 
 // The steps of an upload, in order: begin, perhaps a probe, the pieces, and commit.
 
-// maxStallWhenBusy is how long a silent sender may keep memory that another is waiting for.
-const maxStallWhenBusy = timing.QueueWait / 2
-
 func (s *Server) begin(c *call) error {
 	var b api.Begin
 	if err := c.readJSON(&b); err != nil {
@@ -137,7 +134,7 @@ func (s *Server) readHeader(c *call) (h round.Header, err error) {
 func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ingest.Piece, error) {
 	p := ingest.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Data: lease.Buffer()}
 	check := func(silence time.Duration) error {
-		if silence > maxStallWhenBusy && lease.Wanted() {
+		if lease.MustYield(silence) {
 			return errStalled()
 		}
 		// A straggler hears of the close now, not when its piece ends.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const prefix = "sealedsum_"
@@ -90,7 +91,7 @@ func (m *Metrics) Wrote(took time.Duration, err error) {
 func (m *Metrics) TimeRounds(ctx context.Context, l *ledger.Ledger) {
 	started := time.Now()
 	seen, _ := l.State()
-	for tick := time.Tick(time.Second); ctx.Err() == nil; {
+	for tick := time.Tick(timing.ProbeEvery); ctx.Err() == nil; {
 		state, _ := l.State()
 		for _, r := range state.Rounds {
 			if r.Number > seen.Latest && r.PublishedAt.After(started) {

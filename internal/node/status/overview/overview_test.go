@@ -162,7 +162,7 @@ func TestViewersShareOneSurvey(t *testing.T) {
 				wg.Go(func() { c.get(func() *api.Overview { surveys++; return &api.Overview{} }) })
 			}
 			wg.Wait()
-			time.Sleep(shelfLife)
+			time.Sleep(maxCacheAge)
 		}
 		if surveys != 3 {
 			t.Errorf("%d surveys", surveys)

@@ -36,8 +36,8 @@ type bucket struct{ step, bytes int64 }
 
 func stepOf(t time.Time) int64 { return t.UnixNano() / int64(api.IngestStep) }
 
-// turnTo forgets older rounds, and reports whether n is the newest.
-func (r *recorder) turnTo(n round.Number) bool {
+// switchRound forgets older rounds, and reports whether n is the newest.
+func (r *recorder) switchRound(n round.Number) bool {
 	if n > r.round {
 		r.round, r.uploads, r.tallies = n, map[round.Bank]*upload{}, nil
 	}
@@ -48,7 +48,7 @@ func (r *recorder) turnTo(n round.Number) bool {
 func (r *recorder) start(now time.Time, n round.Number, bank round.Bank) *upload {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.turnTo(n) {
+	if !r.switchRound(n) {
 		return &upload{}
 	}
 	if r.uploads[bank] == nil {
@@ -79,7 +79,7 @@ func (r *recorder) end(now time.Time, u *upload, pieceBytes int64) {
 func (r *recorder) tally(n round.Number, t api.Tally) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.turnTo(n) {
+	if !r.switchRound(n) {
 		return
 	}
 	if last := len(r.tallies) - 1; last < 0 || t.AtS-r.tallies[last].AtS >= t.AtS/maxTallies {

@@ -15,13 +15,14 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
-	// shelfLife is how long one survey serves every viewer.
-	shelfLife     = 1500 * time.Millisecond
-	surveyTimeout = 1500 * time.Millisecond
-	tallyEvery    = time.Second
+	// maxCacheAge is how long one survey serves every viewer.
+	maxCacheAge   = timing.ProbeEvery * 3 / 2
+	surveyTimeout = timing.ProbeEvery * 3 / 2
+	sampleEvery   = timing.ProbeEvery
 )
 
 // Config is all that a Watcher needs.
@@ -43,7 +44,7 @@ type Watcher struct {
 // Run follows the receipts until ctx ends, so that a page opened late in a
 // round shows all of it.
 func (w *Watcher) Run(ctx context.Context) {
-	for tick := time.Tick(tallyEvery); ctx.Err() == nil; {
+	for tick := time.Tick(sampleEvery); ctx.Err() == nil; {
 		state, _ := w.Node.View.State()
 		if r := state.Current(); r != nil && w.Node.View.Joined() {
 			w.recorder.tally(r.Number, api.Tally{AtS: seconds(w.Node.Control.RoundAge(state)), Receipts: state.Receipts[r.Number].Len()})
@@ -97,7 +98,7 @@ func (w *Watcher) build() *api.Overview {
 	o := &api.Overview{Status: *w.Node.Status.Describe(state, statuses), Node: w.Node.View.Self.Name, Progress: w.recorder.progress(state.Newest)}
 	fill(o, state, activities)
 	if age, stale := w.Node.View.OutOfTouch(); stale {
-		doubt(o, state, age)
+		markUnknown(o, state, age)
 	}
 	return o
 }
@@ -123,15 +124,15 @@ func (w *Watcher) survey(nodes []round.Node) []api.Activity {
 
 // cache makes any number of viewers cost as much as one.
 type cache struct {
-	turn     sync.Mutex
+	mu       sync.Mutex
 	overview *api.Overview
 	builtAt  time.Time
 }
 
 func (c *cache) get(build func() *api.Overview) *api.Overview {
-	c.turn.Lock()
-	defer c.turn.Unlock()
-	if c.overview == nil || time.Since(c.builtAt) >= shelfLife {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.overview == nil || time.Since(c.builtAt) >= maxCacheAge {
 		c.overview = build()
 		c.builtAt = time.Now()
 	}

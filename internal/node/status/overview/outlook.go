@@ -8,19 +8,20 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// maxSilenceS is how long an upload may pause before it counts as straggling.
 	maxSilenceS = 10
-	// settlingS is how old an upload must be before its pace is judged.
-	settlingS = 5
+	// minAgeS is how old an upload must be before its pace is judged.
+	minAgeS = 5
 	// paceWindow is the share of the deadline over which the pace of receipts is
 	// measured. No round is called at risk before earlyShare of it, when the window
 	// has moved past the first moments, in which nobody can have finished.
 	paceWindow, earlyShare = 0.2, 1.0 / 3
-	// publishPatience is how long a closed round may take before it is delayed.
-	publishPatience = 30 * time.Second
+	// maxPublishDelay is how long a closed round may take before it is delayed.
+	maxPublishDelay = timing.Transfer
 )
 
 // fill completes an overview that has its Status and its Progress.
@@ -37,8 +38,8 @@ func fill(o *api.Overview, s *round.State, activities []api.Activity) {
 	}
 }
 
-// doubt withdraws the verdict of a node that has lost touch with the ledger.
-func doubt(o *api.Overview, s *round.State, age time.Duration) {
+// markUnknown withdraws the verdict of a node that has lost touch with the ledger.
+func markUnknown(o *api.Overview, s *round.State, age time.Duration) {
 	o.Outlook, o.Why = api.Unknown, fmt.Sprintf("%s is not in touch with the ledger.", o.Node)
 	if s.HeadRevision == 0 {
 		o.Forecast = "It has heard nothing since it started. After a full stop every voter must be running before the ledger resumes."
@@ -106,7 +107,7 @@ func roster(s *round.State, r *round.Round, leftS float64, activities []api.Acti
 // pace judges an unfinished upload, supposing that one more piece is about to land.
 func pace(u api.Upload, shards int, leftS float64) api.BankState {
 	neededS := float64(u.AgeS) * float64(shards-u.Pieces-1) / float64(u.Pieces+1)
-	if leftS <= 0 || u.SilentS > maxSilenceS || u.AgeS >= settlingS && neededS > leftS {
+	if leftS <= 0 || u.SilentS > maxSilenceS || u.AgeS >= minAgeS && neededS > leftS {
 		return api.Straggling
 	}
 	return api.Uploading
@@ -153,7 +154,7 @@ func outlook(o *api.Overview, r *round.Round) (api.Outlook, string) {
 		count[bank.State]++
 	}
 	switch closedFor := time.Since(r.ClosedAt); {
-	case r.Phase == round.Closed && (closedFor > publishPatience || trouble != ""):
+	case r.Phase == round.Closed && (closedFor > maxPublishDelay || trouble != ""):
 		return api.Delayed, fmt.Sprintf("It closed %s ago. %s", closedFor.Round(time.Second), trouble)
 	case r.Phase == round.Closed:
 		return api.Publishing, ""
