@@ -80,7 +80,7 @@ func TestFetchHoldsTheClusterToWhatItSaidBefore(t *testing.T) {
 	trueReceipt := must.Get(os.ReadFile(stateFile(c, "receipts/1.json")))
 	heavier, other, leftOut := receipt, receipt, receipt
 	heavier.Weight++
-	other.Digest[0]++
+	other.Nonce[0]++
 	leftOut.Bank = "bank-0009"
 	for name, memory := range map[string]struct {
 		file  string

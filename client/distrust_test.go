@@ -134,10 +134,14 @@ func TestRoundBelowTheKitsQuorumIsRefused(t *testing.T) {
 	must.Do(federation.Write(c.BankKit(0)))
 	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
 	must.Get(operator.Amend(ctx, round.Amendment{Quorum: new(3)}))
-	must.Get(operator.SetCap(ctx, "bank-0004", 0))
 	playForgetfully(t, c, 1)
-	clustertest.Submit(t, c, 2, 0, 1, 2)
-	_, err := clustertest.Bank(t, c, 0).Fetch(ctx, 2, clustertest.Patience)
+	bank := clustertest.Bank(t, c, 0)
+	_, err := bank.Submit(ctx, 2, 1, constant(bank, 1))
+	wantCode(t, "submitting", err, "terms")
+	must.Get(operator.SetCap(ctx, "bank-0001", 0))
+	must.Do(operator.Abandon(ctx, 2, "one bank stays out"))
+	clustertest.Submit(t, c, 3, 1, 2, 3)
+	_, err = bank.Fetch(ctx, 3, clustertest.Patience)
 	wantCode(t, "fetching", err, "terms")
 }
 

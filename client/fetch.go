@@ -1,15 +1,23 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Latest asks Fetch for the latest published round.
@@ -26,53 +34,50 @@ type Aggregate struct {
 
 // Fetch returns a round's aggregate, waiting up to wait for it to publish.
 //
-// It returns nothing unless a node signed the manifest, the bank's own receipt
-// is in it, every shard has the manifest's hash, and every ciphertext's check slots or
-// marker decrypt to what the manifest's banks and weights make it. It also refuses a
-// round with fewer banks than the kit's terms, and a second result for a round.
+// It returns nothing unless two different nodes vouch for every shard, the round
+// keeps to the kit's terms, it lies on one chain with the rounds that this bank has
+// fetched before, the bank's own receipt is in it, every shard has the manifest's
+// hash, and every ciphertext decrypts. If one of these checks fails, the bank
+// reports that to the cluster.
 func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
 	return call(ctx, b, func(ctx context.Context) (*Aggregate, error) { return b.fetch(ctx, round.Number(number), wait) })
 }
 
 func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duration) (*Aggregate, error) {
-	// This is read first, since another call may fetch a later round meanwhile.
-	seen, err := b.state.highestRound(resultsDir)
+	publication, err := b.await(ctx, number, wait)
 	if err != nil {
-		return nil, err
+		return nil, b.complain(ctx, number, round.Forged, err)
 	}
-	publication, err := b.cluster.Await(ctx, number, wait)
+	m := publication.Manifest
+	key, err := b.accept(ctx, m)
 	if err != nil {
-		return nil, err
-	}
-	m, hash := publication.Manifest, round.HashOf(publication.Signed.Bytes)
-	if number == Latest && m.Round < seen {
-		return nil, refusal.New(refusal.VerificationFailed, "the cluster's latest round is %d, but this bank has seen round %d; tell the operator", m.Round, seen)
-	}
-	if err := b.checkManifest(m, hash); err != nil {
-		return nil, err
-	}
-	key, err := b.keyOf(m)
-	if err != nil {
-		return nil, err
-	}
-	if err := m.CheckFingerprints(key.Params()); err != nil {
-		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
+		return nil, b.complain(ctx, m.Round, round.Forged, err)
 	}
 	a := &Aggregate{
-		Manifest: manifestOf(m, publication.Signed.Bytes), Values: make([]float32, key.Plan().Parameters),
+		Manifest: manifestOf(m, publication.Encoded), Values: make([]float32, key.Plan().Parameters),
 		Bytes: int64(key.Params().Ciphertexts()) * int64(key.Params().ShrunkBytes()),
 	}
+	// A node sees when a bank reads and when it hangs up. So the download never waits
+	// for decryption and never stops for it, or the node would learn about the values.
+	var decryptions errgroup.Group
 	progress, decrypt := &progressMeter{total: a.Bytes, report: b.progress}, shardDecrypter(key, m, a.Values)
+	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
 	err = b.cluster.Download(ctx, publication, api.Aggregate, func(shard int, data []byte) error {
 		progress.add(len(data))
-		return decrypt(shard, data)
+		data = bytes.Clone(data)
+		decryptions.Go(func() error {
+			cores <- struct{}{}
+			defer func() { <-cores }()
+			return decrypt(shard, data)
+		})
+		return nil
 	})
+	undecryptable := decryptions.Wait()
 	if err != nil {
-		return nil, err
+		return nil, b.complain(ctx, m.Round, round.Forged, err)
 	}
-	// A result that is not on record could later be followed by another for its round.
-	if err := b.state.keepResult(m.Round, hash); err != nil {
-		return nil, err
+	if undecryptable != nil {
+		return nil, b.complain(ctx, m.Round, round.Undecryptable, undecryptable)
 	}
 	if err := b.state.keepFirstUse(key.ID(), m.Round); err != nil {
 		return nil, err
@@ -81,23 +86,79 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	return a, nil
 }
 
-// checkManifest compares a manifest with the bank's terms and with its records.
-func (b *Bank) checkManifest(m *round.Manifest, hash round.Hash) error {
-	if quorum := b.kit.Federation.Terms.Quorum; len(m.Banks) < quorum {
-		return refusal.New(refusal.Terms, "round %d was published with %d banks, and this kit's terms need %d; do not use it, and tell the other banks",
-			m.Round, len(m.Banks), quorum)
+// await returns a round that two nodes vouch for, neither of which this bank has
+// ever learnt to be revoked.
+func (b *Bank) await(ctx context.Context, number round.Number, wait time.Duration) (*remote.Publication, error) {
+	// This is read first, since another call may fetch a later round meanwhile.
+	seen, seenErr := b.state.highestRound(resultsDir)
+	kept, err := b.state.notices()
+	if err := errors.Join(seenErr, err); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(b.state.checkResult(m.Round, hash), b.state.checkResult(m.Previous, m.PreviousManifest)); err != nil {
-		return err
+	b.cluster.Remember(kept...)
+	publication, err := b.cluster.Await(ctx, number, wait)
+	if err != nil {
+		return nil, err
 	}
+	if n := publication.Manifest.Round; number == Latest && n < seen {
+		return nil, refusal.New(refusal.VerificationFailed, "the cluster's latest round is %d, but this bank has seen round %d; tell the operator", n, seen)
+	}
+	return publication, b.state.keepNotices(b.cluster.Notices().All, kept)
+}
+
+// accept compares a manifest with the bank's terms and with its records, and returns
+// the round's key. It records the manifest before anything is decrypted, so that a bank
+// only ever decrypts one aggregate for a round, whether or not that succeeds.
+func (b *Bank) accept(ctx context.Context, m *round.Manifest) (*ckks.Key, error) {
+	if err := b.checkChain(ctx, m); err != nil {
+		return nil, err
+	}
+	// A node could backdate a round to when its certificate was still good, but not this bank's own clock.
+	unpublishedAt, err := b.state.unpublishedAt(m.Round)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := m.CheckVouchers(b.kit.Credentials, b.cluster.Notices().Revoked, unpublishedAt); err != nil {
+		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
+	}
+	if err := cmp.Or(m.Terms().CheckAgreed(m.Round, b.kit.Federation.Terms), b.checkReceipt(m)); err != nil {
+		return nil, err
+	}
+	key, err := b.keyOf(m)
+	if err != nil {
+		return nil, err
+	}
+	return key, b.state.keepManifest(m)
+}
+
+// checkReceipt needs no digest, because the bank signed only one update with its nonce.
+func (b *Bank) checkReceipt(m *round.Manifest) error {
 	receipt, err := b.state.receipt(m.Round)
 	if receipt == nil {
 		return err
 	}
-	if entry, _ := m.Entry(receipt.Bank); entry != receipt.Entry {
+	if entry, _ := m.Entry(receipt.Bank); entry.Weight != receipt.Weight || entry.Nonce != receipt.Nonce {
 		return refusal.New(refusal.VerificationFailed, "this bank has a receipt for round %d that is not in its manifest; tell the operator", m.Round)
 	}
 	return nil
+}
+
+// complain reports a failed verification to the cluster, and returns the failure.
+func (b *Bank) complain(ctx context.Context, n round.Number, fault round.Fault, failure error) error {
+	if !refusal.Is(failure, refusal.VerificationFailed) {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*timing.LedgerRequest)
+	defer cancel()
+	if n == Latest {
+		if info, err := b.cluster.Round(ctx, Latest); err == nil {
+			n = info.Round
+		}
+	}
+	if err := b.cluster.Complain(ctx, n, fault); err != nil {
+		return errors.Join(failure, fmt.Errorf("the cluster could not be told of this: %v", err))
+	}
+	return failure
 }
 
 // shardDecrypter returns a function that decrypts one shard into its part of values.

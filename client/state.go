@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
@@ -22,14 +23,18 @@ import (
 //	outbox/ROUND-UPLOAD.bin, .json   ciphertext, until its round is over
 //	receipts/ROUND.json              every receipt
 //	results/ROUND.json               the hash of every manifest that it has accepted
+//	witnesses/ROUND.json             the last few of those manifests, with their vouchers
+//	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
+//	forks/ROUND-HASH.json            proof that nodes vouched for two histories
 //	first-use/KEY.json               a round from which each key is known to be in use
 //
-// Each JSON file has a checksum, and is written once and never replaced. So
+// Each JSON file but a proof has a checksum, and is written once and never replaced. So
 // several processes can share the folder without a lock.
 type stateDir string
 
 const (
 	outboxDir, receiptsDir, resultsDir, firstUseDir = "outbox", "receipts", "results", "first-use"
+	witnessesDir, noticesDir, forksDir              = "witnesses", "notices", "forks"
 )
 
 // record is the content of each JSON file.
@@ -127,13 +132,19 @@ func (d stateDir) isPast(n round.Number) (bool, error) {
 	return n > 0 && n <= max(receipted, published), errors.Join(receiptsErr, resultsErr)
 }
 
-func (d stateDir) receipt(n round.Number) (*api.Receipt, error) {
-	return readRecord[api.Receipt](d.recordPath(receiptsDir, n))
+// keptReceipt is a receipt, and when this bank began the upload if it knows.
+type keptReceipt struct {
+	api.Receipt
+	SentAt time.Time `json:"sent_at,omitzero"`
+}
+
+func (d stateDir) receipt(n round.Number) (*keptReceipt, error) {
+	return readRecord[keptReceipt](d.recordPath(receiptsDir, n))
 }
 
 // keepReceipt stores a receipt, and refuses a different one for the same round.
-func (d stateDir) keepReceipt(r *api.Receipt) error {
-	first, err := writeOnce(d.recordPath(receiptsDir, r.Round), r)
+func (d stateDir) keepReceipt(r *api.Receipt, sentAt time.Time) error {
+	first, err := writeOnce(d.recordPath(receiptsDir, r.Round), &keptReceipt{*r, sentAt})
 	if err != nil {
 		return fmt.Errorf("the update is saved, but its receipt could not be kept; submit again to recover it: %w", err)
 	}

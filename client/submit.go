@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
@@ -94,11 +95,12 @@ func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {
 	upload := spool.upload()
 	// The ciphertext is durable here before the receipt makes it matter.
 	upload.Progress, upload.BeforeCommit = m.add, spool.awaitSealed
+	sentAt := time.Now()
 	receipt, err := b.cluster.Send(ctx, upload)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(b.state.keepReceipt(receipt), b.state.keepFirstUse(spool.Key, spool.Round)); err != nil {
+	if err := errors.Join(b.state.keepReceipt(receipt, sentAt), b.state.keepFirstUse(spool.Key, spool.Round)); err != nil {
 		return nil, err
 	}
 	b.state.dropSpools(spool.Round - 1)
@@ -115,7 +117,7 @@ func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, duplicate er
 	if err := receipt.Verify(b.kit.Credentials); err != nil {
 		return err
 	}
-	if err := b.state.keepReceipt(receipt); err != nil {
+	if err := b.state.keepReceipt(receipt, time.Time{}); err != nil {
 		return err
 	}
 	if err := b.resend(ctx, n); err != nil {

@@ -47,7 +47,7 @@ type Manifest struct {
 	ClosedAt    time.Time      `json:"closed_at"`
 	TotalWeight uint64         `json:"total_weight"`
 	Banks       []Contribution `json:"banks"` // sorted by name
-	// Encoded is the whole manifest in the format of docs/protocol.md.
+	// Encoded is the manifest, with its vouchers, in the format of docs/protocol.md.
 	Encoded []byte `json:"-"`
 }
 
@@ -59,7 +59,7 @@ type Contribution struct {
 
 func manifestOf(m *round.Manifest, encoded []byte) *Manifest {
 	public := &Manifest{
-		Round: uint64(m.Round), Hash: round.HashOf(encoded).String(), Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
+		Round: uint64(m.Round), Hash: m.Hash().String(), Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
 		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt, TotalWeight: m.TotalWeight, Encoded: encoded,
 	}
 	for _, e := range m.Banks {

@@ -54,11 +54,12 @@ paths:
   /v1/rounds/{round}/manifest:
     get:
       operationId: manifest
-      summary: A published round's signed manifest
+      summary: A published round's manifest, with its vouchers
       x-roles: [bank, operator]
       parameters:
         - $ref: '#/components/parameters/round'
         - $ref: '#/components/parameters/wait'
+        - {name: detail, in: query, description: How many of its sections to send., schema: {type: string, enum: [full, short, bare], default: short}}
       responses:
         '200': {$ref: '#/components/responses/Manifest'}
         default: {$ref: '#/components/responses/Refusal'}
@@ -158,6 +159,38 @@ paths:
         - $ref: '#/components/parameters/shard'
       responses:
         '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/notices:
+    get:
+      operationId: notices
+      summary: Up to 200 of the signed orders that revoke a node, an operator or a certificate, or that confirm a restore
+      x-roles: [bank, operator]
+      parameters:
+        - {name: after, in: query, description: How many notices to skip., schema: {type: integer, minimum: 0}}
+      responses:
+        '200':
+          description: A page of notices, oldest first. One of fewer than 200 is the last.
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/SignedOrder'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/complaints:
+    post:
+      operationId: complain
+      summary: Report that a round failed verification
+      x-roles: [bank]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [round, bank, fault, signature]
+              properties:
+                round: {type: integer}
+                bank: {type: string}
+                fault: {type: string, enum: [undecryptable, forged]}
+                signature: {$ref: '#/components/schemas/Signature'}
+      responses:
+        '204': {description: The ledger has this complaint or enough others.}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/orders/tip:
     get:
@@ -309,9 +342,6 @@ components:
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
     Manifest:
       description: The manifest.
-      headers:
-        Sealedsum-Certificate: {required: true, schema: {type: string, format: byte}}
-        Sealedsum-Signature: {required: true, schema: {type: string, format: byte}}
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
     Refusal:
       description: An RFC 9457 problem document.
@@ -440,8 +470,9 @@ components:
         down: {type: boolean}
     RoundInfo:
       type: object
-      required: [round, phase, key, placement, nodes]
+      required: [round, phase, key, terms, placement, nodes]
       properties:
+        terms: {$ref: '#/components/schemas/Terms'}
         round: {type: integer}
         phase: {$ref: '#/components/schemas/Phase'}
         key: {$ref: '#/components/schemas/Key'}
@@ -473,8 +504,10 @@ components:
         acks: {type: array, nullable: true, items: {$ref: '#/components/schemas/Ack'}}
     Claim:
       type: object
-      required: [key, nonce, weight, pieces]
+      required: [key, nonce, weight, pieces, terms, signature]
       properties:
+        terms: {$ref: '#/components/schemas/Terms'}
+        signature: {$ref: '#/components/schemas/Signature'}
         key: {$ref: '#/components/schemas/Hex16'}
         nonce: {$ref: '#/components/schemas/Nonce'}
         weight: {type: integer}
@@ -520,7 +553,7 @@ components:
           required: [node, outlook, deadline_s, progress, ingest, ingest_step_s, roster, shards]
           properties:
             node: {type: string}
-            outlook: {type: string, enum: [unknown, idle, waiting, on_track, at_risk, delayed, publishing, blocked]}
+            outlook: {type: string, enum: [unknown, idle, waiting, on_track, at_risk, delayed, publishing, blocked, refused]}
             forecast: {type: string}
             deadline_s: {type: number}
             progress: {type: array, nullable: true, items: {type: object, required: [at_s, receipts]}}
@@ -541,6 +574,7 @@ components:
         banks_in: {type: integer}
         total_weight: {type: integer}
         manifest: {$ref: '#/components/schemas/Hash'}
+        complaints: {type: integer, description: 'Banks whose fetch failed verification, up to 16.'}
     NodeStatus:
       type: object
       required: [name, url]

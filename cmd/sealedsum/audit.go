@@ -2,9 +2,11 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -25,17 +27,20 @@ type auditResult struct {
 func newAuditCommand() *cobra.Command {
 	var flags kitFlags
 	var number, first, last uint64
-	var export string
+	var export, proof string
 	cmd := &cobra.Command{
-		Use:   "audit --kit KIT (--round R | --export DIR [--from R] [--to R])",
+		Use:   "audit --kit KIT (--round R | --export DIR [--from R] [--to R] | --proof FILE)",
 		Short: "Check a published sum against its receipts, without any key",
 		Long: "Check a published sum against its receipts' fingerprints, and redo its shrink.\n" +
 			"It needs an operator's kit, which holds no secret key.\n\n" +
 			"With --export, check a range of rounds and their hash chain with no network, in a\n" +
-			"folder that 'export' or 'backup' wrote. The kit then says only whose signatures to trust.",
+			"folder that 'export' or 'backup' wrote. The kit then says only whose signatures to trust.\n\n" +
+			"With --proof, check what a bank's fetch kept when nodes showed it two histories. Any kit will do.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if cmd.Flags().Changed("export") {
+			if cmd.Flags().Changed("proof") {
+				return auditProof(cmd, flags.dir, proof)
+			} else if cmd.Flags().Changed("export") {
 				return auditExport(cmd, flags.dir, export, round.Number(cmp.Or(number, first)), round.Number(cmp.Or(number, last)))
 			} else if first+last > 0 {
 				return errors.New("--from and --to need --export; make one with 'sealedsum export'")
@@ -61,6 +66,7 @@ func newAuditCommand() *cobra.Command {
 	flags.add(cmd, client.DefaultPatience)
 	cmd.Flags().Uint64Var(&number, "round", client.Latest, "the round (default: the latest published)")
 	cmd.Flags().StringVar(&export, "export", "", "audit this `folder` instead of the cluster")
+	cmd.Flags().StringVar(&proof, "proof", "", "check the proof of a fork in this `file` instead")
 	cmd.Flags().Uint64Var(&first, "from", 0, "the first round (default: the export's)")
 	cmd.Flags().Uint64Var(&last, "to", 0, "the last round (default: the export's)")
 	return cmd
@@ -71,7 +77,7 @@ func auditExport(cmd *cobra.Command, kitDir, dir string, first, last round.Numbe
 	if err != nil {
 		return err
 	}
-	export, err := backup.Open(dir, k.Credentials)
+	export, err := backup.Open(dir, k)
 	if err != nil {
 		return err
 	}
@@ -93,5 +99,29 @@ func auditExport(cmd *cobra.Command, kitDir, dir string, first, last round.Numbe
 		for _, gap := range result.Unpublished {
 			fmt.Fprintf(w, "rounds %d to %d are not in the chain; 'sealedsum log' says why\n", gap[0], gap[1])
 		}
+	})
+}
+
+func auditProof(cmd *cobra.Command, kitDir, path string) error {
+	k, err := kit.Open(kitDir)
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var fork round.Fork
+	if err := json.Unmarshal(text, &fork); err != nil {
+		return fmt.Errorf("%s is not the proof of a fork: %w", path, err)
+	}
+	verdict, err := fork.Check(k.Credentials, k.Federation.Genesis)
+	if err != nil {
+		return refusal.New(refusal.VerificationFailed, "%s proves nothing: %v", path, err)
+	}
+	return printResult(cmd, verdict, func(w io.Writer) {
+		fmt.Fprintf(w, "The proof holds: %s.\n", verdict.Contradiction)
+		fmt.Fprintf(w, "The one was vouched for by %v, and the other by %v.\n", verdict.Earlier, verdict.Later)
+		fmt.Fprintln(w, "Unless the cluster was restored or rolled back, a node has lied or has forged the ledger: see SealedSumLedgerTampered in docs/runbook.md.")
 	})
 }

@@ -161,6 +161,20 @@ groups:
           summary: Many requests are refused as {{ $labels.code }}.
           runbook: docs/runbook.md#sealedsumbaduploads
 
+      - alert: SealedSumRoundRefused
+        expr: max by (job) (sealedsum_complaints) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A bank could not verify a round. The status names the round and the bank.
+          runbook: docs/runbook.md#sealedsumroundrefused
+
+      - alert: SealedSumLedgerTampered
+        expr: max by (job) (sealedsum_ledger_tampered) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger holds something that no honest node would have written.
+          runbook: docs/runbook.md#sealedsumledgertampered
+
       - alert: SealedSumBankThrottled
         expr: max by (job) (sealedsum_throttled_banks) > 0
         for: 2m

@@ -255,3 +255,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="SealedSumOverloaded"}', value: 1}
           - {labels: '{alertname="SealedSumBadUploads"}', value: 1}
+
+  - name: a node lies, and a bank notices
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_complaints{job="sealedsum", instance="node-1"}', values: '0 0 1x5'}
+      - {series: 'sealedsum_ledger_tampered{job="sealedsum", instance="node-1"}', values: '0 0 1x5'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x7'}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumRoundRefused"}', value: 1}
+          - {labels: '{alertname="SealedSumLedgerTampered"}', value: 1}

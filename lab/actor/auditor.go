@@ -39,7 +39,7 @@ func OpenAuditor(kits string, r *Recorder) (*Auditor, error) {
 func (a *Auditor) AwaitManifest(ctx context.Context, n round.Number) (p *remote.Publication, outcome history.Outcome) {
 	outcome = a.Persist(ctx, history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) (err error) {
 		if p, err = a.Operator.Await(ctx, n, time.Second); err == nil {
-			e.Hash, e.Contents = round.HashOf(p.Signed.Bytes), contentsOf(p.Manifest)
+			e.Hash, e.Contents = p.Manifest.Hash(), contentsOf(p.Manifest)
 		}
 		return err
 	})
@@ -69,7 +69,7 @@ func (a *Auditor) Audit(ctx context.Context, n round.Number, params *residue.Par
 		if err != nil {
 			return err
 		}
-		e.Hash = round.HashOf(p.Signed.Bytes)
+		e.Hash = p.Manifest.Hash()
 		var mu sync.Mutex
 		err = a.Operator.Download(ctx, p, api.Sum, func(shard int, sum []byte) error {
 			fingerprint, sumErr := params.SumFingerprint(p.Manifest.Span(shard).First, sum)

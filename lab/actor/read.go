@@ -20,7 +20,6 @@ import (
 // process's banks got. The other banks' copies are only compared with it.
 type Result struct {
 	once     sync.Once
-	signed   []byte
 	hash     round.Hash
 	Manifest *round.Manifest
 	shards   []keptShard
@@ -47,15 +46,15 @@ func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 
 func (r *Result) takeManifest(p *remote.Publication, params *residue.Params) round.Hash {
 	r.once.Do(func() {
-		r.signed, r.hash, r.Manifest = p.Signed.Bytes, round.HashOf(p.Signed.Bytes), p.Manifest
+		r.hash, r.Manifest = p.Manifest.Hash(), p.Manifest
 		r.shards = make([]keptShard, len(p.Manifest.Shards))
 		r.ShardBytes.Store(int64((params.Ciphertexts()/len(r.shards) + 1) * params.ShrunkBytes()))
 	})
-	if !bytes.Equal(r.signed, p.Signed.Bytes) {
-		return round.HashOf(p.Signed.Bytes)
+	if p.Manifest.Hash() != r.hash {
+		return p.Manifest.Hash()
 	}
 	// Thousands of banks need not each hold a list of thousands of banks.
-	p.Manifest, p.Signed = r.Manifest, nil
+	p.Manifest, p.Encoded = r.Manifest, nil
 	return r.hash
 }
 
@@ -124,11 +123,18 @@ func (b *Bank) AskLatest(ctx context.Context, r *Recorder, limit time.Duration, 
 // AskManifest asks one node for a manifest, and verifies it.
 func (b *Bank) AskManifest(ctx context.Context, r *Recorder, limit time.Duration, node string, n round.Number) history.Outcome {
 	return r.Call(ctx, limit, history.Event{Op: history.Manifest, Round: n, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
-		signed, err := b.Cluster.Conn(round.NodeName(node)).Manifest(ctx, n, 0)
-		if err == nil {
-			e.Hash = round.HashOf(signed.Bytes)
-			_, err = signed.Verify(b.Kit.Credentials, n)
+		encoded, err := b.Cluster.Conn(round.NodeName(node)).Manifest(ctx, n, round.Short, 0)
+		if err != nil {
+			return err
 		}
-		return err
+		m, err := round.ParseManifest(encoded)
+		if err == nil {
+			e.Hash = m.Hash()
+			_, err = m.CheckVouchers(b.Kit.Credentials, nil, m.OpenedAt)
+		}
+		if err != nil || m.Round != n {
+			return refusal.New(refusal.VerificationFailed, "%s sent a bad manifest of round %d: %v", node, n, err)
+		}
+		return nil
 	})
 }

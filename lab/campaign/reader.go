@@ -122,6 +122,6 @@ func (l *load) fetch(ctx context.Context, b *actor.Bank, e *history.Event) error
 		}
 		plaintexts = append(plaintexts, actor.Plaintext{Values: values.(workload.Update), Weight: entry.Weight})
 	}
-	e.Hash, e.MaxError = round.HashOf(aggregate.Manifest.Encoded), actor.WorstError(plaintexts, aggregate.Values, 0)
+	e.Hash, e.MaxError = manifest.Hash(), actor.WorstError(plaintexts, aggregate.Values, 0)
 	return nil
 }

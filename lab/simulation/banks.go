@@ -71,7 +71,7 @@ func (u *upload) submit() {
 	send := u.forRemote()
 	send.Resume = u.chance(0.3)
 	send.BeforeCommit = func() error {
-		environment{u.client}.Sleep(u.w.ctx, u.dawdle+1)
+		environment{client: u.client}.Sleep(u.w.ctx, u.dawdle+1)
 		u.dawdle = 0
 		return nil
 	}
@@ -164,7 +164,8 @@ func (u *upload) lieOnce(r *round.Round) {
 	lie := pick(u.dice, claimLies...)
 	u.lie = lie.name
 	lie.tell(&u.claim, &u.claim.Pieces[shard])
-	var err error
+	state := u.w.oracle.state
+	err := u.claim.Sign(u.w.federation.Bank(round.Bank(u.name)), state.Genesis, r.Number, state.Terms)
 	node := remoteNode{u.client, u.anyNode().record.Name}
 	if u.w.unlocked(func() { _, err = node.Commit(u.w.ctx, r.Number, u.claim) }); err != nil {
 		u.w.note("lie refused", u.name, u.lie)

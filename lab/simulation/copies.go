@@ -93,7 +93,7 @@ func (o *oracle) checkManifestCopies(r *round.Round, event string, want int) {
 	for _, m := range o.w.machines {
 		nodes = append(nodes, m.record.Name)
 	}
-	if copies := o.promised(r.Manifest, nodes); copies < want {
+	if copies := o.promised(round.HashOf(o.history(r.Number).manifest), nodes); copies < want {
 		o.w.violate("%s with too few copies: round %d has %d of its manifest", event, r.Number, copies)
 	}
 }

@@ -254,18 +254,24 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 		}
 	}
 	o.checkCopies(r, "published", 2)
+	signed := o.state.ManifestOf(r)
 	m := &round.Manifest{
+		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers,
 		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results,
 	}
 	for _, bank := range slices.Sorted(maps.Keys(h.entries)) {
 		m.Banks, m.TotalWeight = append(m.Banks, h.entries[bank]), m.TotalWeight+h.entries[bank].Weight
 	}
+	m.Seal()
+	if err := o.state.CheckVouchers(m); err != nil {
+		o.w.violate("round %d published without its vouchers: %v", r.Number, err)
+	}
 	h.manifest = m.Bytes()
-	if round.HashOf(h.manifest) != r.Manifest || o.state.Latest != r.Number || o.state.LatestManifest != r.Manifest {
+	if m.Hash() != r.Manifest || o.state.Latest != r.Number || o.state.LatestManifest != r.Manifest {
 		o.w.violate("round %d published a manifest that is not that of its receipts", r.Number)
 	}
-	o.register(item{hash: r.Manifest, kind: aManifest, round: r.Number})
+	o.register(item{hash: round.HashOf(h.manifest), kind: aManifest, round: r.Number})
 }
 
 func (o *oracle) checkDrop(r *round.Round) {

@@ -26,8 +26,9 @@ func (c client) withCluster(use func(context.Context, *remote.Cluster) error) (e
 	for _, m := range c.w.machines {
 		addresses = append(addresses, api.Address{Name: m.record.Name, URL: m.record.URL})
 	}
+	pinned := remote.Pinned{Genesis: c.w.oracle.state.Genesis, Terms: c.w.oracle.state.Terms}
 	c.w.unlocked(func() {
-		cluster := remote.NewIn(environment{c}, round.Bank(c.name), addresses)
+		cluster := remote.NewIn(environment{c, c.w.federation.Bank(round.Bank(c.name))}, pinned, addresses)
 		cluster.Patience = 3 * callTimeout
 		err = use(c.w.ctx, cluster)
 	})
@@ -45,7 +46,10 @@ func (c client) untilFinal(use func(context.Context, *remote.Cluster) error) err
 
 // environment is remote.Environment. Its methods, and those of remoteNode, are
 // called without the world's lock.
-type environment struct{ client }
+type environment struct {
+	client
+	*identity.Credentials
+}
 
 func (e environment) Dial(a api.Address) remote.Node { return remoteNode{e.client, a.Name} }
 func (e environment) Now() time.Time                 { return time.Now() }
@@ -60,11 +64,6 @@ func (e environment) IntN(n int) int {
 	e.w.mu.Lock()
 	defer e.w.mu.Unlock()
 	return e.dice.IntN(n)
-}
-
-// VerifyNode accepts anything, since simulated nodes have no certificates.
-func (environment) VerifyNode(string, []byte, identity.Signature) (identity.Identity, error) {
-	return identity.Identity{}, nil
 }
 
 // remoteNode is remote.Node. It stands in for HTTP, between a bank and one node.
@@ -82,10 +81,16 @@ func askRemote[T any](ctx context.Context, r remoteNode, what string, h handler[
 	}
 	if duplicate, ok := errors.AsType[*ingest.DuplicateError](err); ok {
 		refused := refusal.From(err)
-		refused.Receipt, _ = json.Marshal(api.Receipt{Round: duplicate.Round, Entry: duplicate.Entry})
+		refused.Receipt, _ = json.Marshal(r.receipt(duplicate.Round, duplicate.Entry))
 		return value, refused
 	}
 	return value, err
+}
+
+// receipt signs as package httpapi does.
+func (r remoteNode) receipt(n round.Number, entry round.Entry) *api.Receipt {
+	signature, _ := r.w.federation.Node(r.node).Sign(api.PurposeReceipt, entry.Statement(n)) // the bank checks it
+	return &api.Receipt{Round: n, Entry: entry, Signature: signature}
 }
 
 func (r remoteNode) Suspect() bool { return false }
@@ -105,7 +110,7 @@ func (r remoteNode) Begin(ctx context.Context, number round.Number, b api.Begin)
 
 // Probe finds some banks slow, although simulated links have no speed.
 func (r remoteNode) Probe(ctx context.Context, number round.Number, _ []byte) (api.Probed, error) {
-	took := time.Duration(environment{r.client}.IntN(int(time.Second / 2)))
+	took := time.Duration(environment{client: r.client}.IntN(int(time.Second / 2)))
 	return askRemote(ctx, r, fmt.Sprint("probe ", number), func(ctx context.Context, _ *aggregator.Node) (api.Probed, error) {
 		return serving(ctx).probe(ctx, number, round.Bank(r.name), took)
 	})
@@ -128,19 +133,32 @@ func (r remoteNode) Commit(ctx context.Context, number round.Number, claim round
 	claim.Pieces = slices.Clone(claim.Pieces) // the node may read it after the bank has given up
 	return askRemote(ctx, r, fmt.Sprint("commit ", number, claim.Nonce), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 		entry, err := n.Ingest.Commit(ctx, number, round.Bank(r.name), claim)
-		return &api.Receipt{Round: number, Entry: entry}, err
+		return r.receipt(number, entry), err
 	})
 }
 
-func (r remoteNode) Manifest(ctx context.Context, number round.Number, wait time.Duration) (*api.SignedManifest, error) {
+func (r remoteNode) Manifest(ctx context.Context, number round.Number, detail round.Detail, wait time.Duration) ([]byte, error) {
 	m, err := askRemote(ctx, r, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
 		return n.Download.Manifest(ctx, number, wait)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &api.SignedManifest{Bytes: m.Encoded}, nil
+	return round.Shorten(m.Encoded, detail), nil
 }
+
+func (r remoteNode) Notices(ctx context.Context, after int) ([]*round.SignedOrder, error) {
+	return askRemote(ctx, r, fmt.Sprint("notices ", after), func(ctx context.Context, n *aggregator.Node) ([]*round.SignedOrder, error) {
+		state, err := n.View.Fresh(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return state.Notices[min(after, len(state.Notices)):], nil
+	})
+}
+
+// Complain is never called: package client complains, and no simulated node lies.
+func (r remoteNode) Complain(context.Context, round.Complaint) error { return errors.ErrUnsupported }
 
 func (r remoteNode) Shard(ctx context.Context, number round.Number, shard int, part api.Part, _ []byte) ([]byte, error) {
 	return askRemote(ctx, r, fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -18,14 +18,29 @@ import (
 type Export struct {
 	*Index
 	folder folder
-	trust  *identity.Credentials
+	trust  trust
 }
 
-// Open reads the index in dir. trust is any kit's credentials, which say who
-// may have signed a manifest.
-func Open(dir string, trust *identity.Credentials) (*Export, error) {
+// trust is what it takes to judge a manifest's vouchers.
+type trust struct {
+	verifier round.Verifier
+	genesis  round.Hash
+	revoked  round.Revocations
+}
+
+// Open reads the index in dir. Any kit of the federation says whose signatures count.
+func Open(dir string, k *kit.Kit) (*Export, error) {
 	index, err := folder(dir).index()
-	return &Export{index, folder(dir), trust}, err
+	if err != nil {
+		return nil, err
+	}
+	t, err := trustOf(k.Credentials, k.Federation.Genesis, index.Orders)
+	return &Export{index, folder(dir), t}, err
+}
+
+func trustOf(v round.Verifier, genesis round.Hash, orders []*round.SignedOrder) (trust, error) {
+	_, revoked, err := round.ReadLog(v, genesis, orders)
+	return trust{v, genesis, revoked}, err
 }
 
 // Findings say what an audit checked.
@@ -40,8 +55,8 @@ type Findings struct {
 	Unpublished [][2]round.Number `json:"unpublished"`
 }
 
-// Audit checks the rounds from first to last; 0 is the export's own. A node
-// signed each manifest, they form one chain, each one's fingerprints add up,
+// Audit checks the rounds from first to last; 0 is the export's own. Two nodes
+// vouch for every shard of each manifest, they form one chain, each one's fingerprints add up,
 // and the ciphertext, where there is any, is what they say.
 func (e *Export) Audit(first, last round.Number) (Findings, error) {
 	if first == 0 {
@@ -81,7 +96,7 @@ func (e *Export) Audit(first, last round.Number) (Findings, error) {
 // add takes in a round. They come newest first.
 func (f *Findings) add(m *round.Manifest, first round.Number, withSums bool) {
 	if f.Manifests == 0 {
-		f.Last, f.LastManifest = m.Round, round.HashOf(m.Bytes())
+		f.Last, f.LastManifest = m.Round, m.Hash()
 	}
 	f.Manifests++
 	f.First = m.Round
@@ -118,6 +133,9 @@ func (e *Export) walk(first round.Number, visit func(*round.Manifest) error) err
 		}
 		if hash != want || m.Previous >= n {
 			return brokenChain(n)
+		}
+		if at := m.Orders; at.Count > uint64(len(e.Orders)) || at.Count > 0 && e.Orders[at.Count-1].Hash() != at.Hash {
+			return fmt.Errorf("the export lacks order %d, which round %d names", at.Count, n)
 		}
 		if err := visit(m); err != nil {
 			return err
@@ -163,14 +181,23 @@ func (e *Export) Shard(n round.Number, shard int) (aggregate, sum []byte, err er
 	return e.folder.shard(m, shard)
 }
 
-// manifest reads a manifest and checks its signature.
-func (f folder) manifest(trust *identity.Credentials, n round.Number) (*round.Manifest, round.Hash, error) {
-	var signed api.SignedManifest
-	if err := readJSON(f.manifestPath(n), &signed); err != nil {
+// manifest reads a manifest and checks its vouchers.
+func (f folder) manifest(t trust, n round.Number) (*round.Manifest, round.Hash, error) {
+	encoded, err := os.ReadFile(f.manifestPath(n))
+	if err != nil {
 		return nil, round.Hash{}, err
 	}
-	m, err := signed.Verify(trust, n)
-	return m, round.HashOf(signed.Bytes), err
+	m, err := round.ParseManifest(encoded)
+	if err == nil && (m.Round != n || m.Federation != t.genesis || m.Detail != round.Full) {
+		err = errors.New("it is another round's or another federation's, or has been cut short")
+	}
+	if err == nil {
+		_, err = m.CheckVouchers(t.verifier, t.revoked, m.OpenedAt)
+	}
+	if err != nil {
+		return nil, round.Hash{}, refusal.New(refusal.VerificationFailed, "the manifest of round %d is bad: %v", n, err)
+	}
+	return m, m.Hash(), nil
 }
 
 // shard reads a shard's files and checks their hashes.

@@ -8,15 +8,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
-// forger changes a copy of a backup with a node's own credentials, so that
+// forger changes a copy of a backup with the credentials of two nodes, so that
 // every signature and every hash in it is right.
 type forger struct {
 	folder
-	node *identity.Credentials
+	nodes []*identity.Credentials
 }
 
 func (f forger) editIndex(edit func(*Index)) {
@@ -26,14 +28,13 @@ func (f forger) editIndex(edit func(*Index)) {
 }
 
 func (f forger) editManifest(n round.Number, edit func(*round.Manifest)) {
-	m, _, err := f.manifest(f.node, n)
-	edit(must.Get(m, err))
-	hash := round.HashOf(m.Bytes())
-	signed := api.SignedManifest{Bytes: m.Bytes(), Signature: must.Get(f.node.Sign(api.PurposeManifest, hash[:]))}
-	must.Do(f.writeJSON(f.manifestPath(n), signed))
+	m := must.Get(round.ParseManifest(must.Get(os.ReadFile(f.manifestPath(n)))))
+	edit(m)
+	roundtest.Vouch(m, f.nodes...)
+	must.Do(f.write(f.manifestPath(n), m.Bytes()))
 	f.editIndex(func(index *Index) {
 		if n == index.Last {
-			index.LastManifest = hash
+			index.LastManifest = m.Hash()
 		}
 	})
 }
@@ -66,7 +67,11 @@ var forgeries = map[string]struct {
 	}, "round 1 is not the one that the chain names"},
 	"a chain that loops": {func(f forger) {
 		f.editManifest(2, func(m *round.Manifest) { m.Previous = 2 })
-	}, "round 2 is not the one that the chain names"},
+	}, "the previous round is not an earlier one"},
+	"a round that one node vouches for": {func(f forger) {
+		f.nodes[1] = f.nodes[0]
+		f.editManifest(2, func(*round.Manifest) {})
+	}, "fewer than 2 different nodes vouch"},
 }
 
 func TestBackup(t *testing.T) {
@@ -81,9 +86,9 @@ func TestBackup(t *testing.T) {
 	duplicate := func(t *testing.T) forger {
 		dir := t.TempDir()
 		must.Do(os.CopyFS(dir, os.DirFS(original)))
-		return forger{folder(dir), must.Get(identity.Load(c.Nodes()[0].Dir))}
+		return forger{folder(dir), []*identity.Credentials{must.Get(identity.Load(c.Nodes()[0].Dir)), must.Get(identity.Load(c.Nodes()[1].Dir))}}
 	}
-	open := func(f forger) *Export { return must.Get(Open(string(f.folder), operator.Credentials())) }
+	open := func(f forger) *Export { return must.Get(Open(string(f.folder), must.Get(kit.Open(c.OperatorKit())))) }
 
 	t.Run("signed again but unchanged, it passes", func(t *testing.T) {
 		f := duplicate(t)

@@ -2,7 +2,7 @@
 // copy with no cluster and no key. An export is a folder:
 //
 //	index.json                 which rounds it has; written last
-//	manifests/N.json           a manifest, signed by a node
+//	manifests/N                a manifest, with its vouchers
 //	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
 //	rounds/N/SHARD.sum         the exact sum, which no bank may see
 //
@@ -37,8 +37,9 @@ type Index struct {
 	LastManifest round.Hash   `json:"last_manifest"`
 	// WithSums lists the rounds whose ciphertext it has too.
 	WithSums []round.Number `json:"with_sums"`
-	// Ledger and Orders are set in a backup.
-	Ledger *round.Snapshot      `json:"ledger,omitempty"`
+	// Ledger is set in a backup.
+	Ledger *round.Snapshot `json:"ledger,omitempty"`
+	// Orders is the chain of operators' orders, which says which nodes were revoked.
 	Orders []*round.SignedOrder `json:"orders,omitempty"`
 }
 
@@ -48,7 +49,7 @@ type folder string
 func (f folder) indexPath() string { return filepath.Join(string(f), indexFile) }
 
 func (f folder) manifestPath(n round.Number) string {
-	return filepath.Join(string(f), "manifests", fmt.Sprintf("%d.json", n))
+	return filepath.Join(string(f), "manifests", fmt.Sprint(n))
 }
 
 func (f folder) shardPath(n round.Number, shard int, part api.Part) string {

@@ -39,7 +39,7 @@ func (s Source) Export(ctx context.Context, dir string, first, last round.Number
 	if index.Last < index.First {
 		return nil, refusal.New(refusal.NotPublished, "no round in that range is published; the latest is %d", ledger.Head.Latest)
 	}
-	if err := s.copyRounds(ctx, folder(dir), index, ledger.Rounds); err != nil {
+	if err := s.copyRounds(ctx, folder(dir), index, ledger); err != nil {
 		return nil, err
 	}
 	return index, folder(dir).writeJSON(folder(dir).indexPath(), index)
@@ -57,16 +57,8 @@ func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
 	if err := s.checkContinues(ctx, f); err != nil {
 		return nil, err
 	}
-	orders, err := s.cluster.Orders(ctx)
-	if err != nil {
-		return nil, err
-	}
-	orders = orders[:min(uint64(len(orders)), ledger.Orders.Count)]
-	if _, err := round.ReadLog(s.cluster.Credentials(), s.cluster.Federation().Genesis, orders); err != nil {
-		return nil, err
-	}
-	index := &Index{Version: version, First: 1, Last: ledger.Head.Latest, Ledger: ledger, Orders: orders}
-	if err := s.copyRounds(ctx, f, index, ledger.Rounds); err != nil {
+	index := &Index{Version: version, First: 1, Last: ledger.Head.Latest, Ledger: ledger}
+	if err := s.copyRounds(ctx, f, index, ledger); err != nil {
 		return nil, err
 	}
 	ledger.Rounds = slices.DeleteFunc(ledger.Rounds, func(r *round.Round) bool { return !slices.Contains(index.WithSums, r.Number) })
@@ -83,7 +75,7 @@ func (s Source) checkContinues(ctx context.Context, f folder) error {
 		return err
 	}
 	p, err := s.cluster.Await(ctx, old.Last, 0)
-	if refusal.Is(err, refusal.Abandoned, refusal.NotPublished) || err == nil && round.HashOf(p.Signed.Bytes) != old.LastManifest {
+	if refusal.Is(err, refusal.Abandoned, refusal.NotPublished) || err == nil && p.Manifest.Hash() != old.LastManifest {
 		return fmt.Errorf("%s has a round %d that this cluster does not: keep it, and choose another folder", f, old.Last)
 	}
 	return err
@@ -91,17 +83,26 @@ func (s Source) checkContinues(ctx context.Context, f folder) error {
 
 // copyRounds follows the chain of manifests back from the last round, and
 // fills in the rest of the index.
-func (s Source) copyRounds(ctx context.Context, f folder, index *Index, retained []*round.Round) error {
+func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *round.Snapshot) error {
+	orders, err := s.cluster.Orders(ctx)
+	if err != nil {
+		return err
+	}
+	index.Orders = orders[:min(uint64(len(orders)), ledger.Orders.Count)]
+	trust, err := trustOf(s.cluster.Credentials(), s.cluster.Genesis, index.Orders)
+	if err != nil {
+		return err
+	}
 	var want round.Hash // of the manifest of round n; unknown for the last
 	for n := index.Last; n >= index.First; {
-		m, hash, err := f.manifest(s.cluster.Credentials(), n)
-		isRetained := slices.ContainsFunc(retained, func(r *round.Round) bool { return r.Number == n })
+		m, hash, err := f.manifest(trust, n)
+		isRetained := slices.ContainsFunc(ledger.Rounds, func(r *round.Round) bool { return r.Number == n })
 		if err != nil || hash != want || isRetained && !f.hasShards(m) {
 			p, err := s.cluster.Await(ctx, n, 0)
 			if err != nil {
 				return err
 			}
-			if m, hash = p.Manifest, round.HashOf(p.Signed.Bytes); n < index.Last && hash != want {
+			if m, hash = p.Manifest, p.Manifest.Hash(); n < index.Last && hash != want {
 				return brokenChain(n)
 			}
 			if err := s.copyRound(ctx, f, p, isRetained); refusal.Is(err, refusal.Expired) {
@@ -123,7 +124,7 @@ func (s Source) copyRounds(ctx context.Context, f folder, index *Index, retained
 
 func (s Source) copyRound(ctx context.Context, f folder, p *remote.Publication, withSums bool) error {
 	n := p.Manifest.Round
-	if err := f.writeJSON(f.manifestPath(n), p.Signed); err != nil || !withSums || f.hasShards(p.Manifest) {
+	if err := f.write(f.manifestPath(n), p.Encoded); err != nil || !withSums || f.hasShards(p.Manifest) {
 		return err
 	}
 	for _, part := range []api.Part{api.Aggregate, api.Sum} {

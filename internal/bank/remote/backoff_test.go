@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -41,7 +42,7 @@ type script struct {
 func (s *script) Dial(a api.Address) Node { return s.replies[a.URL] }
 
 func scripted(replies map[string]*reply, addresses ...api.Address) *Cluster {
-	return NewIn(&script{replies: replies}, "bank", addresses)
+	return NewIn(&script{network{Credentials: roundtest.New().Bank("bank")}, replies}, Pinned{}, addresses)
 }
 
 func TestAFalseAddressCostsOnlyTime(t *testing.T) {

@@ -5,6 +5,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -23,6 +24,13 @@ type Cluster struct {
 	// link from starting several pieces at once. Set it before the first call.
 	UplinkMBS float64
 
+	// Detail is how much of a manifest Await fetches. Banks need only the short list.
+	Detail round.Detail
+	Pinned
+
+	noticesMu sync.Mutex
+	notices   round.Notices
+
 	env   Environment
 	bank  round.Bank
 	nodes nodeList
@@ -35,9 +43,10 @@ type Cluster struct {
 const triesPerPause = round.Replicas
 
 // NewIn returns the cluster at some addresses, as one bank sees it.
-func NewIn(env Environment, bank round.Bank, addresses []api.Address) *Cluster {
+func NewIn(env Environment, pinned Pinned, addresses []api.Address) *Cluster {
 	c := &Cluster{
-		env: env, bank: bank, firstReplica: env.IntN(round.Replicas),
+		Detail: round.Short, Pinned: pinned,
+		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.Replicas),
 		nodes: nodeList{env: env, byName: map[round.NodeName]*knownNode{}},
 	}
 	c.nodes.learn(addresses)

@@ -20,7 +20,7 @@ const pollFor = 6 * timing.RoundTrip
 // Publication is a published round whose manifest has been verified.
 type Publication struct {
 	Manifest *round.Manifest
-	Signed   *api.SignedManifest
+	Encoded  []byte
 	info     *api.RoundInfo
 }
 
@@ -56,11 +56,7 @@ func (c *Cluster) poll(ctx context.Context, p *Publication, n round.Number, wait
 			return err
 		}
 	}
-	p.Signed, err = ask(ctx, c.onAnyNode, func(node Node) (*api.SignedManifest, error) { return node.Manifest(ctx, n, wait) })
-	if err == nil {
-		p.Manifest, err = p.Signed.Verify(c.env, n)
-	}
-	return err
+	return c.fetchManifest(ctx, p, n, c.Detail, wait)
 }
 
 // shardBuffers is shared by all clusters, for the sake of load generators.
@@ -120,6 +116,9 @@ func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, 
 // receipts, and that the banks' aggregate is that sum shrunk. It needs an
 // operator's kit.
 func (c *Cluster) Audit(ctx context.Context, p *Publication) error {
+	if p.Manifest.Detail != round.Full {
+		return refusal.New(refusal.Forbidden, "an audit reads the exact sums, which no bank may see; use an operator's kit")
+	}
 	params, err := residue.New(p.Manifest.Key.Residue)
 	if err == nil {
 		err = p.Manifest.CheckFingerprints(params)

@@ -16,7 +16,8 @@ import (
 // Environment is all that this package uses of the world. Only this file touches a
 // socket, a clock or a random source, so the simulation can run the rest unchanged.
 type Environment interface {
-	api.Verifier
+	round.Signer
+	round.Verifier
 	// Dial must not block: a Node connects when it is first called.
 	Dial(api.Address) Node
 	Now() time.Time
@@ -34,7 +35,9 @@ type Node interface {
 	PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]round.Ack, error)
 	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error)
 	Commit(context.Context, round.Number, round.Claim) (*api.Receipt, error)
-	Manifest(ctx context.Context, n round.Number, wait time.Duration) (*api.SignedManifest, error)
+	Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) ([]byte, error)
+	Notices(ctx context.Context, after int) ([]*round.SignedOrder, error)
+	Complain(context.Context, round.Complaint) error
 	Shard(ctx context.Context, n round.Number, shard int, part api.Part, buf []byte) ([]byte, error)
 	Suspect() bool
 	CloseIdle()
@@ -63,7 +66,11 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
 	}
 	env := &network{k.Credentials, k.Federation, transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}}
-	return NewIn(env, round.Bank(k.Credentials.Self().Name), addresses)
+	c := NewIn(env, Pinned{k.Federation.Genesis, k.Federation.Terms}, addresses)
+	if k.Credentials.Self().Role != identity.Bank {
+		c.Detail = round.Full
+	}
+	return c
 }
 
 // The methods below give access to calls that Node lacks, so they work only on a

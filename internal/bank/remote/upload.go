@@ -60,18 +60,22 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A node could misstate the terms, but then no other would fold the signed claim.
+	if err := info.Terms.CheckAgreed(u.Round, c.Terms); err != nil {
+		return nil, err
+	}
 	begin.Ticket = info.Ticket
 	s := newUploader(c.newTransfer(info, func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, begin) }), u)
 	s.place.ticket, s.place.probeBytes = info.Ticket, probeBytes
 	receipt, err := s.send(ctx)
-	if earlier, ok := ReceiptIn(err); ok && earlier.Digest == s.digest() {
+	if earlier, ok := ReceiptIn(err); ok && earlier.Digest == s.claim.Digest() {
 		// This call's own commit went through, and its answer was lost.
 		receipt, err = earlier, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	if receipt.Round != u.Round || receipt.Bank != c.Bank() || receipt.Weight != u.Weight || receipt.Digest != s.digest() {
+	if receipt.Round != u.Round || receipt.Bank != c.Bank() || receipt.Weight != u.Weight || receipt.Digest != s.claim.Digest() {
 		return nil, refusal.New(refusal.VerificationFailed, "the receipt is not for the update that was sent; tell the operator")
 	}
 	return receipt, receipt.Verify(c.env)
@@ -127,6 +131,9 @@ func (s *uploader) send(ctx context.Context) (*api.Receipt, error) {
 			if err := s.BeforeCommit(); err != nil {
 				return nil, err
 			}
+		}
+		if err := s.claim.Sign(s.env, s.Genesis, s.Round, s.Terms); err != nil {
+			return nil, err
 		}
 		receipt, err := ask(ctx, s.onAnyNode, func(node Node) (*api.Receipt, error) { return node.Commit(ctx, s.Round, s.claim) })
 		if !refusal.Is(err, refusal.MissingAcks) {
@@ -194,12 +201,4 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 		s.Progress(len(header) + len(ciphertexts))
 	}
 	return err
-}
-
-func (s *uploader) digest() round.Hash {
-	hashes := make([]round.Hash, len(s.claim.Pieces))
-	for i, p := range s.claim.Pieces {
-		hashes[i] = p.Hash
-	}
-	return round.Digest(hashes)
 }

@@ -39,6 +39,8 @@ type Config struct {
 	Self round.Node
 	// AckKey signs acks. It must be new at every start.
 	AckKey ed25519.PrivateKey
+	// Signer signs with the node's certificate.
+	Signer round.Signer
 	Ledger *ledger.Ledger
 	Disk   blobs.Disk
 	Peers  Peers
@@ -63,7 +65,7 @@ func New(c Config) *Node {
 	c.Self.AckKey = c.AckKey.Public().(ed25519.PublicKey)
 	n := &Node{View: view.New(c.Self, c.Ledger, c.Log)}
 	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, Peers: c.Peers, Log: c.Log})
-	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Log: c.Log})
+	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Log: c.Log})
 	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, RoundAge: n.Control.RoundAge, Workers: c.Workers, Log: c.Log})
 	n.Ingest = ingest.New(ingest.Config{
 		View: n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge,

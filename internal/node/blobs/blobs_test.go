@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
 // fixture is the store of node "self" on a real disk. It is also that store's view
@@ -61,9 +62,15 @@ func (c fakeCluster) ArchivedManifest(_ context.Context, _ round.Node, n round.N
 }
 
 var (
-	content         = []byte("some ciphertext")
-	hash            = round.HashOf(content)
-	manifestContent = (&round.Manifest{Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []round.Entry{{Bank: "bank", Weight: 1}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}).Bytes()
+	content = []byte("some ciphertext")
+	hash    = round.HashOf(content)
+	kits    = roundtest.New()
+	genesis = round.Genesis{Members: []round.Member{{Bank: "bank", Cap: 1}}, Settings: round.Settings{
+		Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
+			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1,
+		}},
+	}}
+	manifestContent = roundtest.Vouch(&round.Manifest{Federation: genesis.Hash(), Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []round.Entry{{Bank: "bank", Weight: 1}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}, kits.Node("a"), kits.Node("b")).Bytes()
 
 	// In each case one file is needed by an open or a retired round.
 	cases = []struct {
@@ -85,10 +92,11 @@ func newFixture(t *testing.T, phase round.Phase) *fixture {
 		Head: round.Head{Newest: 1, Nodes: []round.Node{{Name: "leaving"}, {Name: "other"}, {Name: "self"}}},
 		Rounds: map[round.Number]*round.Round{1: {
 			Number: 1, Phase: phase, Placement: []round.ReplicaSet{{"self", "other", "gone"}}, Former: []round.NodeName{"leaving"},
-			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: round.HashOf(manifestContent),
+			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: must.Get(round.ParseManifest(manifestContent)).Hash(),
 		}},
 		Receipts: map[round.Number]round.Receipts{1: round.Receipts{}.With(&round.Receipt{Pieces: []round.Hash{hash}})},
 	}
+	x.ledger.Policy = kits.Policy(genesis)
 	if phase == round.Retired {
 		x.ledger.Latest = 1
 	}

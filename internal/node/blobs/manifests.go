@@ -16,7 +16,7 @@ import (
 
 const cachedManifests = 4
 
-// Manifest is a published round's manifest, with its bytes and their hash.
+// Manifest is a published round's manifest, with its bytes and its hash.
 type Manifest struct {
 	*round.Manifest
 	Encoded []byte
@@ -29,8 +29,8 @@ func parseManifest(state *round.State, number round.Number, data []byte) (*Manif
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Manifest: parsed, Encoded: data, Hash: round.HashOf(data)}
-	if r := state.Rounds[number]; m.Round != number || r != nil && r.IsPublished() && m.Hash != r.Manifest {
+	m := &Manifest{Manifest: parsed, Encoded: data, Hash: parsed.Hash()}
+	if r := state.Rounds[number]; m.Round != number || m.Detail != round.Full || r != nil && r.IsPublished() && m.Hash != r.Manifest {
 		return nil, fmt.Errorf("the manifest of round %d is not the one that was published", number)
 	}
 	return m, nil
@@ -71,9 +71,14 @@ func (s *Store) Manifest(ctx context.Context, state *round.State, number round.N
 		}
 		m, err := parseManifest(state, number, data)
 		if err == nil {
-			s.manifests.add(m)
+			// Another node may have written the publication, or supplied this copy.
+			err = state.CheckVouchers(m.Manifest)
 		}
-		return m, err
+		if err != nil {
+			return nil, refusal.New(refusal.Unavailable, "%s has no sound manifest of round %d (%v); try another node", s.self, number, err)
+		}
+		s.manifests.add(m)
+		return m, nil
 	})
 	if err != nil {
 		return nil, err

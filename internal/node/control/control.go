@@ -26,10 +26,11 @@ type Peers interface {
 
 // Config is all that a Controller needs.
 type Config struct {
-	View  *view.View
-	Blobs *blobs.Store
-	Peers Peers
-	Log   *slog.Logger
+	View   *view.View
+	Blobs  *blobs.Store
+	Peers  Peers
+	Signer round.Signer
+	Log    *slog.Logger
 }
 
 // Controller is one node's share in running the cluster.
@@ -38,6 +39,7 @@ type Controller struct {
 	self     round.NodeName
 	timer    roundTimer
 	stepDue  clock.Signal
+	vouching vouching
 	miscount atomic.Pointer[error]
 }
 

@@ -26,7 +26,7 @@ func (c *Controller) report(ctx context.Context) {
 				continue
 			}
 			report, complete := c.reportOf(r)
-			if state.Report(report) == nil {
+			if c.vouch(state, r, &report); state.Report(report) == nil {
 				continue
 			}
 			if waitingSince.IsZero() {

@@ -123,7 +123,7 @@ func (d *daemon) makeNode() error {
 	})
 	d.peers = httpapi.NewPeers(d.kit.Credentials, d.health, d.admission)
 	d.node = aggregator.New(aggregator.Config{
-		Self: d.config.Record(), AckKey: ackKey, Ledger: d.ledger,
+		Self: d.config.Record(), AckKey: ackKey, Signer: d.kit.Credentials, Ledger: d.ledger,
 		Disk: timedDisk{d.disk.Pack(blobs.PiecesFolder), d.metrics}, Peers: d.peers,
 		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
 	})

@@ -67,7 +67,7 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 	if nodes := index.Ledger.Head.UsableNodes(); len(index.Ledger.Head.Nodes) != 3 || nodes[0] != "node-4" {
 		t.Errorf("the nodes are %v", index.Ledger.Head.Nodes)
 	}
-	if found := must.Get(must.Get(backup.Open(dir, operator.Credentials())).Audit(0, 0)); found.Manifests != int(index.Last) {
+	if found := must.Get(must.Get(backup.Open(dir, must.Get(kit.Open(c.OperatorKit())))).Audit(0, 0)); found.Manifests != int(index.Last) {
 		t.Errorf("of %d rounds: %+v", index.Last, found)
 	}
 }

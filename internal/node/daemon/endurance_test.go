@@ -120,7 +120,7 @@ func checkChain(t *testing.T, operator *remote.Cluster, latest round.Number) {
 		if p.Manifest.Previous != n-1 || p.Manifest.PreviousManifest != previous {
 			t.Fatalf("the manifest of round %d does not follow the one before", n)
 		}
-		previous = round.HashOf(p.Signed.Bytes)
+		previous = p.Manifest.Hash()
 	}
 	t.Logf("all %d manifests are readable and chained", latest)
 }

@@ -30,7 +30,7 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 	if err := checkUnused(config); err != nil {
 		return err
 	}
-	b, err := backup.Open(backupDir, k.Credentials)
+	b, err := backup.Open(backupDir, k)
 	if err != nil {
 		return err
 	}

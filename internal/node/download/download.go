@@ -4,6 +4,7 @@ package download
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
@@ -101,6 +102,15 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 	})
 	if err != nil {
 		return nil, err
+	}
+	// The ledger's word is not enough, since any node could name any file there.
+	state, _ := d.View.State()
+	m, err := d.Blobs.Manifest(ctx, state, number)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Equal(m.Shards, r.Results) {
+		return nil, refusal.New(refusal.Unavailable, "the ledger's record of round %d is not its manifest; tell the operator", number)
 	}
 	hash := r.Results[index].Aggregate
 	if part == api.Sum {

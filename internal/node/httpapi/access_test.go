@@ -41,6 +41,8 @@ var access = map[string]string{
 	"POST /v1/rounds/{round}/commit":                          "bank",
 	"GET /v1/rounds/{round}/shards/{shard}/sum":               "operator",
 	"GET /v1/orders":                                          "bank operator",
+	"GET /v1/notices":                                         "bank operator",
+	"POST /v1/complaints":                                     "bank",
 	"GET /v1/orders/tip":                                      "operator",
 	"POST /v1/orders":                                         "operator",
 	"GET /v1/ledger":                                          "operator",

@@ -102,16 +102,19 @@ func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.Rou
 		want  refusal.Code
 		spoil func(*round.Claim)
 	}{
-		"a piece short":     {refusal.BadUpdate, func(c *round.Claim) { c.Pieces = c.Pieces[1:] }},
-		"weight over cap":   {refusal.BadUpdate, func(c *round.Claim) { c.Weight = 1001 }},
-		"another weight":    {refusal.MissingAcks, func(c *round.Claim) { c.Weight = 2 }},
-		"another upload":    {refusal.MissingAcks, func(c *round.Claim) { c.Nonce[0]++ }},
-		"another hash":      {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Hash[0]++ }},
-		"false fingerprint": {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Fingerprint[0] ^= 1 }},
-		"one ack":           {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Acks = c.Pieces[0].Acks[:1] }},
-		"one ack twice":     {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Acks = slices.Repeat(c.Pieces[0].Acks[:1], 2) }},
-		"another's acks":    {refusal.MissingAcks, func(c *round.Claim) { *c = victims }},
-		"wrong key":         {refusal.WrongKey, func(c *round.Claim) { c.Key[0]++ }},
+		"a piece short":       {refusal.BadUpdate, func(c *round.Claim) { c.Pieces = c.Pieces[1:] }},
+		"weight over cap":     {refusal.BadUpdate, func(c *round.Claim) { c.Weight = 1001 }},
+		"another weight":      {refusal.MissingAcks, func(c *round.Claim) { c.Weight = 2 }},
+		"another upload":      {refusal.MissingAcks, func(c *round.Claim) { c.Nonce[0]++ }},
+		"another hash":        {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Hash[0]++ }},
+		"false fingerprint":   {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Fingerprint[0] ^= 1 }},
+		"one ack":             {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Acks = c.Pieces[0].Acks[:1] }},
+		"one ack twice":       {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Acks = slices.Repeat(c.Pieces[0].Acks[:1], 2) }},
+		"another's acks":      {refusal.MissingAcks, func(c *round.Claim) { *c = victims }},
+		"unsigned":            {refusal.BadUpdate, func(c *round.Claim) { c.Signature = identity.Signature{} }},
+		"another's signature": {refusal.BadUpdate, func(c *round.Claim) { c.Signature = victims.Signature }},
+		"stricter terms":      {refusal.Terms, func(c *round.Claim) { must.Do(c.Sign(b.Credentials(), b.Genesis, 1, round.Terms{Quorum: 4})) }},
+		"wrong key":           {refusal.WrongKey, func(c *round.Claim) { c.Key[0]++ }},
 	} {
 		claim := honest
 		claim.Pieces = slices.Clone(honest.Pieces)
@@ -123,7 +126,7 @@ func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.Rou
 	expect(ctx, t, "another's piece", refusal.Forbidden, func() error { _, err := conn.PeerFile(ctx, 1, 0, victims.Pieces[0].Hash, nil); return err })
 	expect(ctx, t, "a partial sum", refusal.Forbidden, func() error { _, err := conn.Shard(ctx, 1, 0, api.Sum, nil); return err })
 	expect(ctx, t, "an early aggregate", refusal.NotPublished, func() error { _, err := conn.Shard(ctx, 1, 0, api.Aggregate, nil); return err })
-	expect(ctx, t, "an early manifest", refusal.NotPublished, func() error { _, err := conn.Manifest(ctx, 1, time.Millisecond); return err })
+	expect(ctx, t, "an early manifest", refusal.NotPublished, func() error { _, err := conn.Manifest(ctx, 1, round.Short, time.Millisecond); return err })
 }
 
 // unknownBank has a good certificate, and is not on the roster.

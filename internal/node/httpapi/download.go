@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"encoding/base64"
+	"cmp"
 	"net/http"
 	"strconv"
 	"time"
@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func (s *Server) ping(c *call) error {
@@ -20,9 +21,12 @@ func (s *Server) latest(c *call) error { return c.sendJSON(s.Node.Download.Lates
 func (s *Server) round(c *call) error  { return c.sendJSON(s.Node.Download.Round(c.Context(), c.round)) }
 func (s *Server) health(c *call) error { return c.sendJSON(s.Health(), nil) }
 
-// manifest signs only now, when the node has seen the publication committed.
-// No signed manifest exists before that.
+// manifest gives a bank the short list of banks, unless it asks for more or less.
 func (s *Server) manifest(c *call) error {
+	detail, known := api.Details[cmp.Or(c.URL.Query().Get("detail"), "short")]
+	if !known {
+		return refusal.New(refusal.BadRequest, "the detail must be full, short or bare")
+	}
 	if err := s.holdDownload(c, s.manifestBytes()); err != nil {
 		return err
 	}
@@ -34,13 +38,26 @@ func (s *Server) manifest(c *call) error {
 	if err != nil {
 		return err
 	}
-	signature, err := s.Credentials.Sign(api.PurposeManifest, m.Hash[:])
+	return c.sendBytes(round.Shorten(m.Encoded, detail), nil)
+}
+
+func (s *Server) complain(c *call) error {
+	complaint := new(round.Complaint)
+	if err := c.readJSON(complaint); err != nil {
+		return err
+	}
+	if _, err := s.Node.View.Fresh(c.Context()); err != nil {
+		return err
+	}
+	change, err := s.Node.View.Update(c.Context(), func(state *round.State) (*round.Change, error) { return state.FileComplaint(complaint) })
 	if err != nil {
 		return err
 	}
-	c.w.Header().Set(api.HeaderCertificate, base64.StdEncoding.EncodeToString(signature.Certificate))
-	c.w.Header().Set(api.HeaderSignature, base64.StdEncoding.EncodeToString(signature.Value))
-	return c.sendBytes(m.Encoded, nil)
+	if change != nil {
+		s.Log.Error("a bank has refused a round", "bank", complaint.Bank, "round", complaint.Round, "fault", complaint.Fault)
+	}
+	c.w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 func (s *Server) aggregate(c *call) error {

@@ -72,6 +72,7 @@ func (b *bank) claim(ctx context.Context, t *testing.T, info *api.RoundInfo) rou
 		}
 		claim.Pieces = append(claim.Pieces, p)
 	}
+	must.Do(claim.Sign(b.Credentials(), b.Genesis, 1, b.Terms))
 	return claim
 }
 

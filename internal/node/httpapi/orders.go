@@ -116,12 +116,20 @@ func (s *Server) snapshot(c *call) error {
 }
 
 func (s *Server) orders(c *call) error {
+	return s.sendOrders(c, func(state *round.State) []*round.SignedOrder { return state.Orders })
+}
+
+func (s *Server) notices(c *call) error {
+	return s.sendOrders(c, func(state *round.State) []*round.SignedOrder { return state.Notices })
+}
+
+func (s *Server) sendOrders(c *call, of func(*round.State) []*round.SignedOrder) error {
 	state, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return err
 	}
 	after, _ := strconv.ParseUint(c.URL.Query().Get("after"), 10, 31)
-	rest := state.Orders[min(int(after), len(state.Orders)):]
+	rest := of(state)[min(int(after), len(of(state))):]
 	page := append([]*round.SignedOrder{}, rest[:min(len(rest), api.OrdersPerPage)]...)
 	const orderBytes = 2 << 10 // an estimate, with its certificate and signature
 	if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: len(page) * orderBytes}); err != nil {

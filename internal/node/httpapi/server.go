@@ -73,6 +73,7 @@ var Routes = []Route{
 	{pingPattern, anyone, (*Server).ping},
 	{"GET /v1/status", members, (*Server).status},
 	{"GET /v1/orders", members, (*Server).orders},
+	{"GET /v1/notices", members, (*Server).notices},
 	{"GET /v1/latest", members, (*Server).latest},
 	{"GET /v1/rounds/{round}", members, (*Server).round},
 	{"GET /v1/rounds/{round}/manifest", members, (*Server).manifest},
@@ -83,6 +84,7 @@ var Routes = []Route{
 	{putPiecePattern, banks, tracked((*Server).putPiece)},
 	{"POST /v1/rounds/{round}/shards/{shard}/acks/{hash}", banks, (*Server).ackAgain},
 	{"POST /v1/rounds/{round}/commit", banks, (*Server).commit},
+	{"POST /v1/complaints", banks, (*Server).complain},
 
 	{"GET /v1/overview", operators, (*Server).overview},
 	{"GET /v1/rounds/{round}/shards/{shard}/sum", operators, (*Server).sum},

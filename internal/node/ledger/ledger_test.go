@@ -165,7 +165,7 @@ func TestListingAndWatchingGiveOneView(t *testing.T) {
 		if opened.Rounds[1].Phase != round.Open || banksOf(opened) != "" || len(opened.Reports) != 0 || len(opened.Members) != 250 {
 			t.Error("an old view has changed")
 		}
-		if actions, err := round.ReadLog(kits.Bank("x"), opened.Genesis, watcher.sync().Orders); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
+		if actions, _, err := round.ReadLog(kits.Bank("x"), opened.Genesis, watcher.sync().Orders); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
 			t.Errorf("the log of actions is %v, %v", actions, err)
 		}
 	})

@@ -53,11 +53,14 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 	for i, order := range c.Orders {
 		put(orderKey(c.FirstOrder+uint64(i)), order)
 	}
+	if complaint := c.Complaint; complaint != nil {
+		put(complaintPrefix(complaint.Round)+string(complaint.Bank), complaint)
+	}
 	for _, n := range c.Retire {
 		ops = append(ops, Op{Key: receiptPrefix(n)}, Op{Key: reportPrefix(n)})
 	}
 	for _, n := range c.Drop {
-		ops = append(ops, Op{Key: roundKey(n)})
+		ops = append(ops, Op{Key: roundKey(n)}, Op{Key: complaintPrefix(n)})
 	}
 	return guards, append(ops, Op{tickKey, []byte{1}}), errors.Join(errs...)
 }
@@ -97,6 +100,8 @@ func (b *builder) apply(e Entry) error {
 	case "order":
 		b.noteOrder(number, e)
 		return nil
+	case "complaint":
+		return b.applyComplaint(n, e)
 	case "round":
 		return b.applyRound(n, e)
 	case "receipt":

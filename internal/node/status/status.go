@@ -97,10 +97,15 @@ func Unsurveyed(records []round.Node) []api.NodeStatus {
 // Describe makes a status of a view, however old, and of what is known of the nodes.
 func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Status {
 	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes, Warnings: warnings(nodes)}
+	isSurveyed := slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Health != nil })
+	status.Warnings = append(complaints(state, isSurveyed), status.Warnings...)
+	if tampering := s.Tampering(state); tampering != "" {
+		status.Warnings = slices.Insert(status.Warnings, 0, tampering)
+	}
 	for _, r := range state.SortedRounds() {
 		status.Rounds = append(status.Rounds, api.RoundSummary{
 			Round: r.Number, Phase: r.Phase, OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, PublishedAt: r.PublishedAt,
-			BanksIn: max(r.BanksIn, state.Receipts[r.Number].Len()), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
+			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: max(r.BanksIn, state.Receipts[r.Number].Len()), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
 		})
 	}
 	// Until the node has recalled when the round opened, RoundAge would start it anew.
@@ -118,6 +123,9 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	status.Why = cmp.Or(state.Shortfall(), s.obstacle(state.Current(), nodes))
 	if status.Blocked = status.Why != ""; !status.Blocked {
 		status.Why = s.why(state, status)
+	}
+	if len(state.ComplaintsAbout(state.Latest)) > 0 {
+		status.Why += fmt.Sprintf(" Banks have refused round %d.", state.Latest)
 	}
 	if state.Latest < state.RestoredAt {
 		status.LatestPublished = 0
@@ -142,6 +150,9 @@ func (s *Service) survey(ctx context.Context, state *round.State) []api.NodeStat
 func (s *Service) obstacle(r *round.Round, nodes []api.NodeStatus) string {
 	if r == nil {
 		return ""
+	}
+	if state, _ := s.View.State(); s.Control.Objection(state) != nil {
+		return fmt.Sprintf("Round %d will not publish, because its record or a receipt is forged. Find and revoke the node that wrote it, and abandon the round.", r.Number)
 	}
 	if miscount := s.Control.Miscount(); miscount != nil {
 		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)

@@ -155,7 +155,7 @@ func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
 
 // RoundInfo describes a round to a bank, with the addresses of the nodes.
 func RoundInfo(s *round.State, r *round.Round) *api.RoundInfo {
-	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Placement: r.Placement}
+	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Terms: r.Terms(), Placement: r.Placement}
 	for _, node := range s.Nodes {
 		info.Nodes = append(info.Nodes, api.Address{Name: node.Name, URL: node.URL, Down: node.Down})
 	}

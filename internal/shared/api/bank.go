@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -69,16 +67,29 @@ func (c *Conn) Commit(ctx context.Context, n round.Number, claim round.Claim) (*
 }
 
 // Manifest asks for round n's manifest, and waits a little for it to publish.
-func (c *Conn) Manifest(ctx context.Context, n round.Number, wait time.Duration) (*SignedManifest, error) {
-	var m SignedManifest
+func (c *Conn) Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) (encoded []byte, err error) {
 	path := fmt.Sprintf("/v1/rounds/%d/manifest?wait_ms=%d", n, wait.Milliseconds())
-	return &m, c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path, Quiet: wait}, func(resp *http.Response) error {
-		var errs [3]error
-		m.Signature.Certificate, errs[0] = base64.StdEncoding.DecodeString(resp.Header.Get(HeaderCertificate))
-		m.Signature.Value, errs[1] = base64.StdEncoding.DecodeString(resp.Header.Get(HeaderSignature))
-		m.Bytes, errs[2] = readAll(resp, nil)
-		return errors.Join(errs[:]...)
+	for name, each := range Details {
+		if each == detail {
+			path += "&detail=" + name
+		}
+	}
+	err = c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path, Quiet: wait}, func(resp *http.Response) (err error) {
+		encoded, err = readAll(resp, nil)
+		return err
 	})
+	return encoded, err
+}
+
+// Notices asks for a page of the orders that banks need, skipping the first after of them.
+func (c *Conn) Notices(ctx context.Context, after int) ([]*round.SignedOrder, error) {
+	page, err := callFor[[]*round.SignedOrder](ctx, c, http.MethodGet, fmt.Sprintf("/v1/notices?after=%d", after), nil)
+	return *page, err
+}
+
+// Complain files a bank's complaint about a round.
+func (c *Conn) Complain(ctx context.Context, complaint round.Complaint) error {
+	return c.Call(ctx, http.MethodPost, "/v1/complaints", complaint, nil)
 }
 
 // Part names one of a shard's two published files.

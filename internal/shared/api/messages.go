@@ -15,9 +15,8 @@ import (
 
 // What a node's certificate signs, so that one cannot pass for the other.
 const (
-	PurposeReceipt  = "receipt"
-	PurposeManifest = "manifest"
-	PurposeTicket   = "ticket"
+	PurposeReceipt = "receipt"
+	PurposeTicket  = "ticket"
 )
 
 // HTTP headers.
@@ -26,9 +25,6 @@ const (
 	HeaderTicket = "Sealedsum-Ticket"
 	// HeaderPlace gives a copy between nodes the place of its upload in the queue.
 	HeaderPlace = "Sealedsum-Place"
-	// HeaderCertificate and HeaderSignature sign a manifest, in base64.
-	HeaderCertificate = "Sealedsum-Certificate"
-	HeaderSignature   = "Sealedsum-Signature"
 )
 
 // PingPath is answered at once by any node whose process runs.
@@ -75,6 +71,7 @@ type RoundInfo struct {
 	Round     round.Number       `json:"round"`
 	Phase     round.Phase        `json:"phase"`
 	Key       round.Key          `json:"key"`
+	Terms     round.Terms        `json:"terms"`
 	Placement []round.ReplicaSet `json:"placement"`
 	Nodes     []Address          `json:"nodes"`
 	// Ticket is the cluster's signed record of an upload's place in the queue. A busy
@@ -114,41 +111,16 @@ type Receipt struct {
 	Signature identity.Signature `json:"signature"`
 }
 
-// Verifier checks nodes' signatures, as [identity.Credentials] does.
-type Verifier interface {
-	VerifyNode(purpose string, message []byte, s identity.Signature) (identity.Identity, error)
-}
-
 // Verify checks that a node of the federation signed the receipt.
-func (r *Receipt) Verify(c Verifier) error {
-	if _, err := c.VerifyNode(PurposeReceipt, r.Statement(r.Round), r.Signature); err != nil {
+func (r *Receipt) Verify(v round.Verifier) error {
+	if _, err := v.Verify(identity.Node, PurposeReceipt, r.Statement(r.Round), r.Signature); err != nil {
 		return refusal.New(refusal.VerificationFailed, "the receipt's signature is bad (%v); tell the operator", err)
 	}
 	return nil
 }
 
-// SignedManifest is a manifest's bytes and the serving node's signature of
-// their hash.
-type SignedManifest struct {
-	Bytes     []byte             `json:"bytes"`
-	Signature identity.Signature `json:"signature"`
-}
-
-// Verify checks the signature and that the manifest is round n's.
-func (s *SignedManifest) Verify(c Verifier, n round.Number) (*round.Manifest, error) {
-	hash := round.HashOf(s.Bytes)
-	if _, err := c.VerifyNode(PurposeManifest, hash[:], s.Signature); err != nil {
-		return nil, refusal.New(refusal.VerificationFailed, "the manifest's signature is bad (%v); tell the operator", err)
-	}
-	m, err := round.ParseManifest(s.Bytes)
-	if err != nil {
-		return nil, refusal.New(refusal.VerificationFailed, "%v; tell the operator", err)
-	}
-	if m.Round != n {
-		return nil, refusal.New(refusal.VerificationFailed, "asked for round %d and got the manifest of round %d; tell the operator", n, m.Round)
-	}
-	return m, nil
-}
+// Details names how much of a manifest may be asked for.
+var Details = map[string]round.Detail{"full": round.Full, "short": round.Short, "bare": round.Bare}
 
 // Status is the cluster at a glance.
 type Status struct {
@@ -193,6 +165,8 @@ type RoundSummary struct {
 	BanksIn     int          `json:"banks_in"`
 	TotalWeight uint64       `json:"total_weight"`
 	Manifest    round.Hash   `json:"manifest,omitzero"`
+	// Complaints counts banks whose fetch of the round failed verification, up to 16.
+	Complaints int `json:"complaints,omitempty"`
 }
 
 // NodeStatus is the ledger's record of a node and, if it answered, its health.

@@ -46,6 +46,7 @@ const (
 	Delayed    Outlook = "delayed"    // it should have closed or published by now
 	Publishing Outlook = "publishing" // closed a moment ago
 	Blocked    Outlook = "blocked"    // it will not publish until someone acts
+	Refused    Outlook = "refused"    // banks could not verify the latest published round
 )
 
 // Tally is the number of receipts at some time after a round's opening.

@@ -26,8 +26,8 @@ type Credentials struct {
 	pair    *keyPair
 	version [2]os.FileInfo // of the certificate and key files when last read
 
-	signersMu sync.RWMutex
-	signers   map[string]signer // by certificate, once verified
+	signers    memo[signer]
+	signatures memo[struct{}]
 }
 
 // keyPair is one certificate with its key. A renewal replaces it whole, so a
@@ -47,7 +47,7 @@ func Load(dir string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{dir: dir, trust: t, signers: map[string]signer{}}
+	c := &Credentials{dir: dir, trust: t}
 	c.version = c.filesVersion()
 	if c.pair, err = c.readPair(); err != nil {
 		return nil, err

@@ -25,5 +25,5 @@ func (a *Authority) Credentials(s Subject) (*Credentials, error) {
 	}
 	self, err := Of(leaf)
 	pair := &keyPair{self: self, key: key, cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, sessions: tls.NewLRUClientSessionCache(resumableSessions)}
-	return &Credentials{trust: a.trust, pair: pair, signers: map[string]signer{}}, err
+	return &Credentials{trust: a.trust, pair: pair}, err
 }

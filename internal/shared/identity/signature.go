@@ -6,11 +6,9 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 )
-
-// maxSigners bounds the cache of verified certificates. A node meets one for each bank.
-const maxSigners = 1 << 16
 
 // Signature is a signature together with the certificate that made it, so that
 // the authority's certificate is all that a verifier needs.
@@ -55,15 +53,23 @@ func (c *Credentials) Sign(purpose string, message []byte) (Signature, error) {
 // is the caller's to judge: a manifest has to stay verifiable for longer than any
 // certificate lives.
 func (c *Credentials) Verify(role Role, purpose string, message []byte, s Signature) (Signer, error) {
-	by, err := c.signerOf(s.Certificate)
+	by, err := c.signers.check(sha256.Sum256(s.Certificate), func() (signer, error) { return c.signerOf(s.Certificate) })
 	if err != nil {
 		return Signer{}, fmt.Errorf("signer of the %s: %w", purpose, err)
 	}
 	if by.Role != role {
 		return Signer{}, fmt.Errorf("signer of the %s: %s is not a %s", purpose, by.Identity, role)
 	}
-	if !ecdsa.VerifyASN1(by.key, digest(purpose, message), s.Value) {
-		return Signer{}, fmt.Errorf("the signature of %s does not match the %s", by.Identity, purpose)
+	// Every shard of a node checks the same receipt, so the answer is remembered.
+	signed, certificate := digest(purpose, message), sha256.Sum256(s.Certificate)
+	_, err = c.signatures.check(sha256.Sum256(slices.Concat(signed, certificate[:], s.Value)), func() (struct{}, error) {
+		if !ecdsa.VerifyASN1(by.key, signed, s.Value) {
+			return struct{}{}, fmt.Errorf("the signature of %s does not match the %s", by.Identity, purpose)
+		}
+		return struct{}{}, nil
+	})
+	if err != nil {
+		return Signer{}, err
 	}
 	return by.Signer, nil
 }
@@ -74,31 +80,15 @@ func (c *Credentials) VerifyNode(purpose string, message []byte, s Signature) (I
 	return by.Identity, err
 }
 
-func (c *Credentials) signerOf(der []byte) (signer, error) {
-	c.signersMu.RLock()
-	by, known := c.signers[string(der)]
-	c.signersMu.RUnlock()
-	if known {
-		return by, nil
-	}
-
+func (c *Credentials) signerOf(der []byte) (by signer, err error) {
 	cert, err := x509.ParseCertificate(der)
 	if err != nil {
-		return signer{}, err
+		return by, err
 	}
 	if by.Identity, err = c.issued(cert); err != nil {
-		return signer{}, err
+		return by, err
 	}
 	by.NotAfter = cert.NotAfter
-	if by.key, err = publicKey(cert.PublicKey); err != nil {
-		return signer{}, err
-	}
-
-	c.signersMu.Lock()
-	defer c.signersMu.Unlock()
-	if len(c.signers) >= maxSigners {
-		clear(c.signers)
-	}
-	c.signers[string(der)] = by
-	return by, nil
+	by.key, err = publicKey(cert.PublicKey)
+	return by, err
 }

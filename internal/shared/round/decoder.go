@@ -3,6 +3,7 @@ package round
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -52,4 +53,24 @@ func (d *decoder) finish(what string) error {
 
 func appendFingerprint(b []byte, f residue.Fingerprint) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f[0]), f[1])
+}
+
+func (d *decoder) uint32() int { return int(binary.BigEndian.Uint32(d.take(4)) & math.MaxInt32) }
+
+// appendSection writes data after its length, and section reads that.
+func appendSection(b, data []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(b, uint32(len(data))), data...)
+}
+
+func (d *decoder) section() []byte { return d.take(d.count(1)) }
+
+// uvarint accepts only the shortest encoding, so that one value has one hash.
+func (d *decoder) uvarint() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 || n > 1 && d.rest[n-1] == 0 {
+		d.rest, d.short = nil, true
+		return 0
+	}
+	d.take(n)
+	return v
 }

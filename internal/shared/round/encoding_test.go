@@ -32,7 +32,7 @@ func TestEncodingsRoundTripAndRefuseOtherLengths(t *testing.T) {
 	header := f.header("x", 1)
 	header.Bank = round.Bank(strings.Repeat("x", round.MaxNameBytes))
 	manifest := f.ManifestOf(f.Rounds[1])
-	if round.HashOf(manifest.Bytes()) != f.LatestManifest {
+	if manifest.Hash() != f.LatestManifest {
 		t.Error("the manifest is not the one that was published")
 	}
 	for name, c := range map[string]struct {
@@ -48,7 +48,9 @@ func TestEncodingsRoundTripAndRefuseOtherLengths(t *testing.T) {
 			t.Errorf("%s: %+v came back as %+v, %v", name, c.value, got, err)
 		}
 		for length := range encoded {
-			if _, err := c.parse(encoded[:length]); err == nil {
+			// A manifest may end after its vouchers, or after its list of banks.
+			mayEnd := name == "manifest" && (length == len(round.Shorten(encoded, round.Bare)) || length == len(round.Shorten(encoded, round.Short)))
+			if _, err := c.parse(encoded[:length]); (err == nil) != mayEnd {
 				t.Errorf("%s: took %d of %d bytes", name, length, len(encoded))
 			}
 		}
@@ -68,12 +70,14 @@ func TestManifestMustAgreeWithItself(t *testing.T) {
 		"too much weight":    func(m *round.Manifest) { m.Banks[0].Weight, m.TotalWeight = 991, 1001 },
 		"a wrong total":      func(m *round.Manifest) { m.TotalWeight++ },
 		"no quorum":          func(m *round.Manifest) { m.Quorum = 3 },
+		"too large a share":  func(m *round.Manifest) { m.LargestShare = 90 },
 		"no shards":          func(m *round.Manifest) { m.Shards = nil },
 		"too many shards":    func(m *round.Manifest) { m.Shards = append(m.Shards, round.Result{}) },
 	} {
 		f := published(t)
 		m := f.ManifestOf(f.Rounds[1])
 		spoil(m)
+		m.Seal()
 		if _, err := round.ParseManifest(m.Bytes()); err == nil {
 			t.Errorf("took a manifest with %s", name)
 		}

@@ -3,11 +3,8 @@ package round
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -15,9 +12,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
-// Manifest says what a published round is. It is a pure function of the
-// ledger, so a round can only ever have one.
+// Manifest says what a published round is. Apart from its vouchers it is a pure
+// function of the ledger, so a round can only ever have one.
 type Manifest struct {
+	// Federation is the hash of the genesis.
+	Federation       Hash      `json:"federation"`
 	Round            Number    `json:"round"`
 	Previous         Number    `json:"previous"`
 	PreviousManifest Hash      `json:"previous_manifest"`
@@ -25,22 +24,42 @@ type Manifest struct {
 	OpenedAt         time.Time `json:"opened_at"`
 	ClosedAt         time.Time `json:"closed_at"`
 	Quorum           int       `json:"quorum"`
+	LargestShare     int       `json:"largest_share,omitempty"`
 	TotalWeight      uint64    `json:"total_weight"`
-	Shards           []Result  `json:"shards"`
-	Banks            []Entry   `json:"banks"` // sorted by name
+	// Orders is how far the operators' orders had come at the close, and Notices is
+	// the running hash of the notices among them.
+	Orders  Position `json:"orders"`
+	Notices Hash     `json:"notices"`
+	// BankCount, List and Details stand for Banks in what is signed. Seal sets them.
+	BankCount     int  `json:"-"`
+	List, Details Hash `json:"-"`
+
+	Shards   []Result  `json:"shards"`
+	Vouchers []Voucher `json:"-"`
+	Banks    []Entry   `json:"banks"` // sorted by name
+	Detail   Detail    `json:"-"`
 }
 
-// ManifestOf builds the manifest of a round whose receipts are in the ledger.
+// Terms returns the terms that the round opened with.
+func (m *Manifest) Terms() Terms { return Terms{Quorum: m.Quorum, LargestShare: m.LargestShare} }
+
+// ManifestOf builds the sealed manifest of a round whose receipts are in the ledger.
+// Until the round publishes, it has no results and no vouchers.
 func (s *State) ManifestOf(r *Round) *Manifest {
+	orders := min(r.Orders, uint64(len(s.Orders)))
 	m := &Manifest{
-		Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
-		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, Shards: r.Results,
+		Federation: s.Genesis, Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
+		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, LargestShare: r.LargestShare,
+		Orders: s.positionAt(orders), Notices: s.noticesAt(orders), Shards: make([]Result, len(r.Placement)),
 	}
+	copy(m.Shards, r.Results)
+	m.Vouchers, _ = decodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
 	for _, receipt := range s.Receipts[r.Number].All() {
 		m.Banks = append(m.Banks, receipt.Entry)
 		m.TotalWeight += receipt.Weight
 	}
 	slices.SortFunc(m.Banks, func(a, b Entry) int { return cmp.Compare(a.Bank, b.Bank) })
+	m.Seal()
 	return m
 }
 
@@ -89,85 +108,37 @@ func (m *Manifest) AuditShard(params *residue.Params, shard int, sum, aggregate 
 	return nil
 }
 
-const (
-	manifestMagic = "SSM2"
-	resultBytes   = 32 + 32 + 16
-	minEntryBytes = 1 + 8 + 12 + 32 + 16
-)
-
-// Bytes encodes the manifest. These are the bytes that are hashed and signed.
-func (m *Manifest) Bytes() []byte {
-	// A Literal is plain numbers, which always encode.
-	literal, _ := json.Marshal(m.Key.Residue)
-	b := []byte(manifestMagic)
-	for _, v := range []uint64{
-		uint64(m.Round), uint64(m.Previous), uint64(m.OpenedAt.UnixMilli()), uint64(m.ClosedAt.UnixMilli()),
-		uint64(m.Quorum), m.TotalWeight,
-	} {
-		b = binary.BigEndian.AppendUint64(b, v)
-	}
-	b = append(append(b, m.PreviousManifest[:]...), m.Key.ID[:]...)
-	b = append(binary.BigEndian.AppendUint32(b, uint32(len(literal))), literal...)
-	b = binary.BigEndian.AppendUint32(b, uint32(len(m.Shards)))
-	for _, r := range m.Shards {
-		b = appendFingerprint(append(append(b, r.Sum[:]...), r.Aggregate[:]...), r.Fingerprint)
-	}
-	b = binary.BigEndian.AppendUint32(b, uint32(len(m.Banks)))
-	for _, e := range m.Banks {
-		b = e.appendTo(b)
-	}
-	return b
-}
-
-// ParseManifest decodes a manifest and checks that it agrees with itself.
-func ParseManifest(b []byte) (*Manifest, error) {
-	d := &decoder{rest: b}
-	if string(d.take(len(manifestMagic))) != manifestMagic {
-		return nil, errors.New("manifest: unknown format")
-	}
-	m := &Manifest{
-		Round: Number(d.uint64()), Previous: Number(d.uint64()),
-		OpenedAt: time.UnixMilli(int64(d.uint64())).UTC(), ClosedAt: time.UnixMilli(int64(d.uint64())).UTC(),
-		Quorum: int(d.uint64()), TotalWeight: d.uint64(),
-		PreviousManifest: d.hash(), Key: Key{ID: KeyID(d.take(len(KeyID{})))},
-	}
-	if err := json.Unmarshal(d.take(d.count(1)), &m.Key.Residue); err != nil {
-		return nil, fmt.Errorf("manifest: parameters: %w", err)
-	}
-	m.Shards = make([]Result, d.count(resultBytes))
-	for i := range m.Shards {
-		m.Shards[i] = Result{Sum: d.hash(), Aggregate: d.hash(), Fingerprint: d.fingerprint()}
-	}
-	m.Banks = make([]Entry, d.count(minEntryBytes))
-	for i := range m.Banks {
-		m.Banks[i] = d.entry()
-	}
-	if err := d.finish("manifest"); err != nil {
-		return nil, err
-	}
-	return m, m.check()
-}
-
+// check refuses a manifest that breaks its own terms, or that no sum could match.
 func (m *Manifest) check() error {
-	var total, carry uint64
+	switch {
+	case m.Terms().Check() != nil || m.BankCount < m.Quorum:
+		return errors.New("manifest: fewer banks than the quorum")
+	case len(m.Shards) < 1 || len(m.Shards) > min(MaxShards, m.Key.Residue.Ciphertexts):
+		return errors.New("manifest: impossible number of shards")
+	case m.Previous >= m.Round:
+		return errors.New("manifest: the previous round is not an earlier one")
+	}
+	if err := m.Key.Residue.CheckSum(m.BankCount, m.TotalWeight); err != nil {
+		return fmt.Errorf("manifest: %w", err)
+	}
+	if m.Detail == Bare {
+		return nil
+	}
+	var w Weights
 	for i, e := range m.Banks {
 		if i > 0 && m.Banks[i-1].Bank >= e.Bank {
 			return fmt.Errorf("manifest: %q is out of order or listed twice", e.Bank)
 		}
-		if total, carry = bits.Add64(total, e.Weight, 0); carry != 0 || e.Weight == 0 {
+		if e.Weight == 0 || e.Weight > m.TotalWeight-w.Total {
 			return fmt.Errorf("manifest: %q has an impossible weight", e.Bank)
 		}
+		w.Add(e.Weight)
 	}
-	switch {
-	case total != m.TotalWeight:
+	if w.Total != m.TotalWeight {
 		return errors.New("manifest: the total weight is wrong")
-	case m.Quorum < 1 || len(m.Banks) < m.Quorum:
-		return errors.New("manifest: fewer banks than the quorum")
-	case len(m.Shards) < 1 || len(m.Shards) > min(MaxShards, m.Key.Residue.Ciphertexts):
-		return errors.New("manifest: impossible number of shards")
 	}
-	if err := m.Key.Residue.CheckSum(len(m.Banks), total); err != nil {
-		return fmt.Errorf("manifest: %w", err)
+	if !m.Terms().MetBy(w) {
+		return fmt.Errorf("manifest: one bank has more than %d%% of the weight", m.LargestShare)
 	}
 	return nil
 }

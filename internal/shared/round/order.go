@@ -191,7 +191,7 @@ type Action struct {
 
 // ReadLog checks that orders form one chain from the genesis, and that each was
 // signed by an operator who had not been revoked. It needs no roster, so a bank can do it.
-func ReadLog(v Verifier, genesis Hash, orders []*SignedOrder) ([]Action, error) {
+func ReadLog(v Verifier, genesis Hash, orders []*SignedOrder) ([]Action, Revocations, error) {
 	log, at, revoked := []Action{}, Position{Hash: genesis}, Revocations{}
 	for _, signed := range orders {
 		o, _, err := signed.open(v, revoked)
@@ -199,13 +199,13 @@ func ReadLog(v Verifier, genesis Hash, orders []*SignedOrder) ([]Action, error) 
 			err = fmt.Errorf("it does not follow order %d", at.Count)
 		}
 		if err != nil {
-			return nil, refusal.New(refusal.VerificationFailed, "order %d of the log is forged (%v); tell the other banks and operators", at.Count+1, err)
+			return nil, nil, refusal.New(refusal.VerificationFailed, "order %d of the log is forged (%v); tell the other banks and operators", at.Count+1, err)
 		}
-		if r, ok := o.revocation(); ok {
+		if r, ok := o.revocation(); ok && !revoked.Has(r) {
 			revoked[r] = o.At
 		}
 		at = Position{o.Sequence(), signed.Hash()}
 		log = append(log, Action{at.Count, o.Time, o.Operator, o.String(), at.Hash})
 	}
-	return log, nil
+	return log, revoked, nil
 }

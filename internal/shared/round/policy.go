@@ -18,8 +18,8 @@ const maxReasonBytes = 200
 type Policy struct {
 	// Genesis is the hash that every kit of the federation holds.
 	Genesis Hash
-	// Orders is the chain so far.
-	Orders []*SignedOrder
+	// Orders is the chain so far, and Notices those of them that banks need.
+	Orders, Notices []*SignedOrder
 
 	Settings Settings
 	// Terms bound what a single operator may do to the settings.
@@ -36,6 +36,7 @@ type Policy struct {
 	ResumedAt Number
 
 	verifier Verifier
+	links    []link
 	// active counts the members whose cap is not 0.
 	active int
 	// eras has the key and terms of every round, the oldest first.
@@ -107,7 +108,7 @@ func (p *Policy) add(signed *SignedOrder) error {
 	if apply != nil {
 		apply(p)
 	}
-	p.Orders = append(p.Orders, signed)
+	p.appendOrder(o, signed)
 	return nil
 }
 

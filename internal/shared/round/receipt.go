@@ -47,6 +47,7 @@ type Receipt struct {
 	Entry
 	// Pieces has the hash of the bank's piece for each shard.
 	Pieces []Hash
+	Consent
 }
 
 // Digest returns the digest of an update with these pieces.
@@ -58,7 +59,7 @@ func Digest(pieces []Hash) Hash {
 	return Hash(h.Sum(nil))
 }
 
-const receiptMagic = "SSR2"
+const receiptMagic = "SSR3"
 
 // Bytes encodes the receipt for the ledger.
 func (r *Receipt) Bytes() []byte {
@@ -67,7 +68,7 @@ func (r *Receipt) Bytes() []byte {
 	for i := range r.Pieces {
 		b = append(b, r.Pieces[i][:]...)
 	}
-	return b
+	return r.Consent.appendTo(b)
 }
 
 // ParseReceipt decodes what Bytes wrote.
@@ -81,6 +82,7 @@ func ParseReceipt(b []byte) (*Receipt, error) {
 	for i := range r.Pieces {
 		r.Pieces[i] = d.hash()
 	}
+	r.Consent = d.consent()
 	return r, d.finish("receipt")
 }
 
@@ -124,6 +126,7 @@ type Claim struct {
 	Nonce  Nonce        `json:"nonce"`
 	Weight uint64       `json:"weight"`
 	Pieces []PieceClaim `json:"pieces"`
+	Consent
 }
 
 // PieceClaim is one shard's part of a Claim.
@@ -162,7 +165,7 @@ func (s *State) Admit(n Number, bank Bank, key KeyID, weight uint64) (*Round, er
 }
 
 // Commit is the rule for a receipt: the round is open, the bank has none yet,
-// and enough current replicas of every shard have acked its piece.
+// enough current replicas of every shard have acked its piece, and the bank has signed it.
 func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 	r, err := s.Admit(n, bank, c.Key, c.Weight)
 	if err != nil {
@@ -190,6 +193,10 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 		return nil, e
 	}
 	receipt.Digest = Digest(receipt.Pieces)
+	receipt.Consent = c.Consent
+	if err := s.CheckReceipt(r, receipt); err != nil {
+		return nil, err
+	}
 	return &Change{Receipt: receipt}, nil
 }
 

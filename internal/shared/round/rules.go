@@ -1,6 +1,7 @@
 package round
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -32,7 +33,7 @@ func (s *State) Next(clock Clock) (*Change, error) {
 	case r != nil && r.Phase == Open && s.isCloseDue(r, clock):
 		c := s.edit()
 		closed := c.editRound(r)
-		closed.Phase, closed.ClosedAt = Closed, clock.Now
+		closed.Phase, closed.ClosedAt, closed.Orders = Closed, clock.Now, uint64(len(s.Orders))
 		return c, nil
 	case r != nil && r.Phase == Closed:
 		var c *Change
@@ -76,8 +77,8 @@ func (s *State) open(c *Change, now time.Time) error {
 	return nil
 }
 
-// publish needs two replicas of every shard to hold the same result, and the
-// results to match the receipts.
+// publish needs two replicas of every shard to hold the same result and vouch
+// for it, and the results to match the receipts.
 func (s *State) publish(r *Round, clock Clock) (*Change, error) {
 	results := make([]Result, len(r.Placement))
 	for shard := range results {
@@ -93,7 +94,12 @@ func (s *State) publish(r *Round, clock Clock) (*Change, error) {
 	if err := cmp.Or(m.check(), m.CheckFingerprints(r.Params)); err != nil {
 		return nil, err
 	}
-	published.Manifest, published.BanksIn, published.TotalWeight = HashOf(m.Bytes()), len(m.Banks), m.TotalWeight
+	vouchers, enough := s.vouchersFor(r, m, clock.Now)
+	if !enough {
+		return nil, nil
+	}
+	published.Vouchers = encodeVouchers(vouchers, results)
+	published.Manifest, published.BanksIn, published.TotalWeight = m.Hash(), len(m.Banks), m.TotalWeight
 	c.Head.Latest, c.Head.LatestManifest = r.Number, published.Manifest
 	if s.isOpeningDue(clock) {
 		// In the same step, so that whoever has read round r finds r+1 open.
@@ -207,7 +213,8 @@ func (s *State) Report(report Report) *Change {
 	if r == nil || (r.Phase != Closed && r.Phase != Published) {
 		return nil
 	}
-	if known.HasManifest == report.HasManifest && maps.Equal(known.Results, report.Results) {
+	if known.HasManifest == report.HasManifest && maps.Equal(known.Results, report.Results) &&
+		(report.Signature.Value == nil || bytes.Equal(known.Signature.Value, report.Signature.Value)) {
 		return nil
 	}
 	if previous := s.Reports[report.Round][report.Node]; previous != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -135,7 +137,7 @@ func (f *federation) do(command string, args []string) string {
 	case "resend": // BANK ROUND
 		_, err := f.Wants(round.Number(number(1)), f.header(bank, 0), f.claims[bank].Pieces[0].Hash)
 		return answer(err)
-	case "report": // NODE ROUND, and any of: manifest, miscounted, different
+	case "report": // NODE ROUND, and any of: manifest, miscounted, different, unsigned
 		return f.apply(f.Report(f.report(node, round.Number(number(1)), args[2:])), nil)
 	default:
 		return f.administer(command, args)
@@ -236,6 +238,7 @@ func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
 		}
 		claim.Pieces = append(claim.Pieces, p)
 	}
+	must.Do(claim.Sign(f.kits.Bank(bank), f.Genesis, f.Newest, f.Terms))
 }
 
 func (f *federation) report(name round.NodeName, n round.Number, flags []string) round.Report {
@@ -254,6 +257,11 @@ func (f *federation) report(name round.NodeName, n round.Number, flags []string)
 			result.Aggregate[0]++
 		}
 		report.Results[shard] = result
+	}
+	if known := f.CurrentReport(n, name); maps.Equal(known.Results, report.Results) {
+		report.Signature = known.Signature
+	} else if statement, err := f.CheckedStatement(r); err == nil && !slices.Contains(flags, "unsigned") {
+		report.Signature = must.Get(round.Vouch(f.kits.Node(name), statement, report.Results)).Signature
 	}
 	return report
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
@@ -24,6 +25,8 @@ type State struct {
 	// Receipts and Reports cover the rounds that are not yet retired.
 	Receipts map[Number]Receipts
 	Reports  map[Number]map[NodeName]*Report
+	// Complaints cover the retained rounds. ComplaintsAbout checks them.
+	Complaints map[Number][]*Complaint
 }
 
 // Head is the ledger's central record. Every change but a receipt or a report
@@ -127,8 +130,11 @@ type Round struct {
 	// Previous and PreviousManifest chain this round to the last one published.
 	Previous         Number `json:"previous"`
 	PreviousManifest Hash   `json:"previous_manifest"`
+	// Orders is how many orders there were at the close.
+	Orders uint64 `json:"orders,omitempty"`
 
-	// The rest is set at publication.
+	// The rest is set at publication. Vouchers are encoded as in the manifest.
+	Vouchers    []byte   `json:"vouchers,omitempty"`
 	Results     []Result `json:"results,omitempty"`
 	Manifest    Hash     `json:"manifest,omitzero"`
 	BanksIn     int      `json:"banks_in,omitempty"`
@@ -179,22 +185,25 @@ type Report struct {
 	Incarnation uint64         `json:"incarnation"`
 	Results     map[int]Result `json:"results"`
 	HasManifest bool           `json:"has_manifest,omitempty"`
+	// Signature makes the results a Voucher. It is empty if the node does not vouch for them.
+	Signature identity.Signature `json:"signature,omitzero"`
 	// Revision is that of the report in the ledger, or of the one to replace.
 	Revision int64 `json:"-"`
 }
 
 // Change is what one transaction does to the ledger. A nil Change does nothing.
 type Change struct {
-	Head    *Head
-	Rounds  []*Round
-	Receipt *Receipt
-	Report  *Report
+	Head      *Head
+	Rounds    []*Round
+	Receipt   *Receipt
+	Report    *Report
+	Complaint *Complaint
 	// Orders are added to the chain. FirstOrder is the sequence number of the first.
 	Orders     []*SignedOrder
 	FirstOrder uint64
 	// Retire deletes the receipts and reports of these rounds.
 	Retire []Number
-	// Drop deletes the records of these rounds.
+	// Drop deletes the records of these rounds, and the complaints about them.
 	Drop []Number
 }
 

@@ -7,7 +7,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -28,6 +31,7 @@ func TestProtocolDocumentIsTrue(t *testing.T) {
 		fmt.Sprintf("statement %x", entry.Statement(7)),
 		fmt.Sprintf("ack %x", ack.Signature),
 	}
+	wanted = append(wanted, signedVectors(header, entry, pieces)...)
 	for _, kind := range refusal.Kinds {
 		wanted = append(wanted, fmt.Sprintf("| `%s` |", kind.Code))
 	}
@@ -40,5 +44,33 @@ func TestProtocolDocumentIsTrue(t *testing.T) {
 		if !strings.Contains(squeeze(string(document)), squeeze(want)) {
 			t.Errorf("docs/protocol.md lacks: %s", want)
 		}
+	}
+}
+
+// echo is a signer whose signature is the message itself.
+type echo struct{}
+
+func (echo) Self() identity.Identity { return identity.Identity{Name: "bank-0001"} }
+
+func (echo) Sign(_ string, message []byte) (identity.Signature, error) {
+	return identity.Signature{Value: message}, nil
+}
+
+func signedVectors(h round.Header, entry round.Entry, pieces []round.Hash) []string {
+	federation, previous := round.Hash(bytes.Repeat([]byte{5}, 32)), round.Hash(bytes.Repeat([]byte{6}, 32))
+	claim := round.Claim{Key: h.Key, Nonce: h.Nonce, Weight: h.Weight, Pieces: []round.PieceClaim{{Hash: pieces[0]}, {Hash: pieces[1]}}}
+	must.Do(claim.Sign(echo{}, federation, 7, round.Terms{Quorum: 2, LargestShare: 60}))
+	result, second := round.Result{Sum: pieces[0], Aggregate: pieces[1], Fingerprint: h.Fingerprint}, entry
+	second.Bank = "bank-0002"
+	m := &round.Manifest{
+		Federation: federation, Round: 7, Previous: 6, PreviousManifest: previous, OpenedAt: time.Unix(1, 0), ClosedAt: time.Unix(2, 0),
+		Key: round.Key{ID: h.Key, Residue: residue.Literal{Ciphertexts: 2}}, Quorum: 2, LargestShare: 60, TotalWeight: 2000,
+		Orders: round.Position{Hash: federation}, Notices: federation, Shards: []round.Result{result, result}, Banks: []round.Entry{entry, second},
+	}
+	m.Seal()
+	voucher := must.Get(round.Vouch(echo{}, m.Statement(), map[int]round.Result{1: result}))
+	return []string{
+		fmt.Sprintf("claim %x", claim.Signature.Value), fmt.Sprintf("short %x", round.Shorten(m.Bytes(), round.Short)),
+		fmt.Sprintf("hash %s", m.Hash()), fmt.Sprintf("voucher %x", voucher.Signature.Value),
 	}
 }

@@ -26,6 +26,7 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 			s.gauge("ledger_staleness_seconds", "How long ago its view was known to be up to date.", age.Seconds())
 			s.cluster(state)
 			s.round(state, node)
+			s.gauge("ledger_tampered", "1 if the ledger holds something that no honest node would have written.", oneIf(node.Status.Tampering(state) != ""))
 		}
 	}))
 }
@@ -89,6 +90,11 @@ func (s sink) cluster(state *round.State) {
 	for label, count := range nodes {
 		s.labelled("nodes", "Nodes, as the ledger has them.", "state", label, count)
 	}
+	complaints := 0
+	for n := range state.Rounds {
+		complaints += len(state.ComplaintsAbout(n))
+	}
+	s.gauge("complaints", "Banks' signed reports that a retained round failed verification; a lower bound.", float64(complaints))
 	s.gauge("round_newest", "The highest round opened.", float64(state.Newest))
 	s.gauge("round_latest_published", "The highest round published.", float64(state.Latest))
 }

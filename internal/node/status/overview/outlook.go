@@ -36,6 +36,9 @@ func fill(o *api.Overview, s *round.State, activities []api.Activity) {
 		o.Roster = roster(s, r, o.DeadlineInS, activities)
 		o.Outlook, o.Forecast = outlook(o, r)
 	}
+	if len(s.ComplaintsAbout(s.Latest)) > 0 && o.Outlook != api.Blocked {
+		o.Outlook = api.Refused
+	}
 }
 
 // markUnknown withdraws the verdict of a node that has lost touch with the ledger.

@@ -3,6 +3,8 @@
 package roundtest
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,4 +76,14 @@ func (f *Federation) Order(operator string, what round.Instruction, h round.Hand
 		now := time.Now()
 		return s.CarryOut(succeed(s.Tip().Sign(signer, now, what)), now, h)
 	}
+}
+
+// Vouch seals a manifest, and has some nodes vouch for all of it.
+func Vouch(m *round.Manifest, nodes ...*identity.Credentials) *round.Manifest {
+	m.Seal()
+	m.Vouchers = nil
+	for _, node := range nodes {
+		m.Vouchers = append(m.Vouchers, succeed(round.Vouch(node, m.Statement(), maps.Collect(slices.All(m.Shards)))))
+	}
+	return m
 }

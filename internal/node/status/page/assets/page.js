@@ -10,7 +10,7 @@ const maxListed = 6, maxRoomyNodes = 12, maxNamedShards = 20;
 const outlooks = {
   unknown: ['Ledger unreachable', 'bad'], idle: ['Between rounds', 'none'], waiting: ['Collecting', 'busy'],
   on_track: ['On track', 'good'], at_risk: ['At risk', 'warn'], delayed: ['Delayed', 'bad'],
-  publishing: ['Publishing', 'good'], blocked: ['Needs an operator', 'bad'],
+  publishing: ['Publishing', 'good'], blocked: ['Needs an operator', 'bad'], refused: ['Banks refused the last round', 'bad'],
 };
 const bankTones = { in: 'good', uploading: 'busy', straggling: 'warn', absent: 'none' };
 const nodeTones = { healthy: 'good', draining: 'none', unfit: 'warn', unreachable: 'bad' };

@@ -1,0 +1,217 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// linksAtOnce is how many manifests are fetched side by side when a bank has missed rounds.
+	linksAtOnce = 16
+	// keptWitnesses is how many manifests a bank keeps with their vouchers, to prove a
+	// fork with. Of older ones it keeps only the hash.
+	keptWitnesses = 16
+)
+
+// checkChain makes sure that m lies on one chain with the rounds that this bank has
+// fetched before. Those have been checked against each other, so the nearest will do.
+func (b *Bank) checkChain(ctx context.Context, m *round.Manifest) error {
+	notices := b.cluster.Notices()
+	if notices.IsLost(m.Round) {
+		return refusal.New(refusal.Abandoned, "round %d was lost when the cluster was restored from a backup; use a later round", m.Round)
+	}
+	files, err := b.state.files(resultsDir, ".json")
+	if err != nil {
+		return err
+	}
+	seen := slices.DeleteFunc(slices.Sorted(maps.Values(files)), notices.IsLost)
+	switch i, isSeen := slices.BinarySearch(seen, m.Round); {
+	case isSeen:
+		return b.followBack(ctx, m, m.Round, nil)
+	case i < len(seen):
+		later, err := b.witness(ctx, seen[i])
+		if err != nil {
+			return err
+		}
+		return b.followBack(ctx, later, m.Round, m)
+	case i > 0:
+		return b.followBack(ctx, m, seen[i-1], nil)
+	}
+	return nil
+}
+
+// witness returns the manifest of a round that this bank has fetched.
+func (b *Bank) witness(ctx context.Context, n round.Number) (*round.Manifest, error) {
+	if m, err := b.state.witness(n); m != nil || err != nil {
+		return m, err
+	}
+	m, err := b.cluster.Manifest(ctx, n, round.Bare, 0)
+	if err != nil {
+		return nil, err
+	}
+	return m, b.state.checkResult(n, m.Hash())
+}
+
+// followBack follows the chain from later back to round n, whose manifest is earlier
+// or, if that is nil, the one on record.
+func (b *Bank) followBack(ctx context.Context, later *round.Manifest, n round.Number, earlier *round.Manifest) error {
+	for fetched := map[round.Number]*round.Manifest{}; later.Previous > n; {
+		if fetched[later.Previous] == nil {
+			var err error
+			if fetched, err = b.fetchLinks(ctx, later.Previous, n); err != nil {
+				return err
+			}
+		}
+		link := fetched[later.Previous]
+		if err := b.compare(later, link.Round, link.Hash(), link); err != nil {
+			return err
+		}
+		later = link
+	}
+	if earlier != nil {
+		return b.compare(later, n, earlier.Hash(), earlier)
+	}
+	hash, err := readRecord[round.Hash](b.state.recordPath(resultsDir, n))
+	if hash == nil {
+		return err
+	}
+	return b.compare(later, n, *hash, nil)
+}
+
+// fetchLinks fetches the manifest of round last, and on the chance that they will be
+// needed some before it, down to but not including round after.
+func (b *Bank) fetchLinks(ctx context.Context, last, after round.Number) (map[round.Number]*round.Manifest, error) {
+	links := make([]*round.Manifest, min(linksAtOnce, last-after))
+	errs := make([]error, len(links))
+	var wg sync.WaitGroup
+	for i := range links {
+		wg.Go(func() { links[i], errs[i] = b.cluster.Manifest(ctx, last-round.Number(i), round.Bare, 0) })
+	}
+	wg.Wait()
+	fetched := map[round.Number]*round.Manifest{}
+	for i, link := range links {
+		if errs[i] == nil {
+			fetched[link.Round] = link
+		}
+	}
+	if refusal.Is(errs[0], refusal.Abandoned, refusal.NotPublished) {
+		return nil, refusal.New(refusal.VerificationFailed, "the chain of manifests leads to round %d, which the cluster denies (%v); tell the operator", last, errs[0])
+	}
+	return fetched, errs[0]
+}
+
+// compare refuses a manifest that contradicts an earlier round, and keeps the proof.
+func (b *Bank) compare(later *round.Manifest, n round.Number, hash round.Hash, earlier *round.Manifest) (err error) {
+	contradiction := later.Contradicts(n, hash)
+	if contradiction == "" {
+		return nil
+	}
+	if earlier == nil {
+		earlier, err = b.state.witness(n)
+	}
+	proof := "This bank no longer has the earlier manifest to prove it"
+	if earlier != nil {
+		path := b.state.path(forksDir, fmt.Sprintf("%d-%.16s.json", later.Round, later.Hash()))
+		if err = keepProof(path, round.Fork{Earlier: bare(earlier), Later: bare(later)}); err == nil {
+			proof = fmt.Sprintf("The nodes' signatures prove it: run 'sealedsum audit --proof %s'", path)
+		}
+	}
+	return errors.Join(refusal.New(refusal.VerificationFailed, "the cluster has shown this bank two histories: %s. %s, and tell the other banks", contradiction, proof), err)
+}
+
+func bare(m *round.Manifest) []byte {
+	shortened := *m
+	shortened.Detail = round.Bare
+	return shortened.Bytes()
+}
+
+func keepProof(path string, fork round.Fork) error {
+	text, _ := json.Marshal(fork) // bytes always encode
+	if err := makeFolderFor(path); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, 0o600)
+}
+
+// witness returns nil if the manifest of round n is no longer kept.
+func (d stateDir) witness(n round.Number) (*round.Manifest, error) {
+	encoded, err := readRecord[[]byte](d.recordPath(witnessesDir, n))
+	if encoded == nil {
+		return nil, err
+	}
+	return round.ParseManifest(*encoded)
+}
+
+// keepManifest records a manifest that has passed every check, and refuses a second for its round.
+func (d stateDir) keepManifest(m *round.Manifest) error {
+	if err := d.keepResult(m.Round, m.Hash()); err != nil {
+		return err
+	}
+	if _, err := writeOnce(d.recordPath(witnessesDir, m.Round), new(bare(m))); err != nil {
+		return err
+	}
+	files, err := d.files(witnessesDir, ".json")
+	rounds := slices.Sorted(maps.Values(files))
+	for _, n := range rounds[:max(len(rounds)-keptWitnesses, 0)] {
+		_ = os.Remove(d.recordPath(witnessesDir, n)) // if it stays, the next fetch tries again
+	}
+	return err
+}
+
+// notices returns every notice that this bank has ever accepted.
+func (d stateDir) notices() (all []round.Notice, err error) {
+	files, err := d.files(noticesDir, ".json")
+	for name := range files {
+		notice, err := readRecord[round.Notice](d.path(noticesDir, name))
+		if err != nil {
+			return nil, err
+		}
+		if notice != nil {
+			all = append(all, *notice)
+		}
+	}
+	return all, err
+}
+
+func (d stateDir) keepNotices(all, kept []round.Notice) error {
+	for _, notice := range all {
+		if slices.ContainsFunc(kept, func(n round.Notice) bool { return n.Hash == notice.Hash }) {
+			continue
+		}
+		if _, err := writeOnce(d.recordPath(noticesDir, fmt.Sprint(notice.At.Latest, "-", notice.Hash)), &notice); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unpublishedAt returns the last time, by this bank's own clock, at which round n is
+// known not to have published: when the bank began an upload to it or to an earlier round.
+func (d stateDir) unpublishedAt(n round.Number) (time.Time, error) {
+	files, err := d.files(receiptsDir, ".json")
+	var last round.Number
+	for _, receipted := range files {
+		if receipted <= n {
+			last = max(last, receipted)
+		}
+	}
+	if err != nil || last == 0 {
+		return time.Time{}, err
+	}
+	receipt, err := d.receipt(last)
+	if receipt == nil {
+		return time.Time{}, err
+	}
+	return receipt.SentAt, nil
+}

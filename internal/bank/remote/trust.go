@@ -1,0 +1,129 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// maxNoticePages keeps a node that lies from feeding a bank notices for ever.
+const maxNoticePages = 100
+
+// Pinned is what a kit holds the cluster to.
+type Pinned struct {
+	Genesis round.Hash
+	Terms   round.Terms
+}
+
+// Notices returns what has been learnt of revocations and restores.
+func (c *Cluster) Notices() round.Notices {
+	c.noticesMu.Lock()
+	defer c.noticesMu.Unlock()
+	return c.notices
+}
+
+// Remember adds notices that have been checked, such as those of an earlier run.
+func (c *Cluster) Remember(notices ...round.Notice) {
+	c.noticesMu.Lock()
+	defer c.noticesMu.Unlock()
+	c.notices = c.notices.With(notices...)
+}
+
+// Manifest returns round n's manifest, from the first node whose copy two nodes
+// vouch for in every shard. It waits up to wait for the round to publish.
+func (c *Cluster) Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) (*round.Manifest, error) {
+	var p Publication
+	err := c.fetchManifest(ctx, &p, n, detail, wait)
+	return p.Manifest, err
+}
+
+func (c *Cluster) fetchManifest(ctx context.Context, p *Publication, n round.Number, detail round.Detail, wait time.Duration) error {
+	forged := 0
+	return c.onAnyNode(ctx, func(node Node) (err error) {
+		if p.Encoded, err = node.Manifest(ctx, n, detail, wait); err != nil {
+			return err
+		}
+		p.Manifest, err = c.verify(ctx, node, p.Encoded, n, detail)
+		if _, isForged := errors.AsType[forgery](err); !isForged {
+			return err
+		}
+		if forged++; forged < maxDamaged {
+			return refusal.New(refusal.Unavailable, "a node sent a bad manifest of round %d: %v", n, err)
+		}
+		return refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the operator", err, n)
+	})
+}
+
+// forgery is what is wrong with a manifest, as opposed to a failure to fetch something.
+type forgery struct{ error }
+
+// verify believes new notices only once the manifest that names them has passed
+// with those very notices. Otherwise one node could make a bank distrust the others.
+func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round.Number, detail round.Detail) (*round.Manifest, error) {
+	m, err := round.ParseManifest(encoded)
+	if err != nil {
+		return nil, forgery{err}
+	}
+	if m.Federation != c.Genesis || m.Round != n || m.Detail > detail {
+		return nil, forgery{fmt.Errorf("asked for round %d, and got part of its manifest or another's", n)}
+	}
+	known, learnt := c.Notices(), []round.Notice(nil)
+	if m.Notices != c.Genesis && !known.Has(m.Notices) {
+		if learnt, err = c.readNotices(ctx, node, m.Notices); err != nil {
+			return nil, err
+		}
+		known = known.With(learnt...)
+	}
+	if _, err := m.CheckVouchers(c.env, known.Revoked, m.OpenedAt); err != nil {
+		return nil, forgery{err}
+	}
+	if learnt != nil {
+		c.Remember(learnt...)
+	}
+	return m, nil
+}
+
+func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) ([]round.Notice, error) {
+	var orders []*round.SignedOrder
+	for range maxNoticePages {
+		page, err := node.Notices(ctx, len(orders))
+		if err != nil {
+			return nil, err
+		}
+		if orders = append(orders, page...); len(page) < api.OrdersPerPage {
+			break
+		}
+	}
+	notices, err := round.ReadNotices(c.env, c.Genesis, orders, until)
+	if err != nil {
+		return nil, forgery{err}
+	}
+	return notices, nil
+}
+
+// Complain tells the cluster that this bank refuses round n. It tells two nodes,
+// since the first may be the one that lies.
+func (c *Cluster) Complain(ctx context.Context, n round.Number, fault round.Fault) error {
+	complaint, err := round.Complain(c.env, c.Genesis, n, fault)
+	if err != nil {
+		return err
+	}
+	told := 0
+	for name := range c.nodes.healthyFirst(c.nodes.names()) {
+		if err = c.nodes.conn(name).Complain(ctx, complaint); err == nil {
+			told++
+		}
+		if told == round.AcksNeeded || ctx.Err() != nil {
+			break
+		}
+	}
+	if told > 0 {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,24 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func complaintPrefix(n round.Number) string { return fmt.Sprintf("%scomplaint/%020d/", statePrefix, n) }
+
+// applyComplaint relies on a round's complaints being deleted all at once.
+func (b *builder) applyComplaint(n round.Number, e Entry) error {
+	if b.Complaints = clone(b.Complaints); e.Deleted {
+		delete(b.Complaints, n)
+		return nil
+	}
+	c := new(round.Complaint)
+	err := json.Unmarshal(e.Value, c)
+	others := slices.DeleteFunc(slices.Clone(b.Complaints[n]), func(other *round.Complaint) bool { return other.Bank == c.Bank })
+	b.Complaints[n] = append(others, c)
+	return err
+}

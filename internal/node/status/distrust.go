@@ -1,0 +1,42 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Tampering says what this node has found in the ledger that no honest node would
+// have written, or returns "".
+func (s *Service) Tampering(state *round.State) string {
+	what := state.Tampering
+	if err := s.Control.Objection(state); err != nil {
+		what = err.Error()
+	}
+	if what == "" {
+		return ""
+	}
+	return fmt.Sprintf("A node may be lying: %s.", what)
+}
+
+// complaints has a sentence for each retained round that banks have refused. A bank
+// is not told who else complained.
+func complaints(state *round.State, withNames bool) (sentences []string) {
+	for _, r := range slices.Backward(state.SortedRounds()) {
+		banks := map[round.Fault][]string{}
+		for _, c := range state.ComplaintsAbout(r.Number) {
+			banks[c.Fault] = append(banks[c.Fault], string(c.Bank))
+		}
+		for _, fault := range []round.Fault{round.Undecryptable, round.Forged} {
+			who := count(len(banks[fault]), "bank")
+			if withNames {
+				who = someOf(banks[fault])
+			}
+			if len(banks[fault]) > 0 {
+				sentences = append(sentences, fmt.Sprintf("Round %d was refused as %s by %s.", r.Number, fault, who))
+			}
+		}
+	}
+	return sentences
+}

@@ -1,0 +1,111 @@
+package round
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+const purposeClaim = "claim"
+
+// Consent is a bank's signed word that an update is its own, and the weakest
+// terms under which the update may be published.
+type Consent struct {
+	Terms     Terms              `json:"terms"`
+	Signature identity.Signature `json:"signature"`
+}
+
+// claimMessage is what a bank signs. The digest covers the hash of every piece,
+// and through their headers the fingerprints and the way the update was cut.
+func claimMessage(federation Hash, key KeyID, n Number, agreed Terms, e Entry) []byte {
+	b := append(append([]byte{}, federation[:]...), key[:]...)
+	b = agreed.appendTo(binary.BigEndian.AppendUint64(b, uint64(n)))
+	b = append(append(b, byte(len(e.Bank))), e.Bank...)
+	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
+	return append(b, e.Digest[:]...)
+}
+
+// Digest returns the digest of the claimed update.
+func (c *Claim) Digest() Hash {
+	hashes := make([]Hash, len(c.Pieces))
+	for i, p := range c.Pieces {
+		hashes[i] = p.Hash
+	}
+	return Digest(hashes)
+}
+
+// Sign adds the bank's consent to a claim for round n whose pieces are all there.
+func (c *Claim) Sign(bank Signer, federation Hash, n Number, agreed Terms) (err error) {
+	e := Entry{Bank: Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest()}
+	c.Terms = agreed
+	c.Signature, err = bank.Sign(purposeClaim, claimMessage(federation, c.Key, n, agreed, e))
+	return err
+}
+
+// verify checks that the bank of an entry signed it for round n, and agreed to that round's terms.
+func (c Consent) verify(v Verifier, federation Hash, key KeyID, n Number, terms Terms, e Entry) (identity.Signer, error) {
+	by, err := v.Verify(identity.Bank, purposeClaim, claimMessage(federation, key, n, c.Terms, e), c.Signature)
+	if err != nil || by.Name != string(e.Bank) {
+		return by, refusal.New(refusal.BadUpdate, "%s did not sign this update for round %d; check the client's version and its kit", e.Bank, n)
+	}
+	return by, terms.CheckAgreed(n, c.Terms)
+}
+
+// CheckReceipt returns nil only if a receipt may be folded into round r. A node
+// calls it first, because any other node could have written the receipt, or the
+// record of the round. Repeating it is cheap, since the verifier remembers.
+//
+// The answer depends only on the signed orders up to the round's opening, so a
+// receipt that has once passed always will.
+func (p *Policy) CheckReceipt(r *Round, receipt *Receipt) error {
+	if err := p.CheckRound(r); err != nil {
+		return err
+	}
+	if receipt.Round != r.Number || len(receipt.Pieces) != len(r.Placement) || receipt.Digest != Digest(receipt.Pieces) {
+		return fmt.Errorf("the receipt of %s does not fit round %d", receipt.Bank, r.Number)
+	}
+	by, err := receipt.verify(p.verifier, p.Genesis, r.Key.ID, r.Number, r.Terms(), receipt.Entry)
+	if err != nil {
+		return err
+	}
+	if m := p.Members[receipt.Bank].In(r.Number); receipt.Weight < max(m.Least, 1) || receipt.Weight > m.Cap {
+		return refusal.New(refusal.Forbidden, "%s may not take part in round %d with weight %d", receipt.Bank, r.Number, receipt.Weight)
+	}
+	if r.OpenedAt.After(by.NotAfter) {
+		return refusal.New(refusal.Forbidden, "the certificate of %s expired before round %d opened; renew it", receipt.Bank, r.Number)
+	}
+	// A receipt from before its bank's revocation stands, and only the round tells which came first.
+	return p.Revoked.check(by.Identity, func(at Moment) bool { return r.Number > at.Newest })
+}
+
+// CheckRound refuses a round's record unless it has the key and the terms that the
+// operators' orders give that round.
+func (p *Policy) CheckRound(r *Round) error {
+	if era := p.eraOf(r.Number); !r.Key.Equal(era.key) || r.Terms() != era.terms {
+		return fmt.Errorf("the ledger's record of round %d does not have the key and the terms that the operators signed", r.Number)
+	}
+	if _, abandoned := p.Gaps.Of(r.Number); abandoned {
+		return fmt.Errorf("the ledger has a record of round %d, which an operator gave up", r.Number)
+	}
+	return nil
+}
+
+func (t Terms) appendTo(b []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(b, uint32(t.Quorum)), byte(t.LargestShare))
+}
+
+func (d *decoder) terms() Terms { return Terms{Quorum: d.uint32(), LargestShare: int(d.take(1)[0])} }
+
+func (c Consent) appendTo(b []byte) []byte { return appendSignature(c.Terms.appendTo(b), c.Signature) }
+
+func (d *decoder) consent() Consent { return Consent{d.terms(), d.signature()} }
+
+func appendSignature(b []byte, s identity.Signature) []byte {
+	return appendSection(appendSection(b, s.Certificate), s.Value)
+}
+
+func (d *decoder) signature() identity.Signature {
+	return identity.Signature{Certificate: d.section(), Value: d.section()}
+}

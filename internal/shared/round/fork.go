@@ -1,0 +1,64 @@
+package round
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Contradicts says why two manifests cannot both be in one chain, or returns "" if
+// they can be. A restore from a backup loses rounds too, and is for the caller to rule out.
+func (m *Manifest) Contradicts(earlier Number, hash Hash) string {
+	switch {
+	case m.Round == earlier && m.Hash() != hash:
+		return fmt.Sprintf("round %d has two different results", m.Round)
+	case m.Round > earlier && m.Previous < earlier:
+		return fmt.Sprintf("round %d leaves out round %d, which was published", m.Round, earlier)
+	case m.Previous == earlier && m.PreviousManifest != hash:
+		return fmt.Sprintf("round %d follows another result for round %d", m.Round, earlier)
+	}
+	return ""
+}
+
+// Fork is proof that nodes have vouched for two histories. Any kit can check it.
+type Fork struct {
+	// Earlier and Later are bare manifests, with their vouchers.
+	Earlier []byte `json:"earlier"`
+	Later   []byte `json:"later"`
+}
+
+// Verdict is what a Fork proves.
+type Verdict struct {
+	Contradiction string `json:"contradiction"`
+	// Earlier and Later are the nodes that vouched for each manifest.
+	Earlier []NodeName `json:"earlier_vouchers"`
+	Later   []NodeName `json:"later_vouchers"`
+	Both    []NodeName `json:"vouched_for_both"`
+}
+
+// Check returns what the proof shows, or an error if it shows nothing.
+func (f Fork) Check(v Verifier, federation Hash) (Verdict, error) {
+	var verdict Verdict
+	open := func(encoded []byte, nodes *[]NodeName) (*Manifest, error) {
+		m, err := ParseManifest(encoded)
+		if err != nil {
+			return nil, err
+		}
+		if m.Federation != federation {
+			return nil, errors.New("the manifest is another federation's")
+		}
+		*nodes, err = m.CheckVouchers(v, nil, time.Time{})
+		return m, err
+	}
+	earlier, earlierErr := open(f.Earlier, &verdict.Earlier)
+	later, laterErr := open(f.Later, &verdict.Later)
+	if err := errors.Join(earlierErr, laterErr); err != nil {
+		return verdict, err
+	}
+	if verdict.Contradiction = later.Contradicts(earlier.Round, earlier.Hash()); verdict.Contradiction == "" {
+		return verdict, errors.New("the two manifests do not contradict each other")
+	}
+	verdict.Both = slices.DeleteFunc(slices.Clone(verdict.Earlier), func(n NodeName) bool { return !slices.Contains(verdict.Later, n) })
+	return verdict, nil
+}

@@ -1,0 +1,202 @@
+package round
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A manifest is a magic number and five sections, each after its length:
+//
+//	statement   what every vouching node signs, with the hashes of the last two sections
+//	results     the hashes of each shard's files
+//	vouchers    the nodes' signatures
+//	banks       each bank's name, weight and nonce
+//	details     each bank's digest and fingerprint
+//
+// The manifest's hash covers the first two. So a copy may lack the last sections
+// and still be checked, and copies with different vouchers have one hash.
+const (
+	manifestMagic = "SSM3"
+	resultBytes   = 32 + 32 + 16
+	minEntryBytes = 1 + 8 + 12 + 32 + 16
+	minBankBytes  = 2 + 1 + 12
+)
+
+// Detail says how much of a manifest a copy has. It counts the sections that are left out.
+type Detail int
+
+const (
+	// Full is for archives and audits.
+	Full Detail = iota
+	// Short is all that a bank needs to decrypt. Its entries have no digests or fingerprints.
+	Short
+	// Bare lists no banks. It is enough to follow the chain of manifests, or to prove that it forks.
+	Bare
+)
+
+const fullSections = 5
+
+// Shorten returns the start of an encoded manifest, with no more than some detail.
+func Shorten(encoded []byte, detail Detail) []byte {
+	d := &decoder{rest: encoded}
+	d.take(len(manifestMagic))
+	for range fullSections - detail {
+		d.section()
+	}
+	return encoded[:len(encoded)-len(d.rest)]
+}
+
+// Seal works out the statement's summary of the banks, from Banks.
+func (m *Manifest) Seal() {
+	m.BankCount, m.List, m.Details = len(m.Banks), HashOf(encodeBanks(m.Banks)), HashOf(encodeDetails(m.Banks))
+}
+
+// Hash names a sealed manifest.
+func (m *Manifest) Hash() Hash { return HashOf(m.hashedBytes()) }
+
+func (m *Manifest) hashedBytes() []byte {
+	var results []byte
+	for _, r := range m.Shards {
+		results = r.appendTo(results)
+	}
+	return appendSection(appendSection([]byte(manifestMagic), m.statement()), results)
+}
+
+// Bytes encodes a sealed manifest, with as much detail as it has.
+func (m *Manifest) Bytes() []byte {
+	b := appendSection(m.hashedBytes(), encodeVouchers(m.Vouchers, m.Shards))
+	if m.Detail <= Short {
+		b = appendSection(b, encodeBanks(m.Banks))
+	}
+	if m.Detail == Full {
+		b = appendSection(b, encodeDetails(m.Banks))
+	}
+	return b
+}
+
+// statement is all that a manifest says, apart from the shards' results. Every
+// replica can work it out before it has heard from the others.
+func (m *Manifest) statement() []byte {
+	b := append([]byte{}, m.Federation[:]...)
+	for _, v := range []uint64{
+		uint64(m.Round), uint64(m.Previous), uint64(m.OpenedAt.UnixMilli()), uint64(m.ClosedAt.UnixMilli()), m.TotalWeight, m.Orders.Count,
+	} {
+		b = binary.BigEndian.AppendUint64(b, v)
+	}
+	b = binary.BigEndian.AppendUint32(m.Terms().appendTo(b), uint32(m.BankCount))
+	b = binary.BigEndian.AppendUint32(b, uint32(len(m.Shards)))
+	for _, h := range []Hash{m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details} {
+		b = append(b, h[:]...)
+	}
+	// A Literal is plain numbers, which always encode.
+	literal, _ := json.Marshal(m.Key.Residue)
+	return append(append(b, m.Key.ID[:]...), literal...)
+}
+
+func (m *Manifest) decodeStatement(b []byte) (shards int, err error) {
+	d := &decoder{rest: b}
+	m.Federation, m.Round, m.Previous = d.hash(), Number(d.uint64()), Number(d.uint64())
+	m.OpenedAt, m.ClosedAt = time.UnixMilli(int64(d.uint64())).UTC(), time.UnixMilli(int64(d.uint64())).UTC()
+	m.TotalWeight, m.Orders.Count = d.uint64(), d.uint64()
+	terms := d.terms()
+	m.Quorum, m.LargestShare, m.BankCount, shards = terms.Quorum, terms.LargestShare, d.uint32(), d.uint32()
+	m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details = d.hash(), d.hash(), d.hash(), d.hash(), d.hash()
+	m.Key.ID = KeyID(d.take(len(KeyID{})))
+	return shards, json.Unmarshal(d.rest, &m.Key.Residue)
+}
+
+func (r Result) appendTo(b []byte) []byte {
+	return appendFingerprint(append(append(b, r.Sum[:]...), r.Aggregate[:]...), r.Fingerprint)
+}
+
+func (d *decoder) result() Result {
+	return Result{Sum: d.hash(), Aggregate: d.hash(), Fingerprint: d.fingerprint()}
+}
+
+// encodeBanks writes each name as the length of what it shares with the one before,
+// and the rest. Every bank downloads this list, so its size grows with their square.
+func encodeBanks(banks []Entry) (b []byte) {
+	var last Bank
+	for _, e := range banks {
+		shared := 0
+		for shared < min(len(last), len(e.Bank)) && last[shared] == e.Bank[shared] {
+			shared++
+		}
+		b = append(append(b, byte(shared), byte(len(e.Bank)-shared)), e.Bank[shared:]...)
+		b, last = append(binary.AppendUvarint(b, e.Weight), e.Nonce[:]...), e.Bank
+	}
+	return b
+}
+
+func (m *Manifest) decodeBanks(b []byte) error {
+	if HashOf(b) != m.List || m.BankCount > len(b)/minBankBytes {
+		return errors.New("manifest: the list of banks is not the one that the statement names")
+	}
+	d, name := &decoder{rest: b}, []byte{}
+	m.Banks, m.Detail = make([]Entry, m.BankCount), Short
+	for i := range m.Banks {
+		shared, added := int(d.take(1)[0]), int(d.take(1)[0])
+		if shared > len(name) || shared+added > MaxNameBytes {
+			return errors.New("manifest: impossible name")
+		}
+		name = append(name[:shared], d.take(added)...)
+		m.Banks[i] = Entry{Bank: Bank(name), Weight: d.uvarint(), Nonce: Nonce(d.take(len(Nonce{})))}
+	}
+	return d.finish("manifest: banks")
+}
+
+func encodeDetails(banks []Entry) (b []byte) {
+	for _, e := range banks {
+		b = appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint)
+	}
+	return b
+}
+
+func (m *Manifest) decodeDetails(b []byte) error {
+	if HashOf(b) != m.Details {
+		return errors.New("manifest: the banks' digests are not those that the statement names")
+	}
+	d := &decoder{rest: b}
+	for i := range m.Banks {
+		m.Banks[i].Digest, m.Banks[i].Fingerprint = d.hash(), d.fingerprint()
+	}
+	m.Detail = Full
+	return d.finish("manifest: details")
+}
+
+// ParseManifest decodes a manifest of any detail, and checks that it agrees with
+// itself. It does not check the vouchers.
+func ParseManifest(b []byte) (m *Manifest, err error) {
+	d := &decoder{rest: b}
+	if string(d.take(len(manifestMagic))) != manifestMagic {
+		return nil, errors.New("manifest: unknown format")
+	}
+	m = &Manifest{Detail: Bare}
+	shards, err := m.decodeStatement(d.section())
+	results := &decoder{rest: d.section()}
+	if err != nil || len(results.rest) != shards*resultBytes {
+		return nil, fmt.Errorf("manifest: the statement is damaged, or has another number of shards: %v", err)
+	}
+	for range shards {
+		m.Shards = append(m.Shards, results.result())
+	}
+	if !bytes.HasPrefix(b, m.hashedBytes()) {
+		return nil, errors.New("manifest: the statement is not written in the one way that is allowed")
+	}
+	m.Vouchers, err = decodeVouchers(d.section(), m.Shards)
+	if err == nil && len(d.rest) > 0 {
+		err = m.decodeBanks(d.section())
+	}
+	if err == nil && len(d.rest) > 0 {
+		err = m.decodeDetails(d.section())
+	}
+	if err = cmp.Or(err, d.finish("manifest")); err != nil {
+		return nil, err
+	}
+	return m, m.check()
+}

@@ -1,0 +1,120 @@
+package round
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+)
+
+// A bank needs few of the orders: those that revoke a node, an operator or a
+// certificate, and those that confirm a restore. These are the notices. Each
+// manifest has a running hash of them, so a bank can tell that it has them all
+// without reading the roster's changes.
+
+// Notice is what a bank keeps of such an order.
+type Notice struct {
+	// Hash is the running hash of the notices up to this one.
+	Hash Hash   `json:"hash"`
+	At   Moment `json:"at"`
+	// Revoked is nil if the order confirms a restore.
+	Revoked *Revocation `json:"revoked,omitempty"`
+}
+
+// notice returns the order as the notice that follows a running hash, if it is one.
+func (o *Order) notice(before Hash, signed *SignedOrder) (Notice, bool) {
+	own := signed.Hash()
+	n := Notice{Hash: HashOf(append(before[:], own[:]...)), At: o.At}
+	if r, ok := o.revocation(); ok && r.Role != string(identity.Bank) {
+		n.Revoked = &r
+	}
+	return n, n.Revoked != nil || o.Resume
+}
+
+// ReadNotices checks orders, from the first notice on, until their running hash is
+// the one that a manifest names. It ignores those after that, for which no node has vouched.
+func ReadNotices(v Verifier, genesis Hash, orders []*SignedOrder, until Hash) ([]Notice, error) {
+	var notices []Notice
+	revoked := Revocations{}
+	for at := genesis; at != until; {
+		if len(notices) == len(orders) {
+			return nil, fmt.Errorf("the %d notices are not those that the manifest names", len(orders))
+		}
+		signed := orders[len(notices)]
+		o, _, err := signed.open(v, revoked)
+		if err != nil {
+			return nil, fmt.Errorf("a notice is forged: %w", err)
+		}
+		n, _ := o.notice(at, signed)
+		if n.Revoked != nil {
+			revoked[*n.Revoked] = n.At
+		} else if !o.Resume {
+			return nil, fmt.Errorf("order %d is not a notice", o.Sequence())
+		}
+		notices, at = append(notices, n), n.Hash
+	}
+	return notices, nil
+}
+
+// Notices is all that a bank has learnt from notices. It only grows: a revocation
+// stands even if the cluster is restored to a time before it. Nothing in it may be changed.
+type Notices struct {
+	All     []Notice
+	Revoked Revocations
+}
+
+// Has reports whether the notices up to a running hash are all known.
+func (ns Notices) Has(hash Hash) bool {
+	return slices.ContainsFunc(ns.All, func(n Notice) bool { return n.Hash == hash })
+}
+
+// With returns ns and more notices.
+func (ns Notices) With(more ...Notice) Notices {
+	next := Notices{All: slices.Clone(ns.All), Revoked: Revocations{}}
+	maps.Copy(next.Revoked, ns.Revoked)
+	for _, n := range more {
+		if next.Has(n.Hash) {
+			continue
+		}
+		next.All = append(next.All, n)
+		if n.Revoked == nil {
+			continue
+		}
+		if first, known := next.Revoked[*n.Revoked]; !known || n.At.Latest < first.Latest {
+			next.Revoked[*n.Revoked] = n.At
+		}
+	}
+	return next
+}
+
+// IsLost reports whether an operator has confirmed that a restore lost round n.
+func (ns Notices) IsLost(n Number) bool {
+	return slices.ContainsFunc(ns.All, func(notice Notice) bool {
+		return notice.Revoked == nil && n > notice.At.Latest && n <= notice.At.Newest
+	})
+}
+
+// link is what a policy remembers about each order.
+type link struct {
+	at Moment
+	// notices is the running hash of the notices up to and including the order.
+	notices Hash
+}
+
+// noticesAt returns the running hash of the notices among the first count orders.
+func (p *Policy) noticesAt(count uint64) Hash {
+	if count == 0 {
+		return p.Genesis
+	}
+	return p.links[count-1].notices
+}
+
+// appendOrder adds an order that has been checked and applied.
+func (p *Policy) appendOrder(o *Order, signed *SignedOrder) {
+	l := link{o.At, p.noticesAt(uint64(len(p.Orders)))}
+	if n, ok := o.notice(l.notices, signed); ok {
+		l.notices, p.Notices = n.Hash, append(p.Notices, signed)
+	}
+	p.Orders, p.links = append(p.Orders, signed), append(p.links, l)
+}
