@@ -28,6 +28,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | **Faults** | |
 | [fault-injection](fault-injection.md) | harming real processes without root |
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |
+| [one-lab](one-lab.md) | one set of banks, faults and checks, outside the product |
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
 | **Speed** | |
 | [baseline](baseline.md) | the two commits that later ones are measured against |

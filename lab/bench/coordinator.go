@@ -60,7 +60,7 @@ func (c *coordinator) start() (stop func(), err error) {
 		return nil, err
 	}
 	c.monitor, c.nodes = newMonitor(c.Operator), slices.Clone(c.Kit.Federation.Nodes)
-	outside := &fault.Outside{Operator: c.Operator, Logf: c.logf, Status: func() *api.Status { status, _ := c.monitor.last(); return status }}
+	outside := &fault.Outside{Operator: c.Operator, Logf: c.logf, Status: c.monitor.status.Load}
 	var executor fault.Executor = outside
 	if c.own != nil {
 		executor = c.own.rig
@@ -173,8 +173,7 @@ func (c *coordinator) round(ctx context.Context, n int) (more bool, err error) {
 	}
 	defer func() {
 		strikes, _ := c.injector.Report()
-		_, health := c.monitor.last()
-		r.Doomed = fault.Doom(strikes, health, r.Placement)
+		r.Doomed = fault.Doom(strikes, c.monitor.lastHealth(), r.Placement)
 		r.Events, _ = c.Take() // it writes no file
 		c.cluster.Rounds = append(c.cluster.Rounds, *r)
 	}()

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
@@ -24,11 +25,11 @@ const (
 // A monitor follows the cluster's status for the whole run.
 type monitor struct {
 	operator *remote.Cluster
+	status   atomic.Pointer[api.Status] // the latest
 	// reported has the nodes' own figures, and measured the kernel's.
 	reported, measured meter
 
-	mu     sync.Mutex
-	status *api.Status
+	mu sync.Mutex
 	// health is the last that was heard of each node, however long ago.
 	health map[round.NodeName]api.Health
 	fsyncs map[life]int64
@@ -51,7 +52,7 @@ func (m *monitor) look(ctx context.Context) (*api.Status, error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status = status
+	m.status.Store(status)
 	for _, n := range status.Nodes {
 		if h := n.Health; h != nil {
 			m.health[n.Name], m.term = *h, max(m.term, h.LedgerTerm)
@@ -63,11 +64,10 @@ func (m *monitor) look(ctx context.Context) (*api.Status, error) {
 	return status, nil
 }
 
-// last returns what is known without asking.
-func (m *monitor) last() (*api.Status, map[round.NodeName]api.Health) {
+func (m *monitor) lastHealth() map[round.NodeName]api.Health {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.status, maps.Clone(m.health)
+	return maps.Clone(m.health)
 }
 
 func (m *monitor) everThrottled() []round.Bank {

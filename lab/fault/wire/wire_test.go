@@ -105,3 +105,26 @@ func TestCutHoldsNewCallsAndHangUps(t *testing.T) {
 		t.Errorf("after the cut: %v", err)
 	}
 }
+
+// A busy machine can only make this slower, so only a lower bound is tested.
+func TestSlowLinkIsSharedByAllConnections(t *testing.T) {
+	const bytesPerSecond, each = 1e6, 200_000
+	n := newNetwork(t)
+	listener, address := listen(t, n, "callee", true)
+	defer n.Slow("callee", bytesPerSecond)()
+	start := time.Now()
+	var callees []net.Conn
+	for range 2 {
+		caller := must.Get(net.Dial("tcp", address))
+		defer caller.Close()
+		go caller.Write(make([]byte, each))
+		callees = append(callees, must.Get(listener.Accept()))
+	}
+	for _, callee := range callees {
+		defer callee.Close()
+		must.Get(io.ReadFull(callee, make([]byte, each)))
+	}
+	if took := time.Since(start).Seconds(); took < (2*each-bufferBytes)/bytesPerSecond {
+		t.Errorf("%d bytes passed in %.3f s", 2*each, took)
+	}
+}
