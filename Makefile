@@ -1,16 +1,19 @@
-# make build   bin/sealedsum, bin/sealedsumd and bin/sealedsum-lab, static
-# make test    linters, then every test; with 4 cores or more, under the race detector
-# make demo    a few rounds on a local cluster, with a node killed in one
-# python/python.mk has the targets for the Python package and its examples.
+# make build      bin/sealedsum, bin/sealedsumd and bin/sealedsum-lab, static
+# make test       the linters, and the quicker tests of Go and Python: at most 15 minutes on 2 cores
+# make test-long  staticcheck, and every Go test: fault workloads, campaigns and the simulation too
+# make demo       a few rounds on a local cluster, with a node killed in one
 # make simulate SEEDS=100000   a long run of the seeded simulation
+# python/python.mk has the targets for the Python package and its examples.
 
 GO          ?= go
 VERSION     ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
 CORES       := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 STATICCHECK := v0.8.2
+GOTESTSUM   := v1.13.0
+ALL         := ./... ./lab/...
 TOOLS       := $(CURDIR)/bin/tools
 
-.PHONY: build demo test lint test-go simulate clean
+.PHONY: build demo test test-long lint staticcheck cross-build test-go test-go-long simulate clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/... ./lab/cmd/...
@@ -18,34 +21,53 @@ build:
 demo: build
 	@CGO_ENABLED=0 $(GO) run -trimpath ./examples/demo bin/sealedsum
 
-test: lint test-go test-python
+# These run every suite, even after one has failed, and end with a summary.
+test:
+	@MAKE='$(MAKE)' .ci/suites lint test-go lint-python test-python
 
-lint: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
-	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l $$($(GO) list -f '{{.Dir}}' ./... ./lab/...)); \
+test-long:
+	@MAKE='$(MAKE)' .ci/suites staticcheck cross-build test-go-long
+
+lint:
+	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l $$($(GO) list -f '{{.Dir}}' $(ALL))); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	$(GO) vet ./... ./lab/...
-	$< ./... ./lab/...
-	for os in windows darwin; do GOOS=$$os $(GO) build -trimpath ./client ./cmd/sealedsum || exit 1; done
+	$(GO) vet -trimpath $(ALL)
+
+staticcheck: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
+	GOFLAGS=-trimpath $< $(ALL)
+
+# Banks also run the client on these systems.
+cross-build:
+	for os in windows darwin; do CGO_ENABLED=0 GOOS=$$os $(GO) build -trimpath ./client ./cmd/sealedsum || exit 1; done
 
 # Many tests run whole clusters, which starve each other if too many run at once.
-# So each package gets four cores. The race detector needs a C compiler, and on
-# fewer cores than that it is slow: ask for it there with RACE=-race.
-PACKAGES ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 4 )))
-RACE     ?= $(shell [ $(CORES) -ge 4 ] && [ "$$($(GO) env CGO_ENABLED)" = 1 ] && echo -race)
+# So each package gets four cores, but on a small machine two take turns, since
+# they mostly wait. RACE=-race adds the race detector, which needs a C compiler.
+PACKAGES ?= $(shell echo $$(( $(CORES) < 8 ? 2 : $(CORES) / 4 )))
+RACE     ?=
+GO_TEST   = $(TOOLS)/gotestsum-$(GOTESTSUM)/gotestsum --format pkgname -- $(RACE) -trimpath -vet=off -p $(PACKAGES)
 
-test-go:
-	$(GO) build $(RACE) -trimpath ./... ./lab/...
-	$(GO) test $(RACE) -trimpath -p $(PACKAGES) -timeout 2h ./... ./lab/...
+# With one setting for every build, an empty cache is filled only once.
+export CGO_ENABLED = $(if $(RACE),1,0)
+
+test-go: $(TOOLS)/gotestsum-$(GOTESTSUM)/gotestsum
+	$(GO_TEST) -timeout 30m -short $(ALL)
+
+test-go-long: $(TOOLS)/gotestsum-$(GOTESTSUM)/gotestsum
+	$(GO_TEST) -timeout 2h $(ALL)
 
 SEEDS      ?= 10000
 FIRST_SEED ?= 1
 PROCESSES  ?= $(CORES)
 
 simulate:
-	$(GO) test ./lab/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
+	$(GO) test -trimpath ./lab/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
 
 $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:
-	GOBIN=$(@D) $(GO) install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)
+	GOBIN=$(@D) $(GO) install -trimpath honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)
+
+$(TOOLS)/gotestsum-$(GOTESTSUM)/gotestsum:
+	GOBIN=$(@D) $(GO) install -trimpath gotest.tools/gotestsum@$(GOTESTSUM)
 
 include python/python.mk
 

@@ -1,5 +1,5 @@
 # make wheel            dist/sealedsum-*.whl, which needs no Go; GOOS and GOARCH choose the platform
-# make test-python      the package with only its core dependencies: ruff, mypy and pytest
+# make test-python      the package with only its core dependencies; lint-python runs ruff and mypy
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
 # make example-fraud    ten banks train together on public credit data; also example-flower and example-flare
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
@@ -10,7 +10,7 @@ PYTHON ?= python3
 VENV   := $(CURDIR)/.venv
 PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: wheel python-package python-frameworks test-python test-frameworks
+.PHONY: wheel python-package python-frameworks lint-python test-python test-frameworks
 .PHONY: example-fraud example-flower example-flare compare-flare
 
 $(VENV)/pyvenv.cfg:
@@ -29,15 +29,17 @@ python-frameworks: python-package $(VENV)/requirements-frameworks.txt
 wheel: | $(VENV)/pyvenv.cfg
 	GO=$(GO) $(PIP) wheel --no-deps --wheel-dir dist ./python
 
-test-python: python-package
+lint-python: python-package
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
 	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|flower|_flower_legacy|flare)\.py$$|/frameworks/'
-	$(VENV)/bin/pytest python/tests --ignore python/tests/frameworks
+
+test-python: python-package
+	$(VENV)/bin/pytest -rfEs python/tests --ignore python/tests/frameworks
 
 test-frameworks: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests
-	$(VENV)/bin/pytest python/tests/frameworks
+	$(VENV)/bin/pytest -rfEs python/tests/frameworks
 
 example-fraud: python-frameworks
 	@$(VENV)/bin/python examples/fraud/run.py $(ARGS)

@@ -46,6 +46,9 @@ func TestWorkloads(t *testing.T) {
 	t.Parallel()
 	for path, w := range faultWorkloads(t) {
 		t.Run(w.Name, func(t *testing.T) {
+			if testing.Short() && w.Name != "faults-kill" {
+				t.Skip("long: run 'make test-long'")
+			}
 			t.Parallel()
 			report := runBench(t, path)
 			if !report.OK || len(report.Rounds) != w.Rounds || !report.Rounds[w.Rounds-1].Published || len(report.Faults) != len(w.Faults) {

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -35,6 +36,11 @@ func TestMain(m *testing.M) {
 		runtime.GOMAXPROCS(1)
 		debug.SetGCPercent(400)
 		os.Exit(m.Run())
+	}
+	if flag.Parse(); testing.Short() {
+		// The patched build compiles Go's library and all dependencies again.
+		fmt.Println("=== RUN   TestSimulation\n    long: run 'make test-long'\n--- SKIP: TestSimulation (0.00s)\nPASS")
+		return
 	}
 	if err := runPatched(); err != nil {
 		fmt.Println(err)
