@@ -84,6 +84,6 @@ lighter quorum, so that small changes to the roster need no new key.
 
 ## What is weak
 
-- A federation that gives no least weights gains only about 3% on the upload. At the new default tolerance its upload is larger than before.
+- A federation that gives no least weights gains only 3 to 6% on the upload. At the new default tolerance its upload is larger than before.
 - Preparing to decrypt now grows with the number of banks, at 16 microseconds each.
 - Each order that changes a bank's weights now takes a pass over the roster, to find the lightest quorum.
