@@ -28,15 +28,18 @@ var mayImport = map[string][]string{
 
 // onlyImporters confines the libraries that matter to the packages that wrap them.
 var onlyImporters = map[string][]string{
-	"github.com/tuneinsight/lattigo":      {"internal/bank/ckks"},
-	"go.etcd.io/":                         {"internal/node/voter", "internal/node/ledger", "lab/fault"},
-	"github.com/prometheus/client_golang": {"internal/node/status/metrics"},
-	"github.com/spf13/cobra":              {"cmd", "lab/cmd"},
-	module + "internal/shared/must":       {},
+	"github.com/tuneinsight/lattigo":            {"internal/bank/ckks"},
+	"go.etcd.io/":                               {"internal/node/voter", "internal/node/ledger", "lab/fault", "lab/simulation/voters"},
+	"go.etcd.io/etcd/server/v3/storage/wal":     {"internal/node/voter/etcdfiles"},
+	"go.etcd.io/etcd/server/v3/storage/schema":  {"internal/node/voter/etcdfiles"},
+	"go.etcd.io/etcd/server/v3/storage/backend": {"internal/node/voter/etcdfiles"},
+	"github.com/prometheus/client_golang":       {"internal/node/status/metrics"},
+	"github.com/spf13/cobra":                    {"cmd", "lab/cmd"},
+	module + "internal/shared/must":             {},
 }
 
 // pure packages touch no socket or disk.
-var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing", "admission"}
+var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing", "admission", "recovery", "placement"}
 
 func goList(t *testing.T, args ...string) []string {
 	t.Helper()

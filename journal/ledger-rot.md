@@ -33,9 +33,9 @@ Only the last was built.
 ## How it works
 
 - Every record gets a checksum over its revision, key and value. It is checked whenever etcd reads the record.
-- Every write also writes a **seal**, in the same bbolt transaction: the number of records, the sum of their checksums,
+- Every write also writes a **header**, in the same bbolt transaction: the number of records, the sum of their checksums,
   the position in the log, the members and the alarms. So one copy can be judged alone, with no vote.
-- etcd only ever starts on a new file, built from checked records and the seal. Nothing without a checksum survives a
+- etcd only ever starts on a new file, built from checked records and the header. Nothing without a checksum survives a
   restart or a copy. A snapshot from the leader takes the same path, since etcd would install it unchecked.
 - A running voter reads its database and log every two seconds, or less often if that would take over 1% of a core.
 - On any damage it stops sending to clients at once, hands over leadership, and recovers as if its disk were empty. The

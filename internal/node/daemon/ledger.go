@@ -14,6 +14,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
+	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -59,7 +61,7 @@ func found(config kit.NodeConfig, genesis round.Genesis) error {
 	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
 		return err
 	}
-	founders := voter.Founders(seeds(config))
+	founders := placement.Founders(seeds(config))
 	if !isExternal(config) && slices.ContainsFunc(founders, func(p voter.Peer) bool { return p.Name == config.Name }) {
 		if err := voter.Init(filepath.Join(config.DataDir, ledgerDir), founders); err != nil {
 			return err
@@ -98,9 +100,9 @@ func (d *daemon) connectLedger() (closeLedger func() error, err error) {
 		return nil, err
 	}
 	c := d.config.Ledger
-	var conn *voter.Conn
+	var conn *etcdconn.Conn
 	if isExternal(d.config) {
-		if conn, err = voter.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile); err != nil {
+		if conn, err = etcdconn.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile); err != nil {
 			return nil, err
 		}
 		closeLedger = conn.Close

@@ -10,7 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
-	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 )
 
 func TestMemoryConforms(t *testing.T) {
@@ -29,7 +29,7 @@ func TestEtcdConforms(t *testing.T) {
 	}
 	defer server.Close()
 	<-server.Server.ReadyNotify()
-	conn, err := voter.Dial([]string{"http://" + server.Clients[0].Addr().String()}, "", "", "")
+	conn, err := etcdconn.Dial([]string{"http://" + server.Clients[0].Addr().String()}, "", "", "")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 )
 
@@ -232,7 +233,7 @@ func (k *campaign) recover() {
 		voting := 0
 		for _, n := range k.nodes {
 			s := n.status()
-			if s.Leader == "" || s.Role == RoleWaiting || s.Role == RoleLearner || len(s.Voters) != wantedVoters(len(k.nodes)) {
+			if s.Leader == "" || s.Role == RoleWaiting || s.Role == RoleLearner || len(s.Voters) != placement.WantedVoters(len(k.nodes)) {
 				return false
 			}
 			if _, err := n.call(call{Timeout: time.Second}); err != nil {
@@ -242,7 +243,7 @@ func (k *campaign) recover() {
 				voting++
 			}
 		}
-		return voting == wantedVoters(len(k.nodes))
+		return voting == placement.WantedVoters(len(k.nodes))
 	})
 	k.forgetful, k.slowest = nil, max(k.slowest, time.Since(began))
 }

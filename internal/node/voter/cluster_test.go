@@ -4,6 +4,7 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -23,6 +24,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
@@ -103,9 +105,9 @@ func newCluster(t *testing.T, size int) *cluster {
 // startCluster returns once the founders vote.
 func startCluster(t *testing.T, size int) *cluster {
 	c := newCluster(t, size)
-	founders := c.nodes[:wantedVoters(size)]
+	founders := c.nodes[:placement.WantedVoters(size)]
 	for _, n := range founders {
-		must(t, Init(n.cfg.Dir, Founders(n.cfg.Seeds)))
+		must(t, Init(n.cfg.Dir, placement.Founders(n.cfg.Seeds)))
 	}
 	start(c.nodes...)
 	c.awaitVoters(founders...)
@@ -232,10 +234,16 @@ func (n *node) signal(s syscall.Signal) {
 	}
 }
 
+// dbPath is empty while the node has no database.
+func (n *node) dbPath() string {
+	paths, _ := filepath.Glob(filepath.Join(n.cfg.Dir, "log-*", "member", "snap", "db"))
+	return cmp.Or(paths...)
+}
+
 // copyDisk copies the ledger folder of a node that is not running.
 func (n *node) copyDisk() string {
 	to := n.c.t.TempDir()
-	must(n.c.t, os.RemoveAll(disk(n.cfg.Dir).path(ballastFile)))
+	must(n.c.t, os.RemoveAll(filepath.Join(n.cfg.Dir, "reserve")))
 	must(n.c.t, os.CopyFS(to, os.DirFS(n.cfg.Dir)))
 	return to
 }
@@ -313,7 +321,7 @@ func (n *node) churn(c churn) error { return n.post("/churn", c.Timeout+time.Sec
 func (c *cluster) announce(down, draining []*node) {
 	var list []Node
 	for _, n := range c.nodes {
-		list = append(list, Node{n.cfg.Self, slices.Contains(down, n), slices.Contains(draining, n)})
+		list = append(list, Node{Peer: n.cfg.Self, Down: slices.Contains(down, n), Draining: slices.Contains(draining, n)})
 	}
 	c.note("down: %v, draining: %v", down, draining)
 	var wg sync.WaitGroup

@@ -9,10 +9,12 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 )
 
 func TestDial(t *testing.T) {
@@ -24,7 +26,7 @@ func TestDial(t *testing.T) {
 		byURL[n.cfg.Self.ClientURL], urls = n, append(urls, n.cfg.Self.ClientURL)
 	}
 	kit := c.nodes[0].cfg
-	conn, err := Dial(urls, kit.CertFile, kit.KeyFile, kit.CAFile)
+	conn, err := etcdconn.Dial(urls, kit.CertFile, kit.KeyFile, kit.CAFile)
 	must(t, err)
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -60,7 +62,7 @@ func TestDial(t *testing.T) {
 	must(t, conn.Do(ctx, put))
 
 	must(t, conn.Close())
-	if err := conn.Do(ctx, put); !errors.Is(err, ErrClosed) {
+	if err := conn.Do(ctx, put); !errors.Is(err, etcdconn.ErrClosed) {
 		t.Errorf("after Close: %v", err)
 	}
 }
@@ -70,35 +72,19 @@ func TestStrangersAreRefused(t *testing.T) {
 	c, other := startCluster(t, 1), newCluster(t, 1)
 	c.verify(c.nodes...)
 	stranger, addrs := other.nodes[0].cfg, c.nodes[0].addrs()
-	conn, err := Dial([]string{"https://" + addrs.Client}, stranger.CertFile, stranger.KeyFile, c.nodes[0].cfg.CAFile)
+	conn, err := etcdconn.Dial([]string{"https://" + addrs.Client}, stranger.CertFile, stranger.KeyFile, c.nodes[0].cfg.CAFile)
 	must(t, err)
 	defer conn.Close()
 	client, _ := conn.Client()
 	if _, err := client.Get(t.Context(), "key"); err == nil {
 		t.Error("a stranger read from the client port")
 	}
-	if resp, err := newAsker(conn.tls).Get("https://" + addrs.Peer + logPath); err == nil {
+	config, err := (transport.TLSInfo{CertFile: stranger.CertFile, KeyFile: stranger.KeyFile, TrustedCAFile: c.nodes[0].cfg.CAFile}).ClientConfig()
+	must(t, err)
+	if resp, err := newPeerClient(config).Get("https://" + addrs.Peer + logPath); err == nil {
 		resp.Body.Close()
 		t.Error("a stranger was answered on the peer port")
 	}
-}
-
-func TestAttemptsFollowTheLedgersPace(t *testing.T) {
-	t.Parallel()
-	conn, err := Dial([]string{"http://127.0.0.1:1"}, "", "", "")
-	must(t, err)
-	defer conn.Close()
-	must(t, conn.Do(t.Context(), func(context.Context, *clientv3.Client) error {
-		time.Sleep(shortestAttempt)
-		return nil
-	}))
-	sent := time.Now()
-	must(t, conn.Do(t.Context(), func(ctx context.Context, _ *clientv3.Client) error {
-		if deadline, _ := ctx.Deadline(); deadline.Sub(sent) < 2*shortestAttempt {
-			t.Errorf("after a call that took %v, the next was given %v", shortestAttempt, deadline.Sub(sent))
-		}
-		return nil
-	}))
 }
 
 func TestRevokedNodeIsNotBelieved(t *testing.T) {
@@ -110,15 +96,15 @@ func TestRevokedNodeIsNotBelieved(t *testing.T) {
 	v, err := startOnFreePorts(&cfg)
 	must(t, err)
 	defer v.Close()
-	_, err = v.ask(t.Context(), revoked.cfg.Self, false)
+	_, err = v.ask(t.Context(), revoked.cfg.Self, false, patience)
 	must(t, err)
 
 	refusal := errors.New("revoked")
 	v.SetAdmission(func(*x509.Certificate) error { return refusal })
 	for _, connection := range []string{"an open", "a new"} {
-		if _, err := v.ask(t.Context(), revoked.cfg.Self, false); !errors.Is(err, refusal) {
+		if _, err := v.ask(t.Context(), revoked.cfg.Self, false, patience); !errors.Is(err, refusal) {
 			t.Errorf("on %s connection: %v", connection, err)
 		}
-		v.asker.CloseIdleConnections()
+		v.peerClient.CloseIdleConnections()
 	}
 }

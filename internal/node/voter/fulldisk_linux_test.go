@@ -38,6 +38,7 @@ func TestLedgerLivesOnFullDisk(t *testing.T) {
 	if !inOwnNamespace(t) {
 		return
 	}
+	const reserveBytes = 64 << 20
 	small := t.TempDir()
 	if err := syscall.Mount("tmpfs", small, "tmpfs", 0, "size=330m"); err != nil {
 		t.Skip(err)
@@ -54,21 +55,22 @@ func TestLedgerLivesOnFullDisk(t *testing.T) {
 	start(c.nodes...)
 	c.verify(c.nodes...)
 	c.await("space is set aside", func() bool {
-		d := disk(full.cfg.Dir)
 		var db syscall.Stat_t
-		ballast, err := os.Stat(d.path(ballastFile))
-		return err == nil && ballast.Size() == ballastBytes &&
-			syscall.Stat(dbPath(d.dataDir(generationOf(t, d))), &db) == nil && db.Blocks*512 > db.Size
+		reserve, err := os.Stat(filepath.Join(full.cfg.Dir, "reserve"))
+		return err == nil && reserve.Size() == reserveBytes &&
+			syscall.Stat(full.dbPath(), &db) == nil && db.Blocks*512 > db.Size
 	})
 
 	filler, err := os.Create(filepath.Join(small, "filler"))
 	must(t, err)
 	defer filler.Close()
 	c.await("every free byte is taken", func() bool { // the node may take some first
-		return syscall.Fallocate(int(filler.Fd()), 0, 0, freeBytes(small)) == nil
+		var stat syscall.Statfs_t
+		must(t, syscall.Statfs(small, &stat))
+		return syscall.Fallocate(int(filler.Fd()), 0, 0, int64(stat.Bavail)*stat.Bsize) == nil
 	})
 	must(t, full.churn(churn{Keys: 3000, Bytes: 3000, Keep: true, Timeout: patience}))
-	if ballast, err := os.Stat(disk(full.cfg.Dir).path(ballastFile)); err == nil && ballast.Size() == ballastBytes {
+	if reserve, err := os.Stat(filepath.Join(full.cfg.Dir, "reserve")); err == nil && reserve.Size() == reserveBytes {
 		t.Fatal("the reserve is untouched, so the disk was never full")
 	}
 	c.verify(c.nodes...)

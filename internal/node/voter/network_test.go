@@ -67,6 +67,7 @@ func (w *network) cert(name string) []tls.Certificate { return []tls.Certificate
 func (w *network) front(t *testing.T, name, protocol string, target func() string) string {
 	l, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{
 		Certificates: w.cert(name), ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{protocol},
+		CurvePreferences: []tls.CurveID{tls.X25519}, // The default costs this one busy process far more.
 	})
 	must(t, err)
 	t.Cleanup(func() { l.Close() })

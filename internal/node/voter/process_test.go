@@ -11,12 +11,16 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 )
 
 // nodeEnv makes the test binary a node, with the Config that it holds.
@@ -30,8 +34,13 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	// Each test runs up to six nodes, which need about a core between them.
-	flag.Set("test.parallel", fmt.Sprint(min(8, runtime.GOMAXPROCS(0))))
+	// Each test runs up to six nodes, and this process relays all their traffic. They
+	// mostly wait, but under the race detector they need a core or two between them.
+	parallel := min(8, 2*runtime.GOMAXPROCS(0))
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		parallel = min(4, runtime.GOMAXPROCS(0))
+	}
+	flag.Set("test.parallel", fmt.Sprint(parallel))
 	os.Exit(m.Run())
 }
 
@@ -118,7 +127,7 @@ func handle[In, Out any](f func(In) (Out, error)) http.HandlerFunc {
 	}
 }
 
-func (c call) run(conn *Conn) (out outcome, err error) {
+func (c call) run(conn *etcdconn.Conn) (out outcome, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
 	defer cancel()
 	if c.Create == "" {
@@ -162,7 +171,7 @@ type churn struct {
 	Timeout     time.Duration
 }
 
-func (c churn) run(conn *Conn) error {
+func (c churn) run(conn *etcdconn.Conn) error {
 	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
 	defer cancel()
 	do := func(op clientv3.Op) error {

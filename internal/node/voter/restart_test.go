@@ -9,6 +9,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
 // The case that plain etcd gets wrong: the forgetful voter and those that never
@@ -111,7 +114,7 @@ func TestDamagedFiles(t *testing.T) {
 	for i, pattern := range []string{"wal/*.wal", "snap/db"} {
 		c.verify(c.nodes...)
 		kill(c.nodes...)
-		files, _ := filepath.Glob(filepath.Join(c.nodes[i].cfg.Dir, logPrefix+"*", "member", pattern))
+		files, _ := filepath.Glob(filepath.Join(c.nodes[i].cfg.Dir, "log-*", "member", pattern))
 		data, err := os.ReadFile(files[0])
 		must(t, err)
 		copy(data[len(data)/4096:], bytes.Repeat([]byte{0xa5}, len(data)))
@@ -127,7 +130,7 @@ func TestEmptyDisksCreateNothing(t *testing.T) {
 	c := newCluster(t, 3)
 	start(c.nodes...)
 	c.refuses(c.nodes[0])
-	c.awaitReason(c.nodes[0], noLedger)
+	c.awaitReason(c.nodes[0], recovery.NoLedger)
 }
 
 func TestFoundingHappensOnce(t *testing.T) {
@@ -208,7 +211,7 @@ func TestOverride(t *testing.T) {
 	must(t, Override(behind.cfg.Dir))
 	start(holder, c.nodes[3], behind)
 	c.verify(behind, holder)
-	if last := c.written["key1"]; last < revisionLeap {
+	if last := c.written["key1"]; last < etcdfiles.RevisionLeap {
 		t.Errorf("revision %d could be one that the missing voter has used", last)
 	}
 	c.announce([]*node{missing}, nil)
@@ -240,8 +243,7 @@ func TestRottenValueIsReplaced(t *testing.T) {
 	must(t, c.nodes[0].churn(churn{Keys: 1, Prefix: "kept/", Bytes: 100, Keep: true, Timeout: patience}))
 	sound, rotten := bytes.Repeat([]byte("r"), 100), bytes.Repeat([]byte("?"), 100)
 	database := func() (path string, data []byte) {
-		d := disk(c.nodes[0].cfg.Dir)
-		path = dbPath(d.dataDir(generationOf(t, d)))
+		path = c.nodes[0].dbPath()
 		data, _ = os.ReadFile(path)
 		return path, data
 	}

@@ -4,22 +4,23 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
-	tidyEvery  = 5 * time.Second
-	scrubEvery = 2 * time.Second
-	// History is kept for at least shortHistory. Before that, keptRevisions
-	// more are kept, as far as they are younger than longHistory.
-	shortHistory  = 10 * time.Second
-	longHistory   = time.Minute
+	tidyEvery  = 5 * timing.ProbeEvery
+	scrubEvery = timing.DiskProbeEvery
+	// A watcher that falls behind the history must list everything again. All of the
+	// last shortHistory is kept, and keptRevisions more if younger than longHistory.
+	shortHistory  = 2 * tidyEvery
+	longHistory   = 12 * tidyEvery
 	keptRevisions = 5000
 
 	// The database reuses its free pages, so its file stays at the size of the
@@ -31,21 +32,21 @@ const (
 )
 
 // tidy keeps the database small.
-func (v *Voter) tidy(ctx context.Context, m *member) {
+func (v *Voter) tidy(ctx context.Context, s *server) {
 	var revisions []int64 // one for each pass, oldest first
 	for clock.Sleep(ctx, tidyEvery) {
-		revisions = append(revisions, m.srv.KV().Rev())
+		revisions = append(revisions, s.etcd.KV().Rev())
 		revisions = revisions[max(0, len(revisions)-1-int(longHistory/tidyEvery)):]
-		err := v.defragment(m)
-		if m.leads() {
+		err := s.defragment()
+		if s.leads() {
 			attempt, cancel := context.WithTimeout(ctx, tidyEvery)
-			err = errors.Join(err, m.compact(attempt, compactionPoint(revisions)), m.clearAlarms(attempt))
+			err = errors.Join(err, s.compact(attempt, compactionPoint(revisions)), s.clearAlarms(attempt))
 			cancel()
 		}
 		if err != nil && ctx.Err() == nil {
 			v.log.Warn("could not tidy the ledger", "error", err)
 		}
-		m.dbBytes.Store(m.srv.Backend().Size())
+		s.dbBytes.Store(s.etcd.Backend().Size())
 	}
 }
 
@@ -61,11 +62,11 @@ func compactionPoint(revisions []int64) int64 {
 	return point
 }
 
-func (m *member) compact(ctx context.Context, revision int64) error {
-	if revision <= max(1, m.srv.KV().FirstRev()) {
+func (s *server) compact(ctx context.Context, revision int64) error {
+	if revision <= max(1, s.etcd.KV().FirstRev()) {
 		return nil
 	}
-	_, err := m.srv.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	_, err := s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: revision})
 	if errors.Is(err, mvcc.ErrCompacted) {
 		return nil
 	}
@@ -77,30 +78,30 @@ func worthShrinking(size, used int64) bool {
 	return size-used >= max(wastedBytes, 3*used) || size > resumeBytes && used <= resumeBytes-wastedBytes
 }
 
-func (v *Voter) defragment(m *member) error {
-	if m.srv.Backend().Size() < wastedBytes {
+func (s *server) defragment() error {
+	if s.etcd.Backend().Size() < wastedBytes {
 		return nil
 	}
 	// Pages count as free only after further commits to the file, and a ledger
 	// that is idle, or stopped by its quota, makes none.
-	m.srv.KV().Commit()
-	m.srv.KV().Commit()
+	s.etcd.KV().Commit()
+	s.etcd.KV().Commit()
 	// While a copy is being sent, defragmenting would block until it ends.
-	if !worthShrinking(m.srv.Backend().Size(), m.srv.Backend().SizeInUse()) || !v.files.TryLock() {
+	if !worthShrinking(s.etcd.Backend().Size(), s.etcd.Backend().SizeInUse()) || !s.inUse.TryLock() {
 		return nil
 	}
-	defer v.files.Unlock()
-	return m.srv.Defragment()
+	defer s.inUse.Unlock()
+	return s.etcd.Defragment()
 }
 
 // clearAlarms lets writes resume once the database is back under its quota.
-func (m *member) clearAlarms(ctx context.Context) error {
-	for _, alarm := range m.srv.Alarms() {
-		if alarm.Alarm != pb.AlarmType_NOSPACE || m.srv.Backend().Size() > resumeBytes {
+func (s *server) clearAlarms(ctx context.Context) error {
+	for _, alarm := range s.etcd.Alarms() {
+		if alarm.Alarm != pb.AlarmType_NOSPACE || s.etcd.Backend().Size() > resumeBytes {
 			continue
 		}
 		request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
-		if _, err := m.srv.Alarm(ctx, request); err != nil {
+		if _, err := s.etcd.Alarm(ctx, request); err != nil {
 			return err
 		}
 	}
@@ -109,54 +110,64 @@ func (m *member) clearAlarms(ctx context.Context) error {
 
 // scrub reads the member's files again and again, so that damage is mended while
 // the other voters still have sound copies, even on an idle ledger.
-func (m *member) scrub(ctx context.Context) {
+func (v *Voter) scrub(ctx context.Context, s *server) {
 	const restFactor = 100 // It takes at most a hundredth of a core.
-	logWasSound := true
-	for took, applied := time.Duration(0), m.roster().At; clock.Sleep(ctx, max(scrubEvery, restFactor*took)); {
+	for took, applied := time.Duration(0), s.membership().At; clock.Sleep(ctx, max(scrubEvery, restFactor*took)); {
 		began := time.Now()
-		m.db.scrub()
-		// etcd is appending to the log and deleting its old files, so one bad
-		// reading proves nothing.
-		log, err := readWAL(walPath(m.dir), applied)
-		if err == nil && log.last().Index < applied.Index {
-			err = damaged("the write-ahead log has lost its end")
+		if err := s.db.Scrub(applied); err != nil {
+			v.log.Warn("could not read the ledger's files", "error", err)
 		}
-		if errors.Is(err, errDamaged) && !logWasSound {
-			m.db.condemn(err)
-		}
-		logWasSound, applied, took = err == nil, m.roster().At, time.Since(began)
+		// A read that waited for a slow disk used no processor, so the rest is bounded.
+		applied, took = s.membership().At, min(time.Since(began), timing.Idle/restFactor)
 	}
 }
 
-// timeDisk keeps syncTime and slowestSync at the range of the last syncs. A busy
-// disk is slow in spells and a failing one always, so it takes many to tell.
-// A few are enough if they are very slow.
-func (m *member) timeDisk(ctx context.Context, path string) {
-	const many, few, verySlow = 15, 3, time.Second
-	var recent []time.Duration
-	for clock.Sleep(ctx, time.Second) {
-		began := time.Now()
-		m.syncing.Store(&began)
-		err := writeFile(path, strings.NewReader("\n"))
-		if m.syncing.Store(nil); err != nil {
-			continue
-		}
-		if recent = append(recent[max(len(recent)+1-many, 0):], time.Since(began)); len(recent) < few {
-			continue
-		}
-		fastest := slices.Min(recent[len(recent)-few:])
-		if fastest < verySlow {
-			fastest = slices.Min(recent)
-		}
-		m.syncTime.Store(int64(fastest))
-		m.slowestSync.Store(int64(slices.Max(recent)))
-	}
+func allocateAhead(ctx context.Context, s *server) {
+	var covered int64
+	every(ctx, heartbeat, func() { covered = s.db.AllocateAhead(covered) })
 }
 
-// hangs reports whether the disk has stopped. Such a member still answers calls,
-// but its vote is of no use, and it may believe for ever that it leads.
-func (m *member) hangs() bool {
-	const longestSync = 10 * time.Second
-	began := m.syncing.Load()
-	return began != nil && time.Since(*began) > longestSync
+// syncTimer holds the times of a member's latest syncs.
+type syncTimer struct {
+	mu    sync.Mutex
+	times []time.Duration
+	began time.Time // of the sync under way, if any
+}
+
+// A busy disk is slow now and then and a failing one always, so it takes many
+// syncs to tell them apart. A few are enough if they are very slow.
+const manySyncs, fewSyncs = 15, 3
+
+func (v *Voter) timeSyncs(ctx context.Context, s *server) {
+	t := &s.syncs
+	every(ctx, timing.ProbeEvery, func() {
+		t.mu.Lock()
+		t.began = time.Now()
+		t.mu.Unlock()
+		err := v.folder.Sync() // If the disk is failing, etcd's own writes say so.
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if err == nil {
+			t.times = append(t.times[max(len(t.times)+1-manySyncs, 0):], time.Since(t.began))
+		}
+		t.began = time.Time{}
+	})
+}
+
+func (t *syncTimer) recent() (fastest, slowest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.times) < fewSyncs {
+		return 0, 0
+	}
+	if fastest = slices.Min(t.times[len(t.times)-fewSyncs:]); fastest < timing.DiskSync {
+		fastest = slices.Min(t.times)
+	}
+	return fastest, slices.Max(t.times)
+}
+
+func (t *syncTimer) hung() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.began.IsZero() && time.Since(t.began) > timing.DiskHung
 }

@@ -13,11 +13,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 )
 
 // do calls the node's member from the test's own process, past the proxies.
 func (n *node) do(f func(context.Context, *clientv3.Client) error) error {
-	conn, err := Dial([]string{"https://" + n.addrs().Client}, n.cfg.CertFile, n.cfg.KeyFile, n.cfg.CAFile)
+	conn, err := etcdconn.Dial([]string{"https://" + n.addrs().Client}, n.cfg.CertFile, n.cfg.KeyFile, n.cfg.CAFile)
 	must(n.c.t, err)
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(n.c.t.Context(), patience)
@@ -30,13 +32,12 @@ func TestDatabaseShrinks(t *testing.T) {
 	c := startCluster(t, 1)
 	n := c.nodes[0]
 	fileBytes := func() int64 {
-		d := disk(n.cfg.Dir)
-		info, err := os.Stat(dbPath(d.dataDir(generationOf(t, d))))
+		info, err := os.Stat(n.dbPath())
 		must(t, err)
 		return info.Size()
 	}
 	c.write(n)
-	value := strings.Repeat("v", maxRequestBytes/2)
+	value := strings.Repeat("v", etcdconn.MaxRequestBytes/2)
 	for i := range wastedBytes/len(value) + 4 {
 		must(t, n.do(func(ctx context.Context, client *clientv3.Client) error {
 			_, err := client.Put(ctx, fmt.Sprint("bulk/", i), value)
@@ -106,6 +107,23 @@ func TestWorthShrinking(t *testing.T) {
 	} {
 		if got := worthShrinking(tc.size, tc.used); got != tc.want {
 			t.Errorf("%s: %v", tc.name, got)
+		}
+	}
+}
+
+func TestCompactionPoint(t *testing.T) {
+	passes := func(n int, step int64) (revisions []int64) {
+		for i := range int64(n) {
+			revisions = append(revisions, 100+i*step)
+		}
+		return revisions
+	}
+	for _, tc := range []struct {
+		revisions []int64
+		want      int64
+	}{{passes(2, 50_000), 0}, {passes(12, 10), 0}, {passes(13, 10), 100}, {passes(13, 10_000), 95_100}} {
+		if got := compactionPoint(tc.revisions); got != tc.want {
+			t.Errorf("%v: %d, want %d", tc.revisions, got, tc.want)
 		}
 	}
 }

@@ -1,7 +1,8 @@
-package voter
+package etcdfiles
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -16,65 +17,66 @@ import (
 )
 
 // readDB checks every record of a database that etcd is not using, shows each
-// to visit, and returns the seal. The records can be trusted only if it succeeds.
-func readDB(path string, visit func(key, stored []byte) error) (seal, error) {
+// to visit, and returns the header. The records can be trusted only if it succeeds.
+func readDB(path string, visit func(key, stored []byte) error) (Header, error) {
 	f, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return seal{}, damaged("the database is missing")
+		return Header{}, damaged("the database is missing")
 	} else if err != nil {
-		return seal{}, err
+		return Header{}, err
 	}
 	defer f.Close()
 	file, err := openBolt(f)
 	if err != nil {
-		return seal{}, err
+		return Header{}, err
 	}
 	return file.readRecords(visit)
 }
 
-func checkDB(path string) (seal, error) {
-	return readDB(path, func(_, _ []byte) error { return nil })
-}
+func checkDB(path string) (Header, error) { return readDB(path, ignoreRecord) }
 
-func (f *boltFile) readRecords(visit func(key, stored []byte) error) (s seal, err error) {
-	var line []byte
+func ignoreRecord(_, _ []byte) error { return nil }
+
+func (f *boltFile) readRecords(visit func(key, stored []byte) error) (h Header, err error) {
+	var line, last []byte
 	err = f.forEach(schema.Meta.Name(), func(key, value []byte) error {
-		if bytes.Equal(key, sealKey) {
+		if bytes.Equal(key, headerKey) {
 			line = value
 		}
 		return nil
 	})
-	if err != nil {
-		return seal{}, err
+	if err := cmp.Or(err, decodeChecked("the database's header", line, &h)); err != nil {
+		return Header{}, err
 	}
-	if err := decodeChecked("the database's seal", line, &s); err != nil {
-		return seal{}, err
-	}
-	var records recordChecker
+	var seen digest
 	err = f.forEach(schema.Key.Name(), func(key, stored []byte) error {
-		if err := records.check(key, stored); err != nil {
+		_, checksum, err := checkRecord(key, stored)
+		if err != nil {
 			return err
+		} else if bytes.Compare(key, last) <= 0 {
+			return damaged("the records are out of order")
 		}
+		last = key
+		seen.add(checksum)
 		return visit(key, stored)
 	})
-	if err != nil {
-		return seal{}, err
+	if err == nil && seen != h.Records {
+		err = damaged("the %d records are not the %d that were written", seen.Count, h.Records.Count)
 	}
-	return s, records.finish(s)
+	return h, err
 }
 
-// writeDB builds a new database from a seal and the checked records of source,
+// writeDB builds a new database from a header and the checked records of source,
 // which is empty for a new ledger. etcd only ever starts on such a file, so no
 // byte without a checksum is carried from one run or one voter to the next. The
 // caller syncs it.
-func writeDB(path, source string, s seal) (err error) {
+func writeDB(path, source string, h Header) error {
 	db, err := bolt.Open(path, 0o600, &bolt.Options{NoSync: true, NoFreelistSync: true})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, db.Close()) }()
 	w := &dbWriter{db: db}
-	w.putSeal(s)
+	w.putHeader(h)
 	if source != "" {
 		_, err = readDB(source, func(key, stored []byte) error {
 			w.put(schema.Key, key, stored)
@@ -82,7 +84,7 @@ func writeDB(path, source string, s seal) (err error) {
 		})
 	}
 	w.commit()
-	return errors.Join(err, w.err)
+	return errors.Join(err, w.err, db.Close())
 }
 
 // dbWriter commits every few megabytes, because bbolt keeps a transaction in
@@ -119,33 +121,33 @@ func (w *dbWriter) commit() {
 	w.tx, w.pending = nil, 0
 }
 
-// putSeal writes the seal, and what it says in the form that etcd reads.
-func (w *dbWriter) putSeal(s seal) {
+// putHeader writes the header, and what it says in the form that etcd reads.
+func (w *dbWriter) putHeader(h Header) {
 	putJSON := func(bucket backend.Bucket, key []byte, value any) {
 		data, err := json.Marshal(value)
 		w.err = errors.Join(w.err, err)
 		w.put(bucket, key, data)
 	}
-	w.put(schema.Meta, sealKey, encodeChecked(s))
-	w.put(schema.Meta, schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, s.At.Term))
-	w.put(schema.Meta, schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, s.At.Index))
-	putJSON(schema.Meta, schema.MetaConfStateName, confState(s.Seats))
-	if s.Compacted > 0 {
+	w.put(schema.Meta, headerKey, encodeChecked(h))
+	w.put(schema.Meta, schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, h.At.Term))
+	w.put(schema.Meta, schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, h.At.Index))
+	putJSON(schema.Meta, schema.MetaConfStateName, h.Members.ConfState())
+	if h.Compacted > 0 {
 		// An interrupted compaction counts as finished. The next one removes what it left.
-		revision := mvcc.RevToBytes(mvcc.Revision{Main: s.Compacted}, mvcc.NewRevBytes())
+		revision := mvcc.RevToBytes(mvcc.Revision{Main: h.Compacted}, mvcc.NewRevBytes())
 		w.put(schema.Meta, schema.ScheduledCompactKeyName, revision)
 		w.put(schema.Meta, schema.FinishedCompactKeyName, revision)
 	}
-	if s.Version != "" {
-		w.put(schema.Cluster, schema.ClusterClusterVersionKeyName, []byte(s.Version))
+	if h.Version != "" {
+		w.put(schema.Cluster, schema.ClusterClusterVersionKeyName, []byte(h.Version))
 	}
-	for _, member := range s.Seats {
-		putJSON(schema.Members, []byte(types.ID(member.ID).String()), member.member())
+	for _, member := range h.Members {
+		putJSON(schema.Members, []byte(types.ID(member.ID).String()), member.Etcd())
 	}
-	for _, id := range s.Removed {
+	for _, id := range h.Removed {
 		w.put(schema.MembersRemoved, []byte(types.ID(id).String()), []byte("removed"))
 	}
-	for _, alarm := range s.Alarms {
+	for _, alarm := range h.Alarms {
 		w.put(schema.Alarm, alarm, nil)
 	}
 }

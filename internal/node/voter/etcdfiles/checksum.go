@@ -1,4 +1,4 @@
-package voter
+package etcdfiles
 
 import (
 	"bytes"
@@ -7,30 +7,32 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
-// errDamaged marks bytes that were read and are wrong. Any other error means
+// ErrDamaged marks bytes that were read and are wrong. Any other error means
 // that they could not be read, and says nothing about what the disk holds.
-var errDamaged = errors.New("the ledger's files are damaged")
+var ErrDamaged = errors.New("the ledger's files are damaged")
 
 func damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", errDamaged, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// sealKey is where the seal is kept in the database's meta bucket.
-var sealKey = []byte("sealedsum-seal")
+// headerKey is where the header is kept in the database's meta bucket.
+var headerKey = []byte("sealedsum-header")
 
-// seal describes a database completely. It is written in the same bbolt
+// Header describes a database completely. It is written in the same bbolt
 // transaction as the records that it counts, so a database that disagrees with
-// its seal is damaged. etcd's own notes of the position, the members and the
-// alarms have no checksum, so they are never read back: see writeDB.
-type seal struct {
-	roster             // as of the last entry that could have changed a record
-	Removed   []uint64 `json:",omitempty"` // the most recently removed members
-	Alarms    [][]byte `json:",omitempty"`
-	Version   string   `json:",omitempty"` // the etcd version that the cluster runs at
-	Compacted int64
-	Records   digest
+// its header is damaged. etcd's own notes of the position, the members and
+// the alarms have no checksum, so they are never read back.
+type Header struct {
+	recovery.Membership          // as of the last entry that could have changed a record
+	Removed             []uint64 `json:",omitempty"` // the most recently removed members
+	Alarms              [][]byte `json:",omitempty"`
+	Version             string   `json:",omitempty"` // the etcd version that the cluster runs at
+	Compacted           int64
+	Records             digest
 }
 
 // digest changes if a record is lost, or if an old one comes back.
@@ -39,16 +41,16 @@ type digest struct{ Count, Sum uint64 }
 func (d *digest) add(checksum uint32)    { d.Count, d.Sum = d.Count+1, d.Sum+uint64(checksum) }
 func (d *digest) remove(checksum uint32) { d.Count, d.Sum = d.Count-1, d.Sum-uint64(checksum) }
 
-// withSeats returns the seal with other members, and remembers those that left.
-func (s seal) withSeats(next seats) seal {
+// withMembers returns the header with other members, and remembers those that left.
+func (h Header) withMembers(next recovery.Members) Header {
 	const remembered = 16
-	for _, old := range s.Seats {
-		if next.index(old.ID) < 0 {
-			s.Removed = append([]uint64{old.ID}, s.Removed[:min(len(s.Removed), remembered-1)]...)
+	for _, old := range h.Members {
+		if next.Index(old.ID) < 0 {
+			h.Removed = append([]uint64{old.ID}, h.Removed[:min(len(h.Removed), remembered-1)]...)
 		}
 	}
-	s.Seats = next
-	return s
+	h.Members = next
+	return h
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -78,29 +80,6 @@ func checkRecord(key, stored []byte) (record []byte, checksum uint32, err error)
 		}
 	}
 	return nil, 0, damaged("a record fails its checksum")
-}
-
-// recordChecker checks all the records of a database, which it is shown in order.
-type recordChecker struct {
-	seen digest
-	last []byte
-}
-
-func (c *recordChecker) check(key, stored []byte) error {
-	_, checksum, err := checkRecord(key, stored)
-	if err == nil && bytes.Compare(key, c.last) <= 0 {
-		return damaged("the records are out of order")
-	}
-	c.seen.add(checksum)
-	c.last = key
-	return err
-}
-
-func (c *recordChecker) finish(s seal) error {
-	if c.seen != s.Records {
-		return damaged("the %d records are not the %d that were written", c.seen.Count, s.Records.Count)
-	}
-	return nil
 }
 
 // encodeChecked returns a line of JSON that is led by its checksum.

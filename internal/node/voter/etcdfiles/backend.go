@@ -1,8 +1,9 @@
-package voter
+package etcdfiles
 
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"runtime/debug"
 	"sync/atomic"
@@ -13,67 +14,97 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
-// checkedBackend stands between etcd's key-value store and its database, which
-// has no checksums of its own. It gives each record a checksum, keeps the seal
+// Backend stands between etcd's key-value store and its database, which
+// has no checksums of its own. It gives each record a checksum, keeps the header
 // up to date, and checks each record that etcd reads, whether for a client or to
 // test a transaction's guard.
 //
 // etcd's reads cannot fail, so a damaged record is replaced by an empty one,
 // after which this member's state is wrong. The damage is noted first. From then
-// on the member sends nothing to clients and writes no valid seal, so the wrong
+// on the member sends nothing to clients and writes no valid header, so the wrong
 // state reaches nobody.
-type checkedBackend struct {
+type Backend struct {
 	backend.Backend
-	srv    *etcdserver.EtcdServer
-	start  position // etcd reports a zero position until it has applied an entry
-	seal   seal     // guarded by the lock of the backend's BatchTx
-	damage atomic.Pointer[error]
+	Server      *etcdserver.EtcdServer
+	start       recovery.Position // etcd reports a zero position until it has applied an entry
+	header      Header            // guarded by the lock of the backend's BatchTx
+	damage      atomic.Pointer[error]
+	badLogReads atomic.Int32 // how many scrubs in a row could not read the log
 }
 
-// newCheckedServer prepares etcd on a database that writeDB made with this seal.
-func newCheckedServer(cfg config.ServerConfig, s seal) (*checkedBackend, error) {
+// NewServer prepares etcd on a copy that Install has just written.
+func NewServer(cfg config.ServerConfig, c *Copy) (*Backend, error) {
+	cfg.DataDir = c.dataDir()
 	srv, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		return nil, err
 	}
-	b := &checkedBackend{Backend: srv.Backend(), srv: srv, start: s.At, seal: s}
-	if err := errors.Join(srv.KV().Restore(b), b.err()); err != nil {
+	b := &Backend{Backend: srv.Backend(), Server: srv, start: c.Header.At, header: c.Header}
+	if err := errors.Join(srv.KV().Restore(b), b.Damage()); err != nil {
 		srv.Cleanup()
 		return nil, err
 	}
 	return b, nil
 }
 
-// err returns the first damage that was found.
-func (b *checkedBackend) err() error {
+// Members returns the members that etcd has applied.
+func (b *Backend) Members() (members recovery.Members) {
+	for _, m := range b.Server.Cluster().Members() {
+		members = append(members, recovery.MemberOf(m))
+	}
+	return members.Sorted()
+}
+
+// Damage returns the first damage that was found.
+func (b *Backend) Damage() error {
 	if found := b.damage.Load(); found != nil {
 		return *found
 	}
 	return nil
 }
 
-func (b *checkedBackend) condemn(err error) { b.damage.CompareAndSwap(nil, &err) }
+func (b *Backend) setDamage(err error) { b.damage.CompareAndSwap(nil, &err) }
 
-// position is that of the seal.
-func (b *checkedBackend) position() position {
+// Send writes a copy of all that etcd has applied, for Folder.Receive. With
+// entries, it includes those that are not applied yet.
+func (b *Backend) Send(w io.Writer, entries bool) (err error) {
 	tx := b.Backend.BatchTx()
 	tx.LockOutsideApply()
-	defer tx.Unlock()
-	return b.seal.At
+	applied := b.header.At
+	tx.Unlock()
+	db := b.Snapshot() // This commits first.
+	defer db.Close()
+	var log recovery.Log
+	if entries {
+		if log, err = b.Log(applied); err != nil {
+			return err
+		}
+	}
+	return send(w, log, db)
 }
 
-func (b *checkedBackend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
+// Log reads the write-ahead log, from no later than the entry at p.
+func (b *Backend) Log(p recovery.Position) (recovery.Log, error) {
+	return readWAL(b.Server.Cfg.WALDir(), p)
+}
 
-func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
+// ReadTx is how etcd reads its database.
+func (b *Backend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
+
+// ConcurrentReadTx is like ReadTx.
+func (b *Backend) ConcurrentReadTx() backend.ReadTx {
 	return checkedReadTx{b.Backend.ConcurrentReadTx(), b}
 }
 
-func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
+// BatchTx is how etcd writes its database.
+func (b *Backend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
 
 // read is UnsafeRange with the records checked and their checksums removed.
-func (b *checkedBackend) read(tx backend.UnsafeReader, bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+func (b *Backend) read(tx backend.UnsafeReader, bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
 	if bucket.ID() != schema.Key.ID() {
 		return tx.UnsafeRange(bucket, key, end, limit)
 	}
@@ -92,7 +123,7 @@ func (b *checkedBackend) read(tx backend.UnsafeReader, bucket backend.Bucket, ke
 	if err == nil {
 		return keys, values
 	}
-	if b.condemn(err); end == nil {
+	if b.setDamage(err); end == nil {
 		return [][]byte{key}, [][]byte{nil}
 	}
 	return nil, nil
@@ -113,13 +144,37 @@ func checkNoGaps(keys [][]byte) error {
 	return nil
 }
 
-// scrub checks the whole database, and so finds damage that nobody reads. It
-// reads the file as of the last commit. A range read through etcd will not do,
-// since that can return a record twice, from its buffer and from the file.
-func (b *checkedBackend) scrub() {
-	f, err := os.Open(b.srv.Cfg.BackendPath())
+// Scrub checks the whole database and log, and so finds damage that nobody reads.
+// applied is an entry that was applied long enough ago to be in the log. The
+// error is for files that could not be read at all.
+func (b *Backend) Scrub(applied recovery.Position) error {
+	dbErr := b.scrubDB()
+	log, logErr := b.Log(applied)
+	if logErr == nil && log.Last().Index < applied.Index {
+		logErr = damaged("the write-ahead log has lost its end")
+	}
+	// etcd is appending to the log and deleting its old files, so one bad reading
+	// proves nothing. A sound voter that stopped could take the quorum with it.
+	const proof = 3
+	if logErr == nil {
+		b.badLogReads.Store(0)
+	} else if b.badLogReads.Add(1) < proof {
+		logErr = nil
+	}
+	err := errors.Join(dbErr, logErr)
+	if errors.Is(err, ErrDamaged) {
+		b.setDamage(err)
+		return nil
+	}
+	return err
+}
+
+// scrubDB reads the file as of the last commit. A range read through etcd will
+// not do, since that can return a record twice, from its buffer and from the file.
+func (b *Backend) scrubDB() error {
+	f, err := os.Open(b.Server.Cfg.BackendPath())
 	if err != nil {
-		return // The next scrub tries again.
+		return err
 	}
 	defer f.Close()
 	// No commit happens under the lock, and the open read keeps later commits from
@@ -131,11 +186,9 @@ func (b *checkedBackend) scrub() {
 	file, err := openBolt(f)
 	lock.Unlock()
 	if err == nil {
-		_, err = file.readRecords(func(_, _ []byte) error { return nil })
+		_, err = file.readRecords(ignoreRecord)
 	}
-	if errors.Is(err, errDamaged) {
-		b.condemn(err)
-	}
+	return err
 }
 
 // survivingFaults runs a read of the mapped database. On a damaged page bbolt
@@ -148,7 +201,7 @@ func survivingFaults(read func() error) (err error) {
 
 type checkedReadTx struct {
 	backend.ReadTx
-	b *checkedBackend
+	b *Backend
 }
 
 func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
@@ -157,15 +210,15 @@ func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limi
 
 type checkedBatchTx struct {
 	backend.BatchTx
-	b *checkedBackend
+	b *Backend
 }
 
 // LockInsideApply is called while etcd applies the entry after its applied
 // index. The entry has the term of the one before, since a term starts with an
 // empty entry. Members and alarms change only on this same goroutine.
 func (tx checkedBatchTx) LockInsideApply() {
-	srv := tx.b.srv
-	members := seatsOf(srv)
+	srv := tx.b.Server
+	members := tx.b.Members()
 	var alarms [][]byte
 	for _, alarm := range srv.Alarms() {
 		data, _ := proto.Marshal(alarm) // It is two numbers.
@@ -174,21 +227,21 @@ func (tx checkedBatchTx) LockInsideApply() {
 	version := srv.ClusterVersion()
 
 	tx.BatchTx.LockInsideApply()
-	s := tx.b.seal.withSeats(members)
-	s.At = position{max(tx.b.start.Term, srv.Term()), max(tx.b.start.Index, srv.AppliedIndex()) + 1}
+	s := tx.b.header.withMembers(members)
+	s.At = recovery.Position{Term: max(tx.b.start.Term, srv.Term()), Index: max(tx.b.start.Index, srv.AppliedIndex()) + 1}
 	if s.Alarms = alarms; version != nil {
 		s.Version = version.String()
 	}
-	tx.b.seal = s
+	tx.b.header = s
 }
 
-// Unlock writes the seal. bbolt commits only between an Unlock and a Lock.
+// Unlock writes the header. bbolt commits only between an Unlock and a Lock.
 func (tx checkedBatchTx) Unlock() {
-	line := encodeChecked(tx.b.seal)
-	if tx.b.err() != nil {
+	line := encodeChecked(tx.b.header)
+	if tx.b.Damage() != nil {
 		line = []byte("damaged")
 	}
-	tx.BatchTx.UnsafePut(schema.Meta, sealKey, line)
+	tx.BatchTx.UnsafePut(schema.Meta, headerKey, line)
 	tx.BatchTx.Unlock()
 }
 
@@ -199,14 +252,14 @@ func (tx checkedBatchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, lim
 // UnsafeSeqPut is how etcd writes every record.
 func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, key, record []byte) {
 	stored, checksum := appendChecksum(key, record)
-	tx.b.seal.Records.add(checksum)
+	tx.b.header.Records.add(checksum)
 	tx.BatchTx.UnsafeSeqPut(bucket, key, stored)
 }
 
 // UnsafePut is how etcd notes a compaction.
 func (tx checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
 	if bytes.Equal(key, schema.ScheduledCompactKeyName) {
-		tx.b.seal.Compacted = mvcc.BytesToRev(value).Main
+		tx.b.header.Compacted = mvcc.BytesToRev(value).Main
 	}
 	tx.BatchTx.UnsafePut(bucket, key, value)
 }
@@ -214,6 +267,6 @@ func (tx checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
 // UnsafeDelete is how a compaction removes a record.
 func (tx checkedBatchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
 	_, records := tx.UnsafeRange(bucket, key, nil, 0)
-	tx.b.seal.Records.remove(recordChecksum(key, records[0]))
+	tx.b.header.Records.remove(recordChecksum(key, records[0]))
 	tx.BatchTx.UnsafeDelete(bucket, key)
 }

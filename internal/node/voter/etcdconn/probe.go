@@ -1,4 +1,4 @@
-package voter
+package etcdconn
 
 import (
 	"context"
@@ -8,54 +8,64 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
-	probeEvery   = 500 * time.Millisecond
-	probeTimeout = time.Second
+	probeEvery = timing.RoundTrip
+	// shortestLead is the least by which another member must beat the current one.
+	shortestLead = 2 * timing.RoundTrip
 	// headStart favours the current member when all are probed at once.
-	headStart = 50 * time.Millisecond
-	// wanderEvery is how often a connection may leave a member that answers
-	// probes: for its preferred one, or because calls keep failing.
-	wanderEvery = 5 * time.Second
+	headStart = timing.QuickRetry
+	// switchEvery is how often a connection may leave a member that answers
+	// probes, either for its preferred one or because calls keep failing.
+	switchEvery = 5 * timing.ProbeEvery
 )
+
+func (c *Conn) requestProbe() {
+	select {
+	case c.probeNow <- struct{}{}:
+	default:
+	}
+}
 
 // monitor chooses the member to use. Its probe is a linearizable read, which
 // only a member that is running, in touch with a quorum and caught up can
 // answer. When none can, as under overload, the connection stays where it is.
 func (c *Conn) monitor() {
 	defer close(c.done)
-	healthy, wandered := true, time.Now()
-	for clock.Sleep(c.life, retryPause/2) {
+	healthy, switched := true, time.Now()
+	for clock.Sleep(c.ctx, retryPause/2) {
 		if healthy {
 			select {
-			case <-c.life.Done():
-			case <-c.trouble:
+			case <-c.ctx.Done():
+			case <-c.probeNow:
 			case <-time.After(probeEvery):
 			}
 		}
 		c.mu.Lock()
-		current, all := c.current, c.endpoints
+		current, all, latency, failing := c.current, c.endpoints, c.latency, c.failing
 		c.mu.Unlock()
 		if len(all) == 0 {
 			continue
 		}
 		// Moving cancels every call under way, so a member that has been working
-		// is left only if it fails, or is slower than another by a whole timeout.
+		// is left only if it fails, or is slower than another by a good margin.
+		// The margin grows with the load, under which any member is sometimes slow.
 		var lead time.Duration
 		if healthy {
-			lead = probeTimeout
+			lead = min(max(shortestLead, latency), 2*shortestLead)
 		}
-		healthy = c.race(current, all, lead, lead+2*probeTimeout)
-		if !healthy || time.Since(wandered) < wanderEvery {
+		healthy = c.race(current, all, lead, lead+timing.ProbeTimeout)
+		if !healthy || time.Since(switched) < switchEvery {
 			continue
 		}
-		if spell := c.distrusted.Swap(nil); spell != nil && (*spell).Err() == nil {
-			wandered = time.Now()
-			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), 0, probeTimeout/2)
+		if failing {
+			switched = time.Now()
+			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), 0, 2*timing.RoundTrip)
 		} else if current != all[0] {
-			wandered = time.Now()
-			c.race(all[0], nil, 0, probeTimeout/4)
+			switched = time.Now()
+			c.race(all[0], nil, 0, timing.RoundTrip)
 		}
 	}
 }
@@ -67,7 +77,7 @@ func without(all []*endpoint, e *endpoint) []*endpoint {
 // race probes first and, once that has failed or lead has passed, the rest. It
 // settles on whichever answers soonest, and reports whether any did.
 func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration) bool {
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(c.life), limit)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(c.ctx), limit)
 	defer cancel()
 	ahead, endLead := context.WithTimeout(ctx, lead)
 	defer endLead()
@@ -92,7 +102,7 @@ func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration
 	go probe(first, headStart)
 	for _, e := range without(rest, first) {
 		context.AfterFunc(ahead, func() {
-			if clock.Sleep(ctx, headStart) { // a change of leader fails one probe of a sound member
+			if clock.Sleep(ctx, headStart) { // A change of leader fails one probe even of a sound member.
 				probe(e, 2*headStart)
 			}
 		})
@@ -110,11 +120,11 @@ func (c *Conn) settle(e *endpoint, term uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case !slices.Contains(c.endpoints, e): // it has lost its vote meanwhile
+	case !slices.Contains(c.endpoints, e): // It has lost its vote meanwhile.
 	case e != c.current:
 		c.moveTo(e)
 	case term != c.term && c.term != 0:
-		c.newSpell()
+		c.renewLeaderCtx()
 	}
 	c.term = term
 }

@@ -1,4 +1,4 @@
-package voter
+package etcdfiles
 
 import (
 	"encoding/binary"

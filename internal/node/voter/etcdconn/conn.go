@@ -1,4 +1,7 @@
-package voter
+// Package etcdconn is a node's connection to the ledger, whether that is embedded
+// or an etcd that somebody else runs. etcd's own client spreads calls over all
+// members, and so keeps waiting for one that is paused or cut off.
+package etcdconn
 
 import (
 	"context"
@@ -8,7 +11,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,19 +21,25 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// A call's first attempt gets three times as long as calls have lately
 	// taken, within these bounds. The limit is doubled after each timeout.
-	shortestAttempt, longestFirstAttempt = time.Second, 8 * time.Second
+	shortestAttempt, longestFirstAttempt = timing.DiskSync, 8 * timing.DiskSync
+	longestAttempt                       = timing.Stall
 
-	longestAttempt = 32 * time.Second
-	retryPause     = 100 * time.Millisecond
-	// patientFailures is how many times a call fails before another member is
+	retryPause = 2 * timing.QuickRetry
+	// failuresToLeave is how many times a call fails before another member is
 	// tried even though this one answers probes.
-	patientFailures = 4
-	keepaliveTime   = 10 * time.Second // the least that gRPC allows
+	failuresToLeave = 4
+
+	// Keepalive is the shortest interval between pings that gRPC allows.
+	Keepalive = 10 * time.Second
+	// MaxRequestBytes bounds one transaction.
+	MaxRequestBytes = 4 << 20
 )
 
 // ErrClosed is returned by Do once the connection is closed.
@@ -40,23 +48,23 @@ var ErrClosed = errors.New("the connection to the ledger is closed")
 // Conn is a connection to the ledger. It uses one member at a time, and leaves
 // it only for one that is seen to work when this one does not.
 type Conn struct {
-	tls        *tls.Config
-	life       context.Context
-	stop       context.CancelFunc
-	done       chan struct{}
-	trouble    chan struct{}                   // asks for a probe now
-	distrusted atomic.Pointer[context.Context] // a spell during which a call kept failing
+	tls      *tls.Config
+	ctx      context.Context
+	stop     context.CancelFunc
+	done     chan struct{}
+	probeNow chan struct{}
 
 	mu        sync.Mutex
 	endpoints []*endpoint // the preferred one first
 	current   *endpoint
 	moved     chan struct{} // closed when current changes
 	term      uint64
-	lately    time.Duration // how long the slower of the recent attempts took to succeed
-	// spell ends when current or its leader changes. A request sent before that
-	// may never be answered.
-	spell    context.Context
-	endSpell context.CancelFunc
+	latency   time.Duration // how long the slower of the recent attempts took to succeed
+	// leaderCtx ends when current or its leader changes. A request that was sent
+	// before then may never be answered, so it is cancelled and sent again.
+	leaderCtx    context.Context
+	cancelLeader context.CancelFunc
+	failing      bool // a call has kept failing under this leaderCtx
 }
 
 type endpoint struct {
@@ -78,18 +86,19 @@ func Dial(endpoints []string, certFile, keyFile, caFile string) (*Conn, error) {
 			return nil, fmt.Errorf("reading the certificates for etcd: %w", err)
 		}
 	}
-	c := newConn(config)
+	c := New(config)
 	first := rand.N(len(endpoints))
-	if err := c.setEndpoints(slices.Concat(endpoints[first:], endpoints[:first])); err != nil {
+	if err := c.SetEndpoints(slices.Concat(endpoints[first:], endpoints[:first])); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
 
-func newConn(config *tls.Config) *Conn {
-	c := &Conn{tls: config, done: make(chan struct{}), trouble: make(chan struct{}, 1), moved: make(chan struct{})}
-	c.life, c.stop = context.WithCancel(context.Background())
-	c.spell, c.endSpell = context.WithCancel(c.life)
+// New returns a connection that can be used once SetEndpoints has been called.
+func New(config *tls.Config) *Conn {
+	c := &Conn{tls: config, done: make(chan struct{}), probeNow: make(chan struct{}, 1), moved: make(chan struct{})}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.leaderCtx, c.cancelLeader = context.WithCancel(c.ctx)
 	go c.monitor()
 	return c
 }
@@ -100,13 +109,13 @@ func (c *Conn) dial(url string) (*endpoint, error) {
 	}
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{url}, TLS: c.tls, Logger: zap.NewNop(),
-		MaxUnaryRetries: 1, MaxCallSendMsgSize: 2 * maxRequestBytes,
-		DialKeepAliveTime: keepaliveTime, DialKeepAliveTimeout: keepaliveTime / 2,
+		MaxUnaryRetries: 1, MaxCallSendMsgSize: 2 * MaxRequestBytes,
+		DialKeepAliveTime: Keepalive, DialKeepAliveTimeout: Keepalive / 2,
 		DialOptions: []grpc.DialOption{
 			grpc.WithChainUnaryInterceptor(failFast), grpc.WithNoProxy(),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: retryPause, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
-				MinConnectTimeout: 4 * time.Second,
+				Backoff:           backoff.Config{BaseDelay: retryPause, Multiplier: 1.2, Jitter: 0.2, MaxDelay: timing.SlowRetry},
+				MinConnectTimeout: timing.LedgerRequest,
 			}),
 		},
 	})
@@ -116,11 +125,11 @@ func (c *Conn) dial(url string) (*endpoint, error) {
 	return &endpoint{url, client}, nil
 }
 
-// setEndpoints replaces the members to choose from. The first is preferred.
-func (c *Conn) setEndpoints(urls []string) error {
+// SetEndpoints replaces the members to choose from. The first is preferred.
+func (c *Conn) SetEndpoints(urls []string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.life.Err() != nil {
+	if c.ctx.Err() != nil {
 		return nil
 	}
 	var next []*endpoint
@@ -140,11 +149,11 @@ func (c *Conn) setEndpoints(urls []string) error {
 	}
 	for _, e := range c.endpoints {
 		if !slices.Contains(next, e) {
-			go e.client.Close() // it waits for its watchers
+			go e.client.Close() // Closing waits for its watchers.
 		}
 	}
 	c.endpoints = next
-	signal(c.trouble)
+	c.requestProbe()
 	return nil
 }
 
@@ -152,12 +161,13 @@ func (c *Conn) setEndpoints(urls []string) error {
 func (c *Conn) moveTo(e *endpoint) {
 	close(c.moved)
 	c.current, c.moved = e, make(chan struct{})
-	c.newSpell()
+	c.renewLeaderCtx()
 }
 
-func (c *Conn) newSpell() {
-	c.endSpell()
-	c.spell, c.endSpell = context.WithCancel(c.life)
+func (c *Conn) renewLeaderCtx() {
+	c.cancelLeader()
+	c.failing = false
+	c.leaderCtx, c.cancelLeader = context.WithCancel(c.ctx)
 }
 
 // Do runs f against one member, again and again until it returns nil or an
@@ -166,34 +176,38 @@ func (c *Conn) newSpell() {
 func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.Client) error) error {
 	for limit, failures := c.firstLimit(), 1; ; failures++ {
 		c.mu.Lock()
-		e, spell := c.current, c.spell
+		e, leaderCtx := c.current, c.leaderCtx
 		c.mu.Unlock()
-		if c.life.Err() != nil {
+		if c.ctx.Err() != nil {
 			return ErrClosed
 		}
 		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), limit)
-		unhook := context.AfterFunc(spell, cancel)
+		unhook := context.AfterFunc(leaderCtx, cancel)
 		began := time.Now()
 		err := f(attempt, e.client)
 		cut := attempt.Err()
 		unhook()
 		cancel()
 		if err == nil {
-			c.succeededAfter(time.Since(began))
+			c.mu.Lock()
+			c.latency = max(time.Since(began), c.latency-c.latency/16)
+			c.mu.Unlock()
 		}
 		if err == nil || !transient(err) {
 			return err
 		}
-		if failures%patientFailures == 0 {
-			c.distrusted.Store(&spell)
+		if failures%failuresToLeave == 0 {
+			c.mu.Lock()
+			c.failing = c.failing || leaderCtx == c.leaderCtx
+			c.mu.Unlock()
 		}
-		signal(c.trouble)
+		c.requestProbe()
 		if errors.Is(cut, context.DeadlineExceeded) {
 			limit = min(2*limit, longestAttempt)
 		} else {
 			select {
 			case <-ctx.Done():
-			case <-spell.Done():
+			case <-leaderCtx.Done():
 			case <-time.After(retryPause/2 + rand.N(retryPause)):
 			}
 		}
@@ -208,13 +222,7 @@ func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.C
 func (c *Conn) firstLimit() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return min(max(shortestAttempt, 3*c.lately), longestFirstAttempt)
-}
-
-func (c *Conn) succeededAfter(took time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lately = max(took, c.lately-c.lately/16)
+	return min(max(shortestAttempt, 3*c.latency), longestFirstAttempt)
 }
 
 // transient reports whether another attempt, perhaps at another member, could succeed.
@@ -243,7 +251,7 @@ func (c *Conn) Client() (*clientv3.Client, <-chan struct{}) {
 // Close ends all calls and watches.
 func (c *Conn) Close() error {
 	c.mu.Lock()
-	if c.life.Err() == nil {
+	if c.ctx.Err() == nil {
 		c.stop()
 		close(c.moved)
 	}
@@ -252,7 +260,7 @@ func (c *Conn) Close() error {
 	c.mu.Unlock()
 	<-c.done
 	for _, e := range endpoints {
-		_ = e.client.Close() // it only ever reports its own cancellation
+		_ = e.client.Close() // It only ever reports its own cancellation.
 	}
 	return nil
 }

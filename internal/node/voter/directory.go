@@ -1,0 +1,176 @@
+package voter
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// savedPeers lets a restarted node find the voters, even if all of them joined
+// after its kit was dealt.
+type savedPeers struct {
+	Membership recovery.Membership // the newest heard of
+	Nodes      []Peer
+}
+
+// directory is what a node knows of the other nodes, and of which ones vote.
+type directory struct {
+	self   Peer
+	seeds  []Peer
+	folder etcdfiles.Folder
+	log    *slog.Logger
+	saving sync.Mutex // orders the writes of the file
+
+	mu      sync.Mutex
+	conn    *etcdconn.Conn
+	saved   savedPeers
+	unsaved bool
+	listed  []Node // the ledger's list of nodes
+	leader  string // as last heard from a peer
+}
+
+func (d *directory) membership() (m recovery.Membership, leader string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.saved.Membership, d.leader
+}
+
+func (d *directory) nodes() []Node {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.listed
+}
+
+func (d *directory) setNodes(nodes []Node) {
+	var peers []Peer
+	for _, n := range nodes {
+		peers = append(peers, n.Peer)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.listed = nodes; len(peers) > 0 && !slices.Equal(peers, d.saved.Nodes) {
+		d.saved.Nodes, d.unsaved = peers, true
+	}
+}
+
+// learn adopts m if it is newer than what the node knows.
+func (d *directory) learn(m recovery.Membership) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if old := d.saved.Membership; m.At.After(old.At) {
+		if d.saved.Membership = m; !slices.Equal(old.Members, m.Members) {
+			d.unsaved = true
+			d.pointConn()
+		}
+	}
+}
+
+// save returns nil only once the present list of members is on disk.
+func (d *directory) save() error {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	d.mu.Lock()
+	saved, unsaved := d.saved, d.unsaved
+	d.unsaved = false
+	d.mu.Unlock()
+	if !unsaved {
+		return nil
+	}
+	err := d.folder.WriteNote(peersNote, saved)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unsaved = d.unsaved || err != nil
+	return err
+}
+
+func (d *directory) connect(conn *etcdconn.Conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.conn = conn
+	d.pointConn()
+}
+
+// pointConn makes the connection prefer this node's own member, or else one
+// chosen by the node's name so that the nodes spread out. It is called with mu held.
+func (d *directory) pointConn() {
+	voters := d.likelyVoters(d.saved.Membership)
+	home := slices.IndexFunc(voters, func(p Peer) bool { return p.Name == d.self.Name })
+	if home < 0 {
+		home = int(hashOf(d.self.Name) % uint64(len(voters)))
+	}
+	var urls []string
+	for _, p := range slices.Concat(voters[home:], voters[:home]) {
+		urls = append(urls, p.ClientURL)
+	}
+	if err := d.conn.SetEndpoints(urls); err != nil {
+		d.log.Warn("could not connect to a ledger voter", "error", err)
+	}
+}
+
+// likelyVoters falls back on the founders while no membership is known.
+func (d *directory) likelyVoters(m recovery.Membership) []Peer {
+	switch {
+	case len(m.Members) > 0:
+		return m.Members.Voters().Peers()
+	case len(d.seeds) > 0:
+		return placement.Founders(d.seeds)
+	}
+	return []Peer{d.self}
+}
+
+// others lists every other node known from any source. Later sources have newer addresses.
+func (d *directory) others(extra []Peer) []Peer {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	byName := map[string]Peer{}
+	for _, p := range slices.Concat(d.seeds, d.saved.Nodes, extra, d.saved.Membership.Members.Peers()) {
+		byName[p.Name] = p
+	}
+	for _, n := range d.listed {
+		byName[n.Name] = n.Peer
+	}
+	delete(byName, d.self.Name)
+	return slices.Collect(maps.Values(byName))
+}
+
+// followMembership keeps the directory fresh. A member in touch with the leader
+// has the membership at hand. Any other node asks one voter, the same for as
+// long as that works, and otherwise all of them and a few other nodes.
+func (v *Voter) followMembership(ctx context.Context) {
+	const otherNodes = 3
+	var ask []Peer
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
+		pause = timing.Retry
+		if s := v.running(); s != nil && s.serving.Load() && s.votes() && s.leader().ID != 0 {
+			v.known.learn(s.membership())
+			continue
+		}
+		if ask == nil {
+			membership, _ := v.known.membership()
+			others := v.known.others(nil)
+			rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			ask = append(v.known.likelyVoters(membership), others[:min(otherNodes, len(others))]...)
+		}
+		reports, leader := v.survey(ctx, ask, false, timing.ProbeTimeout), ""
+		ask = nil
+		for _, r := range reports {
+			if r.Leader != "" && r.Membership.Members.Voters().Has(r.Name) {
+				ask, leader, pause = []Peer{r.From}, r.Leader, timing.ProbeEvery
+			}
+		}
+		v.known.mu.Lock()
+		v.known.leader = leader
+		v.known.mu.Unlock()
+	}
+}

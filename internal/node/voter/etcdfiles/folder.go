@@ -1,0 +1,149 @@
+// Package etcdfiles is the only code that reads or writes etcd's database and
+// write-ahead log. It checks them, copies them between voters, and writes the
+// data folders on which etcd starts. It decides nothing: package recovery does.
+// journal/ledger-rot.md explains the checks.
+package etcdfiles
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+)
+
+// The names in a ledger folder.
+const (
+	reserveFile = "reserve"
+	tempDir     = "temp" // copies being received or built; emptied at every start
+	logPrefix   = "log-" // etcd's data folders are numbered, and the highest counts
+)
+
+// Folder is a node's ledger folder.
+type Folder string
+
+func (d Folder) path(name string) string { return filepath.Join(string(d), name) }
+
+// Open creates the folder if need be, and removes what an earlier run left unfinished.
+func (d Folder) Open() error {
+	return cmp.Or(os.RemoveAll(d.path(tempDir)), os.MkdirAll(d.path(tempDir), 0o700), durable.Sync(filepath.Dir(filepath.Clean(string(d)))))
+}
+
+// generation is the number of the current log, or zero.
+func (d Folder) generation() (newest int, err error) {
+	entries, err := os.ReadDir(string(d))
+	for _, e := range entries {
+		if digits, ok := strings.CutPrefix(e.Name(), logPrefix); ok {
+			n, _ := strconv.Atoi(digits)
+			newest = max(newest, n)
+		}
+	}
+	return newest, err
+}
+
+func (d Folder) dataDir(generation int) string { return d.path(logPrefix + strconv.Itoa(generation)) }
+
+// Load returns as much of the log as is intact. Damage makes a disk old or
+// empty, which recovery allows for anyway. A disk that cannot be read is an
+// error: it may hold the last copy of a write, so it must not pass for empty.
+func (d Folder) Load() (*Copy, error) {
+	generation, err := d.generation()
+	if err != nil {
+		return nil, err
+	} else if generation == 0 {
+		return &Copy{}, nil
+	}
+	return load(d.dataDir(generation))
+}
+
+// Install makes c the current log, written for the member of the node self. A
+// crash leaves the previous log or the new one, whole.
+func (d Folder) Install(c *Copy, self string) (*Copy, error) {
+	generation, err := d.generation()
+	if err != nil {
+		return nil, err
+	}
+	built, err := d.build(c, self)
+	if err != nil {
+		return nil, err
+	}
+	defer built.Discard()
+	dir := d.dataDir(generation + 1)
+	if err := durable.Rename(built.temp, dir); err != nil {
+		return nil, err
+	}
+	return &Copy{db: dbPath(dir), Header: c.Header, Log: c.Log}, d.removeLogs(filepath.Base(dir))
+}
+
+// RemoveLog deletes the current log.
+func (d Folder) RemoveLog() error { return d.removeLogs("") }
+
+func (d Folder) removeLogs(except string) error {
+	entries, err := os.ReadDir(string(d))
+	for _, e := range entries {
+		if e.Name() != except && strings.HasPrefix(e.Name(), logPrefix) {
+			err = errors.Join(err, os.RemoveAll(d.path(e.Name())))
+		}
+	}
+	return err
+}
+
+// Found writes the first log of a new ledger, unless the folder has a log.
+func (d Folder) Found(founders recovery.Members, self string) error {
+	generation, err := d.generation()
+	if err == nil && generation == 0 && founders.Has(self) {
+		first := recovery.Membership{At: recovery.Genesis, Members: founders}
+		_, err = d.Install(&Copy{Header: Header{Membership: first}, Log: recovery.Log{}.From(first.At)}, self)
+	}
+	return err
+}
+
+// ReadNote reads one of the small files that the voter keeps beside its log. It
+// leaves value as it is if there is no such file.
+func (d Folder) ReadNote(name string, value any) error {
+	data, err := os.ReadFile(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return decodeChecked(d.path(name), data, value)
+}
+
+// WriteNote replaces such a file durably, and gives it a checksum.
+func (d Folder) WriteNote(name string, value any) error {
+	if err := durable.WriteFile(d.path(name), encodeChecked(value), 0o600); err != nil {
+		return fmt.Errorf("writing %s: %w", d.path(name), err)
+	}
+	return nil
+}
+
+// RemoveNote deletes such a file durably, and reports whether there was one.
+func (d Folder) RemoveNote(name string) (existed bool, err error) {
+	if err = os.Remove(d.path(name)); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return true, cmp.Or(err, durable.Sync(string(d)))
+}
+
+// Sync writes a byte to the disk, so that the caller can time it.
+func (d Folder) Sync() error { return writeFile(d.path("sync-probe"), bytes.NewReader([]byte{0})) }
+
+func writeFile(path string, content io.Reader) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(f, content); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}

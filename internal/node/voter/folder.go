@@ -1,0 +1,118 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// The small files that a voter keeps beside its log.
+const (
+	foundersNote = "founders" // left by Init
+	overrideNote = "override" // left by Override
+	peersNote    = "peers"    // what the directory knew
+)
+
+// Init is the one-time step that creates a ledger. Run it on each founder, with
+// the same list, before its first start. The ledger opens once all have started.
+func Init(dir string, founders []Peer) error {
+	if len(founders) == 0 {
+		return errors.New("a ledger needs at least one founder")
+	}
+	folder := etcdfiles.Folder(dir)
+	var saved savedPeers
+	if err := cmp.Or(durable.MkdirAll(dir, 0o700), folder.ReadNote(peersNote, &saved)); err != nil {
+		return err
+	}
+	if c, err := folder.Load(); err != nil {
+		return err
+	} else if c.Log.Last().Index > 0 || c.Damage != nil || len(saved.Membership.Members) > 0 {
+		return fmt.Errorf("%s already belongs to a ledger: just start the node", dir)
+	}
+	var members recovery.Members
+	for _, p := range founders {
+		members = append(members, newMember(hashOf(p.Name), p))
+	}
+	return folder.WriteNote(foundersNote, members.Sorted())
+}
+
+func newMember(id uint64, p Peer) recovery.Member {
+	p.Zone = "" // etcd forgets it, and lists of members must compare equal.
+	return recovery.Member{ID: id | 1, Peer: p}
+}
+
+func hashOf(s string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(s + "\x00")) // The extra byte keeps similar names apart in more than the lowest bit.
+	return h.Sum64()
+}
+
+// Override tells the next start of a stopped node to go on without the voters
+// that do not answer. It takes the newest log among the nodes that do, and
+// becomes the only voter until it has handed out votes again. Whatever only the
+// missing voters held is lost, and they must really be down, not just cut off.
+// If the ledger can recover by itself, the override is dropped.
+func Override(dir string) error {
+	if err := etcdfiles.Folder(dir).WriteNote(overrideNote, time.Now()); err != nil {
+		return fmt.Errorf("no ledger folder to override: %w", err)
+	}
+	return nil
+}
+
+func (v *Voter) openFolder() (err error) {
+	v.known = &directory{self: v.cfg.Self, seeds: v.cfg.Seeds, folder: v.folder, log: v.log}
+	if err := cmp.Or(v.folder.Open(), v.readNote(peersNote, &v.known.saved)); err != nil {
+		return err
+	}
+	v.override, err = v.folder.RemoveNote(overrideNote)
+	return err
+}
+
+// readNote passes over a damaged note, since the other nodes know what it said.
+func (v *Voter) readNote(name string, value any) error {
+	err := v.folder.ReadNote(name, value)
+	if errors.Is(err, etcdfiles.ErrDamaged) {
+		v.log.Warn("ignoring a damaged file", "error", err)
+		return nil
+	}
+	return err
+}
+
+// found turns what Init left into the ledger's first log. That log is trusted
+// no more than any other, since the folder may be an old copy.
+func (v *Voter) found() error {
+	var founders recovery.Members
+	err := v.readNote(foundersNote, &founders)
+	if err == nil {
+		err = v.folder.Found(founders, v.cfg.Self.Name)
+	}
+	if err == nil {
+		_, err = v.folder.RemoveNote(foundersNote)
+	}
+	return err
+}
+
+// keepFolder saves the directory when it changes, and keeps a member's reserve of disk space.
+func (v *Voter) keepFolder(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: timing.Idle}
+	every(ctx, heartbeat, func() {
+		membership, _ := v.known.membership()
+		released, err := v.folder.AdjustReserve(membership.Members.Has(v.cfg.Self.Name))
+		if released {
+			v.log.Warn("the disk is full; giving the ledger some of its reserve")
+		}
+		if err := errors.Join(err, v.known.save()); err != nil {
+			warnings.Do(func() { v.log.Warn("could not write to the ledger folder", "error", err) })
+		}
+	})
+}

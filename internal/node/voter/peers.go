@@ -1,0 +1,279 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// What a node serves on its peer port besides Raft, whether or not etcd runs.
+const (
+	reportPath    = "/sealedsum/v1/report"    // a report; with ?log, its log's summary too
+	committedPath = "/sealedsum/v1/committed" // the database, after a fresh commit
+	logPath       = "/sealedsum/v1/log"       // the database and all entries after it
+)
+
+// stallTimeout ends a transfer that moves nothing, as when its sender's disk hangs.
+const stallTimeout = timing.DiskHung
+
+var errNotVoting = errors.New("this node is not voting")
+
+func (v *Voter) servePeers() (*http.Server, error) {
+	config, err := v.tls.ServerConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.NextProtos = []string{"http/1.1"}
+	listener, err := transport.NewListenerWithOpts(v.cfg.ListenPeer, "http", transport.WithTimeout(0, stallTimeout))
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
+		"GET " + reportPath: v.serveReport, "GET " + committedPath: v.serveCommitted, "GET " + logPath: v.serveLog,
+		rafthttp.RaftSnapshotPrefix: v.receiveSnapshot, "/": v.serveRaft,
+	} {
+		// An error in the middle of a copy follows its first bytes. The receiver's
+		// checksums then refuse it.
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
+			if err := serve(w, req); errors.Is(err, recovery.ErrNotMember) {
+				w.WriteHeader(http.StatusGone)
+			} else if err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			}
+		})
+	}
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: stallTimeout, IdleTimeout: timing.Idle,
+		ErrorLog: slog.NewLogLogger(v.log.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := server.Serve(tls.NewListener(v.revocation.guard(listener, config))); !errors.Is(err, http.ErrServerClosed) {
+			v.fail(fmt.Errorf("serving ledger peers: %w", err))
+		}
+	}()
+	return server, nil
+}
+
+// serveRaft keeps a request for a stream waiting while etcd does not run. Each
+// voter would repeat a refused one twenty times a second, every time with a new
+// TLS handshake, and so slow down the very node that it is waiting for.
+func (v *Voter) serveRaft(w http.ResponseWriter, req *http.Request) error {
+	if strings.HasPrefix(req.URL.Path, rafthttp.RaftStreamPrefix) {
+		ctx, cancel := context.WithTimeout(req.Context(), rafthttp.DefaultConnReadTimeout/2)
+		for v.running() == nil && clock.Sleep(ctx, heartbeat/4) {
+		}
+		cancel()
+	}
+	s := v.running()
+	if s == nil {
+		return errNotVoting
+	}
+	s.raft.ServeHTTP(w, req)
+	return nil
+}
+
+// receiveSnapshot takes the database that a leader sends to a member that is far
+// behind. etcd would install it unchecked, in place of this node's sound copy.
+func (v *Voter) receiveSnapshot(w http.ResponseWriter, req *http.Request) error {
+	s := v.running()
+	if s == nil {
+		return errNotVoting
+	}
+	// A Raft message comes first, after its length. The database's header says all that it does.
+	var length int64
+	if err := binary.Read(req.Body, binary.BigEndian, &length); err != nil {
+		return err
+	} else if _, err := io.CopyN(io.Discard, req.Body, length); err != nil {
+		return err
+	}
+	snapshot, err := v.folder.ReceiveDB(req.Body, recovery.Log{})
+	if err != nil {
+		v.log.Warn("refused the leader's snapshot", "error", err)
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	if snapshot.Header.At.After(s.membership().At) {
+		select {
+		case s.snapshots <- snapshot:
+			return nil
+		case <-s.etcd.StoppingNotify():
+		}
+	}
+	snapshot.Discard()
+	return nil
+}
+
+func (v *Voter) serveReport(w http.ResponseWriter, req *http.Request) error {
+	r, withLog := v.idleReport(), req.URL.Query().Has("log")
+	switch s := v.running(); {
+	case s == nil && withLog && r.Log == nil:
+		return errors.New("it has not been able to read its disk yet")
+	case s != nil && s.syncs.hung():
+		// Its vote is of no use, and it may believe for ever that it leads.
+		return errors.New("its disk hangs")
+	case s != nil:
+		if err := s.describe(&r, withLog); err != nil {
+			return err
+		}
+	}
+	return json.NewEncoder(w).Encode(r)
+}
+
+func (v *Voter) serveCommitted(w http.ResponseWriter, req *http.Request) error {
+	s := v.running()
+	return s.whileOpen(func() error {
+		if err := s.barrier(req.Context()); err != nil {
+			return fmt.Errorf("it has no quorum: %w", err)
+		} else if !s.db.Members().Has(req.URL.Query().Get("for")) {
+			return recovery.ErrNotMember
+		}
+		return s.db.Send(w, false)
+	})
+}
+
+func (v *Voter) serveLog(w http.ResponseWriter, _ *http.Request) error {
+	v.mu.Lock()
+	s, c := v.server, v.copy
+	v.mu.Unlock()
+	if c != nil {
+		return c.Send(w)
+	}
+	return s.whileOpen(func() error { return s.db.Send(w, true) })
+}
+
+// whileOpen keeps the database from being closed while f runs. s may be nil.
+func (s *server) whileOpen(f func() error) error {
+	if s != nil {
+		s.inUse.RLock()
+		defer s.inUse.RUnlock()
+	}
+	if s == nil || s.stopped {
+		return errNotVoting
+	}
+	return f()
+}
+
+func newPeerClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     config.Clone(),
+		DialContext:         (&net.Dialer{Timeout: stallTimeout}).DialContext,
+		TLSHandshakeTimeout: stallTimeout,
+		IdleConnTimeout:     stallTimeout,
+		MaxIdleConnsPerHost: 4, // Surveys overlap, and a connection that is not kept costs a handshake.
+	}}
+}
+
+func (v *Voter) get(ctx context.Context, url string, read func(io.Reader) error) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := v.peerClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	switch err := v.revocation.checkPeer(*resp.TLS); { // The connection may be older than a revocation.
+	case err != nil:
+		return err
+	case resp.StatusCode == http.StatusOK:
+		return read(resp.Body)
+	case resp.StatusCode == http.StatusGone:
+		return recovery.ErrNotMember
+	}
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 512))
+	return errors.New(strings.TrimSpace(string(text)))
+}
+
+// ask returns a peer's report, and learns the membership from it.
+func (v *Voter) ask(ctx context.Context, p Peer, withLog bool, timeout time.Duration) (recovery.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	url, r := p.PeerURL+reportPath, recovery.Report{From: p}
+	if withLog {
+		url += "?log"
+	}
+	err := v.get(ctx, url, func(body io.Reader) error {
+		data, err := io.ReadAll(io.LimitReader(body, 1<<20))
+		return cmp.Or(err, json.Unmarshal(data, &r))
+	})
+	if err == nil && r.Name != p.Name {
+		err = fmt.Errorf("%s answers at the address of %s", r.Name, p.Name)
+	} else if err == nil {
+		v.known.learn(r.Membership)
+	}
+	return r, err
+}
+
+// survey asks peers at once, and returns the reports of those that answer in
+// time. It waits for no more once one has answered as the leader.
+func (v *Voter) survey(ctx context.Context, peers []Peer, withLog bool, timeout time.Duration) (reports []recovery.Report) {
+	answers := make(chan answer, len(peers))
+	for _, p := range peers {
+		go func() {
+			r, err := v.ask(ctx, p, withLog, timeout)
+			answers <- answer{r, err}
+		}()
+	}
+	for range peers {
+		if a := <-answers; a.err == nil {
+			if reports = append(reports, a.Report); a.Leader == a.Name {
+				break
+			}
+		}
+	}
+	return reports
+}
+
+type answer struct {
+	recovery.Report
+	err error
+}
+
+// fetch downloads a copy of a peer's log, and checks it.
+func (v *Voter) fetch(ctx context.Context, a recovery.Action) (c *etcdfiles.Copy, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(a.Duration, cancel)
+	defer watchdog.Stop()
+	url := a.From.PeerURL + logPath
+	if a.Kind == recovery.FetchCommitted {
+		url = a.From.PeerURL + committedPath + "?for=" + v.cfg.Self.Name
+	}
+	err = v.get(ctx, url, func(body io.Reader) (err error) {
+		c, err = v.folder.Receive(watchedReader{body, watchdog})
+		return err
+	})
+	return c, err
+}
+
+// watchedReader lets its watchdog run only while it waits for the network.
+type watchedReader struct {
+	io.Reader
+	watchdog *time.Timer
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	r.watchdog.Reset(stallTimeout)
+	defer r.watchdog.Stop()
+	return r.Reader.Read(p)
+}

@@ -1,0 +1,253 @@
+// Package placement decides which nodes have a vote in the ledger, and which of
+// them leads. It is pure: the leader describes what it sees, and gets one move.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+)
+
+// Node is a peer with what the ledger knows of its health.
+type Node struct {
+	recovery.Peer
+	Down     bool // it has been unresponsive for long enough to lose its vote
+	Draining bool // an operator is taking it out of service
+}
+
+// fewestVoters is how far the ledger shrinks when no spare node can take a
+// vote. Two voters of two tolerate as much as two of three, every write is
+// still on two disks, and either can restart without waiting for the third.
+const fewestVoters = 2
+
+// WantedVoters is the number of voters for a number of nodes.
+func WantedVoters(nodes int) int {
+	if nodes >= 5 {
+		return 5
+	}
+	return min(nodes, 3)
+}
+
+// VoteIsDue reports whether a node that runs no member should expect to soon.
+func VoteIsDue(name string, voters []string, nodes []Node) bool {
+	s := State{Nodes: nodes}
+	self, listed := s.Node(name)
+	_, wanted := s.spares()
+	return !listed || !self.Draining && (len(voters) < wanted || slices.Contains(voters, name))
+}
+
+// Founders chooses a new ledger's voters: three, or five from five nodes up,
+// spread over zones. The order of nodes does not matter.
+func Founders(nodes []recovery.Peer) []recovery.Peer {
+	rest := slices.Clone(nodes)
+	var founders []recovery.Peer
+	for len(founders) < WantedVoters(len(nodes)) {
+		next := emptiest(rest, founders)
+		founders = append(founders, next)
+		rest = slices.DeleteFunc(rest, func(p recovery.Peer) bool { return p == next })
+	}
+	return founders
+}
+
+func inZone(peers []recovery.Peer, zone string) int {
+	n := 0
+	for _, p := range peers {
+		if p.Zone == zone {
+			n++
+		}
+	}
+	return n
+}
+
+// emptiest picks the candidate whose zone has the fewest voters.
+func emptiest(candidates, voters []recovery.Peer) recovery.Peer {
+	return slices.MinFunc(candidates, func(a, b recovery.Peer) int {
+		return cmp.Or(cmp.Compare(inZone(voters, a.Zone), inZone(voters, b.Zone)),
+			cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) // node2 before node10
+	})
+}
+
+// Kind says what a Move does.
+type Kind string
+
+// The kinds of move.
+const (
+	Stay      Kind = ""
+	Add       Kind = "add a learner"
+	Promote   Kind = "promote"
+	Remove    Kind = "Remove"
+	HandOver  Kind = "hand over leadership"
+	Readdress Kind = "change the address"
+)
+
+// Move is one change of membership or of leader. A member to add has no ID yet.
+type Move struct {
+	Kind   Kind
+	Member recovery.Member
+}
+
+// State is what the leader knows when it places votes.
+type State struct {
+	Leader     string
+	Members    recovery.Members
+	Nodes      []Node
+	Live       map[string]recovery.Report // members seen just now, caught up and following the leader
+	PassedOver map[string]bool            // nodes that lately failed to catch up as learners
+}
+
+// Node finds a node in the list.
+func (s State) Node(name string) (Node, bool) {
+	if i := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return s.Nodes[i], true
+	}
+	return Node{}, false
+}
+
+// mayStay believes that a member is down only if the leader cannot see it either,
+// because just after an outage of the ledger itself, every node is marked down.
+func (s State) mayStay(name string) bool {
+	n, listed := s.Node(name)
+	return listed && !n.Draining && (!n.Down || s.isLive(name))
+}
+
+func (s State) isLive(name string) bool {
+	_, ok := s.Live[name]
+	return ok
+}
+
+// NextMove returns the one thing to do now, if any.
+func (s State) NextMove() Move {
+	next := s.placeVotes()
+	// A leader that must go hands over first, and its successor removes it.
+	leaving := next.Kind == Remove && next.Member.Name == s.Leader
+	if successor, ok := s.successor(); ok && (leaving || next.Kind == Stay && s.slowerThan(successor)) {
+		return Move{HandOver, successor}
+	}
+	if leaving {
+		return Move{}
+	}
+	return next
+}
+
+// successor is the live voter best placed to lead: one that is staying, with the fastest disk.
+func (s State) successor() (recovery.Member, bool) {
+	others := slices.DeleteFunc(s.Members.Voters(), func(c recovery.Member) bool { return c.Name == s.Leader || !s.isLive(c.Name) })
+	if staying := slices.DeleteFunc(slices.Clone(others), func(c recovery.Member) bool { return !s.mayStay(c.Name) }); len(staying) > 0 {
+		others = staying
+	}
+	if len(others) == 0 {
+		return recovery.Member{}, false
+	}
+	return slices.MinFunc(others, func(a, b recovery.Member) int { return cmp.Compare(s.worstSync(a), s.worstSync(b)) }), true
+}
+
+func (s State) worstSync(of recovery.Member) time.Duration {
+	return max(s.Live[of.Name].FastestSync, s.Live[of.Name].SlowestSync)
+}
+
+// slowerThan reports whether the leader's disk is holding the ledger back. Every
+// write waits for the leader's fsync, and for only the faster of the others'.
+func (s State) slowerThan(successor recovery.Member) bool {
+	const slow, factor = 150 * time.Millisecond, 5
+	own, other := s.Live[s.Leader].FastestSync, s.worstSync(successor)
+	return own > slow && other > 0 && own > factor*other && s.mayStay(successor.Name)
+}
+
+// placeVotes returns one step towards the wanted voters. A voter that still works
+// is removed only after its replacement is promoted. A dead one goes first: while
+// it is a member, one restart of another voter could need an operator.
+func (s State) placeVotes() Move {
+	var keep []recovery.Peer
+	var leaving recovery.Members
+	for _, m := range s.Members {
+		n, listed := s.Node(m.Name)
+		switch {
+		case listed && n.PeerURL != m.PeerURL:
+			m.PeerURL = n.PeerURL
+			return Move{Readdress, m}
+		case m.Learner && (!s.mayStay(m.Name) || s.PassedOver[m.Name]):
+			return Move{Remove, m}
+		case m.Learner && s.isLive(m.Name):
+			return Move{Promote, m}
+		case m.Learner:
+			return Move{}
+		case s.mayStay(m.Name):
+			keep = append(keep, n.Peer)
+		case !s.isLive(m.Name) && s.canLose(m):
+			return Move{Remove, m}
+		default:
+			leaving = append(leaving, m)
+		}
+	}
+	spares, wanted := s.spares()
+	if len(keep) < wanted && len(spares) > 0 && len(s.Members) <= wanted {
+		return Move{Add, recovery.Member{Peer: emptiest(spares, keep)}}
+	}
+	for _, m := range leaving {
+		if s.canLose(m) {
+			return Move{Remove, m}
+		}
+	}
+	if len(keep) == 0 {
+		return Move{}
+	}
+	crowded := s.mostCrowded(keep)
+	if m := s.Members.Named(crowded.Name); len(keep) > wanted && s.canLose(m) {
+		return Move{Remove, m}
+	}
+	if len(spares) > 0 && len(s.Members) == wanted {
+		if spare := emptiest(spares, keep); inZone(keep, spare.Zone)+1 < inZone(keep, crowded.Zone) {
+			return Move{Add, recovery.Member{Peer: spare}}
+		}
+	}
+	return Move{}
+}
+
+// spares lists the nodes that could take a vote, and how many votes there should be.
+func (s State) spares() (spares []recovery.Peer, wanted int) {
+	staying := 0
+	for _, n := range s.Nodes {
+		if n.Draining {
+			continue
+		}
+		staying++
+		if !s.Members.Has(n.Name) && !n.Down && !s.PassedOver[n.Name] {
+			spares = append(spares, n.Peer)
+		}
+	}
+	return spares, WantedVoters(staying)
+}
+
+// mostCrowded picks the voter to give up: from the fullest zone, one that is not
+// live if possible, and the leader last.
+func (s State) mostCrowded(voters []recovery.Peer) recovery.Peer {
+	rank := func(p recovery.Peer) int {
+		switch {
+		case !s.isLive(p.Name):
+			return 2
+		case p.Name != s.Leader:
+			return 1
+		}
+		return 0
+	}
+	return slices.MaxFunc(voters, func(a, b recovery.Peer) int {
+		return cmp.Or(cmp.Compare(inZone(voters, a.Zone), inZone(voters, b.Zone)), cmp.Compare(rank(a), rank(b)))
+	})
+}
+
+// canLose reports whether the other voters would have a live quorum.
+func (s State) canLose(leaving recovery.Member) bool {
+	left, live := 0, 0
+	for _, m := range s.Members.Voters() {
+		if m.ID == leaving.ID {
+			continue
+		}
+		left++
+		if s.isLive(m.Name) {
+			live++
+		}
+	}
+	return left >= fewestVoters && live > left/2
+}

@@ -1,0 +1,113 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+)
+
+// membersNamed makes a member for each letter; a capital is a learner.
+func membersNamed(letters string) (ms recovery.Members) {
+	for _, letter := range letters {
+		name := strings.ToLower(string(letter))
+		ms = append(ms, recovery.Member{ID: uint64(name[0]), Peer: recovery.Peer{Name: name}, Learner: name != string(letter)})
+	}
+	return ms
+}
+
+func TestFounders(t *testing.T) {
+	for zones, want := range map[string]string{"x": "0", "xxxx": "012", "xxyz": "023", "xxxxxxxxxxxx": "01234", "xxxyyyzzz": "03614"} {
+		var nodes []recovery.Peer
+		for i, zone := range zones {
+			nodes = append(nodes, recovery.Peer{Name: fmt.Sprint(i), Zone: string(zone)})
+		}
+		slices.Reverse(nodes)
+		got := ""
+		for _, p := range Founders(nodes) {
+			got += p.Name
+		}
+		if got != want {
+			t.Errorf("zones %s: founders %s, want %s", zones, got, want)
+		}
+	}
+}
+
+// Each case plays moves until there are none. Nodes are a, b, c... and a leads.
+func TestMoves(t *testing.T) {
+	for _, tc := range []struct{ name, members, zones, down, silent, draining, want string }{
+		{name: "nothing to do", members: "abc", zones: "xxxx"},
+		{name: "a dead voter goes first", members: "abc", zones: "xxxx", down: "c", silent: "c", want: "-c +d ^d"},
+		{name: "a working voter goes last", members: "abc", zones: "xxxx", draining: "c", want: "+d ^d -c"},
+		{name: "a dead voter stays while the rest could not vote without it", members: "abc", zones: "xxx", down: "c", silent: "bc"},
+		{name: "no spare", members: "abc", zones: "xxx", down: "c", silent: "c", want: "-c"},
+		{name: "never one voter", members: "ab", zones: "xx", draining: "b"},
+		{name: "seen by the leader is not down", members: "abc", zones: "xxxx", down: "abc"},
+		{name: "the quorum stays live", members: "abc", zones: "xxx", silent: "b", draining: "c"},
+		{name: "grow", members: "abc", zones: "xxxxx", want: "+d ^d +e ^e"},
+		{name: "shrink", members: "abcde", zones: "xxxxx", draining: "e", want: "-e -b"},
+		{name: "unlisted", members: "abd", zones: "xxx", want: "+c ^c -d"},
+		{name: "a drained leader", members: "abc", zones: "xxxx", draining: "a", want: "+d ^d >b -a"},
+		{name: "spread over zones", members: "abc", zones: "xxyz", want: "+d ^d -b"},
+		{name: "a dead learner", members: "abD", zones: "xxxx", down: "d", silent: "d", want: "-d +c ^c"},
+		{name: "a whole zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "-d -e +f ^f +g ^g"},
+	} {
+		s := State{Leader: "a", Members: membersNamed(tc.members), Live: map[string]recovery.Report{}}
+		for i, zone := range tc.zones {
+			name := string(rune('a' + i))
+			s.Nodes = append(s.Nodes, Node{recovery.Peer{Name: name, Zone: string(zone)}, strings.Contains(tc.down, name), strings.Contains(tc.draining, name)})
+		}
+		for _, name := range strings.Split("abcdefg", "") {
+			if !strings.Contains(tc.silent, name) {
+				s.Live[name] = recovery.Report{}
+			}
+		}
+		if got := play(s); got != tc.want {
+			t.Errorf("%s: %q, want %q", tc.name, got, tc.want)
+		}
+	}
+}
+
+func play(s State) string {
+	var moves []string
+	for m := s.NextMove(); m.Kind != Stay && len(moves) < 20; m = s.NextMove() {
+		i := s.Members.Index(m.Member.ID)
+		switch m.Kind {
+		case Add:
+			s.Members = append(s.Members, membersNamed(strings.ToUpper(m.Member.Name))...)
+		case Promote:
+			s.Members[i].Learner = false
+		case Remove:
+			s.Members = slices.Delete(s.Members, i, i+1)
+		case HandOver:
+			s.Leader = m.Member.Name
+		}
+		moves = append(moves, map[Kind]string{Add: "+", Promote: "^", Remove: "-", HandOver: ">"}[m.Kind]+m.Member.Name)
+	}
+	return strings.Join(moves, " ")
+}
+
+func TestMovesOnReports(t *testing.T) {
+	disk := func(ms time.Duration) recovery.Report { return recovery.Report{FastestSync: ms * time.Millisecond} }
+	for _, tc := range []struct {
+		name    string
+		a, b, c recovery.Report
+		kind    Kind
+		node    string
+	}{
+		{"a slow leader", disk(400), disk(300), disk(5), HandOver, "c"},
+		{"the others slow in spells", disk(400), disk(300), recovery.Report{FastestSync: time.Millisecond, SlowestSync: 300 * time.Millisecond}, Stay, ""},
+		{"all slow", disk(400), disk(300), disk(200), Stay, ""},
+	} {
+		s := State{Leader: "a", Members: membersNamed("abc"), Live: map[string]recovery.Report{"a": tc.a, "b": tc.b, "c": tc.c}}
+		for _, m := range s.Members {
+			s.Nodes = append(s.Nodes, Node{Peer: m.Peer})
+		}
+		if m := s.NextMove(); m.Kind != tc.kind || m.Member.Name != tc.node {
+			t.Errorf("%s: %+v", tc.name, m)
+		}
+	}
+}

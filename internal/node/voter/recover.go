@@ -1,0 +1,202 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// driver carries out the actions of the recovery machine.
+type driver struct {
+	*Voter
+	damaged bool            // the copy on disk has yet to be replaced
+	readAt  time.Time       // when the copy on disk was last checked
+	fetched *etcdfiles.Copy // the outcome of the latest fetch
+}
+
+// recoverAndVote is the node's whole life: get a log that can be trusted, run
+// etcd on it until that is no longer possible, and start again.
+func (v *Voter) recoverAndVote(ctx context.Context) {
+	var machine recovery.Machine
+	var in recovery.Input
+	for d, began := (&driver{Voter: v}), time.Now(); ctx.Err() == nil; {
+		in.Now, in.Own = time.Since(began), v.idleReport()
+		in = d.do(ctx, machine.Next(in))
+	}
+}
+
+func (d *driver) do(ctx context.Context, a recovery.Action) (in recovery.Input) {
+	switch a.Kind {
+	case recovery.ReadDisk:
+		// A log can rot while it waits, but a large one is too costly to read at every attempt.
+		if time.Since(d.readAt) > scrubEvery {
+			in.Err = d.readDisk()
+		}
+	case recovery.SurveyAll:
+		in.Reports = d.survey(ctx, d.known.others(a.Peers), true, a.Duration)
+	case recovery.Survey:
+		in.Reports = d.survey(ctx, a.Peers, true, a.Duration)
+	case recovery.FetchCommitted, recovery.FetchLog:
+		d.setReason(a.Reason)
+		if d.fetched, in.Err = d.fetch(ctx, a); in.Err == nil {
+			in.Fetched = d.fetched.Log.Last()
+		}
+	case recovery.Install:
+		in.Err = d.install(d.source(a), a.Term)
+		if in.Err == nil {
+			d.log.Info("took a log for the ledger", "from", cmp.Or(a.From.Name, "itself"), "index", d.copy.Log.Last().Index)
+		}
+	case recovery.Override:
+		d.log.Warn("overriding: this node becomes the ledger's only voter", "log_from", cmp.Or(a.From.Name, "itself"), "obstacle", a.Reason)
+		in.Err = d.overrideWith(ctx, d.source(a), a.Term)
+	case recovery.DropLog:
+		if in.Err = d.known.save(); in.Err == nil {
+			d.update(func() { d.copy, d.override = &etcdfiles.Copy{}, false })
+			in.Err = d.folder.RemoveLog()
+		}
+	case recovery.Vote:
+		in.Err = d.vote(ctx)
+	case recovery.Wait:
+		d.setReason(a.Reason)
+		d.fetched.Discard()
+		d.fetched = nil
+		clock.Sleep(ctx, a.Duration)
+	}
+	return in
+}
+
+func (d *driver) source(a recovery.Action) *etcdfiles.Copy {
+	if a.From != (Peer{}) {
+		return d.fetched
+	}
+	return d.copy
+}
+
+func (d *driver) readDisk() error {
+	var c *etcdfiles.Copy
+	err := d.found()
+	if err == nil {
+		c, err = d.folder.Load()
+	}
+	if err == nil {
+		d.readAt = time.Now()
+		d.noteDamage(c.Damage)
+		d.known.learn(c.Header.Membership)
+	}
+	d.update(func() {
+		// Another node may be relying on entries that this one has just lost.
+		if d.copy == nil || c == nil || d.copy.Log.Last() != c.Log.Last() || d.copy.Log.Term != c.Log.Term {
+			d.run = rand.Text()
+		}
+		d.copy = c
+	})
+	return err
+}
+
+func (d *driver) noteDamage(err error) {
+	if err != nil && !d.damaged {
+		d.damaged = true
+		d.log.Error("this node's copy of the ledger will be replaced by another voter's", "error", err)
+	}
+}
+
+// install makes c this node's log, with a term no lower than the one given.
+func (d *driver) install(c *etcdfiles.Copy, term uint64) error {
+	defer c.Discard()
+	next := *c
+	next.Log.Term = max(c.Log.Term, term)
+	installed, err := d.folder.Install(&next, d.cfg.Self.Name)
+	if installed == nil {
+		d.readAt = time.Time{} // The failure may have been damage to its own copy.
+		return err
+	}
+	d.known.learn(installed.Header.Membership)
+	d.update(func() {
+		if d.copy = installed; d.damaged {
+			d.damaged, d.repairs = false, d.repairs+1
+		}
+	})
+	return err
+}
+
+func (d *driver) overrideWith(ctx context.Context, c *etcdfiles.Copy, term uint64) error {
+	defer c.Discard()
+	alone, err := d.folder.Alone(c, newMember(mathrand.Uint64()>>1, d.cfg.Self), term, func(c *etcdfiles.Copy) (int64, error) {
+		s, err := d.newServer(c) // Nobody can reach this one.
+		if err != nil {
+			return 0, err
+		}
+		s.etcd.Start()
+		defer s.etcd.HardStop()
+		select {
+		case <-s.etcd.ReadyNotify():
+			return s.etcd.KV().Rev(), s.barrier(ctx)
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return d.install(alone, 0)
+}
+
+// vote runs etcd until the node closes, is removed, or finds its files damaged.
+func (d *driver) vote(ctx context.Context) error {
+	for {
+		d.readAt = time.Time{}
+		s, err := d.newServer(d.copy)
+		if err != nil {
+			clock.Sleep(ctx, timing.SlowRetry)
+			return err
+		}
+		snapshot := d.runServer(ctx, s)
+		if d.noteDamage(s.db.Damage()); snapshot == nil {
+			return s.db.Damage()
+		}
+		if err := d.installSnapshot(snapshot); err != nil {
+			return err
+		}
+	}
+}
+
+// installSnapshot takes the leader's database as Raft would. The member was
+// stopped only for this and has forgotten nothing, so it may vote again at once.
+func (d *driver) installSnapshot(snapshot *etcdfiles.Copy) error {
+	defer snapshot.Discard()
+	if err := d.readDisk(); err != nil {
+		return err
+	}
+	if d.damaged || !snapshot.Header.At.After(d.copy.Header.At) {
+		return errors.New("the leader's snapshot does not continue its log")
+	}
+	snapshot.Log = d.copy.Log.From(snapshot.Header.At)
+	return d.install(snapshot, 0)
+}
+
+func (d *driver) setReason(reason string) {
+	if reason != d.reason && reason != "" {
+		d.log.Info("not voting in the ledger", "reason", reason)
+	}
+	d.update(func() { d.reason = reason })
+}
+
+// idleReport has no Log while etcd runs, or the disk has not been read.
+func (v *Voter) idleReport() recovery.Report {
+	membership, _ := v.known.membership()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	r := recovery.Report{Name: v.cfg.Self.Name, Run: v.run, Membership: membership, Override: v.override}
+	if v.copy != nil {
+		r.Log = v.copy.Summary()
+	}
+	return r
+}

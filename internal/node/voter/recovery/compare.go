@@ -1,0 +1,100 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Report is what a node tells its peers about its part in the ledger.
+type Report struct {
+	Name       string
+	Run        string // changes whenever the node may have forgotten something
+	Membership Membership
+	MemberID   uint64 // set once its running member has caught up
+	Leader     string // whom its running member follows, perhaps itself
+	Override   bool   // an operator has told it to go on without missing voters
+
+	// Its disk has lately taken from FastestSync to SlowestSync to sync.
+	FastestSync, SlowestSync time.Duration
+
+	// Log is absent unless asked for, and from a voter that has a leader: that
+	// leader may still be counting what the asker acknowledged before it restarted.
+	Log *Summary
+
+	From Peer `json:"-"` // filled in by the asker
+}
+
+// NoLedger is the reason for waiting of a node that has found no ledger at all.
+const NoLedger = "no node that answers has a ledger: start the voters or, for a new cluster, initialize its founders"
+
+// comparison is the outcome of comparing logs.
+type comparison struct {
+	newest   Report // holds the newest log; the node itself on a tie
+	term     uint64 // the highest that anyone has seen
+	obstacle string // why that log cannot be trusted yet, or empty
+}
+
+// compare decides what a restarted node may conclude from its own report and
+// those that it has collected since it started.
+//
+// A committed entry was on a majority of voters. If it survives on even one, it
+// is in the newest of all their logs, by Raft's own ordering. So every voter
+// must be heard. The newest log itself says who the voters are, and any node
+// that remembers a later commit than that log holds can object.
+func compare(own Report, others []Report) comparison {
+	c, witness, heard := comparison{newest: own}, own, map[string]Report{}
+	var leaderRuns bool
+	for _, r := range append([]Report{own}, others...) {
+		heard[r.Name], leaderRuns = r, leaderRuns || r.Leader == r.Name
+		if r.Membership.At.After(witness.Membership.At) {
+			witness = r
+		}
+		if r.Log != nil {
+			if c.term = max(c.term, r.Log.Term); r.Log.Last.After(c.newest.Log.Last) {
+				c.newest = r
+			}
+		}
+	}
+	log := c.newest.Log
+	voters, outdated := log.Members.Voters(), witness.Membership.At.After(log.Last)
+	if outdated {
+		voters = witness.Membership.Members.Voters()
+	}
+	var silent, otherFounders []string
+	for _, m := range voters {
+		switch r, ok := heard[m.Name]; {
+		case !ok:
+			silent = append(silent, m.Name)
+		case r.Log == nil:
+			leaderRuns = true
+		case r.Log.Last == Genesis && log.Last == Genesis && !slices.Equal(r.Log.Members, log.Members):
+			otherFounders = append(otherFounders, m.Name)
+		}
+	}
+	switch {
+	case leaderRuns:
+		c.obstacle = "waiting for the running voters to commit without it, or to give up their leader"
+	case len(silent) > 0:
+		c.obstacle = fmt.Sprintf("the ledger has no quorum, so all voters must compare logs, and there is no answer from %s: "+
+			"start what is missing or, if it is lost for good, override", strings.Join(silent, ", "))
+	case outdated:
+		c.obstacle = fmt.Sprintf("%s saw entry %d committed, but no voter's log goes beyond %d: "+
+			"bring back a newer disk or, accepting the loss, override", witness.Name, witness.Membership.At.Index, log.Last.Index)
+	case len(otherFounders) > 0:
+		c.obstacle = fmt.Sprintf("%s was initialized with other founders: empty its ledger folder", strings.Join(otherFounders, ", "))
+	case len(voters) == 0:
+		c.obstacle = NoLedger
+	}
+	return c
+}
+
+// sameRuns reports whether everyone in before is in after, and has forgotten
+// nothing in between. Then there was an instant when all of them held those
+// logs, and no entry can have moved from one to another between two answers.
+func sameRuns(before, after []Report) bool {
+	return !slices.ContainsFunc(before, func(b Report) bool {
+		return !slices.ContainsFunc(after, func(a Report) bool { return a.Run == b.Run })
+	})
+}

@@ -1,0 +1,82 @@
+package recovery
+
+import (
+	"encoding/json"
+	"slices"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Log is what a write-ahead log holds: the entries that follow Base.
+type Log struct {
+	Base    Position
+	Entries []*raftpb.Entry
+	Term    uint64 // the highest term seen, which may have no entries
+	Commit  uint64
+}
+
+func positionOf(e *raftpb.Entry) Position { return Position{e.GetTerm(), e.GetIndex()} }
+
+// Last is the position of the last entry.
+func (l Log) Last() Position {
+	if len(l.Entries) == 0 {
+		return l.Base
+	}
+	return positionOf(l.Entries[len(l.Entries)-1])
+}
+
+// From returns the part of l that continues a database applied up to p. That
+// is nothing if l ends before p, starts after it or disagrees with it.
+func (l Log) From(p Position) Log {
+	rest := Log{Base: p, Term: max(l.Term, p.Term)}
+	if at := slices.IndexFunc(l.Entries, func(e *raftpb.Entry) bool { return positionOf(e) == p }); at >= 0 || l.Base == p {
+		rest.Entries = l.Entries[at+1:]
+	}
+	rest.Commit = max(p.Index, min(l.Commit, rest.Last().Index))
+	return rest
+}
+
+// Summary is what voters compare of their logs.
+type Summary struct {
+	Last    Position
+	Term    uint64
+	Members Members // every member that the log has, or would have once committed
+}
+
+// Summarize adds the log's changes of membership to those already applied. A
+// change that may not be committed counts in the way that asks for more voters:
+// a promotion has happened, and a removal has not.
+func (l Log) Summarize(applied Membership) *Summary {
+	members := slices.Clone(applied.Members)
+	for _, e := range l.Entries {
+		var change raftpb.ConfChange
+		if e.GetIndex() <= applied.At.Index || e.GetType() != raftpb.EntryConfChange || proto.Unmarshal(e.Data, &change) != nil {
+			continue
+		}
+		var detail membership.ConfigChangeContext
+		switch kind, i := change.GetType(), members.Index(change.GetNodeId()); {
+		case kind == raftpb.ConfChangeRemoveNode && i >= 0 && e.GetIndex() <= l.Commit:
+			members = slices.Delete(members, i, i+1)
+		case kind == raftpb.ConfChangeAddNode && i >= 0:
+			members[i].Learner = false
+		case kind == raftpb.ConfChangeAddLearnerNode && i < 0 && json.Unmarshal(change.Context, &detail) == nil:
+			members = append(members, MemberOf(&detail.Member))
+		}
+	}
+	return &Summary{l.Last(), l.Term, members.Sorted()}
+}
+
+// ConfState returns the members as Raft describes them.
+func (ms Members) ConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, m := range ms {
+		if m.Learner {
+			state.Learners = append(state.Learners, m.ID)
+		} else {
+			state.Voters = append(state.Voters, m.ID)
+		}
+	}
+	return state
+}

@@ -1,0 +1,243 @@
+// Package recovery decides when a voter that has restarted may vote again. It is
+// a state machine with no clock, socket or disk: package voter carries out its
+// actions for real, and lab/simulation/voters does so under seeded faults.
+//
+// Raft trusts a member to remember what it acknowledged and how it voted. A
+// restarted node cannot tell that its disk is old or empty, so it never starts
+// etcd on a log merely because the log is there. It first gets a log that is
+// known to keep all of its earlier promises:
+//
+//   - If the other voters have a quorum, they commit an empty entry without
+//     this node, and it takes a copy of their database that includes the entry.
+//   - If they have none, it waits until every voter has described its log, and
+//     takes the newest one, with the highest term that any of them has seen.
+//
+// Until then it is, to Raft, simply a member that is down. Elections and commits
+// are etcd's own. journal/ledger-voters.md gives the argument and its limits.
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Kind says what an Action asks for.
+type Kind int
+
+// Install and Override use the copy just fetched if From is set, and otherwise
+// the node's own. A crash during either must leave the old log or the new one.
+const (
+	ReadDisk       Kind = iota // check the log on disk; Own.Log is nil if it cannot be read
+	SurveyAll                  // ask Peers, and every other node known, for a report with its log
+	Survey                     // ask only Peers
+	FetchCommitted             // download and check From's database, after a fresh commit
+	FetchLog                   // download and check From's database and all entries after it
+	Install                    // write the log with at least Term, and with its vote in that term spent
+	Override                   // write a ledger whose only voter is this node, in a term far beyond Term
+	DropLog                    // save Own.Membership, and only then delete the log
+	Vote                       // run etcd, until it is removed or its files turn out damaged
+	Wait                       // do nothing for Duration
+)
+
+// Action is the one thing that the node must do next.
+type Action struct {
+	Kind     Kind
+	Peers    []Peer
+	From     Peer
+	Term     uint64
+	Duration time.Duration // how long to wait, or to wait for an answer
+	Reason   string        // why the node is not voting; empty in a Wait if it need not
+}
+
+// Input is the outcome of the last action, and the node's state after it.
+type Input struct {
+	Now     time.Duration // on any clock that does not jump
+	Own     Report
+	Err     error
+	Reports []Report // after a survey, from those that answered
+	Fetched Position // after a fetch, where the copy ends
+}
+
+// ErrNotMember is the answer to FetchCommitted for a node that has been removed.
+var ErrNotMember = errors.New("its vote has moved to another node")
+
+// overrideDelay lets nodes that are restarted together find each other first.
+const overrideDelay = 5 * timing.ProbeEvery
+
+// Machine is one run of one node. The zero value is ready for use.
+type Machine struct {
+	next    func(Input) Action // handles the outcome of the last action
+	since   time.Duration      // when the node began to wait for its vote
+	diskErr error
+	first   comparison // of the latest SurveyAll
+	voters  []Report   // the other voters' answers to it
+	source  Peer       // whose copy was fetched in this attempt, if any
+}
+
+// Next takes the outcome of the previous action, and returns the next.
+func (m *Machine) Next(in Input) Action {
+	if m.next == nil {
+		m.since = in.Now
+		return m.attempt(in)
+	}
+	return m.next(in)
+}
+
+func (m *Machine) do(a Action, next func(Input) Action) Action {
+	m.next = next
+	return a
+}
+
+// Every attempt starts from the disk and carries no conclusion over, so a crash
+// or a failure at any step only means starting again.
+func (m *Machine) attempt(Input) Action {
+	m.source = Peer{}
+	return m.do(Action{Kind: ReadDisk}, m.afterReadDisk)
+}
+
+func (m *Machine) retry(in Input, format string, args ...any) Action {
+	pause := min(timing.QuickRetry+(in.Now-m.since)/4, 2*timing.Retry)
+	return m.do(Action{Kind: Wait, Duration: pause, Reason: fmt.Sprintf(format, args...)}, m.attempt)
+}
+
+// timeout grows as a recovery drags on. Peers that are too busy to answer in
+// the usual time would otherwise never be heard.
+func (m *Machine) timeout(in Input) time.Duration {
+	return min(timing.ProbeTimeout+(in.Now-m.since)/4, 4*timing.ProbeTimeout)
+}
+
+func (m *Machine) afterReadDisk(in Input) Action {
+	own, known := in.Own, in.Own.Membership.Members
+	if m.diskErr = in.Err; own.Log != nil && own.Log.Last.Index == 0 && !known.Has(own.Name) && !own.Override {
+		standBy := Action{Kind: Wait, Duration: 2 * timing.QuickRetry}
+		if len(known) == 0 {
+			standBy.Reason = NoLedger
+		}
+		return m.do(standBy, nil)
+	}
+	// A log can name voters that this node has not heard of in any other way.
+	var peers []Peer
+	for _, log := range []*Summary{own.Log, m.first.newest.Log} {
+		if log != nil {
+			peers = append(peers, log.Members.Peers()...)
+		}
+	}
+	return m.do(Action{Kind: SurveyAll, Peers: peers, Duration: m.timeout(in)}, m.afterSurvey)
+}
+
+func (m *Machine) afterSurvey(in Input) Action {
+	// An unreadable disk may hold the last copy of a write, so it must not be
+	// compared as if it were empty. A running quorum has every write anyway.
+	c := comparison{obstacle: fmt.Sprint("cannot read its disk: ", m.diskErr)}
+	if in.Own.Log != nil {
+		c = compare(in.Own, in.Reports)
+	}
+	m.first = c
+	source, running := quorumMember(in.Own.Name, in.Reports)
+	switch {
+	case c.obstacle != "" && running:
+		return m.fetch(in, FetchCommitted, source, m.afterFetchCommitted)
+	case c.obstacle != "" && !m.mayOverride(in):
+		return m.retry(in, "%s", c.obstacle)
+	case c.obstacle == "" && !c.newest.Log.Members.Has(in.Own.Name):
+		return m.retry(in, "it is no member in the newest log; waiting for a leader to confirm that")
+	}
+	m.voters = slices.DeleteFunc(slices.Clone(in.Reports), func(r Report) bool { return !c.newest.Log.Members.Voters().Has(r.Name) })
+	if c.newest.Name != in.Own.Name {
+		return m.fetch(in, FetchLog, c.newest.From, m.afterFetchLog)
+	}
+	return m.useNewest(in)
+}
+
+// quorumMember picks the leader, or else a voter that follows another node.
+func quorumMember(self string, reports []Report) (source Peer, ok bool) {
+	for _, r := range reports {
+		if r.Leader == r.Name {
+			return r.From, true
+		}
+		if r.Log == nil && r.Leader != self {
+			source, ok = r.From, true
+		}
+	}
+	return source, ok
+}
+
+// mayOverride lets only the first by name go ahead, if several nodes were told to.
+func (m *Machine) mayOverride(in Input) bool {
+	yields := slices.ContainsFunc(in.Reports, func(r Report) bool { return r.Log == nil || r.Override && r.Name < in.Own.Name })
+	return in.Own.Override && in.Own.Log != nil && !yields && in.Now-m.since >= overrideDelay && m.first.newest.Log.Last.Index > 0
+}
+
+func (m *Machine) fetch(in Input, kind Kind, from Peer, next func(Input) Action) Action {
+	m.source = from
+	return m.do(Action{Kind: kind, From: from, Duration: m.timeout(in) * 3 / 2, Reason: "catching up from " + from.Name}, next)
+}
+
+func (m *Machine) afterFetchCommitted(in Input) Action {
+	known := in.Own.Membership.Members
+	switch {
+	case errors.Is(in.Err, ErrNotMember) && len(known) > 0 && !known.Has(in.Own.Name):
+		// With no log and no newer membership on disk, the node would pass for a voter
+		// with an empty disk, and could help the old voters to bring their ledger back.
+		return m.do(Action{Kind: DropLog}, func(in Input) Action { return m.retry(in, "%v", errors.Join(ErrNotMember, in.Err)) })
+	case in.Err != nil:
+		return m.retry(in, "catching up from %s: %v", m.source.Name, in.Err)
+	}
+	return m.do(Action{Kind: Install, From: m.source}, m.vote)
+}
+
+func (m *Machine) afterFetchLog(in Input) Action {
+	switch {
+	case in.Err != nil:
+		return m.retry(in, "copying the newest log, from %s: %v", m.source.Name, in.Err)
+	case m.first.newest.Log.Last.After(in.Fetched):
+		return m.retry(in, "the log of %s is now older than it was", m.source.Name)
+	}
+	return m.useNewest(in)
+}
+
+func (m *Machine) useNewest(in Input) Action {
+	switch {
+	case m.first.obstacle != "":
+		return m.do(Action{Kind: Override, From: m.source, Term: m.first.term, Reason: m.first.obstacle}, m.vote)
+	case m.source != Peer{}:
+		return m.do(Action{Kind: Install, From: m.source, Term: m.first.term}, m.surveyAgain)
+	}
+	return m.surveyAgain(in)
+}
+
+// surveyAgain asks the voters a second time, now that this node holds the newest log.
+func (m *Machine) surveyAgain(in Input) Action {
+	if in.Err != nil {
+		return m.retry(in, "writing the ledger's log: %v", in.Err)
+	}
+	var peers []Peer
+	for _, r := range m.voters {
+		peers = append(peers, r.From)
+	}
+	return m.do(Action{Kind: Survey, Peers: peers, Duration: m.timeout(in)}, m.afterSecondSurvey)
+}
+
+func (m *Machine) afterSecondSurvey(in Input) Action {
+	c := compare(in.Own, in.Reports)
+	if c.obstacle != "" || c.newest.Name != in.Own.Name || !sameRuns(m.voters, in.Reports) {
+		return m.retry(in, "the voters changed while their logs were being compared")
+	}
+	return m.do(Action{Kind: Install, Term: max(m.first.term, c.term)}, m.vote)
+}
+
+func (m *Machine) vote(in Input) Action {
+	if in.Err != nil {
+		return m.retry(in, "writing the ledger's log: %v", in.Err)
+	}
+	return m.do(Action{Kind: Vote}, func(in Input) Action {
+		if m.since = in.Now; in.Err != nil {
+			return m.retry(in, "etcd has stopped: %v", in.Err)
+		}
+		return m.attempt(in)
+	})
+}

@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+// Position names an entry of the Raft log. The zero position is an empty log.
+type Position struct{ Term, Index uint64 }
+
+// Genesis is where every ledger starts.
+var Genesis = Position{Term: 1, Index: 1}
+
+// After is Raft's "more up to date than".
+func (p Position) After(q Position) bool {
+	return p.Term > q.Term || p.Term == q.Term && p.Index > q.Index
+}
+
+// Peer holds the advertised ledger addresses of a node that votes or could.
+// They may be those of proxies in front of its listen addresses.
+type Peer struct{ Name, Zone, ClientURL, PeerURL string }
+
+// Member is one member of the etcd cluster. A node is at most one member, and
+// stays the same one across restarts. etcd does not record its zone.
+type Member struct {
+	ID uint64
+	Peer
+	Learner bool
+}
+
+// MemberOf converts from etcd's form, and Etcd converts back.
+func MemberOf(m *membership.Member) Member {
+	first := func(urls []string) string { return cmp.Or(urls...) }
+	return Member{uint64(m.ID), Peer{Name: m.Name, ClientURL: first(m.ClientURLs), PeerURL: first(m.PeerURLs)}, m.IsLearner}
+}
+
+// Etcd returns the member as etcd describes it.
+func (m Member) Etcd() membership.Member {
+	return membership.Member{
+		ID:             types.ID(m.ID),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{m.PeerURL}, IsLearner: m.Learner},
+		Attributes:     membership.Attributes{Name: m.Name, ClientURLs: []string{m.ClientURL}},
+	}
+}
+
+// Members is kept sorted by name, so that two lists can be compared.
+type Members []Member
+
+// Sorted sorts the list in place.
+func (ms Members) Sorted() Members {
+	slices.SortFunc(ms, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	return ms
+}
+
+// Named returns a node's member. Its ID is zero if there is none.
+func (ms Members) Named(name string) Member {
+	if i := slices.IndexFunc(ms, func(m Member) bool { return m.Name == name }); i >= 0 {
+		return ms[i]
+	}
+	return Member{}
+}
+
+// Has reports whether a node is a member.
+func (ms Members) Has(name string) bool { return ms.Named(name).ID != 0 }
+
+// Index returns -1 if no member has the ID.
+func (ms Members) Index(id uint64) int {
+	return slices.IndexFunc(ms, func(m Member) bool { return m.ID == id })
+}
+
+// Voters leaves out the learners.
+func (ms Members) Voters() Members {
+	return slices.DeleteFunc(slices.Clone(ms), func(m Member) bool { return m.Learner })
+}
+
+// Peers returns the members' addresses.
+func (ms Members) Peers() (peers []Peer) {
+	for _, m := range ms {
+		peers = append(peers, m.Peer)
+	}
+	return peers
+}
+
+// Membership is the list of members as of a committed entry. Every node
+// remembers the newest that it has heard of. It uses that to find the voters,
+// and to object if they try to restart from a log that lacks the entry.
+type Membership struct {
+	At      Position
+	Members Members
+}
+
+// Removes reports whether a member that started from a log ending at start has
+// since been removed. An older membership may simply not include it yet.
+func (m Membership) Removes(id uint64, start Position) bool {
+	return m.At.After(start) && m.Members.Index(id) < 0
+}

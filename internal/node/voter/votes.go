@@ -1,0 +1,221 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// While a voter is missing, the ledger cannot recover from a loss of its quorum
+// by restarts, for that takes every voter's log. So a missing voter loses its
+// vote long before its node is marked down. A vote is far cheaper to move than shards are.
+const (
+	// refusedGrace is for a voter whose host refuses calls. It must copy the log
+	// when it restarts in any case.
+	refusedGrace = silentGrace / 2
+	// silentGrace is for one that may only be cut off, and could still help to
+	// form a quorum. So it does not apply in the smallest cluster.
+	silentGrace     = 3 * timing.ProbeEvery
+	smallestCluster = 3
+
+	// unlistedGrace lets a founder enter the list of nodes before its absence counts.
+	unlistedGrace = 2 * timing.MaxStaleness
+	// learnerTimeout is how long a learner has to catch up before another node
+	// is tried, and then how long it is passed over.
+	learnerTimeout = timing.Copy
+	// moveTimeout covers two commits and a read, on a ledger that may be overloaded.
+	moveTimeout = 10 * timing.DiskSync
+	// handOverPause follows an offer of leadership that was not taken up, because
+	// the leader drops all writes while an offer stands.
+	handOverPause = 5 * timing.ProbeEvery
+)
+
+// placer is the leader's memory between moves. Losing it only restarts the waits.
+type placer struct {
+	*Voter
+	server     *server
+	firstSeen  map[uint64]time.Time // by member
+	lastListed map[uint64]time.Time // when each member was last in the list of nodes, or first seen
+	passedOver map[string]time.Time // when each node last failed to catch up
+	silent     map[string]time.Time // since when each node has failed to answer
+	probing    map[string]time.Time // when each probe that is still under way was sent
+	answers    chan answer
+	offeredAt  time.Time
+}
+
+// placeVotes makes the moves of package placement while this member leads.
+func (v *Voter) placeVotes(ctx context.Context, s *server) {
+	every(ctx, timing.Retry, func() {
+		if !s.leads() {
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		p := &placer{
+			Voter: v, server: s, firstSeen: map[uint64]time.Time{}, lastListed: map[uint64]time.Time{},
+			passedOver: map[string]time.Time{}, silent: map[string]time.Time{}, probing: map[string]time.Time{}, answers: make(chan answer),
+		}
+		for ok := true; ok && s.leads(); ok = clock.Sleep(ctx, timing.Retry) {
+			p.step(ctx)
+		}
+	})
+}
+
+func (p *placer) step(ctx context.Context) {
+	state := &placement.State{Leader: p.cfg.Self.Name, Members: p.server.db.Members(), Nodes: slices.Clone(p.known.nodes())}
+	if len(state.Nodes) == 0 || !p.noteMembers(state) {
+		return
+	}
+	p.probe(ctx, state)
+	move := state.NextMove()
+	if move.Kind == placement.Stay || move.Kind == placement.HandOver && time.Since(p.offeredAt) < handOverPause {
+		return
+	}
+	if err := p.apply(ctx, state.Members, move); err != nil && ctx.Err() == nil {
+		p.log.Warn("could not move a ledger vote", "move", move.Kind, "node", move.Member.Name, "error", err)
+	}
+}
+
+// noteMembers fills in who is passed over, and reports whether the list of nodes
+// is complete enough to act on.
+func (p *placer) noteMembers(state *placement.State) (complete bool) {
+	now, complete := time.Now(), true
+	for _, m := range state.Members {
+		if _, seen := p.firstSeen[m.ID]; !seen {
+			p.firstSeen[m.ID], p.lastListed[m.ID] = now, now
+		}
+		if _, listed := state.Node(m.Name); listed {
+			p.lastListed[m.ID] = now
+		} else if now.Sub(p.lastListed[m.ID]) < unlistedGrace {
+			complete = false
+		}
+		if m.Learner && now.Sub(p.firstSeen[m.ID]) >= learnerTimeout {
+			p.passedOver[m.Name] = now
+		}
+	}
+	state.PassedOver = map[string]bool{}
+	for name, at := range p.passedOver {
+		state.PassedOver[name] = now.Sub(at) < learnerTimeout
+	}
+	return complete
+}
+
+// sendProbes keeps one probe under way at each other member, and at each node that
+// lost its vote by going silent and is not yet marked down.
+func (p *placer) sendProbes(ctx context.Context, state *placement.State) {
+	peers := map[string]Peer{}
+	for _, m := range state.Members {
+		peers[m.Name] = m.Peer
+	}
+	for _, n := range state.Nodes {
+		if _, silent := p.silent[n.Name]; state.Members.Has(n.Name) || silent && !n.Down {
+			peers[n.Name] = n.Peer
+		}
+	}
+	maps.DeleteFunc(p.silent, func(name string, _ time.Time) bool { return peers[name] == Peer{} })
+	for name, peer := range peers {
+		if _, underWay := p.probing[name]; !underWay && name != state.Leader {
+			p.probing[name] = time.Now()
+			go func() {
+				r, err := p.ask(ctx, peer, false, 2*silentGrace)
+				select {
+				case p.answers <- answer{r, err}:
+				case <-ctx.Done():
+				}
+			}()
+		}
+	}
+}
+
+// probe fills in who is live, and marks as down the nodes that have been silent too long.
+func (p *placer) probe(ctx context.Context, state *placement.State) {
+	own := recovery.Report{Name: state.Leader}
+	_ = p.server.describe(&own, false) // Only reading the log can fail.
+	state.Live = map[string]recovery.Report{own.Name: own}
+	began, refused, slowest := time.Now(), map[string]bool{}, time.Duration(0)
+	p.sendProbes(ctx, state)
+	for a, ok := p.nextAnswer(ctx, began); ok; a, ok = p.nextAnswer(ctx, began) {
+		name, sent := a.From.Name, p.probing[a.From.Name]
+		if delete(p.probing, name); a.err != nil {
+			// Behind a proxy, a refusal arrives as a reset.
+			refused[name] = errors.Is(a.err, syscall.ECONNREFUSED) || errors.Is(a.err, syscall.ECONNRESET) || errors.Is(a.err, syscall.EPIPE)
+			p.silent[name] = cmp.Or(p.silent[name], sent)
+			continue
+		}
+		delete(p.silent, name)
+		if slowest = max(slowest, time.Since(sent)); a.Leader == own.Name && state.Members.Index(a.MemberID) >= 0 {
+			state.Live[name] = a.Report
+		}
+	}
+	for name, sent := range p.probing {
+		p.silent[name] = cmp.Or(p.silent[name], sent)
+	}
+	// When those that answer are slow too, the cause is load, and the copy that a
+	// new voter needs would only add to it.
+	grace := silentGrace + 4*slowest
+	for i, n := range state.Nodes {
+		if since, silent := p.silent[n.Name]; silent {
+			state.Nodes[i].Down = n.Down || !state.Members.Has(n.Name) || refused[n.Name] && time.Since(since) >= refusedGrace ||
+				len(state.Nodes) > smallestCluster && time.Since(since) >= grace
+		}
+	}
+}
+
+// nextAnswer waits only briefly for nodes that are already silent. Their answers
+// still count at a later step.
+func (p *placer) nextAnswer(ctx context.Context, began time.Time) (answer, bool) {
+	var wait time.Duration
+	for name := range p.probing {
+		if wait = max(wait, 2*timing.RoundTrip); p.silent[name].IsZero() {
+			wait = timing.ProbeTimeout
+		}
+	}
+	select {
+	case a := <-p.answers:
+		return a, true
+	case <-time.After(time.Until(began.Add(wait))):
+	case <-ctx.Done():
+	}
+	return answer{}, false
+}
+
+// apply first makes sure that no earlier move, which may have timed out, has
+// changed the members that this one was decided on.
+func (p *placer) apply(ctx context.Context, members recovery.Members, move placement.Move) error {
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+	defer cancel()
+	s := p.server
+	err := s.barrier(ctx)
+	if err != nil || !s.leads() || !slices.Equal(s.db.Members(), members) {
+		return err
+	}
+	switch move.Kind {
+	case placement.HandOver:
+		s.handOver(move.Member)
+		p.offeredAt = time.Now()
+	case placement.Add:
+		learner := newMember(rand.Uint64()>>1, move.Member.Peer) // It must differ from the node's earlier members.
+		learner.Learner = true
+		_, err = s.etcd.AddMember(ctx, learner.Etcd())
+	case placement.Promote:
+		_, err = s.etcd.PromoteMember(ctx, move.Member.ID)
+	case placement.Remove:
+		_, err = s.etcd.RemoveMember(ctx, move.Member.ID)
+	case placement.Readdress:
+		_, err = s.etcd.UpdateMember(ctx, move.Member.Etcd())
+	}
+	if err == nil {
+		p.log.Info("moved a ledger vote", "move", move.Kind, "node", move.Member.Name)
+	}
+	return err
+}
