@@ -1,0 +1,273 @@
+package voters
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+)
+
+var (
+	errDamaged = errors.New("damaged")
+	errFailed  = errors.New("failed")
+)
+
+type database struct {
+	applied recovery.Membership
+	writes  []uint64
+	rotten  bool
+}
+
+// ledgerCopy is a database, and the entries that continue it.
+type ledgerCopy struct {
+	db  database
+	log recovery.Log
+}
+
+type disk struct {
+	ledgerCopy
+	membership recovery.Membership // the newest heard of, when the members last changed
+}
+
+type node struct {
+	recovery.Peer
+	w               *world
+	disk            disk
+	oldDisks        []disk // the first is empty
+	unreadableUntil time.Duration
+	draining        bool
+	process         *process // nil while it is down
+}
+
+// process is one run of a node. It does what package voter's driver does.
+type process struct {
+	*node
+	machine    recovery.Machine
+	run        string
+	membership recovery.Membership
+	idle       *ledgerCopy // as last read from the disk; nil while Raft runs
+	fetched    ledgerCopy
+	server     *server
+	reason     string
+}
+
+func (n *node) String() string {
+	if p := n.process; p != nil && p.server == nil {
+		return fmt.Sprintf("%s(%s)", n.Name, p.reason)
+	}
+	return n.Name
+}
+
+// diskNow is what a crash would leave. The log is synced at once, and the database later.
+func (n *node) diskNow() disk {
+	d := n.disk
+	if n.process != nil && n.process.server != nil {
+		d.log = n.process.server.log()
+	}
+	return d
+}
+
+func (n *node) start() {
+	if n.process == nil {
+		p := &process{node: n, run: fmt.Sprint(n.w.newID()), membership: n.disk.membership}
+		n.process = p
+		p.next(recovery.Input{})
+		p.followMembership()
+	}
+}
+
+// after does nothing if the process has crashed by then.
+func (p *process) after(d time.Duration, do func()) { p.w.after(d, p.ifAlive(do)) }
+
+func (p *process) ifAlive(do func()) func() {
+	return func() {
+		if p.process == p {
+			do()
+		}
+	}
+}
+
+func (p *process) next(in recovery.Input) {
+	in.Now, in.Own = p.w.now, p.report()
+	switch a := p.machine.Next(in); a.Kind {
+	case recovery.SurveyAll:
+		p.survey(slices.DeleteFunc(slices.Clone(p.w.nodes), func(n *node) bool { return n == p.node }), a.Duration)
+	case recovery.Survey:
+		var nodes []*node
+		for _, peer := range a.Peers {
+			nodes = append(nodes, p.w.node(peer.Name))
+		}
+		p.survey(nodes, a.Duration)
+	case recovery.FetchCommitted, recovery.FetchLog:
+		p.fetch(a)
+	case recovery.Vote:
+		p.startServer()
+	case recovery.Wait:
+		p.reason = a.Reason
+		p.after(a.Duration, func() { p.next(recovery.Input{}) })
+	default: // The disk takes time, so a crash can come before or after its work.
+		p.after(p.w.upTo(30*time.Millisecond), func() { p.next(recovery.Input{Err: p.useDisk(a)}) })
+	}
+}
+
+func (p *process) useDisk(a recovery.Action) error {
+	switch a.Kind {
+	case recovery.ReadDisk:
+		return p.readDisk()
+	case recovery.DropLog:
+		p.w.note("drop the log", p)
+		p.disk, p.idle = disk{membership: p.membership}, &ledgerCopy{}
+		return nil
+	case recovery.Install:
+		if a.From != (recovery.Peer{}) {
+			return p.install(p.fetched, a.Term)
+		} else if p.disk.db.rotten {
+			return errDamaged
+		}
+		return p.install(*p.idle, a.Term)
+	}
+	panic("no operator has asked for an override")
+}
+
+func (p *process) readDisk() error {
+	before := p.idle
+	switch p.idle = (&ledgerCopy{p.disk.db, p.disk.log.From(p.disk.db.applied.At)}); {
+	case p.w.now < p.unreadableUntil:
+		p.idle = nil
+		return errFailed
+	case p.disk.db.rotten || p.disk.db.applied.At.Index == 0:
+		p.idle = &ledgerCopy{}
+	}
+	if before == nil || before.log.Last() != p.idle.log.Last() {
+		p.run = fmt.Sprint(p.w.newID())
+	}
+	p.learn(p.idle.db.applied)
+	return nil
+}
+
+func (p *process) install(c ledgerCopy, term uint64) error {
+	if !c.log.Summarize(c.db.applied).Members.Has(p.Name) || !p.w.calm && p.w.oneIn(20) {
+		return errFailed
+	}
+	if p.w.note("install", p); c.db.rotten {
+		p.w.violate("a damaged copy spread to %s", p.Name)
+	}
+	c.log.Term = max(c.log.Term, term)
+	p.disk.ledgerCopy, p.idle = c, &c
+	p.learn(c.db.applied)
+	return nil
+}
+
+func (p *process) learn(m recovery.Membership) {
+	if m.At.After(p.membership.At) {
+		if !slices.Equal(m.Members, p.membership.Members) {
+			p.after(p.w.upTo(100*time.Millisecond), func() { p.disk.membership = p.membership })
+		}
+		p.membership = m
+	}
+}
+
+// followMembership asks some node for the membership now and then.
+func (p *process) followMembership() {
+	p.after(p.w.upTo(time.Second), p.followMembership)
+	other := pick(p.w, p.w.nodes...)
+	p.call(other, func(q *process, reply func(func())) {
+		m := q.report().Membership
+		reply(func() {
+			p.learn(m)
+			// A node that was no member had nothing to lose but its memory of the membership.
+			if p.w.forgetful == p.node && q.votes() && q.server.leads() && p.idle != nil && p.disk.db.applied.At.Index == 0 &&
+				!m.Members.Has(p.Name) && slices.Equal(p.disk.membership.Members, m.Members) {
+				p.w.forgetful = nil
+			}
+		})
+	})
+}
+
+// call runs serve on another node's process, if the request reaches one.
+func (p *process) call(to *node, serve func(q *process, reply func(func()))) {
+	p.w.send(p.node, to, func() {
+		if q := to.process; q != nil {
+			serve(q, func(receive func()) { p.w.send(to, p.node, p.ifAlive(receive)) })
+		}
+	})
+}
+
+func (p *process) report() recovery.Report {
+	r := recovery.Report{Name: p.Name, From: p.Peer, Run: p.run, Membership: p.membership}
+	if p.server != nil {
+		p.server.describe(&r)
+	} else if p.idle != nil {
+		r.Log = p.idle.log.Summarize(p.idle.db.applied)
+	}
+	return r
+}
+
+// once returns a function that finishes the present action, the first time it is called.
+func (p *process) once() func(recovery.Input, func()) {
+	var done bool
+	return func(in recovery.Input, first func()) {
+		if !done {
+			done = true
+			first()
+			p.next(in)
+		}
+	}
+}
+
+func (p *process) survey(nodes []*node, timeout time.Duration) {
+	var reports []recovery.Report
+	finish, answers := p.once(), 0
+	end := func() { finish(recovery.Input{Reports: slices.Clone(reports)}, func() {}) }
+	if len(nodes) == 0 || p.w.oneIn(2) { // A node that is down often refuses at once.
+		timeout /= 10
+	}
+	p.after(timeout, end)
+	for _, n := range nodes {
+		p.call(n, func(q *process, reply func(func())) {
+			r, ok := q.report(), q.server != nil || q.idle != nil
+			reply(func() {
+				if answers++; ok {
+					p.learn(r.Membership)
+					reports = append(reports, r)
+				}
+				if answers == len(nodes) || r.Leader == r.Name {
+					end()
+				}
+			})
+		})
+	}
+}
+
+func (p *process) fetch(a recovery.Action) {
+	finish := p.once()
+	p.after(a.Duration, func() { finish(recovery.Input{Err: errFailed}, func() { p.fetched = ledgerCopy{} }) })
+	p.call(p.w.node(a.From.Name), func(q *process, reply func(func())) {
+		answer := func(c ledgerCopy, err error) {
+			if c.log = c.log.From(c.db.applied.At); err == nil && q.disk.db.rotten {
+				p.w.note("send a damaged copy", q)
+				c.db.rotten, err = true, errDamaged
+			}
+			reply(func() { finish(recovery.Input{Fetched: c.log.Last(), Err: err}, func() { p.fetched = c }) })
+		}
+		switch s := q.server; {
+		case a.Kind == recovery.FetchCommitted && s != nil:
+			s.propose(func() {
+				if p.w.note("copy from a quorum", p); s.db.applied.Members.Has(p.Name) {
+					answer(ledgerCopy{db: s.db}, nil)
+				} else {
+					answer(ledgerCopy{}, recovery.ErrNotMember)
+				}
+			})
+		case a.Kind == recovery.FetchLog && s != nil:
+			answer(ledgerCopy{s.db, s.log()}, nil)
+		case a.Kind == recovery.FetchLog && q.idle != nil && q.idle.log.Last().Index > 0:
+			p.w.note("copy the newest log", p)
+			answer(*q.idle, nil)
+		default:
+			answer(ledgerCopy{}, errFailed)
+		}
+	})
+}

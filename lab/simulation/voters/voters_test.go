@@ -1,0 +1,102 @@
+package voters
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+var (
+	first = flag.Uint64("first", 1, "the first seed")
+	seeds = flag.Uint64("seeds", 300, "how many seeds to play; with 1, every step is shown")
+)
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	var logf func(string, ...any)
+	if *seeds == 1 {
+		logf = t.Logf
+	}
+	counts := map[string]int{}
+	for seed := *first; seed < *first+*seeds; seed++ {
+		outcome := Run(seed, logf)
+		if outcome.Violation != "" {
+			t.Fatalf("seed %d, %s\nreplay: go test ./lab/simulation/voters -run TestSeeds -first %d -seeds 1", seed, outcome.Violation, seed)
+		}
+		for what, n := range outcome.Counts {
+			counts[what] += n
+		}
+		counts["write"] += outcome.Writes
+	}
+	t.Log(counts)
+	for _, what := range []string{"copy from a quorum", "copy the newest log", "send a damaged copy", "snapshot", "drop the log", "promote"} {
+		if *seeds >= 100 && counts[what] == 0 {
+			t.Errorf("no seed came to %q", what)
+		}
+	}
+}
+
+func TestSeedsReplay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if a, b := Run(seed, nil), Run(seed, nil); a.Trace != b.Trace || a.Writes != b.Writes {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+	}
+}
+
+// Each bug replaces one piece of package recovery. $ stands for whether it is switched on.
+var plantedBugs = []struct{ name, file, old, new string }{
+	{"a voter trusts its own log", "machine.go", "\t// A log can name voters",
+		"if $ && own.Log != nil && own.Log.Members.Has(own.Name) { return m.vote(Input{}) }\n//"},
+	{"a majority of logs is enough", "compare.go", "case len(silent) > 0:", "case len(silent) > 0 && !($ && 2*len(silent) < len(voters)):"},
+	{"the longest log is the newest", "compare.go", "r.Log.Last.After(c.newest.Log.Last)",
+		"!$ && r.Log.Last.After(c.newest.Log.Last) || $ && r.Log.Last.Index > c.newest.Log.Last.Index"},
+	{"an unreadable disk is empty", "machine.go", "\tm.first = c\n",
+		"if $ && in.Own.Log == nil { in.Own.Log = &Summary{}; c = compare(in.Own, in.Reports) }\nm.first = c\n"},
+	{"a damaged copy is installed", "machine.go", "case in.Err != nil:\n\t\treturn m.retry(in, \"catching up",
+		"case in.Err != nil && !$:\nreturn m.retry(in, \"catching up"},
+}
+
+// TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
+	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
+	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}
+	for _, bug := range plantedBugs {
+		if files[bug.file] == "" {
+			files[bug.file] = string(must.Get(os.ReadFile(filepath.Join(source, bug.file))))
+		}
+		if strings.Count(files[bug.file], bug.old) != 1 {
+			t.Fatalf("bring the patch for %q up to date", bug.name)
+		}
+		files[bug.file] = strings.Replace(files[bug.file], bug.old, strings.ReplaceAll(bug.new, "$", fmt.Sprintf("(planted == %q)", bug.name)), 1)
+	}
+	replace := map[string]string{}
+	for name, text := range files {
+		replace[filepath.Join(source, name)] = filepath.Join(dir, name)
+		must.Do(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted.test")
+	must.Do(os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": replace})), 0o600))
+	if out, err := exec.Command("go", "test", "-trimpath", "-vet=off", "-c", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	for _, bug := range plantedBugs {
+		cmd := exec.Command(binary, "-test.run=^TestSeeds$", "-seeds=3000")
+		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug.name)
+		out, _ := cmd.CombinedOutput()
+		if _, finding, caught := strings.Cut(string(out), ": seed "); caught {
+			t.Logf("%s: seed %.150s", bug.name, strings.Split(finding, "\n")[0])
+		} else {
+			t.Errorf("not caught: %s\n%s", bug.name, out)
+		}
+	}
+}

@@ -1,0 +1,165 @@
+// Package voters simulates how the ledger's voters restart. It runs the real
+// recovery machine, the real placement of votes and etcd's real Raft library on a
+// simulated clock, network and disk, so that one seed always gives the same run.
+//
+// It does not run etcd's server or its files. A database is a list of writes, and
+// its checksums are a flag that says whether it has rotted. Package etcdfiles
+// tests the real checksums, and package voter tests the whole with real processes.
+package voters
+
+import (
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+)
+
+const (
+	faultsFor     = 40 * time.Second
+	recoverWithin = 60 * time.Second
+)
+
+// Outcome is what one seed did.
+type Outcome struct {
+	Violation string         // the first broken promise, or empty
+	Writes    int            // how many were acknowledged
+	Counts    map[string]int // how often each fault and action happened
+	Trace     uint64         // a hash of all that happened, in order
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+type world struct {
+	*rand.Rand
+	Outcome
+	logf   func(format string, args ...any)
+	now    time.Duration
+	events []event // sorted by time
+	nodes  []*node
+	cut    map[[2]*node]bool // from, to
+	calm   bool              // all faults have been healed
+	nextID uint64
+	// longestGap bounds the time between faults. Some seeds are stormy, and others make progress.
+	longestGap time.Duration
+
+	// history holds every write that any node has applied. A client may have been
+	// told of each, so all nodes must apply the same ones in the same order, for ever.
+	history []uint64
+	// forgetful has lost or rotted its disk, and has not caught up yet. A second such
+	// loss could take every copy of a write, which nothing can survive.
+	forgetful *node
+}
+
+// Run plays one seed. logf may be nil.
+func Run(seed uint64, logf func(format string, args ...any)) (outcome Outcome) {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, cut: map[[2]*node]bool{}, nextID: 100}
+	w.Counts, w.longestGap = map[string]int{}, pick(w, 4*time.Second, 8*time.Second, 12*time.Second)
+	defer func() {
+		if p := recover(); p != nil { // Raft panics when a member has forgotten what it acknowledged.
+			w.violate("panic: %v\n%s", p, debug.Stack())
+		}
+		w.Writes = len(w.history)
+		outcome = w.Outcome
+	}()
+	w.found(pick(w, 3, 3, 4, 5, 6))
+	w.after(2*time.Second, w.strike)
+	w.runUntil(faultsFor, func() bool { return false })
+	w.healAll()
+	before := len(w.history)
+	if !w.runUntil(faultsFor+recoverWithin, func() bool { return w.recovered(before) }) {
+		w.violate("the ledger did not recover once all faults were healed: %v", w.nodes)
+	}
+	return outcome
+}
+
+func (w *world) found(size int) {
+	var founders recovery.Members
+	for i := range size {
+		n := &node{w: w, Peer: recovery.Peer{Name: string(rune('a' + i))}}
+		if w.nodes = append(w.nodes, n); i < placement.WantedVoters(size) {
+			founders = append(founders, recovery.Member{ID: uint64(i + 1), Peer: n.Peer})
+		}
+	}
+	for _, n := range w.nodes {
+		if founders.Has(n.Name) {
+			n.disk.db.applied = recovery.Membership{At: recovery.Genesis, Members: founders}
+			n.disk.log = recovery.Log{}.From(recovery.Genesis)
+		}
+		n.oldDisks = []disk{{}, n.disk}
+		n.start()
+	}
+}
+
+// recovered reports whether all votes are placed, and every voter has a sound
+// database with a write that was made after the first few.
+func (w *world) recovered(few int) bool {
+	voting := 0
+	for _, n := range w.nodes {
+		if p := n.process; p.votes() && !n.disk.db.rotten && len(p.server.db.writes) > few {
+			voting++
+		}
+	}
+	return voting == placement.WantedVoters(len(w.nodes))
+}
+
+func (w *world) runUntil(end time.Duration, done func() bool) bool {
+	for w.Violation == "" && w.events[0].at <= end {
+		e := w.events[0]
+		w.events, w.now = w.events[1:], e.at
+		if e.do(); done() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	i := sort.Search(len(w.events), func(i int) bool { return w.events[i].at > w.now+d })
+	w.events = slices.Insert(w.events, i, event{w.now + d, do})
+}
+
+// send delivers a message, unless its link is cut. A few are very late.
+func (w *world) send(from, to *node, deliver func()) {
+	delay := w.upTo(10 * time.Millisecond)
+	if !w.calm && w.oneIn(50) {
+		delay = w.upTo(pick(w, 300*time.Millisecond, 3*time.Second))
+	}
+	if !w.cut[[2]*node{from, to}] {
+		w.after(delay, deliver)
+	}
+}
+
+func (w *world) node(name string) *node { return w.nodes[name[0]-'a'] }
+
+func (w *world) newID() uint64 {
+	w.nextID++
+	return w.nextID
+}
+
+func (w *world) note(what string, who any) {
+	w.Counts[what]++
+	h := fnv.New64a()
+	fmt.Fprint(h, w.Trace, w.now, what)
+	if w.Trace = h.Sum64(); w.logf != nil {
+		w.logf("%8.3f %s: %v", w.now.Seconds(), what, who)
+	}
+}
+
+func (w *world) violate(format string, args ...any) {
+	if w.Violation == "" {
+		w.Violation = fmt.Sprintf("at %v: ", w.now.Round(time.Millisecond)) + fmt.Sprintf(format, args...)
+	}
+}
+
+func (w *world) oneIn(n int) bool                   { return w.IntN(n) == 0 }
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.Int64N(int64(d))) }
+func pick[T any](w *world, options ...T) T          { return options[w.IntN(len(options))] }
