@@ -138,7 +138,8 @@ func (t *turn) encrypt(n round.Number) *actor.Update {
 		t.abort(err)
 		runtime.Goexit()
 	}
-	t.plaintexts.Store(u.Update, u.Values)
+	// The manifest that a bank downloads has no fingerprints.
+	t.plaintexts.Store(history.Update{Bank: u.Bank, Weight: u.Weight, Nonce: u.Nonce}, u.Values)
 	return u
 }
 

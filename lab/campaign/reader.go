@@ -116,7 +116,7 @@ func (l *load) fetch(ctx context.Context, b *actor.Bank, e *history.Event) error
 	}
 	var plaintexts []actor.Plaintext
 	for _, entry := range manifest.Banks {
-		values, sent := l.plaintexts.Load(*actor.UpdateOf(entry))
+		values, sent := l.plaintexts.Load(history.Update{Bank: entry.Bank, Weight: entry.Weight, Nonce: entry.Nonce})
 		if !sent {
 			return refusal.New(refusal.VerificationFailed, "%s made no such update as the manifest lists", entry.Bank)
 		}
