@@ -22,11 +22,12 @@ func newSettingsCommand() *cobra.Command {
 	cadence := flags.Duration("cadence", 0, "from one opening to the next; 0 is as soon as the last publishes")
 	manual := flags.Bool("manual", false, "an operator opens each round; --manual=false ends that")
 	retain := flags.Int("retain-rounds", 0, "published aggregates to keep; lowering it deletes the others at once")
+	groupBanks := flags.Int("group-banks", 0, "the least number of banks in a group, if a round has several")
 	replaceAfter := flags.Duration("replace-after", 0, "how long a node may be silent before its shards move")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		a := round.Amendment{
 			Quorum: given(cmd, "quorum", quorum), Deadline: given(cmd, "deadline", deadline), Cadence: given(cmd, "cadence", cadence),
-			Manual: given(cmd, "manual", manual), RetainRounds: given(cmd, "retain-rounds", retain), ReplaceAfter: given(cmd, "replace-after", replaceAfter),
+			Manual: given(cmd, "manual", manual), RetainRounds: given(cmd, "retain-rounds", retain), GroupBanks: given(cmd, "group-banks", groupBanks), ReplaceAfter: given(cmd, "replace-after", replaceAfter),
 		}
 		if a == (round.Amendment{}) {
 			return showSettings(cmd, c)
@@ -55,6 +56,6 @@ func showSettings(cmd *cobra.Command, c *remote.Cluster) error {
 	s := ledger.Settings
 	return printResult(cmd, s, func(w io.Writer) {
 		fmt.Fprintf(w, "key            %s\nquorum         %d\ndeadline       %s\ncadence        %s\n", s.Key.ID, s.Quorum, s.Deadline, s.Cadence)
-		fmt.Fprintf(w, "manual         %t\nretain-rounds  %d\nreplace-after  %s\n", s.Manual, s.RetainRounds, s.ReplaceAfter)
+		fmt.Fprintf(w, "manual         %t\nretain-rounds  %d\nreplace-after  %s\ngroup-banks    %d\n", s.Manual, s.RetainRounds, s.ReplaceAfter, s.GroupBanks)
 	})
 }

@@ -177,7 +177,7 @@ func (u *upload) sendPiecesOnce(r *round.Round) error {
 	errs := make([]error, len(u.pieces))
 	var sending sync.WaitGroup
 	for shard, piece := range u.pieces {
-		node := remoteNode{u.client, pick(u.dice, r.Placement[shard][:]...)}
+		node := remoteNode{u.client, pick(u.dice, u.w.oracle.state.ReplicasFor(r, u.header.Bank)[shard][:]...)}
 		sending.Go(func() {
 			u.claim.Pieces[shard].Acks, errs[shard] = node.PutPiece(u.w.ctx, r.Number, piece.Hash, "", piece.Data)
 		})

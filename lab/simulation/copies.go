@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -13,13 +14,18 @@ type item struct {
 	hash   round.Hash
 	kind   string
 	round  round.Number
-	update *update // of a piece
+	update *update // of a piece, or the last one in a partial sum
+	// place is that of a piece that has a receipt, or of a partial sum. Such an item is or
+	// ends with the update at position receipts of its group, counting from 1.
+	place    round.GroupShard
+	receipts int
 	// keepers are the drives on which it has ever been durable.
 	keepers []*drive
 }
 
 const (
 	aPiece    = "piece"
+	aPartial  = "partial"
 	aResult   = "result"
 	aManifest = "manifest"
 )
@@ -36,10 +42,14 @@ func (o *oracle) expect(u *update) {
 
 // identify finds the item in a file. A piece or a result is stored as it is, and a
 // manifest after its hash.
-func (o *oracle) identify(data []byte) *content {
+func (o *oracle) identify(name string, data []byte) *content {
 	c := &content{data: data}
 	const size = len(round.Hash{})
-	if it := o.items[round.HashOf(data)]; it != nil {
+	hash := round.HashOf(data)
+	if strings.Contains(name, aPartial) {
+		hash = partialID(hash)
+	}
+	if it := o.items[hash]; it != nil {
 		c.items = []*item{it}
 	} else if len(data) > size {
 		if it := o.items[round.Hash(data)]; it != nil && it.kind == aManifest && it.hash == round.HashOf(data[size:]) {
@@ -108,7 +118,7 @@ func (o *oracle) isNeeded(it *item) bool {
 		return false
 	case it.kind == aResult:
 		return true
-	case slices.Contains(h.updates, it.update):
+	case it.kind == aPartial || slices.Contains(h.updates, it.update):
 		return r.Phase != round.Retired
 	}
 	_, hasAnother := h.entries[it.update.header.Bank]
@@ -121,7 +131,7 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content) {
 	left := maps.Clone(m.drive.visible)
 	maps.DeleteFunc(left, func(other string, c *content) bool { return other != name && m.drive.durable[other] != c })
 	for _, it := range old.items {
-		if o.isNeeded(it) && !left.holds(it.hash) {
+		if o.isNeeded(it) && !left.holds(it.hash) && !o.isSuperseded(it, left) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
 		}
 	}
@@ -132,7 +142,10 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content) {
 // A scenario may lose pieces, which banks can send again, or results that some
 // replica has yet to fold, but not both.
 func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
-	if it.kind == aPiece && o.w.Reckless || it.kind == aResult && !o.w.Reckless && len(it.keepers) < 3 {
+	if it.kind == aPartial {
+		return !o.w.Reckless && o.isNeeded(it) && o.needsDrive(v, it)
+	}
+	if it.kind == aPiece && (o.w.Reckless || o.isSummedElsewhere(v, it)) || it.kind == aResult && !o.w.Reckless && len(it.keepers) < 3 {
 		return false
 	}
 	return len(it.keepers) > 1 && o.isNeeded(it) && !slices.ContainsFunc(o.w.machines, func(m *machine) bool {
@@ -144,7 +157,7 @@ func (o *oracle) updatesWithLostPieces(n round.Number) []*update {
 	var lost []*update
 	for _, u := range o.history(n).updates {
 		for _, p := range u.pieces {
-			if o.intact(p.Hash, nil) == 0 {
+			if o.intact(p.Hash, nil) == 0 && !o.isSummedElsewhere(nil, o.items[p.Hash]) {
 				lost = append(lost, u)
 				break
 			}

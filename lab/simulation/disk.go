@@ -121,7 +121,7 @@ func (k disk) Put(name string, data []byte) error {
 		k.w.note("disk put failed", k.name, name)
 		return errIO
 	}
-	c, old := k.w.oracle.identify(slices.Clone(data)), v.visible[name]
+	c, old := k.w.oracle.identify(name, slices.Clone(data)), v.visible[name]
 	if v.visible[name] = c; old != nil {
 		k.w.oracle.checkDeletion(k.machine, name, old)
 	}

@@ -57,14 +57,14 @@ func (o *oracle) checkRemoval(m *machine) {
 	for _, name := range m.drive.durable.names() {
 		for _, it := range m.drive.durable[name].items {
 			h := o.history(it.round)
-			// A round's truth is its receipted pieces, and from publication on its results.
+			// A round's truth is its receipted pieces or their partial sums, and from publication on its results.
 			trusted := h.manifest != nil
-			if it.kind == aPiece {
+			if it.kind == aPiece || it.kind == aPartial {
 				trusted = !trusted && slices.Contains(h.updates, it.update)
 			}
-			if copies := o.promised(it.hash, others); trusted && o.isNeeded(it) && copies < 2 {
+			if copies := o.keptSince(0, it, others); trusted && o.isNeeded(it) && copies < 2 {
 				o.w.violate("removed too early: %s has %s, of which the others have %d copies", m.name, name, copies)
-			} else if copies := o.promisedSince(m.drainedAt, it.hash, others); trusted && o.isNeeded(it) && copies < 2 {
+			} else if copies := o.keptSince(m.drainedAt, it, others); trusted && o.isNeeded(it) && copies < 2 {
 				o.w.violate("removed despite older damage: %s has %s, of which the others have had %d copies since its drain began", m.name, name, copies)
 			}
 		}

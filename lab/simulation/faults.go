@@ -194,7 +194,7 @@ func (w *world) rotFile(m *machine, name string, d dice) {
 	// A file whose removal is not synced yet is no copy to fall back on.
 	left := maps.Clone(v.durable)
 	maps.DeleteFunc(left, func(name string, _ *content) bool { return v.visible[name] == nil })
-	old, c := left[name], w.oracle.identify(flipBit(left[name].data, d))
+	old, c := left[name], w.oracle.identify(name, flipBit(left[name].data, d))
 	left[name] = c
 	rotted := slices.DeleteFunc(slices.Clone(old.items), func(it *item) bool { return slices.Contains(c.items, it) })
 	c.rotted, c.read = slices.Concat(old.rotted, rotted), old.read && len(old.rotted) > 0

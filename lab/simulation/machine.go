@@ -110,10 +110,10 @@ func (w *world) boot(m *machine) {
 	if w.log != nil {
 		log = slog.New(slog.NewTextHandler(nodeLog{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
-	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), log)
+	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), m.record.Name, log)
 	p.node = aggregator.New(aggregator.Config{
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
-		Ledger: view, Disk: disk{p}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name), Workers: w.Workers, Log: log,
+		Ledger: view, Disk: disk{p}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name), Workers: w.Workers, CacheBytes: w.CacheBytes, Log: log,
 	})
 	p.admission = w.newAdmission(m, log)
 	m.process = p

@@ -21,9 +21,7 @@ type oracle struct {
 	w *world
 	// state is the ledger as it is now. changed closes when it is replaced.
 	state   *round.State
-	changed <-chan struct{}
-	view    *ledger.Ledger
-	tap     tap
+	changed chan struct{}
 
 	rounds  map[round.Number]*history
 	updates map[round.Hash]*update // by digest
@@ -32,8 +30,11 @@ type oracle struct {
 
 // history is what has happened in a round, including what the ledger forgets.
 type history struct {
-	updates  []*update // those with receipts, in order
-	entries  map[round.Bank]round.Entry
+	updates []*update // those with receipts, in order
+	entries map[round.Bank]round.Entry
+	// groups has each group's updates, and sums the right partial sums of each of its shards, in order.
+	groups   map[int][]*update
+	sums     map[round.GroupShard][]*item
 	openedAt time.Time // by the world's clock, which is always right
 	// closed also covers abandoned, and dropped means abandoned or expired.
 	closed, dropped bool
@@ -46,65 +47,68 @@ func (h *history) abandoned() bool { return h.dropped && h.manifest == nil }
 
 func (o *oracle) history(n round.Number) *history {
 	if o.rounds[n] == nil {
-		o.rounds[n] = &history{entries: map[round.Bank]round.Entry{}, dropped: 0 < n && n <= o.w.UsedRounds}
+		o.rounds[n] = &history{entries: map[round.Bank]round.Entry{}, groups: map[int][]*update{}, sums: map[round.GroupShard][]*item{}, dropped: 0 < n && n <= o.w.UsedRounds}
 	}
 	return o.rounds[n]
 }
 
-// tap is a KV that hands its watcher's callback to the oracle, which can then
-// decode each transaction before anything else happens.
-type tap struct {
-	ledger.KV
-	prefix string
-	apply  func([]ledger.Entry) error
-	ready  chan struct{}
-}
-
-func (t *tap) Watch(ctx context.Context, prefix string, _ int64, apply func([]ledger.Entry) error) error {
-	t.prefix, t.apply = prefix, apply
-	close(t.ready)
-	<-ctx.Done()
-	return ctx.Err()
-}
-
 func newOracle(w *world) *oracle {
+	policy := w.federation.Policy(w.genesis())
 	o := &oracle{
-		w: w, tap: tap{KV: w.store, ready: make(chan struct{})},
+		w: w, state: &round.State{Policy: policy}, changed: make(chan struct{}),
 		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{},
 	}
-	o.view = ledger.New(&o.tap, w.federation.Policy(w.genesis()), slog.New(slog.DiscardHandler))
-	if err := o.view.Create(w.ctx, w.genesis()); err != nil {
+	founder := ledger.New(w.store, policy, "", slog.New(slog.DiscardHandler))
+	if err := founder.Create(w.ctx, w.genesis()); err != nil {
 		panic(err)
 	}
-	w.tasks.Go(func() { _ = o.view.Run(w.ctx) }) // follow reports what goes wrong
-	<-o.tap.ready
-	o.state, o.changed = o.view.State()
+	ctx, stop := context.WithCancel(w.ctx)
+	defer stop()
+	w.tasks.Go(func() { _ = founder.Run(ctx) }) // the calls below report what goes wrong
+	rules := []ledger.Rule{}
 	if n := w.UsedRounds; n > 0 {
-		head := o.state.Head
-		head.Newest, head.RestoredAt = n, n+1
-		restore := func(*round.State) (*round.Change, error) { return &round.Change{Head: &head}, nil }
-		for _, rule := range []ledger.Rule{restore, w.federation.Order("restorer", round.Instruction{Resume: true}, round.Handover{})} {
-			if _, err := o.view.Update(w.ctx, rule); err != nil {
-				panic(err)
-			}
-			o.follow()
+		restore := func(s *round.State) (*round.Change, error) {
+			head := s.Head
+			head.Newest, head.RestoredAt = n, n+1
+			return &round.Change{Head: &head}, nil
+		}
+		rules = append(rules, restore, w.federation.Order("restorer", round.Instruction{Resume: true}, round.Handover{}))
+	}
+	for _, rule := range rules {
+		_, err := founder.Sync(ctx)
+		if err == nil {
+			_, err = founder.Update(ctx, rule)
+		}
+		if err != nil {
+			panic(err)
 		}
 	}
+	o.read()
 	return o
+}
+
+// read brings the oracle's state up to date, with the records of every group.
+func (o *oracle) read() bool {
+	revisions, _, err := o.w.store.Since("", o.state.Revision)
+	var state *round.State
+	if err == nil {
+		state, err = ledger.Apply(o.state, slices.Concat(revisions...))
+	}
+	if err != nil {
+		o.w.violate("the ledger cannot be read: %v", err)
+		return false
+	}
+	close(o.changed)
+	o.state, o.changed = state, make(chan struct{})
+	return true
 }
 
 // follow checks the transaction that has just committed.
 func (o *oracle) follow() {
 	before := o.state
-	revisions, _, err := o.w.store.Since(o.tap.prefix, before.Revision)
-	if err == nil {
-		err = o.tap.apply(slices.Concat(revisions...))
-	}
-	if err != nil {
-		o.w.violate("the ledger cannot be read: %v", err)
+	if !o.read() {
 		return
 	}
-	o.state, o.changed = o.view.State()
 	if o.state.Newest < before.Newest || o.state.Latest < before.Latest {
 		o.w.violate("the newest or the latest round went backwards")
 	}
@@ -155,11 +159,12 @@ func (o *oracle) checkReceipts(before *round.State, n round.Number) {
 			o.w.violate("%s has a receipt in round %d despite %s", receipt.Bank, n, u.lie)
 		default:
 			for shard, p := range u.pieces {
-				if copies := o.promised(p.Hash, before.Rounds[n].Placement[shard][:]); copies < 2 {
+				if copies := o.promised(p.Hash, before.Rounds[n].Groups[receipt.Group][shard][:]); copies < 2 {
 					o.w.violate("receipt without two durable copies: %s in round %d has %d of shard %d", receipt.Bank, n, copies, shard)
 				}
 			}
 			h.updates, h.entries[receipt.Bank] = append(h.updates, u), receipt.Entry
+			o.expectPartialSums(before.Rounds[n], receipt.Group, u)
 			o.w.note("receipt", "oracle", string(receipt.Bank))
 		}
 	}

@@ -74,6 +74,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, c := range []struct{ bugs, verdict string }{
 		{"folded twice, no self-check, no publish check", "published a wrong sum"},
 		{"half folded, no self-check, no publish check", "published a wrong sum"},
+		{"group added twice, no self-check, no publish check", "published a wrong sum"},
+		{"group left out, no self-check, no publish check", "published a wrong sum"},
 		{"ack before fsync", "receipt without two durable copies"},
 		{"one replica", "receipt without two durable copies"},
 		{"receipt after close", "receipt after close"},

@@ -35,7 +35,9 @@ func (w *world) read(name string) {
 func (c client) readLatest(from *machine) {
 	o := c.w.oracle
 	before := o.state.Latest
-	info, err := ask(c, from, "latest", func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) { return n.Download.Latest(ctx) })
+	info, err := ask(c, from, "latest", func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
+		return n.Download.Latest(ctx, "")
+	})
 	var got round.Number
 	if err == nil {
 		got = info.Round

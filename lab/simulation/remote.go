@@ -98,7 +98,7 @@ func (r remoteNode) CloseIdle()    {}
 
 func (r remoteNode) Round(ctx context.Context, number round.Number) (*api.RoundInfo, error) {
 	return askRemote(ctx, r, fmt.Sprint("round ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
-		return n.Download.Round(ctx, number)
+		return n.Download.Round(ctx, number, round.Bank(r.name))
 	})
 }
 

@@ -13,6 +13,7 @@ type Scenario struct {
 	Seed         uint64
 	Nodes, Zones int
 	Workers      int
+	CacheBytes   int
 	Settings     round.Settings
 	// UsedRounds are round numbers that were used up before the run.
 	UsedRounds round.Number
@@ -82,6 +83,11 @@ func NewScenario(seed uint64) Scenario {
 	}
 	if d.chance(0.4) {
 		s.Handicap = &Handicaps[d.IntN(len(Handicaps))]
+	}
+	s.CacheBytes = pick(d, 0, 4<<10, 1<<20)
+	if d.chance(0.3) {
+		// Six nodes are enough for two groups, and a round has one while a node is down.
+		s.Nodes, s.Settings.GroupBanks = max(s.Nodes, pick(d, 6, 7)), 1
 	}
 	return s
 }

@@ -49,6 +49,7 @@ type Federation struct {
 	Manual       bool
 	RetainRounds int
 	ReplaceAfter time.Duration
+	GroupBanks   int
 }
 
 // Bank is a member of the first roster.
@@ -167,7 +168,7 @@ func (s Spec) genesis(key *ckks.Key) round.Genesis {
 		Cadence:      f.Cadence,
 		Manual:       f.Manual,
 		RetainRounds: f.RetainRounds,
-		ReplaceAfter: f.ReplaceAfter,
+		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks,
 	}}
 	for _, bank := range s.Banks {
 		g.Members = append(g.Members, round.Member{Bank: round.Bank(bank.Name), Least: bank.Least, Cap: bank.Cap})

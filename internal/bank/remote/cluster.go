@@ -46,7 +46,7 @@ const triesPerPause = round.Replicas
 func NewIn(env Environment, pinned Pinned, addresses []api.Address) *Cluster {
 	c := &Cluster{
 		Detail: round.Short, Pinned: pinned,
-		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.Replicas),
+		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.AcksNeeded),
 		nodes: nodeList{env: env, byName: map[round.NodeName]*knownNode{}},
 	}
 	c.nodes.learn(addresses)
@@ -119,6 +119,7 @@ func (c *Cluster) roundInfo(ctx context.Context, call func(Node) (*api.RoundInfo
 			return nil, errors.New("the node sent an impossible placement")
 		}
 		c.nodes.learn(info.Nodes)
+		c.nodes.prefer(info.Uses)
 		return info, nil
 	})
 }

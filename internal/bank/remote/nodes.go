@@ -55,6 +55,15 @@ func (l *nodeList) learn(addresses []api.Address) {
 	}
 }
 
+// prefer moves some nodes to the front of the order. Only the nodes of a bank's own
+// group can give it a receipt, and it has connections to them anyway.
+func (l *nodeList) prefer(isPreferred func(round.NodeName) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	others := slices.DeleteFunc(slices.Clone(l.order), isPreferred)
+	l.order = append(slices.DeleteFunc(l.order, func(name round.NodeName) bool { return !isPreferred(name) }), others...)
+}
+
 func (l *nodeList) names() []round.NodeName {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -53,8 +53,8 @@ type schedule struct {
 // newSchedule plans a request for each shard, at its replica in the given position.
 func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *schedule {
 	placement := info.Placement
-	// Where each node would get only a request or two, keep to a third of the
-	// nodes, for a third as many handshakes.
+	// Where each node would get only a few requests, keep to half of the nodes,
+	// for half as many handshakes.
 	if len(placement) < round.Replicas*len(info.Nodes) {
 		placement = alignReplicas(placement)
 	}
@@ -91,7 +91,7 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 	// A node that has more than its share is passed over. Otherwise the whole window
 	// would soon be waiting for the slowest node.
 	if share := s.size / min(len(s.left), usualWindow); s.busy[r.planned] > max(share, 1) {
-		for _, name := range placement[r.shard] {
+		for _, name := range placement[r.shard][:round.AcksNeeded] {
 			if s.busy[name] < s.busy[r.node] {
 				r.node = name
 			}
@@ -111,16 +111,18 @@ func (s *schedule) finished(r shardRequest, took time.Duration) bool {
 	return s.left[r.node] == 0
 }
 
-// alignReplicas reorders each shard's replicas so that a node keeps one position in
+// alignReplicas reorders each shard's first two replicas so that a node keeps one position in
 // all its shards, as far as that can be done. A bank that keeps to one position
-// then meets few nodes, and every replica still serves a third of the banks.
+// then meets few nodes, and each of the two still serves half of the banks.
+// The third stands by: a piece that went to it would have to be fetched by one of the others.
 func alignReplicas(placement []round.ReplicaSet) []round.ReplicaSet {
 	positions := map[round.NodeName]int{}
 	ordered := make([]round.ReplicaSet, len(placement))
 	for shard, replicas := range placement {
 		set := &ordered[shard]
+		set[round.AcksNeeded] = replicas[round.AcksNeeded]
 		var rest []round.NodeName
-		for _, name := range replicas {
+		for _, name := range replicas[:round.AcksNeeded] {
 			if position, ok := positions[name]; ok && set[position] == "" {
 				set[position] = name
 			} else {

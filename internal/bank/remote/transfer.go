@@ -78,9 +78,13 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(Node
 	for retry := t.backoff(); ; {
 		info := t.info.Load()
 		replicas := info.Placement[r.shard]
-		first := max(slices.Index(replicas[:], r.node), 0)
+		// The chosen replica is tried first, and the standby last.
+		if i := slices.Index(replicas[:], r.node); i > 0 {
+			copy(replicas[1:i+1], replicas[:i])
+			replicas[0] = r.node
+		}
 		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", r.shard))
-		for name := range t.nodes.healthyFirst(slices.Concat(replicas[first:], replicas[:first])) {
+		for name := range t.nodes.healthyFirst(replicas[:]) {
 			var final bool
 			if final, failure = t.try(name, retry, call); final {
 				return failure

@@ -29,7 +29,7 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 			for _, ciphertexts := range []int{1, 41, 77, 611, 1526} {
 				info := infoFor(nodes, zones, ciphertexts)
 				requests, meetings := map[shardRequest]int{}, 0
-				for position := range round.Replicas {
+				for position := range round.AcksNeeded {
 					met := map[round.NodeName]bool{}
 					for _, s := range newSchedule(info, scripted(nil).newTransfer(info, nil).allShards(), position, window{}).waiting {
 						requests[s]++
@@ -38,13 +38,13 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 					meetings += len(met)
 				}
 				// Only where the ring closes may a node serve two positions.
-				if len(info.Placement) <= nodes && meetings > nodes+4 {
-					t.Errorf("%d nodes, %d zones, %d ciphertexts: 3 banks meet %d nodes", nodes, zones, ciphertexts, meetings)
+				if len(info.Placement) <= nodes && meetings > min(nodes, 2*len(info.Placement))+4 {
+					t.Errorf("%d nodes, %d zones, %d ciphertexts: 2 banks meet %d nodes", nodes, zones, ciphertexts, meetings)
 				}
 				for shard, replicas := range info.Placement {
-					for _, node := range replicas {
+					for _, node := range replicas[:round.AcksNeeded] {
 						if got := requests[shardRequest{shard, node, node}]; got != 1 {
-							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 3 banks", nodes, zones, ciphertexts, node, shard, got)
+							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 2 banks", nodes, zones, ciphertexts, node, shard, got)
 						}
 					}
 				}
@@ -69,7 +69,7 @@ func TestTransferSendsMoreToFasterReplicas(t *testing.T) {
 			}
 			return nil
 		})
-		if err != nil || int(requests.Load()) != len(info.Placement) || atSlow.Load() > 3 {
+		if err != nil || int(requests.Load()) != len(info.Placement) || atSlow.Load() > 4 {
 			t.Errorf("%d requests for %d shards, %d at the slow node: %v", requests.Load(), len(info.Placement), atSlow.Load(), err)
 		}
 	})

@@ -46,7 +46,9 @@ type Config struct {
 	Peers  Peers
 	// Workers is how many folds may run at once.
 	Workers int
-	Log     *slog.Logger
+	// CacheBytes bounds the pieces that wait in memory for their receipts.
+	CacheBytes int
+	Log        *slog.Logger
 }
 
 // Node has the parts of one node, in the order in which an update meets them.
@@ -66,7 +68,7 @@ func New(c Config) *Node {
 	n := &Node{View: view.New(c.Self, c.Ledger, c.Log)}
 	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, Peers: c.Peers, Log: c.Log})
 	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Log: c.Log})
-	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, RoundAge: n.Control.RoundAge, Workers: c.Workers, Log: c.Log})
+	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log})
 	n.Ingest = ingest.New(ingest.Config{
 		View: n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge,
 	})

@@ -1,4 +1,4 @@
-// Package blobs owns a node's files: pieces, results and manifests. It checks every
+// Package blobs owns a node's files: pieces, partial sums, results and manifests. It checks every
 // file that it reads, and remembers when each was last known to be sound.
 //
 // One loop, Run, compares that memory with the files that the ledger says this node
@@ -61,6 +61,7 @@ type Store struct {
 	fetcher   *fetcher
 	inventory *inventory
 	results   results
+	partials  partials
 	manifests manifestCache
 
 	damageFound clock.Signal
@@ -73,9 +74,10 @@ func New(c Config) *Store {
 	return &Store{
 		Stored: clock.NewSignal(), self: c.Self, view: c.View, log: c.Log, damageFound: clock.NewSignal(),
 		disk:      &disk{Disk: c.Disk, log: c.Log},
-		fetcher:   &fetcher{self: c.Self, peers: c.Peers, slots: make(chan struct{}, maxFetches), timedOutAt: map[round.NodeName]time.Time{}},
+		fetcher:   &fetcher{self: c.Self, peers: c.Peers, slots: make(chan struct{}, maxFetches), overtakenAt: map[round.NodeName]time.Time{}},
 		inventory: &inventory{entries: map[File]entry{}},
-		results:   results{own: map[Shard]ownResult{}},
+		results:   results{own: map[Shard]round.Result{}, aggregates: map[File][]byte{}},
+		partials:  partials{own: map[round.GroupShard][]round.PartialSum{}, changed: make(chan struct{})},
 	}
 }
 

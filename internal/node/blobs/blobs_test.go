@@ -72,13 +72,12 @@ var (
 	}}
 	manifestContent = roundtest.Vouch(&round.Manifest{Federation: genesis.Hash(), Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []round.Entry{{Bank: "bank", Weight: 1}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}, kits.Node("a"), kits.Node("b")).Bytes()
 
-	// In each case one file is needed by an open or a retired round.
+	// In each case one file is needed by a retired round.
 	cases = []struct {
 		phase round.Phase
 		file  File
 		data  []byte
 	}{
-		{round.Open, Shard{1, 0}.Piece(hash), content},
 		{round.Retired, Shard{1, 0}.Result(hash), content},
 		{round.Retired, manifestFile(1), manifestContent},
 	}
@@ -94,13 +93,15 @@ func newFixture(t *testing.T, phase round.Phase) *fixture {
 			Number: 1, Phase: phase, Placement: []round.ReplicaSet{{"self", "other", "gone"}}, Former: []round.NodeName{"leaving"},
 			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: must.Get(round.ParseManifest(manifestContent)).Hash(),
 		}},
-		Receipts: map[round.Number]round.Receipts{1: round.Receipts{}.With(&round.Receipt{Pieces: []round.Hash{hash}})},
+		Groups: map[round.GroupID]round.Group{{Round: 1}: {Receipts: []*round.Receipt{{}}}},
 	}
 	x.ledger.Policy = kits.Policy(genesis)
 	if phase == round.Retired {
 		x.ledger.Latest = 1
 	}
+	x.ledger.Rounds[1].Groups = [][]round.ReplicaSet{x.ledger.Rounds[1].Placement}
 	x.restart()
+	must.Do(x.Put(Shard{1, 0}.Piece(hash), content))
 	for _, c := range cases {
 		must.Do(x.Put(c.file, c.data))
 	}
@@ -160,8 +161,37 @@ func TestNodeVouchesOnlyForWhatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
 	}
 }
 
+// Package fold replaces a partial sum that has rotted, so here the test does that.
+func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
+	x := newFixture(t, round.Open)
+	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1, Hash: hash}
+	f, put := partialFile(id, sum), func() { _ = x.PutPartial(id, sum, content) }
+	for _, step := range []struct {
+		what    string
+		do      func()
+		vouches bool
+	}{
+		{"a receipt that no sum covers", func() {}, false},
+		{"storing the sum", put, true},
+		{"an order to drain", x.drain, false},
+		{"a pass", x.pass, true},
+		{"rot, a new drain of the same node and a pass", func() { x.rot(f); x.drain(); x.pass() }, false},
+		{"a sound copy whose sync failed", func() { x.syncErr = errors.New("no sync"); put() }, false},
+		{"reading that copy", func() { x.RecoverPartial(id, sum) }, false},
+		{"writing it again", func() { x.syncErr = nil; put() }, true},
+		{"meeting rot in a read", func() { x.rot(f); _, _ = x.Load(f, nil) }, false},
+		{"a repair", put, true},
+		{"a restart", x.restart, false},
+		{"finding it on the disk", func() { x.RecoverPartial(id, sum) }, true},
+	} {
+		if step.do(); (len(must.Get(x.Holding()).Summed) == 1) != step.vouches {
+			t.Errorf("after %s, it vouches: %t", step.what, !step.vouches)
+		}
+	}
+}
+
 func TestRestartedNodeBelievesOnlyFilesThatItHasRead(t *testing.T) {
-	for _, c := range cases[1:] {
+	for _, c := range cases {
 		for _, rotten := range []bool{false, true} {
 			x := newFixture(t, c.phase)
 			if x.restart(); rotten {
@@ -245,7 +275,7 @@ func TestPeerThatHungIsAskedLast(t *testing.T) {
 		expect("hung", "well", "down")
 		_, _ = x.fetcher.fetchFromAny(t.Context(), x.ledger, names, cases[0].file) // only its memory matters
 		expect("well", "down", "hung")
-		time.Sleep(timeoutMemory)
+		time.Sleep(overtakenMemory)
 		expect("hung", "well", "down")
 	})
 }

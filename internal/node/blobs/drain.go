@@ -23,7 +23,7 @@ func drainOf(state *round.State, r *round.Round) uint64 {
 // An operator removes the draining node on the strength of this answer, so it is not
 // enough that a file was sound at some earlier time.
 func (s *Store) Holding() (round.Holding, error) {
-	h := round.Holding{Incarnation: s.view.Incarnation(), Shards: map[round.Number][]int{}, Receipts: map[round.Number]int{}}
+	h := round.Holding{Incarnation: s.view.Incarnation(), Shards: map[round.Number][]int{}, Revisions: map[round.Number]int64{}}
 	if h.Incarnation == 0 {
 		return h, refusal.New(refusal.Unavailable, "%s is starting; try again", s.self)
 	}
@@ -31,10 +31,17 @@ func (s *Store) Holding() (round.Holding, error) {
 	h.RereadFor, h.ArchivedAmong = state.LastDrain(), state.UsableNodes()
 	isUnverified := func(f File) bool { return !s.inventory.isVerifiedSince(f, h.RereadFor) }
 	for _, r := range state.SortedRounds() {
-		h.Receipts[r.Number] = state.Receipts[r.Number].Len()
+		h.Revisions[r.Number] = r.Revision
+		for _, id := range r.GroupShardsOf(s.self) {
+			sum, receipts := s.Partial(id), state.Groups[id.GroupID].Receipts
+			coversEarlier := sum.Receipts >= len(receipts) || receipts[sum.Receipts].Revision > r.Revision
+			if state.Follows(id.Group) && coversEarlier && (sum.Receipts == 0 || !isUnverified(partialFile(id, sum))) {
+				h.Summed = append(h.Summed, id)
+			}
+		}
 		for _, index := range r.ShardsOf(s.self) {
 			_, hasResult := s.Result(Shard{r.Number, index})
-			if (r.Phase != round.Closed || hasResult) && !slices.ContainsFunc(s.filesOf(state, r, index), isUnverified) {
+			if (r.Phase != round.Closed || hasResult) && !slices.ContainsFunc(s.resultFilesOf(r, index), isUnverified) {
 				h.Shards[r.Number] = append(h.Shards[r.Number], index)
 			}
 		}

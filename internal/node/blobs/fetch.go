@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,9 +15,11 @@ import (
 
 const (
 	// maxFetches bounds repair traffic, which competes with the banks'.
-	maxFetches = 4
-	// timeoutMemory is how long a node that let a fetch time out is asked last.
-	timeoutMemory = 10 * timing.Transfer
+	maxFetches = 8
+	// lateAfter is how long one node may take before the next is asked as well.
+	lateAfter = 3 * timing.RoundTrip
+	// overtakenMemory is how long a node is asked last after another, or the timeout, has overtaken it.
+	overtakenMemory = 2 * timing.Transfer
 )
 
 // fetcher gets files from other nodes.
@@ -25,74 +28,95 @@ type fetcher struct {
 	peers Peers
 	slots chan struct{}
 
-	mu         sync.Mutex
-	timedOutAt map[round.NodeName]time.Time
+	mu          sync.Mutex
+	overtakenAt map[round.NodeName]time.Time
 }
 
-// fetch gets a piece or a result from a replica of its shard, present or former.
-func (x *fetcher) fetch(ctx context.Context, latest func() *round.State, f File) ([]byte, error) {
+// fetch is fetchFromAny within the limit on fetches.
+func (x *fetcher) fetch(ctx context.Context, latest func() *round.State, f File, names []round.NodeName) ([]byte, error) {
 	select {
 	case x.slots <- struct{}{}:
 		defer func() { <-x.slots }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	state := latest()
-	r := state.Rounds[f.Round]
-	if r == nil {
-		return nil, fmt.Errorf("round %d is gone", f.Round)
-	}
-	// The hash decides whom to ask first, which shares the work evenly.
-	replicas := slices.Clone(r.Placement[f.Index][:])
-	if f.hash[0]%2 == 1 {
-		slices.Reverse(replicas)
-	}
-	return x.fetchFromAny(ctx, state, append(replicas, r.Former...), f)
+	return x.fetchFromAny(ctx, latest(), names, f)
 }
 
-// fetchFromAny asks some nodes in turn, until one sends the right content.
+// fetchFromAny asks some nodes in turn, until one sends the right content. It asks
+// a second beside one that is late, so that a slow or stopped node holds nothing up.
 func (x *fetcher) fetchFromAny(ctx context.Context, state *round.State, names []round.NodeName, f File) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		from round.NodeName
+		data []byte
+		err  error
+	}
+	untried := x.responsiveFirst(state, names)
+	answers := make(chan answer, len(untried))
+	var asked []round.NodeName
 	var failures []string
-	for _, peer := range x.responsiveFirst(state, names) {
-		data, err := x.fetchFrom(ctx, peer, f)
-		if err == nil {
-			err = f.check(state, data)
+	for len(untried)+len(asked) > 0 {
+		var late <-chan time.Time
+		if len(untried) > 0 && len(asked) < 2 {
+			peer := untried[0]
+			untried, asked, late = untried[1:], append(asked, peer.Name), time.After(lateAfter)
+			go func() {
+				data, err := x.fetchFrom(ctx, state, peer, f)
+				answers <- answer{peer.Name, data, err}
+			}()
 		}
-		if err == nil {
-			return data, nil
+		select {
+		case <-late:
+		case a := <-answers:
+			i := slices.Index(asked, a.from)
+			if a.err == nil {
+				x.noteOvertaken(asked[:i])
+				return a.data, nil
+			}
+			asked, failures = slices.Delete(asked, i, i+1), append(failures, fmt.Sprintf("%s: %v", a.from, a.err))
 		}
-		failures = append(failures, fmt.Sprintf("%s: %v", peer.Name, err))
 	}
 	const maxShown = 4
 	return nil, fmt.Errorf("no node that answers holds %s (%s)", f.name(), strings.Join(failures[:min(len(failures), maxShown)], "; "))
 }
 
-func (x *fetcher) fetchFrom(ctx context.Context, peer round.Node, f File) (data []byte, err error) {
-	call, cancel := context.WithTimeout(ctx, timing.Transfer)
+func (x *fetcher) fetchFrom(ctx context.Context, state *round.State, peer round.Node, f File) (data []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
 	defer cancel()
 	if f.kind == manifest {
-		data, err = x.peers.ArchivedManifest(call, peer, f.Round)
+		data, err = x.peers.ArchivedManifest(ctx, peer, f.Round)
 	} else {
-		data, err = x.peers.File(call, peer, f.Round, f.Index, f.hash)
+		data, err = x.peers.File(ctx, peer, f.Round, f.Index, f.hash)
 	}
-	if call.Err() != nil && ctx.Err() == nil {
-		x.mu.Lock()
-		defer x.mu.Unlock()
-		x.timedOutAt[peer.Name] = time.Now()
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		x.noteOvertaken([]round.NodeName{peer.Name})
 	}
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	return data, f.check(state, data)
 }
 
-// responsiveFirst puts last the nodes that may take the whole timeout. Being marked
+func (x *fetcher) noteOvertaken(names []round.NodeName) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, name := range names {
+		x.overtakenAt[name] = time.Now()
+	}
+}
+
+// responsiveFirst puts last the nodes that are likely to be late. Being marked
 // down is not the only sign, since a disk may hang only for reads, or not for long.
 func (x *fetcher) responsiveFirst(state *round.State, names []round.NodeName) []round.Node {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	var first, last []round.Node
-	for _, name := range names {
+	for i, name := range names {
 		switch peer, known := state.Node(name); {
-		case !known || name == x.self:
-		case peer.Down || time.Since(x.timedOutAt[name]) < timeoutMemory:
+		case !known || name == x.self || slices.Index(names, name) < i:
+		case peer.Down || time.Since(x.overtakenAt[name]) < overtakenMemory:
 			last = append(last, peer)
 		default:
 			first = append(first, peer)

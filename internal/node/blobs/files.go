@@ -16,7 +16,7 @@ type Shard struct {
 	Index int
 }
 
-// File names a piece, a result or a manifest. A manifest has only a round.
+// File names a piece, a partial sum, a result or a manifest. A manifest has only a round.
 type File struct {
 	Shard
 	kind string
@@ -29,6 +29,7 @@ const PiecesFolder = "pieces"
 // The kinds of file, which are also the names of their folders.
 const (
 	piece    = PiecesFolder
+	partial  = "partials"
 	result   = "results"
 	manifest = "manifests"
 )
@@ -37,6 +38,9 @@ const roundsFolder = "rounds"
 
 // Piece names a piece of the shard.
 func (id Shard) Piece(hash round.Hash) File { return File{id, piece, hash} }
+
+// Partial names a partial sum of the shard.
+func (id Shard) Partial(hash round.Hash) File { return File{id, partial, hash} }
 
 // Result names a sum or an aggregate of the shard.
 func (id Shard) Result(hash round.Hash) File { return File{id, result, hash} }
@@ -126,10 +130,13 @@ func (s *Store) Holds(f File) bool { return s.inventory.get(f).sound }
 // IsWriting reports whether a Put of the file is under way.
 func (s *Store) IsWriting(f File) bool { return s.inventory.get(f).writers > 0 }
 
-// File gives another node a piece or a result that this one holds.
+// File gives another node a piece, a partial sum or a result that this one holds.
 func (s *Store) File(number round.Number, index int, hash round.Hash) ([]byte, error) {
 	id := Shard{number, index}
-	for _, f := range []File{id.Piece(hash), id.Result(hash)} {
+	if data := s.results.cached(id.Result(hash)); data != nil {
+		return data, nil
+	}
+	for _, f := range []File{id.Partial(hash), id.Result(hash), id.Piece(hash)} {
 		if data, err := s.Load(f, nil); err == nil {
 			return data, nil
 		}
@@ -137,13 +144,24 @@ func (s *Store) File(number round.Number, index int, hash round.Hash) ([]byte, e
 	return nil, refusal.New(refusal.NotHeld, "%s does not hold %s", s.self, hash)
 }
 
-// Fetch gets a piece or a result from another node. It does not store it.
-func (s *Store) Fetch(ctx context.Context, f File) ([]byte, error) {
-	data, err := s.fetcher.fetch(ctx, s.state, f)
-	if err == nil {
-		s.repairs.Add(1)
+// FetchFrom gets a file from the first of some nodes that has it. It does not store it.
+func (s *Store) FetchFrom(ctx context.Context, f File, nodes []round.NodeName) ([]byte, error) {
+	return s.fetcher.fetch(ctx, s.state, f, nodes)
+}
+
+// fetchResult gets a result from a replica of its shard, present or former.
+func (s *Store) fetchResult(ctx context.Context, f File) ([]byte, error) {
+	r := s.state().Rounds[f.Round]
+	if r == nil || f.kind != result {
+		return nil, fmt.Errorf("%s cannot be replaced by another node's result", f.name())
 	}
-	return data, err
+	// The first two replicas usually have it first. The hash and this node's name
+	// decide which of them to ask, which shares the work evenly.
+	replicas := r.Placement[f.Index]
+	if (f.hash[0]+round.HashOf([]byte(s.self))[0])%2 == 1 {
+		replicas[0], replicas[1] = replicas[1], replicas[0]
+	}
+	return s.FetchFrom(ctx, f, append(replicas[:], r.Former...))
 }
 
 // ensure returns a file's content once it is sound and durable on this node's disk.
@@ -157,7 +175,9 @@ func (s *Store) ensure(ctx context.Context, f File, buf []byte) ([]byte, error) 
 	case f.kind == manifest:
 		data, err = s.replaceManifest(ctx, f.Round, err)
 	default:
-		data, err = s.Fetch(ctx, f)
+		if data, err = s.fetchResult(ctx, f); err == nil {
+			s.repairs.Add(1)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -37,18 +37,30 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// filesOf lists what a replica must hold of a shard. Until the round is published that
-// is its receipted pieces, and the replica's own result if it has one yet.
-func (s *Store) filesOf(state *round.State, r *round.Round, index int) (files []File) {
+// resultFilesOf lists the published result of a shard, or before the publication
+// this node's own, if it has one yet.
+func (s *Store) resultFilesOf(r *round.Round, index int) []File {
 	id := Shard{r.Number, index}
 	if r.IsPublished() {
 		return id.resultFiles(r.Results[index])
 	}
 	if own, ok := s.Result(id); ok {
-		files = id.resultFiles(own)
+		return id.resultFiles(own)
 	}
-	for _, receipt := range state.Receipts[r.Number].All() {
-		files = append(files, id.Piece(receipt.Pieces[index]))
+	return nil
+}
+
+// filesOf lists what this node must hold of a round. Pieces are not among them:
+// within seconds of its receipt a piece is in a partial sum on three disks.
+func (s *Store) filesOf(r *round.Round) (files []File) {
+	for _, index := range r.ShardsOf(s.self) {
+		files = append(files, s.resultFilesOf(r, index)...)
+	}
+	for _, id := range r.GroupShardsOf(s.self) {
+		// Package fold replaces one that is damaged, by copying it or by summing again.
+		if sum := s.Partial(id); sum.Receipts > 0 && !r.IsPublished() {
+			files = append(files, partialFile(id, sum))
+		}
 	}
 	return files
 }
@@ -65,13 +77,11 @@ func (s *Store) survey(state *round.State) (unverified, sound []File) {
 	}
 	for _, r := range slices.Backward(state.SortedRounds()) {
 		since := drainOf(state, r)
-		for _, index := range r.ShardsOf(s.self) {
-			for _, f := range s.filesOf(state, r, index) {
-				// Until a round retires, package fold gets the first copy of each
-				// file, since it needs the bytes. Fetching here would do that twice.
-				if e := s.inventory.get(f); e.writers == 0 && (r.Phase == round.Retired || e != entry{}) {
-					add(f, since)
-				}
+		for _, f := range s.filesOf(r) {
+			// Until a round retires, package fold gets the first copy of each
+			// file, since it needs the bytes. Fetching here would do that twice.
+			if e := s.inventory.get(f); e.writers == 0 && (r.Phase == round.Retired || e != entry{}) {
+				add(f, since)
 			}
 		}
 	}
@@ -139,7 +149,7 @@ func isGone(state *round.State, n round.Number) bool {
 // merely because it was replaced as a replica, so it can always feed its successor.
 func isUnneeded(state *round.State, f File) bool {
 	if r := state.Rounds[f.Round]; r != nil {
-		return f.kind == piece && r.Phase == round.Retired
+		return (f.kind == piece || f.kind == partial) && r.Phase == round.Retired
 	}
 	return f.kind != manifest && isGone(state, f.Round)
 }
@@ -147,6 +157,7 @@ func isUnneeded(state *round.State, f File) bool {
 func (s *Store) deleteUnneeded(state *round.State) {
 	s.inventory.forget(func(f File) bool { return isUnneeded(state, f) })
 	s.results.forgetOld(state)
+	s.partials.forget(func(n round.Number) bool { return isUnneeded(state, Shard{Round: n}.Partial(round.Hash{})) })
 	names, err := s.disk.List(roundsFolder)
 	for _, name := range names {
 		number, notANumber := strconv.ParseUint(name, 10, 64)
@@ -155,7 +166,7 @@ func (s *Store) deleteUnneeded(state *round.State) {
 		case isGone(state, id.Round):
 			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)))
 		case isUnneeded(state, File{Shard: id, kind: piece}):
-			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)+"/"+PiecesFolder))
+			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)+"/"+piece), s.disk.Remove(roundFolder(id.Round)+"/"+partial))
 		}
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package blobs
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -16,45 +17,40 @@ type results struct {
 	reads singleflight.Group
 
 	mu  sync.Mutex
-	own map[Shard]ownResult
+	own map[Shard]round.Result
+	// aggregates are kept in memory until a later round publishes, since every bank
+	// will ask for them. They include those that only other nodes keep on disk.
+	aggregates map[File][]byte
 }
 
-type ownResult struct {
-	round.Result
-	// aggregate is kept in memory until a later round publishes, since every bank will ask for it.
-	aggregate []byte
-}
-
-func (r *results) get(id Shard) (ownResult, bool) {
+func (r *results) cached(f File) []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	own, ok := r.own[id]
-	return own, ok
+	return r.aggregates[f]
 }
 
-func (r *results) set(id Shard, own ownResult) {
+func (r *results) cache(state *round.State, f File, aggregate []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.own[id] = own
+	if f.Round >= state.Latest {
+		r.aggregates[f] = aggregate
+	}
 }
 
 // forgetOld frees the memory that earlier rounds no longer need.
 func (r *results) forgetOld(state *round.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for id, own := range r.own {
-		if isGone(state, id.Round) {
-			delete(r.own, id)
-		} else if id.Round < state.Latest {
-			r.own[id] = ownResult{Result: own.Result}
-		}
-	}
+	maps.DeleteFunc(r.own, func(id Shard, _ round.Result) bool { return isGone(state, id.Round) })
+	maps.DeleteFunc(r.aggregates, func(f File, _ []byte) bool { return f.Round < state.Latest || isGone(state, f.Round) })
 }
 
 // Result returns the result of a shard, once both of its files have been made durable here.
 func (s *Store) Result(id Shard) (round.Result, bool) {
-	own, ok := s.results.get(id)
-	return own.Result, ok
+	s.results.mu.Lock()
+	defer s.results.mu.Unlock()
+	own, ok := s.results.own[id]
+	return own, ok
 }
 
 // PutResult stores a result that this node has folded.
@@ -83,25 +79,30 @@ func (s *Store) CopyResult(ctx context.Context, id Shard, r round.Result) error 
 }
 
 func (s *Store) noteResult(id Shard, r round.Result, aggregate []byte) {
-	if id.Round < s.state().Latest {
-		aggregate = nil
-	}
-	s.results.set(id, ownResult{r, aggregate})
+	s.results.cache(s.state(), id.Result(r.Aggregate), aggregate)
+	s.results.mu.Lock()
+	defer s.results.mu.Unlock()
+	s.results.own[id] = r
 	s.Stored.Raise()
 }
 
-// ReadResult returns a sum or an aggregate for a reader. If this node's copy is
-// damaged, the reader gets another node's and does not wait for the repair.
+// ReadResult returns a sum or an aggregate for a reader. If this node has no sound
+// copy, the reader gets another node's and does not wait for any repair.
 func (s *Store) ReadResult(ctx context.Context, f File) ([]byte, error) {
-	if own, _ := s.results.get(f.Shard); own.aggregate != nil && own.Aggregate == f.hash {
-		return own.aggregate, nil
+	if data := s.results.cached(f); data != nil {
+		return data, nil
 	}
 	// Many banks ask at the same instant, and one read serves them all.
 	data, err, _ := s.results.reads.Do(f.name(), func() (any, error) {
-		if data, err := s.Load(f, nil); err == nil {
-			return data, nil
+		data, err := s.Load(f, nil)
+		if err != nil {
+			data, err = s.fetchResult(context.WithoutCancel(ctx), f)
 		}
-		return s.Fetch(context.WithoutCancel(ctx), f)
+		state := s.state()
+		if r := state.Rounds[f.Round]; err == nil && r != nil && r.IsPublished() && r.Results[f.Index].Aggregate == f.hash {
+			s.results.cache(state, f, data)
+		}
+		return data, err
 	})
 	return data.([]byte), err
 }

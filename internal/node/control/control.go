@@ -36,22 +36,23 @@ type Config struct {
 // Controller is one node's share in running the cluster.
 type Controller struct {
 	Config
-	self     round.NodeName
-	timer    roundTimer
-	stepDue  clock.Signal
-	vouching vouching
-	miscount atomic.Pointer[error]
+	self  round.NodeName
+	timer roundTimer
+	// Both are raised when two clocks have agreed that a deadline has passed.
+	stepDue, deadlinePassed clock.Signal
+	miscount                atomic.Pointer[error]
+	vouching                vouching
 }
 
 // New returns a controller, which does nothing until Run is called.
 func New(c Config) *Controller {
-	return &Controller{Config: c, self: c.View.Self.Name, stepDue: clock.NewSignal()}
+	return &Controller{Config: c, self: c.View.Self.Name, stepDue: clock.NewSignal(), deadlinePassed: clock.NewSignal()}
 }
 
 // Run does the work of a node that has joined, until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){c.takeSteps, c.watchDeadline, c.report, c.watchNeighbours} {
+	for _, loop := range []func(context.Context){c.takeSteps, c.watchDeadline, c.markCheckpoints, c.reportPartials, c.report, c.watchNeighbours} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

@@ -109,6 +109,7 @@ func (c *Controller) watchDeadline(ctx context.Context) {
 		case c.neighbourReaches(ctx, state, due):
 			c.timer.agree(state.Newest, due)
 			c.stepDue.Raise()
+			c.deadlinePassed.Raise()
 		}
 	}
 }

@@ -25,6 +25,9 @@ func (c *Controller) report(ctx context.Context) {
 			if r.Phase != round.Closed && r.Phase != round.Published {
 				continue
 			}
+			if !state.HasAllEntries(r) {
+				continue // there is nothing to vouch for until every group has listed its banks
+			}
 			report, complete := c.reportOf(r)
 			if c.vouch(state, r, &report); state.Report(report) == nil {
 				continue

@@ -125,7 +125,7 @@ func (d *daemon) makeNode() error {
 	d.node = aggregator.New(aggregator.Config{
 		Self: d.config.Record(), AckKey: ackKey, Signer: d.kit.Credentials, Ledger: d.ledger,
 		Disk: timedDisk{d.disk.Pack(blobs.PiecesFolder), d.metrics}, Peers: d.peers,
-		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), Log: d.log,
+		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), CacheBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6, Log: d.log,
 	})
 	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
 	d.metrics.Watch(d.node, d.health, d.kit.Credentials)

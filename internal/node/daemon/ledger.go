@@ -119,7 +119,7 @@ func (d *daemon) connectLedger() (closeLedger func() error, err error) {
 		}
 		conn, closeLedger = d.voter.Conn(), d.voter.Close
 	}
-	d.ledger = ledger.New(ledger.Etcd{Connection: conn}, policy, d.log)
+	d.ledger = ledger.New(ledger.Etcd{Connection: conn}, policy, round.NodeName(d.config.Name), d.log)
 	return closeLedger, nil
 }
 

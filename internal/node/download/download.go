@@ -20,8 +20,8 @@ type Service struct {
 	Blobs *blobs.Store
 }
 
-// Latest describes the latest published round. The answer is linearizable.
-func (d *Service) Latest(ctx context.Context) (*api.RoundInfo, error) {
+// Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
+func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, error) {
 	state, err := d.View.Fresh(ctx)
 	if err != nil {
 		return nil, err
@@ -33,11 +33,11 @@ func (d *Service) Latest(ctx context.Context) (*api.RoundInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	return view.RoundInfo(state, r), nil
+	return view.RoundInfo(state, r, bank), nil
 }
 
 // Round describes a round that has opened and has not expired.
-func (d *Service) Round(ctx context.Context, number round.Number) (*api.RoundInfo, error) {
+func (d *Service) Round(ctx context.Context, number round.Number, bank round.Bank) (*api.RoundInfo, error) {
 	state, err := d.View.Fresh(ctx)
 	if err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func (d *Service) Round(ctx context.Context, number round.Number) (*api.RoundInf
 		_, err := retained(state, number)
 		return nil, err
 	}
-	return view.RoundInfo(state, r), nil
+	return view.RoundInfo(state, r, bank), nil
 }
 
 // retained returns a round whose results may be read.
@@ -95,7 +95,7 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 			return err
 		case index < 0 || index >= len(r.Results):
 			return refusal.New(refusal.BadRequest, "round %d has no shard %d", number, index)
-		case !r.Placement[index].Has(d.View.Self.Name):
+		case !r.Serves(d.View.Self.Name, index):
 			return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", d.View.Self.Name, index)
 		}
 		return nil

@@ -1,16 +1,16 @@
-// Package fold adds up the pieces of each shard that the ledger gives this node. It
-// fetches the receipted pieces that the node lacks, and stores the shard's result once
-// the round has closed. All of its state can be rebuilt from the files and the ledger.
+// Package fold adds up ciphertext, in two steps.
+//
+// While a round is open, a replica (replica.go) sums the receipted pieces of one
+// shard of one group of banks, and stores a partial sum at each checkpoint. After
+// the close, a result replica (result.go) adds the groups' last partial sums and
+// shrinks the total. All of this state can be rebuilt from the files and the ledger.
 package fold
 
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/view"
@@ -20,150 +20,194 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// maxRefills bounds the pieces that are in memory between a peer and the disk.
-const maxRefills = 8
+// maxFetched bounds the files that are in memory between a peer and a sum.
+const maxFetched = 8
 
-// Files is the part of blobs.Store that folding needs.
-type Files interface {
-	Load(f blobs.File, buf []byte) ([]byte, error)
-	Fetch(ctx context.Context, f blobs.File) ([]byte, error)
-	Put(f blobs.File, data []byte) error
-	Holds(f blobs.File) bool
-	IsWriting(f blobs.File) bool
-
-	Result(id blobs.Shard) (round.Result, bool)
-	PutResult(id blobs.Shard, r round.Result, aggregate, sum []byte) error
-	CopyResult(ctx context.Context, id blobs.Shard, r round.Result) error
+// Peers calls other nodes.
+type Peers interface {
+	Health(ctx context.Context, of round.Node) (*api.Health, error)
 }
 
 // Config is all that a Service needs.
 type Config struct {
-	View     *view.View
-	Files    Files
-	RoundAge func(*round.State) time.Duration
+	View  *view.View
+	Files *blobs.Store
+	Peers Peers
 	// Workers is how many folds may run at once.
 	Workers int
-	Log     *slog.Logger
+	// CacheBytes bounds the pieces that wait in memory for their receipts.
+	CacheBytes int
+	Log        *slog.Logger
 }
 
 // Service folds a node's shards.
 type Service struct {
 	Config
+	self    round.NodeName
 	workers chan []byte // one scratch buffer for each fold that may run
-	refills chan struct{}
+	fetched chan struct{}
+	cache   *pieceCache
+	prober  *prober
 
-	mu     sync.Mutex
-	shards map[blobs.Shard]*shard
+	mu       sync.Mutex
+	backlogs map[task]backlog
+}
+
+// task is the work of one goroutine: a replica's, or with isResult a result replica's.
+type task struct {
+	round.GroupShard
+	isResult bool
+}
+
+type backlog struct {
+	done    bool       // it holds all that it should, for now
+	lacking []api.Lack // the pieces that could be had from nowhere
 }
 
 // New returns a service, which keeps what it is given until Run is called.
 func New(c Config) *Service {
-	s := &Service{Config: c, workers: make(chan []byte, c.Workers), refills: make(chan struct{}, maxRefills), shards: map[blobs.Shard]*shard{}}
+	s := &Service{
+		Config: c, self: c.View.Self.Name, workers: make(chan []byte, c.Workers), fetched: make(chan struct{}, maxFetched),
+		cache: newPieceCache(c.CacheBytes), prober: newProber(c.Peers), backlogs: map[task]backlog{},
+	}
 	for range c.Workers {
 		s.workers <- nil
 	}
 	return s
 }
 
-// shard is the state of one shard that its replica shares with other goroutines.
-type shard struct {
-	blobs.Shard
-	arrived clock.Signal
-	tally   tally
-	backlog atomic.Pointer[backlog] // nil until the replica has looked
-}
-
-type backlog struct {
-	behind  bool       // something that should be here is not
-	lacking []api.Lack // what could be had from nowhere
-}
-
-func (s *shard) setBacklog(behind bool, lacking []api.Lack) {
-	s.backlog.Store(&backlog{behind, lacking})
-}
-
-// shardOf returns the state of a shard, which it makes if need be.
-func (s *Service) shardOf(id blobs.Shard) *shard {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.shards[id] == nil {
-		s.shards[id] = &shard{Shard: id, arrived: clock.NewSignal()}
-	}
-	return s.shards[id]
-}
-
-// Add folds a piece that has just become durable, as a guess that it will get a receipt.
-func (s *Service) Add(r *round.Round, index int, hash round.Hash, piece []byte) {
-	shard := s.shardOf(blobs.Shard{Round: r.Number, Index: index})
-	shard.tally.add(r.Params, hash, piece)
-	shard.arrived.Raise()
-}
+// Add keeps a copy of a piece that has just become durable, so that it need not be
+// read from the disk when its receipt comes.
+func (s *Service) Add(n round.Number, hash round.Hash, piece []byte) { s.cache.put(n, hash, piece) }
 
 // Backlog counts the shards for which this node has yet to fetch or fold something,
 // and names some receipted pieces that it could get from nowhere.
 func (s *Service) Backlog(state *round.State) (unfinished int, lacking []api.Lack) {
-	for _, id := range s.assigned(state) {
-		b := s.shardOf(id).backlog.Load()
-		if b == nil || b.behind {
+	tasks := s.tasks(state)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range tasks {
+		if !s.backlogs[t].done {
 			unfinished++
 		}
-		if b != nil {
-			lacking = append(lacking, b.lacking...)
-		}
+		lacking = append(lacking, s.backlogs[t].lacking...)
 	}
 	return unfinished, lacking
 }
 
-// assigned lists this node's shards of the rounds that have not retired. The results
-// of a retired round can no longer be folded, and package blobs looks after them.
-func (s *Service) assigned(state *round.State) (ids []blobs.Shard) {
+func (s *Service) setBacklog(t task, b backlog) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.backlogs[t] = b
+}
+
+// tasks lists this node's work in the rounds that have not retired. The results of
+// a retired round can no longer be folded, and package blobs looks after them.
+func (s *Service) tasks(state *round.State) (tasks []task) {
 	for _, r := range state.SortedRounds() {
 		if r.Phase == round.Retired {
 			continue
 		}
-		for _, index := range r.ShardsOf(s.View.Self.Name) {
-			ids = append(ids, blobs.Shard{Round: r.Number, Index: index})
+		for _, id := range r.GroupShardsOf(s.self) {
+			tasks = append(tasks, task{GroupShard: id})
+		}
+		for _, shard := range r.ShardsOf(s.self) {
+			if r.Phase != round.Open {
+				tasks = append(tasks, task{round.GroupShard{GroupID: round.GroupID{Round: r.Number}, Shard: shard}, true})
+			}
 		}
 	}
-	return ids
+	return tasks
 }
 
-// Run keeps one replica running for each shard that is assigned to this node, until ctx ends.
+// Run keeps one goroutine running for each of this node's tasks, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	running := map[blobs.Shard]context.CancelFunc{}
+	running := map[task]context.CancelFunc{}
 	for ctx.Err() == nil {
 		state, headChanged := s.View.Head()
-		assigned := s.assigned(state)
-		for _, id := range assigned {
-			if running[id] == nil {
-				replicaCtx, stop := context.WithCancel(ctx)
-				running[id] = stop
-				r := &replica{Service: s, shard: s.shardOf(id)}
-				wg.Go(func() { r.run(replicaCtx) })
+		tasks := s.tasks(state)
+		for _, t := range tasks {
+			if running[t] == nil {
+				taskCtx, stop := context.WithCancel(ctx)
+				running[t] = stop
+				wg.Go(func() { s.runTask(taskCtx, t) })
 			}
 		}
-		// A shard of a round that this state does not have yet was added from a newer one.
-		isOver := func(id blobs.Shard) bool { return id.Round <= state.Newest && !slices.Contains(assigned, id) }
-		for id, stop := range running {
-			if isOver(id) {
+		for t, stop := range running {
+			if !slices.Contains(tasks, t) {
 				stop()
-				delete(running, id)
+				delete(running, t)
 			}
 		}
-		s.mu.Lock()
-		maps.DeleteFunc(s.shards, func(id blobs.Shard, _ *shard) bool { return isOver(id) })
-		s.mu.Unlock()
+		s.cache.dropRounds(func(n round.Number) bool { return n <= state.Latest || n < state.Newest })
 		clock.Await(ctx, headChanged, nil, timing.Idle)
 	}
 }
 
+// runTask takes one step after another, whenever the ledger or this node's partial sums change.
+func (s *Service) runTask(ctx context.Context, t task) {
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.backlogs, t)
+	}()
+	step := (&replica{Service: s, id: t.GroupShard}).step
+	if t.isResult {
+		step = (&resultReplica{Service: s, task: t}).step
+	}
+	for ctx.Err() == nil {
+		state, changed := s.View.State()
+		stored := s.Files.PartialsChanged()
+		r := state.Rounds[t.Round]
+		if r == nil || r.Phase == round.Retired {
+			return
+		}
+		pause, err := step(ctx, state, r)
+		if err != nil && ctx.Err() == nil {
+			s.Log.Warn("shard is held up", "round", t.Round, "group", t.Group, "shard", t.Shard, "result", t.isResult, "error", err)
+			clock.Sleep(ctx, timing.SlowRetry)
+		} else if pause > 0 {
+			clock.Await(ctx, changed, stored, pause)
+		}
+	}
+}
+
 // work runs f when one of the workers is free. f may use the buffer, and returns the one to keep.
-func (s *Service) work(ctx context.Context, f func(buf []byte) []byte) {
+func (s *Service) work(ctx context.Context, f func(buf []byte) []byte) error {
 	select {
 	case buf := <-s.workers:
 		s.workers <- f(buf)
+		return nil
 	case <-ctx.Done():
+		return ctx.Err()
 	}
+}
+
+// fetch gets a file from one of some nodes, and calls use with it.
+func (s *Service) fetch(ctx context.Context, f blobs.File, from []round.NodeName, use func([]byte) error) error {
+	select {
+	case s.fetched <- struct{}{}:
+		defer func() { <-s.fetched }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	data, err := s.Files.FetchFrom(ctx, f, s.prober.answeringFirst(from))
+	if err != nil {
+		return err
+	}
+	return use(data)
+}
+
+// sources lists the nodes that may have a file of a group's shard: first those
+// that said so, then its replicas, then the nodes that were replaced.
+func sources(r *round.Round, id round.GroupShard, holders ...round.NodeName) (nodes []round.NodeName) {
+	replicas := r.ReplicasOf(id)
+	for _, name := range slices.Concat(holders, replicas[:], r.Former) {
+		if !slices.Contains(nodes, name) {
+			nodes = append(nodes, name)
+		}
+	}
+	return nodes
 }

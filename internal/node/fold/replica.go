@@ -8,301 +8,272 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
-	// arrivalGrace is how long a receipted piece is left to arrive by itself, as
-	// a third copy, before it is fetched.
-	arrivalGrace = 500 * time.Millisecond
 	// A step fetches only so many pieces, all at once, before it looks at the ledger again.
 	fetchesPerStep = 4
 	maxLacksShown  = 4
-	// Once a round is this near its close, pieces that have waited longer than
-	// staleGuess for a receipt are subtracted. They are most likely a straggler's,
-	// and every bank would wait for that work if it were left until the close.
-	// An overloaded cluster's uploads take nearly as long, and do get receipts.
-	tidyAhead  = 10 * time.Second
-	staleGuess = 12 * time.Second
-	tidyEvery  = 750 * time.Millisecond
+	// recheckEvery is how soon an idle replica notices that its partial sum has rotted.
+	recheckEvery = 10 * timing.SlowRetry
 )
 
-// replica brings one shard in line with the ledger. One goroutine runs it.
+// replica keeps one shard of one group in line with the ledger. One goroutine runs it.
+//
+// Whatever has happened to it, it does the same two things. It copies the newest
+// partial sum that two other nodes agree on, if it has none as new. And unless it
+// is only standing by, it adds the pieces that came after that.
 type replica struct {
 	*Service
-	*shard
-
-	cursor   int // receipts seen so far; each is confirmed in the tally or is a debt
-	debts    []debt
-	tidiedAt time.Time
-	// folded is the finished sum, once the round is closed and nothing is owed.
-	folded *outcome
+	id      round.GroupShard
+	standby standby
+	// running is nil while the replica is not folding.
+	running *runningSum
+	// copyAfter is set when an agreed sum could be had from nowhere.
+	copyAfter time.Time
 }
 
-// restart throws away all that was folded.
-func (r *replica) restart() {
-	r.tally.clear(false)
-	*r = replica{Service: r.Service, shard: r.shard}
+// runningSum covers the group's first receipts, except for those that are still missing.
+type runningSum struct {
+	*residue.Sum
+	expected residue.Fingerprint // what the sum's should be
+	receipts int
+	missing  []missingPiece
 }
 
-// debt is a receipt whose piece is not folded yet.
-type debt struct {
+type missingPiece struct {
 	*round.Receipt
-	fetchAt time.Time
-	lacking bool // the last fetch failed
+	// failedAt is when it last could not be fetched.
+	failedAt time.Time
 }
 
-// outcome is a result and its two files.
-type outcome struct {
-	round.Result
-	aggregate, sum []byte
-}
-
-func (r *replica) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		state, changed := r.View.State()
-		record := state.Rounds[r.Round]
-		if record == nil || record.Phase == round.Retired {
-			return
-		}
-		if r.hasResult(record) {
-			r.tally.clear(true)
-			r.setBacklog(false, nil)
-			r.View.AwaitHead(ctx, state, timing.Idle)
-			continue
-		}
-		pause, err := r.step(ctx, state, record)
-		if err != nil && ctx.Err() == nil {
-			r.Log.Warn("shard is held up", "round", r.Round, "shard", r.Index, "error", err)
-			clock.Sleep(ctx, timing.SlowRetry)
-			continue
-		}
-		clock.Await(ctx, changed, r.arrived, pause)
-	}
-}
-
-// hasResult reports whether this node has stored a result that the ledger does not contradict.
-func (r *replica) hasResult(record *round.Round) bool {
-	result, ok := r.Files.Result(r.Shard)
-	return ok && (!record.IsPublished() || result == record.Results[r.Index])
-}
+func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, Index: r.id.Shard} }
 
 // step does what can be done now, and says how long it may be until the next.
-func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
-	if record.IsPublished() {
-		// Copying the result is far cheaper than fetching pieces to fold.
-		want := record.Results[r.Index]
-		if r.folded != nil && r.folded.Result == want {
-			return 0, r.store()
-		}
-		if r.Files.CopyResult(ctx, r.Shard, want) == nil {
-			return 0, nil
-		}
-		if r.folded != nil {
-			r.restart()
-		}
+func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (pause time.Duration, err error) {
+	if !state.Follows(r.id.Group) {
+		return timing.Idle, nil
 	}
-	if r.folded != nil {
-		return 0, r.store()
-	}
-	r.foldReceipts(ctx, state.Receipts[r.Round].All(), record)
-	tidyIn, err := r.tidy(ctx, state, record)
+	receipts, due := state.Groups[r.id.GroupID].Receipts, state.DueSum(r.id.GroupID)
+	held, err := r.copyAgreed(ctx, state, record)
 	if err != nil {
-		r.restart()
 		return 0, err
 	}
-	if len(r.debts) > 0 {
-		return min(time.Until(r.debts[0].fetchAt), tidyIn), nil
+	r.deleteSuperseded(state, held)
+	defer func() { r.showBacklog(held.Receipts >= due) }()
+
+	folds, pause := r.shouldFold(ctx, state, record)
+	if !r.copyAfter.IsZero() {
+		folds, pause = true, timing.SlowRetry
 	}
-	if record.Phase == round.Open {
-		return tidyIn, nil
+	if !folds || record.Phase != round.Open && held.Receipts == due {
+		r.running = nil
+		return min(pause, recheckEvery), nil
 	}
-	if err := r.finish(ctx, state, record); errors.Is(err, errGuessesLeft) {
-		return 0, nil // a piece came in just now
-	} else if err != nil {
-		r.restart()
+	isDue := held.Receipts < due
+	if r.running == nil || isDue && r.running.receipts > due {
+		if err := r.startFrom(ctx, record, held); err != nil {
+			return 0, err
+		}
+	}
+	if isDue {
+		receipts = receipts[:due]
+	}
+	if err := r.foldUpTo(ctx, state, record, receipts); err != nil {
+		r.running = nil
 		return 0, err
 	}
-	return 0, r.store()
+	switch {
+	case len(r.running.missing) > 0:
+		return time.Until(r.running.missing[0].failedAt.Add(timing.SlowRetry)), nil
+	case isDue:
+		return 0, r.storeRunningSum(ctx, record, receipts)
+	}
+	return min(pause, recheckEvery), nil
 }
 
-// foldReceipts folds the pieces that are here, and fetches a few that are not.
-func (r *replica) foldReceipts(ctx context.Context, receipts []*round.Receipt, record *round.Round) {
-	for ; r.cursor < len(receipts); r.cursor++ {
-		if d := (debt{Receipt: receipts[r.cursor], fetchAt: time.Now().Add(arrivalGrace)}); !r.foldLocal(ctx, d, record) {
-			r.debts = append(r.debts, d)
-		}
+// copyAgreed stores the newest agreed sum that can be had, if that is newer than
+// the one held. It returns the one held then, which covers no receipts if there is none.
+func (r *replica) copyAgreed(ctx context.Context, state *round.State, record *round.Round) (round.PartialSum, error) {
+	held := r.Files.Partial(r.id)
+	agreed := state.AgreedSums(r.id, held.Receipts+1)
+	if len(agreed) > 0 && time.Now().Before(r.copyAfter) {
+		return held, nil
 	}
-	var wanted, unpaid []debt
-	for _, d := range r.debts {
-		f := r.Piece(d.Pieces[r.Index])
-		if r.Files.Holds(f) && r.foldLocal(ctx, d, record) {
-			continue
+	r.copyAfter = time.Time{}
+	receipts := state.Groups[r.id.GroupID].Receipts
+	for _, sum := range agreed {
+		if sum.Receipts > len(receipts) || sum.Entries != round.HashEntries(round.EntriesOf(receipts[:sum.Receipts])) {
+			continue // only a forged ledger has such a sum
 		}
-		if due := !time.Now().Before(d.fetchAt); due && r.Files.IsWriting(f) {
-			d.fetchAt = time.Now().Add(arrivalGrace)
-		} else if due && len(wanted) < fetchesPerStep {
-			wanted = append(wanted, d)
-			continue
+		var failedWrite error
+		store := func(data []byte) error {
+			failedWrite = r.Files.PutPartial(r.id, sum, data)
+			return nil
 		}
-		unpaid = append(unpaid, d)
+		if r.Files.RecoverPartial(r.id, sum) || r.fetch(ctx, r.files().Partial(sum.Hash), sources(record, r.id, state.HoldersOf(r.id, sum)...), store) == nil {
+			if r.running != nil && (r.running.receipts < sum.Receipts || len(r.running.missing) > 0) {
+				r.running = nil
+			}
+			return sum, failedWrite
+		}
+		r.copyAfter = time.Now().Add(timing.SlowRetry)
 	}
-	for _, d := range r.foldFromPeers(ctx, wanted, record) {
-		d.fetchAt, d.lacking = time.Now().Add(timing.SlowRetry), true
-		unpaid = append(unpaid, d)
-	}
-	// Those that have waited longest go first, so a lost piece holds up no other.
-	slices.SortStableFunc(unpaid, func(a, b debt) int { return a.fetchAt.Compare(b.fetchAt) })
-	r.debts = unpaid
-	r.showDebts(record)
+	return held, nil
 }
 
-func (r *replica) showDebts(record *round.Round) {
-	var lacking []api.Lack
-	for _, d := range r.debts {
-		if d.lacking && len(lacking) < maxLacksShown {
-			lacking = append(lacking, api.Lack{Round: r.Round, Shard: r.Index, Bank: d.Bank})
-		}
+// deleteSuperseded deletes this node's earlier sums once two nodes agree on a later
+// one that it holds. Until then an earlier one may be all that a new replica can start from.
+func (r *replica) deleteSuperseded(state *round.State, held round.PartialSum) {
+	if held.Receipts > 0 && len(state.HoldersOf(r.id, held)) >= round.AcksNeeded {
+		r.Files.DeleteEarlierPartials(r.id)
 	}
-	r.setBacklog(len(r.debts) > 0 || record.Phase != round.Open, lacking)
 }
 
-// foldLocal confirms a piece that was folded on arrival, or folds it from disk.
-func (r *replica) foldLocal(ctx context.Context, d debt, record *round.Round) (folded bool) {
-	if r.tally.confirm(d.Pieces[r.Index]) {
-		return true
+// startFrom begins a running sum with a partial sum on this node's disk, or with nothing.
+func (r *replica) startFrom(ctx context.Context, record *round.Round, held round.PartialSum) error {
+	r.running = nil
+	var failure error
+	err := r.work(ctx, func(buf []byte) []byte {
+		span := record.Span(r.id.Shard)
+		sum := record.Params.NewSum(span.First, span.Count)
+		if held.Receipts > 0 {
+			var data []byte
+			if data, failure = r.Files.Load(r.files().Partial(held.Hash), buf); failure != nil {
+				return buf
+			}
+			sum.AddSum(data)
+			buf = data
+		}
+		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts}
+		return buf
+	})
+	return errors.Join(err, failure)
+}
+
+// foldUpTo adds the receipts' pieces that are here, and fetches a few that are not.
+func (r *replica) foldUpTo(ctx context.Context, state *round.State, record *round.Round, receipts []*round.Receipt) error {
+	sum := r.running
+	for ; sum.receipts < len(receipts); sum.receipts++ {
+		receipt := receipts[sum.receipts]
+		if err := r.checkReceipt(state, record, receipt); err != nil {
+			return err
+		}
+		if !r.foldLocal(ctx, record, receipt) {
+			sum.missing = append(sum.missing, missingPiece{Receipt: receipt})
+		}
 	}
-	if r.Files.IsWriting(r.Piece(d.Pieces[r.Index])) {
-		return false
+	// A bank may have sent a lost piece again.
+	sum.missing = slices.DeleteFunc(sum.missing, func(m missingPiece) bool {
+		return r.Files.Holds(r.files().Piece(m.Pieces[r.id.Shard])) && r.foldLocal(ctx, record, m.Receipt)
+	})
+	// Those that have waited longest go first, so that a lost piece holds up no other.
+	byFailure := func(a, b missingPiece) int { return a.failedAt.Compare(b.failedAt) }
+	slices.SortStableFunc(sum.missing, byFailure)
+	r.fetchMissing(ctx, record)
+	slices.SortStableFunc(sum.missing, byFailure)
+	return ctx.Err()
+}
+
+func (r *replica) checkReceipt(state *round.State, record *round.Round, receipt *round.Receipt) error {
+	if len(receipt.Pieces) != len(record.Placement) || state.GroupOf(record, receipt.Bank) != r.id.GroupID {
+		return fmt.Errorf("the receipt of %s does not belong in this group", receipt.Bank)
 	}
-	r.work(ctx, func(buf []byte) []byte {
-		piece, err := r.Files.Load(r.Piece(d.Pieces[r.Index]), buf)
+	return state.CheckReceipt(record, receipt)
+}
+
+// foldLocal adds a piece from the cache or the disk, and reports whether it was there.
+func (r *replica) foldLocal(ctx context.Context, record *round.Round, receipt *round.Receipt) (folded bool) {
+	hash := receipt.Pieces[r.id.Shard]
+	_ = r.work(ctx, func(buf []byte) []byte { // the caller sees that ctx has ended
+		if piece := r.cache.take(hash); piece != nil {
+			folded = r.add(record, receipt, piece) == nil
+			r.cache.recycle(piece)
+			return buf
+		}
+		piece, err := r.Files.Load(r.files().Piece(hash), buf)
 		if err != nil {
 			return buf
 		}
-		r.fold(d, record, piece)
-		folded = true
+		folded = r.add(record, receipt, piece) == nil
 		return piece
 	})
 	return folded
 }
 
-// foldFromPeers fetches pieces side by side, and returns those that it could not get.
-func (r *replica) foldFromPeers(ctx context.Context, debts []debt, record *round.Round) (failed []debt) {
-	folded := make([]bool, len(debts))
+// fetchMissing fetches, stores and adds the first few missing pieces, side by side.
+func (r *replica) fetchMissing(ctx context.Context, record *round.Round) {
 	var wg sync.WaitGroup
-	for i, d := range debts {
-		select {
-		case r.refills <- struct{}{}:
-			wg.Go(func() {
-				defer func() { <-r.refills }()
-				folded[i] = r.foldFromPeer(ctx, d, record)
-			})
-		case <-ctx.Done():
+	var adding sync.Mutex
+	for i := range r.running.missing[:min(len(r.running.missing), fetchesPerStep)] {
+		m := &r.running.missing[i]
+		if time.Since(m.failedAt) < timing.SlowRetry {
+			break
 		}
+		wg.Go(func() {
+			f := r.files().Piece(m.Pieces[r.id.Shard])
+			err := r.fetch(ctx, f, sources(record, r.id), func(piece []byte) error {
+				// Its other copy may be gone, and no partial sum covers it yet.
+				if err := r.Files.Put(f, piece); err != nil {
+					return err
+				}
+				adding.Lock()
+				defer adding.Unlock()
+				return r.add(record, m.Receipt, piece)
+			})
+			if m.failedAt = time.Now(); err == nil {
+				m.Receipt = nil
+			}
+		})
 	}
 	wg.Wait()
-	for i, d := range debts {
-		if !folded[i] {
-			failed = append(failed, d)
-		}
-	}
-	return failed
+	r.running.missing = slices.DeleteFunc(r.running.missing, func(m missingPiece) bool { return m.Receipt == nil })
 }
 
-func (r *replica) foldFromPeer(ctx context.Context, d debt, record *round.Round) (folded bool) {
-	f := r.Piece(d.Pieces[r.Index])
-	piece, err := r.Files.Fetch(ctx, f)
-	if err != nil || r.Files.Put(f, piece) != nil {
-		return false
+// add folds a piece whose hash is in a receipt.
+func (r *replica) add(record *round.Round, receipt *round.Receipt, piece []byte) error {
+	h, err := round.ParseHeader(piece)
+	if err != nil || len(piece) != record.PieceBytes(r.id.Shard) {
+		return errors.New("the piece is malformed, so no honest replica has acked it")
 	}
-	r.work(ctx, func(buf []byte) []byte {
-		r.fold(d, record, piece)
-		folded = true
+	r.running.Add(piece[round.HeaderBytes:], receipt.Weight)
+	r.running.expected = record.Params.AddScaled(r.running.expected, h.Fingerprint, receipt.Weight)
+	return nil
+}
+
+// storeRunningSum makes the sum of all the given receipts durable. Only then can it be reported.
+func (r *replica) storeRunningSum(ctx context.Context, record *round.Round, receipts []*round.Receipt) error {
+	partial := round.PartialSum{Shard: r.id.Shard, Receipts: len(receipts), Entries: round.HashEntries(round.EntriesOf(receipts))}
+	var data []byte
+	var malformed error
+	if err := r.work(ctx, func(buf []byte) []byte {
+		data = r.running.Bytes()
+		partial.Hash = round.HashOf(data)
+		partial.Fingerprint, malformed = record.Params.SumFingerprint(record.Span(r.id.Shard).First, data)
 		return buf
-	})
-	return folded
-}
-
-// fold adds a piece whose hash is in a receipt. Two replicas checked those
-// very bytes before they acked them.
-func (r *replica) fold(d debt, record *round.Round, piece []byte) {
-	r.tally.add(record.Params, d.Pieces[r.Index], piece)
-	r.tally.confirm(d.Pieces[r.Index])
-}
-
-// tidy subtracts the guesses that are wrong or look it, and says when to look again.
-func (r *replica) tidy(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
-	// With thousands of banks, looking at every receipt would cost more than folding it.
-	if left := tidyEvery - time.Since(r.tidiedAt); record.Phase == round.Open && left > 0 {
-		return left, nil
-	}
-	r.tidiedAt = time.Now()
-	receipts := state.Receipts[r.Round]
-	tidyIn := record.Deadline - tidyAhead - r.RoundAge(state)
-	closing := tidyIn <= 0 && receipts.Len() >= record.Quorum
-	for _, g := range r.tally.guesses(func(g guess) bool {
-		if receipt := receipts.Of(g.bank); receipt != nil {
-			return receipt.Pieces[r.Index] != g.hash
-		}
-		return record.Phase != round.Open || closing && time.Since(g.at) > staleGuess
-	}) {
-		if err := r.subtract(ctx, g.hash); err != nil {
-			return 0, fmt.Errorf("cannot subtract a piece, so folding again without it: %w", err)
-		}
-	}
-	return max(tidyIn, tidyEvery), nil
-}
-
-func (r *replica) subtract(ctx context.Context, hash round.Hash) (err error) {
-	r.work(ctx, func(buf []byte) []byte {
-		var piece []byte
-		if piece, err = r.Files.Load(r.Piece(hash), buf); err != nil {
-			return buf
-		}
-		r.tally.subtract(hash, piece)
-		return piece
-	})
-	return err
-}
-
-// finish turns the sum of a closed round into its result.
-func (r *replica) finish(ctx context.Context, state *round.State, record *round.Round) error {
-	receipts := state.Receipts[r.Round].All()
-	sum, expected, err := r.tally.seal(record.Params, r.Index, receipts)
-	if err != nil {
+	}); err != nil {
 		return err
 	}
-	var totalWeight uint64
-	for _, receipt := range receipts {
-		totalWeight += receipt.Weight
+	if malformed != nil || partial.Fingerprint != r.running.expected {
+		r.running = nil
+		return errors.New("the sum is not that of the receipted pieces; folding it again")
 	}
-	o := &outcome{}
-	r.work(ctx, func(buf []byte) []byte {
-		var errs [2]error
-		o.sum = sum.Bytes()
-		o.Fingerprint, errs[0] = record.Params.SumFingerprint(record.Span(r.Index).First, o.sum)
-		o.aggregate, errs[1] = record.Params.Shrink(o.sum, totalWeight)
-		o.Sum, o.Aggregate, err = round.HashOf(o.sum), round.HashOf(o.aggregate), errors.Join(errs[:]...)
-		return buf
-	})
-	if err == nil && (o.Fingerprint != expected || record.IsPublished() && o.Result != record.Results[r.Index]) {
-		err = errors.New("the sum is not that of the receipted pieces; folding it again")
-	}
-	if err == nil {
-		r.folded = o
-	}
-	return err
+	return r.Files.PutPartial(r.id, partial, data)
 }
 
-// store makes the folded result durable. Only then can it be reported.
-func (r *replica) store() error {
-	err := r.Files.PutResult(r.Shard, r.folded.Result, r.folded.aggregate, r.folded.sum)
-	if err == nil {
-		r.folded.aggregate, r.folded.sum = nil, nil
+func (r *replica) showBacklog(hasDueSum bool) {
+	b := backlog{done: hasDueSum && (r.running == nil || len(r.running.missing) == 0)}
+	if r.running != nil {
+		for _, m := range r.running.missing {
+			if !m.failedAt.IsZero() && len(b.lacking) < maxLacksShown {
+				b.lacking = append(b.lacking, api.Lack{Round: r.id.Round, Shard: r.id.Shard, Bank: m.Bank})
+			}
+		}
 	}
-	return err
+	r.setBacklog(task{GroupShard: r.id}, b)
 }

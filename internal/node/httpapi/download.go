@@ -8,6 +8,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -17,8 +18,12 @@ func (s *Server) ping(c *call) error {
 	return nil
 }
 
-func (s *Server) latest(c *call) error { return c.sendJSON(s.Node.Download.Latest(c.Context())) }
-func (s *Server) round(c *call) error  { return c.sendJSON(s.Node.Download.Round(c.Context(), c.round)) }
+func (s *Server) latest(c *call) error {
+	return c.sendJSON(s.Node.Download.Latest(c.Context(), c.bankIfAny()))
+}
+func (s *Server) round(c *call) error {
+	return c.sendJSON(s.Node.Download.Round(c.Context(), c.round, c.bankIfAny()))
+}
 func (s *Server) health(c *call) error { return c.sendJSON(s.Health(), nil) }
 
 // manifest gives a bank the short list of banks, unless it asks for more or less.
@@ -91,4 +96,12 @@ func (s *Server) peerManifest(c *call) error {
 		return err
 	}
 	return c.sendBytes(s.Node.Blobs.ArchivedManifest(c.round))
+}
+
+// bankIfAny returns "" for a caller who is not a bank.
+func (c *call) bankIfAny() round.Bank {
+	if c.caller.Role != identity.Bank {
+		return ""
+	}
+	return c.bank()
 }

@@ -48,10 +48,7 @@ func (s *Server) loadOf(n round.Number) admission.Round {
 		return admission.Round{}
 	}
 	load := admission.Round{Number: n, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
-	for _, shard := range r.ShardsOf(s.Admission.Self) {
-		load.UploadShare += r.PieceBytes(shard)
-		load.DownloadShare += r.Span(shard).Count * r.Params.ShrunkBytes()
-	}
+	load.UploadShare, load.DownloadShare = r.ShareOf(s.Admission.Self)
 	return load
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Peers calls other nodes. KeepCopy is answered by the Service method of that name.
@@ -27,7 +28,7 @@ type Config struct {
 	Peers  Peers
 	AckKey ed25519.PrivateKey
 	// Stored is told of each piece that has become durable, while its bytes are still in memory.
-	Stored   func(r *round.Round, shard int, hash round.Hash, piece []byte)
+	Stored   func(n round.Number, hash round.Hash, piece []byte)
 	RoundAge func(*round.State) time.Duration
 }
 
@@ -38,14 +39,14 @@ type Service struct {
 	bytes    atomic.Int64
 	rate     meter // of pieces made durable
 	versions versions
-	lagging  lagging
+	copies   copyStats
 }
 
 // New returns a service, which needs no loop of its own.
 func New(c Config) *Service {
 	return &Service{
 		Config: c, self: c.View.Self.Name,
-		versions: versions{seen: map[round.Number]map[bankShard][]round.Hash{}}, lagging: lagging{copies: map[round.NodeName]int{}},
+		versions: versions{seen: map[round.Number]map[bankShard][]round.Hash{}}, copies: copyStats{nodes: map[round.NodeName]copyStat{}},
 	}
 }
 
@@ -71,16 +72,20 @@ func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Ban
 	if err != nil {
 		return nil, s.explain(ctx, err, number, bank)
 	}
-	if err := s.Blobs.CheckRoom(s.shareOf(r)); err != nil {
+	if err := s.refuseDuplicate(ctx, state, number, bank); err != nil {
 		return nil, err
 	}
-	return view.RoundInfo(state, r), nil
+	share, _ := r.ShareOf(s.self)
+	if err := s.Blobs.CheckRoom(share); err != nil {
+		return nil, err
+	}
+	return view.RoundInfo(state, r, bank), nil
 }
 
 // Expect refuses a piece on its header alone, or returns its round.
 func (s *Service) Expect(ctx context.Context, number round.Number, h round.Header, hash round.Hash) (r *round.Round, err error) {
 	err = s.View.Check(ctx, func(state *round.State) error {
-		if r, err = state.Wants(number, h, hash); err == nil && !r.Placement[h.Shard].Has(s.self) {
+		if r, err = state.Wants(number, h, hash); err == nil && !(state.ReplicasFor(r, h.Bank)[h.Shard].Has(s.self) && state.KnowsReceiptOf(number, h.Bank)) {
 			return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", s.self, h.Shard)
 		}
 		return err
@@ -126,7 +131,7 @@ func (s *Service) keep(r *round.Round, h round.Header, p Piece) (round.Ack, erro
 			return round.Ack{}, err
 		}
 		s.rate.add(len(p.Data))
-		s.Stored(r, h.Shard, p.Hash, p.Data)
+		s.Stored(r.Number, p.Hash, p.Data)
 	}
 	return round.SignAck(s.AckKey, s.self, s.View.Incarnation(), h, p.Hash), nil
 }
@@ -164,13 +169,27 @@ func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Nu
 		release()
 		return nil, err
 	}
-	data, err := s.Blobs.Load(blobs.Shard{Round: number, Index: shard}.Piece(hash), buf)
+	data, err := s.findPiece(ctx, bank, blobs.Shard{Round: number, Index: shard}, hash, buf)
 	// Another bank's piece gets the same answer as no piece.
 	if h, _ := round.ParseHeader(data); err != nil || h.Bank != bank {
 		release()
 		return nil, refusal.New(refusal.NotHeld, "%s does not hold that piece; send it", s.self)
 	}
 	return s.Accept(ctx, bank, Piece{Round: number, Hash: hash, Data: data}, release)
+}
+
+// findPiece reads a piece from the disk, or else from another replica. A bank
+// should not have to send again what one lost disk had, while another still has it.
+func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard, hash round.Hash, buf []byte) ([]byte, error) {
+	data, err := s.Blobs.Load(id.Piece(hash), buf)
+	state, _ := s.View.State()
+	r := state.Rounds[id.Round]
+	if err == nil || r == nil || r.IsPublished() || id.Index >= len(r.Placement) {
+		return data, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	return s.Blobs.FetchFrom(ctx, id.Piece(hash), state.ReplicasFor(r, bank)[id.Index][:])
 }
 
 // Commit turns a bank's acks into its receipt, in one ledger transaction.
@@ -198,8 +217,15 @@ func (s *Service) explain(ctx context.Context, refused error, number round.Numbe
 		return refused
 	}
 	state, _ := s.View.State()
-	if receipt := state.Receipts[number].Of(bank); receipt != nil {
-		return &DuplicateError{number, receipt.Entry}
+	if err := s.refuseDuplicate(ctx, state, number, bank); err != nil {
+		return err
+	}
+	if !state.KnowsReceiptOf(number, bank) {
+		// The round may have retired, and its receipts been deleted, just before that read.
+		var err error
+		if state, err = s.View.Fresh(ctx); err != nil {
+			return err
+		}
 	}
 	if state.Readable(number) == nil {
 		m, err := s.Blobs.Manifest(ctx, state, number)
@@ -211,5 +237,18 @@ func (s *Service) explain(ctx context.Context, refused error, number round.Numbe
 		}
 	}
 	_, err := state.OpenTo(number, bank)
+	return err
+}
+
+// refuseDuplicate refuses a bank whose receipt is in the ledger. It asks the ledger
+// itself if the view does not follow the bank's group.
+func (s *Service) refuseDuplicate(ctx context.Context, state *round.State, number round.Number, bank round.Bank) (err error) {
+	receipt := state.Receipts[number].Of(bank)
+	if !state.KnowsReceiptOf(number, bank) {
+		receipt, err = s.View.Ledger.Receipt(ctx, state.GroupOf(state.Rounds[number], bank), bank)
+	}
+	if err == nil && receipt != nil {
+		return &DuplicateError{number, receipt.Entry}
+	}
 	return err
 }

@@ -42,18 +42,12 @@ func (s *Service) HasTimeForAll(number round.Number) bool {
 	if r == nil || r.Phase != round.Open {
 		return false
 	}
-	missing := float64(r.Banks-state.Receipts[number].Len()) * float64(s.shareOf(r))
+	// A node serves one group, and stores two of every three pieces of its shards.
+	share, _ := r.ShareOf(s.self)
+	missing := float64(r.Banks-state.ReceiptCount(r)) * float64(share) * round.AcksNeeded / float64(round.Replicas*len(r.Groups))
 	return isAmple(r.Deadline-s.RoundAge(state), missing, s.rate.add(0))
 }
 
 func isAmple(left time.Duration, bytes, bytesPerS float64) bool {
 	return bytes < bytesPerS*min(left/ampleTime, nearlyThrough).Seconds()
-}
-
-// shareOf returns how many bytes of each update this node keeps.
-func (s *Service) shareOf(r *round.Round) (bytes int) {
-	for _, shard := range r.ShardsOf(s.self) {
-		bytes += r.PieceBytes(shard)
-	}
-	return bytes
 }

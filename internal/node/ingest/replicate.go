@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	// thirdCopyGrace is how long the third copy may lag behind the second. After
-	// that its replica fetches the piece for itself, if it gets a receipt.
-	thirdCopyGrace = 5 * timing.DiskSync
-	// maxLagging bounds the third copies under way to one replica. Beyond it that
-	// replica is passed over, so that a slow disk cannot fill this node's memory.
-	maxLagging = 24
+	// A copy is late once it has taken minLate, and lateFactor times as long as copies
+	// to another node do. When all nodes are equally busy none is late, because a
+	// third copy would only add to their load.
+	minLate    = timing.DiskSync
+	lateFactor = 3
+	// lateCopyGrace is how long a copy may go on after two others have been acked.
+	lateCopyGrace = 5 * timing.DiskSync
 )
 
 type copyOutcome struct {
@@ -27,53 +28,48 @@ type copyOutcome struct {
 	err  error
 }
 
-// replicate writes a checked piece on all of its replicas at once, and returns
-// the first two acks.
+// replicate writes a checked piece on two of its replicas, and returns their acks.
+// The third gets it only if one of those fails or is late.
 func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
 	state, _ := s.View.State()
-	// The copies outlive the bank's request.
+	// A late copy outlives the bank's request.
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
+	untried := s.copies.choose(state, s.self, state.ReplicasFor(r, h.Bank)[h.Shard])
+	late := time.NewTimer(s.copies.lateAfter(s.self, untried[:round.AcksNeeded]))
+	defer late.Stop()
 	var pending []round.NodeName
-	start := func(names []round.NodeName) {
-		pending = append(pending, names...)
-		for _, name := range names {
-			go func() {
-				o := copyOutcome{node: name}
-				if peer, _ := state.Node(name); name == s.self {
-					o.ack, o.err = s.keep(r, h, p)
-				} else {
-					o.ack, o.err = s.Peers.KeepCopy(copyCtx, peer, p)
-				}
-				outcomes <- o
-			}()
+	startNext := func() {
+		if len(untried) > 0 {
+			node, _ := state.Node(untried[0])
+			pending, untried = append(pending, untried[0]), untried[1:]
+			go func() { outcomes <- s.copyTo(copyCtx, node, r, h, p) }()
 		}
 	}
-	now, reserve := s.lagging.split(r.Placement[h.Shard])
-	start(now)
+	for range round.AcksNeeded {
+		startNext()
+	}
 	var acks []round.Ack
 	var failures []error
 	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
-		o := <-outcomes
-		pending = slices.DeleteFunc(pending, func(name round.NodeName) bool { return name == o.node })
-		if o.err == nil {
-			acks = append(acks, o.ack)
-			continue
+		select {
+		case <-late.C:
+			startNext()
+		case o := <-outcomes:
+			pending = slices.DeleteFunc(pending, func(name round.NodeName) bool { return name == o.node })
+			if o.err == nil {
+				acks = append(acks, o.ack)
+			} else {
+				failures = append(failures, o.err)
+				startNext()
+			}
 		}
-		if o.node != s.self && refusal.Is(o.err, refusal.Forbidden) {
-			// It may be this node that is forbidden: a revoked one is the last to
-			// hear. If it is the bank, that replica will tell it so itself.
-			o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
-		}
-		failures = append(failures, o.err)
-		start(reserve)
-		reserve = nil
 	}
-	s.lagging.add(1, pending...)
+	s.copies.addLate(1, pending...)
 	go func() {
-		grace := time.AfterFunc(thirdCopyGrace, cancel)
+		grace := time.AfterFunc(lateCopyGrace, cancel)
 		for range pending {
-			s.lagging.add(-1, (<-outcomes).node)
+			s.copies.addLate(-1, (<-outcomes).node)
 		}
 		grace.Stop()
 		cancel()
@@ -85,31 +81,83 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 	return acks, nil
 }
 
-// lagging counts the third copies under way to each replica.
-type lagging struct {
-	mu     sync.Mutex
-	copies map[round.NodeName]int
+// copyTo stores a piece on one node, which may be this one.
+func (s *Service) copyTo(ctx context.Context, node round.Node, r *round.Round, h round.Header, p Piece) copyOutcome {
+	o, began := copyOutcome{node: node.Name}, time.Now()
+	if node.Name == s.self {
+		o.ack, o.err = s.keep(r, h, p)
+	} else if o.ack, o.err = s.Peers.KeepCopy(ctx, node, p); refusal.Is(o.err, refusal.Forbidden) {
+		// It may be this node that is forbidden: a revoked one is the last to
+		// hear. If it is the bank, that replica will tell it so itself.
+		o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
+	}
+	if o.err == nil || ctx.Err() != nil {
+		s.copies.noteTime(node.Name, time.Since(began))
+	}
+	return o
 }
 
-// split keeps one replica in reserve, if it is far behind.
-func (l *lagging) split(replicas round.ReplicaSet) (now, reserve []round.NodeName) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, name := range replicas {
-		if reserve == nil && l.copies[name] >= maxLagging {
-			reserve = append(reserve, name)
-		} else {
-			now = append(now, name)
+// copyStats remembers how copies to each node have been going.
+type copyStats struct {
+	mu    sync.Mutex
+	nodes map[round.NodeName]copyStat
+}
+
+type copyStat struct {
+	// late counts the copies that are still under way although two others were acked.
+	late int
+	// usual is a moving average of the time that a copy takes, as it was at measuredAt.
+	usual      time.Duration
+	measuredAt time.Time
+}
+
+// choose orders the replicas in which a piece is to be stored. This node comes first,
+// since it has the bytes already. A node that is down or still busy with a late copy comes last.
+func (c *copyStats) choose(state *round.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	rank := func(name round.NodeName) int {
+		switch node, _ := state.Node(name); {
+		case node.Down || c.nodes[name].late > 0:
+			return 2
+		case name != self:
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(replicas[:], func(a, b round.NodeName) int { return rank(a) - rank(b) })
+	return replicas[:]
+}
+
+// lateAfter returns how long copies to the chosen nodes may take before another is tried.
+func (c *copyStats) lateAfter(self round.NodeName, chosen []round.NodeName) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var best time.Duration
+	for name, stat := range c.nodes {
+		isOther := name != self && !slices.Contains(chosen, name)
+		if isOther && time.Since(stat.measuredAt) < timing.Transfer && (best == 0 || stat.usual < best) {
+			best = stat.usual
 		}
 	}
-	return now, reserve
+	return max(minLate, lateFactor*best)
 }
 
-func (l *lagging) add(delta int, names ...round.NodeName) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (c *copyStats) noteTime(name round.NodeName, took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	stat := c.nodes[name]
+	stat.usual, stat.measuredAt = stat.usual+(took-stat.usual)/8, time.Now()
+	c.nodes[name] = stat
+}
+
+func (c *copyStats) addLate(delta int, names ...round.NodeName) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, name := range names {
-		l.copies[name] += delta
+		stat := c.nodes[name]
+		stat.late += delta
+		c.nodes[name] = stat
 	}
 }
 

@@ -8,10 +8,8 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -23,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
@@ -38,7 +37,6 @@ const (
 )
 
 var (
-	errSkipped = errors.New("the watch skipped a transaction")
 	errDamaged = errors.New("the ledger holds a record that this version cannot read")
 	errRewound = errors.New("the ledger has gone back in time; it was restored or overridden")
 )
@@ -46,6 +44,7 @@ var (
 // Ledger is one node's access to the ledger.
 type Ledger struct {
 	kv   KV
+	node round.NodeName
 	log  *slog.Logger
 	kick chan struct{}
 	// Failed calls are retried many times a second, and logged less often.
@@ -53,8 +52,9 @@ type Ledger struct {
 
 	mu          sync.Mutex
 	state       *round.State
-	changed     chan struct{} // closed when state is replaced
-	headChanged chan struct{} // closed when its head is
+	positions   map[stream]position // of state; replaced with it, and never changed
+	changed     chan struct{}       // closed when state is replaced
+	headChanged chan struct{}       // closed when its head is
 	stopWatch   context.CancelFunc
 	readErr     error // why the view has not been confirmed since a read last failed
 	started     Mark  // linearizable reads begun
@@ -67,9 +67,10 @@ type Ledger struct {
 type Mark uint64
 
 // New returns a ledger whose view has only the policy of the genesis. Run keeps it up to date.
-func New(kv KV, first round.Policy, log *slog.Logger) *Ledger {
+// The view follows the groups of banks that the node serves, or all groups if node is "".
+func New(kv KV, first round.Policy, node round.NodeName, log *slog.Logger) *Ledger {
 	return &Ledger{
-		kv: kv, log: log, kick: make(chan struct{}, 1), state: &round.State{Policy: first},
+		kv: kv, node: node, log: log, kick: make(chan struct{}, 1), state: &round.State{Policy: first},
 		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
 		readWarnings: rate.Sometimes{Interval: warnEvery}, writeWarnings: rate.Sometimes{Interval: warnEvery},
 	}
@@ -229,100 +230,19 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 	return nil
 }
 
-// follow lists the state and then watches it, for ever.
-func (l *Ledger) follow(ctx context.Context) error {
-	var version int64 // of the tick in the view
-	var compacted Compacted
-	for mustList := true; ctx.Err() == nil; clock.Sleep(ctx, retryPause) {
-		var err error
-		if mustList {
-			version, err = l.list(ctx)
-			mustList = err != nil
-			l.readFailed(ctx, err)
-		}
-		if err == nil {
-			// A list covers every revision that was compacted before it. In an etcd
-			// that serves others too, those can be newer than the ledger's last change.
-			err = l.watch(ctx, &version, compacted.Before-1)
-			compacted = Compacted{}
-			mustList = errors.As(err, &compacted) || errors.Is(err, errSkipped) || errors.Is(err, errChecksum)
-		}
-		if errors.Is(err, errDamaged) || errors.Is(err, errRewound) {
-			return err
-		}
-		l.log.Debug("following the ledger afresh", "reason", err)
-	}
-	return nil
-}
-
-func (l *Ledger) list(ctx context.Context) (version int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+// Receipt reads one bank's receipt from the ledger itself, for a node that does not
+// follow the bank's group. It returns nil if there is none. It is linearizable.
+func (l *Ledger) Receipt(ctx context.Context, id round.GroupID, bank round.Bank) (*round.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
 	defer cancel()
-	entries, err := l.kv.List(ctx, statePrefix)
+	entries, err := l.kv.List(ctx, receiptKey(id, bank))
 	if err != nil {
-		return 0, err
+		return nil, refusal.New(refusal.Unavailable, "this node cannot read the ledger (%v); try another node", err)
 	}
-	// In the order of their commits, receipts stand where a watch would put them.
-	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Revision, b.Revision) })
-	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Key == tickKey }); i >= 0 {
-		version = entries[i].Version
+	if len(entries) == 0 {
+		return nil, nil
 	}
-	known, _ := l.State()
-	return version, l.advance(&round.State{Policy: known.Policy, Tampering: known.Tampering}, entries)
-}
-
-func (l *Ledger) watch(ctx context.Context, version *int64, listed int64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	l.mu.Lock()
-	l.stopWatch = cancel
-	after := max(l.state.Revision, listed)
-	l.mu.Unlock()
-	return l.kv.Watch(ctx, statePrefix, after, func(entries []Entry) error {
-		next := *version
-		for _, e := range entries {
-			if e.Key == tickKey {
-				if next++; e.Version != next {
-					return errSkipped
-				}
-			}
-		}
-		if len(entries) == 0 {
-			return nil
-		}
-		if entries[len(entries)-1].Key != tickKey {
-			return errSkipped
-		}
-		*version = next
-		state, _ := l.State()
-		return l.advance(state, entries)
-	})
-}
-
-// advance replaces the view by base with entries applied.
-func (l *Ledger) advance(base *round.State, entries []Entry) error {
-	b := newBuilder(base)
-	for _, e := range entries {
-		if err := b.apply(e); err != nil {
-			return fmt.Errorf("%w: %s: %v", errDamaged, e.Key, err)
-		}
-	}
-	if b.applyOrders(); b.Tampering != base.Tampering {
-		l.log.Error("a node has tampered with the ledger", "what", b.Tampering)
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if b.Revision < l.state.Revision {
-		return errRewound
-	}
-	if b.HeadRevision != l.state.HeadRevision {
-		close(l.headChanged)
-		l.headChanged = make(chan struct{})
-	}
-	l.state = b.State
-	close(l.changed)
-	l.changed = make(chan struct{})
-	return nil
+	return round.ParseReceipt(entries[0].Value)
 }
 
 // poll makes the linearizable reads behind Sync. It also makes one now and
@@ -331,16 +251,14 @@ func (l *Ledger) poll(ctx context.Context) error {
 	for ctx.Err() == nil {
 		l.mu.Lock()
 		l.started++
-		mark, known, at := l.started, l.state.Revision, time.Now()
+		mark, at := l.started, time.Now()
 		l.mu.Unlock()
 
-		readCtx, cancel := context.WithTimeout(ctx, readTimeout)
-		revision, err := l.kv.Revision(readCtx, tickKey)
-		cancel()
-		if err == nil && revision < known {
-			return errRewound
+		upToDate, err := l.catchUp(ctx)
+		if errors.Is(err, errRewound) {
+			return err
 		}
-		if l.readFailed(ctx, err); err != nil || !l.catchUp(ctx, revision) {
+		if l.readFailed(ctx, err); !upToDate {
 			clock.Sleep(ctx, retryPause)
 			continue
 		}
@@ -359,22 +277,17 @@ func (l *Ledger) poll(ctx context.Context) error {
 	return nil
 }
 
-// catchUp waits for the view to reach a revision, and restarts a stuck watch.
-func (l *Ledger) catchUp(ctx context.Context, revision int64) bool {
-	for {
-		state, changed := l.State()
-		if state.Revision >= revision {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-time.After(watchPatience):
-			l.mu.Lock()
-			l.stopWatch()
-			l.mu.Unlock()
-			return false
-		case <-ctx.Done():
-			return false
-		}
+// awaitWatch reports whether the view changed. If it stays still although the
+// ledger is known to be ahead, the watches are stuck, and it restarts them.
+func (l *Ledger) awaitWatch(ctx context.Context, changed <-chan struct{}) bool {
+	select {
+	case <-changed:
+		return true
+	case <-time.After(watchPatience):
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.stopWatch()
+	case <-ctx.Done():
 	}
+	return false
 }

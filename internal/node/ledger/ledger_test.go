@@ -67,7 +67,7 @@ type node struct {
 }
 
 func start(t *testing.T, kv ledger.KV) node {
-	n := node{ledger.New(kv, kits.Policy(genesis()), slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
+	n := node{ledger.New(kv, kits.Policy(genesis()), "", slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
 	go func() { n.ended <- n.Run(t.Context()) }()
 	synctest.Wait()
 	return n
@@ -316,7 +316,9 @@ func TestIdleLedgerInABusyEtcdIsNotListedOverAndOver(t *testing.T) {
 		var watches atomic.Int64
 		kv := newFlaky(store)
 		kv.watch = func(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {
-			watches.Add(1)
+			if strings.HasSuffix(prefix, "/state/") {
+				watches.Add(1)
+			}
 			return store.Watch(ctx, prefix, after, apply)
 		}
 		n := start(t, kv)
@@ -374,7 +376,7 @@ func TestTheCauseOfAFailedWriteIsReportedAndLogged(t *testing.T) {
 				return false, failure
 			}
 			var logged strings.Builder
-			l := ledger.New(kv, kits.Policy(genesis()), slog.New(slog.NewTextHandler(&logged, nil)))
+			l := ledger.New(kv, kits.Policy(genesis()), "", slog.New(slog.NewTextHandler(&logged, nil)))
 			go l.Run(t.Context())
 			synctest.Wait()
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
@@ -391,11 +393,16 @@ func TestTheCauseOfAFailedWriteIsReportedAndLogged(t *testing.T) {
 func TestRunEndsOnALedgerThatItCannotTrust(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		kv := newFlaky(store)
-		kv.revision = func(context.Context, string) (int64, error) { return 2, nil }
+		kv.revision = func(ctx context.Context, key string) (int64, error) {
+			if strings.HasSuffix(key, "/tick") {
+				return 2, nil
+			}
+			return store.Revision(ctx, key)
+		}
 		if err := <-start(t, kv).ended; err == nil || !strings.Contains(err.Error(), "back in time") {
 			t.Errorf("after a restore: %v", err)
 		}
-		entries, _ := store.List(t.Context(), "")
+		entries, _ := store.List(t.Context(), "sealedsum/v1/state/")
 		_, _ = store.Txn(t.Context(), nil, []ledger.Op{{Key: entries[0].Key, Value: []byte("{")}})
 		if err := <-healthy.ended; err == nil || !strings.Contains(err.Error(), "cannot read") {
 			t.Errorf("after damage: %v", err)

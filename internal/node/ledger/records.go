@@ -16,14 +16,11 @@ import (
 const (
 	statePrefix = "sealedsum/v1/state/"
 	headKey     = statePrefix + "head"
-	// tickKey is put by every transaction. Its revision says whether a view is
-	// up to date, and its version whether a watch has skipped anything.
-	tickKey = statePrefix + "tick"
+	groupPrefix = "sealedsum/v1/group/"
 )
 
-func roundKey(n round.Number) string      { return fmt.Sprintf("%sround/%020d", statePrefix, n) }
-func receiptPrefix(n round.Number) string { return fmt.Sprintf("%sreceipt/%020d/", statePrefix, n) }
-func reportPrefix(n round.Number) string  { return fmt.Sprintf("%sreport/%020d/", statePrefix, n) }
+func roundKey(n round.Number) string     { return fmt.Sprintf("%sround/%020d", statePrefix, n) }
+func reportPrefix(n round.Number) string { return fmt.Sprintf("%sreport/%020d/", statePrefix, n) }
 
 // transaction turns a change made against s into guards and operations. Each
 // one changes a key that it is guarded by, so none can take effect twice.
@@ -41,10 +38,6 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 	for _, r := range c.Rounds {
 		put(roundKey(r.Number), r)
 	}
-	if r := c.Receipt; r != nil {
-		key := receiptPrefix(r.Round) + string(r.Bank)
-		guards, ops = append(guards, Guard{key, 0}), append(ops, Op{key, r.Bytes()})
-	}
 	if r := c.Report; r != nil {
 		key := reportPrefix(r.Round) + string(r.Node)
 		guards = append(guards, Guard{key, r.Revision})
@@ -57,24 +50,27 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 		put(complaintPrefix(complaint.Round)+string(complaint.Bank), complaint)
 	}
 	for _, n := range c.Retire {
-		ops = append(ops, Op{Key: receiptPrefix(n)}, Op{Key: reportPrefix(n)})
+		ops = append(ops, Op{Key: roundPrefix(sharedStream, n)}, Op{Key: reportPrefix(n)})
 	}
 	for _, n := range c.Drop {
 		ops = append(ops, Op{Key: roundKey(n)}, Op{Key: complaintPrefix(n)})
 	}
-	return guards, append(ops, Op{tickKey, []byte{1}}), errors.Join(errs...)
+	groupGuards, groupOps, err := groupTransaction(s, c)
+	return append(guards, groupGuards...), withTicks(s, c, append(ops, groupOps...)), errors.Join(append(errs, err)...)
 }
 
 // builder makes the next snapshot from the last, sharing what did not change.
 type builder struct {
 	*round.State
 	orders      []orderRecord
+	partials    []*round.PartialReport // checked once the orders, and so the revocations, are known
 	ownsReports map[round.Number]bool
 }
 
 func newBuilder(last *round.State) *builder {
 	next := *last
 	next.Rounds, next.Receipts, next.Reports = clone(last.Rounds), clone(last.Receipts), clone(last.Reports)
+	next.Groups = clone(last.Groups)
 	return &builder{State: &next, ownsReports: map[round.Number]bool{}}
 }
 
@@ -86,13 +82,13 @@ func clone[K comparable, V any](m map[K]V) map[K]V {
 }
 
 func (b *builder) apply(e Entry) error {
-	kind, rest, _ := strings.Cut(strings.TrimPrefix(e.Key, statePrefix), "/")
+	kind, rest, _ := strings.Cut(strings.TrimPrefix(e.Key, streamOf(e.Key).prefix()), "/")
 	digits, _, _ := strings.Cut(rest, "/")
 	number, _ := strconv.ParseUint(digits, 10, 64)
 	n := round.Number(number)
 	switch kind {
 	case "tick":
-		b.Revision = e.Revision
+		b.Revision = max(b.Revision, e.Revision)
 		return nil
 	case "head":
 		b.Head, b.HeadRevision = round.Head{}, e.Revision
@@ -104,8 +100,8 @@ func (b *builder) apply(e Entry) error {
 		return b.applyComplaint(n, e)
 	case "round":
 		return b.applyRound(n, e)
-	case "receipt":
-		return b.applyReceipt(n, e)
+	case "of-round":
+		return b.applyGroupRecord(n, strings.TrimPrefix(rest, digits+"/"), e)
 	case "report":
 		return b.applyReport(n, e)
 	}
@@ -117,7 +113,7 @@ func (b *builder) applyRound(n round.Number, e Entry) (err error) {
 		delete(b.Rounds, n)
 		return nil
 	}
-	r := new(round.Round)
+	r := &round.Round{Revision: e.Revision}
 	if err := json.Unmarshal(e.Value, r); err != nil {
 		return err
 	}
@@ -131,19 +127,6 @@ func (b *builder) applyRound(n round.Number, e Entry) (err error) {
 		r.Params, err = residue.New(r.Key.Residue)
 	}
 	b.Rounds[n] = r
-	return err
-}
-
-// applyReceipt relies on a round's receipts being deleted all at once.
-func (b *builder) applyReceipt(n round.Number, e Entry) error {
-	if e.Deleted {
-		delete(b.Receipts, n)
-		return nil
-	}
-	r, err := round.ParseReceipt(e.Value)
-	if err == nil {
-		b.Receipts[n] = b.Receipts[n].With(r)
-	}
 	return err
 }
 

@@ -105,7 +105,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	for _, r := range state.SortedRounds() {
 		status.Rounds = append(status.Rounds, api.RoundSummary{
 			Round: r.Number, Phase: r.Phase, OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, PublishedAt: r.PublishedAt,
-			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: max(r.BanksIn, state.Receipts[r.Number].Len()), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
+			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: state.ReceiptCount(r), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
 		})
 	}
 	// Until the node has recalled when the round opened, RoundAge would start it anew.
@@ -114,13 +114,13 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	}
 	if r := state.Rounds[state.Newest]; r != nil {
 		status.Phase, status.Quorum, status.Banks = r.Phase, r.Quorum, r.Banks
-		status.Receipts = max(r.BanksIn, state.Receipts[r.Number].Len())
+		status.Receipts = state.ReceiptCount(r)
 		status.DeadlineInS = (r.Deadline - s.Control.RoundAge(state)).Seconds()
 		if r.Phase == round.Open {
 			status.OpenRound = r.Number
 		}
 	}
-	status.Why = cmp.Or(state.Shortfall(), s.obstacle(state.Current(), nodes))
+	status.Why = cmp.Or(state.Shortfall(), s.obstacle(state, nodes))
 	if status.Blocked = status.Why != ""; !status.Blocked {
 		status.Why = s.why(state, status)
 	}
@@ -147,7 +147,8 @@ func (s *Service) survey(ctx context.Context, state *round.State) []api.NodeStat
 }
 
 // obstacle says what keeps a round from ever publishing by itself, or returns "".
-func (s *Service) obstacle(r *round.Round, nodes []api.NodeStatus) string {
+func (s *Service) obstacle(state *round.State, nodes []api.NodeStatus) string {
+	r := state.Current()
 	if r == nil {
 		return ""
 	}
@@ -157,7 +158,7 @@ func (s *Service) obstacle(r *round.Round, nodes []api.NodeStatus) string {
 	if miscount := s.Control.Miscount(); miscount != nil {
 		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)
 	}
-	return lostPieces(r, nodes)
+	return lostPieces(state, r, nodes)
 }
 
 // why says what the cluster is waiting for.
@@ -179,7 +180,7 @@ func (s *Service) why(state *round.State, status *api.Status) string {
 }
 
 // lostPieces describes a receipted piece that no replica can get, if there is one.
-func lostPieces(r *round.Round, nodes []api.NodeStatus) string {
+func lostPieces(state *round.State, r *round.Round, nodes []api.NodeStatus) string {
 	// Two replicas that each lack a piece hold up their shard, even if the pieces differ.
 	stuck, silent := map[int]int{}, map[round.NodeName]bool{}
 	var lacks []api.Lack
@@ -199,7 +200,7 @@ func lostPieces(r *round.Round, nodes []api.NodeStatus) string {
 			continue
 		}
 		var hopes []string
-		for _, name := range slices.Concat(r.Placement[lack.Shard][:], r.Former) {
+		for _, name := range slices.Concat(state.ReplicasFor(r, lack.Bank)[lack.Shard][:], r.Former) {
 			if silent[name] {
 				hopes = append(hopes, string(name))
 			}

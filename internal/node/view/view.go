@@ -153,11 +153,17 @@ func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
 	return v.Check(ctx, func(s *round.State) error { return s.CheckEnrolled(round.Bank(caller.Name)) })
 }
 
-// RoundInfo describes a round to a bank, with the addresses of the nodes.
-func RoundInfo(s *round.State, r *round.Round) *api.RoundInfo {
+// RoundInfo describes a round to a bank, or with "" to an operator. A bank of a round
+// with several groups hears only of its own group's nodes, however large the cluster is.
+func RoundInfo(s *round.State, r *round.Round, bank round.Bank) *api.RoundInfo {
 	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Terms: r.Terms(), Placement: r.Placement}
+	if bank != "" {
+		info.Placement = s.ReplicasFor(r, bank)
+	}
 	for _, node := range s.Nodes {
-		info.Nodes = append(info.Nodes, api.Address{Name: node.Name, URL: node.URL, Down: node.Down})
+		if bank == "" || len(r.Groups) == 1 || info.Uses(node.Name) {
+			info.Nodes = append(info.Nodes, api.Address{Name: node.Name, URL: node.URL, Down: node.Down})
+		}
 	}
 	return info
 }

@@ -90,6 +90,11 @@ func (r *RoundInfo) Span(shard int) round.Span {
 	return round.SpanOf(shard, len(r.Placement), r.Key.Residue.Ciphertexts)
 }
 
+// Uses reports whether a node is a replica of some shard.
+func (r *RoundInfo) Uses(node round.NodeName) bool {
+	return slices.ContainsFunc(r.Placement, func(replicas round.ReplicaSet) bool { return replicas.Has(node) })
+}
+
 // Address is where banks reach a node.
 type Address struct {
 	Name round.NodeName `json:"name"`

@@ -54,10 +54,13 @@ func (h *Head) LastDrain() (order uint64) {
 // what it has, not what it lacks, so an old one can only delay a removal.
 type Holding struct {
 	Incarnation uint64 `json:"incarnation"`
-	// Shards lists, by round, the shards of which it has everything receipted.
+	// Shards lists, by round, the shards whose results it has, if they have any yet.
 	Shards map[Number][]int `json:"shards"`
-	// Receipts is how many receipts of each round that covers.
-	Receipts map[Number]int `json:"receipts"`
+	// Summed lists the shards of groups for which it has a partial sum of every
+	// receipt from before the last change to the round's record.
+	Summed []GroupShard `json:"summed"`
+	// Revisions has the revision of that change, for each round.
+	Revisions map[Number]int64 `json:"revisions"`
 	// ArchivedAmong is the usable nodes as they were when it last had every
 	// manifest that it should. They alone decide who keeps which.
 	ArchivedAmong []NodeName `json:"archived_among"`
@@ -94,23 +97,42 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 		}
 	}
 	for _, r := range s.SortedRounds() {
-		if len(r.ShardsOf(name)) > 0 {
+		if r.Involves(name) {
 			return fmt.Sprintf("its shards of round %d have no successors yet", r.Number)
 		}
-		if !slices.Contains(r.Former, name) {
-			continue
-		}
-		for shard, replicas := range r.Placement {
-			for _, replica := range replicas {
-				holding := h.Holdings[replica]
-				if !slices.Contains(usable, replica) || !slices.Contains(holding.Shards[r.Number], shard) || holding.Receipts[r.Number] < s.Receipts[r.Number].Len() {
-					return fmt.Sprintf("%s does not have all of shard %d of round %d", replica, shard, r.Number)
-				}
+		if slices.Contains(r.Former, name) {
+			if why := h.lacking(r, usable); why != "" {
+				return why
 			}
 		}
 	}
 	if slices.Contains(h.Voters, name) {
 		return "it still has a vote in the ledger"
+	}
+	return ""
+}
+
+// lacking names a replica that does not have its part of a round yet, or returns "".
+// A node that was replaced acked nothing that was receipted after the round's record
+// changed, so partial sums up to that change cover all its pieces.
+func (h Handover) lacking(r *Round, usable []NodeName) string {
+	isCurrent := func(name NodeName) bool {
+		return slices.Contains(usable, name) && h.Holdings[name].Revisions[r.Number] >= r.Revision
+	}
+	for shard, replicas := range r.Placement {
+		for _, name := range replicas {
+			if !isCurrent(name) || !slices.Contains(h.Holdings[name].Shards[r.Number], shard) {
+				return fmt.Sprintf("%s does not have all of shard %d of round %d", name, shard, r.Number)
+			}
+		}
+		for group := 0; group < len(r.Groups) && !r.IsPublished(); group++ {
+			id := GroupShard{GroupID{r.Number, group}, shard}
+			for _, name := range r.ReplicasOf(id) {
+				if !isCurrent(name) || !slices.Contains(h.Holdings[name].Summed, id) {
+					return fmt.Sprintf("%s does not have all of shard %d of round %d", name, shard, r.Number)
+				}
+			}
+		}
 	}
 	return ""
 }

@@ -45,6 +45,7 @@ func (g Genesis) Policy(v Verifier) (Policy, error) {
 	p := Policy{Genesis: g.Hash(), Settings: g.Settings, Terms: g.Terms, Members: map[Bank]Member{}, Revoked: Revocations{}, verifier: v}
 	p.Settings.RetainRounds = cmp.Or(p.Settings.RetainRounds, DefaultRetainRounds)
 	p.Settings.ReplaceAfter = cmp.Or(p.Settings.ReplaceAfter, DefaultReplaceAfter)
+	p.Settings.GroupBanks = cmp.Or(p.Settings.GroupBanks, DefaultGroupBanks)
 	p.Terms.Quorum = cmp.Or(p.Terms.Quorum, p.Settings.Quorum)
 	p.eras = []era{{key: p.Settings.Key, terms: p.roundTerms()}}
 	if err := checkNames(g.Members, func(m Member) string { return string(m.Bank) }); err != nil {

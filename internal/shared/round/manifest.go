@@ -54,9 +54,9 @@ func (s *State) ManifestOf(r *Round) *Manifest {
 	}
 	copy(m.Shards, r.Results)
 	m.Vouchers, _ = decodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
-	for _, receipt := range s.Receipts[r.Number].All() {
-		m.Banks = append(m.Banks, receipt.Entry)
-		m.TotalWeight += receipt.Weight
+	m.Banks = s.Entries(r)
+	for _, e := range m.Banks {
+		m.TotalWeight += e.Weight
 	}
 	slices.SortFunc(m.Banks, func(a, b Entry) int { return cmp.Compare(a.Bank, b.Bank) })
 	m.Seal()

@@ -168,7 +168,8 @@ func (s *State) banksIn(n Number) int {
 func (s *State) reachable(r *Round) int {
 	banks := r.Banks
 	for _, bank := range r.Barred {
-		if s.Receipts[r.Number].Of(bank) == nil {
+		// A bank of a group that this view does not follow may have its receipt.
+		if s.KnowsReceiptOf(r.Number, bank) && s.Receipts[r.Number].Of(bank) == nil {
 			banks--
 		}
 	}
@@ -183,7 +184,7 @@ func (s *State) Shortfall() string {
 		advice = append(advice, fmt.Sprintf("Round %d cannot reach its quorum of %d with the %d banks left to it: abandon it.",
 			r.Number, r.Quorum, s.reachable(r)))
 	}
-	if r := s.Current(); r != nil && r.Phase == Open && s.Receipts[r.Number].Len() >= s.reachable(r) && s.isLopsided(r) {
+	if r := s.Current(); r != nil && r.Phase == Open && s.ReceiptCount(r) >= s.reachable(r) && s.isLopsided(r) {
 		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than %d%% of its weight and no other can join: abandon it.",
 			r.Number, r.LargestShare))
 	}

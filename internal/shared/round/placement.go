@@ -11,6 +11,9 @@ const (
 	// targetPieceBytes keeps a piece small enough to hold in memory and to
 	// send again, and large enough to pay for its request, ack and fsync.
 	targetPieceBytes = 2 << 20
+	// A piece smaller than minPieceBytes costs more in its request than in its bytes.
+	// A small update is still cut into minShards, to share the work between some nodes.
+	minPieceBytes, minShards = 256 << 10, 9
 	// MaxShards bounds a receipt, which has one hash for each shard.
 	MaxShards = 1024
 )
@@ -33,15 +36,32 @@ type ReplicaSet [Replicas]NodeName
 // Has reports whether node is in the set.
 func (rs ReplicaSet) Has(node NodeName) bool { return slices.Contains(rs[:], node) }
 
-// Place cuts an update into shards and gives each its replicas: a node of the
-// ring and its next neighbours in other zones. Every node gets the same number
-// of shards, and shares them with few others, so two failures rarely meet in
-// one shard. Each round is placed afresh: its pieces do not exist yet, so
-// nothing moves.
+// Place cuts an update into shards and gives each its replicas: a node of the ring
+// and its next neighbours in other zones. The nodes get equal shares, and each is the
+// standby for a third of its shards. Each round is placed afresh: its pieces do not
+// exist yet, so nothing moves.
 func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
 	ring := ringOf(nodes)
-	perNode := (ciphertexts*ciphertextBytes-1)/(len(ring)*targetPieceBytes) + 1
-	return placeOn(ring, min(len(ring)*perNode, ciphertexts, MaxShards))
+	return placeOn(ring, shardCount(len(ring), ciphertexts, ciphertextBytes))
+}
+
+// PlaceGroups divides the nodes among the groups of banks, and does for each group
+// what Place does. It also places each shard's result.
+func PlaceGroups(nodes []Node, banks, groupBanks, ciphertexts, ciphertextBytes int) (groups [][]ReplicaSet, results []ReplicaSet) {
+	ring := ringOf(nodes)
+	count := groupCount(banks, groupBanks, len(ring))
+	shards := shardCount(len(ring)/count, ciphertexts, ciphertextBytes)
+	for group := range count {
+		groups = append(groups, placeOn(ring[group*len(ring)/count:(group+1)*len(ring)/count], shards))
+	}
+	return groups, placeOn(ring, shards)
+}
+
+// shardCount gives every node the same number of shards, unless that would make the pieces tiny.
+func shardCount(nodes, ciphertexts, ciphertextBytes int) int {
+	updateBytes := ciphertexts * ciphertextBytes
+	perNode := (updateBytes-1)/(nodes*targetPieceBytes) + 1
+	return min(nodes*perNode, max(updateBytes/minPieceBytes, minShards), ciphertexts, MaxShards)
 }
 
 func placeOn(ring []Node, shards int) []ReplicaSet {
@@ -104,33 +124,37 @@ func ringOf(nodes []Node) []Node {
 	return ring
 }
 
-// replaceUnusable returns the placement with every unusable replica swapped for
+// replaceUnusable returns the placements with every unusable replica swapped for
 // a spare node, where there is one, and whether anything changed. The other
 // replicas stay, so only what must move does.
-func (h *Head) replaceUnusable(placement []ReplicaSet) ([]ReplicaSet, bool) {
+func (h *Head) replaceUnusable(placements ...[]ReplicaSet) ([][]ReplicaSet, bool) {
 	load := map[NodeName]int{}
-	for _, replicas := range placement {
+	for _, replicas := range slices.Concat(placements...) {
 		for _, name := range replicas {
 			load[name]++
 		}
 	}
 	unusable := func(name NodeName) bool { n, known := h.Node(name); return !known || !n.Usable() }
 	if !slices.ContainsFunc(slices.Collect(maps.Keys(load)), unusable) {
-		return placement, false
+		return placements, false
 	}
-	placement, changed := slices.Clone(placement), false
-	for shard := range placement {
-		for i, name := range placement[shard] {
-			if !unusable(name) {
-				continue
-			}
-			if spare, ok := h.spareFor(placement[shard], name, load); ok {
-				placement[shard][i], changed = spare, true
-				load[spare]++
+	placements, changed := slices.Clone(placements), false
+	for p := range placements {
+		placements[p] = slices.Clone(placements[p])
+		for shard := range placements[p] {
+			replicas := &placements[p][shard]
+			for i, name := range replicas {
+				if !unusable(name) {
+					continue
+				}
+				if spare, ok := h.spareFor(*replicas, name, load); ok {
+					replicas[i], changed = spare, true
+					load[spare]++
+				}
 			}
 		}
 	}
-	return placement, changed
+	return placements, changed
 }
 
 // spareFor picks the least loaded node that keeps the set spread over zones.

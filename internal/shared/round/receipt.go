@@ -44,10 +44,13 @@ func (d *decoder) entry() Entry {
 // Receipt is the ledger's record that an update is saved.
 type Receipt struct {
 	Round Number
+	Group int
 	Entry
 	// Pieces has the hash of the bank's piece for each shard.
 	Pieces []Hash
 	Consent
+	// Revision is that of its commit.
+	Revision int64
 }
 
 // Digest returns the digest of an update with these pieces.
@@ -64,6 +67,7 @@ const receiptMagic = "SSR3"
 // Bytes encodes the receipt for the ledger.
 func (r *Receipt) Bytes() []byte {
 	b := append([]byte(receiptMagic), r.Statement(r.Round)...)
+	b = binary.BigEndian.AppendUint64(b, uint64(r.Group))
 	b = binary.BigEndian.AppendUint32(b, uint32(len(r.Pieces)))
 	for i := range r.Pieces {
 		b = append(b, r.Pieces[i][:]...)
@@ -77,7 +81,7 @@ func ParseReceipt(b []byte) (*Receipt, error) {
 	if string(d.take(len(receiptMagic))) != receiptMagic {
 		return nil, errors.New("receipt: unknown format")
 	}
-	r := &Receipt{Round: Number(d.uint64()), Entry: d.entry()}
+	r := &Receipt{Round: Number(d.uint64()), Entry: d.entry(), Group: int(d.uint64())}
 	r.Pieces = make([]Hash, d.count(len(Hash{})))
 	for i := range r.Pieces {
 		r.Pieces[i] = d.hash()
@@ -174,14 +178,18 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 	if len(c.Pieces) != len(r.Placement) {
 		return nil, refusal.New(refusal.BadUpdate, "round %d has %d shards, not %d; send one piece for each", n, len(r.Placement), len(c.Pieces))
 	}
-	receipt := &Receipt{Round: n, Entry: Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce}}
+	group := s.GroupOf(r, bank).Group
+	if !s.Follows(group) {
+		return nil, refusal.New(refusal.Unavailable, "this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
+	}
+	receipt := &Receipt{Round: n, Group: group, Entry: Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce}}
 	var lacking []int
 	for shard, p := range c.Pieces {
 		h := Header{
 			Key: c.Key, Round: n, Bank: bank, Nonce: c.Nonce, Weight: c.Weight,
 			Shard: shard, Span: r.Span(shard), Fingerprint: p.Fingerprint,
 		}
-		if !s.isAcked(r.Placement[shard], h, p) {
+		if !s.isAcked(r.Groups[group][shard], h, p) {
 			lacking = append(lacking, shard)
 		}
 		receipt.Pieces = append(receipt.Pieces, p.Hash)

@@ -77,6 +77,7 @@ func (b *Snapshot) Restore(g Genesis, v Verifier, orders []*SignedOrder, first N
 	for _, r := range b.Rounds {
 		restored := *r
 		restored.Phase, restored.Former, restored.Placement = Retired, nil, placeOn(ringOf(g.Nodes), len(r.Results))
+		restored.Groups, restored.GroupBanks = [][]ReplicaSet{restored.Placement}, []int{r.Banks}
 		g.Past.Rounds = append(g.Past.Rounds, &restored)
 	}
 	return g, nil

@@ -55,7 +55,7 @@ func (s *State) isOpeningDue(clock Clock) bool {
 }
 
 func (s *State) isCloseDue(r *Round, clock Clock) bool {
-	in := s.Receipts[r.Number].Len()
+	in := s.ReceiptCount(r)
 	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
 }
 
@@ -69,10 +69,16 @@ func (s *State) open(c *Change, now time.Time) error {
 	c.Head.Newest++
 	r := &Round{
 		Number: c.Head.Newest, Phase: Open, Key: set.Key, Quorum: set.Quorum, LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
-		Placement: Place(c.Head.Nodes, params.Ciphertexts(), params.UploadBytes()),
-		Previous:  c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
+		Previous: c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
 	r.Banks = s.banksIn(r.Number)
+	r.Groups, r.Placement = PlaceGroups(c.Head.Nodes, r.Banks, set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
+	r.GroupBanks = make([]int, len(r.Groups))
+	for _, m := range s.Members {
+		if m.CapIn(r.Number) > 0 {
+			r.GroupBanks[s.GroupOf(r, m.Bank).Group]++
+		}
+	}
 	c.Rounds = append(c.Rounds, r)
 	return nil
 }
@@ -86,6 +92,9 @@ func (s *State) publish(r *Round, clock Clock) (*Change, error) {
 		if results[shard], holders = s.Agreement(r, shard); holders < AcksNeeded {
 			return nil, nil
 		}
+	}
+	if !s.HasAllEntries(r) {
+		return nil, nil
 	}
 	c := s.edit()
 	published := c.editRound(r)
@@ -141,12 +150,14 @@ func (s *State) replace() *Change {
 		return nil
 	}
 	for _, r := range slices.Backward(s.SortedRounds()) {
-		if placement, changed := s.replaceUnusable(r.Placement); changed {
+		groups, groupsChanged := s.replaceUnusable(r.Groups...)
+		results, resultsChanged := s.replaceUnusable(r.Placement)
+		if groupsChanged || resultsChanged {
 			c := s.edit()
 			edited := c.editRound(r)
-			edited.Placement, edited.Former = placement, slices.Clone(r.Former)
+			edited.Groups, edited.Placement, edited.Former = groups, results[0], slices.Clone(r.Former)
 			for _, n := range s.Nodes {
-				if !n.Usable() && len(r.ShardsOf(n.Name)) > 0 && !slices.Contains(r.Former, n.Name) {
+				if !n.Usable() && r.Involves(n.Name) && !slices.Contains(r.Former, n.Name) {
 					edited.Former = append(edited.Former, n.Name)
 				}
 			}

@@ -93,7 +93,7 @@ func newFederation(t testing.TB) *federation {
 		kits: kits, operator: "olga",
 		State: &round.State{
 			Head: *head, Rounds: map[round.Number]*round.Round{}, Policy: kits.Policy(g),
-			Receipts: map[round.Number]round.Receipts{}, Reports: map[round.Number]map[round.NodeName]*round.Report{},
+			Groups: map[round.GroupID]round.Group{}, Receipts: map[round.Number]round.Receipts{}, Reports: map[round.Number]map[round.NodeName]*round.Report{},
 		},
 		keys: map[round.NodeName]ed25519.PrivateKey{}, claims: map[round.Bank]*round.Claim{},
 		holdings: map[round.NodeName]round.Holding{},
@@ -198,9 +198,9 @@ func (f *federation) order(what round.Instruction) string {
 
 func (f *federation) holding(name round.NodeName) round.Holding {
 	node, _ := f.Node(name)
-	h := round.Holding{Incarnation: node.Incarnation, Shards: map[round.Number][]int{}, Receipts: map[round.Number]int{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
+	h := round.Holding{Incarnation: node.Incarnation, Shards: map[round.Number][]int{}, Revisions: map[round.Number]int64{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
 	for n, r := range f.Rounds {
-		h.Shards[n], h.Receipts[n] = r.ShardsOf(name), f.Receipts[n].Len()
+		h.Shards[n], h.Revisions[n], h.Summed = r.ShardsOf(name), r.Revision, append(h.Summed, r.GroupShardsOf(name)...)
 	}
 	return h
 }
@@ -292,10 +292,12 @@ func (f *federation) apply(c *round.Change, err error) string {
 		} else if r.Phase == round.Published {
 			what += fmt.Sprintf(" with weight %d after %d", r.TotalWeight, r.Previous)
 		}
+		f.Revision++
+		r.Revision = f.Revision
 		f.Rounds[r.Number], did = r, append(did, fmt.Sprintf("%d %s", r.Number, what))
 	}
 	if r := c.Receipt; r != nil {
-		f.Receipts[r.Round] = f.Receipts[r.Round].With(r)
+		f.AddReceipt(r)
 	}
 	if r := c.Report; r != nil {
 		if f.Reports[r.Round] == nil {

@@ -22,6 +22,7 @@ type Amendment struct {
 	Manual       *bool          `json:"manual,omitempty"`
 	RetainRounds *int           `json:"retain_rounds,omitempty"`
 	ReplaceAfter *time.Duration `json:"replace_after_ns,omitempty"`
+	GroupBanks   *int           `json:"group_banks,omitempty"`
 }
 
 // applyTo changes settings, and describes each that it set.
@@ -30,6 +31,7 @@ func (a *Amendment) applyTo(set *Settings) []string {
 		amend("quorum", &set.Quorum, a.Quorum), amend("deadline", &set.Deadline, a.Deadline),
 		amend("cadence", &set.Cadence, a.Cadence), amend("manual", &set.Manual, a.Manual),
 		amend("retain_rounds", &set.RetainRounds, a.RetainRounds), amend("replace_after", &set.ReplaceAfter, a.ReplaceAfter),
+		amend("group_banks", &set.GroupBanks, a.GroupBanks),
 	)
 	if a.Key != nil {
 		set.Key, changes = *a.Key, append(changes, "key "+a.Key.ID.String())
@@ -83,6 +85,8 @@ func (s Settings) check(active int) error {
 		return fmt.Errorf("the quorum must be between 1 and the %d active banks, not %d", active, s.Quorum)
 	case s.Deadline <= 0 || s.Cadence < 0 || s.ReplaceAfter <= 0:
 		return errors.New("the deadline and the time to replace a node must be positive, and the cadence not negative")
+	case s.GroupBanks < 1:
+		return errors.New("a group must have at least one bank")
 	case s.RetainRounds < 1:
 		return errors.New("at least one published round must be retained")
 	}

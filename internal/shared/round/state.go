@@ -22,7 +22,10 @@ type State struct {
 	Revision, HeadRevision int64
 	// Rounds has every round that is not yet past retention.
 	Rounds map[Number]*Round
-	// Receipts and Reports cover the rounds that are not yet retired.
+	// Receipts, Groups and Reports cover the rounds that are not yet retired.
+	// Receipts has only those of the groups in Followed, where nil means all.
+	Followed []int
+	Groups   map[GroupID]Group
 	Receipts map[Number]Receipts
 	Reports  map[Number]map[NodeName]*Report
 	// Complaints cover the retained rounds. ComplaintsAbout checks them.
@@ -65,6 +68,8 @@ type Settings struct {
 	RetainRounds int `json:"retain_rounds,omitempty"`
 	// ReplaceAfter is how long a node may be silent before its shards move.
 	ReplaceAfter time.Duration `json:"replace_after_ns,omitempty"`
+	// GroupBanks is the least number of banks in a group, if a round has several.
+	GroupBanks int `json:"group_banks,omitempty"`
 }
 
 // Key is all that a server knows of the banks' key: its name and its ring.
@@ -121,7 +126,13 @@ type Round struct {
 	OpenedAt    time.Time `json:"opened_at"`
 	ClosedAt    time.Time `json:"closed_at,omitzero"`
 	PublishedAt time.Time `json:"published_at,omitzero"`
-	// Placement has the replicas of each shard.
+	// Groups has, for each group of banks and each shard, the replicas that take its
+	// pieces. The first two sum them, and the third stands by with their partial sums.
+	Groups [][]ReplicaSet `json:"groups"`
+	// GroupBanks is how many of Banks each group has.
+	GroupBanks []int `json:"group_banks"`
+	// Placement has, for each shard, the replicas that add the groups' sums and keep
+	// the result. With one group they are that group's replicas.
 	Placement []ReplicaSet `json:"placement"`
 	// Former lists the nodes that have been replaced. They keep what they had.
 	Former []NodeName `json:"former,omitempty"`
@@ -140,6 +151,8 @@ type Round struct {
 	BanksIn     int      `json:"banks_in,omitempty"`
 	TotalWeight uint64   `json:"total_weight,omitempty"`
 
+	// Revision is that of the last change to this record.
+	Revision int64 `json:"-"`
 	// Params is Key.Residue, checked.
 	Params *residue.Params `json:"-"`
 }
@@ -157,7 +170,7 @@ func (r *Round) PieceBytes(shard int) int {
 	return HeaderBytes + r.Span(shard).Count*r.Params.UploadBytes()
 }
 
-// ShardsOf returns the shards that a node is a replica of.
+// ShardsOf returns the shards whose results a node keeps.
 func (r *Round) ShardsOf(node NodeName) []int {
 	var shards []int
 	for shard, replicas := range r.Placement {
@@ -193,11 +206,15 @@ type Report struct {
 
 // Change is what one transaction does to the ledger. A nil Change does nothing.
 type Change struct {
-	Head      *Head
-	Rounds    []*Round
-	Receipt   *Receipt
-	Report    *Report
-	Complaint *Complaint
+	Head    *Head
+	Rounds  []*Round
+	Receipt *Receipt
+	// Checkpoint names a group whose receipts so far are to be summed.
+	Checkpoint *GroupID
+	Partial    *PartialReport
+	Summary    *GroupSummary
+	Report     *Report
+	Complaint  *Complaint
 	// Orders are added to the chain. FirstOrder is the sequence number of the first.
 	Orders     []*SignedOrder
 	FirstOrder uint64

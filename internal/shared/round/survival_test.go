@@ -71,7 +71,7 @@ func exposureOf(nodes []Node, placement []ReplicaSet) (e exposure) {
 		mended, _ := head.replaceUnusable(placement)
 		sent, fetched, busiest := map[NodeName]float64{}, map[NodeName]float64{}, 0.0
 		for shard, set := range placement {
-			for seat, name := range mended[shard] {
+			for seat, name := range mended[0][shard] {
 				if set[seat] == failed.Name {
 					fetched[name]++
 				} else if set.Has(failed.Name) {

@@ -81,8 +81,9 @@ func (s *State) isLopsided(r *Round) bool {
 		return false
 	}
 	var w Weights
-	for _, receipt := range s.Receipts[r.Number].All() {
-		w.Add(receipt.Weight)
+	for group := range r.Groups {
+		of := s.groupWeights(GroupID{r.Number, group})
+		w = Weights{w.Banks + of.Banks, max(w.Heaviest, of.Heaviest), w.Total + of.Total}
 	}
 	return !Terms{LargestShare: r.LargestShare}.MetBy(w)
 }

@@ -120,7 +120,7 @@ func (s sink) round(state *round.State, node *aggregator.Node) {
 			bytesPerBank += r.PieceBytes(shard)
 		}
 	}
-	receipts := state.Receipts[r.Number].Len()
+	receipts := state.ReceiptCount(r)
 	s.gauge("round_open", "1 while a round takes uploads.", oneIf(r.Phase == round.Open))
 	s.gauge("round_receipts", "Receipts in the round under way.", float64(receipts))
 	s.gauge("round_quorum", "Receipts that it needs.", float64(r.Quorum))

@@ -47,7 +47,7 @@ func (w *Watcher) Run(ctx context.Context) {
 	for tick := time.Tick(sampleEvery); ctx.Err() == nil; {
 		state, _ := w.Node.View.State()
 		if r := state.Current(); r != nil && w.Node.View.Joined() {
-			w.recorder.tally(r.Number, api.Tally{AtS: seconds(w.Node.Control.RoundAge(state)), Receipts: state.Receipts[r.Number].Len()})
+			w.recorder.tally(r.Number, api.Tally{AtS: seconds(w.Node.Control.RoundAge(state)), Receipts: state.ReceiptCount(r)})
 		}
 		select {
 		case <-tick:

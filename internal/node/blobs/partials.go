@@ -1,0 +1,105 @@
+package blobs
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// partials remembers the partial sums that this process has stored.
+type partials struct {
+	mu sync.Mutex
+	// own has each shard's sums in the order in which they were stored. The last is the one in use.
+	own     map[round.GroupShard][]round.PartialSum
+	changed chan struct{}
+}
+
+func partialFile(id round.GroupShard, sum round.PartialSum) File {
+	return Shard{id.Round, id.Shard}.Partial(sum.Hash)
+}
+
+func (p *partials) newest(id round.GroupShard) round.PartialSum {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if sums := p.own[id]; len(sums) > 0 {
+		return sums[len(sums)-1]
+	}
+	return round.PartialSum{}
+}
+
+func (p *partials) add(id round.GroupShard, sum round.PartialSum) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.own[id] = append(p.own[id], sum)
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+// takeEarlier forgets the sums of a shard that cover fewer receipts than the one in use, and returns them.
+func (p *partials) takeEarlier(id round.GroupShard) (earlier []round.PartialSum) {
+	inUse := p.newest(id)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.own[id] = slices.DeleteFunc(p.own[id], func(sum round.PartialSum) bool {
+		if sum.Receipts < inUse.Receipts {
+			earlier = append(earlier, sum)
+		}
+		return sum.Receipts < inUse.Receipts
+	})
+	return earlier
+}
+
+func (p *partials) forget(match func(round.Number) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.own, func(id round.GroupShard, _ []round.PartialSum) bool { return match(id.Round) })
+}
+
+// Partial returns the newest partial sum of a shard that is durable here. If there
+// is none, or it has been found damaged, the answer covers no receipts.
+func (s *Store) Partial(id round.GroupShard) round.PartialSum {
+	if sum := s.partials.newest(id); s.Holds(partialFile(id, sum)) {
+		return sum
+	}
+	return round.PartialSum{}
+}
+
+// PartialsChanged returns a channel that closes when the next partial sum has been stored.
+func (s *Store) PartialsChanged() chan struct{} {
+	s.partials.mu.Lock()
+	defer s.partials.mu.Unlock()
+	return s.partials.changed
+}
+
+// PutPartial stores a partial sum that the caller has made or checked.
+func (s *Store) PutPartial(id round.GroupShard, sum round.PartialSum, data []byte) error {
+	err := s.Put(partialFile(id, sum), data)
+	if err == nil {
+		s.partials.add(id, sum)
+	}
+	return err
+}
+
+// RecoverPartial takes a partial sum into use if an earlier process left it on this disk.
+func (s *Store) RecoverPartial(id round.GroupShard, sum round.PartialSum) bool {
+	f := partialFile(id, sum)
+	if _, err := s.Load(f, nil); err != nil || !s.Holds(f) {
+		return false
+	}
+	s.partials.add(id, sum)
+	return true
+}
+
+// DeleteEarlierPartials deletes the sums of a shard that cover less than the one
+// in use. Any that an earlier process left stay until the round retires.
+func (s *Store) DeleteEarlierPartials(id round.GroupShard) {
+	for _, sum := range s.partials.takeEarlier(id) {
+		f := partialFile(id, sum)
+		s.inventory.forget(func(other File) bool { return other == f })
+		if err := s.disk.Remove(f.name()); err != nil {
+			s.log.Warn("cannot delete an old partial sum", "error", err)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// checkpointAfter is how long a receipt waits for a checkpoint. An update must be
+	// on three disks within 10 s, and the rest of that time is for making and copying the sum.
+	checkpointAfter = 5 * time.Second
+	// unagreedFactor stretches that while the last checkpoint is unfinished. Replicas
+	// that are behind would skip different checkpoints, and so never agree on one.
+	unagreedFactor = 3
+	// backupTurn is how long a node leaves a group's records to the node before it.
+	backupTurn = timing.RoundTrip / 2
+)
+
+// groupTimers says since when a group has been waiting for a checkpoint or a summary.
+type groupTimers struct {
+	afterCheckpoint    int64 // the revision of the checkpoint that uncovered counts from
+	uncovered, unheard time.Time
+}
+
+// markCheckpoints writes the checkpoints and the summaries of this node's groups.
+// That is the job of the replicas of each group's first shard, in their order.
+func (c *Controller) markCheckpoints(ctx context.Context) {
+	timers := map[round.GroupID]groupTimers{}
+	for ctx.Err() == nil {
+		state, changed := c.View.State()
+		pause, current := timing.Idle, map[round.GroupID]groupTimers{}
+		if r := state.Current(); r != nil {
+			for group, placement := range r.Groups {
+				if rank := slices.Index(placement[0][:], c.self); rank >= 0 {
+					id := round.GroupID{Round: r.Number, Group: group}
+					t := timers[id]
+					pause = min(pause, c.markGroup(ctx, state, id, &t, time.Duration(rank)*backupTurn))
+					current[id] = t
+				}
+			}
+		}
+		timers = current
+		clock.Await(ctx, changed, c.deadlinePassed, pause)
+	}
+}
+
+// markGroup writes what is due for one group, and says when to look again.
+func (c *Controller) markGroup(ctx context.Context, state *round.State, id round.GroupID, t *groupTimers, turn time.Duration) time.Duration {
+	r, last := state.Rounds[id.Round], state.Groups[id].CheckpointRevision
+	summarize := func(s *round.State) (*round.Change, error) {
+		return s.Summarize(id, c.timer.agreedAge(id.Round) >= r.Deadline), nil
+	}
+	checkpoint := func(s *round.State) (*round.Change, error) {
+		if s.Groups[id].CheckpointRevision != last {
+			return nil, nil // another node was first
+		}
+		return s.Checkpoint(id), nil
+	}
+	if t.afterCheckpoint != last {
+		t.afterCheckpoint, t.uncovered = last, time.Time{}
+	}
+	// In a short round, the pieces after the last checkpoint should still be a small part of it.
+	wait := min(checkpointAfter, r.Deadline/4)
+	if time.Since(t.uncovered) >= wait && !t.uncovered.IsZero() && !state.IsCheckpointAgreed(id) {
+		wait *= unagreedFactor
+	}
+	return min(
+		c.commitAfter(ctx, state, "announce a group's receipts", summarize, &t.unheard, turn),
+		c.commitAfter(ctx, state, "mark a checkpoint", checkpoint, &t.uncovered, wait+turn),
+	)
+}
+
+// commitAfter commits a rule once it has had something to do for some time, and says when to look again.
+func (c *Controller) commitAfter(ctx context.Context, state *round.State, what string, rule func(*round.State) (*round.Change, error), since *time.Time, wait time.Duration) time.Duration {
+	if change, _ := rule(state); change == nil {
+		*since = time.Time{}
+		return timing.Idle
+	}
+	if since.IsZero() {
+		*since = time.Now()
+	}
+	if left := wait - time.Since(*since); left > 0 {
+		return left
+	}
+	_, _ = c.update(ctx, what, rule) // it logs a failure, and the next look tries again
+	return timing.Retry
+}
+
+// reportPartials tells the ledger which partial sums are durable here.
+func (c *Controller) reportPartials(ctx context.Context) {
+	var waitingSince time.Time
+	for ctx.Err() == nil {
+		state, headChanged := c.View.Head()
+		stored := c.Blobs.PartialsChanged()
+		reports, complete := c.newPartialReports(state)
+		if len(reports) == 0 {
+			waitingSince = time.Time{}
+			// Starting to follow a group is no change of the head, so look again now and then.
+			clock.Await(ctx, headChanged, stored, timing.SlowRetry)
+			continue
+		}
+		if waitingSince.IsZero() {
+			waitingSince = time.Now()
+		}
+		if left := reportDelay - time.Since(waitingSince); !complete && left > 0 {
+			clock.Await(ctx, headChanged, stored, left)
+			continue
+		}
+		for _, report := range reports {
+			c.commitPartialReport(ctx, report)
+		}
+		waitingSince = time.Time{}
+		// The view must show these reports before the next look, or they would be made again.
+		if _, err := c.View.Fresh(ctx); err != nil {
+			clock.Sleep(ctx, timing.Retry)
+		}
+	}
+}
+
+func (c *Controller) commitPartialReport(ctx context.Context, report *round.PartialReport) {
+	_, err := c.update(ctx, "report partial sums", func(s *round.State) (*round.Change, error) {
+		return s.ReportPartials(round.GroupID{Round: report.Round, Group: report.Group}, c.self, report.Sums, c.Signer)
+	})
+	if err != nil {
+		clock.Sleep(ctx, timing.Retry)
+	}
+}
+
+// newPartialReports returns what the ledger has yet to hear of this node's newest
+// sums, and whether the node has every sum that it is to make.
+func (c *Controller) newPartialReports(state *round.State) (reports []*round.PartialReport, complete bool) {
+	complete = true
+	for _, r := range slices.Backward(state.SortedRounds()) {
+		if r.Phase == round.Retired {
+			continue
+		}
+		// A report is about one group, and either about the sums that are due or about older ones.
+		due, older := make([][]round.PartialSum, len(r.Groups)), make([][]round.PartialSum, len(r.Groups))
+		for _, id := range r.GroupShardsOf(c.self) {
+			sum := c.Blobs.Partial(id)
+			switch isDue := sum.Receipts == state.DueSum(id.GroupID); {
+			case sum.Receipts > 0 && isDue:
+				due[id.Group] = append(due[id.Group], sum)
+			case sum.Receipts > 0:
+				older[id.Group] = append(older[id.Group], sum)
+				fallthrough
+			default:
+				complete = complete && (isDue || r.ReplicasOf(id)[round.AcksNeeded] == c.self)
+			}
+		}
+		for i, sums := range slices.Concat(due, older) {
+			if report := state.NewPartialReport(round.GroupID{Round: r.Number, Group: i % len(r.Groups)}, c.self, sums); report != nil {
+				reports = append(reports, report)
+			}
+		}
+	}
+	return reports, complete
+}

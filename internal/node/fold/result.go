@@ -1,0 +1,160 @@
+package fold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// resultReplica makes the result of one shard of a closed round: it adds the last
+// partial sum of each group, as each becomes known, and shrinks the total.
+type resultReplica struct {
+	*Service
+	task
+	total total
+	// copyAfter is set when the published result could be had from nowhere.
+	copyAfter time.Time
+}
+
+// total is the sum of the groups that have been added so far.
+type total struct {
+	mu     sync.Mutex
+	groups []int
+	weight uint64
+	// only is the first sum's bytes. With one group they need not be unpacked at all.
+	only     []byte
+	sum      *residue.Sum
+	expected residue.Fingerprint
+}
+
+// groupSum is a group's last partial sum, and what it covers.
+type groupSum struct {
+	id      round.GroupShard
+	partial round.PartialSum
+	weight  uint64
+}
+
+func (r *resultReplica) files() blobs.Shard { return blobs.Shard{Round: r.Round, Index: r.Shard} }
+
+// step does what can be done now, and says how long it may be until the next.
+func (r *resultReplica) step(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
+	if own, ok := r.Files.Result(r.files()); ok && (!record.IsPublished() || own == record.Results[r.Shard]) {
+		r.total = total{}
+		r.setBacklog(r.task, backlog{done: true})
+		return timing.Idle, nil
+	}
+	if record.IsPublished() && time.Now().After(r.copyAfter) {
+		if r.Files.CopyResult(ctx, r.files(), record.Results[r.Shard]) == nil {
+			return 0, nil
+		}
+		r.copyAfter = time.Now().Add(timing.SlowRetry)
+	}
+	var g errgroup.Group
+	for _, sum := range r.readySums(state, record) {
+		g.Go(func() error { return r.addGroup(ctx, state, record, sum) })
+	}
+	if err := g.Wait(); err != nil || len(r.total.groups) < len(record.Groups) {
+		return timing.SlowRetry, err
+	}
+	err := r.finish(ctx, record)
+	r.total = total{}
+	return 0, err
+}
+
+// readySums lists the groups' last sums that can be added now, and have not been.
+func (r *resultReplica) readySums(state *round.State, record *round.Round) (ready []groupSum) {
+	for i := range record.Groups {
+		// Each shard starts with another group, so that no group's nodes are asked by all at once.
+		group := (i + r.Shard*len(record.Groups)/len(record.Placement)) % len(record.Groups)
+		sum := groupSum{id: round.GroupShard{GroupID: round.GroupID{Round: r.Round, Group: group}, Shard: r.Shard}}
+		if slices.Contains(r.total.groups, group) {
+			continue
+		}
+		entries, known := state.GroupEntries(sum.id.GroupID)
+		candidates := state.AgreedSums(sum.id, len(entries))
+		if record.ReplicasOf(sum.id).Has(r.self) {
+			// This node makes or copies that sum anyway, and needs nobody's word for its own.
+			candidates = []round.PartialSum{r.Files.Partial(sum.id)}
+		}
+		last := slices.IndexFunc(candidates, func(c round.PartialSum) bool {
+			return c.Receipts == len(entries) && c.Entries == round.HashEntries(entries)
+		})
+		if !known || len(entries) > 0 && last < 0 {
+			continue
+		}
+		for _, e := range entries {
+			sum.partial, sum.weight = candidates[last], sum.weight+e.Weight
+		}
+		ready = append(ready, sum)
+	}
+	return ready
+}
+
+func (r *resultReplica) addGroup(ctx context.Context, state *round.State, record *round.Round, sum groupSum) error {
+	add := func(data []byte) error { return r.total.add(record, sum, data) }
+	if sum.partial.Receipts == 0 {
+		return add(nil)
+	}
+	f := r.files().Partial(sum.partial.Hash)
+	if data, err := r.Files.Load(f, nil); err == nil {
+		return add(data)
+	}
+	return r.fetch(ctx, f, sources(record, sum.id, state.HoldersOf(sum.id, sum.partial)...), add)
+}
+
+// add adds one group's sum, which is nil if the group has no receipts.
+func (t *total) add(record *round.Round, group groupSum, data []byte) error {
+	span := record.Span(group.id.Shard)
+	if data != nil && len(data) != span.Count*record.Params.SumBytes() {
+		return fmt.Errorf("the sum of group %d has the wrong length", group.id.Group)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.groups, t.weight = append(t.groups, group.id.Group), t.weight+group.weight
+	t.expected = record.Params.AddScaled(t.expected, group.partial.Fingerprint, 1)
+	switch {
+	case data == nil:
+	case len(record.Groups) == 1:
+		t.only = data
+	default:
+		if t.sum == nil {
+			t.sum = record.Params.NewSum(span.First, span.Count)
+		}
+		t.sum.AddSum(data)
+	}
+	return nil
+}
+
+// finish turns the total into the shard's result, and makes that durable. Only then can it be reported.
+func (r *resultReplica) finish(ctx context.Context, record *round.Round) error {
+	var result round.Result
+	var aggregate []byte
+	var errs [3]error
+	sum := r.total.only
+	errs[0] = r.work(ctx, func(buf []byte) []byte {
+		if r.total.sum != nil {
+			sum = r.total.sum.Bytes()
+		}
+		result.Fingerprint, errs[1] = record.Params.SumFingerprint(record.Span(r.Shard).First, sum)
+		aggregate, errs[2] = record.Params.Shrink(sum, r.total.weight)
+		result.Sum, result.Aggregate = round.HashOf(sum), round.HashOf(aggregate)
+		return buf
+	})
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	if result.Fingerprint != r.total.expected || record.IsPublished() && result != record.Results[r.Shard] {
+		return errors.New("the total is not that of the groups' sums; adding them again")
+	}
+	return r.Files.PutResult(r.files(), result, aggregate, sum)
+}

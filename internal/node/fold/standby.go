@@ -1,0 +1,132 @@
+package fold
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// patience is how long a standby waits for the other two replicas to agree on a sum.
+// Taking over needlessly costs a few seconds' pieces, just when the nodes may be busy.
+type patience struct {
+	// beforeProbe is how long it waits before it asks whether they are alive,
+	// and probe is how long they may take to answer.
+	beforeProbe, probe time.Duration
+	// afterFirst is how far one may lag behind the other, and total bounds the whole wait.
+	afterFirst, total time.Duration
+}
+
+var (
+	whileOpen = patience{beforeProbe: timing.DiskSync, probe: timing.ProbeTimeout, afterFirst: 3 * timing.DiskSync, total: 10 * timing.DiskSync}
+	// After the close every bank is waiting.
+	afterClose = patience{beforeProbe: timing.RoundTrip / 2, probe: 2 * timing.RoundTrip, afterFirst: timing.DiskSync, total: 4 * timing.DiskSync}
+)
+
+// standby is what the third replica of a shard remembers in order to know when to take over.
+type standby struct {
+	takenOver bool
+	// waitingSince is when it first saw a due sum without agreement, and
+	// firstReportAt when it then saw one node report it.
+	waitingSince, firstReportAt time.Time
+}
+
+// shouldFold reports whether this replica should add up pieces now, and when to ask again.
+// The first two always do. The third does only while one of them fails to.
+func (r *replica) shouldFold(ctx context.Context, state *round.State, record *round.Round) (bool, time.Duration) {
+	replicas := record.ReplicasOf(r.id)
+	first, s := replicas[:round.AcksNeeded], &r.standby
+	if slices.Contains(first, r.self) {
+		return true, timing.Idle
+	}
+	due := state.DueSum(r.id.GroupID)
+	if agreed := state.AgreedSums(r.id, due); due == 0 || len(agreed) > 0 {
+		s.waitingSince, s.firstReportAt = time.Time{}, time.Time{}
+		if due > 0 && containsAll(state.HoldersOf(r.id, agreed[0]), first) {
+			s.takenOver = false
+		}
+		return s.takenOver, timing.Idle
+	}
+	wait := whileOpen
+	if record.Phase != round.Open {
+		wait = afterClose
+	}
+	if s.waitingSince.IsZero() {
+		s.waitingSince = time.Now()
+	}
+	if s.firstReportAt.IsZero() && state.IsReported(r.id, due) {
+		s.firstReportAt = time.Now()
+	}
+	waited := time.Since(s.waitingSince)
+	s.takenOver = s.takenOver || waited >= wait.total || !s.firstReportAt.IsZero() && time.Since(s.firstReportAt) >= wait.afterFirst ||
+		waited >= wait.beforeProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
+	return s.takenOver, timing.RoundTrip / 2
+}
+
+func containsAll(nodes, wanted []round.NodeName) bool {
+	return !slices.ContainsFunc(wanted, func(name round.NodeName) bool { return !slices.Contains(nodes, name) })
+}
+
+// prober asks other nodes whether they are working. A node's standbys share its answers.
+type prober struct {
+	peers Peers
+	calls singleflight.Group
+
+	mu      sync.Mutex
+	answers map[round.NodeName]answer
+}
+
+type answer struct {
+	working bool
+	at      time.Time
+}
+
+func newProber(peers Peers) *prober {
+	return &prober{peers: peers, answers: map[round.NodeName]answer{}}
+}
+
+func (p *prober) last(name round.NodeName) answer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.answers[name]
+}
+
+// allAnswer reports whether each of some nodes says, in time, that it is working.
+func (p *prober) allAnswer(ctx context.Context, state *round.State, names []round.NodeName, timeout time.Duration) bool {
+	var wg sync.WaitGroup
+	for _, name := range names {
+		if time.Since(p.last(name).at) > timing.RoundTrip {
+			node, _ := state.Node(name)
+			wg.Go(func() { p.calls.Do(string(name), func() (any, error) { p.probe(ctx, node, timeout); return nil, nil }) })
+		}
+	}
+	wg.Wait()
+	return !slices.ContainsFunc(names, func(name round.NodeName) bool { return !p.last(name).working })
+}
+
+func (p *prober) probe(ctx context.Context, node round.Node, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	health, err := p.peers.Health(ctx, node)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.answers[node.Name] = answer{err == nil && health.Problem == "", time.Now()}
+}
+
+// answeringFirst puts last the nodes that have just failed a probe.
+func (p *prober) answeringFirst(names []round.NodeName) []round.NodeName {
+	var first, last []round.NodeName
+	for _, name := range names {
+		if a := p.last(name); !a.working && time.Since(a.at) < timing.Transfer {
+			last = append(last, name)
+		} else {
+			first = append(first, name)
+		}
+	}
+	return append(first, last...)
+}

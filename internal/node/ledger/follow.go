@@ -1,0 +1,307 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// The ledger's records fall into streams: the shared one, and one for each group
+// of banks. A node watches the shared stream and those of its own groups, so
+// what it reads does not grow with the cluster.
+//
+// Separate watches can overtake each other, and a node must never see a round
+// closed before it has seen all of its group's receipts. So a transaction that
+// changes the head is a barrier: it writes to every stream, and is applied only
+// when it has arrived in all that the node watches.
+
+var (
+	errSkipped    = errors.New("the watch skipped a transaction")
+	errRegrouped  = errors.New("this node has been given other groups to follow")
+	errHeadMoved  = errors.New("the head changed while the groups were being read")
+	errWatchEnded = errors.New("the watch ended")
+)
+
+// stream is a group's number, or sharedStream.
+type stream int
+
+const sharedStream stream = -1
+
+// position is the last transaction that a view has from one stream, known by the
+// revision and the version of the stream's tick.
+type position struct{ revision, version int64 }
+
+// snapshot is a view, and how far it has read each of its streams.
+type snapshot struct {
+	*round.State
+	positions map[stream]position
+}
+
+func (s snapshot) streams() []stream { return slices.Sorted(maps.Keys(s.positions)) }
+
+// follow lists the state and then watches it, for ever.
+func (l *Ledger) follow(ctx context.Context) error {
+	// A list covers every revision that was compacted before it. In an etcd that
+	// serves others too, those can be newer than the ledger's last change.
+	var listedUpTo int64
+	for mustList := true; ctx.Err() == nil; {
+		err := l.load(ctx, mustList)
+		if !errors.Is(err, errHeadMoved) {
+			l.readFailed(ctx, err)
+		}
+		if mustList = err != nil; !mustList {
+			err = l.watch(ctx, listedUpTo)
+		}
+		if compacted, ok := errors.AsType[Compacted](err); ok {
+			listedUpTo, mustList = compacted.Before-1, true
+		}
+		if errors.Is(err, errDamaged) || errors.Is(err, errRewound) {
+			return err
+		}
+		mustList = mustList || errors.Is(err, errSkipped) || errors.Is(err, errChecksum)
+		l.log.Debug("following the ledger afresh", "reason", err)
+		if !errors.Is(err, errRegrouped) {
+			clock.Sleep(ctx, timing.QuickRetry)
+		}
+	}
+	return nil
+}
+
+// load reads the streams that the view should have and lacks, or all of them again.
+func (l *Ledger) load(ctx context.Context, everything bool) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	view := l.snapshot()
+	if everything {
+		if view, err = l.list(ctx, snapshot{State: &round.State{Policy: view.Policy, Tampering: view.Tampering}}, sharedStream); err != nil {
+			return err
+		}
+	}
+	wanted, listed := view.GroupsFor(l.node), false
+	for _, group := range wanted {
+		if _, has := view.positions[stream(group)]; !has {
+			if view, err = l.list(ctx, view, stream(group)); err != nil {
+				return err
+			}
+			listed = true
+		}
+	}
+	if listed {
+		// The lists fit together only if no barrier came between them.
+		if head, err := l.kv.Revision(ctx, headKey); err != nil || head != view.HeadRevision {
+			return cmp.Or(err, errHeadMoved)
+		}
+	}
+	state, positions := *view.State, maps.Clone(view.positions)
+	state.Followed = wanted
+	maps.DeleteFunc(positions, func(s stream, _ position) bool { return s != sharedStream && !slices.Contains(wanted, int(s)) })
+	return l.publish(snapshot{&state, positions})
+}
+
+// list returns base with all the records of one more stream.
+func (l *Ledger) list(ctx context.Context, base snapshot, s stream) (snapshot, error) {
+	entries, err := l.kv.List(ctx, s.prefix())
+	if err != nil {
+		return base, err
+	}
+	// In the order of their commits, receipts and checkpoints stand where a watch would put them.
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Revision, b.Revision) })
+	positions := clone(base.positions)
+	positions[s] = position{}
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Key == s.tickKey() }); i >= 0 {
+		positions[s] = position{entries[i].Revision, entries[i].Version}
+	}
+	state, err := Apply(base.State, entries)
+	return snapshot{state, positions}, err
+}
+
+// delivery is some whole transactions from one stream's watch.
+type delivery struct {
+	from    stream
+	entries []Entry
+}
+
+// watch applies the changes to all the view's streams until something fails.
+func (l *Ledger) watch(ctx context.Context, listedUpTo int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.mu.Lock()
+	l.stopWatch = cancel
+	l.mu.Unlock()
+	view, deliveries := l.snapshot(), make(chan delivery)
+	g, ctx := errgroup.WithContext(ctx)
+	for _, s := range view.streams() {
+		g.Go(func() error {
+			return cmp.Or(l.kv.Watch(ctx, s.prefix(), max(view.positions[s].revision, listedUpTo), func(entries []Entry) error {
+				select {
+				case deliveries <- delivery{s, entries}:
+					return nil
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}), errWatchEnded)
+		})
+	}
+	g.Go(func() error { return l.merge(ctx, deliveries) })
+	return g.Wait()
+}
+
+// merge applies deliveries to the view, and holds each barrier back until every stream has reached it.
+func (l *Ledger) merge(ctx context.Context, deliveries <-chan delivery) error {
+	waiting := map[stream][]Entry{}
+	for {
+		select {
+		case d := <-deliveries:
+			waiting[d.from] = append(waiting[d.from], d.entries...)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for {
+			before := l.snapshot()
+			entries, positions, err := takeReady(before, waiting)
+			if err != nil {
+				return err
+			}
+			if len(entries) == 0 {
+				break
+			}
+			state, err := Apply(before.State, entries)
+			if err == nil {
+				err = l.publish(snapshot{state, positions})
+			}
+			if err != nil {
+				return err
+			}
+			if state.HeadRevision != before.HeadRevision && !slices.Equal(state.GroupsFor(l.node), state.Followed) {
+				return errRegrouped
+			}
+		}
+	}
+}
+
+// takeReady removes from waiting the transactions up to the next barrier, and the
+// barrier too if every stream has it. It returns them, and the positions after them.
+func takeReady(view snapshot, waiting map[stream][]Entry) (ready []Entry, positions map[stream]position, err error) {
+	positions = maps.Clone(view.positions)
+	// take moves one stream's next transaction, if it has one of that kind.
+	take := func(s stream, barrier bool) bool {
+		last := slices.IndexFunc(waiting[s], func(e Entry) bool { return e.Key == s.tickKey() })
+		if last < 0 {
+			if len(waiting[s]) > 0 {
+				err = errSkipped // every transaction ends with a tick
+			}
+			return false
+		}
+		tick := waiting[s][last]
+		if tick.Version != positions[s].version+1 {
+			err = errSkipped
+		}
+		if err != nil || isBarrier(tick) != barrier {
+			return false
+		}
+		ready, waiting[s] = append(ready, waiting[s][:last+1]...), waiting[s][last+1:]
+		positions[s] = position{tick.Revision, tick.Version}
+		return true
+	}
+	streams := view.streams()
+	for _, s := range streams {
+		for take(s, false) {
+		}
+	}
+	if !slices.ContainsFunc(streams, func(s stream) bool { return len(waiting[s]) == 0 }) {
+		for _, s := range streams {
+			if take(s, true); positions[s].revision != positions[sharedStream].revision {
+				err = errSkipped
+			}
+		}
+	}
+	return ready, positions, err
+}
+
+// Apply returns base with some changes to the ledger applied. base must not be extended again.
+func Apply(base *round.State, entries []Entry) (*round.State, error) {
+	b := newBuilder(base)
+	for _, e := range entries {
+		if err := b.apply(e); err != nil {
+			return nil, fmt.Errorf("%w: %s: %v", errDamaged, e.Key, err)
+		}
+	}
+	b.applyOrders()
+	b.applyPartialReports()
+	return b.State, nil
+}
+
+func (l *Ledger) snapshot() snapshot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return snapshot{l.state, l.positions}
+}
+
+// publish replaces the view.
+func (l *Ledger) publish(view snapshot) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for s, now := range view.positions {
+		if now.revision < l.positions[s].revision {
+			return errRewound
+		}
+	}
+	if view.Tampering != l.state.Tampering {
+		l.log.Error("a node has tampered with the ledger", "what", view.Tampering)
+	}
+	if view.HeadRevision != l.state.HeadRevision {
+		close(l.headChanged)
+		l.headChanged = make(chan struct{})
+	}
+	l.state, l.positions = view.State, view.positions
+	close(l.changed)
+	l.changed = make(chan struct{})
+	return nil
+}
+
+// catchUp makes a linearizable read of each stream's tick, and waits for the view to
+// reach them all. It reports whether the view has everything from before the call.
+func (l *Ledger) catchUp(ctx context.Context) (bool, error) {
+	view := l.snapshot()
+	streams := view.streams()
+	ticks := make([]int64, len(streams))
+	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var reads errgroup.Group
+	for i, s := range streams {
+		reads.Go(func() (err error) {
+			ticks[i], err = l.kv.Revision(readCtx, s.tickKey())
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil || len(streams) == 0 {
+		return false, err
+	}
+	for i, s := range streams {
+		if ticks[i] < view.positions[s].revision {
+			return false, errRewound
+		}
+	}
+	for {
+		_, changed := l.State()
+		now, reached := l.snapshot(), true
+		if !slices.Equal(now.streams(), streams) {
+			return false, nil
+		}
+		for i, s := range streams {
+			reached = reached && now.positions[s].revision >= ticks[i]
+		}
+		if reached || !l.awaitWatch(ctx, changed) {
+			return reached, nil
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func (s stream) prefix() string {
+	if s == sharedStream {
+		return statePrefix
+	}
+	return fmt.Sprintf("%s%d/", groupPrefix, s)
+}
+
+func streamOf(key string) stream {
+	rest, isGroup := strings.CutPrefix(key, groupPrefix)
+	digits, _, _ := strings.Cut(rest, "/")
+	if group, err := strconv.Atoi(digits); isGroup && err == nil {
+		return stream(group)
+	}
+	return sharedStream
+}
+
+// tickKey is put by every transaction that writes to the stream. Its revision says
+// whether a view is up to date, and its version whether a watch has skipped anything.
+func (s stream) tickKey() string { return s.prefix() + "tick" }
+
+// The values of a tick.
+const (
+	ordinaryTick = "ordinary"
+	barrierTick  = "barrier"
+)
+
+func isBarrier(tick Entry) bool { return string(tick.Value) == barrierTick }
+
+// withTicks ends a transaction with a tick for each stream that it writes to.
+// One that changes the head writes to them all.
+func withTicks(s *round.State, c *round.Change, ops []Op) []Op {
+	var streams []stream
+	for _, op := range ops {
+		streams = append(streams, streamOf(op.Key))
+	}
+	tick := ordinaryTick
+	if c.Head != nil {
+		tick = barrierTick
+		for group := range s.GroupsInUse() {
+			streams = append(streams, stream(group))
+		}
+	}
+	slices.Sort(streams)
+	for _, s := range slices.Compact(streams) {
+		ops = append(ops, Op{s.tickKey(), []byte(tick)})
+	}
+	return ops
+}
+
+// roundPrefix covers what the groups have written to a stream about one round.
+// It is all deleted at once, when the round retires.
+func roundPrefix(s stream, n round.Number) string {
+	return fmt.Sprintf("%sof-round/%020d/", s.prefix(), n)
+}
+
+// receiptKey ends with a slash, so that it is no prefix of another bank's key.
+func receiptKey(id round.GroupID, bank round.Bank) string {
+	return fmt.Sprintf("%sreceipt/%s/", roundPrefix(stream(id.Group), id.Round), bank)
+}
+
+// groupTransaction is the part of a transaction that concerns groups of banks.
+func groupTransaction(s *round.State, c *round.Change) (guards []Guard, ops []Op, err error) {
+	put := func(key string, replaces int64, value []byte) {
+		guards, ops = append(guards, Guard{key, replaces}), append(ops, Op{key, value})
+	}
+	if r := c.Receipt; r != nil {
+		put(receiptKey(round.GroupID{Round: r.Round, Group: r.Group}, r.Bank), 0, r.Bytes())
+	}
+	if id := c.Checkpoint; id != nil {
+		put(roundPrefix(stream(id.Group), id.Round)+"checkpoint", s.Groups[*id].CheckpointRevision, []byte{1})
+	}
+	if g := c.Summary; g != nil {
+		put(fmt.Sprintf("%ssummary/%d", roundPrefix(sharedStream, g.Round), g.Group), g.Revision, g.Bytes())
+	}
+	if r := c.Partial; r != nil {
+		to := stream(r.Group)
+		if r.Final {
+			to = sharedStream
+		}
+		var value []byte
+		value, err = json.Marshal(r)
+		put(fmt.Sprintf("%spartial/%s", roundPrefix(to, r.Round), round.HashOf(value)), 0, value)
+	}
+	for _, n := range c.Retire {
+		for group := range s.Rounds[n].Groups {
+			// A round that has retired may have had more groups than are in use now.
+			if s.Rounds[n].Phase != round.Retired {
+				ops = append(ops, Op{Key: roundPrefix(stream(group), n)})
+			}
+		}
+	}
+	return guards, ops, err
+}
+
+// applyGroupRecord applies a record whose key ends with name, after its roundPrefix.
+func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
+	if e.Deleted {
+		delete(b.Receipts, n)
+		b.partials = slices.DeleteFunc(b.partials, func(r *round.PartialReport) bool { return r.Round == n })
+		maps.DeleteFunc(b.Groups, func(id round.GroupID, _ round.Group) bool { return id.Round == n })
+		return nil
+	}
+	id := round.GroupID{Round: n, Group: int(streamOf(e.Key))}
+	switch kind, _, _ := strings.Cut(name, "/"); kind {
+	case "receipt":
+		receipt, err := round.ParseReceipt(e.Value)
+		if err != nil {
+			return err
+		}
+		// Only a forger could file a receipt under another key, to have it counted twice.
+		if e.Key == receiptKey(id, receipt.Bank) && receipt.Round == n && receipt.Group == id.Group {
+			receipt.Revision = e.Revision
+			b.AddReceipt(receipt)
+		}
+	case "checkpoint":
+		g := b.Groups[id]
+		g.Checkpoint, g.CheckpointRevision = len(g.Receipts), e.Revision
+		b.Groups[id] = g
+	case "summary":
+		summary, err := round.ParseGroupSummary(e.Value)
+		if err != nil {
+			return err
+		}
+		g := b.Groups[summary.GroupID]
+		g.Summary, g.Summary.Revision = summary, e.Revision
+		b.Groups[summary.GroupID] = g
+	case "partial":
+		report := new(round.PartialReport)
+		if err := json.Unmarshal(e.Value, report); err != nil {
+			return err
+		}
+		b.partials = append(b.partials, report)
+	default:
+		return errors.New("unknown kind of record")
+	}
+	return nil
+}
+
+// applyPartialReports leaves out the reports that their nodes did not sign. Any node
+// can write to the ledger, so otherwise one could pass for two that agree.
+func (b *builder) applyPartialReports() {
+	for _, report := range b.partials {
+		if b.CheckPartialReport(report, time.Now()) == nil {
+			b.AddPartialReport(report)
+		}
+	}
+}

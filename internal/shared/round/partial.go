@@ -1,0 +1,197 @@
+package round
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+// PartialSum describes an immutable file: the sum of one shard over the first
+// receipts of one group. It lets a replica hold those updates without holding
+// their pieces.
+type PartialSum struct {
+	Shard int `json:"shard"`
+	// Receipts is how many receipts it covers, and Entries is their HashEntries.
+	Receipts int  `json:"receipts"`
+	Entries  Hash `json:"entries"`
+	// Hash and Fingerprint are those of the file.
+	Hash        Hash                `json:"hash"`
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+}
+
+// HashEntries names a list of receipts.
+func HashEntries(entries []Entry) Hash {
+	h := sha256.New()
+	var buf []byte
+	for _, e := range entries {
+		buf = e.appendTo(buf[:0])
+		h.Write(buf)
+	}
+	return Hash(h.Sum(nil))
+}
+
+// PartialReport is a node's word that some partial sums are right and were
+// durable on its disk. It made each of them itself, or copied one that two
+// other nodes had reported.
+//
+// Reports are never replaced, and outlive their node's incarnation. A sum stays
+// right when the disks that made it are lost, and whoever has a copy must still
+// be able to show that two nodes agreed on it.
+type PartialReport struct {
+	Round Number       `json:"round"`
+	Group int          `json:"group"`
+	Node  NodeName     `json:"node"`
+	Sums  []PartialSum `json:"sums"`
+	// Final says that these sums cover a closed group, and that other groups' nodes need to hear of them.
+	Final     bool               `json:"final,omitempty"`
+	Signature identity.Signature `json:"signature,omitzero"`
+}
+
+const purposePartialSums = "partial sums"
+
+// partialMessage is what a node signs. It says how the node saw the round, so that a
+// report is of no use in another federation, or under a forged record of the round.
+func (s *State) partialMessage(report PartialReport) []byte {
+	report.Signature = identity.Signature{}
+	fields := []any{s.Genesis, report}
+	if r := s.Rounds[report.Round]; r != nil {
+		fields = append(fields, r.Key.ID, r.Terms(), len(r.Groups), len(r.Placement))
+	}
+	encoded, _ := json.Marshal(fields) // plain numbers and names always encode
+	return encoded
+}
+
+// CheckPartialReport refuses a report unless the node that it names has signed it, and may still vouch.
+func (s *State) CheckPartialReport(report *PartialReport, now time.Time) error {
+	return s.CheckSignedByNode(report.Node, purposePartialSums, s.partialMessage(*report), report.Signature, now)
+}
+
+// ReportPartials signs and records those of a node's sums that the ledger still needs to hear of.
+func (s *State) ReportPartials(id GroupID, node NodeName, sums []PartialSum, signer Signer) (change *Change, err error) {
+	report := s.NewPartialReport(id, node, sums)
+	if report == nil {
+		return nil, nil
+	}
+	report.Signature, err = signer.Sign(purposePartialSums, s.partialMessage(*report))
+	return &Change{Partial: report}, err
+}
+
+// PartialHolder is one sum of one report.
+type PartialHolder struct {
+	PartialSum
+	Report *PartialReport
+}
+
+// AddPartialReport extends a snapshot that nobody else has seen yet.
+func (s *State) AddPartialReport(report *PartialReport) {
+	id := GroupID{report.Round, report.Group}
+	g := s.Groups[id]
+	g.Holders = clone(g.Holders)
+	for _, sum := range report.Sums {
+		// Older snapshots share this memory, and never look past their own length.
+		g.Holders[sum.Shard] = append(g.Holders[sum.Shard], PartialHolder{sum, report})
+	}
+	s.Groups[id] = g
+}
+
+func clone[K comparable, V any](m map[K]V) map[K]V {
+	c := make(map[K]V, len(m))
+	maps.Copy(c, m)
+	return c
+}
+
+func (s *State) partialHolders(id GroupShard) []PartialHolder {
+	return s.Groups[id.GroupID].Holders[id.Shard]
+}
+
+// HoldersOf returns the different nodes that have reported a partial sum, the
+// earliest first.
+func (s *State) HoldersOf(id GroupShard, sum PartialSum) []NodeName {
+	var nodes []NodeName
+	for _, h := range s.partialHolders(id) {
+		if h.PartialSum == sum && !slices.Contains(nodes, h.Report.Node) {
+			nodes = append(nodes, h.Report.Node)
+		}
+	}
+	return nodes
+}
+
+// AgreedSums returns the partial sums of a shard that cover at least some
+// number of receipts and that two different nodes have reported, the newest
+// first. One node's word is never enough: a fingerprint catches accidents, but a
+// node that lies could match it.
+func (s *State) AgreedSums(id GroupShard, leastReceipts int) []PartialSum {
+	var agreed []PartialSum
+	for _, h := range s.partialHolders(id) {
+		if h.Receipts >= leastReceipts && !slices.Contains(agreed, h.PartialSum) && len(s.HoldersOf(id, h.PartialSum)) >= AcksNeeded {
+			agreed = append(agreed, h.PartialSum)
+		}
+	}
+	slices.SortStableFunc(agreed, func(a, b PartialSum) int { return cmp.Compare(b.Receipts, a.Receipts) })
+	return agreed
+}
+
+// IsReported reports whether any node has a sum of a shard that covers this many receipts.
+func (s *State) IsReported(id GroupShard, receipts int) bool {
+	return slices.ContainsFunc(s.partialHolders(id), func(h PartialHolder) bool { return h.Receipts >= receipts })
+}
+
+// DueSum is how many of a group's receipts its replicas should now have a partial
+// sum of. The close is the last checkpoint.
+func (s *State) DueSum(id GroupID) int {
+	if r := s.Rounds[id.Round]; r != nil && r.Phase != Open {
+		return len(s.Groups[id].Receipts)
+	}
+	return s.Groups[id].Checkpoint
+}
+
+// IsCheckpointAgreed reports whether every shard of a group has an agreed sum for the newest checkpoint.
+func (s *State) IsCheckpointAgreed(id GroupID) bool {
+	due := s.DueSum(id)
+	for shard := range s.Rounds[id.Round].Placement {
+		if due > 0 && len(s.AgreedSums(GroupShard{id, shard}, due)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Checkpoint asks a group's replicas for a partial sum of its receipts so far.
+//
+// The record holds no number. It covers the receipts that were committed before
+// it, so a replica always learns of a checkpoint before it can fold past it.
+func (s *State) Checkpoint(id GroupID) *Change {
+	r, g := s.Rounds[id.Round], s.Groups[id]
+	if r == nil || r.Phase != Open || !s.Follows(id.Group) || len(g.Receipts) == g.Checkpoint {
+		return nil
+	}
+	return &Change{Checkpoint: &id, Summary: s.newSummary(r, id)}
+}
+
+// NewPartialReport returns a report of those of a node's sums that the ledger
+// still needs to hear of, or nil. The sums must all be final, or none of them.
+func (s *State) NewPartialReport(id GroupID, node NodeName, sums []PartialSum) *PartialReport {
+	r := s.Rounds[id.Round]
+	if r == nil || r.Phase == Retired || !s.Follows(id.Group) || len(sums) == 0 {
+		return nil
+	}
+	report := &PartialReport{Round: id.Round, Group: id.Group, Node: node}
+	report.Final = len(r.Groups) > 1 && r.Phase != Open && sums[0].Receipts == s.DueSum(id)
+	for _, sum := range sums {
+		if !slices.ContainsFunc(s.partialHolders(GroupShard{id, sum.Shard}), func(h PartialHolder) bool {
+			return h.PartialSum == sum && h.Report.Node == node && (h.Report.Final || !report.Final)
+		}) {
+			report.Sums = append(report.Sums, sum)
+		}
+	}
+	if len(report.Sums) == 0 {
+		return nil
+	}
+	return report
+}

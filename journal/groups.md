@@ -1,0 +1,48 @@
+# Groups of banks
+
+## The problem
+
+At 6ec6afc every node took a piece of every bank's update and read every receipt. A compact bank cost 0.2 node core-seconds
+on 3 nodes and 0.73 on 99, so adding machines made each bank dearer. The extra was handshakes, requests, acks and ledger
+events, none of which depends on the size of the update.
+
+## The design
+
+A round has one or more groups. Each group has its own nodes, three or a few more, and its update is sharded over those by
+ciphertext index. A bank uploads to its group and downloads from it. After the close, three *result replicas* for each shard
+add the groups' sums and shrink the total. From there on nothing is new: one report for each node, one manifest, and one
+transaction that publishes.
+
+## Why it is safe
+
+This argument was written before the code.
+
+1. **A bank counts at most once.** Its group is its place on the roster, modulo the number of groups. Neither changes while a
+   round exists. So a bank has one possible receipt key, and the receipt's transaction requires that key to be absent. A
+   node of another group refuses its pieces and its claim.
+2. **The bank set is frozen by one transaction.** Every receipt, in every group, is guarded by the ledger's head, and the
+   close rewrites the head.
+3. **A node that sees the close has all of its group's receipts.** It follows the shared records and its groups' records in
+   separate streams. Every transaction that changes the head also writes one key in each group's stream, and a node applies such a
+   transaction only when it has arrived in all the streams that the node follows.
+4. **A round never closes early or without a quorum.** A node counts its own groups' receipts, and believes the other
+   groups' announcements. Those can only be too low, because receipts are never taken back.
+5. **Each group's sum covers exactly that group's receipts.** A replica names the receipts in its sum by their number and by a
+   hash of their entries. A result replica takes a sum only if two different nodes name the same bytes, and the same hash
+   as the group's final list in the ledger. The manifest is made from those same lists.
+6. **A group's sum cannot be added twice or left out unnoticed.** The fingerprint of the total must be the weighted sum of the
+   fingerprints in all the lists. Each result replica checks its own shard, and the transaction that publishes checks the whole.
+
+## Options
+
+- **Let a bank choose or change its group.** That balances load at every instant, and lets a bank leave a slow group. But a
+  bank could then hold acks from two groups, a duplicate could be anywhere, and its pieces would have to be sent again. We move the
+  group's *nodes* instead, which [partial sums](partial-sums.md) make cheap. Fixed groups of 200 banks or more are balanced under
+  any pattern of arrivals that is not correlated with the roster's order modulo the number of groups.
+- **A hash of the bank's name** in place of its place on the roster. With 33 groups of 303 banks, the largest would be expected to
+  have about 12% more than its share (derived), and the slowest 1% of banks are in the largest group.
+- **Let every node follow every receipt, in batches.** At 10,000 banks in two minutes on 100 nodes, each node commits less than one receipt
+  a second, so there is nothing to batch without a central batcher. Every receipt would still be sent to 100 watchers.
+- **Always one group for each three nodes.** Adding the groups' sums moves one whole sum for each group after the close, while
+  every bank waits: 100 MB a group in the standard profile. With few banks that costs more than it saves, so a
+  group has at least 200 banks, and Harrowgate is one group.

@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// partialID tells a partial sum from the result that has the same bytes.
+func partialID(hash round.Hash) round.Hash { return round.HashOf(append(hash[:], aPartial...)) }
+
+// expectPartialSums works out what a group's partial sums must be, now that one more update has its receipt.
+func (o *oracle) expectPartialSums(r *round.Round, group int, u *update) {
+	h := o.history(r.Number)
+	h.groups[group] = append(h.groups[group], u)
+	for shard, p := range u.pieces {
+		place, receipts := round.GroupShard{GroupID: round.GroupID{Round: r.Number, Group: group}, Shard: shard}, len(h.groups[group])
+		hash := partialID(round.HashOf(exactSum(r.Key.Residue, r.Span(shard), h.groups[group])))
+		o.register(item{hash: hash, kind: aPartial, round: r.Number, update: u, place: place, receipts: receipts})
+		h.sums[place] = append(h.sums[place], o.items[hash])
+		o.items[p.Hash].place, o.items[p.Hash].receipts = place, receipts
+	}
+}
+
+// sumsCovering returns the right partial sums that include a piece or an earlier partial sum.
+func (o *oracle) sumsCovering(it *item) []*item {
+	if it.receipts == 0 {
+		return nil
+	}
+	return o.history(it.round).sums[it.place][it.receipts-1:]
+}
+
+// isAgreed reports whether two nodes have reported a partial sum, so that a third may use it.
+func (o *oracle) isAgreed(sum *item) bool {
+	var nodes []round.NodeName
+	for _, h := range o.state.Groups[sum.place.GroupID].Holders[sum.place.Shard] {
+		if partialID(h.Hash) == sum.hash && !slices.Contains(nodes, h.Report.Node) {
+			nodes = append(nodes, h.Report.Node)
+		}
+	}
+	return len(nodes) >= 2
+}
+
+// isSuperseded reports whether some files have a later partial sum that can stand in for this one.
+func (o *oracle) isSuperseded(it *item, left files) bool {
+	return it.kind == aPartial && slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool { return left.holds(sum.hash) && o.isAgreed(sum) })
+}
+
+// isSummedElsewhere reports whether a drive other than except has an agreed sum that includes a piece.
+func (o *oracle) isSummedElsewhere(except *drive, piece *item) bool {
+	return slices.ContainsFunc(o.sumsCovering(piece), func(sum *item) bool { return o.intact(sum.hash, except) > 0 && o.isAgreed(sum) })
+}
+
+// needsDrive reports whether one of the pieces in a partial sum survives on no drive but v, in any form.
+func (o *oracle) needsDrive(v *drive, sum *item) bool {
+	return slices.ContainsFunc(o.history(sum.round).groups[sum.place.Group][:sum.receipts], func(u *update) bool {
+		piece := o.items[u.pieces[sum.place.Shard].Hash]
+		return o.intact(piece.hash, v) == 0 && !o.isSummedElsewhere(v, piece)
+	})
+}
+
+// keptSince is promisedSince for an item that a partial sum may stand in for.
+func (o *oracle) keptSince(revision int64, it *item, nodes []round.NodeName) (copies int) {
+	for _, node := range nodes {
+		if slices.ContainsFunc(append([]*item{it}, o.sumsCovering(it)...), func(form *item) bool {
+			return o.promisedSince(revision, form.hash, []round.NodeName{node}) > 0
+		}) {
+			copies++
+		}
+	}
+	return copies
+}
