@@ -51,6 +51,9 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestAbandonedRoundsUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	o := options(t, 20*time.Second)
 	o.Seed, o.AbandonOneIn = 2, 2
@@ -58,6 +61,9 @@ func TestAbandonedRoundsUnderFaults(t *testing.T) {
 }
 
 func TestOperatorsOrdersUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	o := options(t, 20*time.Second)
 	o.Seed, o.Administer = 3, true
@@ -96,6 +102,9 @@ func TestReceiptWaitsForSlowFsyncs(t *testing.T) {
 }
 
 func TestEveryFounderIsReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
 		for _, founder := range n.nodes {

@@ -248,6 +248,9 @@ func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
 
 // The node is idle when its disk stops, and goes on answering calls.
 func TestNodeWhoseDiskHangsIsReplacedAndComesBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	for _, role := range []string{"leader", "voter"} {
 		t.Run(role, func(t *testing.T) {
 			w := newWorld(t, 4, fault.HungDisk)

@@ -42,6 +42,9 @@ func destroy(c *devcluster.Cluster, name string) {
 // Every founder is replaced while rounds go on, and its disk is destroyed the
 // moment that the drain returns, so whatever a drain left behind is lost.
 func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	spec := clustertest.Small()
 	spec.Federation.RetainRounds = 3
 	c := clustertest.Up(t, spec)

@@ -123,6 +123,9 @@ func worstZone(s *api.Status) (names []string) {
 }
 
 func TestAZoneIsLostForGoodUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	const nodes, banks = 9, 12
 	for name, replaceAfter := range map[string]time.Duration{"with no repair": time.Hour, "and then another node": 3 * time.Second} {
 		t.Run(name, func(t *testing.T) {

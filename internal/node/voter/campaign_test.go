@@ -26,6 +26,9 @@ var (
 // TestCampaign injects overlapping faults under load, and checks every answer.
 // For a long run: go test -run Campaign -timeout 2h -faults 1000 -seed 7
 func TestCampaign(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	for _, size := range []int{3, 4, 6} {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
