@@ -2,6 +2,7 @@
 # make test       the linters, and the quicker tests of Go and Python: at most 15 minutes on 2 cores
 # make test-long  staticcheck, and every Go test: fault workloads, campaigns and the simulation too
 # make demo       a few rounds on a local cluster, with a node killed in one
+# deploy/release/release.mk has make release.
 # make simulate SEEDS=100000   a long run of the seeded simulation
 # python/python.mk has the targets for the Python package and its examples.
 
@@ -16,7 +17,7 @@ TOOLS       := $(CURDIR)/bin/tools
 .PHONY: build demo test test-long lint staticcheck cross-build test-go test-go-long simulate clean
 
 build:
-	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/... ./lab/cmd/...
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X github.com/sealedsum/sealedsum/internal/shared/version.Program=$(VERSION)' -o bin/ ./cmd/... ./lab/cmd/...
 
 demo: build
 	@CGO_ENABLED=0 $(GO) run -trimpath ./examples/demo bin/sealedsum
@@ -38,6 +39,7 @@ staticcheck: $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck
 
 # Banks also run the client on these systems.
 cross-build:
+	GOWORK=off $(GO) vet -C deploy/release .
 	for os in windows darwin; do CGO_ENABLED=0 GOOS=$$os $(GO) build -trimpath ./client ./cmd/sealedsum || exit 1; done
 
 # Many tests run whole clusters, which starve each other if too many run at once.
@@ -71,6 +73,7 @@ $(TOOLS)/gotestsum-$(GOTESTSUM)/gotestsum:
 	GOBIN=$(@D) $(GO) install -trimpath gotest.tools/gotestsum@$(GOTESTSUM)
 
 include python/python.mk
+include deploy/release/release.mk
 
 clean:
 	rm -rf bin

@@ -47,6 +47,8 @@ const (
 	ErrVerificationFailed = Code(refusal.VerificationFailed)
 	// ErrTerms means that the round is weaker than the terms in the bank's kit.
 	ErrTerms = Code(refusal.Terms)
+	// ErrIncompatible means that this program is too old or too new for the cluster or for the kit.
+	ErrIncompatible = Code(refusal.Incompatible)
 )
 
 // ErrClosed is the error of a call on a Bank that has been closed.

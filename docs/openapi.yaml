@@ -4,7 +4,8 @@ info:
   version: '1'
   description: >
     Every call is HTTP/1.1 over TLS 1.3 with a client certificate, which is the caller's identity; x-roles says who may
-    make it. Every call is safe to repeat. protocol.md gives the order of the calls and the binary formats.
+    make it. Every call is safe to repeat. A client gives its protocol version in the header Sealedsum-Protocol
+    (see compatibility.md). protocol.md gives the order of the calls and the binary formats.
 paths:
   /v1/ping:
     get:
@@ -362,7 +363,7 @@ components:
         code:
           type: string
           enum: [duplicate, round_closed, round_not_open, not_published, abandoned, expired, bad_update, bad_request,
-            wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed, terms]
+            wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed, terms, incompatible]
         message: {type: string}
         retry: {type: boolean}
         retry_after_s: {type: number}
@@ -585,12 +586,15 @@ components:
         zone: {type: string}
         draining: {type: boolean}
         incarnation: {type: integer}
+        version: {type: string, description: 'The version of its executable, if it answered.'}
         health: {$ref: '#/components/schemas/Health'}
     Health:
       type: object
       required: [ledger_role, revision, unfinished, ingest_bytes, fsyncs, repairs, free_bytes, cpu_s, rss_bytes, peak_rss_bytes]
       properties:
         problem: {type: string}
+        version: {type: string}
+        formats: {type: object, additionalProperties: {type: integer}, description: The version of its protocol and of each stored format.}
         ledger_role: {type: string, enum: [leader, voter, learner, waiting, none]}
         ledger_term: {type: integer}
         ledger_bytes: {type: integer}

@@ -8,6 +8,8 @@ from typing import Any
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
+VERSION_VARIABLE = "github.com/sealedsum/sealedsum/internal/shared/version.Program"
+
 # The executables are static, so one wheel serves every Python 3 and every C library.
 PLATFORM_TAGS = {
     "linux/amd64": "manylinux2014_x86_64.musllinux_1_1_x86_64",
@@ -26,7 +28,9 @@ class GoBuildHook(BuildHookInterface):
         platform = "/".join(subprocess.check_output([go, "env", "GOOS", "GOARCH"], text=True).split())
         if platform not in PLATFORM_TAGS:
             raise RuntimeError(f"cannot build for {platform}: use one of {', '.join(PLATFORM_TAGS)}")
-        flags = ["-trimpath", f"-ldflags=-s -w -X main.version={self.metadata.version}"]
+        # `make release` adds the commit to the version of an unreleased build.
+        program = os.environ.get("SEALEDSUM_VERSION", self.metadata.version)
+        flags = ["-trimpath", "-buildvcs=false", f"-ldflags=-s -w -X {VERSION_VARIABLE}={program}"]
         subprocess.run(
             [go, "build", *flags, "-o", f"{package}/src/sealedsum/bin/", "./cmd/..."],
             cwd=package.parent,

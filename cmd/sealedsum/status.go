@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -71,13 +72,13 @@ func printNodes(w io.Writer, nodes []api.NodeStatus, surveyed bool) {
 		}
 		return
 	}
-	fmt.Fprintln(table, "NODE\tZONE\tLEDGER\tFREE\tSTATE")
+	fmt.Fprintln(table, "NODE\tZONE\tVERSION\tLEDGER\tFREE\tSTATE")
 	for _, n := range nodes {
 		role, free := "?", "?"
 		if n.Health != nil {
 			role, free = n.Health.LedgerRole, fmt.Sprintf("%.1f GB", float64(n.Health.FreeBytes)/1e9)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", n.Name, n.Zone, role, free, nodeState(n))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Zone, cmp.Or(n.Version, "?"), role, free, nodeState(n))
 	}
 }
 

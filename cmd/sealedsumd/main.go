@@ -15,10 +15,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/daemon"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
-
-// version is set by the build.
-var version = "development"
 
 // gcPercent is low because a node's heap is mostly sums and buffers. They hold
 // no pointers, so collecting is cheap, and the default would double them.
@@ -39,7 +37,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	var kitDir, logLevel string
-	root := &cobra.Command{Use: "sealedsumd", Short: "One node of a SealedSum cluster", Version: version, SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{Use: "sealedsumd", Short: "One node of a SealedSum cluster", Version: version.String(), SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().StringVar(&kitDir, "kit", "", "the node's kit")
 	cobra.CheckErr(root.MarkPersistentFlagRequired("kit"))
 	root.CompletionOptions.DisableDefaultCmd = true

@@ -1,3 +1,5 @@
+# THIS FILE HAS NEVER BEEN RUN. It has only been validated against Kubernetes' schemas.
+#
 # Run once for each founding node, and never again. It is a job and not an init
 # container because a node that has lost its disk must rejoin the cluster, not
 # found another. Fill in NODE, ZONE and IMAGE with envsubst.

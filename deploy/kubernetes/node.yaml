@@ -1,3 +1,5 @@
+# THIS FILE HAS NEVER BEEN RUN. It has only been validated against Kubernetes' schemas.
+#
 # One node. Each has a workload of its own, so that a pod sees only its own kit.
 # Fill in NODE, ZONE and IMAGE with envsubst. In the cluster file, the node's host
 # is its name, and its url is that of the load balancer below.

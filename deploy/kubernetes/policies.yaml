@@ -1,3 +1,5 @@
+# THIS FILE HAS NEVER BEEN RUN. It has only been validated against Kubernetes' schemas.
+#
 # Once for the whole cluster.
 apiVersion: policy/v1
 kind: PodDisruptionBudget

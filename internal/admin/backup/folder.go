@@ -20,12 +20,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
-const (
-	version   = 1
-	indexFile = "index.json"
-)
+const indexFile = "index.json"
 
 // Index describes an export.
 type Index struct {
@@ -63,8 +61,9 @@ func (f folder) index() (*Index, error) {
 		return nil, fmt.Errorf("%s is not a finished export or backup: %w", f, err)
 	case err != nil:
 		return nil, err
-	case index.Version != version:
-		return nil, fmt.Errorf("%s has version %d, and this program reads %d: use the one that wrote it", f.indexPath(), index.Version, version)
+	}
+	if err := version.Backup.Check(f.indexPath(), index.Version); err != nil {
+		return nil, err
 	}
 	return &index, nil
 }

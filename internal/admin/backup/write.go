@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 // Source is a cluster, reached with an operator's kit.
@@ -35,7 +36,7 @@ func (s Source) Export(ctx context.Context, dir string, first, last round.Number
 	for gap, ok := ledger.Gaps.Of(last); ok; gap, ok = ledger.Gaps.Of(last) {
 		last = gap.First - 1
 	}
-	index := &Index{Version: version, First: max(first, 1), Last: last}
+	index := &Index{Version: version.Backup.Current, First: max(first, 1), Last: last}
 	if index.Last < index.First {
 		return nil, refusal.New(refusal.NotPublished, "no round in that range is published; the latest is %d", ledger.Head.Latest)
 	}
@@ -57,7 +58,7 @@ func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
 	if err := s.checkContinues(ctx, f); err != nil {
 		return nil, err
 	}
-	index := &Index{Version: version, First: 1, Last: ledger.Head.Latest, Ledger: ledger}
+	index := &Index{Version: version.Backup.Current, First: 1, Last: ledger.Head.Latest, Ledger: ledger}
 	if err := s.copyRounds(ctx, f, index, ledger); err != nil {
 		return nil, err
 	}

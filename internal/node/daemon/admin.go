@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 func (d *daemon) adminHandler() http.Handler {
@@ -70,6 +71,7 @@ func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 // health adds what the aggregator cannot know: the voter and the process.
 func (d *daemon) health() *api.Health {
 	h := d.node.Status.Health()
+	h.Version, h.Formats = version.Program, version.Formats()
 	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
 	h.Throttled, h.BufferBytes = d.admission.Throttled(), d.admission.HeldBytes()
 	if d.voter != nil {

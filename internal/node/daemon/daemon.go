@@ -29,6 +29,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 const (
@@ -66,6 +67,9 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 		return err
 	}
 	d := &daemon{kit: k, config: config, log: log.With("node", config.Name), metrics: metrics.New()}
+	if err := errors.Join(checkDataFormat(config.DataDir), checkPeers(ctx, k)); err != nil {
+		return err
+	}
 	// The ports come first: they keep a second process away from the data.
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
@@ -77,6 +81,10 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 		return err
 	}
 	defer adminListener.Close()
+	if err := markDataFormat(config.DataDir); err != nil {
+		// A node with a full disk can still serve what it has, and marks the folder next time.
+		d.log.Warn("cannot record the data folder's format", "error", err)
+	}
 	closeLedger, err := d.connectLedger()
 	if err != nil {
 		return err
@@ -153,7 +161,7 @@ func (d *daemon) run(stop context.Context, listener, adminListener net.Listener)
 	g.Go(func() error { d.metrics.TimeRounds(work, d.ledger); return nil })
 	g.Go(func() error { return served(public.Serve(transport.Listen(listener, d.kit.Credentials.ServerTLS()))) })
 	g.Go(func() error { return served(admin.Serve(adminListener)) })
-	d.log.Info("started", "url", d.config.URL, "admin", d.config.AdminListen)
+	d.log.Info("started", "version", version.Program, "formats", version.Formats(), "url", d.config.URL, "admin", d.config.AdminListen)
 
 	select {
 	case <-stop.Done():

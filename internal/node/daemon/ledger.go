@@ -58,7 +58,7 @@ func checkUnused(config kit.NodeConfig) error {
 }
 
 func found(config kit.NodeConfig, genesis round.Genesis) error {
-	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
+	if err := markDataFormat(config.DataDir); err != nil {
 		return err
 	}
 	founders := placement.Founders(seeds(config))

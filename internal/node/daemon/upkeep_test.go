@@ -1,10 +1,16 @@
 package daemon_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -16,6 +22,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
 // traffic has every bank of a cluster play round after round with no pause. Any
@@ -26,16 +34,58 @@ type traffic struct {
 	rounds atomic.Int64 // finished and checked
 	last   atomic.Bool  // set to end after the present round
 	ended  chan struct{}
+	// players has the client of each bank, or an executable that stands in for it.
+	players []player
 }
 
-func startTraffic(t *testing.T, c *devcluster.Cluster, banks int) *traffic {
+// A player submits a bank's update to a round, and fetches the result.
+type player func(ctx context.Context, round, weight uint64, values []float32) (banksIn int, average []float32, err error)
+
+func libraryPlayer(bank *client.Bank) player {
+	return func(ctx context.Context, round, weight uint64, values []float32) (int, []float32, error) {
+		if _, err := bank.Submit(ctx, round, weight, values); err != nil {
+			return 0, nil, err
+		}
+		aggregate, err := bank.Fetch(ctx, round, clustertest.Patience)
+		if err != nil {
+			return 0, nil, err
+		}
+		return len(aggregate.Manifest.Banks), aggregate.Values, nil
+	}
+}
+
+func commandPlayer(program, kit, file string) player {
+	return func(ctx context.Context, round, weight uint64, values []float32) (int, []float32, error) {
+		var update bytes.Buffer
+		must.Do(model.Encode(&update, model.Flat(len(values)), values))
+		must.Do(os.WriteFile(file, update.Bytes(), 0o600))
+		var fetched struct{ Manifest struct{ Banks []any } }
+		for _, args := range [][]string{{"submit", fmt.Sprint("--weight=", weight), file}, {"fetch", "--wait", clustertest.Patience.String(), "--out", file}} {
+			args = append(args, "--json", "--kit", kit, fmt.Sprint("--round=", round), "--retry-for", clustertest.Patience.String())
+			output, err := exec.CommandContext(ctx, program, args...).Output()
+			if err := errors.Join(err, json.Unmarshal(output, &fetched)); err != nil {
+				return 0, nil, fmt.Errorf("%s: %w: %s", args[0], err, output)
+			}
+		}
+		// The values are the last bytes of a safetensors file with one tensor.
+		data := must.Get(os.ReadFile(file))
+		_, err := binary.Decode(data[len(data)-4*len(values):], binary.LittleEndian, values)
+		return len(fetched.Manifest.Banks), values, err
+	}
+}
+
+// startTraffic has the first banks use the given executables, and the others the library.
+func startTraffic(t *testing.T, c *devcluster.Cluster, banks int, programs ...string) *traffic {
 	tr := &traffic{t: t, ended: make(chan struct{})}
 	for i := range banks {
 		bank, err := client.Open(c.BankKit(i), client.Options{Patience: clustertest.Patience})
 		if err != nil {
 			t.Fatal(err)
 		}
-		tr.banks = append(tr.banks, bank)
+		tr.banks, tr.players = append(tr.banks, bank), append(tr.players, libraryPlayer(bank))
+	}
+	for i, program := range programs {
+		tr.players[i] = commandPlayer(program, c.BankKit(i), filepath.Join(t.TempDir(), "model"))
 	}
 	go func() {
 		defer close(tr.ended)
@@ -70,18 +120,15 @@ func (tr *traffic) play(ctx context.Context, round uint64, bank int) error {
 	for i := range values {
 		values[i] = trafficValue(round, bank, i)
 	}
-	if _, err := tr.banks[bank].Submit(ctx, round, uint64(bank+1), values); err != nil {
-		return err
-	}
-	aggregate, err := tr.banks[bank].Fetch(ctx, round, clustertest.Patience)
+	banksIn, average, err := tr.players[bank](ctx, round, uint64(bank+1), values)
 	if err != nil {
 		return err
 	}
-	if got := len(aggregate.Manifest.Banks); got != len(tr.banks) {
-		return fmt.Errorf("the manifest has %d banks", got)
+	if banksIn != len(tr.banks) {
+		return fmt.Errorf("the manifest has %d banks", banksIn)
 	}
 	total := float64(len(tr.banks) * (len(tr.banks) + 1) / 2)
-	for i, got := range aggregate.Values {
+	for i, got := range average {
 		want := 0.0
 		for b := range tr.banks {
 			want += float64(b+1) * float64(trafficValue(round, b, i)) / total

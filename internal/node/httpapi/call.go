@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 const (
@@ -39,6 +41,20 @@ type call struct {
 }
 
 func (c *call) bank() round.Bank { return round.Bank(c.caller.Name) }
+
+// checkProtocol refuses a caller that is too old or too new. A request that names no
+// version, such as one made by hand with curl, is taken to be in this node's own.
+func (c *call) checkProtocol() error {
+	text := c.Header.Get(api.HeaderProtocol)
+	if text == "" {
+		return nil
+	}
+	protocol, err := strconv.Atoi(text)
+	if err != nil {
+		return refusal.New(refusal.BadRequest, "the header %s must be a number", api.HeaderProtocol)
+	}
+	return version.CheckCaller(protocol)
+}
 
 func (c *call) parsePath() error {
 	if text := c.PathValue("round"); text != "" {

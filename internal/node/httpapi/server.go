@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -107,7 +108,8 @@ func New(c Config) *Server {
 		s.mux.HandleFunc(route.Pattern, s.counted(route))
 	}
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		s.refuse(&call{w: w, Request: r}, refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version"))
+		c := &call{w: w, Request: r}
+		s.refuse(c, cmp.Or(c.checkProtocol(), error(refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version"))))
 	})
 	return s
 }
@@ -129,6 +131,9 @@ func (s *Server) serve(route Route, c *call) (err error) {
 		}
 	}()
 	if err := s.authorize(route, c); err != nil {
+		return err
+	}
+	if err := c.checkProtocol(); err != nil {
 		return err
 	}
 	if err := c.parsePath(); err != nil {

@@ -96,6 +96,12 @@ func Unsurveyed(records []round.Node) []api.NodeStatus {
 
 // Describe makes a status of a view, however old, and of what is known of the nodes.
 func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Status {
+	nodes = slices.Clone(nodes) // other callers share the survey
+	for i, node := range nodes {
+		if node.Health != nil {
+			nodes[i].Version = node.Health.Version
+		}
+	}
 	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes, Warnings: warnings(nodes)}
 	isSurveyed := slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Health != nil })
 	status.Warnings = append(complaints(state, isSurveyed), status.Warnings...)

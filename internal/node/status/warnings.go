@@ -60,11 +60,12 @@ func (e *expiries) list() (list []api.Expiry) {
 
 // warnings says what an operator should attend to, although no round is held up by it yet.
 func warnings(nodes []api.NodeStatus) (sentences []string) {
-	var throttled, expiring []string
+	var throttled, expiring, versions []string
 	for _, node := range nodes {
 		if node.Health == nil {
 			continue
 		}
+		versions = append(versions, node.Health.Version)
 		for _, bank := range node.Health.Throttled {
 			throttled = append(throttled, string(bank))
 		}
@@ -77,6 +78,9 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 	}
 	if expiring != nil {
 		sentences = append(sentences, "Certificates that expire soon: "+someOf(expiring)+".")
+	}
+	if len(versions) > 0 && slices.Min(versions) != slices.Max(versions) {
+		sentences = append(sentences, "The nodes run different versions: "+someOf(versions)+". Finish the upgrade before starting another.")
 	}
 	return sentences
 }

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 const (
@@ -30,6 +32,10 @@ func Dial(url string, config *tls.Config, wrap Wrap) *Conn {
 
 // Do makes a call and hands a successful answer to read.
 func (c *Conn) Do(ctx context.Context, r transport.Request, read func(*http.Response) error) error {
+	if r.Header == nil {
+		r.Header = http.Header{}
+	}
+	r.Header.Set(HeaderProtocol, strconv.Itoa(version.Protocol))
 	return c.Conn.Do(ctx, r, func(resp *http.Response) error {
 		if resp.StatusCode >= http.StatusMultipleChoices {
 			return readProblem(resp)

@@ -21,6 +21,8 @@ const (
 
 // HTTP headers.
 const (
+	// HeaderProtocol carries the caller's version.Protocol.
+	HeaderProtocol = "Sealedsum-Protocol"
 	// HeaderTicket carries RoundInfo.Ticket on each piece.
 	HeaderTicket = "Sealedsum-Ticket"
 	// HeaderPlace gives a copy between nodes the place of its upload in the queue.
@@ -181,6 +183,7 @@ type NodeStatus struct {
 	Zone        string  `json:"zone,omitempty"`
 	Draining    bool    `json:"draining,omitempty"`
 	Incarnation uint64  `json:"incarnation,omitempty"`
+	Version     string  `json:"version,omitempty"`
 	Health      *Health `json:"health,omitempty"`
 }
 
@@ -188,6 +191,9 @@ type NodeStatus struct {
 type Health struct {
 	// Problem is empty when the node is fit to hold shards.
 	Problem string `json:"problem,omitempty"`
+	// Version is that of its executable. Formats has those of its protocol and stored formats.
+	Version string         `json:"version,omitempty"`
+	Formats map[string]int `json:"formats,omitempty"`
 	// LedgerRole is leader, voter, learner, waiting or none.
 	LedgerRole  string `json:"ledger_role"`
 	LedgerTerm  uint64 `json:"ledger_term,omitempty"`

@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 // The files of a kit, besides those that package identity reads.
@@ -28,9 +29,6 @@ const (
 	GenesisFile    = "genesis.json"
 	KeysDir        = "keys"
 )
-
-// Version is the version of the kit format, recorded in federation.json.
-const Version = 1
 
 // Federation is what every holder knows before it reaches a node.
 type Federation struct {
@@ -59,7 +57,7 @@ type federationFile struct {
 
 // Encode returns the contents of federation.json.
 func (f Federation) Encode() ([]byte, error) {
-	text, err := json.MarshalIndent(federationFile{Version, f}, "", "  ")
+	text, err := json.MarshalIndent(federationFile{version.Kit.Current, f}, "", "  ")
 	return append(text, '\n'), err
 }
 
@@ -72,12 +70,16 @@ func ReadFederation(dir string) (Federation, error) {
 	} else if err != nil {
 		return Federation{}, err
 	}
+	// The version is read first, because another format might look damaged to this program.
+	var header struct{ Version int }
+	if json.Unmarshal(text, &header) == nil {
+		if err := version.Kit.Check(path, header.Version); err != nil {
+			return Federation{}, err
+		}
+	}
 	var file federationFile
 	if err := json.Unmarshal(text, &file); err != nil {
 		return Federation{}, fmt.Errorf("%s is damaged: %w", path, err)
-	}
-	if file.Version > Version {
-		return Federation{}, fmt.Errorf("%s has version %d, and this program reads up to %d: upgrade it", path, file.Version, Version)
 	}
 	if err := file.Model.Check(); err != nil {
 		return Federation{}, fmt.Errorf("%s: %w", path, err)

@@ -89,7 +89,7 @@ func TestOpenNodeRefusesBadSettings(t *testing.T) {
 	wantRefusal(t, newKit(t, identity.Bank), "use a node's kit")
 	wantRefusal(t, newKit(t, identity.Operator), "use a node's kit")
 	wantRefusal(t, t.TempDir(), "is not a kit")
-	write(t, dir, FederationFile, `{"version": 2}`)
+	write(t, dir, FederationFile, `{"version": 1000}`)
 	wantRefusal(t, dir, "upgrade")
 }
 

@@ -32,6 +32,7 @@ const (
 	Unavailable        Code = "unavailable"
 	VerificationFailed Code = "verification_failed"
 	Terms              Code = "terms"
+	Incompatible       Code = "incompatible"
 )
 
 // Kind describes a code.
@@ -59,6 +60,7 @@ var Kinds = []Kind{
 	{Unavailable, http.StatusServiceUnavailable, true},
 	{VerificationFailed, http.StatusBadGateway, false},
 	{Terms, http.StatusConflict, false},
+	{Incompatible, http.StatusBadRequest, false},
 }
 
 // Kind returns the description of c. An unknown code is treated as Unavailable.

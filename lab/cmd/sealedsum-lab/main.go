@@ -16,10 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
-
-// version is set by the build.
-var version = "development"
 
 // asJSON is read from the arguments, because it also applies to those that do not parse.
 var asJSON = slices.Contains(os.Args, "--json") || slices.Contains(os.Args, "--json=true")
@@ -29,7 +27,7 @@ func main() {
 	// The first signal lets the command clean up. A second one ends it at once.
 	context.AfterFunc(ctx, stop)
 
-	root := &cobra.Command{Use: "sealedsum-lab", Short: "Test and measure SealedSum", Version: version, SilenceErrors: true, SilenceUsage: true}
+	root := &cobra.Command{Use: "sealedsum-lab", Short: "Test and measure SealedSum", Version: version.String(), SilenceErrors: true, SilenceUsage: true}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.AddCommand(newBenchCommand(), newCampaignCommand(), newFloorCommand())
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -105,6 +105,12 @@ class VerificationFailed(SealedSumError):
     code = "verification_failed"
 
 
+class Incompatible(SealedSumError):
+    """This package is too old or too new for the cluster or for the kit."""
+
+    code = "incompatible"
+
+
 class Terms(SealedSumError):
     """The round is weaker than the terms that the banks agreed to, such as their quorum."""
 

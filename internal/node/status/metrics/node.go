@@ -59,6 +59,10 @@ func oneIf(b bool) float64 {
 }
 
 func (s sink) node(h *api.Health) {
+	s.labelled("build_info", "Always 1. The label is the version of the node's executable.", "version", h.Version, 1)
+	for format, version := range h.Formats {
+		s.labelled("format_version", "The version of the protocol, and of each stored format.", "format", format, float64(version))
+	}
 	s.gauge("fit", "1 if the node is fit to hold shards.", oneIf(h.Problem == ""))
 	s.gauge("unfinished_shards", "Shards for which it has yet to fetch or fold something.", float64(h.Unfinished))
 	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/empty"
+	"github.com/google/go-containerregistry/pkg/v1/layout"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/google/go-containerregistry/pkg/v1/types"
+)
+
+// writeImage writes the image that deploy/Containerfile describes, as an OCI archive.
+// It needs no container engine.
+func (r *release) writeImage(node string, p platform) error {
+	image, err := r.image(node, p)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Join(r.source, "image-"+p.arch)
+	folder, err := layout.Write(dir, empty.Index)
+	if err != nil {
+		return err
+	}
+	name := map[string]string{
+		"org.opencontainers.image.ref.name": "localhost/sealedsumd:" + r.version, // Podman reads this one
+		"io.containerd.image.name":          "localhost/sealedsumd:" + r.version, // and Docker this one
+	}
+	if err := folder.AppendImage(image, layout.WithAnnotations(name), layout.WithPlatform(v1.Platform{OS: p.os, Architecture: p.arch})); err != nil {
+		return err
+	}
+	archive, err := r.archive(dir, 0o644)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(node+".oci.tar", archive, 0o644)
+}
+
+func (r *release) image(node string, p platform) (v1.Image, error) {
+	root := filepath.Join(r.source, "root-"+p.arch)
+	bin := filepath.Join(root, "usr", "local", "bin")
+	executable, err := os.ReadFile(node)
+	if err := errors.Join(err, os.MkdirAll(bin, 0o755), os.WriteFile(filepath.Join(bin, "sealedsumd"), executable, 0o755)); err != nil {
+		return nil, err
+	}
+	files, err := r.archive(root, 0o755)
+	if err != nil {
+		return nil, err
+	}
+	layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(files)), nil }, tarball.WithMediaType(types.OCILayer))
+	if err != nil {
+		return nil, err
+	}
+	base := mutate.ConfigMediaType(mutate.MediaType(empty.Image, types.OCIManifestSchema1), types.OCIConfigJSON)
+	base, err = mutate.ConfigFile(base, &v1.ConfigFile{
+		OS: p.os, Architecture: p.arch, Created: v1.Time{Time: r.date}, RootFS: v1.RootFS{Type: "layers"},
+		Config: v1.Config{
+			User:         "65532:65532",
+			Entrypoint:   []string{"/usr/local/bin/sealedsumd"},
+			Cmd:          []string{"run", "--kit", "/etc/sealedsum"},
+			ExposedPorts: map[string]struct{}{"7400/tcp": {}, "7401/tcp": {}, "7402/tcp": {}, "7403/tcp": {}},
+			Labels:       map[string]string{"org.opencontainers.image.version": r.version},
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return mutate.Append(base, mutate.Addendum{Layer: layer, History: v1.History{Created: v1.Time{Time: r.date}}})
+}
+
+// archive packs a folder. Owners, modes and times are fixed, so that they do not depend on who builds.
+func (r *release) archive(dir string, fileMode int64) ([]byte, error) {
+	var packed bytes.Buffer
+	w, files := tar.NewWriter(&packed), os.DirFS(dir)
+	err := fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || name == "." {
+			return err
+		}
+		if entry.IsDir() {
+			return w.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: name + "/", Mode: 0o755, ModTime: r.date})
+		}
+		data, err := fs.ReadFile(files, name)
+		if err == nil {
+			err = w.WriteHeader(&tar.Header{Name: name, Size: int64(len(data)), Mode: fileMode, ModTime: r.date})
+		}
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		return err
+	})
+	err = errors.Join(err, w.Close())
+	return packed.Bytes(), err
+}

@@ -1,0 +1,77 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
+)
+
+// formatMarker names an empty folder in the data folder. The version is in the name,
+// so there is no content that could rot and keep a sound node from starting.
+const formatMarker = "format-%d"
+
+// checkDataFormat refuses a data folder that another release wrote and this one cannot
+// read. Without this check the node would take its files for damaged, and replace them.
+func checkDataFormat(dataDir string) error {
+	entries, err := os.ReadDir(dataDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	newest := -1
+	for _, entry := range entries {
+		var found int
+		if _, err := fmt.Sscanf(entry.Name(), formatMarker, &found); err == nil {
+			newest = max(newest, found)
+		}
+	}
+	if newest < 0 { // the folder is new, or its disk was replaced
+		return nil
+	}
+	return version.Data.Check(dataDir, newest)
+}
+
+func markDataFormat(dataDir string) error {
+	return durable.MkdirAll(filepath.Join(dataDir, fmt.Sprintf(formatMarker, version.Data.Current)), 0o700)
+}
+
+// peersToAsk limits the calls that a node of a large cluster makes when it starts.
+const peersToAsk = 4
+
+// checkPeers stops a node that the others would refuse to talk to, before it touches the
+// ledger. It takes a majority of those asked, so that one faulty node cannot keep the rest
+// from starting. A node that does not answer raises no objection.
+func checkPeers(ctx context.Context, k *kit.Kit) error {
+	peers := slices.DeleteFunc(slices.Clone(k.Federation.Nodes), func(a kit.Address) bool { return a.Name == k.Credentials.Self().Name })
+	peers = peers[max(len(peers)-peersToAsk, 0):]
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	answers := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			conn := api.Dial(peer.URL, k.Credentials.ClientTLS(peer.Name), nil)
+			defer conn.CloseIdle()
+			answers <- conn.Call(ctx, http.MethodGet, api.PingPath, nil, nil)
+		}()
+	}
+	majority := len(peers)/2 + 1
+	for pending, refused := len(peers), 0; refused+pending >= majority; pending-- {
+		if err := <-answers; refusal.Is(err, refusal.Incompatible) {
+			if refused++; refused == majority {
+				return fmt.Errorf("the other nodes refuse this one: %w", err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+// Package version names this build, and the version of everything that it must share
+// with other builds. docs/compatibility.md says when each number goes up.
+package version
+
+import (
+	"fmt"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// Program is the version of this executable. The build sets it. It is only ever shown
+// to people: the numbers below decide what works together.
+var Program = "development"
+
+// Protocol covers all that crosses the network: the calls, pieces, receipts, manifests
+// and the ledger's records.
+const Protocol = 2
+
+// The formats that are stored on disk.
+var (
+	Kit = Format{
+		Name: "kit", Current: 2, Oldest: 2,
+		remedy: "get a new kit from whoever dealt this one",
+	}
+	Data = Format{
+		Name: "data", Current: 1, Oldest: 1,
+		remedy: "run each release in between on it first; or, if the other nodes are healthy, move it away and let this node catch up from them",
+	}
+	Backup = Format{
+		Name: "backup", Current: 1, Oldest: 1,
+		remedy: "read it with the release that wrote it",
+	}
+)
+
+// Format is a stored format. This build writes Current, and reads from Oldest to Current.
+type Format struct {
+	Name            string
+	Current, Oldest int
+	remedy          string // what to do with something older than Oldest
+}
+
+// Check refuses a file or folder whose version this build cannot read.
+func (f Format) Check(path string, found int) error {
+	switch {
+	case found > f.Current:
+		return refusal.New(refusal.Incompatible, "%s is in %s format %d, and this program (%s) reads up to %d: upgrade the program",
+			path, f.Name, found, Program, f.Current)
+	case found < f.Oldest:
+		return refusal.New(refusal.Incompatible, "%s is in %s format %d, and this program (%s) reads nothing older than %d: %s",
+			path, f.Name, found, Program, f.Oldest, f.remedy)
+	}
+	return nil
+}
+
+// CheckCaller refuses a bank, operator or node whose protocol is more than one version
+// away from this node's. One version either way must work, because nodes are upgraded
+// one at a time, and banks upgrade when they choose.
+func CheckCaller(protocol int) error {
+	switch {
+	case protocol < Protocol-1:
+		return refusal.New(refusal.Incompatible, "this program speaks protocol %d, and the node that it called (%s) needs at least %d: upgrade this program",
+			protocol, Program, Protocol-1)
+	case protocol > Protocol+1:
+		return refusal.New(refusal.Incompatible, "this program speaks protocol %d, and the node that it called (%s) accepts at most %d: "+
+			"use an older release until the operator has upgraded the cluster, one protocol version at a time", protocol, Program, Protocol+1)
+	}
+	return nil
+}
+
+// Formats returns the version of the protocol and of each stored format, by name.
+func Formats() map[string]int {
+	return map[string]int{"protocol": Protocol, Kit.Name: Kit.Current, Data.Name: Data.Current, Backup.Name: Backup.Current}
+}
+
+// String is what --version prints.
+func String() string {
+	return fmt.Sprintf("%s (protocol %d, kit %d, data %d, backup %d)", Program, Protocol, Kit.Current, Data.Current, Backup.Current)
+}
