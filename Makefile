@@ -64,7 +64,7 @@ PROCESSES  ?= $(CORES)
 
 simulate:
 	$(GO) test -trimpath ./lab/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
-	$(GO) test ./lab/simulation/voters -run TestSeeds -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS)
+	$(GO) test -trimpath ./lab/simulation/voters -run TestSeeds -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS)
 
 $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:
 	GOBIN=$(@D) $(GO) install -trimpath honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)

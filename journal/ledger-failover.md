@@ -31,4 +31,5 @@ Three voters and a client, on one shared 32-core machine. `go test ./internal/no
 | closed in good order | 0.11 and 0.16 s | 0.16 and 0.21 s |
 
 With each voter on two cores that also moved over 400 MB/s through TLS, hashing and fsync, there was no election in a
-minute, before or after.
+minute: three runs before and four after, timed alternately. The median write took 7 to 46 ms before and 4 to 64 ms after,
+which says more about the crowded machine than about the change.

@@ -54,10 +54,13 @@ cut and with a rolling restart.
   term is impossible.
 - The first scrub read the records through etcd, which can return one twice, from its buffer and from the file. The first
   campaign with rot failed on that: a sound voter stopped itself while another was lost for good. The scrub now reads the file.
+- The scrub then looked in the log for an entry of some seconds before. Under 6 MB of writes a second, etcd had already
+  deleted that file, and sound voters replaced their copies three times in 40 rounds. It now starts at the latest entry.
 - bbolt trusts its page numbers, so a flipped one can form a loop. Files at rest are read by a small reader of our own.
 
 ## Limits
 
 - A running voter reads through the page cache. Rot beneath a cached page shows once that page is read from the disk again.
 - Damage to a page's structure, or to etcd's list of members, can crash a running voter. Its next start mends it.
-- A voter with a damaged database has lost its copy. The rule of one disk at a time applies.
+- A voter with a damaged database has lost its copy. The rule of one disk at a time applies: if a majority
+  of voters is damaged at once, the last writes may be gone, and a node that saw them then makes the ledger wait for an operator.

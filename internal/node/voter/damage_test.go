@@ -103,7 +103,7 @@ func TestScrubFindsNothingInASoundLedger(t *testing.T) {
 		} else if i%7 == 0 {
 			must(t, m.compact(t.Context(), put.Header.Revision))
 		}
-		must(t, m.db.Scrub(m.start.Header.At))
+		must(t, m.db.Scrub(m.membership().At))
 		must(t, m.db.Damage())
 	}
 }

@@ -112,13 +112,13 @@ func (s *server) clearAlarms(ctx context.Context) error {
 // the other voters still have sound copies, even on an idle ledger.
 func (v *Voter) scrub(ctx context.Context, s *server) {
 	const restFactor = 100 // It takes at most a hundredth of a core.
-	for took, applied := time.Duration(0), s.membership().At; clock.Sleep(ctx, max(scrubEvery, restFactor*took)); {
+	for took := time.Duration(0); clock.Sleep(ctx, max(scrubEvery, restFactor*took)); {
 		began := time.Now()
-		if err := s.db.Scrub(applied); err != nil {
+		if err := s.db.Scrub(s.membership().At); err != nil {
 			v.log.Warn("could not read the ledger's files", "error", err)
 		}
 		// A read that waited for a slow disk used no processor, so the rest is bounded.
-		applied, took = s.membership().At, min(time.Since(began), timing.Idle/restFactor)
+		took = min(time.Since(began), timing.Idle/restFactor)
 	}
 }
 

@@ -145,7 +145,7 @@ func checkNoGaps(keys [][]byte) error {
 }
 
 // Scrub checks the whole database and log, and so finds damage that nobody reads.
-// applied is an entry that was applied long enough ago to be in the log. The
+// applied is the latest entry applied, which etcd has already logged. The
 // error is for files that could not be read at all.
 func (b *Backend) Scrub(applied recovery.Position) error {
 	dbErr := b.scrubDB()

@@ -14,7 +14,10 @@ import (
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
@@ -99,6 +102,26 @@ func TestEveryBitOfALogIsCheckedOrUnused(t *testing.T) {
 			}
 		}
 		data[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+// A busy member deletes the old files of its log. That must not look like damage.
+func TestLogIsReadAfterItsOldFilesAreGone(t *testing.T) {
+	t.Parallel()
+	dir, term := filepath.Join(t.TempDir(), "wal"), uint64(2)
+	w, err := wal.Create(zap.NewNop(), dir, nil)
+	must(t, err)
+	for index := uint64(1); index <= 12; index++ { // The ninth megabyte starts a second file.
+		must(t, w.Save(&raftpb.HardState{Term: &term, Commit: &index}, []*raftpb.Entry{{Term: &term, Index: &index, Data: make([]byte, 1<<20)}}))
+	}
+	for _, index := range []uint64{3, 12} {
+		must(t, w.SaveSnapshot(&walpb.Snapshot{Term: &term, Index: &index, ConfState: alone.ConfState()}))
+	}
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.wal"))
+	must(t, errors.Join(w.Close(), os.Remove(paths[0])))
+	applied := recovery.Position{Term: term, Index: 11}
+	if log, err := readWAL(dir, applied); err != nil || log.From(applied).Last().Index != 12 {
+		t.Errorf("the log ends at %v: %v", log.Last(), err)
 	}
 }
 

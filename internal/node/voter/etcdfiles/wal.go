@@ -31,9 +31,10 @@ func readWAL(dir string, p recovery.Position) (l recovery.Log, err error) {
 	if err != nil {
 		return recovery.Log{}, walError(err)
 	}
+	// It starts no earlier than it must, because etcd deletes the older files.
 	base := &walpb.Snapshot{Index: new(p.Index - 1), Term: new(uint64(0))}
 	for _, s := range snapshots {
-		if s.GetIndex() > 0 && s.GetIndex() <= p.Index {
+		if s.GetIndex() == p.Index || s.GetIndex() == p.Index-1 {
 			base = s
 		}
 	}
