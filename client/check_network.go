@@ -12,13 +12,12 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
@@ -27,10 +26,15 @@ import (
 // does not use that clock, but certificates and the bank's own schedule do.
 const clockWarning = time.Minute
 
-// checkNodes calls every node in the kit, and reports whether any answered. A bank
+// checkNodes calls every node that the bank knows of, and reports whether any answered. A bank
 // carries on without some of the nodes, so only the loss of all is a failure.
 func (c *checker) checkNodes(ctx context.Context) bool {
-	nodes := c.kit.Federation.Nodes
+	nodes := c.cluster.Addresses()
+	for _, listed := range c.kit.Federation.Nodes {
+		if !strings.HasPrefix(listed.URL, "https://") {
+			c.warn("network", "%s at %s: the address must begin with https://", listed.Name, listed.URL)
+		}
+	}
 	errs, offsets := make([]error, len(nodes)), make([]time.Duration, len(nodes))
 	var pings sync.WaitGroup
 	for i, node := range nodes {
@@ -47,7 +51,7 @@ func (c *checker) checkNodes(ctx context.Context) bool {
 		}
 	}
 	if len(answered) == 0 {
-		c.fail("network", refusal.New(refusal.Unavailable, "none of the %d nodes in the kit can be reached", len(nodes)))
+		c.fail("network", refusal.New(refusal.Unavailable, "none of the %d nodes that this bank knows of can be reached", len(nodes)))
 		return false
 	}
 	c.pass("network", "%d of %d nodes answered%s", len(answered), len(nodes), viaProxy(nodes[slices.Index(errs, nil)]))
@@ -63,11 +67,8 @@ func (c *checker) checkNodes(ctx context.Context) bool {
 
 // ping returns how far a node's clock is ahead of this machine's. Unlike other calls
 // it does not give up on a silent node early, so that it learns why a connection fails.
-func (c *checker) ping(ctx context.Context, node kit.Address) (offset time.Duration, err error) {
-	conn := c.cluster.Conn(round.NodeName(node.Name))
-	if conn == nil {
-		return 0, errors.New("the address must begin with https://")
-	}
+func (c *checker) ping(ctx context.Context, node api.Address) (offset time.Duration, err error) {
+	conn := c.cluster.Conn(node.Name)
 	ctx, cancel := context.WithTimeout(ctx, timing.Handshake)
 	defer cancel()
 	request := transport.Request{Method: http.MethodGet, Path: api.PingPath, Quiet: timing.Handshake}
@@ -80,7 +81,7 @@ func (c *checker) ping(ctx context.Context, node kit.Address) (offset time.Durat
 }
 
 // viaProxy names the proxy for a node, without its password.
-func viaProxy(node kit.Address) string {
+func viaProxy(node api.Address) string {
 	if address, err := url.Parse(node.URL); err == nil {
 		if proxy, _ := transport.ProxyFromEnvironment(address); proxy != nil {
 			return " through the proxy " + proxy.Host

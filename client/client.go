@@ -90,9 +90,10 @@ func open(kitDir string, o Options) (*Bank, error) {
 	}
 	b := &Bank{
 		kit: k, keys: keys, cluster: remote.New(k, nil), progress: o.Progress,
-		state: stateDir(cmp.Or(o.StateDir, filepath.Join(k.Dir, "state"))),
+		state: stateDir(cmp.Or(o.StateDir, filepath.Join(k.Dir, kit.StateDir))),
 	}
 	b.cluster.Patience, b.cluster.UplinkMBS = cmp.Or(o.Patience, DefaultPatience), o.UplinkMBS
+	b.cluster.UseMemory(remote.StateFile(string(b.state)))
 	b.lifetime, b.close = context.WithCancel(context.Background())
 	return b, nil
 }

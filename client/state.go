@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,21 +26,16 @@ import (
 //	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
 //	first-use/KEY.json               a round from which each key is known to be in use
+//	nodes.json                       the nodes that it has heard of; see [remote.Memory]
 //
-// Each JSON file but a proof has a checksum, and is written once and never replaced. So
-// several processes can share the folder without a lock.
+// Each JSON file but a proof has a checksum. All but nodes.json are written once and never
+// replaced, so several processes can share the folder without a lock.
 type stateDir string
 
 const (
 	outboxDir, receiptsDir, resultsDir, firstUseDir = "outbox", "receipts", "results", "first-use"
 	witnessesDir, noticesDir, forksDir              = "witnesses", "notices", "forks"
 )
-
-// record is the content of each JSON file.
-type record struct {
-	Value  json.RawMessage `json:"value"`
-	SHA256 round.Hash      `json:"sha256"`
-}
 
 var errDamaged = errors.New("is damaged")
 
@@ -66,9 +60,8 @@ func readRecord[T any](path string) (*T, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	var r record
 	value := new(T)
-	if json.Unmarshal(data, &r) != nil || round.HashOf(r.Value) != r.SHA256 || json.Unmarshal(r.Value, value) != nil {
+	if !durable.DecodeRecord(data, value) {
 		return nil, fmt.Errorf("%s %w; move it out of the state folder, and try again", path, errDamaged)
 	}
 	return value, nil
@@ -79,15 +72,12 @@ func writeOnce[T any](path string, value *T) (*T, error) {
 	if first, err := readRecord[T](path); first != nil || err != nil {
 		return first, err
 	}
-	text, err := json.Marshal(value)
-	if err == nil {
-		text, err = json.Marshal(record{text, round.HashOf(text)})
-	}
+	text, err := durable.EncodeRecord(value)
 	if err == nil {
 		err = makeFolderFor(path)
 	}
 	if err == nil {
-		err = durable.Create(path, append(text, '\n'), 0o600)
+		err = durable.Create(path, text, 0o600)
 	}
 	if errors.Is(err, fs.ErrExist) { // another process was quicker
 		if first, err := readRecord[T](path); first != nil || err != nil {
@@ -124,12 +114,15 @@ func (d stateDir) highestRound(folder string) (highest round.Number, err error) 
 	return highest, err
 }
 
-// isPast reports whether the bank has moved beyond submitting to round n: it has a
-// receipt or a result for that round or a later one.
+// isPast reports whether the bank has moved beyond submitting to round n: it has a receipt
+// for that round, or a result for that round or a later one. A receipt for a later round
+// does not count. One node signs it, so that node could shut the bank out of every round
+// by announcing one far in the future. A result takes two nodes.
 func (d stateDir) isPast(n round.Number) (bool, error) {
-	receipted, receiptsErr := d.highestRound(receiptsDir)
+	receipts, receiptsErr := d.files(receiptsDir, ".json")
+	_, receipted := receipts[fmt.Sprint(n, ".json")]
 	published, resultsErr := d.highestRound(resultsDir)
-	return n > 0 && n <= max(receipted, published), errors.Join(receiptsErr, resultsErr)
+	return n > 0 && (receipted || n <= published), errors.Join(receiptsErr, resultsErr)
 }
 
 // keptReceipt is a receipt, and when this bank began the upload if it knows.

@@ -87,7 +87,7 @@ func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Be
 		return err
 	}
 	return refusal.New(refusal.VerificationFailed, "the cluster has forgotten round %d: this bank already has a receipt or a result "+
-		"for that round or a later one. Nothing was uploaded; tell the operator", n)
+		"for that round, or a later result. Nothing was uploaded; tell the operator", n)
 }
 
 func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -23,6 +25,7 @@ import (
 type kitFlags struct {
 	dir      string
 	patience time.Duration
+	stateDir string // only some commands have this flag
 }
 
 func (f *kitFlags) add(cmd *cobra.Command, patience time.Duration) {
@@ -47,6 +50,9 @@ func (f *kitFlags) cluster() (*remote.Cluster, error) {
 	}
 	c := remote.New(k, nil)
 	c.Patience = f.patience
+	if k.Credentials.Self().Role == identity.Bank {
+		c.UseMemory(remote.StateFile(cmp.Or(f.stateDir, filepath.Join(k.Dir, kit.StateDir))))
+	}
 	return c, nil
 }
 
@@ -67,13 +73,14 @@ func clusterCommand(cmd *cobra.Command, run func(ctx context.Context, c *remote.
 // bankFlags are the flags of a bank's commands.
 type bankFlags struct {
 	kitFlags
-	stateDir, progress string
-	uplinkMBS          float64
+	progress  string
+	uplinkMBS float64
 }
 
-func (f *bankFlags) addState(cmd *cobra.Command, patience time.Duration) {
-	f.kitFlags.add(cmd, patience)
-	cmd.Flags().StringVar(&f.stateDir, "state-dir", "", "where receipts and unpublished ciphertext are kept (default: the kit's folder \"state\")")
+// addState is add for a command that uses a bank's state folder.
+func (f *kitFlags) addState(cmd *cobra.Command, patience time.Duration) {
+	f.add(cmd, patience)
+	cmd.Flags().StringVar(&f.stateDir, "state-dir", "", "where a bank keeps receipts, unpublished ciphertext and the nodes' addresses (default: the kit's folder \"state\")")
 }
 
 func (f *bankFlags) add(cmd *cobra.Command) {

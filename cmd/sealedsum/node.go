@@ -52,7 +52,7 @@ func newNodeRefreshCommand() *cobra.Command {
 		Use: "refresh --kit KIT", Args: cobra.NoArgs,
 		Short: "Write the cluster's present nodes into a bank's or an operator's kit",
 		Long: "Write the cluster's present nodes into a bank's or an operator's kit. A kit finds the\n" +
-			"cluster only while one of the nodes that it names is there.",
+			"cluster only through a node that it names, or that the bank remembers from an earlier round.",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		status, err := c.Status(ctx)

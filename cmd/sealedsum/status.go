@@ -35,7 +35,7 @@ func newStatusCommand() *cobra.Command {
 			return printResult(cmd, status, func(w io.Writer) { printStatus(w, status) })
 		},
 	}
-	flags.add(cmd, 10*time.Second)
+	flags.addState(cmd, 10*time.Second)
 	cmd.Flags().BoolVar(&watching, "watch", false, "keep showing it; with an operator's kit, all that the status page has")
 	return cmd
 }

@@ -19,16 +19,14 @@ import (
 )
 
 // withCluster runs the banks' real retries and failover, package remote, over the
-// simulated network. Each call is like one run of the command, with a kit that lists
-// the nodes of the moment.
+// simulated network. Each call is like one run of the command.
 func (c client) withCluster(use func(context.Context, *remote.Cluster) error) (err error) {
-	var addresses []api.Address
-	for _, m := range c.w.machines {
-		addresses = append(addresses, api.Address{Name: m.record.Name, URL: m.record.URL})
-	}
+	book := c.addressBook()
+	addresses := book.kit
 	pinned := remote.Pinned{Genesis: c.w.oracle.state.Genesis, Terms: c.w.oracle.state.Terms}
 	c.w.unlocked(func() {
 		cluster := remote.NewIn(environment{c, c.w.federation.Bank(round.Bank(c.name))}, pinned, addresses)
+		cluster.UseMemory(book)
 		cluster.Patience = 3 * callTimeout
 		err = use(c.w.ctx, cluster)
 	})

@@ -61,6 +61,8 @@ type world struct {
 	machines  []*machine
 	cuts      map[link]time.Time  // until when each link loses everything
 	hung      map[string]*machine // the last node that each client gave up waiting for
+	// addressBooks has what each bank knows of the nodes, by its name.
+	addressBooks map[string]*addressBook
 	// stormy is true while new faults may begin, and healedAt is when the last
 	// of them is over.
 	stormy   bool
@@ -90,7 +92,7 @@ func Run(s Scenario, log io.Writer) Outcome {
 func newWorld(s Scenario, log io.Writer) *world {
 	w := &world{
 		Scenario: s, Outcome: Outcome{Counts: map[string]int{}}, log: log, began: time.Now(),
-		store: ledgertest.NewMemory(), cuts: map[link]time.Time{}, hung: map[string]*machine{}, committed: func() {},
+		store: ledgertest.NewMemory(), cuts: map[link]time.Time{}, hung: map[string]*machine{}, addressBooks: map[string]*addressBook{}, committed: func() {},
 		federation: roundtest.New(),
 	}
 	w.ctx, w.end = context.WithCancel(context.Background())

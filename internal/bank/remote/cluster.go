@@ -31,9 +31,10 @@ type Cluster struct {
 	noticesMu sync.Mutex
 	notices   round.Notices
 
-	env   Environment
-	bank  round.Bank
-	nodes nodeList
+	env    Environment
+	bank   round.Bank
+	nodes  nodeList
+	memory Memory // may be nil
 	// firstReplica says which of each shard's replicas is asked first. It stays the
 	// same, so that a download resumes the TLS sessions of the upload.
 	firstReplica int
@@ -118,7 +119,7 @@ func (c *Cluster) roundInfo(ctx context.Context, call func(Node) (*api.RoundInfo
 		if len(info.Placement) == 0 || len(info.Placement) > info.Key.Residue.Ciphertexts {
 			return nil, errors.New("the node sent an impossible placement")
 		}
-		c.nodes.learn(info.Nodes)
+		c.learnFrom(node, info.Nodes)
 		c.nodes.prefer(info.Uses)
 		return info, nil
 	})

@@ -3,10 +3,13 @@ package remote
 import (
 	"context"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -14,7 +17,7 @@ import (
 )
 
 // Environment is all that this package uses of the world. Only this file touches a
-// socket, a clock or a random source, so the simulation can run the rest unchanged.
+// socket, a disk, a clock or a random source, so the simulation can run the rest unchanged.
 type Environment interface {
 	round.Signer
 	round.Verifier
@@ -92,5 +95,35 @@ func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 
 // Status returns the cluster's status.
 func (c *Cluster) Status(ctx context.Context) (*api.Status, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Status, error) { return conn.Status(ctx) })
+	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Status, error) {
+		status, err := conn.Status(ctx)
+		if err == nil {
+			var addresses []api.Address
+			for _, n := range status.Nodes {
+				addresses = append(addresses, n.Address)
+			}
+			c.learnFrom(conn, addresses)
+		}
+		return status, err
+	})
+}
+
+// StateFile is the [Memory] in a bank's state folder.
+func StateFile(stateDir string) Memory { return memoryFile(filepath.Join(stateDir, "nodes.json")) }
+
+type memoryFile string
+
+func (f memoryFile) Load() (listings []Listing) {
+	if data, err := os.ReadFile(string(f)); err != nil || !durable.DecodeRecord(data, &listings) {
+		return nil
+	}
+	return listings
+}
+
+// Store replaces the file in one step. If two processes do so at once, either's list will do.
+func (f memoryFile) Store(listings []Listing) {
+	data, err := durable.EncodeRecord(listings)
+	if err == nil && durable.MkdirAll(filepath.Dir(string(f)), 0o700) == nil {
+		_ = durable.WriteFile(string(f), data, 0o600)
+	}
 }

@@ -26,7 +26,8 @@ type nodeList struct {
 
 type knownNode struct {
 	api.Address
-	// otherURL is the address that the node had first, if it has been given another.
+	firstURL string
+	// otherURL is the address to try if nothing answers at URL. One of the two is always firstURL.
 	otherURL   string
 	conn       Node // made on first use
 	avoidUntil time.Time
@@ -43,16 +44,58 @@ func (l *nodeList) learn(addresses []api.Address) {
 		switch known := l.byName[a.Name]; {
 		case !strings.HasPrefix(a.URL, "https://"):
 		case known == nil:
-			l.order = slices.Insert(l.order, l.env.IntN(len(l.order)+1), a.Name)
-			l.byName[a.Name] = &knownNode{Address: a}
+			l.add(a)
 		case known.URL == a.URL:
 			known.Address = a
-		case known.otherURL == "" || known.otherURL == a.URL:
-			*known = knownNode{Address: a, otherURL: known.URL}
+		case known.firstURL == a.URL:
+			*known = knownNode{Address: a, firstURL: a.URL, otherURL: known.URL}
 		default:
-			*known = knownNode{Address: a, otherURL: known.otherURL}
+			*known = knownNode{Address: a, firstURL: known.firstURL, otherURL: known.firstURL}
 		}
 	}
+}
+
+// addFallbacks takes in addresses that are tried only after those known already have failed.
+func (l *nodeList) addFallbacks(addresses []api.Address) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range addresses {
+		switch known := l.byName[a.Name]; {
+		case !strings.HasPrefix(a.URL, "https://"):
+		case known == nil:
+			a.Down = true // until a node says that it is up
+			l.add(a)
+		case known.URL != a.URL && known.otherURL == "":
+			known.otherURL = a.URL
+		}
+	}
+}
+
+func (l *nodeList) add(a api.Address) {
+	l.order = slices.Insert(l.order, l.env.IntN(len(l.order)+1), a.Name)
+	l.byName[a.Name] = &knownNode{Address: a, firstURL: a.URL}
+}
+
+// addresses returns the known nodes, sorted by name.
+func (l *nodeList) addresses() (addresses []api.Address) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range slices.Sorted(slices.Values(l.order)) {
+		addresses = append(addresses, l.byName[name].Address)
+	}
+	return addresses
+}
+
+// nameOf returns the node that conn leads to, or "" if conn has been replaced.
+func (l *nodeList) nameOf(conn Node) round.NodeName {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range l.order {
+		if l.byName[name].conn == conn {
+			return name
+		}
+	}
+	return ""
 }
 
 // prefer moves some nodes to the front of the order. Only the nodes of a bank's own

@@ -110,13 +110,9 @@ func (c *Cluster) Remove(ctx context.Context, name round.NodeName) (*api.Outcome
 // Drain takes a node out of service, waits until nothing needs it, and removes
 // it. It tells waiting each new reason to wait.
 func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(reason string)) (*api.Outcome, error) {
-	// The kit may name no node but this one, which will soon stop answering.
-	status, err := c.Status(ctx)
-	if err != nil {
+	// The kit may name no node but this one, which will soon stop answering. The status names the others.
+	if _, err := c.Status(ctx); err != nil {
 		return nil, err
-	}
-	for _, n := range status.Nodes {
-		c.nodes.learn([]api.Address{n.Address})
 	}
 	if _, err := c.SetDraining(ctx, name, true); err != nil {
 		return nil, err

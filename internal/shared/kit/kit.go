@@ -4,6 +4,7 @@
 //	node-ca.pem, member-ca.pem   whom it trusts
 //	federation.json              the model's layout, the terms, and where the nodes are
 //	keys/*.pem                   banks only: the federation's secret keys
+//	state/                       banks only: what the bank remembers, unless it names another folder
 //	node.toml                    nodes only: addresses, folders and limits
 //	genesis.json                 nodes only: the first roster, settings and terms
 package kit
@@ -27,6 +28,7 @@ const (
 	FederationFile = "federation.json"
 	NodeFile       = "node.toml"
 	GenesisFile    = "genesis.json"
+	StateDir       = "state"
 	KeysDir        = "keys"
 )
 

@@ -54,7 +54,8 @@ class Bank:
         state = None if state_dir is None else Path(state_dir).absolute()
         self.checkpoint = (state or self.kit / "state") / "checkpoints" / "head.safetensors"
         """The file in which the PyTorch, Flower and FLARE integrations keep the private tensors."""
-        self._transfer = [*self._access, *flags(state_dir=state, progress="json")]
+        self._access += flags(state_dir=state)
+        self._transfer = [*self._access, *flags(progress="json")]
 
     def __repr__(self) -> str:
         return f"Bank({str(self.kit)!r})"
