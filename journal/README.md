@@ -18,6 +18,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |
 | [identity](identity.md) | two certificate authorities |
 | [corporate-networks](corporate-networks.md) | proxies, one address, and the real retries in the simulation |
+| [authority-rotation](authority-rotation.md) | replacing them in a running federation |
 | [bank-memory](bank-memory.md) | keys and rounds only move forward at a bank |
 | **The cryptography** | |
 | [parameters](parameters.md) | the two profiles, and the error bound |
@@ -42,6 +43,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [storing-pieces](storing-pieces.md) | from the socket to the disk |
 | [repair](repair.md) | how many pieces to fetch at once |
 | [overload](overload.md) | ordering pieces, and then admitting uploads |
+| [admission](admission.md) | signed tickets, measured links, and a meter for each bank |
 | **Scale** | |
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
 | [placement](placement.md) | rings, triples and random sets |

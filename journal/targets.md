@@ -55,7 +55,7 @@ The figures and their runs are in [docs/performance.md](../docs/performance.md).
 
 - **The ledger barely advances when fsync takes a second**, as on a badly overloaded machine. One recovery took 115 s.
   There is no single cause; see [ledger-under-load.md](ledger-under-load.md#when-every-fsync-takes-a-second).
-- **Under overload**, publication takes up to 2.6 s. Admission believes what a bank says of its link.
+- **Under overload**, publication takes up to 2.6 s. On disks of 5 MB/s the gate lets everybody in, and stragglers are left out; see [admission.md](admission.md).
 - **Hundreds of very slow banks on a few nodes** can use up the buffers; see [docs/sizing.md](../docs/sizing.md).
 - **Admission can slow a stampede on fast hardware if many banks are absent**, since the gate opens only when all that the round lacks is little work;
   [overload.md](overload.md#when-the-gate-is-not-needed). A node without shards cannot judge the load, and admits nearly everyone.
