@@ -107,6 +107,11 @@ func TestMeasureGrowth(t *testing.T) {
 				strings.Join(strings.Fields(strings.Join(memory, " ")), " "))
 		}
 	}
+	for _, n := range c.nodes {
+		if repairs := n.status().Repairs; repairs > 0 {
+			t.Errorf("%v took its sound copy for damaged %d times", n, repairs)
+		}
+	}
 }
 
 func TestMeasureElectionsUnderLoad(t *testing.T) {
