@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/lab/fault"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -25,4 +26,15 @@ func TestRottenLedgerIsMended(t *testing.T) {
 			w.check(1)
 		})
 	}
+}
+
+// Many of these bits are unused, so the test does not wait for a repair.
+func TestRotAnywhereInTheDatabaseIsSurvived(t *testing.T) {
+	w := newWorld(t, 3, fault.LedgerPageRot)
+	w.submit(1, 0, 1)
+	for range 8 {
+		w.apply(fault.LedgerPageRot, w.leader())()
+	}
+	w.submit(1, 2, 3)
+	w.check(1)
 }
