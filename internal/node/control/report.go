@@ -17,10 +17,14 @@ const reportDelay = 150 * time.Millisecond
 
 // report tells the ledger which results and manifests are durable here.
 func (c *Controller) report(ctx context.Context) {
+	c.recallCommitment()
 	var waitingSince time.Time
 	for ctx.Err() == nil {
 		state, changed := c.View.State()
 		pause, waiting := timing.Idle, false
+		if c.commit(state) != nil {
+			pause = timing.Retry // the failure shows in the node's health
+		}
 		for _, r := range slices.Backward(state.SortedRounds()) {
 			if r.Phase != round.Closed && r.Phase != round.Published {
 				continue
@@ -29,7 +33,7 @@ func (c *Controller) report(ctx context.Context) {
 				continue // there is nothing to vouch for until every group has listed its banks
 			}
 			report, complete := c.reportOf(r)
-			if c.vouch(state, r, &report); state.Report(report) == nil {
+			if c.vouch(&report); state.Report(report) == nil {
 				continue
 			}
 			if waitingSince.IsZero() {

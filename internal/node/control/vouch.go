@@ -1,79 +1,122 @@
 package control
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// vouching is what this node has signed for the round that closed last. Only the
-// loop that reports uses it, apart from refused.
+const commitmentFile = "vouched"
+
+// commitment is what this node holds the ledger to. It is kept on the disk, or a
+// node that forges the ledger would only have to wait for this one to restart.
+type commitment struct {
+	// Statement is the only one that the node will sign for Round. The difference
+	// between two sums of one round would be some banks' updates.
+	Round     round.Number `json:"round"`
+	Statement round.Hash   `json:"statement"`
+	// Orders is the furthest that it has seen the chain of orders go.
+	Orders round.Position `json:"orders"`
+}
+
+// vouching belongs to the loop that reports. Others read only the objection.
 type vouching struct {
-	round     round.Number
-	statement round.Hash
-	voucher   round.Voucher
-	serial    string // of the certificate that signed it
-	// refused says why the node will not vouch for the closed round.
-	refused atomic.Pointer[refusedRound]
+	wanted, durable commitment
+	// checked is the record of the closed round that passed every check.
+	checked *round.Round
+	voucher round.Voucher
+	serial  string // of the certificate that signed the voucher
+
+	objection atomic.Pointer[error]
 }
 
-type refusedRound struct {
-	round round.Number
-	why   error
-}
-
-// vouch signs a report of a closed round, unless the node finds fault with the round.
-func (c *Controller) vouch(state *round.State, r *round.Round, report *round.Report) {
+func (c *Controller) recallCommitment() {
 	v := &c.vouching
-	if r.Phase != round.Closed || len(report.Results) == 0 {
-		return
-	}
-	if v.round != r.Number || !maps.Equal(v.voucher.Results, report.Results) || v.serial != c.Signer.Self().Serial {
-		if err := c.sign(state, r, report.Results); err != nil {
-			if before := v.refused.Swap(&refusedRound{r.Number, err}); before == nil || before.round != r.Number {
-				c.Log.Error("refusing to vouch for a round", "round", r.Number, "error", err)
-			}
-			return
-		}
-		v.refused.Store(nil)
-	}
-	report.Signature = v.voucher.Signature
-}
-
-// sign never vouches for two statements about one round, or goes back to an earlier
-// round. The difference between two sums of one round would be some banks' updates.
-func (c *Controller) sign(state *round.State, r *round.Round, results map[int]round.Result) error {
-	v := &c.vouching
-	statement, err := state.CheckedStatement(r)
-	if err != nil {
-		return err
-	}
-	if r.Number < v.round || r.Number == v.round && statement != v.statement {
-		return errors.New("the ledger has changed the round since it closed")
-	}
-	serial := c.Signer.Self().Serial
-	voucher, err := round.Vouch(c.Signer, statement, results)
+	data, err := c.Blobs.ReadNote(commitmentFile)
 	if err == nil {
-		v.round, v.statement, v.voucher, v.serial = r.Number, statement, voucher, serial
+		err = json.Unmarshal(data, &v.durable)
+	}
+	if v.wanted = v.durable; err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.Log.Warn("cannot recall what this node vouched for last, so taking the ledger's word", "error", err)
+	}
+}
+
+// commit checks the ledger against the node's commitment, and extends that to the
+// newest order and the closed round. It fails only if the disk does.
+func (c *Controller) commit(state *round.State) error {
+	v := &c.vouching
+	objection := v.examine(state)
+	if before := v.objection.Swap(&objection); objection != nil && (before == nil || *before == nil) {
+		c.Log.Error("refusing to vouch", "error", objection)
+	}
+	if v.wanted == v.durable {
+		return nil
+	}
+	data, _ := json.Marshal(v.wanted) // numbers and hashes always encode
+	err := c.Blobs.WriteNote(commitmentFile, data)
+	if err == nil {
+		v.durable = v.wanted
 	}
 	return err
 }
 
-// Objection returns why this node will not vouch for the current round, or nil.
-func (c *Controller) Objection(state *round.State) error {
+// examine returns what is wrong with the ledger, if anything.
+func (v *vouching) examine(state *round.State) error {
+	if !state.Extends(v.wanted.Orders) {
+		v.checked = nil
+		return fmt.Errorf("order %d, which this node has seen, is gone from the ledger", v.wanted.Orders.Count)
+	}
+	v.wanted.Orders = state.Position()
 	r := state.Current()
-	if r == nil {
+	if r == v.checked {
 		return nil
 	}
-	err := state.CheckRound(r)
-	if refused := c.vouching.refused.Load(); refused != nil && refused.round == r.Number {
-		err = refused.why
+	if v.checked = nil; r == nil {
+		return nil
 	}
+	if r.Phase != round.Closed {
+		return state.CheckRound(r)
+	}
+	statement, err := state.CheckedStatement(r)
 	if err != nil {
-		return fmt.Errorf("%s will not vouch for round %d: %w", c.self, r.Number, err)
+		return fmt.Errorf("round %d: %w", r.Number, err)
+	}
+	if r.Number < v.wanted.Round || r.Number == v.wanted.Round && statement != v.wanted.Statement {
+		return fmt.Errorf("the ledger has changed round %d since it closed", r.Number)
+	}
+	if r.Number > v.wanted.Round {
+		v.voucher = round.Voucher{}
+	}
+	v.wanted.Round, v.wanted.Statement, v.checked = r.Number, statement, r
+	return nil
+}
+
+// vouch signs a report, if it is about the closed round that the node has committed to.
+func (c *Controller) vouch(report *round.Report) {
+	v := &c.vouching
+	if v.checked == nil || v.checked.Number != report.Round || v.durable.Statement != v.wanted.Statement || len(report.Results) == 0 {
+		return
+	}
+	if serial := c.Signer.Self().Serial; serial != v.serial || !maps.Equal(v.voucher.Results, report.Results) {
+		voucher, err := round.Vouch(c.Signer, v.durable.Statement, report.Results)
+		if err != nil {
+			c.Log.Error("cannot sign a report", "error", err)
+			return
+		}
+		v.voucher, v.serial = voucher, serial
+	}
+	report.Signature = v.voucher.Signature
+}
+
+// Objection returns why this node will not vouch for the current round, or nil.
+func (c *Controller) Objection() error {
+	if err := c.vouching.objection.Load(); err != nil {
+		return *err
 	}
 	return nil
 }

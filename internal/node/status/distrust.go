@@ -11,7 +11,7 @@ import (
 // have written, or returns "".
 func (s *Service) Tampering(state *round.State) string {
 	what := state.Tampering
-	if err := s.Control.Objection(state); err != nil {
+	if err := s.Control.Objection(); err != nil {
 		what = err.Error()
 	}
 	if what == "" {

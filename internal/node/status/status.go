@@ -158,8 +158,8 @@ func (s *Service) obstacle(state *round.State, nodes []api.NodeStatus) string {
 	if r == nil {
 		return ""
 	}
-	if state, _ := s.View.State(); s.Control.Objection(state) != nil {
-		return fmt.Sprintf("Round %d will not publish, because its record or a receipt is forged. Find and revoke the node that wrote it, and abandon the round.", r.Number)
+	if s.Control.Objection() != nil {
+		return fmt.Sprintf("Round %d will not publish, because the ledger has been forged. Find and revoke the node that wrote it, and abandon the round.", r.Number)
 	}
 	if miscount := s.Control.Miscount(); miscount != nil {
 		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)

@@ -74,6 +74,11 @@ func (p *Policy) positionAt(count uint64) Position {
 	return Position{count, p.Orders[count-1].Hash()}
 }
 
+// Extends reports whether the chain passes through a position. Every chain passes through the zero value.
+func (p *Policy) Extends(at Position) bool {
+	return at.Count == 0 || at.Count <= uint64(len(p.Orders)) && p.positionAt(at.Count) == at
+}
+
 // Has reports whether an order is in the chain, with a given sequence number.
 func (p *Policy) Has(sequence uint64, o *SignedOrder) bool {
 	return sequence >= 1 && sequence <= uint64(len(p.Orders)) && p.Orders[sequence-1].Text == o.Text

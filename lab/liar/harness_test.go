@@ -1,0 +1,235 @@
+package liar
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// victim is a running federation with 4 banks and a quorum of 3.
+type victim struct {
+	*devcluster.Cluster
+	t        *testing.T
+	ctx      context.Context
+	operator *remote.Cluster
+}
+
+func newVictim(t *testing.T, change func(*devcluster.Spec)) *victim {
+	t.Parallel()
+	spec := clustertest.Small()
+	if change != nil {
+		change(&spec)
+	}
+	c := clustertest.Up(t, spec)
+	return &victim{c, t, clustertest.Context(t), clustertest.Operator(t, c)}
+}
+
+func inBothProfiles(t *testing.T, attack func(*victim)) {
+	t.Parallel()
+	for _, profile := range []plan.Profile{plan.Compact, plan.Standard} {
+		t.Run(string(profile), func(t *testing.T) {
+			attack(newVictim(t, func(s *devcluster.Spec) { s.Federation.Profile = profile }))
+		})
+	}
+}
+
+func (v *victim) bank(i int) *client.Bank { return clustertest.Bank(v.t, v.Cluster, i) }
+
+// play has every bank take part in round n, and returns it once it is published.
+func (v *victim) play(n uint64) *remote.Publication {
+	clustertest.Submit(v.t, v.Cluster, n, 0, 1, 2, 3)
+	return must.Get(v.operator.Await(v.ctx, round.Number(n), clustertest.Patience))
+}
+
+func (v *victim) credentials(node int) *identity.Credentials {
+	return must.Get(identity.Load(v.Nodes()[node].Dir))
+}
+
+// until asks one node for the operator's status until it says something.
+func (v *victim) until(node int, words string) *api.Status {
+	v.t.Helper()
+	for ; v.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		status, err := v.operator.Conn(round.NodeName(devcluster.NodeName(node))).Status(v.ctx)
+		if err == nil && strings.Contains(status.Why+strings.Join(status.Warnings, " "), words) {
+			return status
+		}
+	}
+	v.t.Fatalf("the status never said %q", words)
+	return nil
+}
+
+func (v *victim) want(what string, err error, code refusal.Code, words string) {
+	v.t.Helper()
+	if !refusal.Is(err, code) || !strings.Contains(err.Error(), words) {
+		v.t.Errorf("%s: got %v, want %s with %q", what, err, code, words)
+	}
+}
+
+// forger writes whatever it likes to the ledger, with nothing but the first node's kit.
+type forger struct {
+	*victim
+	kit    *kit.Kit
+	kv     ledger.KV
+	ledger *ledger.Ledger
+}
+
+func (v *victim) forger() *forger {
+	var urls []string
+	for _, node := range v.Nodes() {
+		urls = append(urls, node.Ledger.ClientURL)
+	}
+	dir := v.Nodes()[0].Dir
+	conn := must.Get(etcdconn.Dial(urls, filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile), filepath.Join(dir, identity.NodeCAFile)))
+	f := &forger{victim: v, kit: must.Get(kit.Open(dir)), kv: ledger.Etcd{Connection: conn}}
+	f.ledger = ledger.New(f.kv, must.Get(must.Get(f.kit.Genesis()).Policy(f.kit.Credentials)), slog.New(slog.DiscardHandler))
+	var running sync.WaitGroup
+	running.Go(func() { _ = f.ledger.Run(v.t.Context()) }) // a failure shows in the next write
+	v.t.Cleanup(func() { running.Wait(); conn.Close() })
+	return f
+}
+
+func (f *forger) state() *round.State { return must.Get(f.ledger.Sync(f.ctx)) }
+
+// write commits a change that no rule has allowed.
+func (f *forger) write(forge func(s *round.State, c *round.Change)) {
+	f.state()
+	must.Get(f.ledger.Update(f.ctx, func(s *round.State) (*round.Change, error) {
+		c := &round.Change{Head: new(s.Head)}
+		forge(s, c)
+		return c, nil
+	}))
+}
+
+func (f *forger) editRound(n round.Number, edit func(*round.Round)) {
+	f.write(func(s *round.State, c *round.Change) {
+		c.Rounds = []*round.Round{new(*s.Rounds[n])}
+		edit(c.Rounds[0])
+	})
+}
+
+// impostor answers a bank in the place of a node whose kit it holds. It is the only
+// node that the bank reaches, which is the worst case.
+type impostor struct {
+	name round.NodeName
+	url  string
+	bank *client.Bank
+
+	mu         sync.Mutex
+	manifests  map[round.Number]*round.Manifest
+	aggregates map[round.Hash][]byte
+	notices    []*round.SignedOrder
+	// heard has the method and path of every request but pings, and complaints their bodies.
+	heard      []string
+	complaints []round.Complaint
+}
+
+// impostor serves a copy of a bank's kit, with all that the bank remembers.
+func (v *victim) impostor(node, bank int) *impostor {
+	credentials := v.credentials(node)
+	i := &impostor{name: round.NodeName(credentials.Self().Name), manifests: map[round.Number]*round.Manifest{}, aggregates: map[round.Hash][]byte{}}
+	server := httptest.NewUnstartedServer(i.routes())
+	server.TLS = credentials.ServerTLS()
+	server.StartTLS()
+	v.t.Cleanup(server.Close)
+	i.url = server.URL
+
+	dir := filepath.Join(v.t.TempDir(), "kit")
+	must.Do(os.CopyFS(dir, os.DirFS(v.BankKit(bank))))
+	must.Do(filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error { return os.Chmod(path, 0o700) }))
+	must.Do(kit.SetNodes(dir, []kit.Address{{Name: string(i.name), URL: i.url}}))
+	i.bank = must.Get(client.Open(dir, client.Options{Patience: clustertest.Patience}))
+	return i
+}
+
+func (i *impostor) routes() http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, answer func(r *http.Request, m *round.Manifest) any) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			i.mu.Lock()
+			i.heard = append(i.heard, r.Method+" "+r.URL.Path)
+			n, _ := strconv.Atoi(r.PathValue("round"))
+			value := answer(r, i.manifests[round.Number(n)])
+			i.mu.Unlock()
+			data, isBytes := value.([]byte)
+			if !isBytes {
+				data = must.Get(json.Marshal(value))
+			}
+			w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+			w.Write(data)
+		})
+	}
+	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	handle("GET /v1/rounds/{round}", func(_ *http.Request, m *round.Manifest) any {
+		return api.RoundInfo{
+			Round: m.Round, Phase: round.Published, Key: m.Key, Nodes: []api.Address{{Name: i.name, URL: i.url}},
+			Placement: slices.Repeat([]round.ReplicaSet{{i.name, i.name, i.name}}, len(m.Shards)),
+		}
+	})
+	handle("GET /v1/rounds/{round}/manifest", func(r *http.Request, m *round.Manifest) any {
+		return round.Shorten(m.Bytes(), api.Details[r.URL.Query().Get("detail")])
+	})
+	handle("GET /v1/rounds/{round}/shards/{shard}/aggregate", func(r *http.Request, m *round.Manifest) any {
+		return i.aggregates[m.Shards[must.Get(strconv.Atoi(r.PathValue("shard")))].Aggregate]
+	})
+	handle("GET /v1/notices", func(*http.Request, *round.Manifest) any { return i.notices })
+	handle("POST /v1/complaints", func(r *http.Request, _ *round.Manifest) any {
+		var complaint round.Complaint
+		must.Do(json.NewDecoder(r.Body).Decode(&complaint))
+		i.complaints = append(i.complaints, complaint)
+		return nil
+	})
+	return mux
+}
+
+// serve gives the impostor a published round, as any node has it.
+func (i *impostor) serve(v *victim, p *remote.Publication) {
+	must.Do(v.operator.Download(v.ctx, p, api.Aggregate, func(_ int, data []byte) error {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		i.aggregates[round.HashOf(data)] = slices.Clone(data)
+		return nil
+	}))
+	i.forge(p.Manifest, func(*round.Manifest) {})
+}
+
+// forge serves a changed copy of a manifest from now on.
+func (i *impostor) forge(original *round.Manifest, change func(*round.Manifest)) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	m := must.Get(round.ParseManifest(original.Bytes()))
+	change(m)
+	i.manifests[m.Round] = m
+}
+
+// spoil changes a shard's aggregate, and gives the manifest its new hash. It is for use within forge.
+func (i *impostor) spoil(m *round.Manifest, shard int) {
+	data := slices.Clone(i.aggregates[m.Shards[shard].Aggregate])
+	for at := range data {
+		data[at] ^= 0x55
+	}
+	m.Shards[shard].Aggregate, i.aggregates[round.HashOf(data)] = round.HashOf(data), data
+}

@@ -1,0 +1,186 @@
+package liar
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+// issue returns another certificate for a node, such as one from before or after a renewal.
+func (v *victim) issue(node int, notAfter time.Time) *identity.Credentials {
+	authority := must.Get(identity.LoadAuthority(v.AuthorityDir()))
+	return must.Get(authority.Credentials(identity.Subject{Role: identity.Node, Name: devcluster.NodeName(node), NotAfter: notAfter}))
+}
+
+func TestOneNodeCannotShowABankAnotherModel(t *testing.T) {
+	inBothProfiles(t, func(v *victim) {
+		p, i, own := v.play(1), v.impostor(0, 0), v.credentials(0)
+		i.serve(v, p)
+		for name, vouch := range map[string]func(m *round.Manifest){
+			"with the true manifest's vouchers": func(*round.Manifest) {},
+			"with its own voucher":              func(m *round.Manifest) { roundtest.Vouch(m, own) },
+			"with its own voucher twice":        func(m *round.Manifest) { roundtest.Vouch(m, own, own) },
+			"with two certificates of its own":  func(m *round.Manifest) { roundtest.Vouch(m, own, v.issue(0, time.Time{})) },
+			"with an operator's voucher":        func(m *round.Manifest) { roundtest.Vouch(m, own, v.operator.Credentials()) },
+			"with another federation's node":    func(m *round.Manifest) { roundtest.Vouch(m, own, roundtest.New().Node("node-2")) },
+			"with its own and the true vouchers": func(m *round.Manifest) {
+				honest := m.Vouchers
+				m.Vouchers = append(roundtest.Vouch(m, own).Vouchers, honest[:2]...)
+			},
+		} {
+			i.forge(p.Manifest, func(m *round.Manifest) { i.spoil(m, 0); vouch(m) })
+			_, err := i.bank.Fetch(v.ctx, 1, 0)
+			v.want(name, err, refusal.VerificationFailed, "fewer than 2 different nodes vouch for shard 0")
+		}
+		// The bank never read a forged aggregate, so it was no oracle for one.
+		if slices.ContainsFunc(i.heard, func(request string) bool { return strings.HasSuffix(request, "aggregate") }) {
+			v.t.Error("the bank downloaded an aggregate that nobody had vouched for")
+		}
+		i.serve(v, p)
+		must.Get(i.bank.Fetch(v.ctx, 1, 0))
+	})
+}
+
+func TestRevokedAndExpiredNodesCannotVouch(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
+	first, stolen, own := v.play(1), v.credentials(3), v.credentials(0)
+	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "node", Name: "node-4"}))
+	v.play(2)
+	must.Get(v.bank(0).Fetch(v.ctx, 2, 0))
+	p := v.play(3)
+
+	// The impostor hides the revocation, from a bank that has learnt of it.
+	i := v.impostor(0, 0)
+	i.serve(v, p)
+	i.forge(p.Manifest, func(m *round.Manifest) { m.Notices = m.Federation; roundtest.Vouch(m, own, stolen) })
+	_, err := i.bank.Fetch(v.ctx, 3, 0)
+	v.want("a revoked node's voucher", err, refusal.VerificationFailed, "node node-4 had been revoked")
+
+	// It backdates the round to when an old certificate was good.
+	expired := v.issue(1, time.Now().Add(-time.Minute))
+	i.forge(p.Manifest, func(m *round.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour); roundtest.Vouch(m, own, expired) })
+	_, err = i.bank.Fetch(v.ctx, 3, 0)
+	v.want("an expired certificate's voucher", err, refusal.VerificationFailed, "had expired")
+
+	// What the revoked node vouched for in its time stands.
+	i.serve(v, first)
+	i.forge(first.Manifest, func(m *round.Manifest) { roundtest.Vouch(m, own, stolen) })
+	must.Get(i.bank.Fetch(v.ctx, 1, 0))
+
+	// Nor can the impostor withhold a revocation that honest nodes have vouched for, or make one up.
+	fresh := v.impostor(0, 1)
+	fresh.serve(v, p)
+	_, err = fresh.bank.Fetch(v.ctx, 3, 0)
+	v.want("no notices", err, refusal.VerificationFailed, "not those that the manifest names")
+	revoke := round.Instruction{Revoke: &round.Revocation{Role: "node", Name: "node-2"}}
+	fresh.mu.Lock()
+	fresh.notices = []*round.SignedOrder{must.Get(round.Tip{}.Sign(own, time.Now(), revoke))}
+	fresh.mu.Unlock()
+	_, err = fresh.bank.Fetch(v.ctx, 3, 0)
+	v.want("a node's own notice", err, refusal.VerificationFailed, "a notice is forged")
+}
+
+// Two nodes together can vouch for anything. A bank that sees both histories can prove it.
+func TestTwoHistoriesEndInProof(t *testing.T) {
+	v := newVictim(t, nil)
+	v.play(1)
+	must.Get(v.bank(0).Fetch(v.ctx, 1, 0))
+	first, second, third := must.Get(v.operator.Await(v.ctx, 1, 0)), v.play(2), v.play(3)
+	colluders := []*identity.Credentials{v.credentials(0), v.credentials(1)}
+	for contradiction, forge := range map[string]func(i *impostor) (fetch uint64){
+		"round 1 has two different results": func(i *impostor) uint64 {
+			i.forge(first.Manifest, func(m *round.Manifest) { i.spoil(m, 0); roundtest.Vouch(m, colluders...) })
+			return 1
+		},
+		"round 2 leaves out round 1": func(i *impostor) uint64 {
+			i.forge(second.Manifest, func(m *round.Manifest) { m.Previous = 0; roundtest.Vouch(m, colluders...) })
+			return 2
+		},
+		// The bank skips round 2, and the fork is in that one.
+		"round 2 follows another result for round 1": func(i *impostor) uint64 {
+			var forged round.Hash
+			i.forge(second.Manifest, func(m *round.Manifest) { m.PreviousManifest[0]++; forged = roundtest.Vouch(m, colluders...).Hash() })
+			i.forge(third.Manifest, func(m *round.Manifest) { m.PreviousManifest = forged; roundtest.Vouch(m, colluders...) })
+			return 3
+		},
+	} {
+		i := v.impostor(0, 0)
+		i.serve(v, first)
+		_, err := i.bank.Fetch(v.ctx, forge(i), 0)
+		v.want("fetching", err, refusal.VerificationFailed, contradiction)
+		proof := regexp.MustCompile(`--proof (\S+\.json)`).FindStringSubmatch(fmt.Sprint(err))
+		if proof == nil {
+			t.Fatalf("no proof is named in: %v", err)
+		}
+		// Another bank checks it, with nothing but its own kit.
+		audit := func() ([]byte, error) {
+			return exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), "audit", "--json", "--kit", v.BankKit(2), "--proof", proof[1]).Output()
+		}
+		var verdict round.Verdict
+		must.Do(json.Unmarshal(must.Get(audit()), &verdict))
+		if !strings.Contains(verdict.Contradiction, contradiction) || !slices.Equal(verdict.Later, []round.NodeName{"node-1", "node-2"}) {
+			t.Errorf("the verdict is %+v", verdict)
+		}
+		must.Do(os.WriteFile(proof[1], must.Get(json.Marshal(round.Fork{Earlier: first.Encoded, Later: second.Encoded})), 0o600))
+		if _, err := audit(); err == nil {
+			t.Error("two honest manifests passed for a proof")
+		}
+	}
+}
+
+// Even two nodes that can make a bank decrypt what they like learn only whether the
+// whole round passed, and only once.
+func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) {
+		s.Federation.Profile, s.Federation.Model = plan.Standard, model.Flat(600_000)
+	})
+	p, colluders := v.play(1), []*identity.Credentials{v.credentials(0), v.credentials(1)}
+	shards := len(p.Manifest.Shards)
+	if shards < 10 {
+		t.Fatalf("%d shards are too few to show a download that stops early", shards)
+	}
+	honest := v.impostor(0, 0)
+	honest.serve(v, p)
+	must.Get(honest.bank.Fetch(v.ctx, 1, 0))
+	for _, spoilt := range [][]int{{0}, {shards - 1}, {1, 3, 5, 7, 9}} {
+		i := v.impostor(0, 0)
+		i.serve(v, p)
+		i.forge(p.Manifest, func(m *round.Manifest) {
+			for _, shard := range spoilt {
+				i.spoil(m, shard)
+			}
+			roundtest.Vouch(m, colluders...)
+		})
+		_, err := i.bank.Fetch(v.ctx, 1, 0)
+		v.want("fetching", err, refusal.VerificationFailed, "ciphertext")
+		last := len(i.heard) - 1
+		if !slices.Equal(slices.Sorted(slices.Values(i.heard[:last])), slices.Sorted(slices.Values(honest.heard))) || i.heard[last] != "POST /v1/complaints" {
+			t.Errorf("with shards %v spoilt the bank asked for\n%v\nand otherwise for\n%v", spoilt, i.heard, honest.heard)
+		}
+		// A second guess is refused before it is downloaded.
+		i.heard = nil
+		i.forge(p.Manifest, func(m *round.Manifest) { i.spoil(m, 2); roundtest.Vouch(m, colluders...) })
+		_, err = i.bank.Fetch(v.ctx, 1, 0)
+		v.want("fetching again", err, refusal.VerificationFailed, "two different results")
+		if slices.ContainsFunc(i.heard, func(request string) bool { return strings.HasSuffix(request, "aggregate") }) {
+			t.Error("the bank downloaded a second aggregate for one round")
+		}
+	}
+}

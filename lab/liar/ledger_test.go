@@ -1,0 +1,212 @@
+package liar
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
+)
+
+// upload stores a well-formed update on the honest nodes under a bank's name, as a
+// replica may, and returns the receipt that it would get, without a signature.
+func (f *forger) upload(n round.Number, bank round.Bank) *round.Receipt {
+	state := f.state()
+	r := state.Rounds[n]
+	receipt := &round.Receipt{Round: n, Entry: round.Entry{Bank: bank, Weight: 1}, Consent: round.Consent{Terms: r.Terms()}}
+	for shard := range r.Placement {
+		ciphertexts := make([]byte, r.Span(shard).Count*r.Params.UploadBytes())
+		h := round.Header{Key: r.Key.ID, Round: n, Bank: bank, Weight: 1, Shard: shard, Span: r.Span(shard)}
+		h.Fingerprint = must.Get(r.Params.Check(h.First, ciphertexts))
+		piece := append(h.Bytes(), ciphertexts...)
+		for _, node := range state.Nodes {
+			conn := &api.Conn{Conn: new(transport.Dialer).Dial(node.PeerURL, f.kit.Credentials.ClientTLS(string(node.Name)))}
+			must.Get(conn.CopyPiece(f.ctx, n, round.HashOf(piece), 0, piece))
+			conn.CloseIdle()
+		}
+		receipt.Pieces, receipt.Fingerprint = append(receipt.Pieces, round.HashOf(piece)), r.Params.AddScaled(receipt.Fingerprint, h.Fingerprint, 1)
+	}
+	receipt.Digest = round.Digest(receipt.Pieces)
+	return receipt
+}
+
+// wantNoVouchers waits until both honest nodes have judged the round, and checks that neither signed.
+func (f *forger) wantNoVouchers(n round.Number, objection string) {
+	f.t.Helper()
+	for node := 1; node <= 2; node++ {
+		if status := f.until(node, objection); !strings.Contains(status.Warnings[0], "may be lying") {
+			f.t.Errorf("the status does not warn: %+v", status)
+		}
+	}
+	for name, report := range f.state().Reports[n] {
+		if report.Signature.Value != nil {
+			f.t.Errorf("%s vouched for round %d", name, n)
+		}
+	}
+}
+
+// publish marks a round as published on the forger's word alone, and checks that
+// no honest node serves it.
+func (f *forger) publish(n round.Number) {
+	f.t.Helper()
+	f.write(func(s *round.State, c *round.Change) {
+		r := new(*s.Rounds[n])
+		r.Phase, r.Results = round.Published, make([]round.Result, len(r.Placement))
+		for shard := range r.Results {
+			// An upload passes for the aggregate.
+			r.Results[shard].Aggregate = s.Receipts[n].All()[0].Pieces[shard]
+		}
+		m := roundtest.Vouch(s.ManifestOf(r), f.kit.Credentials, f.kit.Credentials)
+		bare, hashed := round.Shorten(m.Bytes(), round.Bare), round.Shorten(m.Bytes(), round.Bare+1)
+		r.Manifest, r.Vouchers = m.Hash(), bare[len(hashed)+4:]
+		c.Rounds, c.Head.Latest, c.Head.LatestManifest = []*round.Round{r}, n, r.Manifest
+	})
+	for _, node := range f.Nodes()[1:] {
+		conn := f.operator.Conn(round.NodeName(node.Name))
+		_, err := conn.Manifest(f.ctx, n, round.Short, time.Second)
+		f.want("the manifest", err, refusal.Unavailable, "no sound manifest")
+		_, err = conn.Shard(f.ctx, n, 0, api.Aggregate, nil)
+		f.want("the aggregate", err, refusal.Unavailable, "no sound manifest")
+	}
+}
+
+func TestNodeCannotUploadUnderABanksName(t *testing.T) {
+	inBothProfiles(t, func(v *victim) {
+		f := v.forger()
+		for i, sign := range []func(*round.Receipt) identity.Signature{
+			func(*round.Receipt) identity.Signature { return identity.Signature{} },
+			func(r *round.Receipt) identity.Signature { return f.state().Receipts[r.Round].All()[0].Signature },
+			func(r *round.Receipt) identity.Signature { return must.Get(f.kit.Credentials.Sign("claim", r.Bytes())) },
+		} {
+			n := round.Number(i + 1)
+			clustertest.Submit(v.t, v.Cluster, uint64(n), 0, 1, 2)
+			receipt := f.upload(n, "bank-0004")
+			receipt.Signature = sign(receipt)
+			f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+			f.wantNoVouchers(n, "round "+string(rune('1'+i))+": a receipt in the ledger is forged")
+			must.Do(v.operator.Abandon(v.ctx, n, "it is forged"))
+			v.until(1, "is open")
+		}
+		// The forger has cost the federation rounds, and nothing else.
+		v.play(4)
+		must.Get(v.bank(3).Fetch(v.ctx, 4, 0))
+	})
+}
+
+func TestNodeCannotReplayAnUpdateInALaterRound(t *testing.T) {
+	v := newVictim(t, nil)
+	f := v.forger()
+	clustertest.Submit(t, v.Cluster, 1, 3)
+	replayed := *f.state().Receipts[1].All()[0]
+	must.Do(v.operator.Abandon(v.ctx, 1, "a test"))
+	v.until(1, "Round 2 is open")
+	clustertest.Submit(t, v.Cluster, 2, 0, 1, 2)
+	replayed.Round = 2
+	f.write(func(_ *round.State, c *round.Change) { c.Receipt = &replayed })
+	f.wantNoVouchers(2, "bank-0004 did not sign this update for round 2")
+}
+
+func TestNodeCannotPublishOneBanksUpdate(t *testing.T) {
+	for objection, forge := range map[string]func(*round.Round){
+		"does not have the key and the terms": func(r *round.Round) { r.Quorum, r.Phase = 1, round.Closed },
+		"fewer banks than the quorum":         func(r *round.Round) { r.Phase = round.Closed },
+	} {
+		t.Run(objection, func(t *testing.T) {
+			inBothProfiles(t, func(v *victim) {
+				f := v.forger()
+				clustertest.Submit(v.t, v.Cluster, 1, 0)
+				f.editRound(1, forge)
+				f.wantNoVouchers(1, objection)
+				f.publish(1)
+			})
+		})
+	}
+}
+
+// The difference between a round's sums with and without a bank would be its update.
+func TestNodesVouchOnlyOnceForARound(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.Manual = true })
+	f := v.forger()
+	must.Do(v.operator.OpenRound(v.ctx, 1))
+	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
+	before := f.state()
+	clustertest.Submit(t, v.Cluster, 1, 3)
+	must.Get(v.operator.Await(v.ctx, 1, clustertest.Patience))
+	for f.state().Rounds[1].Phase != round.Retired {
+		time.Sleep(20 * time.Millisecond)
+	}
+	// It even waits until the others have restarted, one at a time.
+	for _, node := range v.Nodes()[1:] {
+		must.Do(v.Stop(v.ctx, node.Name))
+		must.Do(v.Start(v.ctx, node.Name))
+	}
+	f.write(func(_ *round.State, c *round.Change) {
+		c.Rounds, c.Head.Latest, c.Head.LatestManifest = []*round.Round{before.Rounds[1]}, 0, round.Hash{}
+	})
+	for _, receipt := range before.Receipts[1].All() {
+		f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+	}
+	f.editRound(1, func(r *round.Round) { r.Phase, r.Orders = round.Closed, 1 })
+	f.wantNoVouchers(1, "has changed round 1 since it closed")
+}
+
+func TestNodeCannotGiveOrRewriteOrders(t *testing.T) {
+	v := newVictim(t, nil)
+	f := v.forger()
+	must.Get(v.operator.SetCap(v.ctx, "bank-0001", 999))
+	log := must.Get(v.operator.Log(v.ctx))
+	for _, what := range []round.Instruction{
+		{Revoke: &round.Revocation{Role: "operator", Name: "operator"}},
+		{Revoke: &round.Revocation{Role: "bank", Name: "bank-0002"}},
+		{Amend: &round.Amendment{Quorum: new(4)}},
+	} {
+		for sequence := range uint64(2) {
+			f.write(func(s *round.State, c *round.Change) {
+				c.Orders, c.FirstOrder = []*round.SignedOrder{must.Get(s.Tip().Sign(f.kit.Credentials, time.Now(), what))}, sequence+1
+			})
+		}
+	}
+	v.until(1, "may be lying")
+	if now := must.Get(remoteOf(v.BankKit(1)).Log(v.ctx)); !slices.Equal(now, log) {
+		t.Errorf("a bank reads the log %v, not %v", now, log)
+	}
+	if m := v.play(1).Manifest; m.Quorum != 3 || len(m.Banks) != 4 {
+		t.Errorf("round 1 has a quorum of %d and %d banks", m.Quorum, len(m.Banks))
+	}
+	must.Get(v.operator.SetCap(v.ctx, "bank-0001", 998))
+}
+
+func TestNodeCannotUndoAnOrderByDeletingIt(t *testing.T) {
+	v := newVictim(t, nil)
+	f := v.forger()
+	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "bank", Name: "bank-0004"}))
+	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
+	must.Get(v.operator.Await(v.ctx, 1, clustertest.Patience))
+	for _, e := range must.Get(f.kv.List(f.ctx, "sealedsum/")) {
+		if strings.Contains(e.Key, "/order/") {
+			must.Get(f.kv.Txn(f.ctx, nil, []ledger.Op{{Key: e.Key}}))
+		}
+	}
+	f.write(func(*round.State, *round.Change) {})
+	_, err := remoteOf(v.BankKit(3)).Status(v.ctx)
+	v.want("the revoked bank's call", err, refusal.Forbidden, "revoked")
+
+	// Nodes that restart have only the ledger to learn the orders from, but know that one is missing.
+	for _, node := range v.Nodes() {
+		must.Do(v.Stop(v.ctx, node.Name))
+		must.Do(v.Start(v.ctx, node.Name))
+	}
+	f.wantNoVouchers(2, "order 1, which this node has seen, is gone")
+	_, err = remoteOf(v.BankKit(0)).Log(v.ctx)
+	v.want("a bank's reading of the log", err, refusal.VerificationFailed, "lacks order 1")
+}
