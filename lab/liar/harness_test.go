@@ -195,6 +195,8 @@ func (i *impostor) routes() http.Handler {
 	handle("GET /v1/rounds/{round}/shards/{shard}/aggregate", func(r *http.Request, m *round.Manifest) any {
 		return i.aggregates[m.Shards[must.Get(strconv.Atoi(r.PathValue("shard")))].Aggregate]
 	})
+	handle("GET /v1/orders/tip", func(*http.Request, *round.Manifest) any { return round.Tip{} })
+	handle("POST /v1/orders", func(*http.Request, *round.Manifest) any { return api.Outcome{} })
 	handle("GET /v1/notices", func(*http.Request, *round.Manifest) any { return i.notices })
 	handle("POST /v1/complaints", func(r *http.Request, _ *round.Manifest) any {
 		var complaint round.Complaint

@@ -14,7 +14,9 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -182,5 +184,23 @@ func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
 		if slices.ContainsFunc(i.heard, func(request string) bool { return strings.HasSuffix(request, "aggregate") }) {
 			t.Error("the bank downloaded a second aggregate for one round")
 		}
+	}
+}
+
+// The node that is to be revoked says "done" and does nothing, or has the operator
+// sign an order that would take effect only in the distant future.
+func TestNodeCannotTalkItsWayOutOfItsRevocation(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
+	f, stolen := v.forger(), round.Revocation{Role: "node", Name: "node-4"}
+	f.write(func(s *round.State, c *round.Change) {
+		misled := round.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}
+		c.Orders, c.FirstOrder = []*round.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), round.Instruction{Revoke: &stolen}))}, 1
+	})
+	i := v.impostor(3, 0)
+	k := must.Get(kit.Open(v.OperatorKit()))
+	k.Federation.Nodes = []kit.Address{{Name: "node-4", URL: i.url}, k.Federation.Nodes[0]}
+	must.Get(remote.New(k, nil).Revoke(v.ctx, stolen))
+	if at := f.state().Revoked[stolen]; at.Latest != 0 || len(i.heard) != 2 {
+		t.Errorf("the revocation applies after round %d, and the impostor heard %v", at.Latest, i.heard)
 	}
 }

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -70,7 +71,26 @@ func (c *Cluster) Amend(ctx context.Context, a round.Amendment) (*api.Outcome, e
 // Revoke bars a certificate or a holder. Each node refuses it as soon as it
 // has the outcome's revision, which Spread waits for.
 func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
-	return c.Order(ctx, round.Instruction{Revoke: new(r.Canonical())})
+	what, first := round.Instruction{Revoke: new(r.Canonical())}, (*api.Conn)(nil)
+	outcome, err := ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) {
+		first = conn
+		return conn.Order(ctx, c.Credentials(), what)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The node that answered may be the very one whose key was stolen, and may only
+	// have pretended. If it was honest, giving the order to a second does nothing.
+	for name := range c.nodes.healthyFirst(c.nodes.names()) {
+		if conn := c.Conn(name); conn != first {
+			if again, err := conn.Order(ctx, c.Credentials(), what); err == nil {
+				outcome.Revision = again.Revision
+				return outcome, nil
+			}
+		}
+	}
+	outcome.Warning = strings.TrimSpace("Only one node has confirmed this; repeat it when another answers. " + outcome.Warning)
+	return outcome, nil
 }
 
 // Spread waits until every node that is not marked down has followed the

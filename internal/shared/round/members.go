@@ -113,9 +113,9 @@ func (p *Policy) decideRevocation(o *Order, by identity.Identity, r Revocation) 
 		return nil, refusal.New(refusal.BadRequest, "you would lock yourself out; revoke %s with another operator's kit", r)
 	case r.Role == string(identity.Bank) && !enrolled:
 		return nil, notEnrolled(Bank(r.Name))
-	case p.Revoked.Has(r) && o.Remove != "":
+	case p.Revoked.covers(r, o.At) && o.Remove != "":
 		return func(*Policy) {}, nil // a revoked node has yet to be taken off the list
-	case p.Revoked.Has(r):
+	case p.Revoked.covers(r, o.At):
 		return nil, nil
 	}
 	return func(p *Policy) {

@@ -78,10 +78,7 @@ func (ns Notices) With(more ...Notice) Notices {
 			continue
 		}
 		next.All = append(next.All, n)
-		if n.Revoked == nil {
-			continue
-		}
-		if first, known := next.Revoked[*n.Revoked]; !known || n.At.Latest < first.Latest {
+		if n.Revoked != nil && !next.Revoked.covers(*n.Revoked, n.At) {
 			next.Revoked[*n.Revoked] = n.At
 		}
 	}

@@ -201,7 +201,7 @@ func ReadLog(v Verifier, genesis Hash, orders []*SignedOrder) ([]Action, Revocat
 		if err != nil {
 			return nil, nil, refusal.New(refusal.VerificationFailed, "order %d of the log is forged (%v); tell the other banks and operators", at.Count+1, err)
 		}
-		if r, ok := o.revocation(); ok && !revoked.Has(r) {
+		if r, ok := o.revocation(); ok && !revoked.covers(r, o.At) {
 			revoked[r] = o.At
 		}
 		at = Position{o.Sequence(), signed.Hash()}

@@ -51,6 +51,13 @@ func (all Revocations) Has(r Revocation) bool {
 	return revoked
 }
 
+// covers reports whether r has been ordered at or before a moment. A node that lies
+// can have an operator sign a moment far in the future, and repeating the order mends that.
+func (all Revocations) covers(r Revocation, at Moment) bool {
+	first, revoked := all[r]
+	return revoked && first.Newest <= at.Newest && first.Latest <= at.Latest
+}
+
 // check refuses a certificate that was revoked at a moment for which counts is true.
 func (all Revocations) check(id identity.Identity, counts func(Moment) bool) error {
 	for _, r := range []Revocation{{Role: string(id.Role), Name: id.Name}, {Serial: id.Serial}} {
