@@ -44,6 +44,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [repair](repair.md) | how many pieces to fetch at once |
 | [overload](overload.md) | ordering pieces, and then admitting uploads |
 | [admission](admission.md) | signed tickets, measured links, and a meter for each bank |
+| [trust](trust.md) | signed orders, updates and results, so that no single node or operator is trusted |
 | **Scale** | |
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
 | [placement](placement.md) | rings, triples and random sets |
