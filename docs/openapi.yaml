@@ -193,6 +193,16 @@ paths:
       responses:
         '204': {description: The ledger has this complaint or enough others.}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/consents:
+    get:
+      operationId: consents
+      summary: The banks' signatures that this node has kept of a retained round, or `not_held`
+      x-roles: [operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/orders/tip:
     get:
       operationId: tip

@@ -56,6 +56,7 @@ Names that share less with their neighbours take more than these 18 bytes a bank
 - A node first remembered what it had vouched for only in memory. A liar would just have waited for a restart.
 - A node signed any result that it held of a closed round. But it also copies the results of a published round from others, so a liar could have marked a round published with
   its own result, let the others copy that, and marked it closed again. A node now signs only what it has added up itself, from the very list in the statement.
+- A running sum was named after the ledger's list at the time of storing it, which a liar could have changed since the adding. It is now named after what was added.
 - An operator gave a revocation to one node, which could be the one being revoked. It now goes to two.
 - Real signatures made the simulation's seeds stop replaying, until the keys were drawn from the seed too.
 - Two planted bugs that published too early were no longer caught, because the vouchers stopped them first. Those tests now switch the vouchers off as well.

@@ -22,6 +22,8 @@ type auditResult struct {
 	Round       round.Number `json:"round"`
 	Banks       int          `json:"banks"`
 	TotalWeight uint64       `json:"total_weight"`
+	// Unproven has the banks whose own signature no node could show.
+	Unproven []round.Bank `json:"unproven_banks,omitempty"`
 }
 
 func newAuditCommand() *cobra.Command {
@@ -31,7 +33,8 @@ func newAuditCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit --kit KIT (--round R | --export DIR [--from R] [--to R] | --proof FILE)",
 		Short: "Check a published sum against its receipts, without any key",
-		Long: "Check a published sum against its receipts' fingerprints, and redo its shrink.\n" +
+		Long: "Check the nodes' and the banks' signatures of a published round, check its sum against\n" +
+			"its receipts' fingerprints, and redo its shrink.\n" +
 			"It needs an operator's kit, which holds no secret key.\n\n" +
 			"With --export, check a range of rounds and their hash chain with no network, in a\n" +
 			"folder that 'export' or 'backup' wrote. The kit then says only whose signatures to trust.\n\n" +
@@ -57,9 +60,15 @@ func newAuditCommand() *cobra.Command {
 			if err := cluster.Audit(cmd.Context(), p); err != nil {
 				return failedResult{err, result}
 			}
-			result.OK = true
+			result.OK, result.Unproven = true, cluster.AuditSignatures(cmd.Context(), p.Manifest)
 			return printResult(cmd, result, func(w io.Writer) {
 				fmt.Fprintf(w, "ok: round %d is exactly the weighted sum of its %d receipts\n", result.Round, result.Banks)
+				if result.Unproven == nil {
+					fmt.Fprintln(w, "two nodes vouch for each shard, and each bank signed its update")
+				} else {
+					fmt.Fprintf(w, "two nodes vouch for each shard, but no node could show the signatures of %d banks; unless their disks were lost, "+
+						"ask those banks (--json lists them)\n", len(result.Unproven))
+				}
 			})
 		},
 	}

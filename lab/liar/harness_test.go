@@ -105,7 +105,7 @@ func (v *victim) forger() *forger {
 	dir := v.Nodes()[0].Dir
 	conn := must.Get(etcdconn.Dial(urls, filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile), filepath.Join(dir, identity.NodeCAFile)))
 	f := &forger{victim: v, kit: must.Get(kit.Open(dir)), kv: ledger.Etcd{Connection: conn}}
-	f.ledger = ledger.New(f.kv, must.Get(must.Get(f.kit.Genesis()).Policy(f.kit.Credentials)), slog.New(slog.DiscardHandler))
+	f.ledger = ledger.New(f.kv, must.Get(must.Get(f.kit.Genesis()).Policy(f.kit.Credentials)), "", slog.New(slog.DiscardHandler))
 	var running sync.WaitGroup
 	running.Go(func() { _ = f.ledger.Run(v.t.Context()) }) // a failure shows in the next write
 	v.t.Cleanup(func() { running.Wait(); conn.Close() })
@@ -122,6 +122,17 @@ func (f *forger) write(forge func(s *round.State, c *round.Change)) {
 		forge(s, c)
 		return c, nil
 	}))
+}
+
+// deleteKeys deletes every record whose key has some text in it, and then has the
+// nodes notice, as they do at the end of each transaction.
+func (f *forger) deleteKeys(text string) {
+	for _, e := range must.Get(f.kv.List(f.ctx, "sealedsum/")) {
+		if strings.Contains(e.Key, text) {
+			must.Get(f.kv.Txn(f.ctx, nil, []ledger.Op{{Key: e.Key}}))
+		}
+	}
+	f.write(func(*round.State, *round.Change) {})
 }
 
 func (f *forger) editRound(n round.Number, edit func(*round.Round)) {

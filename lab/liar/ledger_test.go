@@ -8,7 +8,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
-	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -192,12 +191,7 @@ func TestNodeCannotUndoAnOrderByDeletingIt(t *testing.T) {
 	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "bank", Name: "bank-0004"}))
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
 	must.Get(v.operator.Await(v.ctx, 1, clustertest.Patience))
-	for _, e := range must.Get(f.kv.List(f.ctx, "sealedsum/")) {
-		if strings.Contains(e.Key, "/order/") {
-			must.Get(f.kv.Txn(f.ctx, nil, []ledger.Op{{Key: e.Key}}))
-		}
-	}
-	f.write(func(*round.State, *round.Change) {})
+	f.deleteKeys("/order/")
 	_, err := remoteOf(v.BankKit(3)).Status(v.ctx)
 	v.want("the revoked bank's call", err, refusal.Forbidden, "revoked")
 
@@ -209,4 +203,48 @@ func TestNodeCannotUndoAnOrderByDeletingIt(t *testing.T) {
 	f.wantNoVouchers(2, "order 1, which this node has seen, is gone")
 	_, err = remoteOf(v.BankKit(0)).Log(v.ctx)
 	v.want("a bank's reading of the log", err, refusal.VerificationFailed, "lacks order 1")
+}
+
+// Replicas copy the results of a published round. The forger has them copy another
+// file in that way, and then closes the round again with the list that they have checked.
+func TestNodesVouchOnlyForWhatTheyAddedUp(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.Manual = true })
+	f := v.forger()
+	must.Do(v.operator.OpenRound(v.ctx, 1))
+	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
+	forged := make([]round.Result, len(f.state().Rounds[1].Placement))
+	for shard := range forged {
+		piece := f.state().Receipts[1].All()[0].Pieces[shard]
+		forged[shard] = round.Result{Sum: piece, Aggregate: piece}
+	}
+	f.editRound(1, func(r *round.Round) { r.Phase, r.Results, r.Orders = round.Published, forged, 1 })
+	for _, honest := range []round.NodeName{"node-2", "node-3"} {
+		for len(f.state().CurrentReport(1, honest).Results) < len(forged) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	f.editRound(1, func(r *round.Round) { r.Phase, r.Results = round.Closed, nil })
+	// Deleting their reports makes them report again, which shows that they have seen the close.
+	f.deleteKeys("/report/")
+	for _, honest := range []round.NodeName{"node-2", "node-3"} {
+		for len(f.state().CurrentReport(1, honest).Results) < len(forged) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		if report := f.state().CurrentReport(1, honest); report.Results[0] == forged[0] && report.Signature.Value != nil {
+			t.Errorf("%s vouched for a result that it had only copied", honest)
+		}
+	}
+}
+
+func TestAuditChecksEachBanksSignature(t *testing.T) {
+	v := newVictim(t, nil)
+	m := v.play(1).Manifest
+	for v.operator.AuditSignatures(v.ctx, m) != nil && v.ctx.Err() == nil {
+		time.Sleep(20 * time.Millisecond) // the nodes store them in the background
+	}
+	v.wantOutput("audit --round 1", v.OperatorKit(), `{"ok":true,"round":1,"banks":4,"total_weight":4}`)
+	m.Banks[2].Digest[0]++
+	if unproven := v.operator.AuditSignatures(v.ctx, m); !slices.Equal(unproven, []round.Bank{"bank-0003"}) {
+		t.Errorf("with the update of bank-0003 replaced, the audit doubts %v", unproven)
+	}
 }

@@ -153,3 +153,24 @@ func (c *Cluster) Drain(ctx context.Context, name round.NodeName, waiting func(r
 func (c *Cluster) Snapshot(ctx context.Context) (*round.Snapshot, error) {
 	return ask(ctx, c.Any, func(conn *api.Conn) (*round.Snapshot, error) { return conn.Snapshot(ctx) })
 }
+
+// AuditSignatures returns the banks of a round whose own signature of their entry no
+// node can show. Those that vouch for the round have checked them all, but the
+// copies are not replaced when every node that had them has lost its disk.
+func (c *Cluster) AuditSignatures(ctx context.Context, m *round.Manifest) (unproven []round.Bank) {
+	signed := map[round.Bank]bool{}
+	for name := range c.nodes.healthyFirst(c.nodes.names()) {
+		if consents, err := c.Conn(name).Consents(ctx, m.Round); err == nil {
+			m.AuditConsents(c.env, consents, signed)
+		}
+		if len(signed) == len(m.Banks) {
+			break
+		}
+	}
+	for _, e := range m.Banks {
+		if !signed[e.Bank] {
+			unproven = append(unproven, e.Bank)
+		}
+	}
+	return unproven
+}

@@ -76,7 +76,7 @@ func New(c Config) *Store {
 		disk:      &disk{Disk: c.Disk, log: c.Log},
 		fetcher:   &fetcher{self: c.Self, peers: c.Peers, slots: make(chan struct{}, maxFetches), overtakenAt: map[round.NodeName]time.Time{}},
 		inventory: &inventory{entries: map[File]entry{}},
-		results:   results{own: map[Shard]round.Result{}, aggregates: map[File][]byte{}},
+		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
 		partials:  partials{own: map[round.GroupShard][]round.PartialSum{}, changed: make(chan struct{})},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -17,10 +18,16 @@ type results struct {
 	reads singleflight.Group
 
 	mu  sync.Mutex
-	own map[Shard]round.Result
+	own map[Shard]ownResult
 	// aggregates are kept in memory until a later round publishes, since every bank
 	// will ask for them. They include those that only other nodes keep on disk.
 	aggregates map[File][]byte
+}
+
+type ownResult struct {
+	round.Result
+	// basis is what this node added it up from. A result that was copied has none.
+	basis round.Hash
 }
 
 func (r *results) cached(f File) []byte {
@@ -41,7 +48,7 @@ func (r *results) cache(state *round.State, f File, aggregate []byte) {
 func (r *results) forgetOld(state *round.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.own, func(id Shard, _ round.Result) bool { return isGone(state, id.Round) })
+	maps.DeleteFunc(r.own, func(id Shard, _ ownResult) bool { return isGone(state, id.Round) })
 	maps.DeleteFunc(r.aggregates, func(f File, _ []byte) bool { return f.Round < state.Latest || isGone(state, f.Round) })
 }
 
@@ -50,18 +57,42 @@ func (s *Store) Result(id Shard) (round.Result, bool) {
 	s.results.mu.Lock()
 	defer s.results.mu.Unlock()
 	own, ok := s.results.own[id]
-	return own, ok
+	return own.Result, ok
+}
+
+// IsMadeFrom reports whether this node has added up a result itself, from some basis.
+func (s *Store) IsMadeFrom(id Shard, r round.Result, basis round.Hash) bool {
+	s.results.mu.Lock()
+	defer s.results.mu.Unlock()
+	return s.results.own[id] == ownResult{r, basis}
+}
+
+func consentsFile(n round.Number) string { return roundFolder(n) + "/consents" }
+
+// KeepConsents stores the banks' signatures for audits, until their round expires.
+// Every node that saw them does, so a lost copy is not replaced.
+func (s *Store) KeepConsents(n round.Number, receipts []*round.Receipt) error {
+	return s.WriteNote(consentsFile(n), round.EncodeConsents(receipts))
+}
+
+// Consents returns what KeepConsents stored.
+func (s *Store) Consents(n round.Number) ([]byte, error) {
+	data, err := s.ReadNote(consentsFile(n))
+	if err != nil {
+		return nil, refusal.New(refusal.NotHeld, "%s holds no signatures of round %d; ask another node", s.self, n)
+	}
+	return data, nil
 }
 
 // PutResult stores a result that this node has folded.
-func (s *Store) PutResult(id Shard, r round.Result, aggregate, sum []byte) error {
+func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate, sum []byte) error {
 	var g errgroup.Group
 	g.Go(func() error { return s.Put(id.Result(r.Aggregate), aggregate) })
 	g.Go(func() error { return s.Put(id.Result(r.Sum), sum) })
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	s.noteResult(id, r, aggregate)
+	s.noteResult(id, ownResult{r, basis}, aggregate)
 	return nil
 }
 
@@ -74,11 +105,11 @@ func (s *Store) CopyResult(ctx context.Context, id Shard, r round.Result) error 
 	if err != nil {
 		return fmt.Errorf("copying the published result: %w", err)
 	}
-	s.noteResult(id, r, aggregate)
+	s.noteResult(id, ownResult{Result: r}, aggregate)
 	return nil
 }
 
-func (s *Store) noteResult(id Shard, r round.Result, aggregate []byte) {
+func (s *Store) noteResult(id Shard, r ownResult, aggregate []byte) {
 	s.results.cache(s.state(), id.Result(r.Aggregate), aggregate)
 	s.results.mu.Lock()
 	defer s.results.mu.Unlock()

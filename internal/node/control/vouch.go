@@ -8,6 +8,7 @@ import (
 	"maps"
 	"sync/atomic"
 
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -29,6 +30,7 @@ type vouching struct {
 	wanted, durable commitment
 	// checked is the record of the closed round that passed every check.
 	checked *round.Round
+	basis   round.Hash // of that round
 	voucher round.Voucher
 	serial  string // of the certificate that signed the voucher
 
@@ -50,7 +52,11 @@ func (c *Controller) recallCommitment() {
 // newest order and the closed round. It fails only if the disk does.
 func (c *Controller) commit(state *round.State) error {
 	v := &c.vouching
+	committed := v.wanted.Round
 	objection := v.examine(state)
+	if n, receipts := v.wanted.Round, state.Receipts[v.wanted.Round].All(); n != committed && len(receipts) > 0 {
+		go c.Blobs.KeepConsents(n, receipts) // no bank should wait for this, and a failure shows in the node's health
+	}
 	if before := v.objection.Swap(&objection); objection != nil && (before == nil || *before == nil) {
 		c.Log.Error("refusing to vouch", "error", objection)
 	}
@@ -79,7 +85,7 @@ func (v *vouching) examine(state *round.State) error {
 	if v.checked = nil; r == nil {
 		return nil
 	}
-	if r.Phase != round.Closed {
+	if r.Phase != round.Closed || !state.HasAllEntries(r) {
 		return state.CheckRound(r)
 	}
 	statement, err := state.CheckedStatement(r)
@@ -92,7 +98,7 @@ func (v *vouching) examine(state *round.State) error {
 	if r.Number > v.wanted.Round {
 		v.voucher = round.Voucher{}
 	}
-	v.wanted.Round, v.wanted.Statement, v.checked = r.Number, statement, r
+	v.wanted.Round, v.wanted.Statement, v.checked, v.basis = r.Number, statement, r, state.Basis(r)
 	return nil
 }
 
@@ -101,6 +107,12 @@ func (c *Controller) vouch(report *round.Report) {
 	v := &c.vouching
 	if v.checked == nil || v.checked.Number != report.Round || v.durable.Statement != v.wanted.Statement || len(report.Results) == 0 {
 		return
+	}
+	// A node that forges the ledger can make this one copy a result, or add up another list.
+	for index, result := range report.Results {
+		if !c.Blobs.IsMadeFrom(blobs.Shard{Round: report.Round, Index: index}, result, v.basis) {
+			return
+		}
 	}
 	if serial := c.Signer.Self().Serial; serial != v.serial || !maps.Equal(v.voucher.Results, report.Results) {
 		voucher, err := round.Vouch(c.Signer, v.durable.Statement, report.Results)

@@ -43,7 +43,10 @@ type runningSum struct {
 	*residue.Sum
 	expected residue.Fingerprint // what the sum's should be
 	receipts int
-	missing  []missingPiece
+	// entries are those of the receipts. The sum is named after them, and not after the
+	// ledger's present list, which a node that lies could have changed meanwhile.
+	entries []round.Entry
+	missing []missingPiece
 }
 
 type missingPiece struct {
@@ -77,7 +80,7 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 	}
 	isDue := held.Receipts < due
 	if r.running == nil || isDue && r.running.receipts > due {
-		if err := r.startFrom(ctx, record, held); err != nil {
+		if err := r.startFrom(ctx, record, held, receipts); err != nil {
 			return 0, err
 		}
 	}
@@ -92,7 +95,7 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 	case len(r.running.missing) > 0:
 		return time.Until(r.running.missing[0].failedAt.Add(timing.SlowRetry)), nil
 	case isDue:
-		return 0, r.storeRunningSum(ctx, record, receipts)
+		return 0, r.storeRunningSum(ctx, record)
 	}
 	return min(pause, recheckEvery), nil
 }
@@ -136,8 +139,12 @@ func (r *replica) deleteSuperseded(state *round.State, held round.PartialSum) {
 }
 
 // startFrom begins a running sum with a partial sum on this node's disk, or with nothing.
-func (r *replica) startFrom(ctx context.Context, record *round.Round, held round.PartialSum) error {
+func (r *replica) startFrom(ctx context.Context, record *round.Round, held round.PartialSum, receipts []*round.Receipt) error {
 	r.running = nil
+	entries := round.EntriesOf(receipts[:min(held.Receipts, len(receipts))])
+	if held.Receipts > 0 && held.Entries != round.HashEntries(entries) {
+		return errors.New("the ledger no longer has the receipts that this node has added up")
+	}
 	var failure error
 	err := r.work(ctx, func(buf []byte) []byte {
 		span := record.Span(r.id.Shard)
@@ -150,7 +157,7 @@ func (r *replica) startFrom(ctx context.Context, record *round.Round, held round
 			sum.AddSum(data)
 			buf = data
 		}
-		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts}
+		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts, entries: entries}
 		return buf
 	})
 	return errors.Join(err, failure)
@@ -164,7 +171,7 @@ func (r *replica) foldUpTo(ctx context.Context, state *round.State, record *roun
 		if err := r.checkReceipt(state, record, receipt); err != nil {
 			return err
 		}
-		if !r.foldLocal(ctx, record, receipt) {
+		if sum.entries = append(sum.entries, receipt.Entry); !r.foldLocal(ctx, record, receipt) {
 			sum.missing = append(sum.missing, missingPiece{Receipt: receipt})
 		}
 	}
@@ -246,9 +253,9 @@ func (r *replica) add(record *round.Round, receipt *round.Receipt, piece []byte)
 	return nil
 }
 
-// storeRunningSum makes the sum of all the given receipts durable. Only then can it be reported.
-func (r *replica) storeRunningSum(ctx context.Context, record *round.Round, receipts []*round.Receipt) error {
-	partial := round.PartialSum{Shard: r.id.Shard, Receipts: len(receipts), Entries: round.HashEntries(round.EntriesOf(receipts))}
+// storeRunningSum makes the running sum durable. Only then can it be reported.
+func (r *replica) storeRunningSum(ctx context.Context, record *round.Round) error {
+	partial := round.PartialSum{Shard: r.id.Shard, Receipts: r.running.receipts, Entries: round.HashEntries(r.running.entries)}
 	var data []byte
 	var malformed error
 	if err := r.work(ctx, func(buf []byte) []byte {

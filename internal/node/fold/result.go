@@ -28,8 +28,9 @@ type resultReplica struct {
 
 // total is the sum of the groups that have been added so far.
 type total struct {
-	mu     sync.Mutex
-	groups []int
+	mu sync.Mutex
+	// groups has the HashEntries of each.
+	groups map[int]round.Hash
 	weight uint64
 	// only is the first sum's bytes. With one group they need not be unpacked at all.
 	only     []byte
@@ -41,6 +42,7 @@ type total struct {
 type groupSum struct {
 	id      round.GroupShard
 	partial round.PartialSum
+	entries round.Hash
 	weight  uint64
 }
 
@@ -58,6 +60,9 @@ func (r *resultReplica) step(ctx context.Context, state *round.State, record *ro
 			return 0, nil
 		}
 		r.copyAfter = time.Now().Add(timing.SlowRetry)
+	}
+	if err := state.CheckRound(record); err != nil {
+		return 0, err
 	}
 	var g errgroup.Group
 	for _, sum := range r.readySums(state, record) {
@@ -77,7 +82,7 @@ func (r *resultReplica) readySums(state *round.State, record *round.Round) (read
 		// Each shard starts with another group, so that no group's nodes are asked by all at once.
 		group := (i + r.Shard*len(record.Groups)/len(record.Placement)) % len(record.Groups)
 		sum := groupSum{id: round.GroupShard{GroupID: round.GroupID{Round: r.Round, Group: group}, Shard: r.Shard}}
-		if slices.Contains(r.total.groups, group) {
+		if _, added := r.total.groups[group]; added {
 			continue
 		}
 		entries, known := state.GroupEntries(sum.id.GroupID)
@@ -92,6 +97,7 @@ func (r *resultReplica) readySums(state *round.State, record *round.Round) (read
 		if !known || len(entries) > 0 && last < 0 {
 			continue
 		}
+		sum.entries = round.HashEntries(entries)
 		for _, e := range entries {
 			sum.partial, sum.weight = candidates[last], sum.weight+e.Weight
 		}
@@ -120,7 +126,10 @@ func (t *total) add(record *round.Round, group groupSum, data []byte) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.groups, t.weight = append(t.groups, group.id.Group), t.weight+group.weight
+	if t.groups == nil {
+		t.groups = map[int]round.Hash{}
+	}
+	t.groups[group.id.Group], t.weight = group.entries, t.weight+group.weight
 	t.expected = record.Params.AddScaled(t.expected, group.partial.Fingerprint, 1)
 	switch {
 	case data == nil:
@@ -156,5 +165,9 @@ func (r *resultReplica) finish(ctx context.Context, record *round.Round) error {
 	if result.Fingerprint != r.total.expected || record.IsPublished() && result != record.Results[r.Shard] {
 		return errors.New("the total is not that of the groups' sums; adding them again")
 	}
-	return r.Files.PutResult(r.files(), result, aggregate, sum)
+	groups := make([]round.Hash, len(r.total.groups))
+	for group := range groups {
+		groups[group] = r.total.groups[group]
+	}
+	return r.Files.PutResult(r.files(), result, round.BasisOf(len(record.Placement), groups), aggregate, sum)
 }

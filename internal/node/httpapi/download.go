@@ -105,3 +105,10 @@ func (c *call) bankIfAny() round.Bank {
 	}
 	return c.bank()
 }
+
+func (s *Server) consents(c *call) error {
+	if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: 2 * s.manifestBytes()}); err != nil {
+		return err
+	}
+	return c.sendBytes(s.Node.Blobs.Consents(c.round))
+}

@@ -89,6 +89,7 @@ var Routes = []Route{
 
 	{"GET /v1/overview", operators, (*Server).overview},
 	{"GET /v1/rounds/{round}/shards/{shard}/sum", operators, (*Server).sum},
+	{"GET /v1/rounds/{round}/consents", operators, (*Server).consents},
 	{"GET /v1/orders/tip", operators, (*Server).tip},
 	{"POST /v1/orders", operators, (*Server).order},
 	{"GET /v1/ledger", operators, (*Server).snapshot},

@@ -55,3 +55,8 @@ func (c *Conn) Orders(ctx context.Context, after int) ([]*round.SignedOrder, err
 func (c *Conn) Snapshot(ctx context.Context) (*round.Snapshot, error) {
 	return callFor[round.Snapshot](ctx, c, http.MethodGet, "/v1/ledger", nil)
 }
+
+// Consents asks for the banks' signatures that the node has kept of round n.
+func (c *Conn) Consents(ctx context.Context, n round.Number) ([]byte, error) {
+	return c.get(ctx, fmt.Sprintf("/v1/rounds/%d/consents", n), nil)
+}

@@ -109,3 +109,24 @@ func appendSignature(b []byte, s identity.Signature) []byte {
 func (d *decoder) signature() identity.Signature {
 	return identity.Signature{Certificate: d.section(), Value: d.section()}
 }
+
+// EncodeConsents returns what an audit needs of some receipts, beside their manifest.
+func EncodeConsents(receipts []*Receipt) (b []byte) {
+	for _, receipt := range receipts {
+		b = receipt.Consent.appendTo(appendSection(b, []byte(receipt.Bank)))
+	}
+	return b
+}
+
+// AuditConsents adds to signed each bank of a full manifest whose signature of its
+// entry is among the consents. It passes over any other, since a node may lie.
+func (m *Manifest) AuditConsents(v Verifier, consents []byte, signed map[Bank]bool) {
+	for d := (&decoder{rest: consents}); len(d.rest) > 0; {
+		bank, consent := Bank(d.section()), d.consent()
+		if entry, listed := m.Entry(bank); listed && !signed[bank] {
+			if _, err := consent.verify(v, m.Federation, m.Key.ID, m.Round, m.Terms(), entry); err == nil {
+				signed[bank] = true
+			}
+		}
+	}
+}

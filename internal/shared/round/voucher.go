@@ -39,8 +39,8 @@ func Vouch(node Signer, statement Hash, results map[int]Result) (Voucher, error)
 }
 
 // CheckedStatement returns the statement of a closed round, once this node has
-// checked everything about the round that it can. The caller must make sure that
-// the results it vouches for were made from these very receipts.
+// checked everything about the round that it can. It may vouch only for
+// results that have the round's Basis.
 func (s *State) CheckedStatement(r *Round) (Hash, error) {
 	if err := cmp.Or(s.CheckRound(r), s.checkOrdersOf(r)); err != nil {
 		return Hash{}, err
@@ -52,6 +52,26 @@ func (s *State) CheckedStatement(r *Round) (Hash, error) {
 	}
 	m := s.ManifestOf(r)
 	return m.Statement(), m.check()
+}
+
+// BasisOf names what a result was added up from: how the updates were cut, and the
+// HashEntries of each group.
+func BasisOf(shards int, groups []Hash) Hash {
+	b := binary.BigEndian.AppendUint32(nil, uint32(shards))
+	for _, entries := range groups {
+		b = append(b, entries[:]...)
+	}
+	return HashOf(b)
+}
+
+// Basis is what the results of a closed round must have been added up from.
+func (s *State) Basis(r *Round) Hash {
+	groups := make([]Hash, len(r.Groups))
+	for group := range groups {
+		entries, _ := s.GroupEntries(GroupID{r.Number, group})
+		groups[group] = HashEntries(entries)
+	}
+	return BasisOf(len(r.Placement), groups)
 }
 
 // checkOrdersOf refuses a round that leaves out an order from before its opening,
