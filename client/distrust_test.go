@@ -107,7 +107,7 @@ func newKey(c *devcluster.Cluster) *ckks.Key {
 func TestNoAnswerBringsBackAnOlderKey(t *testing.T) {
 	c := clustertest.Up(t, clustertest.Small())
 	key := newKey(c)
-	must.Do(kit.AddSecretKey(c.BankKit(0), key.ID(), key.Marshal()))
+	must.Do(kit.InstallKey(c.BankKit(0), key.ID(), key.Marshal(), 0))
 	bank := clustertest.Bank(t, c, 0)
 	_, err := bank.Submit(clustertest.Context(t), 1, 1, constant(bank, 1))
 	wantCode(t, "submitting", err, refusal.WrongKey)

@@ -9,7 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
-// The three commands that replace a federation's certificate authorities.
+// These three commands replace a federation's certificate authorities.
 
 func newCertRotateCommand() *cobra.Command {
 	return authorityCommand("rotate", "Start to replace the certificate authorities: make new ones, and trust both",

@@ -103,13 +103,13 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	if err := printDevNodes(cmd, cluster); err != nil || !f.attach {
 		return err
 	}
-	awaitDismissal(cmd)
+	waitForSignalOrEndOfInput(cmd)
 	return cluster.Down()
 }
 
-// awaitDismissal returns on a signal, or when standard input ends. A pipe ends
+// waitForSignalOrEndOfInput returns on a signal, or when standard input ends. A pipe ends
 // when the program at its other end does, however that program dies.
-func awaitDismissal(cmd *cobra.Command) {
+func waitForSignalOrEndOfInput(cmd *cobra.Command) {
 	ctx, dismiss := context.WithCancel(cmd.Context())
 	go func() {
 		defer dismiss()

@@ -33,7 +33,7 @@ func newFetchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := writeWhole(out, func(w io.Writer) error { return model.Encode(w, layoutOf(bank), a.Values) }); err != nil {
+			if err := writeAtomically(out, func(w io.Writer) error { return model.Encode(w, layoutOf(bank), a.Values) }); err != nil {
 				return err
 			}
 			return printResult(cmd, a, func(w io.Writer) {
@@ -50,9 +50,9 @@ func newFetchCommand() *cobra.Command {
 	return cmd
 }
 
-// writeWhole makes a file appear complete or not at all. A pipe or a device is
+// writeAtomically makes a file appear complete or not at all. A pipe or a device is
 // written to directly.
-func writeWhole(path string, write func(io.Writer) error) error {
+func writeAtomically(path string, write func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {

@@ -22,8 +22,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// publicKeyFacts is all that an operator may know of a key.
-type publicKeyFacts struct {
+// publicKeyInfo is all that an operator may know of a key.
+type publicKeyInfo struct {
 	ID   round.KeyID `json:"id"`
 	Plan plan.Plan   `json:"plan"`
 }
@@ -51,9 +51,9 @@ func newKeyNewCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired("like", "plan")
 	cmd.MarkFlagsMutuallyExclusive("like", "plan")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		read, source := readFacts, *planFile
+		read, source := readPublicInfo, *planFile
 		if *like != "" {
-			read, source = factsOfKey, *like
+			read, source = publicInfoOfKey, *like
 		}
 		facts, err := read(source)
 		if err != nil {
@@ -63,7 +63,7 @@ func newKeyNewCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// A key that is overwritten takes its rounds with it.
+		// If an existing key were overwritten, the rounds under it could never be decrypted again.
 		file, err := os.OpenFile(*out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return err
@@ -72,7 +72,7 @@ func newKeyNewCommand() *cobra.Command {
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
 		}
-		return printFacts(cmd, publicKeyFacts{key.ID(), key.Plan()})
+		return printPublicInfo(cmd, publicKeyInfo{key.ID(), key.Plan()})
 	}
 	return cmd
 }
@@ -88,7 +88,7 @@ func makeKey(cmd *cobra.Command, p plan.Plan, secretFile string) (*ckks.Key, err
 	}
 	secret, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
 	if err != nil {
-		return nil, fmt.Errorf("%s must hold only hexadecimal digits", secretFile) // err would quote the secret
+		return nil, fmt.Errorf("%s must hold only hexadecimal digits", secretFile) // The original error would quote the secret.
 	}
 	return ckks.ImportKey(p, secret)
 }
@@ -97,11 +97,11 @@ func newKeyShowCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "show KEY.pem", Short: "Check a key file, and show its id and plan, which are not secret", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			facts, err := factsOfKey(args[0])
+			facts, err := publicInfoOfKey(args[0])
 			if err != nil {
 				return err
 			}
-			return printFacts(cmd, facts)
+			return printPublicInfo(cmd, facts)
 		},
 	}
 }
@@ -132,7 +132,7 @@ func newKeyInstallCommand() *cobra.Command {
 		if err := kit.InstallKey(*dir, key.ID(), key.Marshal(), round.Number(*fromRound)); err != nil {
 			return err
 		}
-		return printFacts(cmd, publicKeyFacts{key.ID(), key.Plan()})
+		return printPublicInfo(cmd, publicKeyInfo{key.ID(), key.Plan()})
 	}
 	return cmd
 }
@@ -145,7 +145,7 @@ func newKeyRotateCommand() *cobra.Command {
 			"FACTS.json is what 'sealedsum key show --json' printed.",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
-		facts, err := readFacts(args[0])
+		facts, err := readPublicInfo(args[0])
 		if err != nil {
 			return err
 		}
@@ -184,15 +184,15 @@ func readKey(path string) (*ckks.Key, error) {
 	return key, nil
 }
 
-func factsOfKey(path string) (publicKeyFacts, error) {
+func publicInfoOfKey(path string) (publicKeyInfo, error) {
 	key, err := readKey(path)
 	if err != nil {
-		return publicKeyFacts{}, err
+		return publicKeyInfo{}, err
 	}
-	return publicKeyFacts{key.ID(), key.Plan()}, nil
+	return publicKeyInfo{key.ID(), key.Plan()}, nil
 }
 
-func readFacts(path string) (facts publicKeyFacts, err error) {
+func readPublicInfo(path string) (facts publicKeyInfo, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return facts, err
@@ -209,7 +209,7 @@ func readFacts(path string) (facts publicKeyFacts, err error) {
 	return facts, nil
 }
 
-func printFacts(cmd *cobra.Command, f publicKeyFacts) error {
+func printPublicInfo(cmd *cobra.Command, f publicKeyInfo) error {
 	return printResult(cmd, f, func(w io.Writer) {
 		fmt.Fprintf(w, "key %s: %s, %d parameters within ±%g, total weight up to %d\n",
 			f.ID, f.Plan.Profile, f.Plan.Parameters, f.Plan.Bound, f.Plan.Residue.MaxWeight)

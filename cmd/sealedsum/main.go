@@ -19,7 +19,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		printFailure(os.Stdout, os.Stderr, asksForJSON(os.Args[1:]), err)
+		printFailure(os.Stdout, os.Stderr, hasJSONFlag(os.Args[1:]), err)
 		os.Exit(1)
 	}
 }

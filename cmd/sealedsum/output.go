@@ -21,8 +21,9 @@ func wantsJSON(cmd *cobra.Command) bool {
 	return on
 }
 
-// asksForJSON is wantsJSON for a command line that may not have parsed.
-func asksForJSON(args []string) bool {
+// hasJSONFlag looks for --json in the raw arguments, because an error must be printed
+// in the right form even if the command line could not be parsed.
+func hasJSONFlag(args []string) bool {
 	return slices.Contains(args, "--json") || slices.Contains(args, "--json=true")
 }
 
@@ -91,8 +92,8 @@ func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
 	printJSON(stdout, object)
 }
 
-// asRefusal gives every failure a code. One that has none arose on this machine,
-// from a flag or a file, and would arise again.
+// asRefusal gives every failure a code. An error without one came from a flag or a file
+// on this machine, so it is reported as not worth retrying.
 func asRefusal(err error) *refusal.Error {
 	if failure, ok := errors.AsType[*refusal.Error](err); ok {
 		// err may wrap the refusal or be joined to it, and none of its text may be lost.

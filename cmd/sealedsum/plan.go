@@ -17,7 +17,7 @@ import (
 
 const toleranceUsage = "largest error allowed in any averaged value (default 1e-5, or the bound over 800,000 if that is more)"
 
-// maxPlannedBanks keeps a slip of the finger from filling the memory.
+// maxPlannedBanks keeps a mistyped --banks from using up all memory.
 const maxPlannedBanks = 10_000_000
 
 type planFlags struct {
@@ -63,8 +63,8 @@ func newPlanCommand() *cobra.Command {
 	return cmd
 }
 
-// needs returns the request, and the roster behind it if the flags give one.
-func (f planFlags) needs(cmd *cobra.Command) (plan.Request, residue.Roster, error) {
+// requestAndRoster returns what the flags ask of a key, and the roster behind it if the flags give one.
+func (f planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.Roster, error) {
 	switch given := cmd.Flags().Changed; {
 	case f.clusterFile != "":
 		spec, err := dealer.ReadClusterFile(f.clusterFile)
@@ -119,7 +119,7 @@ func makePlan(req plan.Request) (plan.Plan, *residue.Params, planSizes, error) {
 }
 
 func (f planFlags) run(cmd *cobra.Command) error {
-	req, roster, err := f.needs(cmd)
+	req, roster, err := f.requestAndRoster(cmd)
 	if err != nil {
 		return err
 	}

@@ -26,8 +26,8 @@ func newSettingsCommand() *cobra.Command {
 	replaceAfter := flags.Duration("replace-after", 0, "how long a node may be silent before its shards move")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		a := round.Amendment{
-			Quorum: given(cmd, "quorum", quorum), Deadline: given(cmd, "deadline", deadline), Cadence: given(cmd, "cadence", cadence),
-			Manual: given(cmd, "manual", manual), RetainRounds: given(cmd, "retain-rounds", retain), GroupBanks: given(cmd, "group-banks", groupBanks), ReplaceAfter: given(cmd, "replace-after", replaceAfter),
+			Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline), Cadence: valueIfSet(cmd, "cadence", cadence),
+			Manual: valueIfSet(cmd, "manual", manual), RetainRounds: valueIfSet(cmd, "retain-rounds", retain), GroupBanks: valueIfSet(cmd, "group-banks", groupBanks), ReplaceAfter: valueIfSet(cmd, "replace-after", replaceAfter),
 		}
 		if a == (round.Amendment{}) {
 			return showSettings(cmd, c)
@@ -40,8 +40,8 @@ func newSettingsCommand() *cobra.Command {
 	})
 }
 
-// given returns a flag's value, or nil if the flag was left out.
-func given[T any](cmd *cobra.Command, flag string, value *T) *T {
+// valueIfSet returns a flag's value, or nil if the flag was left out.
+func valueIfSet[T any](cmd *cobra.Command, flag string, value *T) *T {
 	if !cmd.Flags().Changed(flag) {
 		return nil
 	}

@@ -43,7 +43,7 @@ func newStatusCommand() *cobra.Command {
 func printStatus(w io.Writer, s *api.Status) {
 	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %d\n\n", s.Why, s.Receipts, s.Banks, s.Quorum, s.LatestPublished)
 	printWarnings(w, s)
-	printNodes(w, s.Nodes, isSurveyed(s))
+	printNodes(w, s.Nodes, hasHealth(s))
 }
 
 func printWarnings(w io.Writer, s *api.Status) {
@@ -52,16 +52,16 @@ func printWarnings(w io.Writer, s *api.Status) {
 	}
 }
 
-// isSurveyed is false of a bank's status. An operator's has the health of at
-// least the node that answered.
-func isSurveyed(s *api.Status) bool {
+// hasHealth reports whether this is an operator's status, which has the health of at
+// least the node that answered. A bank is told nothing of any node's health.
+func hasHealth(s *api.Status) bool {
 	return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Health != nil })
 }
 
-func printNodes(w io.Writer, nodes []api.NodeStatus, surveyed bool) {
+func printNodes(w io.Writer, nodes []api.NodeStatus, withHealth bool) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	if !surveyed {
+	if !withHealth {
 		fmt.Fprintln(table, "NODE\tURL\tSTATE")
 		for _, n := range nodes {
 			state := "up"

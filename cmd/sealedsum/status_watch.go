@@ -37,7 +37,7 @@ func watch(cmd *cobra.Command, cluster *remote.Cluster) error {
 		separator = clearScreen
 	}
 	for {
-		frame, text, err := look(ctx, cluster)
+		frame, text, err := fetchFrame(ctx, cluster)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -61,8 +61,8 @@ func watch(cmd *cobra.Command, cluster *remote.Cluster) error {
 	}
 }
 
-// look gets as much as the kit may see.
-func look(ctx context.Context, cluster *remote.Cluster) (frame any, text func(io.Writer), err error) {
+// fetchFrame gets the overview if the kit is an operator's, and otherwise the status.
+func fetchFrame(ctx context.Context, cluster *remote.Cluster) (frame any, text func(io.Writer), err error) {
 	o, err := cluster.Overview(ctx)
 	if !refusal.Is(err, refusal.Forbidden) {
 		return o, func(w io.Writer) { printOverview(w, o) }, err

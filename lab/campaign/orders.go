@@ -65,7 +65,7 @@ func (l *load) rotate(ctx context.Context) {
 	key, err := ckks.GenerateKey(l.key.Plan())
 	for _, b := range l.banks {
 		if err == nil {
-			err = kit.AddSecretKey(b.Kit.Dir, key.ID(), key.Marshal())
+			err = kit.InstallKey(b.Kit.Dir, key.ID(), key.Marshal(), 0)
 		}
 	}
 	if err != nil {

@@ -18,11 +18,11 @@ import (
 type Export struct {
 	*Index
 	folder folder
-	trust  trust
+	policy voucherPolicy
 }
 
-// trust is what it takes to judge a manifest's vouchers.
-type trust struct {
+// voucherPolicy says which nodes' signatures on a manifest count.
+type voucherPolicy struct {
 	verifier round.Verifier
 	genesis  round.Hash
 	revoked  round.Revocations
@@ -34,13 +34,13 @@ func Open(dir string, k *kit.Kit) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := trustOf(k.Credentials, k.Federation.Genesis, index.Orders)
+	t, err := newVoucherPolicy(k.Credentials, k.Federation.Genesis, index.Orders)
 	return &Export{index, folder(dir), t}, err
 }
 
-func trustOf(v round.Verifier, genesis round.Hash, orders []*round.SignedOrder) (trust, error) {
+func newVoucherPolicy(v round.Verifier, genesis round.Hash, orders []*round.SignedOrder) (voucherPolicy, error) {
 	_, revoked, err := round.ReadLog(v, genesis, orders)
-	return trust{v, genesis, revoked}, err
+	return voucherPolicy{v, genesis, revoked}, err
 }
 
 // Findings say what an audit checked.
@@ -51,13 +51,13 @@ type Findings struct {
 	Manifests    int          `json:"manifests"`
 	// Sums counts the rounds whose ciphertext was there to check as well.
 	Sums int `json:"sums"`
-	// Unpublished has the runs of numbers that the chain passes over.
+	// Unpublished lists the ranges of rounds that have no manifest, because they were abandoned or lost.
 	Unpublished [][2]round.Number `json:"unpublished"`
 }
 
-// Audit checks the rounds from first to last; 0 is the export's own. Two nodes
-// vouch for every shard of each manifest, they form one chain, each one's fingerprints add up,
-// and the ciphertext, where there is any, is what they say.
+// Audit checks the rounds from first to last. A 0 stands for the export's own first or last
+// round. It checks that two nodes vouch for every shard of each manifest, that the manifests form
+// one chain, that their fingerprints add up, and that any ciphertext in the export matches them.
 func (e *Export) Audit(first, last round.Number) (Findings, error) {
 	if first == 0 {
 		first = e.First
@@ -93,7 +93,7 @@ func (e *Export) Audit(first, last round.Number) (Findings, error) {
 	return found, err
 }
 
-// add takes in a round. They come newest first.
+// add records one audited round. Rounds must be added newest first.
 func (f *Findings) add(m *round.Manifest, first round.Number, withSums bool) {
 	if f.Manifests == 0 {
 		f.Last, f.LastManifest = m.Round, m.Hash()
@@ -127,7 +127,7 @@ func (e *Export) auditRound(params *residue.Params, m *round.Manifest) error {
 // walk follows the chain of manifests from the last round back to first.
 func (e *Export) walk(first round.Number, visit func(*round.Manifest) error) error {
 	for n, want := e.Last, e.LastManifest; n >= max(first, 1); {
-		m, hash, err := e.folder.manifest(e.trust, n)
+		m, hash, err := e.folder.manifest(e.policy, n)
 		if err != nil {
 			return err
 		}
@@ -158,7 +158,7 @@ func (e *Export) CheckBackup() error {
 		return fmt.Errorf("the ledger in %s does not match its rounds: use another backup", e.folder)
 	}
 	for _, r := range e.Ledger.Rounds {
-		m, hash, err := e.folder.manifest(e.trust, r.Number)
+		m, hash, err := e.folder.manifest(e.policy, r.Number)
 		if err != nil || hash != r.Manifest || !slices.Equal(m.Shards, r.Results) || !slices.Contains(e.WithSums, r.Number) {
 			return errors.Join(fmt.Errorf("the ledger in %s does not match round %d: use another backup", e.folder, r.Number), err)
 		}
@@ -174,7 +174,7 @@ func (e *Export) Manifests(use func(n round.Number, manifest []byte) error) erro
 
 // Shard returns the two files of a shard.
 func (e *Export) Shard(n round.Number, shard int) (aggregate, sum []byte, err error) {
-	m, _, err := e.folder.manifest(e.trust, n)
+	m, _, err := e.folder.manifest(e.policy, n)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -182,7 +182,7 @@ func (e *Export) Shard(n round.Number, shard int) (aggregate, sum []byte, err er
 }
 
 // manifest reads a manifest and checks its vouchers.
-func (f folder) manifest(t trust, n round.Number) (*round.Manifest, round.Hash, error) {
+func (f folder) manifest(t voucherPolicy, n round.Number) (*round.Manifest, round.Hash, error) {
 	encoded, err := os.ReadFile(f.manifestPath(n))
 	if err != nil {
 		return nil, round.Hash{}, err

@@ -93,7 +93,7 @@ func (f folder) write(path string, data []byte) error {
 		return err
 	}
 	err := durable.WriteFile(path, data, 0o600)
-	// The folders above it may be new too.
+	// The folders above the file may be new too, and a power cut would lose them unless they are synced.
 	for top, dir := filepath.Clean(string(f)), filepath.Dir(path); err == nil && dir != top; {
 		dir = filepath.Dir(dir)
 		err = durable.Sync(dir)

@@ -17,7 +17,7 @@ import (
 // Source is a cluster, reached with an operator's kit.
 type Source struct{ cluster *remote.Cluster }
 
-// From returns the source that is c.
+// From returns a Source that reads from the cluster c.
 func From(c *remote.Cluster) Source { return Source{c} }
 
 // Export copies the published rounds from first to last into dir. A last of 0
@@ -90,7 +90,7 @@ func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *
 		return err
 	}
 	index.Orders = orders[:min(uint64(len(orders)), ledger.Orders.Count)]
-	trust, err := trustOf(s.cluster.Credentials(), s.cluster.Genesis, index.Orders)
+	trust, err := newVoucherPolicy(s.cluster.Credentials(), s.cluster.Genesis, index.Orders)
 	if err != nil {
 		return err
 	}

@@ -54,8 +54,8 @@ func OperatorDir(out, name string) string {
 	return filepath.Join(out, "operators", name)
 }
 
-// Deal checks spec and writes every kit under out, or nothing. It returns the
-// banks' key.
+// Deal checks spec and writes every kit under out. If it fails, it leaves no kit
+// behind. It returns the banks' key.
 func Deal(spec Spec, out string) (*ckks.Key, error) {
 	if err := spec.check(); err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	seeds := spec.seeds()
 	for _, node := range spec.Nodes {
-		group.Go(func() error { return d.founderKit(out, node, seeds, genesis) })
+		group.Go(func() error { return d.writeFounderKit(out, node, seeds, genesis) })
 	}
 	for _, operator := range spec.operators() {
 		group.Go(func() error { return d.OperatorKit(OperatorDir(out, operator.Name), operator) })
@@ -108,8 +108,8 @@ func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
 }
 
 // Add deals the kit of one bank, node or operator that spec has gained since it
-// was dealt into out, and returns its folder. Only the authority need still be
-// there, and it has no secret key to put in a bank's kit.
+// was dealt into out, and returns its folder. It needs only the authority's folder.
+// That has no secret key, so a new bank must install the key itself.
 func Add(spec Spec, out, name string) (string, error) {
 	if err := spec.check(); err != nil {
 		return "", err
@@ -124,7 +124,7 @@ func Add(spec Spec, out, name string) (string, error) {
 			if err := d.NodeKit(NodeDir(out, name), node); err != nil {
 				return "", err
 			}
-			return NodeDir(out, name), Introduce(out, node.Config)
+			return NodeDir(out, name), AddNodeToKits(out, node.Config)
 		}
 	}
 	for _, operator := range spec.operators() {
@@ -179,10 +179,10 @@ func Open(authorityDir string) (*Dealer, error) {
 
 // BankKit writes a bank's kit into dir. It does not enrol the bank.
 func (d *Dealer) BankKit(dir string, bank Bank, keys ...*ckks.Key) error {
-	err := d.kit(dir, identity.Subject{Role: identity.Bank, Name: bank.Name}, bank.Request)
+	err := d.writeCommonFiles(dir, identity.Subject{Role: identity.Bank, Name: bank.Name}, bank.Request)
 	for _, key := range keys {
 		if err == nil {
-			err = kit.AddSecretKey(dir, key.ID(), key.Marshal())
+			err = kit.InstallKey(dir, key.ID(), key.Marshal(), 0)
 		}
 	}
 	return err
@@ -190,7 +190,7 @@ func (d *Dealer) BankKit(dir string, bank Bank, keys ...*ckks.Key) error {
 
 // OperatorKit writes an operator's kit into dir.
 func (d *Dealer) OperatorKit(dir string, operator Operator) error {
-	return d.kit(dir, identity.Subject{Role: identity.Operator, Name: operator.Name}, operator.Request)
+	return d.writeCommonFiles(dir, identity.Subject{Role: identity.Operator, Name: operator.Name}, operator.Request)
 }
 
 // NodeKit writes into dir the kit of a node that joins a running cluster.
@@ -199,15 +199,11 @@ func (d *Dealer) NodeKit(dir string, node Node) error {
 	if err := config.Check(); err != nil {
 		return fmt.Errorf("node %s: %w", config.Name, err)
 	}
-	text, err := config.Encode()
-	if err != nil {
-		return err
-	}
 	subject := identity.Subject{Role: identity.Node, Name: config.Name, Hosts: hostsOf(config)}
-	if err := d.kit(dir, subject, node.Request); err != nil {
+	if err := d.writeCommonFiles(dir, subject, node.Request); err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(filepath.Join(dir, kit.NodeFile), text, 0o644), kit.WriteGenesis(dir, d.genesis))
+	return errors.Join(config.Write(dir), kit.WriteGenesis(dir, d.genesis))
 }
 
 func hostsOf(c kit.NodeConfig) []string {
@@ -220,17 +216,19 @@ func hostsOf(c kit.NodeConfig) []string {
 	return hosts
 }
 
-func (d *Dealer) kit(dir string, subject identity.Subject, request []byte) error {
+// writeCommonFiles writes what the kits of banks, operators and nodes all have.
+func (d *Dealer) writeCommonFiles(dir string, subject identity.Subject, request []byte) error {
 	if _, err := os.Stat(filepath.Join(dir, identity.CertFile)); err == nil {
 		return fmt.Errorf("%s is already a kit: choose an empty folder", dir)
 	}
-	if err := d.credentials(dir, subject, request); err != nil {
+	if err := d.writeCredentials(dir, subject, request); err != nil {
 		return fmt.Errorf("%s %s: %w", subject.Role, subject.Name, err)
 	}
 	return os.WriteFile(filepath.Join(dir, kit.FederationFile), d.federationJSON, 0o644)
 }
 
-func (d *Dealer) credentials(dir string, subject identity.Subject, request []byte) error {
+// writeCredentials signs the holder's request. If there is none, it makes the private key too.
+func (d *Dealer) writeCredentials(dir string, subject identity.Subject, request []byte) error {
 	if request == nil {
 		return d.authority.Issue(dir, subject)
 	}

@@ -33,7 +33,7 @@ func Refound(spec Spec, out string) error {
 	genesis := d.genesis
 	genesis.Nodes, genesis.Refounded = spec.founders(), true
 	for _, node := range spec.Nodes {
-		if err := d.founderKit(out, node, spec.seeds(), genesis); err != nil {
+		if err := d.writeFounderKit(out, node, spec.seeds(), genesis); err != nil {
 			os.RemoveAll(NodeDir(out, ""))
 			return err
 		}
@@ -41,7 +41,7 @@ func Refound(spec Spec, out string) error {
 	return kit.SetNodes(AuthorityDir(out), federation.Nodes)
 }
 
-func (d *Dealer) founderKit(out string, node Node, seeds []kit.LedgerPeer, genesis round.Genesis) error {
+func (d *Dealer) writeFounderKit(out string, node Node, seeds []kit.LedgerPeer, genesis round.Genesis) error {
 	node.Config.Ledger.Seeds = seeds
 	dir := NodeDir(out, node.Config.Name)
 	if err := d.NodeKit(dir, node); err != nil {

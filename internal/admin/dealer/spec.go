@@ -42,7 +42,7 @@ type Federation struct {
 	// is Quorum unless it is given.
 	LeastQuorum, LargestShare int
 
-	// These are as in round.Settings.
+	// The remaining settings mean the same as those in round.Settings.
 	Quorum       int
 	Deadline     time.Duration
 	Cadence      time.Duration

@@ -282,7 +282,7 @@ func (c *Cluster) AddNode(zone string) (Node, error) {
 	if err := d.NodeKit(dealer.NodeDir(c.Dir, config.Name), dealer.Node{Config: config}); err != nil {
 		return Node{}, err
 	}
-	if err := errors.Join(dealer.Introduce(c.Dir, config), c.readNodes()); err != nil {
+	if err := errors.Join(dealer.AddNodeToKits(c.Dir, config), c.readNodes()); err != nil {
 		return Node{}, err
 	}
 	return c.nodes[len(c.nodes)-1], nil

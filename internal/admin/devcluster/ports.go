@@ -72,7 +72,7 @@ func ReleasePorts(owner string) error {
 }
 
 func withBookings(f func(dir string) error) error {
-	// Not TMPDIR, which may differ between processes that share the ports.
+	// TMPDIR is not used, because processes that share the ports may each have their own.
 	dir := filepath.Join("/tmp", bookingsPrefix+strconv.Itoa(os.Getuid()))
 	if os.MkdirAll(dir, 0o755) != nil {
 		dir = filepath.Join(os.TempDir(), filepath.Base(dir))

@@ -121,7 +121,7 @@ func (c *Cluster) launch(binary string, n Node) error {
 		return err
 	}
 	defer pidFile.Close()
-	// Someone who is only looking holds the lock for an instant.
+	// Pid also takes the lock for an instant, so one failure does not mean that the node is running.
 	for tries := 0; syscall.Flock(int(pidFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil; tries++ {
 		if tries >= 2 && n.Pid() != 0 {
 			return nil
@@ -151,7 +151,7 @@ func (c *Cluster) launch(binary string, n Node) error {
 	}
 	started := make(chan error)
 	go func() {
-		// The parent that a child dies with is the thread that started it.
+		// Linux kills the child when the thread that started it ends, so that thread must stay alive.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := start()
@@ -244,7 +244,7 @@ func (n Node) end(ctx context.Context, signals ...syscall.Signal) error {
 		return nil
 	}
 	for _, signal := range signals {
-		syscall.Kill(-pid, signal) // if it fails, the wait does too, or need not
+		syscall.Kill(-pid, signal) // If this fails, the process is already gone or the wait below times out.
 	}
 	for n.Pid() == pid {
 		select {

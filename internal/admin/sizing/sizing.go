@@ -65,10 +65,10 @@ func For(l Load) (Cluster, error) {
 	if l.Banks < 1 || l.UploadWindow <= 0 || l.DownloadWindow <= 0 {
 		return Cluster{}, errors.New("the number of banks and both windows must be positive")
 	}
-	// Beyond this, some nodes would hold nothing.
+	// With more nodes than this, some would hold no shard.
 	most := round.Replicas * min(l.Params.Ciphertexts(), round.MaxShards)
 	largest := l.on(most)
-	// Start where a perfectly even load would fit.
+	// The search starts at the number of nodes that a perfectly even load would need.
 	even := float64(l.Banks) * float64(l.Params.WholeUpdateBytes()) / l.UploadWindow.Seconds() / uploadRate
 	for nodes := round.Replicas * max(int(even/round.Replicas), 1); largest.Enough && nodes < most; nodes += round.Replicas * (1 + nodes/150) {
 		if c := l.on(nodes); c.Enough {
@@ -80,7 +80,7 @@ func For(l Load) (Cluster, error) {
 
 func (l Load) on(nodes int) Cluster {
 	p, banks := l.Params, float64(l.Banks)
-	shards, held := fullest(nodes, p)
+	shards, held := fullestNode(nodes, p)
 	stored := banks * held * float64(p.UploadBytes())
 	manifest := banks * entryBytes
 	in := stored / l.UploadWindow.Seconds()
@@ -95,7 +95,7 @@ func (l Load) on(nodes int) Cluster {
 }
 
 // fullest returns the number of shards, and the most ciphertexts on one node.
-func fullest(nodes int, p *residue.Params) (shards int, ciphertexts float64) {
+func fullestNode(nodes int, p *residue.Params) (shards int, ciphertexts float64) {
 	records := make([]round.Node, nodes)
 	for i := range records {
 		records[i].Name = round.NodeName(strconv.Itoa(i))

@@ -3,10 +3,12 @@ package kit
 import (
 	"path/filepath"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 )
 
-// Each change replaces one file in one step, since the holder may be reading it.
+// Each function here replaces a file atomically, because a running node or bank may be reading it.
 
 // Write replaces the federation.json in dir.
 func (f Federation) Write(dir string) error {
@@ -19,7 +21,7 @@ func (f Federation) Write(dir string) error {
 
 // Write replaces the node.toml in dir.
 func (c NodeConfig) Write(dir string) error {
-	text, err := c.Encode()
+	text, err := toml.Marshal(c)
 	if err != nil {
 		return err
 	}

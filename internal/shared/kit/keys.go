@@ -69,7 +69,8 @@ func readKeyFiles(dir string) ([]KeyFile, error) {
 		if _, err := fmt.Sscanf(file.name, keyFileName, &file.sequence, &file.FromRound, new(string)); err != nil {
 			file.sequence, file.FromRound = 0, 0
 		}
-		// A guess at which key is newer could undo a rotation.
+		// Two keys with the same number are refused, because guessing which is newer could
+		// put the bank back on a key that an expelled bank still holds.
 		if i := slices.IndexFunc(files, func(f KeyFile) bool { return f.sequence == file.sequence }); i >= 0 {
 			return nil, fmt.Errorf("nothing says which of %s and %s in %s is the newer key: move it out, and add it with 'sealedsum key install'",
 				files[i].name, file.name, dir)
@@ -83,11 +84,8 @@ func readKeyFiles(dir string) ([]KeyFile, error) {
 	return files, nil
 }
 
-// AddSecretKey is [InstallKey] for a key that replaces the older ones at once.
-func AddSecretKey(dir string, id round.KeyID, pem []byte) error { return InstallKey(dir, id, pem, 0) }
-
-// InstallKey makes a key the newest in the bank's kit in dir. Installing the
-// newest key again changes only its first round.
+// InstallKey makes a key the newest in the bank's kit in dir. fromRound is as in
+// [KeyFile]. Installing the newest key again changes only its first round.
 func InstallKey(dir string, id round.KeyID, pem []byte, fromRound round.Number) error {
 	dir = filepath.Join(dir, KeysDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {

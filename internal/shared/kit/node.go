@@ -123,9 +123,6 @@ func ReadNodeConfig(dir string) (NodeConfig, error) {
 	return config, nil
 }
 
-// Encode returns the contents of node.toml.
-func (c NodeConfig) Encode() ([]byte, error) { return toml.Marshal(c) }
-
 // ReadTOML reads a settings file into v. An unknown setting is an error, since
 // a misspelt one would otherwise silently keep its default.
 func ReadTOML(path string, v any) error {

@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 )
 
-// secretKeyLabel is the PEM type of a key file. No message may quote it, or a
-// log kept in the kit would stop the node for good.
+// secretKeyLabel is the PEM type of a key file. No error message may quote it. If the
+// node's log were kept in its kit, the search would find the label there at every start.
 const secretKeyLabel = "SEALEDSUM SECRET KEY"
 
 // refuseSecretKeys searches every file under dir, through symbolic links, but
@@ -24,10 +24,11 @@ func refuseSecretKeys(dir, dataDir string) error {
 	if root, err := filepath.EvalSymlinks(dir); err == nil && seen[root] {
 		return fmt.Errorf("data_dir is the kit itself: give it a folder of its own in %s", NodeFile)
 	}
-	return search(dir, seen)
+	return searchForKeys(dir, seen)
 }
 
-func search(path string, seen map[string]bool) error {
+// searchForKeys follows symbolic links. seen has the targets visited, so that a loop of links ends.
+func searchForKeys(path string, seen map[string]bool) error {
 	target, err := filepath.EvalSymlinks(path)
 	if errors.Is(err, fs.ErrNotExist) || seen[target] {
 		return nil
@@ -36,7 +37,7 @@ func search(path string, seen map[string]bool) error {
 	}
 	seen[target] = true
 	info, err := os.Stat(target)
-	if errors.Is(err, fs.ErrNotExist) { // renamed meanwhile
+	if errors.Is(err, fs.ErrNotExist) { // It was renamed after the folder was listed.
 		return nil
 	} else if err != nil {
 		return err
@@ -52,7 +53,7 @@ func search(path string, seen map[string]bool) error {
 		return err
 	}
 	for _, entry := range entries {
-		if err := search(filepath.Join(path, entry.Name()), seen); err != nil {
+		if err := searchForKeys(filepath.Join(path, entry.Name()), seen); err != nil {
 			return err
 		}
 	}
@@ -68,6 +69,7 @@ func searchFile(path string) error {
 	}
 	defer f.Close()
 	buf := make([]byte, 64<<10)
+	// The chunks overlap, so that a label which crosses a boundary is still found.
 	for offset := int64(0); ; offset += int64(len(buf) - len(secretKeyLabel)) {
 		n, err := f.ReadAt(buf, offset)
 		if bytes.Contains(buf[:n], []byte(secretKeyLabel)) {

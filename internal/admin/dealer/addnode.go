@@ -10,21 +10,21 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
-// Introduce adds a new node's addresses to every kit that is still in a deal's
+// AddNodeToKits adds a new node's addresses to every kit that is still in a deal's
 // folder, and to those dealt later. A bank that starts, like a node with an empty
 // disk, can find the cluster only through a node that its kit names.
-func Introduce(out string, node kit.NodeConfig) error {
+func AddNodeToKits(out string, node kit.NodeConfig) error {
 	var errs []error
 	for _, depth := range []string{"*", "*/*"} {
 		files, _ := fs.Glob(os.DirFS(out), depth+"/"+kit.FederationFile)
 		for _, file := range files {
-			errs = append(errs, introduceTo(filepath.Join(out, filepath.Dir(file)), node))
+			errs = append(errs, addNodeToKit(filepath.Join(out, filepath.Dir(file)), node))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-func introduceTo(dir string, node kit.NodeConfig) error {
+func addNodeToKit(dir string, node kit.NodeConfig) error {
 	federation, err := kit.ReadFederation(dir)
 	if err != nil {
 		return err
