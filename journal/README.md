@@ -53,6 +53,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |
 | [administration](administration.md) | membership, rotation, backup |
+| [versions](versions.md) | what works together, the upgrade test, and reproducible releases |
 | [status-page](status-page.md) | the page and the metrics |
 | **The end** | |
 | [targets](targets.md) | every target, met or missed, and what is known to be weak |

@@ -31,4 +31,14 @@ which shard goes where is one (`schedule.go`).
 The first 750 seeds had 3 failures, all the same: every node in a bank's kit was lost for good while it was retrying, and it
 never heard of their successors. The imitation had always known the current nodes. That is the documented limit for which
 `sealedsum node refresh` exists, so simulated banks now give up and start again with a current list. 1,000 seeds then passed,
-and every planted bug was still caught. A bank that remembered the nodes it has heard of would narrow the limit; it does not yet.
+and every planted bug was still caught.
+
+A bank now remembers the nodes that it hears of. The lists are unsigned, so it keeps those of three different nodes, each of
+which can replace only its own, and it tries them only after its kit. Simulated banks now start with the founders' addresses, and
+get a new list only when every node that they know of is gone for good. In 400 seeds, all of which passed, 15 runs of a bank
+depended on remembered nodes, and 11 times a bank needed a new list. So memory narrows the limit and does not remove it.
+
+A bank also used to refuse every round up to its highest receipt. One node can announce a round far ahead and sign a receipt for
+it, which shut the bank out for good. Now a receipt blocks only its own round, and only a result, for which two nodes vouch,
+blocks earlier ones. The cost is that a bank which skipped a round, and has only a receipt for a later one, no longer notices
+when a cluster that was rolled back offers the skipped round again. The banks that took part in that round still do.
