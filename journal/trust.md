@@ -26,6 +26,9 @@ rules out collecting two signatures on one order, so new terms are two orders th
 **Consent.** A bank checks a round's terms before it uploads, but the node that tells it may lie. So the bank signs its own terms with its update,
 and honest nodes refuse to add it to a weaker round. This holds even against two operators and a node.
 
+**The largest share** cannot be checked by the close alone, since a heavy receipt can commit just before it unseen. Guarding the close by every receipt would
+make it starve in a rush. Instead a receipt that could be too heavy, and is the heaviest so far, also changes the ledger's head.
+
 **Revocations at a bank.** A bank that read the whole chain would read every enrolment. We considered a second chain through the orders that matter to banks.
 A running hash of those orders in each manifest does the same with no field in the order, and two nodes vouch for it. A bank keeps the union of all that
 it has seen, so a restore cannot make it forget.

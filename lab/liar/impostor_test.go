@@ -3,6 +3,7 @@ package liar
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -151,19 +152,26 @@ func TestTwoHistoriesEndInProof(t *testing.T) {
 // whole round passed, and only once.
 func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) {
-		s.Federation.Profile, s.Federation.Model = plan.Standard, model.Flat(600_000)
+		s.Federation.Profile, s.Federation.Model = plan.Standard, model.Flat(400_000)
 	})
 	p, colluders := v.play(1), []*identity.Credentials{v.credentials(0), v.credentials(1)}
-	shards := len(p.Manifest.Shards)
-	if shards < 10 {
-		t.Fatalf("%d shards are too few to show a download that stops early", shards)
-	}
 	honest := v.impostor(0, 0)
 	honest.serve(v, p)
+	// They cut the aggregate as finely as they can, into far more shards than a bank reads at once.
+	var whole []byte
+	for _, result := range p.Manifest.Shards {
+		whole = append(whole, honest.aggregates[result.Aggregate]...)
+	}
+	shards := p.Manifest.Key.Residue.Ciphertexts
+	p.Manifest.Shards = nil
+	for data := range slices.Chunk(whole, len(whole)/shards) {
+		p.Manifest.Shards, honest.aggregates[round.HashOf(data)] = append(p.Manifest.Shards, round.Result{Aggregate: round.HashOf(data)}), data
+	}
+	honest.forge(roundtest.Vouch(p.Manifest, colluders...), func(*round.Manifest) {})
 	must.Get(honest.bank.Fetch(v.ctx, 1, 0))
 	for _, spoilt := range [][]int{{0}, {shards - 1}, {1, 3, 5, 7, 9}} {
 		i := v.impostor(0, 0)
-		i.serve(v, p)
+		i.aggregates = maps.Clone(honest.aggregates)
 		i.forge(p.Manifest, func(m *round.Manifest) {
 			for _, shard := range spoilt {
 				i.spoil(m, shard)
@@ -173,7 +181,8 @@ func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
 		_, err := i.bank.Fetch(v.ctx, 1, 0)
 		v.want("fetching", err, refusal.VerificationFailed, "ciphertext")
 		last := len(i.heard) - 1
-		if !slices.Equal(slices.Sorted(slices.Values(i.heard[:last])), slices.Sorted(slices.Values(honest.heard))) || i.heard[last] != "POST /v1/complaints" {
+		if !slices.Equal(slices.Sorted(slices.Values(i.heard[:last])), slices.Sorted(slices.Values(honest.heard))) ||
+			len(i.complaints) != 1 || i.complaints[0].Fault != round.Undecryptable {
 			t.Errorf("with shards %v spoilt the bank asked for\n%v\nand otherwise for\n%v", spoilt, i.heard, honest.heard)
 		}
 		// A second guess is refused before it is downloaded.

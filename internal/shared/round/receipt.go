@@ -205,7 +205,7 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 	if err := s.CheckReceipt(r, receipt); err != nil {
 		return nil, err
 	}
-	return &Change{Receipt: receipt}, nil
+	return s.changeForReceipt(r, receipt), nil
 }
 
 // isAcked looks at one ack at most for each replica, so that no node counts

@@ -287,6 +287,8 @@ func (f *federation) apply(c *round.Change, err error) string {
 		what := string(r.Phase)
 		if was := f.Rounds[r.Number]; was != nil && len(was.Barred) < len(r.Barred) {
 			what = fmt.Sprint("without ", r.Barred)
+		} else if was != nil && was.Heaviest < r.Heaviest {
+			what = fmt.Sprint("knows of weight ", r.Heaviest)
 		} else if was != nil && was.Phase == r.Phase {
 			what = "moved"
 		} else if r.Phase == round.Published {

@@ -141,6 +141,8 @@ type Round struct {
 	// Previous and PreviousManifest chain this round to the last one published.
 	Previous         Number `json:"previous"`
 	PreviousManifest Hash   `json:"previous_manifest"`
+	// Heaviest is the largest weight that may have been too large a share when it was receipted.
+	Heaviest uint64 `json:"heaviest,omitempty"`
 	// Orders is how many orders there were at the close.
 	Orders uint64 `json:"orders,omitempty"`
 

@@ -74,18 +74,37 @@ func (t Terms) MetBy(w Weights) bool {
 // Terms returns the terms that the round opened with.
 func (r *Round) Terms() Terms { return Terms{Quorum: r.Quorum, LargestShare: r.LargestShare} }
 
-// isLopsided reports whether one bank has so much of the weight so far that the
-// round must wait for more banks.
-func (s *State) isLopsided(r *Round) bool {
-	if r.LargestShare == 0 {
-		return false
-	}
-	var w Weights
+// knownWeights sums up the receipts of a round that the view knows of. Its total is
+// never too high, and no bank that it leaves out has too large a share.
+func (s *State) knownWeights(r *Round) Weights {
+	w := Weights{Heaviest: r.Heaviest}
 	for group := range r.Groups {
 		of := s.groupWeights(GroupID{r.Number, group})
 		w = Weights{w.Banks + of.Banks, max(w.Heaviest, of.Heaviest), w.Total + of.Total}
 	}
-	return !Terms{LargestShare: r.LargestShare}.MetBy(w)
+	return w
+}
+
+// isLopsided reports whether one bank has so much of the weight so far that the
+// round must wait for more banks.
+func (s *State) isLopsided(r *Round) bool {
+	return r.LargestShare != 0 && !Terms{LargestShare: r.LargestShare}.MetBy(s.knownWeights(r))
+}
+
+// changeForReceipt also records the weight in the round, if it could be too large a
+// share. A node may close a round without having seen its last receipts, but not
+// without having seen that, so no round closes that could then not publish.
+func (s *State) changeForReceipt(r *Round, receipt *Receipt) *Change {
+	c := &Change{}
+	if r.LargestShare != 0 && receipt.Weight > r.Heaviest {
+		own := Weights{Heaviest: receipt.Weight, Total: s.knownWeights(r).Total + receipt.Weight}
+		if !(Terms{LargestShare: r.LargestShare}).MetBy(own) {
+			c = s.edit()
+			c.editRound(r).Heaviest = receipt.Weight
+		}
+	}
+	c.Receipt = receipt
+	return c
 }
 
 // Proposal is one operator's consent to new terms.
