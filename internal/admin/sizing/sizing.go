@@ -5,6 +5,7 @@ package sizing
 
 import (
 	"errors"
+	"math"
 	"strconv"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 const (
 	// entryBytes is a manifest's entry for a bank with a name of 16 bytes.
 	entryBytes = 69 + 16
+	// shortEntryBytes is what each bank downloads about each other bank.
+	shortEntryBytes = 20
 	// roundsOnDisk allows for a round that opens before the last one is deleted,
 	// and for shards taken over from a failed node.
 	roundsOnDisk = 2
@@ -48,6 +51,7 @@ type Load struct {
 // fullest node.
 type Cluster struct {
 	Nodes  int `json:"nodes"`
+	Groups int `json:"groups"`
 	Shards int `json:"shards"`
 	// Enough is false if the model has too few shards for more nodes to help,
 	// and these are still asked for more than they are planned for.
@@ -65,10 +69,11 @@ func For(l Load) (Cluster, error) {
 	if l.Banks < 1 || l.UploadWindow <= 0 || l.DownloadWindow <= 0 {
 		return Cluster{}, errors.New("the number of banks and both windows must be positive")
 	}
-	// With more nodes than this, some would hold no shard.
-	most := round.Replicas * min(l.Params.Ciphertexts(), round.MaxShards)
+	// Beyond this, some nodes would hold nothing.
+	groups, results := l.place(round.Replicas * round.MaxShards)
+	most := round.Replicas * len(groups) * len(results)
 	largest := l.on(most)
-	// The search starts at the number of nodes that a perfectly even load would need.
+	// Start where a perfectly even load would fit.
 	even := float64(l.Banks) * float64(l.Params.WholeUpdateBytes()) / l.UploadWindow.Seconds() / uploadRate
 	for nodes := round.Replicas * max(int(even/round.Replicas), 1); largest.Enough && nodes < most; nodes += round.Replicas * (1 + nodes/150) {
 		if c := l.on(nodes); c.Enough {
@@ -79,33 +84,41 @@ func For(l Load) (Cluster, error) {
 }
 
 func (l Load) on(nodes int) Cluster {
-	p, banks := l.Params, float64(l.Banks)
-	shards, held := fullestNode(nodes, p)
-	stored := banks * held * float64(p.UploadBytes())
-	manifest := banks * entryBytes
+	p := l.Params
+	groups, results := l.place(nodes)
+	banks := math.Ceil(float64(l.Banks) / float64(len(groups)))
+	// Only the first two replicas of a shard take its pieces, and each serves half of its readers.
+	taken, kept := fullest(p, round.AcksNeeded, groups...), fullest(p, round.Replicas, results)
+	stored := banks * taken * float64(p.UploadBytes())
+	manifest := float64(l.Banks) * entryBytes
 	in := stored / l.UploadWindow.Seconds()
-	// Any node serves the manifest, and each replica a third of its shards' readers.
-	served := banks * (held*float64(p.ShrunkBytes())/round.Replicas + manifest/float64(nodes)) / l.DownloadWindow.Seconds()
+	served := (banks*taken*float64(p.ShrunkBytes())/round.AcksNeeded + float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
 	return Cluster{
-		Nodes: nodes, Shards: shards, Enough: in/round.Replicas <= uploadRate && served <= downloadRate,
-		DiskBytes:    roundsOnDisk*stored + round.DefaultRetainRounds*held*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
+		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: in/round.AcksNeeded <= uploadRate && served <= downloadRate,
+		DiskBytes:    roundsOnDisk*stored + round.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
-		InRate:       in, OutRate: max(in*(round.Replicas-1)/round.Replicas, served),
+		InRate:       in, OutRate: max(in/round.AcksNeeded, served),
 	}
 }
 
-// fullest returns the number of shards, and the most ciphertexts on one node.
-func fullestNode(nodes int, p *residue.Params) (shards int, ciphertexts float64) {
+func (l Load) place(nodes int) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
 	records := make([]round.Node, nodes)
 	for i := range records {
 		records[i].Name = round.NodeName(strconv.Itoa(i))
 	}
-	placement, held := round.Place(records, p.Ciphertexts(), p.UploadBytes()), map[round.NodeName]float64{}
-	for shard, replicas := range placement {
-		for _, name := range replicas {
-			held[name] += float64(round.SpanOf(shard, len(placement), p.Ciphertexts()).Count)
-			ciphertexts = max(ciphertexts, held[name])
+	return round.PlaceGroups(records, l.Banks, round.DefaultGroupBanks, l.Params.Ciphertexts(), l.Params.UploadBytes())
+}
+
+// fullest returns the most ciphertexts that one node has as one of the first few replicas of its shards.
+func fullest(p *residue.Params, first int, placements ...[]round.ReplicaSet) (ciphertexts float64) {
+	held := map[round.NodeName]float64{}
+	for _, placement := range placements {
+		for shard, replicas := range placement {
+			for _, name := range replicas[:first] {
+				held[name] += float64(round.SpanOf(shard, len(placement), p.Ciphertexts()).Count)
+				ciphertexts = max(ciphertexts, held[name])
+			}
 		}
 	}
-	return len(placement), ciphertexts
+	return ciphertexts
 }

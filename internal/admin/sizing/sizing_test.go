@@ -52,8 +52,9 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 
 func TestMoreNodesCannotSplitAShard(t *testing.T) {
 	load := loadOf(t, 200_000, 300_000, plan.Compact)
-	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Shards {
-		t.Errorf("in two minutes: %+v, %v", c, err)
+	load.DownloadWindow = 5 * time.Second
+	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Groups*c.Shards {
+		t.Errorf("in seconds: %+v, %v", c, err)
 	}
 	load.UploadWindow, load.DownloadWindow = time.Hour, time.Hour
 	if c, err := sizing.For(load); err != nil || !c.Enough {
