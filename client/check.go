@@ -123,10 +123,13 @@ func (c *checker) checkCluster(ctx context.Context) {
 		c.fail("round", err)
 		return
 	}
-	if agreed := c.kit.Federation.Terms.Quorum; status.Quorum < agreed {
-		c.fail("terms", refusal.New(refusal.Terms, "the cluster's quorum is %d, and this kit's terms need %d; do not submit, and tell the other banks", status.Quorum, agreed))
+	agreed, terms := c.kit.Federation.Terms, round.Terms{Quorum: status.Quorum, LargestShare: status.LargestShare}
+	if status.Phase == "" {
+		c.warn("terms", "there is no round to compare with this kit's terms, which are %s", agreed)
+	} else if err := terms.CheckAgreed(status.NewestRound, agreed); err != nil {
+		c.fail("terms", err)
 	} else {
-		c.pass("terms", "the cluster's quorum is %d, and this kit's terms need %d", status.Quorum, agreed)
+		c.pass("terms", "round %d has %s, which keeps to this kit's terms", status.NewestRound, terms)
 	}
 	if published, err := c.state.highestRound(resultsDir); err != nil {
 		c.fail("state", err)

@@ -553,6 +553,7 @@ components:
         banks: {type: integer}
         deadline_in_s: {type: number}
         why: {type: string}
+        largest_share: {type: integer}
         blocked: {type: boolean}
         warnings: {type: array, items: {type: string}, description: "For operators: throttled banks and expiring certificates."}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/NodeStatus'}}

@@ -50,6 +50,9 @@ From the benchmarks in `internal/shared/round/scale_test.go`, one run on a very 
 | each further shard checks it again | 2.8 µs |
 | a node starts with 30,000 banks and 1,000 orders that change a cap | 1.4 s |
 
+In the first round of `one-machine-steady.toml` at e950570, when no certificate is remembered yet, verifying signatures of every kind took 0.77 s of the
+six nodes' 59.3 s of processor time, or 1.3%. That is one run, profiled for 58 s of the open round. It leaves out the close, and the ledger's larger receipts.
+
 Names that share less with their neighbours take more than these 18 bytes a bank. Each order that changes a cap costs one pass over the roster.
 
 ## What we got wrong

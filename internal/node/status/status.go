@@ -119,7 +119,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 		return status
 	}
 	if r := state.Rounds[state.Newest]; r != nil {
-		status.Phase, status.Quorum, status.Banks = r.Phase, r.Quorum, r.Banks
+		status.Phase, status.Quorum, status.LargestShare, status.Banks = r.Phase, r.Quorum, r.LargestShare, r.Banks
 		status.Receipts = state.ReceiptCount(r)
 		status.DeadlineInS = (r.Deadline - s.Control.RoundAge(state)).Seconds()
 		if r.Phase == round.Open {

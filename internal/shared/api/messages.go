@@ -135,11 +135,12 @@ type Status struct {
 	OpenRound       round.Number `json:"open_round"`
 	LatestPublished round.Number `json:"latest_published"`
 	// The next fields describe the newest round, whatever its phase.
-	NewestRound round.Number `json:"newest_round"`
-	Phase       round.Phase  `json:"phase,omitempty"`
-	Receipts    int          `json:"receipts"`
-	Quorum      int          `json:"quorum"`
-	Banks       int          `json:"banks"`
+	NewestRound  round.Number `json:"newest_round"`
+	Phase        round.Phase  `json:"phase,omitempty"`
+	Receipts     int          `json:"receipts"`
+	Quorum       int          `json:"quorum"`
+	LargestShare int          `json:"largest_share,omitempty"`
+	Banks        int          `json:"banks"`
 	// DeadlineInS is negative once the planned close has passed.
 	DeadlineInS float64 `json:"deadline_in_s"`
 	// Why says in plain words what the round is waiting for.
