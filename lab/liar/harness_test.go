@@ -158,7 +158,7 @@ type impostor struct {
 	complaints []round.Complaint
 }
 
-// impostor serves a copy of a bank's kit, with all that the bank remembers.
+// impostor serves a copy of a bank's kit, with all that the bank remembers but the nodes' addresses.
 func (v *victim) impostor(node, bank int) *impostor {
 	credentials := v.credentials(node)
 	i := &impostor{name: round.NodeName(credentials.Self().Name), manifests: map[round.Number]*round.Manifest{}, aggregates: map[round.Hash][]byte{}}
@@ -171,6 +171,7 @@ func (v *victim) impostor(node, bank int) *impostor {
 	dir := filepath.Join(v.t.TempDir(), "kit")
 	must.Do(os.CopyFS(dir, os.DirFS(v.BankKit(bank))))
 	must.Do(filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error { return os.Chmod(path, 0o700) }))
+	must.Do(os.RemoveAll(filepath.Join(dir, "state", "nodes.json")))
 	must.Do(kit.SetNodes(dir, []kit.Address{{Name: string(i.name), URL: i.url}}))
 	i.bank = must.Get(client.Open(dir, client.Options{Patience: clustertest.Patience}))
 	return i
