@@ -47,6 +47,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [trust](trust.md) | signed orders, updates and results, so that no single node or operator is trusted |
 | **Scale** | |
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
+| [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |
 | [placement](placement.md) | rings, triples and random sets |
 | **Using it** | |
 | [python-package](python-package.md) | the package and its integrations |

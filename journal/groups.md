@@ -46,3 +46,6 @@ This argument was written before the code.
 - **Always one group for each three nodes.** Adding the groups' sums moves one whole sum for each group after the close, while
   every bank waits: 100 MB a group in the standard profile. With few banks that costs more than it saves, so a
   group has at least 200 banks, and Harrowgate is one group.
+
+A round has at most 50 groups, because the transaction that retires it makes two changes for each, and etcd allows 128 by default. Beyond
+150 nodes the groups grow instead.
