@@ -7,7 +7,8 @@ import (
 
 func TestAChangedShardIsNotTheSameResult(t *testing.T) {
 	r := &Result{shards: make([]keptShard, 1)}
-	if r.takeShard(0, []byte{1}) != nil || r.takeShard(0, []byte{1}) != nil || r.takeShard(0, []byte{2}) == nil || r.takeShard(1, nil) == nil {
+	first, same := r.takeShard(0, []byte{1}), r.takeShard(0, []byte{1})
+	if first != nil || same != nil || r.takeShard(0, []byte{2}) == nil || r.takeShard(1, nil) == nil {
 		t.Fail()
 	}
 }
