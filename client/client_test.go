@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -93,7 +95,7 @@ func TestFetchHoldsTheClusterToWhatItSaidBefore(t *testing.T) {
 	} {
 		path := stateFile(c, memory.file)
 		value := must.Get(json.Marshal(memory.value))
-		record := must.Get(json.Marshal(map[string]any{"value": json.RawMessage(value), "sha256": round.HashOf(value)}))
+		record := must.Get(json.Marshal(map[string]any{"value": json.RawMessage(value), "sha256": fmt.Sprintf("%x", sha256.Sum256(value))}))
 		must.Do(os.WriteFile(path, record, 0o600))
 		if a, err := bank.Fetch(ctx, client.Latest, 0); a != nil || !refusal.Is(err, refusal.VerificationFailed) {
 			t.Errorf("remembering %s: %v", name, err)

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"slices"
 
@@ -166,11 +165,8 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 		Key: s.Key, Round: s.Round, Bank: s.Bank(), Nonce: s.Nonce, Weight: s.Weight,
 		Shard: r.shard, Span: span, Fingerprint: fingerprint,
 	}.Bytes()
-	hasher := sha256.New()
-	hasher.Write(header)
-	hasher.Write(ciphertexts)
 	claim := &s.claim.Pieces[r.shard]
-	claim.Hash, claim.Fingerprint = round.Hash(hasher.Sum(nil)), fingerprint
+	claim.Hash, claim.Fingerprint = round.HashOf(header, ciphertexts), fingerprint
 
 	// Go back to a replica that has acked the piece before. One that has just taken
 	// a dead node's place lacks it, and would make a slow bank upload it again.

@@ -7,9 +7,11 @@
 package round
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
+
+	"lukechampine.com/blake3"
 )
 
 const (
@@ -29,8 +31,8 @@ type (
 	Bank string
 	// NodeName is the name in a node's certificate.
 	NodeName string
-	// Hash is a SHA-256 hash.
-	Hash [sha256.Size]byte
+	// Hash is a BLAKE3 hash.
+	Hash [32]byte
 	// KeyID names one generation of the banks' key.
 	KeyID [16]byte
 	// Nonce names one encryption of an update. The bank draws it at random, and
@@ -38,8 +40,24 @@ type (
 	Nonce [12]byte
 )
 
-// HashOf hashes data.
-func HashOf(data []byte) Hash { return sha256.Sum256(data) }
+// hashStep is how much the hasher is given at once. It would spread more than that
+// over all cores, which costs processor time when every core has a piece of its own.
+const hashStep = 32 << 10
+
+// HashOf hashes the parts as one run of bytes.
+func HashOf(parts ...[]byte) (hash Hash) {
+	if len(parts) == 1 && len(parts[0]) <= hashStep {
+		return blake3.Sum256(parts[0])
+	}
+	h := blake3.New(len(hash), nil)
+	for _, part := range parts {
+		for step := range slices.Chunk(part, hashStep) {
+			h.Write(step)
+		}
+	}
+	h.Sum(hash[:0])
+	return hash
+}
 
 func (h Hash) String() string  { return hex.EncodeToString(h[:]) }
 func (k KeyID) String() string { return hex.EncodeToString(k[:]) }

@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -27,13 +26,11 @@ type PartialSum struct {
 
 // HashEntries names a list of receipts.
 func HashEntries(entries []Entry) Hash {
-	h := sha256.New()
 	var buf []byte
 	for _, e := range entries {
-		buf = e.appendTo(buf[:0])
-		h.Write(buf)
+		buf = e.appendTo(buf)
 	}
-	return Hash(h.Sum(nil))
+	return HashOf(buf)
 }
 
 // PartialReport is a node's word that some partial sums are right and were

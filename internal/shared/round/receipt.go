@@ -1,7 +1,6 @@
 package round
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -55,11 +54,11 @@ type Receipt struct {
 
 // Digest returns the digest of an update with these pieces.
 func Digest(pieces []Hash) Hash {
-	h := sha256.New()
+	buf := make([]byte, 0, len(pieces)*len(Hash{}))
 	for i := range pieces {
-		h.Write(pieces[i][:])
+		buf = append(buf, pieces[i][:]...)
 	}
-	return Hash(h.Sum(nil))
+	return HashOf(buf)
 }
 
 const receiptMagic = "SSR3"

@@ -74,3 +74,17 @@ func signedVectors(h round.Header, entry round.Entry, pieces []round.Hash) []str
 		fmt.Sprintf("hash %s", m.Hash()), fmt.Sprintf("voucher %x", voucher.Signature.Value),
 	}
 }
+
+// The expected hash is the longest of BLAKE3's own test vectors.
+func TestHashOfIsBLAKE3HoweverTheInputIsCut(t *testing.T) {
+	input := make([]byte, 102400)
+	for i := range input {
+		input[i] = byte(i % 251)
+	}
+	const want = "bc3e3d41a1146b069abffad3c0d44860cf664390afce4d9661f7902e7943e085"
+	for _, cut := range []int{0, round.HeaderBytes, 1 << 16, len(input)} {
+		if got := round.HashOf(input[:cut], input[cut:]); got.String() != want || got != round.HashOf(input) {
+			t.Errorf("cut at %d: got %s", cut, got)
+		}
+	}
+}
