@@ -77,7 +77,7 @@ const (
 	Stay      Kind = ""
 	Add       Kind = "add a learner"
 	Promote   Kind = "promote"
-	Remove    Kind = "Remove"
+	Remove    Kind = "remove"
 	HandOver  Kind = "hand over leadership"
 	Readdress Kind = "change the address"
 )
