@@ -172,7 +172,10 @@ func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *tes
 		vouches bool
 	}{
 		{"a receipt that no sum covers", func() {}, false},
-		{"storing the sum", put, true},
+		{"storing the sum", put, false},
+		{"reporting it", func() {
+			x.ledger.AddPartialReport(&round.PartialReport{Round: 1, Node: "self", Sums: []round.PartialSum{sum}})
+		}, true},
 		{"an order to drain", x.drain, false},
 		{"a pass", x.pass, true},
 		{"rot, a new drain of the same node and a pass", func() { x.rot(f); x.drain(); x.pass() }, false},
@@ -222,21 +225,23 @@ func TestRunFindsRotAndRepairsIt(t *testing.T) {
 
 func TestFilesAreDeletedOnlyOnceNothingCanNeedThem(t *testing.T) {
 	x := newFixture(t, round.Open)
+	files := []File{Shard{1, 0}.Piece(hash), Shard{1, 0}.Partial(hash), cases[0].file, cases[1].file}
+	must.Do(x.Put(files[1], content))
 	for _, step := range []struct {
 		do   func()
 		want []string
 	}{
-		{func() { x.ledger.Rounds[1].Placement[0][0] = "successor" }, []string{piece, result, manifest}},
-		{func() { x.ledger.Rounds[1].Phase = round.Published }, []string{piece, result, manifest}},
+		{func() { x.ledger.Rounds[1].Placement[0][0] = "successor" }, []string{piece, partial, result, manifest}},
+		{func() { x.ledger.Rounds[1].Phase = round.Published }, []string{piece, partial, result, manifest}},
 		{func() { x.ledger.Rounds[1].Phase = round.Retired }, []string{result, manifest}},
 		{func() { delete(x.ledger.Rounds, 1) }, []string{manifest}},
 	} {
 		step.do()
 		x.pass()
-		for _, c := range cases {
-			want := slices.Contains(step.want, c.file.kind)
-			if _, err := x.real.Get(c.file.name(), nil); (err == nil) != want || x.Holds(c.file) != want {
-				t.Errorf("where %v should be left, %s gives %v", step.want, c.file.name(), err)
+		for _, f := range files {
+			want := slices.Contains(step.want, f.kind)
+			if _, err := x.real.Get(f.name(), nil); (err == nil) != want || x.Holds(f) != want {
+				t.Errorf("where %v should be left, %s gives %v", step.want, f.name(), err)
 			}
 		}
 	}

@@ -35,7 +35,9 @@ func (s *Store) Holding() (round.Holding, error) {
 		for _, id := range r.GroupShardsOf(s.self) {
 			sum, receipts := s.Partial(id), state.Groups[id.GroupID].Receipts
 			coversEarlier := sum.Receipts >= len(receipts) || receipts[sum.Receipts].Revision > r.Revision
-			if state.Follows(id.Group) && coversEarlier && (sum.Receipts == 0 || !isUnverified(partialFile(id, sum))) {
+			// The leaving node's reports lapse with its name, so a sum counts only once this node's own is in the ledger.
+			isSafe := !isUnverified(partialFile(id, sum)) && slices.Contains(state.HoldersOf(id, sum), s.self)
+			if state.Follows(id.Group) && coversEarlier && (sum.Receipts == 0 || isSafe) {
 				h.Summed = append(h.Summed, id)
 			}
 		}

@@ -37,7 +37,8 @@ func (p *partials) add(id round.GroupShard, sum round.PartialSum) {
 	p.changed = make(chan struct{})
 }
 
-// takeEarlier forgets the sums of a shard that cover fewer receipts than the one in use, and returns them.
+// takeEarlier forgets the sums of a shard that cover fewer receipts than the one in
+// use, and returns those whose files no other sum needs.
 func (p *partials) takeEarlier(id round.GroupShard) (earlier []round.PartialSum) {
 	inUse := p.newest(id)
 	p.mu.Lock()
@@ -48,7 +49,18 @@ func (p *partials) takeEarlier(id round.GroupShard) (earlier []round.PartialSum)
 		}
 		return sum.Receipts < inUse.Receipts
 	})
-	return earlier
+	// Files are named by their content, and a bank that sends zeros leaves a sum's bytes as they were.
+	return slices.DeleteFunc(earlier, func(sum round.PartialSum) bool { return p.uses(partialFile(id, sum)) })
+}
+
+// uses reports whether a file is that of a remembered sum of any group. The caller holds the lock.
+func (p *partials) uses(f File) bool {
+	for id, sums := range p.own {
+		if slices.ContainsFunc(sums, func(sum round.PartialSum) bool { return partialFile(id, sum) == f }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *partials) forget(match func(round.Number) bool) {

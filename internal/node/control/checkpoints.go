@@ -124,7 +124,7 @@ func (c *Controller) reportPartials(ctx context.Context) {
 
 func (c *Controller) commitPartialReport(ctx context.Context, report *round.PartialReport) {
 	_, err := c.update(ctx, "report partial sums", func(s *round.State) (*round.Change, error) {
-		return s.ReportPartials(round.GroupID{Round: report.Round, Group: report.Group}, c.self, report.Sums, c.Signer)
+		return s.ReportPartials(round.GroupID{Round: report.Round, Group: report.Group}, c.self, report.Sums, c.Signer, time.Now())
 	})
 	if err != nil {
 		clock.Sleep(ctx, timing.Retry)

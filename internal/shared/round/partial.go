@@ -70,13 +70,20 @@ func (s *State) CheckPartialReport(report *PartialReport, now time.Time) error {
 }
 
 // ReportPartials signs and records those of a node's sums that the ledger still needs to hear of.
-func (s *State) ReportPartials(id GroupID, node NodeName, sums []PartialSum, signer Signer) (change *Change, err error) {
+func (s *State) ReportPartials(id GroupID, node NodeName, sums []PartialSum, signer Signer, now time.Time) (change *Change, err error) {
 	report := s.NewPartialReport(id, node, sums)
 	if report == nil {
 		return nil, nil
 	}
-	report.Signature, err = signer.Sign(purposePartialSums, s.partialMessage(*report))
-	return &Change{Partial: report}, err
+	if report.Signature, err = signer.Sign(purposePartialSums, s.partialMessage(*report)); err != nil {
+		return nil, err
+	}
+	// Views leave out a report whose certificate has expired or been revoked. The node
+	// would never see its own, and would write a new one again and again.
+	if err := s.CheckPartialReport(report, now); err != nil {
+		return nil, err
+	}
+	return &Change{Partial: report}, nil
 }
 
 // PartialHolder is one sum of one report.

@@ -1,0 +1,163 @@
+package fold
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func TestTwoReplicasSumAndTheThirdCopies(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(1, x.a, x.b)
+		x.upload(2, x.a, x.b)
+		x.checkpoint()
+		x.upload(3, x.a, x.b)
+		x.work(x.a, x.c)
+		x.expectSums(0, x.c) // one node's word is not enough
+		x.work(x.b, x.c)
+		if x.expectSums(2, x.a, x.b, x.c); x.fetches.Load() != 1 {
+			t.Errorf("%d files were fetched, and only the sum should be", x.fetches.Load())
+		}
+	})
+}
+
+func TestReplicaThatStartsAfreshFetchesOnlyTheSumAndLaterPieces(t *testing.T) {
+	for name, c := range map[string]struct {
+		start   func(*testNode)
+		fetches int64
+	}{"restarted": {(*testNode).restart, 0}, "wiped": {(*testNode).wipe, 2}} {
+		withCluster(t, func(t *testing.T, x *cluster) {
+			for value := range uint64(4) {
+				x.upload(value+1, x.a, x.b)
+			}
+			x.checkpoint()
+			x.upload(5, x.a, x.b)
+			x.work(x.a, x.b)
+			c.start(x.b)
+			x.checkpoint()
+			x.work(x.a, x.b)
+			if x.expectSums(5, x.a, x.b); x.fetches.Load() != c.fetches {
+				t.Errorf("a %s replica fetched %d files, not %d", name, x.fetches.Load(), c.fetches)
+			}
+		})
+	}
+}
+
+func TestStandbysCopyOutlivesBothOtherDisks(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(1, x.a, x.b)
+		x.checkpoint()
+		x.work(x.a, x.b, x.c)
+		x.a.wipe()
+		x.b.wipe()
+		x.c.restart()
+		x.upload(2, x.a, x.b)
+		x.checkpoint()
+		x.work(x.a, x.b, x.c)
+		x.expectSums(2, x.a, x.b, x.c)
+	})
+}
+
+func TestEarlierSumIsDeletedOnlyOnceTwoNodesAgreeOnALaterOne(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(1, x.a, x.b)
+		x.checkpoint()
+		x.work(x.a, x.b)
+		earlier := x.a.sum()
+		x.upload(2, x.a, x.b)
+		x.checkpoint()
+		if x.work(x.a, x.a); !x.a.hasOnDisk(earlier) {
+			t.Error("the only agreed sum was deleted")
+		}
+		if x.work(x.b, x.a); x.a.hasOnDisk(earlier) {
+			t.Error("a superseded sum was kept")
+		}
+	})
+}
+
+// A bank can send a piece of zeros. The next sum then has the same bytes as the last, and so the same file.
+func TestPieceOfZerosDeletesNoSum(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		for _, value := range []uint64{1, 0} {
+			x.upload(value, x.a, x.b)
+			x.checkpoint()
+			x.work(x.a, x.b, x.c)
+		}
+		x.expectSums(2, x.a, x.b, x.c)
+	})
+}
+
+func TestLostPieceHoldsUpTheSumUntilItIsSentAgain(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(1, x.b, x.c)
+		x.upload(2, x.a, x.b)
+		x.b.dead, x.c.dead = true, true
+		x.checkpoint()
+		x.work(x.a)
+		x.expectSums(0, x.a)
+		if _, lacking := x.a.Backlog(x.state()); len(lacking) != 1 || lacking[0].Bank != bankName(0) {
+			t.Errorf("the node says that it lacks %v", lacking)
+		}
+		hash := x.state().Receipts[1].All()[0].Pieces[0]
+		must.Do(x.a.Files.Put(x.a.files().Piece(hash), must.Get(x.b.Files.File(1, 0, hash))))
+		x.work(x.a, x.b)
+		x.expectSums(2, x.a, x.b)
+	})
+}
+
+func TestStandbyTakesOverOnlyWhenItMust(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(x *cluster)
+		waits   time.Duration
+	}{
+		"one is dead":             {func(x *cluster) { x.b.dead = true }, whileOpen.beforeProbe},
+		"one lags":                {func(x *cluster) { x.work(x.a) }, whileOpen.afterFirst},
+		"both answer and neither": {func(*cluster) {}, whileOpen.total},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, func(t *testing.T, x *cluster) {
+				x.upload(1, x.a, x.b)
+				x.checkpoint()
+				c.prepare(x)
+				x.work(x.c)
+				time.Sleep(c.waits - time.Millisecond)
+				x.work(x.c)
+				x.expectSums(0, x.c)
+				time.Sleep(time.Millisecond)
+				x.work(x.c, x.a)
+				x.expectSums(1, x.a, x.c)
+			})
+		})
+	}
+}
+
+func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.b.dead = true
+		x.upload(1, x.a, x.c)
+		x.checkpoint()
+		x.work(x.a, x.c)
+		time.Sleep(whileOpen.beforeProbe)
+		if x.work(x.c, x.c); x.c.running == nil {
+			t.Fatal("the standby stopped folding while a replica was dead")
+		}
+		x.b.dead = false
+		if x.work(x.b, x.c); x.c.running != nil {
+			t.Error("the standby still folds")
+		}
+	})
+}
+
+// Every report is a new record, since signatures are random. A node whose own
+// reports never showed in its view would fill the ledger with them.
+func TestNodeMakesNoReportThatNobodyWouldBelieve(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		expired := time.Now().Add(100 * 365 * 24 * time.Hour)
+		sums := []round.PartialSum{{Receipts: 1}}
+		if change, err := x.state().ReportPartials(theShard.GroupID, "a", sums, x.kits.Node("a"), expired); err == nil {
+			t.Errorf("a node whose certificate has expired would write %+v", change.Partial)
+		}
+	})
+}
