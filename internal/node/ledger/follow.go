@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -291,17 +293,44 @@ func (l *Ledger) catchUp(ctx context.Context) (bool, error) {
 			return false, errRewound
 		}
 	}
-	for {
+	return l.awaitTicks(ctx, streams, ticks), nil
+}
+
+// awaitTicks reports whether the view reached a revision in each of its streams. If
+// those that are behind stay still, their watches are stuck, and it restarts them.
+// Changes in the other streams say nothing about that.
+func (l *Ledger) awaitTicks(ctx context.Context, streams []stream, ticks []int64) bool {
+	patience := time.NewTimer(watchPatience)
+	defer patience.Stop()
+	for last := int64(math.MaxInt64); ; {
 		_, changed := l.State()
-		now, reached := l.snapshot(), true
-		if !slices.Equal(now.streams(), streams) {
-			return false, nil
+		view, behind := l.snapshot(), int64(0)
+		if !slices.Equal(view.streams(), streams) {
+			return false
 		}
 		for i, s := range streams {
-			reached = reached && now.positions[s].revision >= ticks[i]
+			behind += max(ticks[i]-view.positions[s].revision, 0)
 		}
-		if reached || !l.awaitWatch(ctx, changed) {
-			return reached, nil
+		if behind == 0 {
+			return true
+		}
+		if behind < last {
+			last = behind
+			patience.Reset(watchPatience)
+		}
+		select {
+		case <-changed:
+		case <-patience.C:
+			l.restartWatches()
+			return false
+		case <-ctx.Done():
+			return false
 		}
 	}
+}
+
+func (l *Ledger) restartWatches() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stopWatch()
 }

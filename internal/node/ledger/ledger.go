@@ -276,18 +276,3 @@ func (l *Ledger) poll(ctx context.Context) error {
 	}
 	return nil
 }
-
-// awaitWatch reports whether the view changed. If it stays still although the
-// ledger is known to be ahead, the watches are stuck, and it restarts them.
-func (l *Ledger) awaitWatch(ctx context.Context, changed <-chan struct{}) bool {
-	select {
-	case <-changed:
-		return true
-	case <-time.After(watchPatience):
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.stopWatch()
-	case <-ctx.Done():
-	}
-	return false
-}

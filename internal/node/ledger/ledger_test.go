@@ -59,6 +59,17 @@ func (f *flaky) Watch(ctx context.Context, prefix string, after int64, apply fun
 	return f.watch(ctx, prefix, after, apply)
 }
 
+// replaceFirstWatch replaces the first watch of the stream that has group 0's receipts.
+func (f *flaky) replaceFirstWatch(first func(context.Context, string, int64, func([]ledger.Entry) error) error) {
+	var used atomic.Bool
+	f.watch = func(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {
+		if strings.Contains(prefix, "/group/0/") && !used.Swap(true) {
+			return first(ctx, prefix, after, apply)
+		}
+		return f.KV.Watch(ctx, prefix, after, apply)
+	}
+}
+
 // node is a running Ledger.
 type node struct {
 	*ledger.Ledger
@@ -257,11 +268,10 @@ func TestUpdateSettlesAnUnknownOutcome(t *testing.T) {
 func TestUpdateRefusesOnlyOnAFreshView(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		kv := newFlaky(store)
-		kv.watch = func(ctx context.Context, _ string, _ int64, _ func([]ledger.Entry) error) error {
-			kv.watch = store.Watch
+		kv.replaceFirstWatch(func(ctx context.Context, _ string, _ int64, _ func([]ledger.Entry) error) error {
 			<-ctx.Done()
 			return ctx.Err()
-		}
+		})
 		behind := start(t, kv)
 		healthy.commit(abandon, next)
 		if _, err := behind.Update(t.Context(), func(s *round.State) (*round.Change, error) {
@@ -289,13 +299,12 @@ func TestViewOutlivesABadWatch(t *testing.T) {
 	} {
 		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 			kv, batch := newFlaky(store), 0
-			kv.watch = func(ctx context.Context, prefix string, after int64, apply apply) error {
-				kv.watch = store.Watch
+			kv.replaceFirstWatch(func(ctx context.Context, prefix string, after int64, apply apply) error {
 				return store.Watch(ctx, prefix, after, func(entries []ledger.Entry) error {
 					batch++
 					return spoil(batch, entries, apply)
 				})
-			}
+			})
 			n := start(t, kv)
 			healthy.commit(receipt("x"), receipt("y"), receipt("z"))
 			time.Sleep(5 * time.Second) // and nobody calls Sync
