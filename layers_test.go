@@ -33,13 +33,13 @@ var onlyImporters = map[string][]string{
 	"go.etcd.io/etcd/server/v3/storage/wal":     {"internal/node/voter/etcdfiles"},
 	"go.etcd.io/etcd/server/v3/storage/schema":  {"internal/node/voter/etcdfiles"},
 	"go.etcd.io/etcd/server/v3/storage/backend": {"internal/node/voter/etcdfiles"},
-	"github.com/prometheus/client_golang":       {"internal/node/status/metrics"},
+	"github.com/prometheus/client_golang":       {"internal/node/status/metrics", "cmd/sealedsum-holder"},
 	"github.com/spf13/cobra":                    {"cmd", "lab/cmd"},
 	module + "internal/shared/must":             {},
 }
 
 // pure packages touch no socket or disk.
-var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing", "admission", "recovery", "placement"}
+var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing", "admission", "sharing", "sketch", "holders", "relay", "recovery", "placement"}
 
 func goList(t *testing.T, args ...string) []string {
 	t.Helper()
@@ -101,7 +101,7 @@ func TestNodeLinksNoDecryption(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, code := range []string{"tuneinsight/lattigo", module + "internal/bank/ckks"} {
+		for _, code := range []string{"tuneinsight/lattigo", module + "internal/bank/ckks", module + "internal/bank/sharing"} {
 			imported, linked := strings.Contains(dependencies, code), bytes.Contains(binary, []byte(code))
 			if imported != decrypts || linked != decrypts {
 				t.Errorf("%s and %s: imported %v, in the binary %v", program, code, imported, linked)

@@ -47,6 +47,8 @@ const (
 	ErrVerificationFailed = Code(refusal.VerificationFailed)
 	// ErrTerms means that the round is weaker than the terms in the bank's kit.
 	ErrTerms = Code(refusal.Terms)
+	// ErrRejectedUpdate means that the key holders' screen refused the update. It is not in the round.
+	ErrRejectedUpdate = Code(refusal.RejectedUpdate)
 	// ErrIncompatible means that this program is too old or too new for the cluster or for the kit.
 	ErrIncompatible = Code(refusal.Incompatible)
 )

@@ -53,6 +53,10 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	if err != nil {
 		return nil, b.complain(ctx, m.Round, round.Forged, err)
 	}
+	decryptor, err := newDecryptor(key, key.Round("", uint64(m.Round)), m)
+	if err != nil {
+		return nil, b.complain(ctx, m.Round, round.Undecryptable, err)
+	}
 	a := &Aggregate{
 		Manifest: manifestOf(m, publication.Encoded), Values: make([]float32, key.Plan().Parameters),
 		Bytes: int64(key.Params().Ciphertexts()) * int64(key.Params().ShrunkBytes()),
@@ -60,7 +64,7 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	// A node sees when a bank reads and when it hangs up. So the download never waits
 	// for decryption and never stops for it, or the node would learn about the values.
 	var decryptions errgroup.Group
-	progress, decrypt := &progressMeter{total: a.Bytes, report: b.progress}, shardDecrypter(key, m, a.Values)
+	progress, decrypt := &progressMeter{total: a.Bytes, report: b.progress}, shardDecrypter(key, decryptor, m, a.Values)
 	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
 	err = b.cluster.Download(ctx, publication, api.Aggregate, func(shard int, data []byte) error {
 		progress.add(len(data))
@@ -162,12 +166,7 @@ func (b *Bank) complain(ctx context.Context, n round.Number, fault round.Fault, 
 }
 
 // shardDecrypter returns a function that decrypts one shard into its part of values.
-func shardDecrypter(key *ckks.Key, m *round.Manifest, values []float32) func(shard int, data []byte) error {
-	banks := make([]ckks.Contributor, len(m.Banks))
-	for i, e := range m.Banks {
-		banks[i] = ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight, Nonce: e.Nonce}
-	}
-	decryptor := key.Round("", uint64(m.Round)).NewDecryptor(banks)
+func shardDecrypter(key *ckks.Key, decryptor *ckks.Decryptor, m *round.Manifest, values []float32) func(shard int, data []byte) error {
 	size, shares := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(values, key.Plan().ValuesPerCiphertext))
 	return func(shard int, data []byte) error {
 		span := m.Span(shard)

@@ -34,6 +34,8 @@ type label struct {
 	Fingerprints []residue.Fingerprint `json:"fingerprints"`
 	// Checksums has the CRC-32C of each ciphertext.
 	Checksums []uint32 `json:"checksums"`
+	// Envelope has the shares of the upload's key, which only the key holders can open.
+	Envelope []byte `json:"envelope,omitempty"`
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -71,9 +73,7 @@ func tag(key *ckks.Key, values []float32) round.Hash {
 }
 
 // newSpool starts a new encryption of values.
-func (d stateDir) newSpool(l label, key *ckks.Key, bank round.Bank, values []float32) (*spool, error) {
-	encryptor := key.Round("", uint64(l.Round)).NewEncryptor(string(bank), l.Weight)
-	l.Nonce = encryptor.Nonce()
+func (d stateDir) newSpool(l label, key *ckks.Key, encryptor *ckks.Encryptor, values []float32) (*spool, error) {
 	l.Fingerprints = make([]residue.Fingerprint, key.Params().Ciphertexts())
 	l.Checksums = make([]uint32, len(l.Fingerprints))
 	path := d.path(outboxDir, l.name()+".bin")
@@ -186,7 +186,7 @@ func (d stateDir) dropSpools(upTo round.Number) {
 }
 
 func (s *spool) upload() remote.Upload {
-	return remote.Upload{Round: s.Round, Key: s.Key, Nonce: s.Nonce, Weight: s.Weight, Source: s, Resume: s.seal == nil}
+	return remote.Upload{Round: s.Round, Key: s.Key, Nonce: s.Nonce, Weight: s.Weight, Source: s, Envelope: s.Envelope, Resume: s.seal == nil}
 }
 
 func (s *spool) size() int64 { return int64(len(s.Fingerprints)) * int64(s.params.UploadBytes()) }

@@ -60,7 +60,11 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 			}
 		}
 	}
-	spool, err := b.state.newSpool(wanted, key, b.cluster.Bank(), values)
+	encryptor, err := b.newEncryptor(key, key.Round("", uint64(n)), &wanted)
+	if err != nil {
+		return nil, err
+	}
+	spool, err := b.state.newSpool(wanted, key, encryptor, values)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ paths:
     get:
       operationId: ping
       summary: Tell a stopped node from a slow one
-      x-roles: [bank, operator, node]
+      x-roles: [bank, operator, node, holder]
       responses:
         '204': {description: The process runs.}
         default: {$ref: '#/components/responses/Refusal'}
@@ -304,6 +304,44 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Holding'}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/rounds/{round}/shards/{shard}/sketches/{hash}:
+    parameters: [{$ref: '#/components/parameters/round'}, {$ref: '#/components/parameters/shard'}, {$ref: '#/components/parameters/hash'}]
+    post:
+      operationId: sketch
+      summary: The sketch of a piece under a challenge, for the key holders' screen
+      x-roles: [node]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: The sketch's 408 residues.
+          content: {application/json: {schema: {type: array, items: {type: integer}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/holder/calls:
+    get:
+      operationId: holderCalls
+      summary: This node's calls to a key holder, which holders.md describes
+      x-roles: [holder]
+      parameters: [{name: wait, in: query, description: Whether to wait up to 2 s for a call., schema: {type: boolean}}]
+      responses:
+        '200':
+          description: Some calls, or else the list of nodes.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/holder/answers:
+    post:
+      operationId: holderAnswer
+      summary: A key holder's answer to one call
+      x-roles: [holder]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: The answer was taken, whether or not anybody still waited for it.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
 components:
   parameters:
     round: {name: round, in: path, required: true, schema: {type: integer, minimum: 0}}
@@ -373,7 +411,8 @@ components:
         code:
           type: string
           enum: [duplicate, round_closed, round_not_open, not_published, abandoned, expired, bad_update, bad_request,
-            wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed, terms, incompatible]
+            wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed, terms, incompatible,
+            rejected_update]
         message: {type: string}
         retry: {type: boolean}
         retry_after_s: {type: number}

@@ -56,6 +56,8 @@ func newDevUpCommand() *cobra.Command {
 	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)
+	flags.IntVar(&f.spec.Holders, "holders", 0, "number of key holders, of whom 70% are needed (default: the banks share a secret)")
+	flags.Float64Var(&federation.NormLimit, "norm-limit", 0, "with key holders, the largest L2 norm of an update (default 250)")
 	flags.Uint64Var(&f.minWeight, "min-weight", 1, "each bank's least weight; the nearer to the cap, the smaller a compact upload")
 	flags.Uint64Var(&f.maxWeight, "max-weight", 1_000_000, "each bank's weight cap")
 	flags.Uint64Var(&federation.TotalWeight, "total-weight", 0, "plan the key for this sum of caps, to leave room for more banks")
@@ -82,6 +84,9 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	spec.LeastWeights = slices.Repeat([]uint64{f.minWeight}, max(0, f.banks))
 	if !cmd.Flags().Changed("quorum") {
 		spec.Federation.Quorum = (3*f.banks + 3) / 4
+	}
+	if spec.Holders > 0 && !cmd.Flags().Changed("norm-limit") {
+		spec.Federation.NormLimit = 250
 	}
 	spec.Federation.Model = model.Flat(f.parameters)
 	if f.model != "" {
@@ -142,7 +147,7 @@ func newDevClusterCommand(cmd *cobra.Command, act func(context.Context, *devclus
 func newDevStartCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "start --dir DIR [NODE...]",
-		Short: "Restart nodes that were stopped or killed (default: all)",
+		Short: "Restart nodes or key holders that were stopped or killed (default: all)",
 		Long: "Restart nodes that were stopped or killed, and wait until they have caught up.\n" +
 			"A node that cannot catch up until others are back is left running, and waiting.",
 	}
@@ -168,7 +173,7 @@ func newDevStartCommand() *cobra.Command {
 }
 
 func newDevStopCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "stop --dir DIR NODE...", Short: "Let nodes drain and stop", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{Use: "stop --dir DIR NODE...", Short: "Let nodes drain and stop, or stop key holders", Args: cobra.MinimumNArgs(1)}
 	return newDevClusterCommand(cmd, func(ctx context.Context, cluster *devcluster.Cluster, nodes []string) error {
 		return cluster.Stop(ctx, nodes...)
 	})
@@ -200,12 +205,20 @@ func printDevNodes(cmd *cobra.Command, cluster *devcluster.Cluster) error {
 		URL      string `json:"url"`
 		AdminURL string `json:"admin_url"`
 	}
+	type holder struct {
+		Name string `json:"name"`
+		Pid  int    `json:"pid"`
+	}
 	result := struct {
-		Dir   string `json:"dir"`
-		Nodes []node `json:"nodes"`
+		Dir     string   `json:"dir"`
+		Nodes   []node   `json:"nodes"`
+		Holders []holder `json:"holders,omitempty"`
 	}{Dir: cluster.Dir}
 	for _, n := range cluster.Nodes() {
 		result.Nodes = append(result.Nodes, node{n.Name, n.Pid(), n.URL, n.AdminURL()})
+	}
+	for _, h := range cluster.Holders() {
+		result.Holders = append(result.Holders, holder{h.Name, h.Pid()})
 	}
 	return printResult(cmd, result, func(w io.Writer) {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -215,6 +228,13 @@ func printDevNodes(cmd *cobra.Command, cluster *devcluster.Cluster) error {
 				fmt.Fprintf(table, "%s\tstopped\t\t\n", n.Name)
 			} else {
 				fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", n.Name, n.Pid, n.URL, n.AdminURL)
+			}
+		}
+		for _, h := range result.Holders {
+			if h.Pid == 0 {
+				fmt.Fprintf(table, "%s\tstopped\t\t\n", h.Name)
+			} else {
+				fmt.Fprintf(table, "%s\t%d\t\t\n", h.Name, h.Pid)
 			}
 		}
 		table.Flush()

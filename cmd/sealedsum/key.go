@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -24,8 +26,13 @@ import (
 
 // publicKeyInfo is all that an operator may know of a key.
 type publicKeyInfo struct {
-	ID   round.KeyID `json:"id"`
-	Plan plan.Plan   `json:"plan"`
+	ID      round.KeyID    `json:"id"`
+	Plan    plan.Plan      `json:"plan"`
+	Holders *round.Holders `json:"holders,omitempty"`
+}
+
+func publicInfoOf(key *ckks.Key) publicKeyInfo {
+	return publicKeyInfo{key.ID(), key.Plan(), sharing.ForNodes(key).Holders}
 }
 
 func newKeyCommand() *cobra.Command {
@@ -46,6 +53,8 @@ func newKeyNewCommand() *cobra.Command {
 	like := cmd.Flags().String("like", "", "take the plan of this key `file`")
 	planFile := cmd.Flags().String("plan", "", "take the plan in this `file`, as 'sealedsum plan --json' prints it")
 	secretFile := cmd.Flags().String("secret", "", "`file` with the ceremony's secret, as 64 hexadecimal digits (default: draw one)")
+	cards := cmd.Flags().StringArray("holder", nil, "a key holder's card `file`; give one for each holder (default: the holders of --like)")
+	threshold := cmd.Flags().Int("threshold", 0, "how many of those holders must take part (default: 70%, rounded up)")
 	out := cmd.Flags().String("out", "", "`file` for the key")
 	require(cmd, "out")
 	cmd.MarkFlagsOneRequired("like", "plan")
@@ -60,6 +69,9 @@ func newKeyNewCommand() *cobra.Command {
 			return err
 		}
 		key, err := makeKey(cmd, facts.Plan, *secretFile)
+		if err == nil {
+			key, err = seatHolders(key, *like, *cards, *threshold)
+		}
 		if err != nil {
 			return err
 		}
@@ -72,7 +84,7 @@ func newKeyNewCommand() *cobra.Command {
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
 		}
-		return printPublicInfo(cmd, publicKeyInfo{key.ID(), key.Plan()})
+		return printPublicInfo(cmd, publicInfoOf(key))
 	}
 	return cmd
 }
@@ -113,6 +125,7 @@ func newKeyInstallCommand() *cobra.Command {
 	}
 	fromRound := cmd.Flags().Uint64("from-round", 0, "keep encrypting under the old key for rounds before this one (default: never again)")
 	dir := cmd.Flags().String("kit", "", "the bank's kit")
+	withoutHolders := cmd.Flags().Bool("without-holders", false, "install a key that has no key holders, although the present one has")
 	require(cmd, "kit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		key, err := readKey(args[0])
@@ -129,10 +142,13 @@ func newKeyInstallCommand() *cobra.Command {
 		if err := checkFitsModel(*dir, key.Plan()); err != nil {
 			return err
 		}
+		if err := checkKeepsHolders(*dir, key); err != nil && !*withoutHolders {
+			return err
+		}
 		if err := kit.InstallKey(*dir, key.ID(), key.Marshal(), round.Number(*fromRound)); err != nil {
 			return err
 		}
-		return printPublicInfo(cmd, publicKeyInfo{key.ID(), key.Plan()})
+		return printPublicInfo(cmd, publicInfoOf(key))
 	}
 	return cmd
 }
@@ -155,7 +171,7 @@ func newKeyRotateCommand() *cobra.Command {
 		if err := checkFitsModel(cmd.Flag("kit").Value.String(), facts.Plan); err != nil {
 			return err
 		}
-		outcome, err := c.Amend(ctx, round.Amendment{Key: &round.Key{ID: facts.ID, Residue: facts.Plan.Residue}})
+		outcome, err := c.Amend(ctx, round.Amendment{Key: &round.Key{ID: facts.ID, Residue: facts.Plan.Residue, Holders: facts.Holders}})
 		if err != nil {
 			return err
 		}
@@ -189,7 +205,7 @@ func publicInfoOfKey(path string) (publicKeyInfo, error) {
 	if err != nil {
 		return publicKeyInfo{}, err
 	}
-	return publicKeyInfo{key.ID(), key.Plan()}, nil
+	return publicInfoOf(key), nil
 }
 
 func readPublicInfo(path string) (facts publicKeyInfo, err error) {
@@ -213,5 +229,11 @@ func printPublicInfo(cmd *cobra.Command, f publicKeyInfo) error {
 	return printResult(cmd, f, func(w io.Writer) {
 		fmt.Fprintf(w, "key %s: %s, %d parameters within ±%g, total weight up to %d\n",
 			f.ID, f.Plan.Profile, f.Plan.Parameters, f.Plan.Bound, f.Plan.Residue.MaxWeight)
+		if h := f.Holders; h != nil {
+			fmt.Fprintf(w, "norm limit %g; %d of these holders must take part, and %d may be corrupt:\n", f.Plan.NormLimit, h.Threshold, h.Corrupt())
+			for _, seat := range h.Seats {
+				fmt.Fprintf(w, "  %s  %s\n", base64.StdEncoding.EncodeToString(seat.SignKey), seat.Name)
+			}
+		}
 	})
 }

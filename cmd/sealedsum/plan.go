@@ -49,6 +49,7 @@ func newPlanCommand() *cobra.Command {
 	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&req.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
+	flags.Float64Var(&req.NormLimit, "norm-limit", 0, "with key holders, the largest L2 norm of an update")
 	flags.IntVar(&f.load.Banks, "banks", 0, "number of banks")
 	flags.IntVar(&f.quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
 	flags.Uint64Var(&f.weights.Least, "min-weight", 1, "each bank's least weight")

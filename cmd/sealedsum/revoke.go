@@ -24,8 +24,8 @@ func newRevokeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	var r round.Revocation
-	kinds := []string{string(identity.Bank), string(identity.Operator), string(identity.Node), "serial"}
-	roles := kinds[:3]
+	kinds := []string{string(identity.Bank), string(identity.Operator), string(identity.Node), string(identity.Holder), "serial"}
+	roles := kinds[:len(kinds)-1]
 	for _, role := range roles {
 		cmd.Flags().StringVar(&r.Name, role, "", "every certificate of the "+role+" with this `name`")
 	}

@@ -17,6 +17,7 @@ func newSubmitCommand() *cobra.Command {
 	var flags bankFlags
 	var number, weight uint64
 	var previous string
+	var clip bool
 	cmd := &cobra.Command{
 		Use:   "submit --kit KIT --round R --weight W UPDATE.safetensors",
 		Short: "Encrypt an update, upload it and get its receipt",
@@ -35,6 +36,11 @@ func newSubmitCommand() *cobra.Command {
 			if err := warnOfNoise(cmd, bank, previous, values); err != nil {
 				return err
 			}
+			if limit := bank.NormLimit(number); clip && limit > 0 {
+				if norm := client.Clip(values, limit); norm > limit {
+					cmd.PrintErrf("warning: the update's L2 norm was %.6g, and has been clipped to the limit of %g\n", norm, limit)
+				}
+			}
 			s, err := bank.Submit(cmd.Context(), number, weight, values)
 			if err != nil {
 				return err
@@ -50,6 +56,7 @@ func newSubmitCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&weight, "weight", 0, "the update's weight, from the bank's least weight to its cap")
 	cmd.Flags().Float64Var(&flags.uplinkMBS, "uplink-mb-s", 0, "the speed of this bank's link; a very slow link then starts with one piece at a time")
 	cmd.Flags().StringVar(&previous, "previous", "", "the model `file` that training started from, to be warned if the step is near the noise")
+	cmd.Flags().BoolVar(&clip, "clip", false, "scale the update down if its L2 norm is above the key holders' limit")
 	require(cmd, "round", "weight")
 	return cmd
 }

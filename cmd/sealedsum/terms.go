@@ -76,7 +76,7 @@ func newTermsProposeCommand() *cobra.Command {
 func newTermsAcceptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "accept --kit KIT --quorum N --largest-share PERCENT", Args: cobra.NoArgs,
-		Short: "As a bank, take part in any round whose terms are at least these",
+		Short: "As a bank or a key holder, take part in any round whose terms are at least these",
 	}
 	terms, dir := termsFlags(cmd), cmd.Flags().String("kit", "", "your kit")
 	require(cmd, "kit")

@@ -109,6 +109,9 @@ func (r *release) buildFor(p platform) error {
 		if err := r.writeImage(node, p); err != nil {
 			return err
 		}
+		if _, err := r.buildProgram("sealedsum-holder", p, env); err != nil {
+			return err
+		}
 	}
 	// The Python package passes updates through /dev/fd, which Windows lacks.
 	if p.os == "windows" {

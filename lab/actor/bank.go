@@ -154,7 +154,7 @@ func (t *Turn) Receipt() *history.Update {
 
 // Upload describes an update to the client.
 func (t *Turn) Upload(u *Update) remote.Upload {
-	return remote.Upload{Round: t.Number, Key: u.Key.ID(), Nonce: u.Nonce, Weight: u.Weight, Source: u, Progress: func(bytes int) {
+	return remote.Upload{Round: t.Number, Key: u.Key.ID(), Nonce: u.Nonce, Weight: u.Weight, Source: u, Envelope: u.envelope, Progress: func(bytes int) {
 		t.Acked.Add(int64(bytes))
 		t.note(func(traffic *Traffic) { traffic.AckedBytes += int64(bytes) })
 	}}

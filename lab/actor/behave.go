@@ -58,6 +58,8 @@ func (t *Turn) Behave(ctx context.Context) {
 		t.replay(ctx)
 	case workload.WrongKey:
 		t.useWrongKey(ctx)
+	case workload.Garbage, workload.Oversize:
+		t.attackUpload(ctx, "an upload that is "+string(t.Part.Behaviour), refusal.RejectedUpdate, t.Upload(t.First))
 	case workload.Impersonate:
 		t.impersonate(ctx)
 		t.submit(ctx)

@@ -3,8 +3,10 @@ package actor
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -14,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -21,14 +25,20 @@ import (
 )
 
 // An Update is one encryption of a bank's values. Set the bank, the weight and the
-// three fields below, and give it to Encrypt. It can be encrypted again for a
+// fields below, and give it to Encrypt. It can be encrypted again for a
 // later round, in the same memory.
 type Update struct {
 	history.Update
 	Key    *ckks.Key
 	Round  round.Number
 	Values workload.Update
+	// Kit signs the shares of the upload's key, if Key has holders.
+	Kit *kit.Kit
+	// These are for cheating. A Factor above 1 multiplies the values, and IsGarbage replaces the ciphertexts by random residues.
+	Factor    uint64
+	IsGarbage bool
 
+	envelope     []byte
 	params       *residue.Params
 	bytes        []byte
 	fingerprints []residue.Fingerprint // of each ciphertext
@@ -95,8 +105,11 @@ func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
 			}
 		}
 		cpu.nanoseconds.Add(int64(masksTook))
-		encryptor := rounds[which].NewEncryptor(string(u.Bank), u.Weight)
-		u.Nonce = encryptor.Nonce()
+		var encryptor *ckks.Encryptor
+		var err error
+		if cpu.Measure(func() { encryptor, err = u.newEncryptor(rounds[which]) }); err != nil {
+			return 0, errors.Join(err, group.Wait())
+		}
 		// A few large updates are cut up, so that no core stands idle.
 		parts := min(4*runtime.GOMAXPROCS(0)/len(updates)+1, len(u.fingerprints))
 		for part := range parts {
@@ -110,6 +123,35 @@ func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
 	return cpu.Total(), err
 }
 
+// newEncryptor gives the update its nonce, and any shares of its key.
+func (u *Update) newEncryptor(use *ckks.Round) (*ckks.Encryptor, error) {
+	if u.envelope = nil; u.Key.Holders() == nil {
+		encryptor := use.NewEncryptor(string(u.Bank), u.Weight)
+		u.Nonce = encryptor.Nonce()
+		return encryptor, nil
+	}
+	// A bank applies its own weight, so a cheat scales its values by using more than it declares.
+	encryptor, key, err := use.NewEncryptorWithRandomKey(u.Weight * max(u.Factor, 1))
+	if err != nil {
+		return nil, err
+	}
+	envelope, err := sharing.Share(u.Key, key, sharing.Upload{Round: u.Round, Bank: u.Kit.Credentials, Weight: u.Weight, Terms: u.Kit.Federation.Terms})
+	if err != nil {
+		return nil, err
+	}
+	u.Nonce = envelope.Header.Nonce()
+	u.envelope, err = json.Marshal(envelope)
+	return encryptor, err
+}
+
+func (u *Update) fillWithGarbage(ciphertext []byte) {
+	body, prime := u.params.NewBody()
+	for i := range body {
+		body[i] = rand.Uint64N(prime)
+	}
+	u.params.PackUpload(ciphertext, [][]uint64{body})
+}
+
 func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span round.Span, cpu *CPUMeter) (err error) {
 	plan, size := u.Key.Plan(), u.params.UploadBytes()
 	buffer := make([]float32, plan.ValuesPerCiphertext)
@@ -118,7 +160,10 @@ func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span ro
 		values := buffer[:min(len(buffer), plan.Parameters-first)]
 		u.Values.Fill(values, first)
 		cpu.Measure(func() {
-			if err = encryptor.Encrypt(ciphertext, index, values); err == nil {
+			if err = encryptor.Encrypt(ciphertext, index, values); u.IsGarbage {
+				u.fillWithGarbage(ciphertext)
+			}
+			if err == nil {
 				u.fingerprints[index], err = u.params.Check(index, ciphertext)
 			}
 		})

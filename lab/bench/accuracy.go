@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -21,6 +22,7 @@ import (
 type comparison struct {
 	key        *ckks.Key
 	decryptor  *ckks.Decryptor
+	err        error // why there is no decryptor
 	plaintexts []actor.Plaintext
 	cpu        actor.CPUMeter
 
@@ -43,17 +45,18 @@ func newComparison(key *ckks.Key, manifest *round.Manifest, w *workload.Workload
 			c.plaintexts = append(c.plaintexts, actor.Plaintext{Values: w.Update(n, bank, version), Weight: weight})
 		}
 	}
-	var contributors []ckks.Contributor
-	for _, e := range manifest.Banks {
-		contributors = append(contributors, ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight, Nonce: e.Nonce})
-	}
-	c.cpu.Measure(func() { c.decryptor = key.Round("", uint64(manifest.Round)).NewDecryptor(contributors) })
+	c.cpu.Measure(func() {
+		c.decryptor, c.err = sharing.NewDecryptor(key, key.Round("", uint64(manifest.Round)), manifest)
+	})
 	return c
 }
 
 // compare does one share of the aggregate's ciphertexts, on all cores.
 func (c *comparison) compare(aggregate []byte, share Share) error {
 	plan, size, count := c.key.Plan(), c.key.Params().ShrunkBytes(), c.key.Params().Ciphertexts()
+	if c.err != nil {
+		return refusal.New(refusal.VerificationFailed, "%v", c.err)
+	}
 	if len(aggregate) != count*size {
 		return refusal.New(refusal.VerificationFailed, "the aggregate has %d bytes, not %d", len(aggregate), count*size)
 	}

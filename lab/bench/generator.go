@@ -111,8 +111,8 @@ func (g *generator) openKits() (err error) {
 		return err
 	}
 	p, f := g.key.Plan(), g.w.Federation
-	if p.Parameters != f.Parameters || string(p.Profile) != f.Profile || p.Bound != f.Bound || p.Tolerance != f.Tolerance {
-		return fmt.Errorf("the kits in %s were not dealt for this workload's parameters, profile, bound and tolerance: deal them with 'sealedsum bench deal'", g.Kits)
+	if p.Parameters != f.Parameters || string(p.Profile) != f.Profile || p.Bound != f.Bound || p.Tolerance != f.Tolerance || (g.key.Holders() != nil) != (f.Holders > 0) {
+		return fmt.Errorf("the kits in %s were not dealt for this workload's parameters, profile, bound, tolerance and holders: deal them with 'sealedsum bench deal'", g.Kits)
 	}
 	g.foreignKey, err = ckks.GenerateKey(p)
 	return err
@@ -154,8 +154,11 @@ func (g *generator) encrypt(ctx context.Context, n int, parts []workload.Part, r
 			*into, err = actor.NewUpdate(key.Params(), "")
 		}
 		if u := *into; err == nil {
-			u.Bank, u.Weight, u.Key = b.Name, weights[b.index], key
+			u.Bank, u.Weight, u.Key, u.Kit = b.Name, weights[b.index], key, b.Kit
 			u.Round, u.Values = r.Number-round.Number(roundsBack), g.w.Update(n-roundsBack, b.index, version)
+			if u.Factor, u.IsGarbage = 1, parts[b.index].Behaviour == workload.Garbage; parts[b.index].Behaviour == workload.Oversize {
+				u.Values, u.Factor = g.w.Oversize(n, b.index, parts[b.index].Times)
+			}
 			updates = append(updates, u)
 		}
 	}

@@ -22,8 +22,11 @@ const retainRounds = 2
 // FederationOf returns the settings under which a workload can be run.
 func FederationOf(w *workload.Workload) dealer.Federation {
 	f := w.Federation
+	if f.Holders == 0 {
+		f.NormLimit = 0
+	}
 	return dealer.Federation{
-		Name: "bench", Model: model.Flat(f.Parameters), Profile: plan.Profile(f.Profile), Bound: f.Bound, Tolerance: f.Tolerance,
+		Name: "bench", Model: model.Flat(f.Parameters), Profile: plan.Profile(f.Profile), Bound: f.Bound, Tolerance: f.Tolerance, NormLimit: f.NormLimit,
 		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true, RetainRounds: retainRounds,
 	}
 }
@@ -45,7 +48,7 @@ func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
 		actions = append(actions, f.Action)
 	}
 	own := &ownCluster{rig: fault.NewRig(r.w.Seed, actions...), keep: r.Keep}
-	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), LeastWeights: r.w.LeastWeights(), Nodes: r.w.Cluster.Nodes, Options: r.Cluster}
+	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), LeastWeights: r.w.LeastWeights(), Nodes: r.w.Cluster.Nodes, Holders: r.w.Federation.Holders, Options: r.Cluster}
 	own.rig.Shim(&spec.Options)
 	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
 	if own.Cluster, err = devcluster.Create(ctx, spec); err != nil {

@@ -241,7 +241,7 @@ func (in *Injector) follow(r *roundFaults, p *pending) {
 		return
 	}
 	awaited := r.progress.Load().Awaited
-	nodes, err := in.targeter.aim(r.ctx, p, in.workload.Rand("fault", p.index, r.n), awaited)
+	nodes, err := in.aim(r, p, awaited)
 	// From outside, a fault that leaves the node answering shows only once the node is used.
 	if _, outside := in.executor.(*Outside); outside && !silences(p.Action) {
 		p.targets.Store(new([]string))

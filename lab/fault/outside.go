@@ -58,6 +58,9 @@ func (o *Outside) Finish() error { return nil }
 
 // State implements Executor. A fault's effect could not be seen on a node that is unfit already.
 func (o *Outside) State(name string) State {
+	if slices.ContainsFunc(o.Status().Holders, func(h api.HolderStatus) bool { return h.Name == name && !h.Away }) {
+		return Sound
+	}
 	if _, wasFit := o.before[name]; wasFit && slices.ContainsFunc(o.Status().Nodes, func(n api.NodeStatus) bool { return string(n.Name) == name && IsFit(n) }) {
 		return Sound
 	}
@@ -133,6 +136,9 @@ func (o *Outside) Close() {
 
 // affected returns the nodes that show a fault's effect.
 func (o *Outside) affected(ctx context.Context, f workload.Fault, targets []string) (nodes []string) {
+	if f.Target == workload.Holder {
+		return o.holdersAway(targets)
+	}
 	status, taken := o.Status(), map[round.NodeName]int64{}
 	for _, now := range status.Nodes {
 		if before, wasFit := o.before[string(now.Name)]; wasFit && now.Health != nil {

@@ -192,3 +192,10 @@ func askUntil[T any](ctx context.Context, c client, to *machine, what string, h 
 	c.w.note("request", c.name, fmt.Sprintf("%s at %s: %s", what, to.name, codeOf(err)))
 	return value, err
 }
+
+func (p peers) Sketch(ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash, r api.SketchRequest) ([]uint64, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, from, "sketch "+hash.String(), func(_ context.Context, node *aggregator.Node) ([]uint64, error) {
+		return node.Ingest.Sketch(n, shard, hash, r.Challenge, nil)
+	})
+}

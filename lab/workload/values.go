@@ -27,6 +27,14 @@ func (w *Workload) Update(n, bank, version int) Update {
 	return u
 }
 
+// Oversize returns an update whose L2 norm is so many times the limit. If that is more than
+// values within the bound can have, it must also be multiplied by a whole factor.
+func (w *Workload) Oversize(n, bank int, times float64) (_ Update, factor uint64) {
+	each := times * w.Federation.NormLimit / math.Sqrt(float64(w.Federation.Parameters))
+	factor = uint64(each/w.Federation.Bound) + 1
+	return Update{kind: AtBound, bound: float32(each / float64(factor)), key: w.Rand("values", n, bank, 0).Uint64()}, factor
+}
+
 // spanning is the kind of a SpanningUpdate, and cannot be written in a file.
 const spanning ValueKind = "spanning"
 

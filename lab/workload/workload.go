@@ -52,6 +52,9 @@ type Federation struct {
 	Bound      float64 `toml:"bound"`
 	Deadline   Seconds `toml:"deadline_s"`
 	Tolerance  float64 `toml:"tolerance"`
+	// Holders is the number of key holders, and NormLimit is ignored without any.
+	Holders   int     `toml:"holders"`
+	NormLimit float64 `toml:"norm_limit"`
 }
 
 // Cluster is the [cluster] table.
@@ -165,11 +168,13 @@ const (
 	Malformed   Behaviour = "malformed"
 	Poll        Behaviour = "poll"
 	Flood       Behaviour = "flood"
+	Garbage     Behaviour = "garbage"
+	Oversize    Behaviour = "oversize"
 )
 
 // Behaviours lists those that a file may name.
 var Behaviours = []Behaviour{Slow, Absent, Late, Abandon, Stall, Resume, Duplicate, Equivocate,
-	Corrupt, LoseReceipt, Restart, Replay, Impersonate, WrongKey, Malformed, Poll, Flood}
+	Corrupt, LoseReceipt, Restart, Replay, Impersonate, WrongKey, Malformed, Poll, Flood, Garbage, Oversize}
 
 // A Fault is something that happens to nodes during a round.
 type Fault struct {
@@ -212,6 +217,7 @@ const (
 	Busiest    Target = "busiest"
 	SameShard  Target = "same-shard"
 	Leader     Target = "leader"
+	Holder     Target = "holder"
 	All        Target = "all"
 )
 
@@ -292,7 +298,7 @@ func Load(path string) (*Workload, error) {
 func Parse(text []byte) (*Workload, error) {
 	w := &Workload{
 		Rounds:     1,
-		Federation: Federation{Profile: "compact", Bound: 8, Tolerance: 1e-3},
+		Federation: Federation{Profile: "compact", Bound: 8, Tolerance: 1e-3, NormLimit: 250},
 		Cluster:    Cluster{Nodes: 3},
 		Weights:    Weights{Kind: Equal, Max: 1, Skew: 1, Vary: 1},
 		Values:     Values{Kind: Gaussian, Scale: 0.05},
@@ -334,7 +340,9 @@ func (g *Group) setDefaults() {
 	if g.Fraction == nil {
 		g.Fraction = new(0.5)
 	}
-	if g.Times == nil {
+	if g.Times == nil && g.Behaviour == Oversize {
+		g.Times = new(2.0)
+	} else if g.Times == nil {
 		g.Times = new(1.0)
 	}
 }

@@ -2,6 +2,7 @@ package dealer
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -40,6 +42,11 @@ type clusterFile struct {
 		Name    string `toml:"name"`
 		Request string `toml:"request"`
 	} `toml:"operator"`
+	Holders []struct {
+		Name    string `toml:"name"`
+		Card    string `toml:"card"`
+		Request string `toml:"request"`
+	} `toml:"holder"`
 	External kit.ExternalLedger `toml:"external_ledger"`
 
 	dir  string
@@ -54,6 +61,8 @@ type federationTable struct {
 	Bound        float64      `toml:"bound"`
 	Tolerance    float64      `toml:"tolerance"`
 	TotalWeight  uint64       `toml:"total_weight"`
+	NormLimit    float64      `toml:"norm_limit"`
+	Threshold    int          `toml:"holder_threshold"`
 	KeyFile      string       `toml:"key_file"`
 	Quorum       int          `toml:"quorum"`
 	LeastQuorum  int          `toml:"least_quorum"`
@@ -101,6 +110,13 @@ func ReadClusterFile(path string) (Spec, error) {
 	for _, node := range file.Nodes {
 		spec.Nodes = append(spec.Nodes, Node{file.node(node), file.read(node.Request)})
 	}
+	for _, h := range file.Holders {
+		card := new(holders.Card)
+		if json.Unmarshal(file.read(h.Card), card) != nil {
+			file.refuse("holder %q: set card to a file with what 'sealedsum-holder init' printed", h.Name)
+		}
+		spec.Holders = append(spec.Holders, Holder{Name: h.Name, Card: card, Request: file.read(h.Request)})
+	}
 	file.checkTopology()
 	if err := errors.Join(file.errs...); err != nil {
 		return Spec{}, fmt.Errorf("%s: %w", path, err)
@@ -136,7 +152,7 @@ func (c *clusterFile) federation() Federation {
 	t := c.Federation
 	f := Federation{
 		Name: t.Name, Model: model.Flat(t.Parameters),
-		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight,
+		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
 		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare, Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),
 		Cadence:      c.duration("cadence", t.Cadence),

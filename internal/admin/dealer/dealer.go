@@ -9,6 +9,7 @@
 //	authority/        the certificate authorities' keys, which are in no kit
 //	banks/NAME/       the only kits that hold the secret key
 //	nodes/NAME/
+//	holders/NAME/     key holders, if there are any
 //	operator/         the operator called "operator"; others are in operators/NAME/
 package dealer
 
@@ -35,7 +36,7 @@ const Notice = "The test dealer drew the banks' secret key, standing in for the 
 // DefaultOperator is the operator of a federation that names none.
 const DefaultOperator = "operator"
 
-var folders = []string{"authority", "banks", "nodes", "operator", "operators"}
+var folders = []string{"authority", "banks", "holders", "nodes", "operator", "operators"}
 
 // AuthorityDir returns the authority's folder in a deal.
 func AuthorityDir(out string) string { return filepath.Join(out, "authority") }
@@ -60,7 +61,26 @@ func Deal(spec Spec, out string) (*ckks.Key, error) {
 	if err := spec.check(); err != nil {
 		return nil, err
 	}
+	for _, folder := range folders {
+		if _, err := os.Lstat(filepath.Join(out, folder)); err == nil {
+			return nil, fmt.Errorf("%s already holds kits, and their keys cannot be made again: choose an empty folder", out)
+		}
+	}
+	key, err := deal(spec, out)
+	if err != nil {
+		for _, folder := range folders {
+			os.RemoveAll(filepath.Join(out, folder))
+		}
+		return nil, err
+	}
+	return key, nil
+}
+
+func deal(spec Spec, out string) (*ckks.Key, error) {
 	key, err := spec.key()
+	if err == nil {
+		key, err = spec.withHolders(key, out)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,18 +91,7 @@ func Deal(spec Spec, out string) (*ckks.Key, error) {
 	if _, err := genesis.Policy(nil); err != nil {
 		return nil, err
 	}
-	for _, folder := range folders {
-		if _, err := os.Lstat(filepath.Join(out, folder)); err == nil {
-			return nil, fmt.Errorf("%s already holds kits, and their keys cannot be made again: choose an empty folder", out)
-		}
-	}
-	if err := write(spec, key, genesis, out); err != nil {
-		for _, folder := range folders {
-			os.RemoveAll(filepath.Join(out, folder))
-		}
-		return nil, err
-	}
-	return key, nil
+	return key, write(spec, key, genesis, out)
 }
 
 func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
@@ -103,6 +112,9 @@ func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
 	}
 	for _, bank := range spec.Banks {
 		group.Go(func() error { return d.BankKit(BankDir(out, bank.Name), bank, key) })
+	}
+	for _, h := range spec.Holders {
+		group.Go(func() error { return d.HolderKit(HolderDir(out, h.Name), h) })
 	}
 	return group.Wait()
 }
@@ -137,7 +149,12 @@ func Add(spec Spec, out, name string) (string, error) {
 			return BankDir(out, name), d.BankKit(BankDir(out, name), bank)
 		}
 	}
-	return "", fmt.Errorf("no bank, node or operator is called %q: add it to the cluster file first", name)
+	for _, h := range spec.Holders {
+		if h.Name == name {
+			return HolderDir(out, name), d.HolderKit(HolderDir(out, name), h)
+		}
+	}
+	return "", fmt.Errorf("no bank, holder, node or operator is called %q: add it to the cluster file first", name)
 }
 
 // Dealer writes further kits for a federation that exists.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -22,6 +23,7 @@ type Spec struct {
 	Banks      []Bank
 	Nodes      []Node
 	Operators  []Operator // none means DefaultOperator
+	Holders    []Holder   // none means that uploads' keys come from the banks' shared secret
 }
 
 // Federation is what the banks average, and the rules of their rounds.
@@ -35,6 +37,10 @@ type Federation struct {
 	// TotalWeight plans the key for more than the banks' caps add up to, which
 	// leaves room to enrol others.
 	TotalWeight uint64
+	// NormLimit is the largest L2 norm of an update, and needs key holders. HolderThreshold
+	// is how many of them must take part; 0 is 70%, rounded up.
+	NormLimit       float64
+	HolderThreshold int
 	// Key is a ceremony's key. If it is nil, the dealer draws one.
 	Key *ckks.Key
 
@@ -106,6 +112,12 @@ func (s Spec) check() error {
 	for _, node := range s.Nodes {
 		names = append(names, node.Config.Name)
 	}
+	for _, h := range s.Holders {
+		names = append(names, h.Name)
+	}
+	if len(s.Holders) > 0 && (s.Federation.Profile != plan.Compact || s.Federation.NormLimit <= 0) {
+		return errors.New("key holders need the compact profile and a norm limit")
+	}
 	slices.Sort(names)
 	for i, name := range names {
 		if err := identity.CheckName(name); err != nil {
@@ -136,6 +148,7 @@ func (s Spec) Request() plan.Request {
 		Bound:       f.Bound,
 		Tolerance:   cmp.Or(f.Tolerance, plan.DefaultTolerance(f.Bound)),
 		TotalWeight: f.TotalWeight,
+		NormLimit:   f.NormLimit,
 	}.ForRoster(s.Roster(), min(cmp.Or(f.LeastQuorum, f.Quorum), f.Quorum))
 }
 
@@ -150,11 +163,11 @@ func (s Spec) key() (*ckks.Key, error) {
 		return ckks.GenerateKey(p)
 	}
 	p := f.Key.Plan()
-	if p.Profile != request.Profile || p.Parameters != request.Parameters || p.Bound != request.Bound ||
+	if p.Profile != request.Profile || p.Parameters != request.Parameters || p.Bound != request.Bound || p.NormLimit != request.NormLimit ||
 		p.ErrorBound > request.Tolerance || p.Residue.MaxWeight < request.TotalWeight {
-		return nil, fmt.Errorf("the key is for profile %s, %d parameters, bound %g, an error of %g and a total weight of %d: "+
+		return nil, fmt.Errorf("the key is for profile %s, %d parameters, bound %g, a norm limit of %g, an error of %g and a total weight of %d: "+
 			"make the federation's settings agree with it, or have a key made for them",
-			p.Profile, p.Parameters, p.Bound, p.ErrorBound, p.Residue.MaxWeight)
+			p.Profile, p.Parameters, p.Bound, p.NormLimit, p.ErrorBound, p.Residue.MaxWeight)
 	}
 	return f.Key, p.Residue.CheckRoster(s.Roster(), request.Quorum)
 }
@@ -162,7 +175,7 @@ func (s Spec) key() (*ckks.Key, error) {
 func (s Spec) genesis(key *ckks.Key) round.Genesis {
 	f := s.Federation
 	g := round.Genesis{Terms: f.terms(), Settings: round.Settings{
-		Key:          round.Key{ID: key.ID(), Residue: key.Plan().Residue},
+		Key:          sharing.ForNodes(key),
 		Quorum:       f.Quorum,
 		Deadline:     f.Deadline,
 		Cadence:      f.Cadence,

@@ -32,6 +32,7 @@ type Spec struct {
 	// LeastWeights has the least weight of each bank. If it is nil, they are all 1.
 	LeastWeights []uint64
 	Nodes        int
+	Holders      int                // key holders, which need Federation.NormLimit
 	Zones        []string           // dealt to the nodes in turn; may be empty
 	External     kit.ExternalLedger // an existing etcd cluster; by default the ledger is embedded
 	Options
@@ -67,6 +68,7 @@ const (
 type Cluster struct {
 	Dir     string
 	options Options
+	holders []Node
 
 	mu    sync.Mutex
 	nodes []Node
@@ -76,6 +78,7 @@ type Cluster struct {
 type Node struct {
 	kit.NodeConfig        // with an absolute DataDir
 	Dir            string // its kit
+	isHolder       bool
 }
 
 // AdminURL is where the node serves its status page, metrics and health.
@@ -143,8 +146,11 @@ func Create(ctx context.Context, spec Spec) (_ *Cluster, err error) {
 	return c, nil
 }
 
-func (c *Cluster) deal(spec Spec) error {
+func (c *Cluster) deal(spec Spec) (err error) {
 	deal := dealer.Spec{Federation: spec.Federation}
+	if deal.Holders, err = c.newHolders(spec.Holders); err != nil {
+		return err
+	}
 	deal.Federation.Name = cmp.Or(deal.Federation.Name, "dev")
 	for i, weightCap := range spec.Caps {
 		deal.Banks = append(deal.Banks, dealer.Bank{Name: BankName(i), Cap: weightCap})
@@ -166,7 +172,7 @@ func (c *Cluster) deal(spec Spec) error {
 	if _, err := dealer.Deal(deal, c.Dir); err != nil {
 		return err
 	}
-	return c.readNodes()
+	return errors.Join(c.readNodes(), c.readHolders())
 }
 
 func (c *Cluster) newConfig(name, zone string, external kit.ExternalLedger) (kit.NodeConfig, error) {
@@ -206,7 +212,7 @@ func Open(dir string, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Dir: abs, options: options}
-	if err := c.readNodes(); err != nil {
+	if err := errors.Join(c.readNodes(), c.readHolders()); err != nil {
 		return nil, fmt.Errorf("%s holds no cluster: name the folder given to 'sealedsum dev up': %w", dir, err)
 	}
 	return c, nil
@@ -247,9 +253,9 @@ func (c *Cluster) Nodes() []Node {
 	return slices.Clone(c.nodes)
 }
 
-// Node returns the named node.
+// Node returns the named node or key holder.
 func (c *Cluster) Node(name string) (Node, error) {
-	nodes := c.Nodes()
+	nodes := append(c.Nodes(), c.holders...)
 	if i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
 		return nodes[i], nil
 	}

@@ -74,7 +74,7 @@ func (c *Cluster) binary() (string, error) {
 
 // each calls f at once on the named nodes, or on all if none is named.
 func (c *Cluster) each(ctx context.Context, names []string, f func(context.Context, Node) error) error {
-	nodes := c.Nodes()
+	nodes := append(c.Nodes(), c.holders...)
 	if len(names) > 0 {
 		nodes = nil
 	}
@@ -139,6 +139,9 @@ func (c *Cluster) launch(binary string, n Node) error {
 	}
 	defer log.Close()
 
+	if n.isHolder {
+		binary = filepath.Join(filepath.Dir(binary), holderProgram)
+	}
 	cmd := exec.Command(binary, "run", "--kit", n.Dir)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -146,7 +149,7 @@ func (c *Cluster) launch(binary string, n Node) error {
 		dieWithParent(cmd.SysProcAttr)
 	}
 	start := cmd.Start
-	if c.options.Launch != nil {
+	if c.options.Launch != nil && !n.isHolder {
 		start = func() error { return c.options.Launch(n.Name, cmd) }
 	}
 	started := make(chan error)

@@ -24,6 +24,7 @@ const NonceBytes = 12
 // bytes again or starts a new Encryptor.
 type Encryptor struct {
 	round   *Round
+	err     error // why nothing may be encrypted
 	weight  uint64
 	nonce   [NonceBytes]byte
 	done    []atomic.Bool // for each ciphertext
@@ -34,7 +35,9 @@ type Encryptor struct {
 // NewEncryptor starts a new encryption of a bank's update at the given weight.
 func (r *Round) NewEncryptor(bank string, weight uint64) *Encryptor {
 	e := r.newEncryptor(weight)
-	if r.key.plan.Profile == plan.Standard {
+	if r.key.panel != nil {
+		e.err = errHasHolders
+	} else if r.key.plan.Profile == plan.Standard {
 		e.markers = make([]float64, r.key.params.Ciphertexts())
 		r.addMarkers(e.markers, bank, 1)
 	} else {
@@ -71,6 +74,9 @@ func (e *Encryptor) Nonce() [NonceBytes]byte { return e.nonce }
 // ValuesPerCiphertext of them, or what remains for the last.
 func (e *Encryptor) Encrypt(dst []byte, index int, values []float32) error {
 	k := e.round.key
+	if e.err != nil {
+		return e.err
+	}
 	if err := k.checkShare(index, len(values)); err != nil {
 		return err
 	}

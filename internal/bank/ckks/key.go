@@ -22,6 +22,7 @@ import (
 	"github.com/tuneinsight/lattigo/v6/ring"
 	lattigo "github.com/tuneinsight/lattigo/v6/schemes/ckks"
 
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -43,6 +44,7 @@ type Key struct {
 	secret   []byte
 	id       [16]byte
 	plan     plan.Plan
+	panel    *holders.Panel // nil unless the uploads' keys go to key holders
 	params   *residue.Params
 	scheme   lattigo.Parameters
 	encoder  *lattigo.Encoder
@@ -92,9 +94,11 @@ func newKey(file []byte) (*Key, error) {
 	planJSON := file[1+secretBytes:]
 	decoder := json.NewDecoder(bytes.NewReader(planJSON))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&k.plan); err != nil {
+	var public publicPart
+	if err := decoder.Decode(&public); err != nil {
 		return nil, fmt.Errorf("reading the key's plan: %w", err)
 	}
+	k.plan, k.panel = public.Plan, public.Holders
 	if err := k.build(); err != nil {
 		return nil, fmt.Errorf("the key's plan is unusable: %w", err)
 	}
@@ -106,6 +110,11 @@ func newKey(file []byte) (*Key, error) {
 func (k *Key) build() (err error) {
 	if err := k.plan.Check(); err != nil {
 		return err
+	}
+	if k.panel != nil {
+		if err := k.panel.Check(k.plan); err != nil {
+			return err
+		}
 	}
 	lit := k.plan.Residue
 	if k.params, err = residue.New(lit); err != nil {

@@ -16,6 +16,7 @@ const (
 	keyLabel       = "sealedsum key"
 	markerLabel    = "sealedsum marker"
 	offsetLabel    = "sealedsum offsets"
+	sumsLabel      = "sealedsum sums"
 	maskLabel      = "sealedsum mask" // The mask is public, and is derived without the secret.
 )
 

@@ -25,6 +25,8 @@ type Upload struct {
 	Nonce  round.Nonce
 	Weight uint64
 	Source Source
+	// Envelope has the shares of the upload's key, if the round has key holders.
+	Envelope json.RawMessage
 	// Resume says that the cluster may hold some pieces from an earlier attempt.
 	Resume bool
 	// Progress, if set, is told the size of each piece that is acked.
@@ -47,7 +49,7 @@ type uploader struct {
 
 func newUploader(t *transfer, u Upload) *uploader {
 	pieces := make([]round.PieceClaim, len(t.info.Load().Placement))
-	return &uploader{transfer: t, Upload: u, claim: round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces}}
+	return &uploader{transfer: t, Upload: u, claim: round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces, Envelope: u.Envelope}}
 }
 
 // Send uploads an update and returns its receipt, verified. If the bank had a

@@ -68,6 +68,7 @@ const (
 	Bank CallerKind = iota
 	Operator
 	Node
+	Holder
 )
 
 func bankCaller(bank round.Bank) Caller { return Caller{Bank, string(bank)} }

@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/fold"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/relay"
 	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -31,6 +32,7 @@ type Peers interface {
 	blobs.Peers
 	ingest.Peers
 	control.Peers
+	relay.Peers
 }
 
 // Config is all that a node needs.
@@ -55,6 +57,7 @@ type Config struct {
 type Node struct {
 	View     *view.View
 	Ingest   *ingest.Service
+	Relay    *relay.Relay
 	Blobs    *blobs.Store
 	Fold     *fold.Service
 	Control  *control.Controller
@@ -69,11 +72,13 @@ func New(c Config) *Node {
 	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, Peers: c.Peers, Log: c.Log})
 	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Log: c.Log})
 	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log})
+	n.Relay = relay.New(relay.Config{View: n.View, Peers: c.Peers, Log: c.Log})
 	n.Ingest = ingest.New(ingest.Config{
-		View: n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge,
+		Screen: n.Relay.Screen,
+		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge,
 	})
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs}
-	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Peers: c.Peers, Log: c.Log})
+	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Relay: n.Relay, Peers: c.Peers, Log: c.Log})
 	return n
 }
 
@@ -84,7 +89,7 @@ func (n *Node) Run(ctx context.Context) {
 		return
 	}
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){n.Blobs.Run, n.Fold.Run, n.Control.Run} {
+	for _, loop := range []func(context.Context){n.Blobs.Run, n.Fold.Run, n.Control.Run, n.Relay.Run} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

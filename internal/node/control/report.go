@@ -29,8 +29,8 @@ func (c *Controller) report(ctx context.Context) {
 			if r.Phase != round.Closed && r.Phase != round.Published {
 				continue
 			}
-			if !state.HasAllEntries(r) {
-				continue // there is nothing to vouch for until every group has listed its banks
+			if !state.HasAllEntries(r) || r.AwaitsKeySums() {
+				continue // there is nothing to vouch for until every group has listed its banks, and any key holders have answered
 			}
 			report, complete := c.reportOf(r)
 			if c.vouch(&report); state.Report(report) == nil {

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// maxJSONBytes fits a claim with the most shards that a round can have.
-	maxJSONBytes = 1 << 20
+	// maxJSONBytes fits a claim with the most shards that a round can have, and the most key holders.
+	maxJSONBytes = 2 << 20
 	// smallJSONBytes is less than the connection's own buffers, so it needs no lease.
 	smallJSONBytes = 16 << 10
 	writeChunk     = 256 << 10

@@ -34,7 +34,7 @@ func (s TicketSigner) Verify(message, encoded []byte) error {
 	return err
 }
 
-var callerKinds = map[identity.Role]admission.CallerKind{identity.Bank: admission.Bank, identity.Operator: admission.Operator, identity.Node: admission.Node}
+var callerKinds = map[identity.Role]admission.CallerKind{identity.Bank: admission.Bank, identity.Operator: admission.Operator, identity.Node: admission.Node, identity.Holder: admission.Holder}
 
 func (s *Server) state() *round.State {
 	state, _ := s.Node.View.State()
@@ -59,14 +59,18 @@ func (s *Server) chargeCall(c *call) error {
 		jsonBytes = c.jsonBytes()
 	}
 	if c.caller.Role == identity.Bank {
-		if err := s.Admission.ChargeCall(c.Context(), c.bank(), s.loadOf(s.state().Newest), jsonBytes); err != nil {
+		if err := s.Admission.ChargeCall(c.Context(), c.bank(), s.loadOf(s.state().Newest), s.signedBytes(jsonBytes)); err != nil {
 			return err
 		}
 	}
 	if jsonBytes <= smallJSONBytes {
 		return nil
 	}
-	return s.hold(c, admission.Request{Use: admission.Message, Bytes: 2 * jsonBytes}) // the body, and its decoded value
+	use := admission.Message
+	if c.caller.Role == identity.Holder {
+		use = admission.Download // Claims hold the messages' memory while they wait for this very answer.
+	}
+	return s.hold(c, admission.Request{Use: use, Bytes: 2 * jsonBytes}) // the body, and its decoded value
 }
 
 // acquire completes a request for a lease from its call.

@@ -53,11 +53,12 @@ type Route struct {
 }
 
 var (
-	banks     = []identity.Role{identity.Bank}
-	operators = []identity.Role{identity.Operator}
-	nodes     = []identity.Role{identity.Node}
-	members   = []identity.Role{identity.Bank, identity.Operator}
-	anyone    = []identity.Role{identity.Bank, identity.Operator, identity.Node}
+	banks      = []identity.Role{identity.Bank}
+	operators  = []identity.Role{identity.Operator}
+	nodes      = []identity.Role{identity.Node}
+	members    = []identity.Role{identity.Bank, identity.Operator}
+	anyone     = []identity.Role{identity.Bank, identity.Operator, identity.Node, identity.Holder}
+	keyHolders = []identity.Role{identity.Holder}
 )
 
 const (
@@ -94,9 +95,13 @@ var Routes = []Route{
 	{"POST /v1/orders", operators, (*Server).order},
 	{"GET /v1/ledger", operators, (*Server).snapshot},
 
+	{"GET /v1/holder/calls", keyHolders, (*Server).holderCalls},
+	{"POST /v1/holder/answers", keyHolders, (*Server).holderAnswer},
+
 	{copyPiecePattern, nodes, (*Server).copyPiece},
 	{"GET /v1/peer/rounds/{round}/shards/{shard}/files/{hash}", nodes, (*Server).peerFile},
 	{"GET /v1/peer/rounds/{round}/manifest", nodes, (*Server).peerManifest},
+	{"POST /v1/peer/rounds/{round}/shards/{shard}/sketches/{hash}", nodes, (*Server).sketchPiece},
 	{"GET /v1/peer/health", nodes, (*Server).health},
 	{"GET /v1/peer/activity", nodes, (*Server).activity},
 	{"GET /v1/peer/holding", nodes, (*Server).holding},

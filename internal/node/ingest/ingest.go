@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	// Stored is told of each piece that has become durable, while its bytes are still in memory.
 	Stored   func(n round.Number, hash round.Hash, piece []byte)
 	RoundAge func(*round.State) time.Duration
+	// Screen has a round's key holders pass an upload and save its shares.
+	Screen func(context.Context, *round.Round, round.Bank, round.Claim) error
 }
 
 // Service takes a node's uploads.
@@ -192,9 +195,27 @@ func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard
 	return s.Blobs.FetchFrom(ctx, id.Piece(hash), state.ReplicasFor(r, bank)[id.Index][:])
 }
 
-// Commit turns a bank's acks into its receipt, in one ledger transaction.
+// Commit turns a bank's acks into its receipt, in one ledger transaction. If the round has
+// key holders, they screen the upload first, once nothing else stands in its way.
 func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Bank, claim round.Claim) (round.Entry, error) {
-	change, err := s.View.Update(ctx, func(state *round.State) (*round.Change, error) { return state.Commit(number, bank, claim) })
+	var screenFirst *round.Round
+	screened := false
+	rule := func(state *round.State) (*round.Change, error) {
+		change, err := state.Commit(number, bank, claim)
+		if r := state.Rounds[number]; err == nil && r.Key.Holders != nil && !screened {
+			screenFirst = r
+			return nil, nil
+		}
+		return change, err
+	}
+	change, err := s.View.Update(ctx, rule)
+	if err == nil && change == nil {
+		if err := s.Screen(ctx, screenFirst, bank, claim); err != nil {
+			return round.Entry{}, err
+		}
+		screened = true
+		change, err = s.View.Update(ctx, rule)
+	}
 	if err != nil {
 		return round.Entry{}, s.explain(ctx, err, number, bank)
 	}
@@ -251,4 +272,18 @@ func (s *Service) refuseDuplicate(ctx context.Context, state *round.State, numbe
 		return &DuplicateError{number, receipt.Entry}
 	}
 	return err
+}
+
+// Sketch returns the sketch of a piece that this node holds, which it reads into buf if it fits.
+func (s *Service) Sketch(number round.Number, shard int, hash round.Hash, c sketch.Challenge, buf []byte) ([]uint64, error) {
+	state, _ := s.View.State()
+	r := state.Rounds[number]
+	if r == nil || r.Key.Holders == nil || shard >= len(r.Placement) {
+		return nil, refusal.New(refusal.NotHeld, "round %d has no shard %d that key holders screen", number, shard)
+	}
+	piece, err := s.Blobs.Load(blobs.Shard{Round: number, Index: shard}.Piece(hash), buf)
+	if err != nil {
+		return nil, refusal.New(refusal.NotHeld, "%v", err)
+	}
+	return sketch.OfUpload(c, r.Params, r.Span(shard).First, piece[round.HeaderBytes:]), nil
 }

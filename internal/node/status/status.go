@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/fold"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/node/relay"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -30,6 +31,7 @@ type Config struct {
 	Blobs   *blobs.Store
 	Fold    *fold.Service
 	Control *control.Controller
+	Relay   *relay.Relay
 	Peers   control.Peers
 	Log     *slog.Logger
 }
@@ -53,6 +55,7 @@ func (s *Service) Health() *api.Health {
 		Problem: s.Control.Problem(), Revision: state.Revision, FreeBytes: s.Blobs.FreeBytes(),
 		IngestBytes: s.Ingest.Bytes(), Repairs: s.Blobs.Repairs(), Expiring: s.expiries.list(),
 	}
+	h.Rejected = s.Relay.Rejections(state)
 	h.Round, h.RoundAge = s.Control.NewestSeen()
 	h.Unfinished, h.Lacking = s.Fold.Backlog(state)
 	h.Unfinished += s.Blobs.Missing()
@@ -130,6 +133,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	if status.Blocked = status.Why != ""; !status.Blocked {
 		status.Why = s.why(state, status)
 	}
+	s.describeHolders(state, status, isSurveyed)
 	if len(state.ComplaintsAbout(state.Latest)) > 0 {
 		status.Why += fmt.Sprintf(" Banks have refused round %d.", state.Latest)
 	}
@@ -222,6 +226,9 @@ func lostPieces(state *round.State, r *round.Round, nodes []api.NodeStatus) stri
 }
 
 func whyUnpublished(state *round.State, r *round.Round) string {
+	if r.AwaitsKeySums() {
+		return fmt.Sprintf("Round %d is closed, and its key holders are opening it.", r.Number)
+	}
 	for shard, replicas := range r.Placement {
 		if _, holders := state.Agreement(r, shard); holders < round.AcksNeeded {
 			return fmt.Sprintf("Round %d is closed. Shard %d needs the same result from %d of %s, %s and %s, and has it from %d.",

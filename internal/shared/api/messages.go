@@ -151,6 +151,9 @@ type Status struct {
 	Warnings []string       `json:"warnings,omitempty"`
 	Nodes    []NodeStatus   `json:"nodes"`
 	Rounds   []RoundSummary `json:"rounds"`
+	// Holders are the newest round's key holders, if it has any. Only operators are told whom they Rejected.
+	Holders  []HolderStatus `json:"holders,omitempty"`
+	Rejected []Rejection    `json:"rejected,omitempty"`
 }
 
 // WithLedgerRole names the nodes that say they have one of some roles in the ledger.
@@ -211,6 +214,8 @@ type Health struct {
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.
 	Lacking []Lack `json:"lacking,omitempty"`
+	// Rejected lists the updates that key holders rejected through this node.
+	Rejected []Rejection `json:"rejected,omitempty"`
 	// Expiring lists callers' certificates that end soon, the earliest first.
 	Expiring []Expiry `json:"expiring,omitempty"`
 	// BufferBytes is the memory that requests under way hold.

@@ -22,6 +22,8 @@ const (
 	Bank     Role = "bank"
 	Node     Role = "node"
 	Operator Role = "operator"
+	// Holder is the role of a key holder.
+	Holder Role = "holder"
 )
 
 // The files that hold credentials, inside a kit.
@@ -60,8 +62,8 @@ func CheckName(name string) error {
 
 // CheckRole reports whether role is one of a federation's.
 func CheckRole(role Role) error {
-	if role != Bank && role != Node && role != Operator {
-		return fmt.Errorf("%q is not a role: use bank, node or operator", role)
+	if role != Bank && role != Node && role != Operator && role != Holder {
+		return fmt.Errorf("%q is not a role: use bank, node, operator or holder", role)
 	}
 	return nil
 }

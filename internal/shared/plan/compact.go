@@ -130,6 +130,10 @@ func (p Plan) uploadVariance() float64 {
 	return p.uploadStep()*p.uploadStep()*roundingVariance + CompactNoiseBound/2.0
 }
 
+// UploadNoise is the standard deviation of one coefficient of a compact upload, before
+// it is divided by the scale. The screen must allow for it.
+func (p Plan) UploadNoise() float64 { return math.Sqrt(p.uploadVariance()) }
+
 // compactVariance is that of a decrypted value, for the lightest sum and the worst gain.
 func (p Plan) compactVariance() float64 {
 	lit := p.Residue

@@ -33,6 +33,7 @@ const (
 	VerificationFailed Code = "verification_failed"
 	Terms              Code = "terms"
 	Incompatible       Code = "incompatible"
+	RejectedUpdate     Code = "rejected_update"
 )
 
 // Kind describes a code.
@@ -61,6 +62,7 @@ var Kinds = []Kind{
 	{VerificationFailed, http.StatusBadGateway, false},
 	{Terms, http.StatusConflict, false},
 	{Incompatible, http.StatusBadRequest, false},
+	{RejectedUpdate, http.StatusUnprocessableEntity, false},
 }
 
 // Kind returns the description of c. An unknown code is treated as Unavailable.

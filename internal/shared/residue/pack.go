@@ -16,6 +16,16 @@ func (p *Params) PackUpload(dst []byte, rows [][]uint64) {
 	}
 }
 
+// NewBody returns room for the body of an upload with a common mask, and its modulus.
+func (p *Params) NewBody() (body []uint64, prime uint64) {
+	return make([]uint64, p.lit.Degree), p.rows[0].q
+}
+
+// UnpackBody is the inverse of PackUpload for an upload with a common mask.
+func (p *Params) UnpackBody(body []uint64, ciphertext []byte) {
+	unpack(body, ciphertext, p.rows[0].width)
+}
+
 // UnpackShrunk splits one downloaded ciphertext into its body and its mask. A
 // common mask is not in the download, and mask may then be nil.
 func (p *Params) UnpackShrunk(body, mask []uint64, shrunk []byte) error {

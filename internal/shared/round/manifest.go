@@ -37,7 +37,9 @@ type Manifest struct {
 	Shards   []Result  `json:"shards"`
 	Vouchers []Voucher `json:"-"`
 	Banks    []Entry   `json:"banks"` // sorted by name
-	Detail   Detail    `json:"-"`
+	// KeySums come with the list of banks, if the key has holders.
+	KeySums []KeySum `json:"-"`
+	Detail  Detail   `json:"-"`
 }
 
 // Terms returns the terms that the round opened with.
@@ -54,7 +56,7 @@ func (s *State) ManifestOf(r *Round) *Manifest {
 	}
 	copy(m.Shards, r.Results)
 	m.Vouchers, _ = decodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
-	m.Banks = s.Entries(r)
+	m.Banks, m.KeySums = s.Entries(r), r.KeySums
 	for _, e := range m.Banks {
 		m.TotalWeight += e.Weight
 	}
@@ -139,6 +141,12 @@ func (m *Manifest) check() error {
 	}
 	if !m.Terms().MetBy(w) {
 		return fmt.Errorf("manifest: one bank has more than %d%% of the weight", m.LargestShare)
+	}
+	if m.Key.Holders != nil {
+		return m.Key.Holders.CheckSums(m.Round, m.Banks, m.KeySums)
+	}
+	if len(m.KeySums) > 0 {
+		return errors.New("manifest: it has key sums, and its key has no holders")
 	}
 	return nil
 }

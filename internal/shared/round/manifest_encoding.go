@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
 // A manifest is a magic number and five sections, each after its length:
@@ -15,7 +17,7 @@ import (
 //	statement   what every vouching node signs, with the hashes of the last two sections
 //	results     the hashes of each shard's files
 //	vouchers    the nodes' signatures
-//	banks       each bank's name, weight and nonce
+//	banks       each bank's name, weight and nonce, and then any key holders' sums
 //	details     each bank's digest and fingerprint
 //
 // The manifest's hash covers the first two. So a copy may lack the last sections
@@ -53,7 +55,7 @@ func Shorten(encoded []byte, detail Detail) []byte {
 
 // Seal works out the statement's summary of the banks, from Banks.
 func (m *Manifest) Seal() {
-	m.BankCount, m.List, m.Details = len(m.Banks), HashOf(encodeBanks(m.Banks)), HashOf(encodeDetails(m.Banks))
+	m.BankCount, m.List, m.Details = len(m.Banks), HashOf(m.listBytes()), HashOf(encodeDetails(m.Banks))
 }
 
 // Hash names a sealed manifest.
@@ -71,7 +73,7 @@ func (m *Manifest) hashedBytes() []byte {
 func (m *Manifest) Bytes() []byte {
 	b := appendSection(m.hashedBytes(), encodeVouchers(m.Vouchers, m.Shards))
 	if m.Detail <= Short {
-		b = appendSection(b, encodeBanks(m.Banks))
+		b = appendSection(b, m.listBytes())
 	}
 	if m.Detail == Full {
 		b = appendSection(b, encodeDetails(m.Banks))
@@ -93,8 +95,8 @@ func (m *Manifest) statement() []byte {
 	for _, h := range []Hash{m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details} {
 		b = append(b, h[:]...)
 	}
-	// A Literal is plain numbers, which always encode.
-	literal, _ := json.Marshal(m.Key.Residue)
+	// These are plain values, which always encode.
+	literal, _ := json.Marshal(keyFormat{&m.Key.Residue, m.Key.Holders})
 	return append(append(b, m.Key.ID[:]...), literal...)
 }
 
@@ -107,7 +109,20 @@ func (m *Manifest) decodeStatement(b []byte) (shards int, err error) {
 	m.Quorum, m.LargestShare, m.BankCount, shards = terms.Quorum, terms.LargestShare, d.uint32(), d.uint32()
 	m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details = d.hash(), d.hash(), d.hash(), d.hash(), d.hash()
 	m.Key.ID = KeyID(d.take(len(KeyID{})))
-	return shards, json.Unmarshal(d.rest, &m.Key.Residue)
+	format := keyFormat{Literal: &m.Key.Residue}
+	err = json.Unmarshal(d.rest, &format)
+	m.Key.Holders = format.Holders
+	return shards, err
+}
+
+// keyFormat is what a statement says of its key, after the id.
+type keyFormat struct {
+	*residue.Literal
+	Holders *Holders `json:"holders,omitempty"`
+}
+
+func (m *Manifest) listBytes() []byte {
+	return append(encodeBanks(m.Banks), encodeKeySums(m.KeySums)...)
 }
 
 func (r Result) appendTo(b []byte) []byte {
@@ -147,6 +162,7 @@ func (m *Manifest) decodeBanks(b []byte) error {
 		name = append(name[:shared], d.take(added)...)
 		m.Banks[i] = Entry{Bank: Bank(name), Weight: d.uvarint(), Nonce: Nonce(d.take(len(Nonce{})))}
 	}
+	m.KeySums = d.keySums()
 	return d.finish("manifest: banks")
 }
 

@@ -2,6 +2,7 @@ package round
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
@@ -129,6 +130,8 @@ type Claim struct {
 	Nonce  Nonce        `json:"nonce"`
 	Weight uint64       `json:"weight"`
 	Pieces []PieceClaim `json:"pieces"`
+	// Envelope has the shares of the upload's key, if the round has key holders. The nonce is made from it.
+	Envelope json.RawMessage `json:"envelope,omitempty"`
 	Consent
 }
 

@@ -93,7 +93,7 @@ func (s *State) publish(r *Round, clock Clock) (*Change, error) {
 			return nil, nil
 		}
 	}
-	if !s.HasAllEntries(r) {
+	if !s.HasAllEntries(r) || r.AwaitsKeySums() {
 		return nil, nil
 	}
 	c := s.edit()
@@ -181,7 +181,8 @@ func (s *State) retire() *Change {
 		}
 		if whole {
 			c := s.edit()
-			c.editRound(r).Phase = Retired
+			retired := c.editRound(r)
+			retired.Phase, retired.KeySums = Retired, nil
 			c.Retire = []Number{r.Number}
 			return c
 		}

@@ -91,7 +91,7 @@ func (s Settings) check(active int) error {
 		return errors.New("at least one published round must be retained")
 	}
 	_, err := residue.New(s.Key.Residue)
-	return err
+	return cmp.Or(err, s.Key.Holders.Check())
 }
 
 // checkWeights makes sure that the key carries every set of banks that could

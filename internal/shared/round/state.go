@@ -76,6 +76,8 @@ type Settings struct {
 type Key struct {
 	ID      KeyID           `json:"id"`
 	Residue residue.Literal `json:"residue"`
+	// Holders is nil if the uploads' keys come from the banks' shared secret.
+	Holders *Holders `json:"holders,omitempty"`
 }
 
 // Node is the ledger's record of one aggregator.
@@ -145,6 +147,9 @@ type Round struct {
 	Heaviest uint64 `json:"heaviest,omitempty"`
 	// Orders is how many orders there were at the close.
 	Orders uint64 `json:"orders,omitempty"`
+
+	// KeySums are set between the close and publication if the key has holders, and go at retirement.
+	KeySums []KeySum `json:"key_sums,omitempty"`
 
 	// The rest is set at publication. Vouchers are encoded as in the manifest.
 	Vouchers    []byte   `json:"vouchers,omitempty"`

@@ -51,6 +51,9 @@ func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
 	for i, weight := range w.BankWeights() {
 		spec.Banks = append(spec.Banks, dealer.Bank{Name: devcluster.BankName(i), Least: w.LeastWeight(weight), Cap: weight})
 	}
+	for i := range w.Federation.Holders {
+		spec.Holders = append(spec.Holders, dealer.Holder{Name: dealer.HolderName(i)})
+	}
 	var nodes []kit.Address
 	placed := map[string]int{}
 	for i, host := range f.hosts {
@@ -76,6 +79,9 @@ func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
 	return printResult(result, func(out io.Writer) {
 		fmt.Fprintf(out, "Dealt kits for %d banks and %d nodes.\n\nNext:\n", len(spec.Banks), len(nodes))
 		fmt.Fprintf(out, "  on each host:      sealedsumd init --kit %s, then sealedsumd run --kit %[1]s\n", dealer.NodeDir(f.out, "NAME"))
+		if len(spec.Holders) > 0 {
+			fmt.Fprintf(out, "  for each holder:   sealedsum-holder run --kit %s\n", dealer.HolderDir(f.out, "NAME"))
+		}
 		fmt.Fprintf(out, "  on each generator: sealedsum bench %s --kits %s --share I/N --coordinator HOST:PORT\n", path, f.out)
 	})
 }

@@ -117,6 +117,12 @@ class Terms(SealedSumError):
     code = "terms"
 
 
+class RejectedUpdate(SealedSumError):
+    """The key holders' screen refused the update, most likely because its norm is above the limit."""
+
+    code = "rejected_update"
+
+
 class CheckpointError(SealedSumError):
     """Going on would lose training: the private head, or the federation's base, is missing or damaged."""
 

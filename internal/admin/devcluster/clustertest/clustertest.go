@@ -72,7 +72,7 @@ func Finish(t testing.TB, c *devcluster.Cluster) {
 			t.Error(err)
 		}
 	}
-	for _, n := range c.Nodes() {
+	for _, n := range append(c.Nodes(), c.Holders()...) {
 		log, _ := os.ReadFile(n.LogPath())
 		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "http: panic serving"} {
 			if at := bytes.Index(log, []byte(sign)); at >= 0 {
@@ -81,7 +81,7 @@ func Finish(t testing.TB, c *devcluster.Cluster) {
 		}
 	}
 	if t.Failed() {
-		for _, n := range c.Nodes() {
+		for _, n := range append(c.Nodes(), c.Holders()...) {
 			t.Logf("the log of %s ends:\n%s", n.Name, n.LogTail())
 		}
 	}

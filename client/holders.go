@@ -1,0 +1,63 @@
+package client
+
+import (
+	"encoding/json"
+	"math"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// NormLimit is the largest L2 norm that the key holders let an update to a round have.
+// It is 0 if the federation has no key holders.
+func (b *Bank) NormLimit(number uint64) float64 {
+	if key := b.keys.forUpload(round.Number(number)); key.Holders() != nil {
+		return key.Plan().NormLimit
+	}
+	return 0
+}
+
+// Clip scales values down, in place, if their L2 norm is above a limit that is not 0. It
+// returns the norm that they had. Submit never clips.
+func Clip(values []float32, limit float64) (norm float64) {
+	for _, v := range values {
+		norm += float64(v) * float64(v)
+	}
+	if norm = math.Sqrt(norm); limit > 0 && norm > limit && !math.IsInf(norm, 0) {
+		for i, v := range values {
+			values[i] = float32(float64(v) * limit / norm)
+		}
+	}
+	return norm
+}
+
+// newEncryptor starts a new encryption, and gives the label its nonce and any shares.
+//
+// With key holders the upload's key is only ever in the encryptor's memory. So it is shared
+// exactly once, and gets one challenge, however often the upload is resumed.
+func (b *Bank) newEncryptor(key *ckks.Key, use *ckks.Round, l *label) (*ckks.Encryptor, error) {
+	if key.Holders() == nil {
+		encryptor := use.NewEncryptor(b.Name(), l.Weight)
+		l.Nonce = encryptor.Nonce()
+		return encryptor, nil
+	}
+	encryptor, envelope, err := sharing.NewEncryptor(key, use, sharing.Upload{
+		Round: l.Round, Bank: b.kit.Credentials, Weight: l.Weight, Terms: b.kit.Federation.Terms,
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.Nonce = envelope.Header.Nonce()
+	l.Envelope, err = json.Marshal(envelope)
+	return encryptor, err
+}
+
+func newDecryptor(key *ckks.Key, use *ckks.Round, m *round.Manifest) (*ckks.Decryptor, error) {
+	decryptor, err := sharing.NewDecryptor(key, use, m)
+	if err != nil {
+		return nil, refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the other banks", err, m.Round)
+	}
+	return decryptor, nil
+}

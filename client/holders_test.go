@@ -1,0 +1,133 @@
+package client_test
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+func withHolders(t *testing.T, count int) *devcluster.Cluster {
+	spec := clustertest.Small()
+	spec.Holders, spec.Federation.NormLimit = count, 100
+	return clustertest.Up(t, spec)
+}
+
+func submitConstant(t *testing.T, c *devcluster.Cluster, round uint64, i int, value float32) {
+	t.Helper()
+	bank := clustertest.Bank(t, c, i)
+	if _, err := bank.Submit(clustertest.Context(t), round, 10, constant(bank, value)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func wantAverage(t *testing.T, c *devcluster.Cluster, round uint64, want float64) {
+	t.Helper()
+	aggregate, err := clustertest.Bank(t, c, 1).Fetch(clustertest.Context(t), round, clustertest.Patience)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, v := range aggregate.Values {
+		if !(math.Abs(float64(v)-want) <= 1e-5) {
+			t.Fatalf("parameter %d of round %d is %v, want %v", i, round, v, want)
+		}
+	}
+}
+
+func awaitStatus(t *testing.T, c *devcluster.Cluster, holds func(*api.Status) bool) {
+	t.Helper()
+	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
+	for status := must.Get(operator.Status(ctx)); !holds(status); status = must.Get(operator.Status(ctx)) {
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			t.Fatalf("the status stays: %s %v", status.Why, status.Warnings)
+		}
+	}
+}
+
+func TestHoldersRejectAnOversizeUpdateByNameAndOpenTheRest(t *testing.T) {
+	c := withHolders(t, 4)
+	ctx, cheat := clustertest.Context(t), clustertest.Bank(t, c, 0)
+	values := constant(cheat, 2) // Its norm is 200.
+	if _, err := cheat.Submit(ctx, 1, 10, values); !errors.Is(err, client.ErrRejectedUpdate) || !strings.Contains(err.Error(), "bank-0001") {
+		t.Fatalf("an update of twice the limit: %v", err)
+	}
+	awaitStatus(t, c, func(s *api.Status) bool {
+		return s.Receipts == 0 && len(s.Rejected) == 1 && s.Rejected[0].Bank == "bank-0001"
+	})
+
+	if norm := client.Clip(values, cheat.NormLimit(1)); norm != 200 {
+		t.Errorf("the norm was %v", norm)
+	}
+	must.Get(cheat.Submit(ctx, 1, 10, values))
+	for i := 1; i < 4; i++ {
+		submitConstant(t, c, 1, i, -0.5)
+	}
+	wantAverage(t, c, 1, (1-3*0.5)/4)
+}
+
+// No holder but the last is there for the whole round, and even that one restarts.
+func TestHoldersThatWereAwayCatchUp(t *testing.T) {
+	c := withHolders(t, 4)
+	ctx := clustertest.Context(t)
+	for i, away := range []string{"holder-1", "holder-2", "holder-3"} {
+		must.Do(c.Kill(away, "holder-4"))
+		must.Do(c.Start(ctx, "holder-4"))
+		submitConstant(t, c, 1, i, 0.25)
+		must.Do(c.Start(ctx, away))
+	}
+	must.Do(c.Kill("holder-4"))
+	submitConstant(t, c, 1, 3, 0.25)
+	wantAverage(t, c, 1, 0.25)
+}
+
+func TestARoundWaitsForItsHoldersAndSaysForWhom(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Holders, spec.Federation.NormLimit, spec.Federation.Deadline = 4, 100, time.Second
+	c := clustertest.Up(t, spec)
+	ctx := clustertest.Context(t)
+	submitConstant(t, c, 1, 0, 0.5)
+	must.Do(c.Kill("holder-1", "holder-3"))
+	submitted := make(chan error)
+	go func() {
+		bank := clustertest.Bank(t, c, 1)
+		_, err := bank.Submit(ctx, 1, 10, constant(bank, 0.5))
+		submitted <- err
+	}()
+	awaitStatus(t, c, func(s *api.Status) bool {
+		return s.Receipts == 1 && strings.Contains(s.Why, "waiting for holder-1 (away), holder-3 (away)")
+	})
+	must.Do(c.Start(ctx, "holder-3"))
+	must.Do(<-submitted)
+	// Nodes keep nothing for the holders, so they can all crash.
+	must.Do(c.Kill("node-1", "node-2", "node-3"))
+	must.Do(c.Start(ctx))
+	submitConstant(t, c, 1, 2, 0.5)
+	wantAverage(t, c, 1, 0.5)
+}
+
+func TestAHolderWithAnEmptyDiskTakesNoPart(t *testing.T) {
+	c := withHolders(t, 4)
+	submitConstant(t, c, 1, 0, 0.5)
+	must.Do(c.Kill("holder-2"))
+	data := must.Get(c.Node("holder-2")).DataDir
+	for _, lost := range []string{filepath.Join(data, "votes"), data} {
+		must.Do(os.RemoveAll(lost))
+		if err := c.Start(clustertest.Context(t), "holder-2"); err == nil || !strings.Contains(err.Error(), "sealedsum-holder init") {
+			t.Fatalf("starting without %s: %v", lost, err)
+		}
+	}
+	for i := 1; i < 4; i++ {
+		submitConstant(t, c, 1, i, 0.5)
+	}
+	wantAverage(t, c, 1, 0.5)
+}

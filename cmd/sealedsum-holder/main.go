@@ -1,0 +1,102 @@
+// Command sealedsum-holder is a key holder, which a member bank runs. It needs only
+// outbound connections. docs/holders.md is its guide.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/bank/holder"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "sealedsum-holder:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "sealedsum-holder", Short: "A key holder of a SealedSum federation", Version: version.Program, SilenceUsage: true, SilenceErrors: true}
+	root.CompletionOptions.DisableDefaultCmd = true
+	dir := root.PersistentFlags().String("kit", "", "the holder's kit")
+	cobra.CheckErr(root.MarkPersistentFlagRequired("kit"))
+	root.AddCommand(&cobra.Command{
+		Use: "init NAME", Short: "Draw new keys for this holder, and print their card", Args: cobra.ExactArgs(1),
+		Long: "Draw new keys for this holder, and print their card, which is not secret. The banks put\n" +
+			"the card into their key. Earlier keys keep working until you delete their file.",
+		RunE: func(cmd *cobra.Command, args []string) error { return initialise(cmd, *dir, args[0]) },
+	}, &cobra.Command{
+		Use: "run", Short: "Run the holder; it may be stopped or killed at any moment", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return run(cmd.Context(), *dir) },
+	})
+	return root
+}
+
+func initialise(cmd *cobra.Command, dir, name string) error {
+	if err := identity.CheckName(name); err != nil {
+		return err
+	}
+	config, err := kit.ReadHolderConfig(dir)
+	if err != nil {
+		return err
+	}
+	card, file, err := holder.Init(config.DataDir, name)
+	if err != nil {
+		return err
+	}
+	cmd.PrintErrf("The secret is in %s. Never back that folder up, or restore it.\n", file)
+	return json.NewEncoder(cmd.OutOrStdout()).Encode(card)
+}
+
+func run(ctx context.Context, dir string) error {
+	k, err := kit.Open(dir)
+	if err != nil {
+		return err
+	}
+	self := k.Credentials.Self()
+	if self.Role != identity.Holder {
+		return fmt.Errorf("%s is the kit of %s: use a key holder's kit", dir, self)
+	}
+	config, err := kit.ReadHolderConfig(dir)
+	if err != nil {
+		return err
+	}
+	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("holder", self.Name)
+	h, err := holder.Open(holder.Config{Dir: config.DataDir, Verifier: k.Credentials, Terms: k.Federation.Terms, Log: log})
+	if err != nil {
+		return err
+	}
+	server := holder.NewServer(h, k)
+	if config.AdminListen != "" {
+		listener, err := net.Listen("tcp", config.AdminListen)
+		if err != nil {
+			return err
+		}
+		admin := &http.Server{Handler: adminHandler(h, server, k.Credentials), ReadHeaderTimeout: timing.Handshake}
+		defer admin.Close()
+		go admin.Serve(listener)
+	}
+	if warning := k.Credentials.ExpiryWarning(); warning != "" {
+		log.Warn(warning)
+	}
+	log.Info("started", "version", version.Program, "terms", k.Federation.Terms.String())
+	server.Run(ctx)
+	return nil
+}

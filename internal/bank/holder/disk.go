@@ -1,0 +1,203 @@
+package holder
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// disk is a holder's folder:
+//
+//	keys/ID.pem                          its secrets
+//	votes/ROUND                          the set that it voted for; never changed or deleted
+//	shares/ROUND-CHARTER/charter
+//	shares/ROUND-CHARTER/UPLOAD.json     its own share and any spares, still sealed
+//
+// The keys are beside the votes so that the two can only be lost together. A holder that
+// kept its keys and forgot its votes could vote twice.
+type disk string
+
+// DataDir is the holder's folder inside its kit, unless it is given another.
+const DataDir = "data"
+
+const pemType = "SEALEDSUM HOLDER SECRET"
+
+func (d disk) path(parts ...string) string {
+	return filepath.Join(append([]string{string(d)}, parts...)...)
+}
+
+// Init draws new keys for the holder in dir, and returns their card. Any keys that it
+// has stay in use until their file is deleted.
+func Init(dir, name string) (card holders.Card, file string, err error) {
+	d, seed := disk(dir), make([]byte, sharing.SeedBytes)
+	rand.Read(seed)
+	keys, err := sharing.NewKeys(seed)
+	if err != nil {
+		return card, "", err
+	}
+	if existing, _ := filepath.Glob(d.path("keys", "*.pem")); len(existing) > 0 {
+		_, err = d.readKeys()
+	}
+	for _, folder := range []string{"votes", "shares", "keys"} {
+		if err == nil {
+			err = durable.MkdirAll(d.path(folder), 0o700)
+		}
+	}
+	if err != nil {
+		return card, "", err
+	}
+	card = keys.Card(name)
+	file = d.path("keys", fmt.Sprintf("%x.pem", card.SignKey[:8]))
+	return card, file, durable.Create(file, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: seed}), 0o600)
+}
+
+func (d disk) readKeys() (all []*sharing.Keys, err error) {
+	files, _ := filepath.Glob(d.path("keys", "*.pem"))
+	if len(files) == 0 {
+		return nil, fmt.Errorf("%s has no keys: run 'sealedsum-holder init', and have the banks make a key with the new card", d)
+	}
+	if _, err := os.Stat(d.path("votes")); err != nil {
+		return nil, fmt.Errorf("%s has keys and no record of their votes, so they could vote twice: delete it and run 'sealedsum-holder init'", d)
+	}
+	for _, file := range files {
+		text, err := identity.ReadProtected(file)
+		if err != nil {
+			return nil, err
+		}
+		block, _ := pem.Decode(text)
+		if block == nil || block.Type != pemType {
+			return nil, fmt.Errorf("%s is not a holder's secret", file)
+		}
+		keys, err := sharing.NewKeys(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+		all = append(all, keys)
+	}
+	return all, nil
+}
+
+// recordVote returns nil only if the disk durably says that this is the set of round n.
+// A record that has rotted matches no set, so it makes the holder abstain.
+func (d disk) recordVote(n round.Number, set round.Hash) error {
+	path, text := d.path("votes", fmt.Sprint(uint64(n))), fmt.Appendln(nil, set)
+	earlier, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = durable.Create(path, text, 0o600); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		earlier, err = os.ReadFile(path)
+	}
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(earlier, text) {
+		return refusal.New(refusal.Forbidden, "this holder has voted for another set of banks in round %d", n)
+	}
+	// Whoever wrote the record may have crashed before its name was durable.
+	return durable.Sync(d.path("votes"))
+}
+
+func (d disk) roundPath(scope holders.Scope, file string) string {
+	return d.path("shares", fmt.Sprintf("%d-%s", scope.Round, scope.Charter), file)
+}
+
+// readCharter returns nil if there is none, or it is damaged. The next share brings another copy.
+func (d disk) readCharter(scope holders.Scope) *holders.Charter {
+	charter := new(holders.Charter)
+	if text, err := os.ReadFile(d.roundPath(scope, "charter")); err != nil || json.Unmarshal(text, charter) != nil || charter.Hash() != scope.Charter {
+		return nil
+	}
+	return charter
+}
+
+func (d disk) startRound(scope holders.Scope, charter *holders.Charter) error {
+	if rounds, _ := os.ReadDir(d.path("shares")); len(rounds) >= maxRounds {
+		return fmt.Errorf("this holder keeps the shares of %d rounds that were never opened; delete them from %s", len(rounds), d.path("shares"))
+	}
+	text, err := json.Marshal(charter)
+	if err == nil {
+		err = durable.MkdirAll(d.roundPath(scope, ""), 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(d.roundPath(scope, "charter"), text, 0o600)
+}
+
+func (d disk) deleteRoundsBefore(n round.Number) error {
+	rounds, err := os.ReadDir(d.path("shares"))
+	for _, entry := range rounds {
+		var number round.Number
+		if _, scanErr := fmt.Sscanf(entry.Name(), "%d-", &number); scanErr == nil && number < n {
+			err = errors.Join(err, os.RemoveAll(d.path("shares", entry.Name())))
+		}
+	}
+	return err
+}
+
+// savedShares is the file of one upload.
+type savedShares struct {
+	Header holders.SignedHeader `json:"header"`
+	Sealed map[int][]byte       `json:"sealed"` // by seat
+}
+
+// checkedFile keeps a spare share that has rotted from being blamed on its bank.
+type checkedFile struct {
+	Content json.RawMessage `json:"content"`
+	Hash    round.Hash      `json:"hash"`
+}
+
+func (d disk) writeShares(scope holders.Scope, id round.Hash, saved savedShares) error {
+	text, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	text = fmt.Appendf(nil, `{"content":%s,"hash":"%s"}`, text, round.HashOf(text))
+	return durable.WriteFile(d.roundPath(scope, id.String()+".json"), text, 0o600)
+}
+
+func (d disk) readSharesOf(scope holders.Scope, id round.Hash) (savedShares, error) {
+	return readSharesFile(d.roundPath(scope, id.String()+".json"))
+}
+
+func (d disk) readShares(scope holders.Scope, each func(name string, saved savedShares, err error)) error {
+	entries, err := os.ReadDir(d.roundPath(scope, ""))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if path := d.roundPath(scope, entry.Name()); strings.HasSuffix(path, ".json") {
+			saved, err := readSharesFile(path)
+			each(path, saved, err)
+		}
+	}
+	// These count as durable from now on, and the run that wrote them may have crashed before they were.
+	return durable.Sync(d.roundPath(scope, ""))
+}
+
+func readSharesFile(path string) (saved savedShares, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return saved, err
+	}
+	var file checkedFile
+	if json.Unmarshal(text, &file) != nil || round.HashOf(file.Content) != file.Hash {
+		return saved, fmt.Errorf("%s does not match its checksum", path)
+	}
+	return saved, json.Unmarshal(file.Content, &saved)
+}

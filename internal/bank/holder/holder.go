@@ -1,0 +1,163 @@
+// Package holder is a key holder. It keeps one share of each upload's key, screens
+// uploads with the other holders, and gives out the sum of its shares for one set of
+// banks a round. It believes nothing that a node says.
+package holder
+
+import (
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// maxRounds bounds the rounds whose shares are kept. Each vote deletes the earlier ones,
+// so only abandoned rounds add up, or those that a bank and a node invent.
+const maxRounds = 64
+
+// Config is all that a Holder needs.
+type Config struct {
+	// Dir is the folder that Init made.
+	Dir string
+	// Verifier checks banks' certificates.
+	Verifier round.Verifier
+	// Terms are the weakest that this holder opens a round under, whatever the banks signed.
+	Terms round.Terms
+	Log   *slog.Logger
+}
+
+// Holder answers nodes' calls. It is safe for concurrent use.
+type Holder struct {
+	Config
+	Counts Counts
+
+	disk  disk
+	keys  []*sharing.Keys
+	cores chan struct{} // held while sketching
+
+	mu     sync.Mutex
+	rounds map[holders.Scope]*roundShares
+}
+
+// Counts says what a holder has done since it started.
+type Counts struct {
+	Passed, Rejected, CaughtUp, RefusedSets atomic.Uint64
+	// Opened is the last round whose sum was given out.
+	Opened atomic.Uint64
+}
+
+// Open reads a holder's keys. Shares are read when a call first needs them.
+func Open(c Config) (*Holder, error) {
+	if c.Terms.Quorum < 1 {
+		return nil, errors.New("the holder's kit names no quorum among its terms; get a new one from whoever dealt it")
+	}
+	h := &Holder{Config: c, disk: disk(c.Dir), cores: make(chan struct{}, runtime.GOMAXPROCS(0)), rounds: map[holders.Scope]*roundShares{}}
+	var err error
+	h.keys, err = h.disk.readKeys()
+	return h, err
+}
+
+// Answer carries out one call.
+func (h *Holder) Answer(call holders.Call) holders.Answer {
+	a, err := h.answer(call)
+	if err != nil {
+		a = holders.Answer{Refusal: refusal.From(err)}
+	}
+	a.ID = call.ID
+	return a
+}
+
+func (h *Holder) answer(call holders.Call) (a holders.Answer, err error) {
+	var charter *holders.Charter
+	var shares []holders.Share
+	if call.Check != nil {
+		charter, shares = call.Check.Charter, []holders.Share{call.Check.Share}
+	} else if call.Keep != nil {
+		charter, shares = call.Keep.Charter, call.Keep.Shares
+	}
+	for _, share := range shares {
+		if err := h.checkSignature(call.Scope, share.Header); err != nil {
+			return a, err
+		}
+	}
+	if len(shares) == 0 {
+		charter = nil // Only a bank's signature may start a round here.
+	}
+	r, err := h.round(call.Scope, charter)
+	switch {
+	case err != nil:
+		return a, err
+	case call.Check != nil:
+		return h.check(r, call.Check.Share)
+	case call.Keep != nil:
+		return a, h.catchUp(r, shares)
+	case call.Judge != nil:
+		return a, h.judge(r, call.Judge)
+	case call.Spares != nil:
+		return holders.Answer{Missed: r.spares(call.Spares)}, nil
+	case call.Open != nil:
+		return h.open(r, call.Open)
+	}
+	return a, refusal.New(refusal.BadRequest, "the call asks for nothing that this holder knows; check the versions")
+}
+
+// round returns a round's shares. With a charter, it starts the round if it is new.
+func (h *Holder) round(scope holders.Scope, charter *holders.Charter) (*roundShares, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.rounds[scope]; r != nil {
+		return r, nil
+	}
+	saved := h.disk.readCharter(scope)
+	if saved == nil && charter == nil {
+		return nil, refusal.New(refusal.NotHeld, "this holder has no share of round %d", scope.Round)
+	}
+	if saved != nil {
+		charter = saved
+	}
+	seat, err := h.sit(scope, charter)
+	if err == nil && saved == nil {
+		err = h.disk.startRound(scope, charter)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := &roundShares{Seat: seat, charter: charter, disk: h.disk, banks: map[round.Bank]*bankShares{}}
+	if err := r.load(h.Log); err != nil {
+		return nil, err
+	}
+	h.rounds[scope] = r
+	return r, nil
+}
+
+func (h *Holder) sit(scope holders.Scope, charter *holders.Charter) (*sharing.Seat, error) {
+	if charter.Hash() != scope.Charter {
+		return nil, refusal.New(refusal.BadRequest, "the charter is not the one that the call names")
+	}
+	for _, keys := range h.keys {
+		if keys.SeatIn(charter.Panel) >= 0 {
+			return keys.Sit(charter, scope.Round)
+		}
+	}
+	return nil, refusal.New(refusal.WrongKey, "none of this holder's keys is in key %s; the banks must make a key with its present card", charter.Key)
+}
+
+// forgetBefore deletes the shares of earlier rounds. A quorum of banks has moved on from
+// them, and the fewer shares there are, the less a stolen key opens.
+func (h *Holder) forgetBefore(n round.Number) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for scope := range h.rounds {
+		if scope.Round < n {
+			delete(h.rounds, scope)
+		}
+	}
+	if err := h.disk.deleteRoundsBefore(n); err != nil {
+		h.Log.Warn("old shares could not be deleted", "error", err)
+	}
+}

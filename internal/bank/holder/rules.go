@@ -1,0 +1,143 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// expiryGrace lets a holder that was away catch up on an upload whose bank's certificate has expired since.
+const expiryGrace = 7 * 24 * time.Hour
+
+// checkSignature keeps nodes from inventing banks.
+func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader) error {
+	id := header.ID()
+	by, err := h.Verifier.Verify(identity.Bank, holders.PurposeHeader, id[:], header.Signature)
+	if err != nil || by.Name != string(header.Bank) || header.Scope != scope || time.Since(by.NotAfter) > expiryGrace {
+		return refusal.New(refusal.BadUpdate, "%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
+	}
+	return nil
+}
+
+// check is the first half of the screen. The share is durable before the answer leaves.
+func (h *Holder) check(r *roundShares, share holders.Share) (holders.Answer, error) {
+	u, err := r.keep(share)
+	if err != nil {
+		return holders.Answer{}, h.noteRejection(share.Header.Header, err)
+	}
+	h.cores <- struct{}{}
+	defer func() { <-h.cores }()
+	part, err := u.part()
+	return holders.Answer{Challenge: r.Challenge(u.id), Part: part, Behind: r.behind()}, err
+}
+
+// judge is the second half. The absent holders' shares are durable before the answer leaves.
+func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
+	u := r.find(call.Bank, round.Nonce(call.Upload[:]))
+	if u == nil {
+		return refusal.New(refusal.NotHeld, "this holder has no share of that upload")
+	}
+	for seat := range r.Holders.Seats {
+		if (call.Parts[seat] == nil) == (call.Spares[seat] == nil) || call.Parts[r.Index] == nil || len(call.Parts)+len(call.Spares) != len(r.Holders.Seats) {
+			return refusal.New(refusal.BadRequest, "each holder must have answered, or have its share kept by the others")
+		}
+	}
+	if err := r.countJudgement(u, round.HashOf(fmt.Append(u.id[:], call.Sketch))); err != nil {
+		return err
+	}
+	if err := r.Screen(u.id, u.header.Weight, call.Sketch, call.Parts); errors.Is(err, sharing.ErrTooFewParts) {
+		return err
+	} else if err != nil {
+		return h.noteRejection(u.header.Header, reject(u.header.Header, err))
+	}
+	if err := r.keepSpares(u, call.Spares); err != nil {
+		return err
+	}
+	h.Counts.Passed.Add(1)
+	return nil
+}
+
+func (h *Holder) noteRejection(header holders.Header, err error) error {
+	if refusal.Is(err, refusal.RejectedUpdate) {
+		h.Counts.Rejected.Add(1)
+		h.Log.Warn("rejected an update", "bank", header.Bank, "round", header.Round, "reason", refusal.From(err).Message)
+	}
+	return err
+}
+
+// catchUp needs no sketch, since a threshold of holders has screened these uploads.
+func (h *Holder) catchUp(r *roundShares, shares []holders.Share) error {
+	for _, share := range shares {
+		if _, err := r.keep(share); err != nil {
+			return h.noteRejection(share.Header.Header, err)
+		}
+		h.Counts.CaughtUp.Add(1)
+	}
+	return nil
+}
+
+// open votes for a set of uploads, and gives out its sum once a threshold of holders have.
+//
+// The sums of two sets that differ by one bank would reveal that bank. So the vote is on
+// the disk before it is signed, and no other is ever signed for that round. Any two
+// thresholds of holders share an honest one, so only one set can be elected.
+func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err error) {
+	uploads, set, err := h.checkSet(r, call.Banks)
+	if err == nil {
+		err = h.disk.recordVote(r.Round, set)
+	}
+	if refusal.Is(err, refusal.Terms, refusal.Forbidden, refusal.BadRequest) {
+		h.Counts.RefusedSets.Add(1)
+		h.Log.Error("refused to open a set of banks; if the terms have not changed, a node is lying", "round", r.Round, "reason", err)
+	}
+	if err != nil {
+		return a, err
+	}
+	if a.Vote = r.Vote(set); !r.IsElected(set, call.Votes) {
+		return a, nil
+	}
+	sum, banks := make(ckks.UploadKey, len(uploads[0].share)), make([]round.Entry, len(uploads))
+	for i, u := range uploads {
+		sum.Add(u.share)
+		banks[i] = round.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
+	}
+	if a.Sum, err = r.SealSum(banks, sum); err == nil && h.Counts.Opened.Swap(uint64(r.Round)) != uint64(r.Round) {
+		h.Log.Info("opened a round", "round", r.Round, "banks", len(banks), "set", set)
+		go h.forgetBefore(r.Round)
+	}
+	return a, err
+}
+
+// checkSet returns the uploads of a set that may be opened, and its hash. Every header
+// here was signed by its bank, so different names are different banks.
+func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*upload, set round.Hash, err error) {
+	var weights round.Weights
+	var ids []byte
+	for i, listed := range banks {
+		if i > 0 && banks[i-1].Bank >= listed.Bank {
+			return nil, set, refusal.New(refusal.BadRequest, "%q is out of order or listed twice", listed.Bank)
+		}
+		u := r.find(listed.Bank, listed.Nonce)
+		if u == nil {
+			return nil, set, refusal.New(refusal.NotHeld, "this holder has no share of the upload of %q", listed.Bank)
+		}
+		weights.Add(u.header.Weight)
+		uploads, ids = append(uploads, u), append(ids, u.id[:]...)
+	}
+	if !h.Terms.MetBy(weights) {
+		return nil, set, refusal.New(refusal.Terms, "these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
+	}
+	for _, u := range uploads {
+		if !u.header.Terms.MetBy(weights) {
+			return nil, set, refusal.New(refusal.Terms, "these %d banks do not meet the terms of %s, which are %s", len(banks), u.header.Bank, u.header.Terms)
+		}
+	}
+	return uploads, round.HashOf(ids), nil
+}

@@ -1,0 +1,227 @@
+package holder
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// maxAttempts bounds a bank's uploads in one round, and the sketches that are judged
+	// for it. Each is one more chance for a cheat, and one more answer for a lying node.
+	maxAttempts = 8
+	// sparesPerCall keeps a call that delivers missed shares to about half a megabyte.
+	sparesPerCall = 12
+)
+
+// roundShares is what a holder has of one round.
+type roundShares struct {
+	*sharing.Seat
+	charter *holders.Charter
+	disk    disk
+
+	mu    sync.Mutex
+	banks map[round.Bank]*bankShares
+	// owed has, for each seat, the uploads whose share that holder is not known to have.
+	owed [round.MaxHolders]map[round.Hash]*upload
+}
+
+type bankShares struct {
+	uploads []*upload
+	judged  []round.Hash // the sketches
+}
+
+// upload is one encryption whose share this holder has found good.
+type upload struct {
+	id     round.Hash
+	header holders.SignedHeader
+	share  ckks.UploadKey
+	part   func() ([]byte, error) // only the first call does the work
+
+	saving sync.Mutex
+	saved  bool
+}
+
+// load reads what an earlier run saved. It forgets which spare shares were delivered, and
+// that only has them delivered again.
+func (r *roundShares) load(log *slog.Logger) error {
+	return r.disk.readShares(r.Scope, func(name string, saved savedShares, err error) {
+		var u *upload
+		if err == nil {
+			u, err = r.add(holders.Share{Header: saved.Header, Sealed: saved.Sealed[r.Index]})
+		}
+		if err != nil {
+			log.Warn("a saved share is damaged, so this holder may not be able to open its round", "file", name, "error", err)
+			return
+		}
+		u.saved = true
+		delete(saved.Sealed, r.Index)
+		r.owe(u, slices.Collect(maps.Keys(saved.Sealed)))
+	})
+}
+
+// add checks a share and remembers it, unless it is known already. It is not saved yet.
+func (r *roundShares) add(s holders.Share) (*upload, error) {
+	share, err := r.OpenShare(s.Header.Header, s.Sealed)
+	if err != nil {
+		return nil, reject(s.Header.Header, err)
+	}
+	u := &upload{id: s.Header.ID(), header: s.Header, share: share}
+	u.part = sync.OnceValues(func() ([]byte, error) { return r.Part(u.id, share) })
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bank := r.banks[s.Header.Bank]
+	if bank == nil {
+		bank = new(bankShares)
+		r.banks[s.Header.Bank] = bank
+	}
+	if known := bank.find(round.Nonce(u.id[:])); known != nil && known.id == u.id {
+		return known, nil
+	} else if known != nil || len(bank.uploads) >= maxAttempts {
+		return nil, tooManyAttempts(s.Header.Header)
+	}
+	bank.uploads = append(bank.uploads, u)
+	return u, nil
+}
+
+// keep returns once a share is checked and durable.
+func (r *roundShares) keep(s holders.Share) (*upload, error) {
+	u, err := r.add(s)
+	if err != nil {
+		return nil, err
+	}
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	if !u.saved {
+		err = r.disk.writeShares(r.Scope, u.id, savedShares{s.Header, map[int][]byte{r.Index: s.Sealed}})
+		u.saved = err == nil
+	}
+	return u, err
+}
+
+func (b *bankShares) find(nonce round.Nonce) *upload {
+	if b != nil {
+		for _, u := range b.uploads {
+			if round.Nonce(u.id[:]) == nonce {
+				return u
+			}
+		}
+	}
+	return nil
+}
+
+func (r *roundShares) find(bank round.Bank, nonce round.Nonce) *upload {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.banks[bank].find(nonce)
+}
+
+// countJudgement refuses to judge too many different sketches for one bank.
+func (r *roundShares) countJudgement(u *upload, sketch round.Hash) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if bank := r.banks[u.header.Bank]; !slices.Contains(bank.judged, sketch) {
+		if len(bank.judged) >= maxAttempts {
+			return tooManyAttempts(u.header.Header)
+		}
+		bank.judged = append(bank.judged, sketch)
+	}
+	return nil
+}
+
+// keepSpares saves the sealed shares of the holders that have not answered for an upload.
+//
+// Nobody can tell yet whether those shares are good. So it refuses if the holders that
+// are not known to have every share would be more than the round can do without.
+func (r *roundShares) keepSpares(u *upload, spares map[int][]byte) error {
+	seats := slices.Collect(maps.Keys(spares))
+	r.mu.Lock()
+	behind := slices.Compact(slices.Sorted(slices.Values(append(r.behindLocked(), seats...))))
+	isSafe := len(behind) <= len(r.Holders.Seats)-r.Holders.Threshold
+	if isSafe {
+		r.owe(u, seats)
+	}
+	r.mu.Unlock()
+	if !isSafe {
+		return refusal.New(refusal.Unavailable, "%d key holders are away or have not caught up", len(behind))
+	}
+	if len(spares) == 0 {
+		return nil
+	}
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	saved, err := r.disk.readSharesOf(r.Scope, u.id)
+	if err != nil {
+		return err
+	}
+	maps.Copy(saved.Sealed, spares)
+	return r.disk.writeShares(r.Scope, u.id, saved)
+}
+
+// owe needs the lock, unless the round is still being loaded.
+func (r *roundShares) owe(u *upload, seats []int) {
+	for _, seat := range seats {
+		if seat >= 0 && seat < len(r.Holders.Seats) {
+			if r.owed[seat] == nil {
+				r.owed[seat] = map[round.Hash]*upload{}
+			}
+			r.owed[seat][u.id] = u
+		}
+	}
+}
+
+func (r *roundShares) behind() []int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.behindLocked()
+}
+
+func (r *roundShares) behindLocked() (seats []int) {
+	for seat, uploads := range r.owed {
+		if len(uploads) > 0 {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
+
+// spares returns some of the shares that another holder missed. It takes the node's word
+// for what has been delivered, since a node that lies can stall a round in any case.
+func (r *roundShares) spares(call *holders.Spares) *holders.Keep {
+	missed := &holders.Keep{Charter: r.charter}
+	if call.Seat < 0 || call.Seat >= len(r.Holders.Seats) {
+		return missed
+	}
+	r.mu.Lock()
+	for _, id := range call.Delivered {
+		delete(r.owed[call.Seat], id)
+	}
+	ids := slices.Collect(maps.Keys(r.owed[call.Seat]))
+	r.mu.Unlock()
+	for _, id := range ids {
+		// If this file is damaged, the other holders that passed the upload have the share too.
+		if saved, err := r.disk.readSharesOf(r.Scope, id); err == nil && saved.Sealed[call.Seat] != nil {
+			missed.Shares = append(missed.Shares, holders.Share{Header: saved.Header, Sealed: saved.Sealed[call.Seat]})
+		}
+		if len(missed.Shares) == sparesPerCall {
+			break
+		}
+	}
+	return missed
+}
+
+func reject(h holders.Header, why error) error {
+	return refusal.New(refusal.RejectedUpdate, "the update of %s for round %d is rejected: %v", h.Bank, h.Round, why)
+}
+
+func tooManyAttempts(h holders.Header) error {
+	return refusal.New(refusal.Forbidden, "%s has had %d uploads screened in round %d; wait for the next round", h.Bank, maxAttempts, h.Round)
+}

@@ -1,0 +1,160 @@
+package sharing
+
+import (
+	"crypto/sha3"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// checksPerShare makes a share that is off the polynomial pass with probability 2^-122
+// for each try. One check would not do, since a bank can try as often as it likes.
+const checksPerShare = 2
+
+// Upload says whose upload is being encrypted, and for what.
+type Upload struct {
+	Round  round.Number
+	Bank   round.Signer
+	Weight uint64
+	Terms  round.Terms
+}
+
+// NewEncryptor starts an encryption under a random key, and shares that key among the
+// holders. The upload must use the nonce of the envelope's header. use is key's use in u.Round.
+func NewEncryptor(key *ckks.Key, use *ckks.Round, u Upload) (*ckks.Encryptor, *holders.Envelope, error) {
+	encryptor, uploadKey, err := use.NewEncryptorWithRandomKey(u.Weight)
+	if err != nil {
+		return nil, nil, err
+	}
+	envelope, err := Share(key, uploadKey, u)
+	return encryptor, envelope, err
+}
+
+// Share splits an upload's key among the holders. One key must be shared only once, since
+// each envelope gets a challenge of its own.
+func Share(key *ckks.Key, uploadKey ckks.UploadKey, u Upload) (*holders.Envelope, error) {
+	charter, err := CharterOf(key)
+	if err != nil {
+		return nil, err
+	}
+	shares, err := key.Split(uploadKey, charter.Holders().SharesNeeded(), len(charter.Seats))
+	if err != nil {
+		return nil, err
+	}
+	return Enclose(charter, u, shares)
+}
+
+// Enclose signs a header for some shares, and seals each to its holder.
+func Enclose(charter *holders.Charter, u Upload, shares []ckks.UploadKey) (*holders.Envelope, error) {
+	h := holders.Header{
+		Scope: holders.Scope{Charter: charter.Hash(), Round: u.Round},
+		Bank:  round.Bank(u.Bank.Self().Name), Weight: u.Weight, Terms: u.Terms,
+	}
+	for _, share := range shares {
+		h.Shares = append(h.Shares, round.HashOf(encode(share)))
+	}
+	coefficients := checkCoefficients(h, len(shares[0]))
+	for _, share := range shares {
+		h.Checks = append(h.Checks, checksOf(share, coefficients))
+	}
+	id := h.ID()
+	signature, err := u.Bank.Sign(holders.PurposeHeader, id[:])
+	if err != nil {
+		return nil, err
+	}
+	e := &holders.Envelope{Charter: *charter, Header: holders.SignedHeader{Header: h, Signature: signature}}
+	for seat, share := range shares {
+		sealed, err := seal(charter.Seats[seat].SealKey, shareInfo(id, seat), encode(share))
+		if err != nil {
+			return nil, err
+		}
+		e.Sealed = append(e.Sealed, sealed)
+	}
+	return e, nil
+}
+
+// shareInfo ties a seal to its header, so that a share cannot be replayed under
+// another name, weight, round or charter.
+func shareInfo(id round.Hash, seat int) []byte {
+	return slices.Concat([]byte("sealedsum share"), id[:], []byte{byte(seat)})
+}
+
+// checkCoefficients depend on the hash of every share, so a bank has fixed its shares before it knows them.
+func checkCoefficients(h holders.Header, degree int) []uint64 {
+	h.Checks = nil
+	seed := h.ID()
+	random := sha3.SumSHAKE128(append([]byte("sealedsum share checks"), seed[:]...), 8*checksPerShare*degree)
+	coefficients := make([]uint64, checksPerShare*degree)
+	for i := range coefficients {
+		coefficients[i] = binary.LittleEndian.Uint64(random[8*i:]) & (1<<61 - 1) % q
+	}
+	return coefficients
+}
+
+func checksOf(share, coefficients []uint64) []uint64 {
+	checks := make([]uint64, checksPerShare)
+	for i, x := range share {
+		for c := range checks {
+			checks[c] = multiplyAdd(x, coefficients[checksPerShare*i+c], checks[c])
+		}
+	}
+	return checks
+}
+
+func sumInfo(scope holders.Scope, seat int) []byte {
+	b := slices.Concat([]byte("sealedsum sum of shares"), scope.Charter[:], []byte{byte(seat)})
+	return binary.BigEndian.AppendUint64(b, uint64(scope.Round))
+}
+
+// OpenSums returns the sum of the keys of a round's uploads.
+//
+// It insists that a threshold of the holders' sums agree. The check slots would not be
+// enough, since a holder could change its sum in a way that leaves them all as they were.
+func OpenSums(key *ckks.Key, n round.Number, banks []round.Entry, sums []round.KeySum) (ckks.UploadKey, error) {
+	charter, err := CharterOf(key)
+	if err != nil {
+		return nil, err
+	}
+	panel := charter.Holders()
+	if err := panel.CheckSums(n, banks, sums); err != nil {
+		return nil, err
+	}
+	private, err := banksKey(key)
+	if err != nil {
+		return nil, err
+	}
+	shares := map[int][]uint64{}
+	for _, sum := range sums {
+		// A sum that cannot be read is one holder's fault, and the others may be enough.
+		if plain, err := unseal(private, sumInfo(holders.Scope{Charter: panel.Charter, Round: n}, sum.Seat), sum.Sealed); err == nil {
+			if share, err := decode(plain, charter.Plan.Residue.Degree); err == nil {
+				shares[sum.Seat] = share
+			}
+		}
+	}
+	keySum, ok := interpolate(shares, panel.SharesNeeded(), panel.Threshold)
+	if !ok {
+		return nil, fmt.Errorf("fewer than %d key holders' sums for round %d agree, so a holder is lying", panel.Threshold, n)
+	}
+	return keySum, nil
+}
+
+// NewDecryptor returns the decryptor of a published round, whether or not its key has holders.
+func NewDecryptor(key *ckks.Key, use *ckks.Round, m *round.Manifest) (*ckks.Decryptor, error) {
+	banks := make([]ckks.Contributor, len(m.Banks))
+	for i, e := range m.Banks {
+		banks[i] = ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight, Nonce: e.Nonce}
+	}
+	if key.Holders() == nil {
+		return use.NewDecryptor(banks), nil
+	}
+	sum, err := OpenSums(key, m.Round, m.Banks, m.KeySums)
+	if err != nil {
+		return nil, err
+	}
+	return use.NewDecryptorWithKeySum(banks, sum), nil
+}

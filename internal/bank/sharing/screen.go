@@ -1,0 +1,97 @@
+package sharing
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/sketch"
+)
+
+const (
+	// normSlack is how many times the square of the limit an estimate may be. The
+	// estimate is random, and this keeps an honest update at the limit from being refused.
+	normSlack = 2
+	// An honest check sum exceeds so many deviations with probability below 2^-45.
+	checkDeviations = 8
+)
+
+// ErrTooFewParts means that the screen could not be run, which says nothing of the upload.
+var ErrTooFewParts = errors.New("too few holders' sketches agree")
+
+// Challenge returns the one challenge that an upload ever gets. No node has a say in
+// it, because eleven different sketches of one key would give that key away.
+func (s *Seat) Challenge(upload round.Hash) sketch.Challenge {
+	return sketch.Challenge(expand(s.secret, "sealedsum challenge"+string(upload[:])))
+}
+
+// partCipher has a key for each upload and seat, so that a part cannot be moved to another.
+func (s *Seat) partCipher(upload round.Hash, seat int) cipher.AEAD {
+	// Neither can fail with a key of 32 bytes.
+	block, _ := aes.NewCipher(expand(s.secret, "sealedsum part"+string(append(upload[:], byte(seat)))))
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
+
+// Part sketches the masks times this holder's share, and encrypts that for the other holders.
+func (s *Seat) Part(upload round.Hash, share ckks.UploadKey) ([]byte, error) {
+	masks, err := s.masks()
+	if err != nil {
+		return nil, err
+	}
+	sketcher := sketch.New(s.Challenge(upload), q)
+	masks.Times(share, sketcher.Add)
+	return s.partCipher(upload, s.Index).Seal(nil, nil, encode(sketcher.Sum()), nil), nil
+}
+
+// Screen puts the holders' parts together with the nodes' sketch of the ciphertexts, and
+// says what is wrong with the upload. It never says by how much, since nodes see the answer.
+func (s *Seat) Screen(upload round.Hash, weight uint64, ofCiphertexts []uint64, parts map[int][]byte) error {
+	p, opened := s.charter.Plan, map[int][]uint64{}
+	for seat := range s.Holders.Seats {
+		if plain, err := s.partCipher(upload, seat).Open(nil, nil, parts[seat], nil); err == nil {
+			if part, err := decode(plain, sketch.Length); err == nil {
+				opened[seat] = part
+			}
+		}
+	}
+	ofKey, ok := interpolate(opened, s.Holders.SharesNeeded(), s.Holders.Threshold)
+	if !ok || len(ofCiphertexts) != sketch.Length || slices.Max(ofCiphertexts) >= p.Residue.Primes[0] {
+		return ErrTooFewParts
+	}
+	plain := make([]float64, sketch.Length)
+	for i, y := range ofCiphertexts {
+		// The upload was rounded from q to a smaller prime. Scaling its sketch back up
+		// leaves the sketch of those roundings, which counts as noise.
+		high, low := bits.Mul64(y, q)
+		lifted, _ := bits.Div64(high, low, p.Residue.Primes[0])
+		plain[i] = float64(int64((lifted+ofKey[i]+q/2)%q) - q/2)
+	}
+	return judge(p, weight, plain)
+}
+
+// judge looks at the sketch of an upload's scaled values and noise.
+func judge(p plan.Plan, weight uint64, plain []float64) error {
+	buckets, checkSums := plain[:sketch.Buckets*sketch.Repeats], plain[sketch.Buckets*sketch.Repeats:]
+	ciphertexts, noise := float64(p.Residue.Ciphertexts), p.UploadNoise()
+	for _, sum := range checkSums {
+		if math.Abs(sum) > checkDeviations*noise*math.Sqrt(ciphertexts*plan.CheckSlots) {
+			return errors.New("it is garbage, or is not encrypted under the key that was shared")
+		}
+	}
+	squares, limit := 0.0, p.Scale*float64(weight)*p.NormLimit
+	for _, bucket := range buckets {
+		squares += bucket * bucket / sketch.Repeats
+	}
+	if squares > normSlack*(limit*limit+noise*noise*ciphertexts*float64(p.ValuesPerCiphertext)) {
+		return fmt.Errorf("its L2 norm is beyond the limit of %g; clip it to that", p.NormLimit)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+// Package relay is a node's part in the key holders' protocol. It carries sealed messages
+// between banks and holders, and keeps none of them. It can read no share, sketch of a
+// plaintext or sum of keys.
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// A holder polls again as soon as it has an answer. One that has not for so long is away.
+	awayAfter = 4 * timing.RoundTrip
+	// callsPerPoll keeps the answer to a poll to a few megabytes.
+	callsPerPoll = 8
+)
+
+// mailbox lets a node call a holder, although only the holder can open a connection.
+type mailbox struct {
+	mu       sync.Mutex
+	polls    int // under way
+	polledAt time.Time
+	queue    []*holders.Call
+	posted   clock.Signal // wakes a poll
+	waiting  map[uint64]chan holders.Answer
+}
+
+func (r *Relay) mailbox(holder string) *mailbox {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.mailboxes[holder] == nil {
+		r.mailboxes[holder] = &mailbox{posted: clock.NewSignal(), waiting: map[uint64]chan holders.Answer{}}
+	}
+	return r.mailboxes[holder]
+}
+
+// Poll returns the calls for a holder, and waits a while if there are none.
+func (r *Relay) Poll(ctx context.Context, holder string, wait time.Duration) []holders.Call {
+	m := r.mailbox(holder)
+	m.notePoll(1)
+	defer m.notePoll(-1)
+	for until := time.Now().Add(wait); ctx.Err() == nil; clock.Await(ctx, nil, m.posted, time.Until(until)) {
+		if calls := m.take(); len(calls) > 0 || !time.Now().Before(until) {
+			return calls
+		}
+	}
+	return nil
+}
+
+// Deliver hands a holder's answer to whoever still waits for it.
+func (r *Relay) Deliver(holder string, a holders.Answer) {
+	m := r.mailbox(holder)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if answered := m.waiting[a.ID]; answered != nil {
+		delete(m.waiting, a.ID)
+		answered <- a
+	}
+}
+
+func (m *mailbox) notePoll(change int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.polls, m.polledAt = m.polls+change, time.Now()
+}
+
+func (m *mailbox) take() (calls []holders.Call) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, call := range m.queue[:min(len(m.queue), callsPerPoll)] {
+		calls = append(calls, *call)
+	}
+	m.queue = slices.Delete(m.queue, 0, len(calls))
+	return calls
+}
+
+func (m *mailbox) isPresent() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.polls > 0 || time.Since(m.polledAt) < awayAfter
+}
+
+// ask makes one call. It gives up on a holder that is away, and not on one that is only busy.
+func (m *mailbox) ask(ctx context.Context, call holders.Call) (holders.Answer, error) {
+	// A random ID keeps an answer that was meant for this node's last run from being taken for a new one.
+	call.ID = rand.Uint64()
+	answered := make(chan holders.Answer, 1)
+	m.mu.Lock()
+	m.queue, m.waiting[call.ID] = append(m.queue, &call), answered
+	m.mu.Unlock()
+	defer m.withdraw(&call)
+	m.posted.Raise()
+	for giveUp := time.Now().Add(timing.Stall); m.isPresent() && time.Now().Before(giveUp); {
+		select {
+		case a := <-answered:
+			if a.Refusal != nil {
+				return a, a.Refusal
+			}
+			return a, nil
+		case <-ctx.Done():
+			return holders.Answer{}, ctx.Err()
+		case <-time.After(timing.QuickRetry):
+		}
+	}
+	return holders.Answer{}, refusal.New(refusal.Unavailable, "it is away")
+}
+
+func (m *mailbox) withdraw(call *holders.Call) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.waiting, call.ID)
+	m.queue = slices.DeleteFunc(m.queue, func(queued *holders.Call) bool { return queued == call })
+}

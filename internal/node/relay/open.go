@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Nodes take turns at opening a round, so that usually only the first live one does.
+const turnLength, maxTurns = timing.RoundTrip, 12
+
+// Run has the holders open each round that closes, until ctx ends. Every step may be
+// repeated, by any node, so a crash at any point loses only time.
+func (r *Relay) Run(ctx context.Context) {
+	var closed round.Number
+	var turnAt time.Time
+	for ctx.Err() == nil {
+		state, changed := r.View.Head()
+		record := state.Current()
+		if record == nil || !record.AwaitsKeySums() {
+			clock.Await(ctx, changed, nil, timing.Idle)
+			continue
+		}
+		if closed != record.Number {
+			closed, turnAt = record.Number, time.Now().Add(r.turn(state))
+		}
+		if state, changed = r.View.State(); time.Now().Before(turnAt) {
+			clock.Await(ctx, changed, nil, time.Until(turnAt))
+		} else if !r.View.Joined() || !state.HasAllEntries(record) {
+			clock.Await(ctx, changed, nil, timing.Retry)
+		} else {
+			if err := r.panelOf(record).open(ctx, state, record); err != nil {
+				r.Log.Debug("the key holders have not opened the round", "round", record.Number, "reason", err)
+			}
+			r.View.AwaitHead(ctx, state, timing.Retry)
+		}
+	}
+}
+
+func (r *Relay) turn(s *round.State) time.Duration {
+	ahead := 0
+	for _, node := range s.Nodes {
+		if node.Name < r.View.Self.Name && !node.Down {
+			ahead++
+		}
+	}
+	return time.Duration(min(ahead, maxTurns)) * turnLength
+}
+
+// open collects the holders' votes for a closed round's banks, then their sums, and records those.
+func (p panel) open(ctx context.Context, state *round.State, record *round.Round) error {
+	// A vote cannot be taken back, so none is asked for on a record that this node would not vouch for.
+	if err := state.CheckRound(record); err != nil {
+		return err
+	}
+	entries, ballot := state.Entries(record), holders.Open{}
+	for _, e := range entries {
+		ballot.Banks = append(ballot.Banks, holders.Listed{Bank: e.Bank, Nonce: e.Nonce})
+	}
+	slices.SortFunc(ballot.Banks, func(a, b holders.Listed) int { return cmp.Compare(a.Bank, b.Bank) })
+	voted, err := p.askToOpen(ctx, ballot)
+	if err != nil {
+		return err
+	}
+	ballot.Votes = map[int][]byte{}
+	for seat, answer := range voted.answers {
+		ballot.Votes[seat] = answer.Vote
+	}
+	released, err := p.askToOpen(ctx, ballot)
+	if err != nil {
+		return err
+	}
+	var sums []round.KeySum
+	list := round.BankList(entries)
+	for _, seat := range released.seats() {
+		if sum := released.answers[seat].Sum; sum != nil && sum.Seat == seat && p.IsSoundSum(p.scope.Round, list, *sum) {
+			sums = append(sums, *sum)
+		}
+	}
+	_, err = p.View.Update(ctx, func(s *round.State) (*round.Change, error) { return s.RecordKeySums(record.Number, sums) })
+	return err
+}
+
+// askToOpen waits for more than a threshold, since each further answer makes up for one that is a lie.
+// It asks again only those who have voted, so a holder that has stopped is waited for just once.
+func (p panel) askToOpen(ctx context.Context, ballot holders.Open) (outcome, error) {
+	seats := p.present()
+	if ballot.Votes != nil {
+		seats = slices.DeleteFunc(seats, func(seat int) bool { return ballot.Votes[seat] == nil })
+	}
+	o := p.askAll(ctx, seats, true, func(int) holders.Call { return holders.Call{Open: &ballot} })
+	for _, seat := range seats {
+		var why string
+		if err := o.failures[seat]; err != nil && len(o.answers) < p.Threshold {
+			why = refusal.From(err).Message
+		}
+		if p.noteTrouble(seat, trouble{why: why}); why != "" && refusal.Is(o.failures[seat], refusal.NotHeld) {
+			p.catchUp(seat)
+		}
+	}
+	return o, p.shortfall(o)
+}

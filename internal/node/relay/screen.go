@@ -1,0 +1,186 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/sketch"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// sketchesAtOnce is how many of an upload's pieces are sketched at the same time.
+const sketchesAtOnce = 16
+
+// screening is one upload on its way through the screen.
+type screening struct {
+	panel
+	record   *round.Round
+	bank     round.Bank
+	claim    round.Claim
+	envelope holders.Envelope
+}
+
+// Screen returns nil only if a threshold of the holders have passed an upload, and have
+// its shares on their disks. The caller has checked the claim's signature and its acks,
+// so the bank can change nothing once the challenge is drawn.
+func (r *Relay) Screen(ctx context.Context, record *round.Round, bank round.Bank, claim round.Claim) error {
+	s := &screening{panel: r.panelOf(record), record: record, bank: bank, claim: claim}
+	if err := s.readEnvelope(); err != nil {
+		return err
+	}
+	// Waiting here spares the bank from sending its envelope again and again while holders are away.
+	for until := time.Now().Add(timing.QueueWait); ; {
+		err := s.run(ctx)
+		if refusal.Is(err, refusal.RejectedUpdate) {
+			r.noteRejection(api.Rejection{Round: record.Number, Bank: bank, Reason: refusal.From(err).Message})
+		}
+		if !refusal.Is(err, refusal.Unavailable) || time.Now().After(until) || !clock.Sleep(ctx, timing.Retry) {
+			return err
+		}
+	}
+}
+
+// readEnvelope refuses shares that the holders would pass, and could not open with the round later.
+func (s *screening) readEnvelope() error {
+	e := &s.envelope
+	if err := json.Unmarshal(s.claim.Envelope, e); err != nil {
+		return refusal.New(refusal.BadUpdate, "round %d has key holders, and the claim has no shares for them; check the client's version", s.scope.Round)
+	}
+	h := e.Header
+	if e.Charter.Hash() != s.Charter || h.Scope != s.scope || h.Bank != s.bank || h.Weight != s.claim.Weight || h.Nonce() != s.claim.Nonce ||
+		len(e.Sealed) != len(s.Seats) || slices.ContainsFunc(e.Sealed, func(sealed []byte) bool { return len(sealed) == 0 }) {
+		return refusal.New(refusal.BadUpdate, "the shares are not those of this upload; encrypt the update again")
+	}
+	return s.record.Terms().CheckAgreed(s.scope.Round, h.Terms)
+}
+
+func (s *screening) run(ctx context.Context) error {
+	present := s.present()
+	if len(present) < s.Threshold {
+		o := outcome{answers: map[int]holders.Answer{}}
+		for _, seat := range present {
+			o.answers[seat] = holders.Answer{}
+		}
+		return s.shortfall(o)
+	}
+	checked := s.askAll(ctx, present, true, func(seat int) holders.Call {
+		share := holders.Share{Header: s.envelope.Header, Sealed: s.envelope.Sealed[seat]}
+		return holders.Call{Check: &holders.Check{Charter: &s.envelope.Charter, Share: share}}
+	})
+	// A bank that gives a bad share to one holder is refused, though the others could do without it.
+	if err := s.verdict(checked, 1); err != nil {
+		return err
+	}
+	judge := &holders.Judge{Bank: s.bank, Upload: s.envelope.Header.ID(), Parts: map[int][]byte{}, Spares: map[int][]byte{}}
+	for seat, sealed := range s.envelope.Sealed {
+		if part := checked.answers[seat].Part; len(part) > 0 {
+			judge.Parts[seat] = part
+		} else {
+			judge.Spares[seat] = sealed
+		}
+	}
+	s.catchUpBehind(checked)
+	var err error
+	if judge.Sketch, err = s.sketch(ctx, commonChallenge(checked)); err != nil {
+		return err
+	}
+	judged := s.askAll(ctx, checked.seats(), false, func(int) holders.Call { return holders.Call{Judge: judge} })
+	// Honest holders all come to the same verdict, so it takes more than the corrupt ones to reject.
+	return s.verdict(judged, s.Corrupt()+1)
+}
+
+// verdict returns the holders' refusal of the upload, if enough of them give it.
+func (s *screening) verdict(o outcome, objectionsNeeded int) error {
+	var objectors []int
+	for _, seat := range slices.Sorted(maps.Keys(o.failures)) {
+		if refusal.Is(o.failures[seat], refusal.RejectedUpdate) {
+			objectors = append(objectors, seat)
+		}
+	}
+	if len(objectors) >= objectionsNeeded {
+		reason := refusal.From(o.failures[objectors[0]]).Message
+		if len(objectors) <= s.Corrupt() {
+			reason += ", says " + s.Seats[objectors[0]].Name
+		}
+		return refusal.New(refusal.RejectedUpdate, "%.400s", reason)
+	}
+	for _, code := range []refusal.Code{refusal.Forbidden, refusal.BadUpdate} {
+		refusals := slices.DeleteFunc(slices.Collect(maps.Values(o.failures)), func(err error) bool { return !refusal.Is(err, code) })
+		if len(refusals) > s.Corrupt() && len(o.answers) < s.Threshold {
+			return refusal.New(code, "%.400s", refusal.From(refusals[0]).Message)
+		}
+	}
+	return s.shortfall(o)
+}
+
+// commonChallenge is the one that most holders gave, which is the honest ones'.
+func commonChallenge(o outcome) (common sketch.Challenge) {
+	counts := map[sketch.Challenge]int{}
+	for _, a := range o.answers {
+		if counts[a.Challenge]++; counts[a.Challenge] > counts[common] {
+			common = a.Challenge
+		}
+	}
+	return common
+}
+
+// sketch adds up the sketches of the upload's pieces.
+func (s *screening) sketch(ctx context.Context, challenge sketch.Challenge) ([]uint64, error) {
+	var mu sync.Mutex
+	var g errgroup.Group
+	g.SetLimit(sketchesAtOnce)
+	total, lacking := make([]uint64, sketch.Length), []int(nil)
+	for shard := range s.claim.Pieces {
+		g.Go(func() error {
+			part, err := s.sketchPiece(ctx, shard, challenge)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				lacking = append(lacking, shard)
+			}
+			sketch.Merge(total, part, s.record.Key.Residue.Primes[0])
+			return err
+		})
+	}
+	if err := g.Wait(); err != nil {
+		// Asking for the acks again makes the bank send any piece that the replicas have lost.
+		e := refusal.New(refusal.MissingAcks, "%d pieces could not be read for the screen (%v); ask for their acks again", len(lacking), err)
+		e.Shards = lacking
+		return nil, e
+	}
+	return total, nil
+}
+
+func (s *screening) sketchPiece(ctx context.Context, shard int, challenge sketch.Challenge) (part []uint64, failures error) {
+	state, _ := s.View.State()
+	piece, prime := s.claim.Pieces[shard], s.record.Key.Residue.Primes[0]
+	var acked []round.Node
+	for _, node := range state.Nodes {
+		if slices.ContainsFunc(piece.Acks, func(a round.Ack) bool { return a.Node == node.Name }) && state.ReplicasFor(s.record, s.bank)[shard].Has(node.Name) {
+			acked = append(acked, node)
+		}
+	}
+	// The challenge is random, so starting by it spreads the work over the replicas.
+	for i := range acked {
+		node := acked[(i+int(challenge[0]))%len(acked)]
+		part, err := s.Peers.Sketch(ctx, node, s.scope.Round, shard, piece.Hash, api.SketchRequest{Challenge: challenge})
+		if err == nil && len(part) == sketch.Length && slices.Max(part) < prime {
+			return part, nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %v", node.Name, err))
+	}
+	return nil, errors.Join(errors.New("no replica gave a sketch"), failures)
+}

@@ -1,0 +1,80 @@
+package holders
+
+import (
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/sketch"
+)
+
+// Call is what a node asks of a holder. Exactly one of the requests is set, and
+// each may be repeated. The holder believes nothing in it that is not signed.
+type Call struct {
+	// ID pairs the call with its answer.
+	ID uint64 `json:"id"`
+	Scope
+	Check  *Check  `json:"check,omitempty"`
+	Judge  *Judge  `json:"judge,omitempty"`
+	Spares *Spares `json:"spares,omitempty"`
+	Keep   *Keep   `json:"keep,omitempty"`
+	Open   *Open   `json:"open,omitempty"`
+}
+
+// Check asks a holder to verify and save its share of a new upload. The answer has
+// Challenge, Part and Behind.
+type Check struct {
+	Charter *Charter `json:"charter"`
+	Share   Share    `json:"share"`
+}
+
+// Judge asks for the screen's verdict. An answer without a refusal passes the upload.
+type Judge struct {
+	Bank   round.Bank `json:"bank"`
+	Upload round.Hash `json:"upload"`
+	// Sketch is that of the ciphertexts.
+	Sketch []uint64 `json:"sketch"`
+	// Every seat is in Parts, with its answer to Check, or in Spares, with its sealed share.
+	Parts  map[int][]byte `json:"parts"`
+	Spares map[int][]byte `json:"spares,omitempty"`
+}
+
+// Spares asks for some of the shares that a holder keeps for another, which was away.
+// The answer has Missed.
+type Spares struct {
+	Seat int `json:"seat"`
+	// Delivered lists the uploads whose shares that holder has now found good.
+	Delivered []round.Hash `json:"delivered,omitempty"`
+}
+
+// Keep gives a holder shares that it missed.
+type Keep struct {
+	Charter *Charter `json:"charter"`
+	Shares  []Share  `json:"shares"`
+}
+
+// Open asks a holder to vote for a set of banks. The answer has Vote. If the call has
+// enough votes for that same set, the answer also has Sum.
+type Open struct {
+	Banks []Listed       `json:"banks"` // sorted by name
+	Votes map[int][]byte `json:"votes,omitempty"`
+}
+
+// Listed names one upload in a set.
+type Listed struct {
+	Bank  round.Bank  `json:"bank"`
+	Nonce round.Nonce `json:"nonce"`
+}
+
+// Answer is a holder's reply to a Call.
+type Answer struct {
+	ID      uint64         `json:"id"`
+	Refusal *refusal.Error `json:"refusal,omitempty"`
+
+	Challenge sketch.Challenge `json:"challenge,omitzero"`
+	// Part is the sketch of the masks times the holder's share. Only holders can read it.
+	Part []byte `json:"part,omitempty"`
+	// Behind lists the seats for which this holder keeps undelivered shares.
+	Behind []int         `json:"behind,omitempty"`
+	Missed *Keep         `json:"missed,omitempty"`
+	Vote   []byte        `json:"vote,omitempty"`
+	Sum    *round.KeySum `json:"sum,omitempty"`
+}

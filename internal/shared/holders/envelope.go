@@ -1,0 +1,59 @@
+package holders
+
+import (
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// PurposeHeader is the purpose for which a bank signs a Header.
+const PurposeHeader = "shares"
+
+// Scope is one round under one charter.
+type Scope struct {
+	Charter round.Hash   `json:"charter"`
+	Round   round.Number `json:"round"`
+}
+
+// Header is a bank's word on the shares of one upload's key.
+type Header struct {
+	Scope
+	Bank   round.Bank `json:"bank"`
+	Weight uint64     `json:"weight"`
+	// Terms are the weakest under which the holders may add these shares to a sum.
+	Terms round.Terms `json:"terms"`
+	// Shares has the hash of each holder's share.
+	Shares []round.Hash `json:"shares"`
+	// Checks has random linear combinations of each share. If they lie on one polynomial,
+	// so do all the shares that match them.
+	Checks [][]uint64 `json:"checks"`
+}
+
+// ID names the upload.
+func (h Header) ID() round.Hash { return hashOf("sealedsum header\n", h) }
+
+// Nonce is the nonce that the upload's pieces, receipt and manifest must have. That
+// is how they are tied to the shares.
+func (h Header) Nonce() round.Nonce {
+	id := h.ID()
+	return round.Nonce(id[:])
+}
+
+// SignedHeader is a header with its bank's signature over the ID.
+type SignedHeader struct {
+	Header
+	Signature identity.Signature `json:"signature"`
+}
+
+// Envelope is what a bank sends with its claim.
+type Envelope struct {
+	Charter Charter      `json:"charter"`
+	Header  SignedHeader `json:"header"`
+	// Sealed has each holder's share, sealed to that holder and to this header.
+	Sealed [][]byte `json:"sealed"`
+}
+
+// Share is one holder's part of an envelope.
+type Share struct {
+	Header SignedHeader `json:"header"`
+	Sealed []byte       `json:"sealed"`
+}

@@ -1,0 +1,30 @@
+package kit
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+)
+
+// HolderFile has a key holder's settings. A kit need not have one.
+const HolderFile = "holder.toml"
+
+// HolderConfig is a key holder's settings.
+type HolderConfig struct {
+	// DataDir has its keys, its votes and its shares.
+	DataDir string `toml:"data_dir"`
+	// AdminListen is where it serves /metrics and /readyz, without authentication. By default it listens nowhere.
+	AdminListen string `toml:"admin_listen"`
+}
+
+// ReadHolderConfig returns the settings of the key holder's kit in dir, with DataDir resolved.
+func ReadHolderConfig(dir string) (HolderConfig, error) {
+	c := HolderConfig{DataDir: "data"}
+	if err := ReadTOML(filepath.Join(dir, HolderFile), &c); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return c, err
+	}
+	if !filepath.IsAbs(c.DataDir) {
+		c.DataDir = filepath.Join(dir, c.DataDir)
+	}
+	return c, nil
+}

@@ -1,0 +1,144 @@
+package round
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// These keep a round's key sums within one record of the ledger.
+const (
+	MaxHolders     = 16
+	maxKeySumBytes = 36 << 10
+)
+
+// Holders is what nodes know of a key's holders. Banks take the same from their key file.
+type Holders struct {
+	// Charter is the hash of all that is public of the key.
+	Charter Hash `json:"charter"`
+	// Threshold is how many holders must pass each upload, and open each round.
+	Threshold int `json:"threshold"`
+	// Seats has the holders, in the order of their shares.
+	Seats []Seat `json:"seats"`
+}
+
+// Seat is one key holder.
+type Seat struct {
+	Name    string            `json:"name"`
+	SignKey ed25519.PublicKey `json:"sign_key"`
+}
+
+// Check refuses holders who could not keep their promise with even one of them corrupt.
+func (h *Holders) Check() error {
+	if h == nil {
+		return nil
+	}
+	n := len(h.Seats)
+	if n > MaxHolders || h.Threshold > n || h.Corrupt() < 1 {
+		return fmt.Errorf("%d of %d key holders will not do: have at most %d, and a threshold of at least 3 that is at least one more than half of them",
+			h.Threshold, n, MaxHolders)
+	}
+	for i, seat := range h.Seats {
+		hasSameKey := func(other Seat) bool { return other.SignKey.Equal(seat.SignKey) }
+		if len(seat.SignKey) != ed25519.PublicKeySize || slices.IndexFunc(h.Seats, hasSameKey) != i {
+			return fmt.Errorf("the key of holder %q is malformed, or is another holder's", seat.Name)
+		}
+	}
+	return checkNames(h.Seats, func(s Seat) string { return s.Name })
+}
+
+// Corrupt is how many holders may lie. Any two thresholds of them share an honest one, so
+// only one set of banks is opened. And any one threshold has an honest majority.
+func (h *Holders) Corrupt() int { return min(2*h.Threshold-len(h.Seats)-1, (h.Threshold-1)/2) }
+
+// SharesNeeded is how many shares determine a key. It is more than Corrupt, and any
+// Threshold of holders have that many honest ones, whose sums leave no room for a lie.
+func (h *Holders) SharesNeeded() int { return h.Threshold - h.Corrupt() }
+
+// IsSignedBy reports whether the holder in a seat signed a message.
+func (h *Holders) IsSignedBy(seat int, message, signature []byte) bool {
+	return seat >= 0 && seat < len(h.Seats) && len(h.Seats[seat].SignKey) == ed25519.PublicKeySize &&
+		ed25519.Verify(h.Seats[seat].SignKey, message, signature)
+}
+
+// KeySum is the sum of one holder's shares of a round's keys, sealed so that only banks can read it.
+type KeySum struct {
+	Seat      int    `json:"seat"`
+	Sealed    []byte `json:"sealed"`
+	Signature []byte `json:"signature"`
+}
+
+// Message is what the holder signs. list is the BankList of the banks in the sum.
+func (k KeySum) Message(charter Hash, n Number, list Hash) []byte {
+	sealed := HashOf(k.Sealed)
+	b := slices.Concat([]byte("sealedsum key sum\n"), charter[:], list[:], sealed[:])
+	return binary.BigEndian.AppendUint64(b, uint64(n))
+}
+
+// BankList is the hash of the names, weights and nonces of some entries, in any order.
+func BankList(entries []Entry) Hash {
+	var b []byte
+	for _, e := range slices.SortedFunc(slices.Values(entries), func(a, b Entry) int { return cmp.Compare(a.Bank, b.Bank) }) {
+		b = append(append(b, byte(len(e.Bank))), e.Bank...)
+		b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
+	}
+	return HashOf(b)
+}
+
+// IsSoundSum reports whether a sum's holder signed it for a list of banks, and it has a possible size.
+func (h *Holders) IsSoundSum(n Number, list Hash, sum KeySum) bool {
+	return len(sum.Sealed) <= maxKeySumBytes && h.IsSignedBy(sum.Seat, sum.Message(h.Charter, n, list), sum.Signature)
+}
+
+// CheckSums returns nil only if enough different holders signed these sums, for exactly these banks.
+func (h *Holders) CheckSums(n Number, entries []Entry, sums []KeySum) error {
+	list := BankList(entries)
+	for i, sum := range sums {
+		if i > 0 && sums[i-1].Seat >= sum.Seat || !h.IsSoundSum(n, list, sum) {
+			return fmt.Errorf("a key sum of round %d is repeated, or was not signed by its holder for these banks", n)
+		}
+	}
+	if len(sums) < h.Threshold {
+		return fmt.Errorf("round %d has the sums of %d key holders, and needs %d", n, len(sums), h.Threshold)
+	}
+	return nil
+}
+
+// AwaitsKeySums reports whether the round has closed, and its holders have not opened it yet.
+func (r *Round) AwaitsKeySums() bool {
+	return r.Key.Holders != nil && r.Phase == Closed && r.KeySums == nil
+}
+
+// RecordKeySums is the rule that gives a closed round its holders' sums, once.
+func (s *State) RecordKeySums(n Number, sums []KeySum) (*Change, error) {
+	r := s.Rounds[n]
+	if r == nil || !r.AwaitsKeySums() {
+		return nil, nil
+	}
+	if !s.HasAllEntries(r) {
+		return nil, errors.New("not every group has listed its banks yet")
+	}
+	if err := r.Key.Holders.CheckSums(n, s.Entries(r), sums); err != nil {
+		return nil, err
+	}
+	c := s.edit()
+	c.editRound(r).KeySums = sums
+	return c, nil
+}
+
+func encodeKeySums(sums []KeySum) (b []byte) {
+	for _, sum := range sums {
+		b = appendSection(appendSection(append(b, byte(sum.Seat)), sum.Sealed), sum.Signature)
+	}
+	return b
+}
+
+func (d *decoder) keySums() (sums []KeySum) {
+	for len(d.rest) > 0 && len(sums) < MaxHolders {
+		sums = append(sums, KeySum{Seat: int(d.take(1)[0]), Sealed: d.section(), Signature: d.section()})
+	}
+	return sums
+}
