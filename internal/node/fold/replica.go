@@ -68,7 +68,7 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 		return 0, err
 	}
 	r.deleteSuperseded(state, held)
-	defer func() { r.showBacklog(held.Receipts >= due) }()
+	defer func() { r.showBacklog(held.Receipts >= len(state.Groups[r.id.GroupID].Receipts)) }()
 
 	folds, pause := r.shouldFold(ctx, state, record)
 	if !r.copyAfter.IsZero() {
@@ -273,8 +273,10 @@ func (r *replica) storeRunningSum(ctx context.Context, record *round.Round) erro
 	return r.Files.PutPartial(r.id, partial, data)
 }
 
-func (r *replica) showBacklog(hasDueSum bool) {
-	b := backlog{done: hasDueSum && (r.running == nil || len(r.running.missing) == 0)}
+// showBacklog counts a shard as unfinished until its partial sum covers every receipt.
+// Before that an update is on two disks only, and an operator should not take one away.
+func (r *replica) showBacklog(coversAll bool) {
+	b := backlog{done: coversAll && (r.running == nil || len(r.running.missing) == 0)}
 	if r.running != nil {
 		for _, m := range r.running.missing {
 			if !m.failedAt.IsZero() && len(b.lacking) < maxLacksShown {
