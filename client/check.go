@@ -109,7 +109,7 @@ func (c *checker) checkState() {
 }
 
 func (c *checker) checkModel() {
-	if key := c.keys[len(c.keys)-1]; key.Plan().Parameters != c.Parameters() {
+	if key := c.keys[len(c.keys)-1]; c.shapes.in(newest) == nil && key.Plan().Parameters != c.Parameters() {
 		c.fail("model", refusal.New(refusal.WrongKey, "the kit's model has %d parameters and its newest key is for %d; ask for the federation's current key and federation.json",
 			c.Parameters(), key.Plan().Parameters))
 		return
@@ -118,7 +118,7 @@ func (c *checker) checkModel() {
 }
 
 func (c *checker) checkCluster(ctx context.Context) {
-	status, err := c.cluster.Status(ctx)
+	status, err := c.status(ctx)
 	if err != nil {
 		c.fail("round", err)
 		return
@@ -144,8 +144,13 @@ func (c *checker) checkCluster(ctx context.Context) {
 
 // checkOpenRound asks to begin an upload, which the cluster judges as it would a real one.
 func (c *checker) checkOpenRound(ctx context.Context, n round.Number) {
-	key := c.keys.forUpload(n).ID()
-	_, err := c.cluster.Begin(ctx, n, api.Begin{Key: key, Weight: 1})
+	usable, err := c.keyFor(n, c.keys.forUpload(n))
+	if err != nil {
+		c.fail("key", err)
+		return
+	}
+	key := round.KeyID(usable.ID())
+	_, err = c.cluster.Begin(ctx, n, api.Begin{Key: key, Weight: 1})
 	switch {
 	case err == nil, refusal.Is(err, refusal.BadUpdate): // only the made-up weight can be bad
 		c.pass("key", "round %d uses this kit's key %s", n, key)

@@ -18,6 +18,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -29,6 +30,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // DefaultPatience stands in for an Options.Patience of zero.
@@ -36,6 +38,9 @@ const DefaultPatience = time.Minute
 
 // Options are a Bank's settings. The zero value is a good one.
 type Options struct {
+	// Model names the model that the Bank trains. The default is the federation's first.
+	// To train several, open a Bank for each; they may share the kit and the state folder.
+	Model string
 	// StateDir keeps receipts, the hashes of results, and ciphertext until its round
 	// publishes. It never holds plaintext. The default is the folder "state" in the kit.
 	StateDir string
@@ -53,6 +58,7 @@ type Options struct {
 type Bank struct {
 	kit      *kit.Kit
 	keys     keyring
+	shapes   shapes
 	cluster  *remote.Cluster
 	state    stateDir
 	progress func(done, total int64)
@@ -61,7 +67,8 @@ type Bank struct {
 	close    context.CancelFunc
 }
 
-// Open reads a bank's kit. It does not contact the cluster.
+// Open reads a bank's kit. It contacts the cluster only the first time that the state
+// folder is used for an added model, to read the order that added it.
 func Open(kitDir string, o Options) (*Bank, error) {
 	b, err := open(kitDir, o)
 	return b, publicError(err, nil)
@@ -95,6 +102,9 @@ func open(kitDir string, o Options) (*Bank, error) {
 	b.cluster.Patience, b.cluster.UplinkMBS = cmp.Or(o.Patience, DefaultPatience), o.UplinkMBS
 	b.cluster.UseMemory(remote.StateFile(string(b.state)))
 	b.lifetime, b.close = context.WithCancel(context.Background())
+	if err := b.openModel(o.Model); err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
 	return b, nil
 }
 
@@ -122,20 +132,27 @@ func call[T any](ctx context.Context, b *Bank, method func(context.Context) (T, 
 // Name is the bank's name.
 func (b *Bank) Name() string { return string(b.cluster.Bank()) }
 
-// Layout lists the tensors that the banks share, sorted by name.
-func (b *Bank) Layout() (tensors []Tensor) {
-	for _, t := range b.kit.Federation.Model {
+// Layout lists the tensors that the banks share, sorted by name. If the model has been
+// given a new shape, this is the newest that the bank has heard of.
+func (b *Bank) Layout() []Tensor { return b.LayoutIn(uint64(newest)) }
+
+// LayoutIn is Layout for one round, since the rounds before a new shape keep the old one.
+func (b *Bank) LayoutIn(number uint64) (tensors []Tensor) {
+	for _, t := range b.layoutIn(round.Number(number)) {
 		tensors = append(tensors, Tensor{t.Name, slices.Clone(t.Shape)})
 	}
 	return tensors
 }
 
 // Parameters is the number of values in an update.
-func (b *Bank) Parameters() int { return b.kit.Federation.Model.Parameters() }
+func (b *Bank) Parameters() int { return b.layoutIn(newest).Parameters() }
 
 // Bound is the largest magnitude that a value may have, under every key that the
 // bank may still encrypt with.
 func (b *Bank) Bound() float64 {
+	if shape := b.shapes.in(newest); shape != nil {
+		return shape.Plan.Bound
+	}
 	bound := math.Inf(1)
 	for _, key := range slices.Backward(b.keys) {
 		if bound = min(bound, key.Plan().Bound); key.fromRound == 0 {

@@ -26,7 +26,7 @@ const Latest = 0
 // Aggregate is a round's result, verified and decrypted.
 type Aggregate struct {
 	Manifest *Manifest `json:"manifest"`
-	// Values is the weighted average of the manifest's banks.
+	// Values is the weighted average of the manifest's banks, in the order of [Bank.LayoutIn] for its round.
 	Values []float32 `json:"-"`
 	// Bytes is the size of the encrypted aggregate.
 	Bytes int64 `json:"bytes"`
@@ -83,7 +83,7 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	if undecryptable != nil {
 		return nil, b.complain(ctx, m.Round, round.Undecryptable, undecryptable)
 	}
-	if err := b.state.keepFirstUse(key.ID(), m.Round); err != nil {
+	if err := b.state.keepFirstUse(b.baseKeyID(m.Round, key.ID()), m.Round); err != nil {
 		return nil, err
 	}
 	b.state.dropSpools(m.Round)
@@ -128,7 +128,7 @@ func (b *Bank) accept(ctx context.Context, m *round.Manifest) (*ckks.Key, error)
 	if err := cmp.Or(m.Terms().CheckAgreed(m.Round, b.kit.Federation.Terms), b.checkReceipt(m)); err != nil {
 		return nil, err
 	}
-	key, err := b.keyOf(m)
+	key, err := b.keyOfRound(ctx, m)
 	if err != nil {
 		return nil, err
 	}

@@ -55,9 +55,10 @@ func (keys keyring) forUpload(n round.Number) *ckks.Key {
 // keyOf returns the key that decrypts a published round. It refuses a key that
 // had been replaced by then, because whoever still holds it could forge a result.
 func (b *Bank) keyOf(m *round.Manifest) (*ckks.Key, error) {
-	i := b.keys.index(m.Key.ID)
+	base := b.baseKeyID(m.Round, m.Key.ID)
+	i := b.keys.index(base)
 	if i < 0 {
-		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; get it from the key ceremony", m.Round, m.Key.ID)
+		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; get it from the key ceremony", m.Round, base)
 	}
 	for _, newer := range b.keys[i+1:] {
 		firstUse, err := b.state.firstUse(newer.ID())
@@ -67,13 +68,16 @@ func (b *Bank) keyOf(m *round.Manifest) (*ckks.Key, error) {
 		for _, since := range []round.Number{newer.fromRound, firstUse} {
 			if since != 0 && since <= m.Round {
 				return nil, refusal.New(refusal.VerificationFailed, "round %d is under key %s, which key %s replaced in round %d; tell the operator",
-					m.Round, m.Key.ID, newer.ID(), since)
+					m.Round, base, newer.ID(), since)
 			}
 		}
 	}
 	// The parameters that count are the key's own, so that a node cannot choose others.
-	key := b.keys[i].Key
-	if !reflect.DeepEqual(key.Plan().Residue, m.Key.Residue) {
+	key, err := b.keyFor(m.Round, b.keys[i].Key)
+	if err != nil {
+		return nil, err
+	}
+	if key.ID() != m.Key.ID || !reflect.DeepEqual(key.Plan().Residue, m.Key.Residue) {
 		return nil, refusal.New(refusal.VerificationFailed, "the parameters of round %d are not those of its key; tell the operator", m.Round)
 	}
 	return key, nil

@@ -14,8 +14,11 @@ type Precision struct {
 	Noise float64 `json:"noise"`
 }
 
-// Precision is that of the coarsest key in the kit.
+// Precision is that of the coarsest key in the kit, or that of the model's newest shape.
 func (b *Bank) Precision() (p Precision) {
+	if shape := b.shapes.in(newest); shape != nil {
+		return Precision{shape.Plan.ErrorBound, shape.Plan.Noise()}
+	}
 	for _, key := range b.keys {
 		plan := key.Plan()
 		p = Precision{max(p.ErrorBound, plan.ErrorBound), max(p.Noise, plan.Noise())}

@@ -27,9 +27,11 @@ import (
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
 //	first-use/KEY.json               a round from which each key is known to be in use
 //	nodes.json                       the nodes that it has heard of; see [remote.Memory]
+//	shapes.json                      the shapes that operators have given the model
+//	models/NAME/                     the same for each added model, and origin.json: how it began
 //
-// Each JSON file but a proof has a checksum. All but nodes.json are written once and never
-// replaced, so several processes can share the folder without a lock.
+// Each JSON file but a proof has a checksum. All but nodes.json and shapes.json are written
+// once and never replaced, so several processes can share the folder without a lock.
 type stateDir string
 
 const (

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -22,7 +23,7 @@ type Status struct {
 // Status asks the cluster which round is open, and what it is waiting for.
 func (b *Bank) Status(ctx context.Context) (*Status, error) {
 	return call(ctx, b, func(ctx context.Context) (*Status, error) {
-		s, err := b.cluster.Status(ctx)
+		s, err := b.status(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -35,7 +36,7 @@ func (b *Bank) Status(ctx context.Context) (*Status, error) {
 func (b *Bank) OpenRound(ctx context.Context) (uint64, error) {
 	return call(ctx, b, func(ctx context.Context) (uint64, error) {
 		for ; ; clock.Sleep(ctx, timing.SlowRetry) {
-			s, err := b.cluster.Status(ctx)
+			s, err := b.status(ctx)
 			if err != nil {
 				return 0, err
 			}
@@ -46,4 +47,13 @@ func (b *Bank) OpenRound(ctx context.Context) (uint64, error) {
 			}
 		}
 	})
+}
+
+// status also learns of a new shape, so that the layout is right for the open round.
+func (b *Bank) status(ctx context.Context) (*api.Status, error) {
+	s, err := b.cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s, b.refreshUnlessKnown(ctx, s.ShapeOrder)
 }

@@ -28,7 +28,7 @@ type Submission struct {
 // the cluster back any piece of the receipted update that it has lost.
 func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values []float32) (*Submission, error) {
 	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
-		submission, err := b.submit(ctx, round.Number(number), weight, values)
+		submission, err := b.submitInShape(ctx, round.Number(number), weight, values)
 		if refusal.Is(err, refusal.Duplicate) {
 			return nil, b.acceptDuplicate(ctx, round.Number(number), err)
 		}
@@ -37,8 +37,11 @@ func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values 
 }
 
 func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values []float32) (*Submission, error) {
-	key := b.keys.forUpload(n)
-	if err := b.checkValues(key, values); err != nil {
+	key, err := b.keyFor(n, b.keys.forUpload(n))
+	if err != nil {
+		return nil, err
+	}
+	if err := b.checkValues(n, key, values); err != nil {
 		return nil, err
 	}
 	if past, err := b.state.isPast(n); err != nil {
@@ -47,7 +50,7 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 		return nil, b.refusePastRound(ctx, n, api.Begin{Key: key.ID(), Weight: weight})
 	}
 	wanted := label{Round: n, Key: key.ID(), Weight: weight, Values: tag(key, values)}
-	kept, err := b.state.sealedSpools(n, b.keys)
+	kept, err := b.state.sealedSpools(n, b.spoolKeys(n))
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +75,8 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 	return b.upload(ctx, spool)
 }
 
-func (b *Bank) checkValues(key *ckks.Key, values []float32) error {
-	if err := b.kit.Federation.Model.CheckValues(values, key.Plan().Bound); err != nil {
+func (b *Bank) checkValues(n round.Number, key *ckks.Key, values []float32) error {
+	if err := b.layoutIn(n).CheckValues(values, key.Plan().Bound); err != nil {
 		return refusal.New(refusal.BadUpdate, "%v", err)
 	}
 	if len(values) != key.Plan().Parameters {
@@ -104,7 +107,7 @@ func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(b.state.keepReceipt(receipt, sentAt), b.state.keepFirstUse(spool.Key, spool.Round)); err != nil {
+	if err := errors.Join(b.state.keepReceipt(receipt, sentAt), b.state.keepFirstUse(b.baseKeyID(spool.Round, spool.Key), spool.Round)); err != nil {
 		return nil, err
 	}
 	b.state.dropSpools(spool.Round - 1)
@@ -133,7 +136,7 @@ func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, duplicate er
 // resend offers the cluster every encryption that was kept for a round. The
 // cluster takes only the one that has the receipt, and only until it publishes.
 func (b *Bank) resend(ctx context.Context, n round.Number) error {
-	spools, failures := b.state.sealedSpools(n, b.keys)
+	spools, failures := b.state.sealedSpools(n, b.spoolKeys(n))
 	defer closeAll(spools)
 	for _, spool := range spools {
 		err := b.cluster.Resend(ctx, spool.upload())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -23,12 +24,21 @@ import (
 
 // kitFlags are the flags of every command that calls a cluster.
 type kitFlags struct {
-	dir      string
-	patience time.Duration
-	stateDir string // only some commands have this flag
+	dir, model string
+	patience   time.Duration
+	stateDir   string // only some commands have this flag
 }
 
 func (f *kitFlags) add(cmd *cobra.Command, patience time.Duration) {
+	f.addKit(cmd, patience)
+	addModelFlag(cmd, &f.model)
+}
+
+func addModelFlag(cmd *cobra.Command, model *string) {
+	cmd.Flags().StringVar(model, "model", "", "the model's `name` (default: the federation's first model)")
+}
+
+func (f *kitFlags) addKit(cmd *cobra.Command, patience time.Duration) {
 	cmd.Flags().StringVar(&f.dir, "kit", "", "your kit")
 	cmd.Flags().DurationVar(&f.patience, "retry-for", patience, "how long to keep trying while the cluster is unavailable")
 	require(cmd, "kit")
@@ -40,7 +50,7 @@ func (f *kitFlags) add(cmd *cobra.Command, patience time.Duration) {
 	}
 }
 
-func (f *kitFlags) cluster() (*remote.Cluster, error) {
+func (f *kitFlags) cluster(ctx context.Context) (*remote.Cluster, error) {
 	k, err := kit.Open(f.dir)
 	if err != nil {
 		return nil, err
@@ -53,15 +63,28 @@ func (f *kitFlags) cluster() (*remote.Cluster, error) {
 	if k.Credentials.Self().Role == identity.Bank {
 		c.UseMemory(remote.StateFile(cmp.Or(f.stateDir, filepath.Join(k.Dir, kit.StateDir))))
 	}
-	return c, nil
+	return c.ForModel(ctx, f.model)
 }
 
-// clusterCommand gives cmd the flags of a kit, and has it run on that kit's cluster.
-func clusterCommand(cmd *cobra.Command, run func(ctx context.Context, c *remote.Cluster, args []string) error) *cobra.Command {
-	var flags kitFlags
+type clusterFunc func(ctx context.Context, c *remote.Cluster, args []string) error
+
+// clusterCommand gives cmd the flags of a kit, and has it run on one model of that kit's cluster.
+func clusterCommand(cmd *cobra.Command, run clusterFunc) *cobra.Command {
+	flags := new(kitFlags)
 	flags.add(cmd, client.DefaultPatience)
+	return flags.runOnCluster(cmd, run)
+}
+
+// federationCommand is clusterCommand for a command that has no --model, because it concerns them all.
+func federationCommand(cmd *cobra.Command, run clusterFunc) *cobra.Command {
+	flags := new(kitFlags)
+	flags.addKit(cmd, client.DefaultPatience)
+	return flags.runOnCluster(cmd, run)
+}
+
+func (f *kitFlags) runOnCluster(cmd *cobra.Command, run clusterFunc) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := flags.cluster()
+		cluster, err := f.cluster(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -89,7 +112,7 @@ func (f *bankFlags) add(cmd *cobra.Command) {
 }
 
 func (f *bankFlags) bank(activity string) (*client.Bank, error) {
-	o := client.Options{StateDir: f.stateDir, Patience: f.patience, UplinkMBS: f.uplinkMBS}
+	o := client.Options{Model: f.model, StateDir: f.stateDir, Patience: f.patience, UplinkMBS: f.uplinkMBS}
 	switch f.progress {
 	case "auto":
 		if term.IsTerminal(int(os.Stderr.Fd())) {
@@ -105,9 +128,12 @@ func (f *bankFlags) bank(activity string) (*client.Bank, error) {
 	return client.Open(f.dir, o)
 }
 
-// layoutOf returns the layout of a bank's safetensors files.
-func layoutOf(bank *client.Bank) (layout model.Layout) {
-	for _, tensor := range bank.Layout() {
+// newestRound has the newest shape that a bank knows of.
+const newestRound = math.MaxUint64
+
+// layoutOf returns the layout of a bank's safetensors files in a round.
+func layoutOf(bank *client.Bank, round uint64) (layout model.Layout) {
+	for _, tensor := range bank.LayoutIn(round) {
 		layout = append(layout, model.Tensor(tensor))
 	}
 	return layout

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -42,13 +43,13 @@ func newAuditCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("proof") {
-				return auditProof(cmd, flags.dir, proof)
+				return auditProof(cmd, flags, proof)
 			} else if cmd.Flags().Changed("export") {
-				return auditExport(cmd, flags.dir, export, round.Number(cmp.Or(number, first)), round.Number(cmp.Or(number, last)))
+				return auditExport(cmd, flags.dir, flags.model, export, round.Number(cmp.Or(number, first)), round.Number(cmp.Or(number, last)))
 			} else if first+last > 0 {
 				return errors.New("--from and --to need --export; make one with 'sealedsum export'")
 			}
-			cluster, err := flags.cluster()
+			cluster, err := flags.cluster(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -81,12 +82,12 @@ func newAuditCommand() *cobra.Command {
 	return cmd
 }
 
-func auditExport(cmd *cobra.Command, kitDir, dir string, first, last round.Number) error {
+func auditExport(cmd *cobra.Command, kitDir, model, dir string, first, last round.Number) error {
 	k, err := kit.Open(kitDir)
 	if err != nil {
 		return err
 	}
-	export, err := backup.Open(dir, k)
+	export, err := backup.OpenModel(dir, k, model)
 	if err != nil {
 		return err
 	}
@@ -111,8 +112,15 @@ func auditExport(cmd *cobra.Command, kitDir, dir string, first, last round.Numbe
 	})
 }
 
-func auditProof(cmd *cobra.Command, kitDir, path string) error {
-	k, err := kit.Open(kitDir)
+func auditProof(cmd *cobra.Command, flags kitFlags, path string) error {
+	k, err := kit.Open(flags.dir)
+	if err == nil && flags.model != "" {
+		// Only the cluster has the order that added a model.
+		var cluster *remote.Cluster
+		if cluster, err = flags.cluster(cmd.Context()); err == nil {
+			k = cluster.Kit()
+		}
+	}
 	if err != nil {
 		return err
 	}

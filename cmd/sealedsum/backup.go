@@ -21,7 +21,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	out := cmd.Flags().String("out", "", "the folder")
 	require(cmd, "out")
-	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		index, err := backup.From(c).Backup(ctx, *out)
 		if err != nil {
 			return err
@@ -32,7 +32,7 @@ func newBackupCommand() *cobra.Command {
 
 func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {
 	summary := *index
-	summary.Ledger, summary.Orders = nil, nil
+	summary.Ledger, summary.Orders, summary.FirstModelOrders = nil, nil, nil
 	return printResult(cmd, summary, func(w io.Writer) {
 		fmt.Fprintf(w, "%s has the manifests of rounds %d to %d, and the ciphertext of %d of them.\n", dir, index.First, index.Last, len(index.WithSums))
 	})

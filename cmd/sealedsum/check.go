@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -20,10 +21,10 @@ func newCheckCommand() *cobra.Command {
 			"given. Nothing is uploaded. The command fails if any check does; a warning is not a failure.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			options := client.Options{StateDir: flags.stateDir, Patience: flags.patience}
+			options := client.Options{Model: flags.model, StateDir: flags.stateDir, Patience: flags.patience}
 			findings := client.Check(cmd.Context(), flags.dir, options)
 			if bank, err := client.Open(flags.dir, options); err == nil && len(args) > 0 {
-				findings = append(findings, checkUpdate(bank, args[0]))
+				findings = append(findings, checkUpdate(cmd.Context(), bank, args[0]))
 			}
 			failure := client.FirstFailure(findings)
 			return printFindings(cmd, map[string]any{"ok": failure == nil, "checks": findings}, func(w io.Writer) {
@@ -37,10 +38,10 @@ func newCheckCommand() *cobra.Command {
 	return cmd
 }
 
-func checkUpdate(bank *client.Bank, path string) client.Finding {
-	values, err := readUpdate(path, layoutOf(bank))
+func checkUpdate(ctx context.Context, bank *client.Bank, path string) client.Finding {
+	values, err := readUpdate(ctx, path, bank, newestRound)
 	if err == nil {
-		if bad := layoutOf(bank).CheckValues(values, bank.Bound()); bad != nil {
+		if bad := layoutOf(bank, newestRound).CheckValues(values, bank.Bound()); bad != nil {
 			err = refusal.New(refusal.BadUpdate, "%s: %v", path, bad)
 		}
 	}

@@ -1,40 +1,54 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func newDescribeCommand() *cobra.Command {
 	var dir string
+	var options client.Options
+	var refresh bool
+	var number uint64
 	cmd := &cobra.Command{
 		Use:   "describe --kit KIT",
-		Short: "Show what a bank's updates must look like, without calling the cluster",
+		Short: "Show what a bank's updates must look like",
+		Long:  "Show what a bank's updates must look like. It calls the cluster only with --refresh, or\nthe first time that the bank uses an added model.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			bank, err := client.Open(dir, client.Options{})
+			bank, err := client.Open(dir, options)
+			if err == nil && refresh {
+				_, err = bank.Refresh(cmd.Context())
+			}
 			if err != nil {
 				return err
 			}
+			layout := layoutOf(bank, cmp.Or(number, newestRound))
 			precision := bank.Precision()
 			result := map[string]any{
-				"bank": bank.Name(), "bound": bank.Bound(), "model": bank.Layout(),
+				"bank": bank.Name(), "name": cmp.Or(options.Model, round.FirstModel), "bound": bank.Bound(), "model": layout,
 				"error_bound": precision.ErrorBound, "noise": precision.Noise,
 			}
 			return printResult(cmd, result, func(w io.Writer) {
-				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), bank.Parameters(), bank.Bound())
+				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bank.Bound())
 				fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n", precision.ErrorBound, precision.Noise)
-				for _, tensor := range bank.Layout() {
+				for _, tensor := range layout {
 					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)
 				}
 			})
 		},
 	}
 	cmd.Flags().StringVar(&dir, "kit", "", "your kit")
+	addModelFlag(cmd, &options.Model)
+	cmd.Flags().StringVar(&options.StateDir, "state-dir", "", "as for submit")
+	cmd.Flags().BoolVar(&refresh, "refresh", false, "first ask the cluster whether the model has a new shape")
+	cmd.Flags().Uint64Var(&number, "round", 0, "list the tensors of this round (default: those of the newest shape)")
 	require(cmd, "kit")
 	return cmd
 }

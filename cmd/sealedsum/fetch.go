@@ -33,7 +33,7 @@ func newFetchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := writeAtomically(out, func(w io.Writer) error { return model.Encode(w, layoutOf(bank), a.Values) }); err != nil {
+			if err := writeAtomically(out, func(w io.Writer) error { return model.Encode(w, layoutOf(bank, a.Manifest.Round), a.Values) }); err != nil {
 				return err
 			}
 			return printResult(cmd, a, func(w io.Writer) {

@@ -157,10 +157,10 @@ func newKeyRotateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "rotate --kit KIT FACTS.json", Args: cobra.ExactArgs(1),
 		Short: "Have the rounds from the next one on use another key",
-		Long: "Have the rounds from the next one on use another key. Each bank must install it.\n" +
+		Long: "Have the rounds from the next one on use another key, in every model. Each bank must install it.\n" +
 			"FACTS.json is what 'sealedsum key show --json' printed.",
 	}
-	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		facts, err := readPublicInfo(args[0])
 		if err != nil {
 			return err
@@ -171,7 +171,7 @@ func newKeyRotateCommand() *cobra.Command {
 		if err := checkFitsModel(cmd.Flag("kit").Value.String(), facts.Plan); err != nil {
 			return err
 		}
-		outcome, err := c.Amend(ctx, round.Amendment{Key: &round.Key{ID: facts.ID, Residue: facts.Plan.Residue, Holders: facts.Holders}})
+		outcome, err := rotateModels(ctx, c, round.Key{ID: facts.ID, Residue: facts.Plan.Residue, Holders: facts.Holders})
 		if err != nil {
 			return err
 		}

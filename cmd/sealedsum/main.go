@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(usageError)
 	addSection(root, "For banks:", newCheckCommand(), newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newStatusCommand())
 	addSection(root, "To set up a federation:", newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand())
-	addSection(root, "For operators:", newRoundCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(),
+	addSection(root, "For operators:", newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(),
 		newLogCommand(), newAuditCommand(), newExportCommand(), newBackupCommand())
 	addSection(root, "To try, test and measure:", append(newLabCommands(), newDevCommand())...)
 	return root

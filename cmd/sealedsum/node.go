@@ -25,7 +25,7 @@ func newNodeDrainCommand() *cobra.Command {
 			"Rounds go on meanwhile, and the node may be dead already. If this is interrupted, the\n" +
 			"node stays draining: run it again, or run 'sealedsum node keep'.",
 	}
-	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.Drain(ctx, round.NodeName(args[0]), func(reason string) { cmd.PrintErrln("Waiting:", reason) })
 		if err != nil {
 			return err
@@ -38,7 +38,7 @@ func newNodeDrainCommand() *cobra.Command {
 
 func newNodeKeepCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "keep --kit KIT NAME", Short: "Call off a drain that has not finished", Args: cobra.ExactArgs(1)}
-	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.SetDraining(ctx, round.NodeName(args[0]), false)
 		if err != nil {
 			return err
@@ -54,7 +54,7 @@ func newNodeRefreshCommand() *cobra.Command {
 		Long: "Write the cluster's present nodes into a bank's or an operator's kit. A kit finds the\n" +
 			"cluster only through a node that it names, or that the bank remembers from an earlier round.",
 	}
-	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return err

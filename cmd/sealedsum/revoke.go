@@ -33,7 +33,7 @@ func newRevokeCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired(kinds...)
 	cmd.MarkFlagsMutuallyExclusive(kinds...)
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait for every node to confirm")
-	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		for _, role := range roles {
 			if cmd.Flags().Changed(role) {
 				r.Role = role

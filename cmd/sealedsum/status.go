@@ -21,7 +21,7 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the open round, the latest published one and the nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cluster, err := flags.cluster()
+			cluster, err := flags.cluster(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -43,6 +43,10 @@ func newStatusCommand() *cobra.Command {
 func printStatus(w io.Writer, s *api.Status) {
 	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %d\n\n", s.Why, s.Receipts, s.Banks, s.Quorum, s.LatestPublished)
 	printWarnings(w, s)
+	if len(s.Models) > 0 {
+		printModels(w, s.Models)
+		fmt.Fprintln(w)
+	}
 	printNodes(w, s.Nodes, hasHealth(s))
 }
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -29,11 +32,11 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			values, err := readUpdate(args[0], layoutOf(bank))
+			values, err := readUpdate(cmd.Context(), args[0], bank, number)
 			if err != nil {
 				return err
 			}
-			if err := warnOfNoise(cmd, bank, previous, values); err != nil {
+			if err := warnOfNoise(cmd, bank, number, previous, values); err != nil {
 				return err
 			}
 			if limit := bank.NormLimit(number); clip && limit > 0 {
@@ -61,10 +64,10 @@ func newSubmitCommand() *cobra.Command {
 	return cmd
 }
 
-func warnOfNoise(cmd *cobra.Command, bank *client.Bank, previousFile string, values []float32) (err error) {
+func warnOfNoise(cmd *cobra.Command, bank *client.Bank, round uint64, previousFile string, values []float32) (err error) {
 	var previous []float32
 	if previousFile != "" {
-		if previous, err = readUpdate(previousFile, layoutOf(bank)); err != nil {
+		if previous, err = readUpdate(cmd.Context(), previousFile, bank, round); err != nil {
 			return err
 		}
 	}
@@ -74,7 +77,7 @@ func warnOfNoise(cmd *cobra.Command, bank *client.Bank, previousFile string, val
 	return nil
 }
 
-func readUpdate(path string, layout model.Layout) (values []float32, err error) {
+func readUpdate(ctx context.Context, path string, bank *client.Bank, round uint64) (values []float32, err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
@@ -82,7 +85,14 @@ func readUpdate(path string, layout model.Layout) (values []float32, err error) 
 		}
 		defer file.Close()
 	}
-	if values, err = model.Decode(bufio.NewReader(file), layout); err != nil {
+	var header bytes.Buffer
+	if found, err := model.ReadLayout(io.TeeReader(file, &header)); err == nil && !found.Equal(layoutOf(bank, round)) {
+		// The model may have a new shape. If the cluster cannot say, the file is judged by the shape that is known.
+		ctx, cancel := context.WithTimeout(ctx, 2*timing.LedgerRequest)
+		defer cancel()
+		_, _ = bank.Refresh(ctx)
+	}
+	if values, err = model.Decode(bufio.NewReader(io.MultiReader(&header, file)), layoutOf(bank, round)); err != nil {
 		return nil, refusal.New(refusal.BadUpdate, "%s: %v", path, err)
 	}
 	return values, nil

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"reflect"
 	"slices"
@@ -34,13 +35,40 @@ func Open(dir string, k *kit.Kit) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := newVoucherPolicy(k.Credentials, k.Federation.Genesis, index.Orders)
+	t, err := newVoucherPolicy(k, index)
 	return &Export{index, folder(dir), t}, err
 }
 
-func newVoucherPolicy(v round.Verifier, genesis round.Hash, orders []*round.SignedOrder) (voucherPolicy, error) {
-	_, revoked, err := round.ReadLog(v, genesis, orders)
-	return voucherPolicy{v, genesis, revoked}, err
+// newVoucherPolicy works out from an export's signed orders whose signatures count. k is for the first model.
+func newVoucherPolicy(k *kit.Kit, index *Index) (voucherPolicy, error) {
+	origin := new(round.Origin)
+	if index.Model != "" {
+		var err error
+		if origin, err = round.ReadOrigin(k.Credentials, k.Federation.Genesis, index.FirstModelOrders, index.Model); err != nil {
+			return voucherPolicy{}, err
+		}
+		k = k.ForModel(origin)
+	}
+	_, revoked, err := round.ReadLog(k.Credentials, k.Federation.Genesis, index.Orders)
+	if err == nil {
+		maps.Copy(revoked, round.Notices{}.With(origin.Revoked...).Revoked)
+	}
+	return voucherPolicy{k.Credentials, k.Federation.Genesis, revoked}, err
+}
+
+// OpenModel is Open for one model's rounds, in an export of that model or in a backup.
+func OpenModel(dir string, k *kit.Kit, name string) (*Export, error) {
+	if name == "" || name == round.FirstModel {
+		return Open(dir, k)
+	}
+	if _, err := os.Stat(modelFolder(dir, name)); err == nil {
+		dir = modelFolder(dir, name)
+	}
+	e, err := Open(dir, k)
+	if err == nil && e.Model != name {
+		return nil, fmt.Errorf("%s does not have the rounds of model %s", dir, name)
+	}
+	return e, err
 }
 
 // Findings say what an audit checked.

@@ -6,7 +6,8 @@
 //	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
 //	rounds/N/SHARD.sum         the exact sum, which no bank may see
 //
-// A backup is an export of every round, whose index also holds the ledger.
+// A backup is an export of every round, whose index also holds the ledger. It has the
+// backup of each added model in models/NAME.
 package backup
 
 import (
@@ -39,7 +40,13 @@ type Index struct {
 	Ledger *round.Snapshot `json:"ledger,omitempty"`
 	// Orders is the chain of operators' orders, which says which nodes were revoked.
 	Orders []*round.SignedOrder `json:"orders,omitempty"`
+	// Model is set in the export of an added model, with the chain of orders that added it.
+	Model            string               `json:"model,omitempty"`
+	FirstModelOrders []*round.SignedOrder `json:"first_model_orders,omitempty"`
 }
+
+// modelFolder is where a backup keeps that of an added model.
+func modelFolder(dir, name string) string { return filepath.Join(dir, "models", name) }
 
 // folder is the path of an export.
 type folder string

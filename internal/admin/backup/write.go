@@ -62,6 +62,17 @@ func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
 	if err := s.copyRounds(ctx, f, index, ledger); err != nil {
 		return nil, err
 	}
+	// These come before the index, so that a backup never names a model that it lacks.
+	for _, name := range ledger.Models {
+		model, err := s.cluster.ForModel(ctx, name)
+		if err == nil {
+			defer model.CloseIdle()
+			_, err = From(model).Backup(ctx, modelFolder(dir, name))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("model %s: %w", name, err)
+		}
+	}
 	ledger.Rounds = slices.DeleteFunc(ledger.Rounds, func(r *round.Round) bool { return !slices.Contains(index.WithSums, r.Number) })
 	return index, f.writeJSON(f.indexPath(), index)
 }
@@ -90,7 +101,14 @@ func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *
 		return err
 	}
 	index.Orders = orders[:min(uint64(len(orders)), ledger.Orders.Count)]
-	trust, err := newVoucherPolicy(s.cluster.Credentials(), s.cluster.Genesis, index.Orders)
+	first := s.cluster
+	if s.cluster.First != nil {
+		first, index.Model = s.cluster.First, s.cluster.Model()
+		if index.FirstModelOrders, err = first.Orders(ctx); err != nil {
+			return err
+		}
+	}
+	trust, err := newVoucherPolicy(first.Kit(), index)
 	if err != nil {
 		return err
 	}

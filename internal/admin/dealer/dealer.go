@@ -96,7 +96,7 @@ func deal(spec Spec, out string) (*ckks.Key, error) {
 
 func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
 	federation := spec.public()
-	federation.Genesis = genesis.Hash()
+	federation.Genesis, federation.Plan = genesis.Hash(), key.Plan().Request
 	d, err := create(AuthorityDir(out), federation, genesis)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 // Labels separate the uses of the federation's secret. None is a prefix of another.
 const (
 	idLabel        = "sealedsum id"
+	shapeLabel     = "sealedsum shape"
 	uploadKeyLabel = "sealedsum upload key"
 	keyLabel       = "sealedsum key"
 	markerLabel    = "sealedsum marker"

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,6 +16,8 @@ type backoff struct {
 	since    time.Time     // of the first failure
 	pause    time.Duration
 	cause    error
+	// refused is the last refusal. It says more than a later failure to reach some node that is gone.
+	refused error
 }
 
 func (c *Cluster) backoff() *backoff { return &backoff{env: c.env, patience: c.Patience} }
@@ -44,5 +47,5 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 	if refusal.Is(b.cause, refusal.Overloaded) {
 		return b.cause
 	}
-	return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", b.cause)
+	return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", cmp.Or(b.refused, b.cause))
 }

@@ -23,6 +23,8 @@ type Cluster struct {
 	// UplinkMBS, if not 0, is the speed of the bank's link. It only keeps a very slow
 	// link from starting several pieces at once. Set it before the first call.
 	UplinkMBS float64
+	// First is the cluster of the federation's first model, if this one is an added model's.
+	First *Cluster
 
 	// Detail is how much of a manifest Await fetches. Banks need only the short list.
 	Detail round.Detail
@@ -67,6 +69,9 @@ func (c *Cluster) try(name round.NodeName, retry *backoff, call func(Node) error
 	_, refused := errors.AsType[*refusal.Error](err)
 	if err == nil || refused && !refusal.Is(err, refusal.Unavailable, refusal.Overloaded) {
 		return true, err
+	}
+	if refused {
+		retry.refused = err
 	}
 	if refusal.Is(err, refusal.Overloaded) {
 		retry.discount(c.env.Now().Sub(began))

@@ -54,7 +54,7 @@ type network struct {
 }
 
 func (n *network) Dial(a api.Address) Node {
-	return &api.Conn{Conn: n.dialer.Dial(a.URL, n.ClientTLS(string(a.Name)))}
+	return &api.Conn{Conn: n.dialer.Dial(a.URL, n.ClientTLS(string(a.Name))), Model: n.Model()}
 }
 
 func (*network) Now() time.Time                                  { return time.Now() }

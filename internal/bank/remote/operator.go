@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -71,6 +72,14 @@ func (c *Cluster) Amend(ctx context.Context, a round.Amendment) (*api.Outcome, e
 // Revoke bars a certificate or a holder. Each node refuses it as soon as it
 // has the outcome's revision, which Spread waits for.
 func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
+	outcome, err := c.revoke(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return outcome, c.revokeInModels(ctx, r, outcome)
+}
+
+func (c *Cluster) revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
 	what, first := round.Instruction{Revoke: new(r.Canonical())}, (*api.Conn)(nil)
 	outcome, err := ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) {
 		first = conn
@@ -84,7 +93,7 @@ func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome,
 	for name := range c.nodes.healthyFirst(c.nodes.names()) {
 		if conn := c.Conn(name); conn != first {
 			if again, err := conn.Order(ctx, c.Credentials(), what); err == nil {
-				outcome.Revision = again.Revision
+				outcome.Revision, outcome.Models = again.Revision, slices.Concat(outcome.Models, again.Models)
 				return outcome, nil
 			}
 		}

@@ -42,11 +42,11 @@ type Round struct {
 	UploadShare, DownloadShare int
 }
 
-// Controller is one node's admission.
+// Controller is one node's admission for one model.
 type Controller struct {
 	Config
 	gate          gate
-	turns, probes queue
+	turns, probes *queue
 	pools         [uses]pool
 
 	mu       sync.Mutex
@@ -91,10 +91,24 @@ type upload struct {
 // New returns the admission of a node that has just started.
 func New(c Config) *Controller {
 	a := &Controller{Config: c, accounts: map[Caller]*account{}}
-	a.gate.line.size, a.turns.size, a.probes.size = 1, turns, probesAtOnce
-	a.pools[BankPiece].size, a.pools[PeerPiece].size = c.BufferBytes*2/3, c.BufferBytes/3
-	a.pools[Download].size, a.pools[Message].size = c.BufferBytes/4, c.BufferBytes/8
+	a.gate.line, a.turns, a.probes = newQueue(1), newQueue(turns), newQueue(probesAtOnce)
+	sizes := [uses]int{BankPiece: c.BufferBytes * 2 / 3, PeerPiece: c.BufferBytes / 3, Download: c.BufferBytes / 4, Message: c.BufferBytes / 8}
+	for use, size := range sizes {
+		a.pools[use] = pool{newQueue(size), new(spares)}
+	}
 	return a
+}
+
+// ForModel returns the admission of another model on the same node. It has a gate,
+// tickets and meters of its own, and shares the node's turns and memory fairly.
+func (a *Controller) ForModel(signer Signer, log *slog.Logger) *Controller {
+	other := &Controller{Config: a.Config, accounts: map[Caller]*account{}}
+	other.Signer, other.Log = signer, log
+	other.gate.line, other.turns, other.probes = newQueue(1), a.turns.addQueue(), a.probes.addQueue()
+	for use, p := range a.pools {
+		other.pools[use] = pool{p.addQueue(), p.spares}
+	}
+	return other
 }
 
 // account must be called with a.mu held.

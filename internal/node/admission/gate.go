@@ -81,7 +81,7 @@ func (a *Controller) IsBehind() bool {
 // gate holds new uploads back while the pieces of earlier ones are waiting.
 // If they were let in, all would advance a little, and none would get a receipt.
 type gate struct {
-	line queue // of size 1
+	line *queue // of size 1
 	// These belong to the head of the line.
 	passedAt, busyAt time.Time
 	pause            time.Duration

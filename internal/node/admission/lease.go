@@ -173,7 +173,7 @@ func (l *Lease) MustYield(silence time.Duration) bool {
 	l.a.mu.Lock()
 	hoards := l.caller.Kind == Bank && l.a.account(l.caller).leases[BankPiece] > maxSlowPieces
 	l.a.mu.Unlock()
-	return (silence > MaxSilenceWhenBusy || hoards && time.Since(l.since) > slowPiece) && l.pool.contended()
+	return (silence > MaxSilenceWhenBusy || hoards && time.Since(l.since) > slowPiece) && l.pool.wanted()
 }
 
 // Done ends the request's turn and its claim on the caller's quota. The bank pays
@@ -204,7 +204,11 @@ func (a *Controller) HeldBytes() (bytes int) {
 // pool is a queue for memory. It keeps the buffers that come back, because memory
 // that the kernel must map afresh costs more than the piece that is read into it.
 type pool struct {
-	queue
+	*queue
+	*spares
+}
+
+type spares struct {
 	spareMu sync.Mutex
 	spare   [][]byte
 }

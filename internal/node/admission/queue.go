@@ -12,12 +12,28 @@ import (
 
 const maxWaiters = 4096
 
-// queue lends a bounded amount of something, to the lowest place first.
+// supply is a bounded amount of something, which the queues of all models draw on.
+type supply struct {
+	mu     sync.Mutex
+	size   int
+	total  int // what all the queues have lent
+	queues []*queue
+}
+
+// queue lends from a supply on behalf of one model, to the lowest place first.
 type queue struct {
-	mu      sync.Mutex
-	size    int
+	*supply
 	lent    int
 	waiters []*waiter // by place
+}
+
+func newQueue(size int) *queue { return (&supply{size: size}).addQueue() }
+
+func (s *supply) addQueue() *queue {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queues = append(s.queues, &queue{supply: s})
+	return s.queues[len(s.queues)-1]
 }
 
 type waiter struct {
@@ -35,7 +51,7 @@ func (q *queue) take(ctx context.Context, amount int, place Place) (release func
 	return sync.OnceFunc(func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.lent -= amount
+		q.lent, q.total = q.lent-amount, q.total-amount
 		q.grant()
 	}), nil
 }
@@ -70,15 +86,34 @@ func (q *queue) wait(ctx context.Context, w *waiter) bool {
 }
 
 // grant serves waiters in order. When nothing is lent, an amount of any size fits.
-func (q *queue) grant() {
-	for len(q.waiters) > 0 && (q.lent == 0 || q.lent+q.waiters[0].amount <= q.size) {
-		q.lent += q.waiters[0].amount
+func (s *supply) grant() {
+	for q := s.next(); q != nil && (s.total == 0 || s.total+q.waiters[0].amount <= s.size); q = s.next() {
+		q.lent, s.total = q.lent+q.waiters[0].amount, s.total+q.waiters[0].amount
 		close(q.waiters[0].granted)
 		q.waiters = slices.Delete(q.waiters, 0, 1)
 	}
 }
 
-// contended reports whether anyone is waiting.
+// next returns the queue to serve: of those with a waiter, the one that holds the
+// least. So a model may use everything while no other wants any, and however long its
+// line is, it cannot keep another from an equal share.
+func (s *supply) next() (next *queue) {
+	for _, q := range s.queues {
+		if len(q.waiters) > 0 && (next == nil || cmp.Or(cmp.Compare(q.lent, next.lent), cmp.Compare(q.waiters[0].place, next.waiters[0].place)) < 0) {
+			next = q
+		}
+	}
+	return next
+}
+
+// wanted reports whether anyone is waiting, for any model.
+func (s *supply) wanted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.next() != nil
+}
+
+// contended reports whether anyone is waiting in this model's queue.
 func (q *queue) contended() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()

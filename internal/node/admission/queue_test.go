@@ -11,7 +11,7 @@ import (
 
 func TestQueueServesLowestPlaceFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &queue{size: 1}
+		q := newQueue(1)
 		release, _ := q.take(t.Context(), 1, 9)
 		var order []int64
 		for _, ticket := range []int64{3, 1, 2} {
@@ -33,7 +33,7 @@ func TestQueueServesLowestPlaceFirst(t *testing.T) {
 
 func TestQueueRefusesInsteadOfWaitingForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &queue{size: 1}
+		q := newQueue(1)
 		if _, err := q.take(t.Context(), 5, 0); err != nil {
 			t.Fatalf("an empty queue refused a large request: %v", err)
 		}

@@ -46,6 +46,10 @@ type Config struct {
 	Ledger *ledger.Ledger
 	Disk   blobs.Disk
 	Peers  Peers
+	// First is the same process's node of the federation's first model, if this is an added model's.
+	First *Node
+	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
+	MayStore func(bytes, free int64) bool
 	// Workers is how many folds may run at once.
 	Workers int
 	// CacheBytes bounds the pieces that wait in memory for their receipts.
@@ -69,7 +73,7 @@ type Node struct {
 func New(c Config) *Node {
 	c.Self.AckKey = c.AckKey.Public().(ed25519.PublicKey)
 	n := &Node{View: view.New(c.Self, c.Ledger, c.Log)}
-	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, Peers: c.Peers, Log: c.Log})
+	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, MayStore: c.MayStore, Peers: c.Peers, Log: c.Log})
 	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Log: c.Log})
 	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log})
 	n.Relay = relay.New(relay.Config{View: n.View, Peers: c.Peers, Log: c.Log})
@@ -79,6 +83,12 @@ func New(c Config) *Node {
 	})
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs}
 	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Relay: n.Relay, Peers: c.Peers, Log: c.Log})
+	if c.First != nil {
+		state, _ := n.View.State()
+		n.View.First = c.First.View
+		n.Blobs.ShareDiskWith(c.First.Blobs)
+		c.First.Status.AddModel(state.Model, n.Status)
+	}
 	return n
 }
 

@@ -45,7 +45,9 @@ type Config struct {
 	View  View
 	Disk  Disk
 	Peers Peers
-	Log   *slog.Logger
+	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
+	MayStore func(bytes, free int64) bool
+	Log      *slog.Logger
 }
 
 // Store is a node's files.
@@ -73,7 +75,7 @@ type Store struct {
 func New(c Config) *Store {
 	return &Store{
 		Stored: clock.NewSignal(), self: c.Self, view: c.View, log: c.Log, damageFound: clock.NewSignal(),
-		disk:      &disk{Disk: c.Disk, log: c.Log},
+		disk:      &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, diskHealth: new(diskHealth)},
 		fetcher:   &fetcher{self: c.Self, peers: c.Peers, slots: make(chan struct{}, maxFetches), overtakenAt: map[round.NodeName]time.Time{}},
 		inventory: &inventory{entries: map[File]entry{}},
 		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},

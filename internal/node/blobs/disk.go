@@ -19,7 +19,13 @@ const (
 // disk is a Disk that remembers whether its last write worked.
 type disk struct {
 	Disk
-	log     *slog.Logger
+	log      *slog.Logger
+	mayStore func(bytes, free int64) bool
+	*diskHealth
+}
+
+// diskHealth is shared by all the models of a node.
+type diskHealth struct {
 	written atomic.Int64 // bytes
 
 	mu          sync.Mutex
@@ -63,7 +69,12 @@ func (s *Store) FreeBytes() int64 { return s.disk.Free() }
 
 // CheckRoom refuses a write that would not fit, and counts it as one that failed.
 func (s *Store) CheckRoom(bytes int) error {
-	if bytes == 0 || s.disk.Free() >= int64(bytes) {
+	free := s.disk.Free()
+	// A model that has used up its share does not make the node unfit for the others.
+	if s.disk.mayStore != nil && free >= int64(min(bytes, maxProbeBytes)) && !s.disk.mayStore(int64(bytes), free) {
+		return refusal.New(refusal.Overloaded, "this model has used up its share of the disk of %s; try another node", s.self)
+	}
+	if free >= int64(bytes) {
 		return nil
 	}
 	s.disk.noteWrite(errors.New("the disk is full"), bytes)

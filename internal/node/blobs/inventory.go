@@ -15,7 +15,7 @@ type moment struct {
 	actions uint64
 }
 
-func now(state *round.State) moment { return moment{time.Now(), uint64(len(state.Orders))} }
+func now(state *round.State) moment { return moment{time.Now(), state.FederationOrders()} }
 
 // entry is what this process has learnt about one file.
 type entry struct {

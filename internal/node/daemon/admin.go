@@ -21,6 +21,7 @@ import (
 func (d *daemon) adminHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", page.New(d.watcher.Overview, d.manifest))
+	mux.HandleFunc("GET /models/{name}/", d.modelPage)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", d.ready)
 	mux.Handle("GET /metrics", d.metrics.Handler())
@@ -63,6 +64,8 @@ func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
 	case state.Newest == 0 && !state.Settings.Manual:
 		http.Error(w, "not ready: round 1 has not opened", http.StatusServiceUnavailable)
+	case !d.hasJoinedAll(state):
+		http.Error(w, "not ready: a model is starting", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}

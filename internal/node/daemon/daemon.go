@@ -58,6 +58,14 @@ type daemon struct {
 	admission *admission.Controller
 	watcher   *overview.Watcher
 	metrics   *metrics.Metrics
+	api       *httpapi.Server
+
+	// These are for the added models; see models.go.
+	first   *daemon // nil in the first model's
+	models  *models
+	diskUse *diskMeter
+	files   blobs.Disk
+	ackKey  ed25519.PrivateKey
 }
 
 // Run runs the node of a kit until ctx ends, and then lets the requests under way finish.
@@ -66,7 +74,7 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	d := &daemon{kit: k, config: config, log: log.With("node", config.Name), metrics: metrics.New()}
+	d := &daemon{kit: k, config: config, log: log.With("node", config.Name), metrics: metrics.New(), models: new(models), diskUse: new(diskMeter)}
 	if err := errors.Join(checkDataFormat(config.DataDir), checkPeers(ctx, k)); err != nil {
 		return err
 	}
@@ -121,8 +129,8 @@ func (d *daemon) makeNode() error {
 	if err != nil {
 		return err
 	}
-	_, ackKey, err := ed25519.GenerateKey(nil)
-	if err != nil {
+	d.files = timedDisk{d.disk.Pack(blobs.PiecesFolder), d.metrics}
+	if _, d.ackKey, err = ed25519.GenerateKey(nil); err != nil {
 		return err
 	}
 	d.admission = admission.New(admission.Config{
@@ -130,35 +138,54 @@ func (d *daemon) makeNode() error {
 		Signer: httpapi.TicketSigner{Credentials: d.kit.Credentials}, Log: d.log,
 	})
 	d.peers = httpapi.NewPeers(d.kit.Credentials, d.health, d.admission)
-	d.node = aggregator.New(aggregator.Config{
-		Self: d.config.Record(), AckKey: ackKey, Signer: d.kit.Credentials, Ledger: d.ledger,
-		Disk: timedDisk{d.disk.Pack(blobs.PiecesFolder), d.metrics}, Peers: d.peers,
-		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), CacheBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6, Log: d.log,
-	})
-	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
+	d.makeModel()
 	d.metrics.Watch(d.node, d.health, d.kit.Credentials)
 	return nil
 }
 
-func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
-	public := d.httpServer(httpapi.New(httpapi.Config{
+// makeModel makes the parts that each model has for itself.
+func (d *daemon) makeModel() {
+	var first *aggregator.Node
+	cacheBytes := cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6
+	if d.first != nil {
+		// The cache only saves reading the disk, so added models get less, which bounds the memory of many.
+		first, cacheBytes = d.first.node, cacheBytes/4
+	}
+	d.node = aggregator.New(aggregator.Config{
+		Self: d.config.Record(), AckKey: d.ackKey, Signer: d.kit.Credentials, Ledger: d.ledger,
+		Disk: blobs.ModelDisk(d.files, d.model()), MayStore: d.mayStore, First: first, Peers: d.peers,
+		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), CacheBytes: cacheBytes, Log: d.log,
+	})
+	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
+	d.api = httpapi.New(httpapi.Config{
 		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
 		Voters: d.voters, Peers: d.peers, Admission: d.admission,
-	}))
+	})
+	d.models.add(d)
+}
+
+// runModel starts the loops that each model has for itself.
+func (d *daemon) runModel(ctx context.Context, g *errgroup.Group) {
+	g.Go(func() error { return d.ledger.Run(ctx) })
+	g.Go(func() error { d.node.Run(ctx); return nil })
+	g.Go(func() error { d.watcher.Run(ctx); return nil })
+	g.Go(func() error { d.metrics.TimeRounds(ctx, d.ledger); return nil })
+}
+
+func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
+	public := d.httpServer(d.api)
 	admin := d.httpServer(d.adminHandler())
 
 	// The work outlives stop, because the requests that are still finishing depend on it.
 	work, endWork := context.WithCancel(context.WithoutCancel(stop))
 	defer endWork()
 	g, work := errgroup.WithContext(work)
-	g.Go(func() error { return d.ledger.Run(work) })
+	d.runModel(work, g)
+	g.Go(func() error { return d.runModels(work, g) })
 	g.Go(func() error { return d.createLedger(work) })
 	g.Go(func() error { return d.guideVoter(work) })
 	g.Go(func() error { return d.awaitRevocation(work) })
-	g.Go(func() error { d.node.Run(work); return nil })
 	g.Go(func() error { d.disk.TakePulse(work); return nil })
-	g.Go(func() error { d.watcher.Run(work); return nil })
-	g.Go(func() error { d.metrics.TimeRounds(work, d.ledger); return nil })
 	g.Go(func() error { return served(public.Serve(transport.Listen(listener, d.kit.Credentials.ServerTLS()))) })
 	g.Go(func() error { return served(admin.Serve(adminListener)) })
 	d.log.Info("started", "version", version.Program, "formats", version.Formats(), "url", d.config.URL, "admin", d.config.AdminListen)

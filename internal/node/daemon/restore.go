@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -47,12 +49,48 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 		err = blobs.Restore(disk, round.NodeName(config.Name), genesis, b)
 	}
 	if err == nil {
+		err = restoreModels(k, backupDir, disk, genesis)
+	}
+	if err == nil {
 		err = found(config, genesis)
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
 	return nil
+}
+
+// restoreModels does for each added model what Restore does for the first, and adds their past to g's.
+func restoreModels(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesis) error {
+	first, err := g.Policy(k.Credentials)
+	if err == nil {
+		first, err = first.With(g.Past.Orders...)
+	}
+	if err != nil {
+		return err
+	}
+	g.Past.Models = map[string]*round.Past{}
+	for _, m := range first.Models {
+		if g.Past.Models[m.Name], err = restoreModel(k, backupDir, disk, g, m); err != nil {
+			return fmt.Errorf("model %s: %w", m.Name, err)
+		}
+	}
+	return nil
+}
+
+func restoreModel(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesis, m *round.AddedModel) (*round.Past, error) {
+	b, err := backup.OpenModel(backupDir, k, m.Name)
+	if err != nil {
+		return nil, err
+	}
+	policy, err := m.Policy(k.Credentials.ForModel(m.Name))
+	if err = cmp.Or(err, b.CheckBackup()); err != nil {
+		return nil, err
+	}
+	if g, err = b.Ledger.RestoreModel(g, policy, b.Orders, g.Past.Head.RestoredAt); err != nil {
+		return nil, err
+	}
+	return g.Past, blobs.Restore(blobs.ModelDisk(disk, m.Name), round.NodeName(k.Credentials.Self().Name), g, b)
 }
 
 // checkFounded refuses a ledger that another founder created from a different

@@ -40,6 +40,7 @@ func (s *Server) order(c *call) error {
 	o, handover := signed.Peek(), round.Handover{}
 	if o.Remove != "" {
 		handover = s.handover(c.Context())
+		handover.OtherModels = s.neededByModels(c.Context(), o.Remove)
 	}
 	// On an old view, the rule might wrongly find that it has nothing to do.
 	if _, err := s.Node.View.Fresh(c.Context()); err != nil {
@@ -62,7 +63,7 @@ func (s *Server) order(c *call) error {
 }
 
 func outcomeOf(o *round.Order, after *round.State, handover round.Handover) *api.Outcome {
-	outcome := &api.Outcome{Revision: after.Revision, NextRound: o.At.Newest + 1, Warning: after.Shortfall()}
+	outcome := &api.Outcome{Revision: after.Revision, NextRound: o.At.Newest + 1, Warning: after.Shortfall(), Models: after.ModelNames()}
 	if _, present := after.Node(o.Remove); present {
 		outcome.Waiting = cmp.Or(after.StillNeeded(o.Remove, handover), "the cluster has changed meanwhile")
 	}

@@ -17,14 +17,24 @@ type Peers struct {
 	credentials *identity.Credentials
 	health      func() *api.Health
 	admission   *admission.Controller
+	model       string
+	*connections
+}
 
+// connections are shared by the models of a node.
+type connections struct {
 	mu    sync.Mutex
 	conns map[round.NodeName]*api.Conn
 }
 
 // NewPeers returns the calls of one node. health answers its calls to itself.
 func NewPeers(c *identity.Credentials, health func() *api.Health, a *admission.Controller) *Peers {
-	return &Peers{credentials: c, health: health, admission: a, conns: map[round.NodeName]*api.Conn{}}
+	return &Peers{credentials: c, health: health, admission: a, connections: &connections{conns: map[round.NodeName]*api.Conn{}}}
+}
+
+// ForModel returns the calls of an added model, over the same connections.
+func (p *Peers) ForModel(name string, health func() *api.Health, a *admission.Controller) *Peers {
+	return &Peers{credentials: p.credentials, health: health, admission: a, model: name, connections: p.connections}
 }
 
 // conn fails at once for a node that has stopped answering, so that no piece
@@ -37,6 +47,7 @@ func (p *Peers) conn(node round.Node) (*api.Conn, error) {
 		conn = api.Dial(node.PeerURL, p.credentials.ClientTLS(string(node.Name)), nil)
 		p.conns[node.Name] = conn
 	}
+	conn = &api.Conn{Conn: conn.Conn, Model: p.model}
 	if conn.Suspect() {
 		return conn, fmt.Errorf("%s is not answering", node.Name)
 	}

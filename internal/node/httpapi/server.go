@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
@@ -42,7 +43,8 @@ type Config struct {
 // Server is the API as an http.Handler.
 type Server struct {
 	Config
-	mux *http.ServeMux
+	mux    *http.ServeMux
+	models sync.Map // the *Server of each added model, by its name
 }
 
 // Route is one endpoint and who may call it.
@@ -113,6 +115,7 @@ func New(c Config) *Server {
 	for _, route := range Routes {
 		s.mux.HandleFunc(route.Pattern, s.counted(route))
 	}
+	s.mux.HandleFunc(modelPattern, s.routeToModel())
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		c := &call{w: w, Request: r}
 		s.refuse(c, cmp.Or(c.checkProtocol(), error(refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version"))))

@@ -43,10 +43,11 @@ var (
 
 // Ledger is one node's access to the ledger.
 type Ledger struct {
-	kv   KV
-	node round.NodeName
-	log  *slog.Logger
-	kick chan struct{}
+	kv        KV
+	node      round.NodeName
+	log       *slog.Logger
+	kick      chan struct{}
+	pollEvery time.Duration
 	// Failed calls are retried many times a second, and logged less often.
 	readWarnings, writeWarnings rate.Sometimes
 
@@ -70,7 +71,7 @@ type Mark uint64
 // The view follows the groups of banks that the node serves, or all groups if node is "".
 func New(kv KV, first round.Policy, node round.NodeName, log *slog.Logger) *Ledger {
 	return &Ledger{
-		kv: kv, node: node, log: log, kick: make(chan struct{}, 1), state: &round.State{Policy: first},
+		kv: kv, node: node, log: log, kick: make(chan struct{}, 1), pollEvery: pollEvery, state: &round.State{Policy: first},
 		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
 		readWarnings: rate.Sometimes{Interval: warnEvery}, writeWarnings: rate.Sometimes{Interval: warnEvery},
 	}
@@ -206,6 +207,9 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
 // a crash midway leaves a ledger that is still empty to every reader.
 func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 	head, err := g.Head()
+	if err == nil {
+		err = l.createModels(ctx, g)
+	}
 	if err != nil {
 		return err
 	}
@@ -214,9 +218,7 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 		for rounds := range slices.Chunk(past.Rounds, 1) {
 			changes = append(changes, &round.Change{Rounds: rounds})
 		}
-		for first := 0; first < len(past.Orders); first += recordsPerTxn {
-			changes = append(changes, &round.Change{Orders: past.Orders[first:min(first+recordsPerTxn, len(past.Orders))], FirstOrder: uint64(first) + 1})
-		}
+		changes = append(changes, changesOfOrders(past.Orders)...)
 	}
 	for _, change := range append(changes, &round.Change{Head: head}) {
 		guards, ops, err := transaction(&round.State{}, change)
@@ -270,7 +272,7 @@ func (l *Ledger) poll(ctx context.Context) error {
 
 		select {
 		case <-l.kick:
-		case <-time.After(pollEvery):
+		case <-time.After(l.pollEvery):
 		case <-ctx.Done():
 		}
 	}

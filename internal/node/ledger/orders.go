@@ -11,6 +11,20 @@ import (
 
 func orderKey(sequence uint64) string { return fmt.Sprintf("%sorder/%020d", statePrefix, sequence) }
 
+// changesOfOrders splits a whole chain into transactions that are small enough for etcd.
+func changesOfOrders(orders []*round.SignedOrder) (changes []*round.Change) {
+	const textPerTxn = 256 << 10
+	text := 0
+	for i, order := range orders {
+		if text += len(order.Text); i%recordsPerTxn == 0 || text > textPerTxn {
+			changes, text = append(changes, &round.Change{FirstOrder: uint64(i) + 1}), len(order.Text)
+		}
+		last := changes[len(changes)-1]
+		last.Orders = append(last.Orders, order)
+	}
+	return changes
+}
+
 // orderRecord is what the ledger says about one place in the chain of orders.
 type orderRecord struct {
 	sequence uint64

@@ -41,6 +41,7 @@ type Service struct {
 	Config
 	surveys  singleflight.Group
 	expiries expiries
+	models   addedModels
 }
 
 // New returns a service, which needs no loop of its own.
@@ -117,6 +118,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: state.ReceiptCount(r), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
 		})
 	}
+	s.describeModels(state, status)
 	// Until the node has recalled when the round opened, RoundAge would start it anew.
 	if !s.View.Joined() {
 		return status

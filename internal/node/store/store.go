@@ -232,3 +232,14 @@ func (s *Store) Free() int64 {
 	}
 	return max(0, int64(disk.Bavail)*int64(disk.Bsize)-s.reserveBytes)
 }
+
+// Bytes adds up the files under a folder. It leaves out what it cannot read.
+func (s *Store) Bytes(dir string) (bytes int64) {
+	_ = filepath.Walk(filepath.Join(s.root, filepath.FromSlash(dir)), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}

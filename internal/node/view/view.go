@@ -24,6 +24,8 @@ type View struct {
 	// Self has the node's name, its addresses and its key for acks.
 	Self   round.Node
 	Ledger *ledger.Ledger
+	// First is the same node's view of the federation's first model, or nil if this is that view.
+	First *View
 
 	log         *slog.Logger
 	incarnation atomic.Uint64 // 0 until the node has joined
@@ -39,13 +41,7 @@ func New(self round.Node, l *ledger.Ledger, log *slog.Logger) *View {
 // with an up-to-date state just before the node begins to answer requests.
 func (v *View) Join(ctx context.Context, prepare func(*round.State)) error {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, timing.Retry) {
-		_, err := v.Ledger.Update(ctx, func(s *round.State) (*round.Change, error) {
-			if s.HeadRevision == 0 {
-				return nil, errors.New("the ledger is empty; run `sealedsumd init` on the founding nodes")
-			}
-			return s.Join(v.Self), nil
-		})
-		if err != nil {
+		if _, err := v.Ledger.Update(ctx, v.joinRule); err != nil {
 			v.log.Debug("not joined yet", "reason", err)
 			continue
 		}
@@ -61,6 +57,22 @@ func (v *View) Join(ctx context.Context, prepare func(*round.State)) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// joinRule lets a node join an added model by copying the first model's list of
+// nodes, once its new incarnation is on that.
+func (v *View) joinRule(s *round.State) (*round.Change, error) {
+	switch {
+	case v.First != nil:
+		first, err := v.First.Current()
+		if err != nil {
+			return nil, err
+		}
+		return s.CopyNodes(first), nil
+	case s.HeadRevision == 0:
+		return nil, errors.New("the ledger is empty; run `sealedsumd init` on the founding nodes")
+	}
+	return s.Join(v.Self), nil
 }
 
 // Incarnation is the number of this run of the node, or 0 before it has joined.
@@ -146,6 +158,13 @@ func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
 	state, _ := v.State()
 	if err := state.CheckRevoked(string(caller.Role), caller.Name, caller.Serial); err != nil {
 		return err
+	}
+	// One order shuts a holder out of every model, even before their own chains have it.
+	if v.First != nil {
+		first, _ := v.First.State()
+		if err := first.CheckRevoked(string(caller.Role), caller.Name, caller.Serial); err != nil {
+			return err
+		}
 	}
 	if caller.Role != identity.Bank {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
@@ -20,14 +21,21 @@ const (
 
 // Conn makes the protocol's calls on one node. A call ends in an answer, a
 // *refusal.Error, or any other error, which means that the outcome is unknown.
-type Conn struct{ *transport.Conn }
+type Conn struct {
+	*transport.Conn
+	// Model names the added model that the calls are about, or is "" for the first.
+	Model string
+}
+
+// ModelsPath, followed by a name, takes the place of /v1 in the paths of an added model.
+const ModelsPath = "/v1/models/"
 
 // Wrap is [transport.Wrap].
 type Wrap = transport.Wrap
 
 // Dial returns a Conn that connects directly, when it is first used. wrap may be nil.
 func Dial(url string, config *tls.Config, wrap Wrap) *Conn {
-	return &Conn{(&transport.Dialer{Wrap: wrap}).Dial(url, config)}
+	return &Conn{Conn: (&transport.Dialer{Wrap: wrap}).Dial(url, config)}
 }
 
 // Do makes a call and hands a successful answer to read.
@@ -36,6 +44,9 @@ func (c *Conn) Do(ctx context.Context, r transport.Request, read func(*http.Resp
 		r.Header = http.Header{}
 	}
 	r.Header.Set(HeaderProtocol, strconv.Itoa(version.Protocol))
+	if c.Model != "" {
+		r.Path = ModelsPath + c.Model + strings.TrimPrefix(r.Path, "/v1")
+	}
 	return c.Conn.Do(ctx, r, func(resp *http.Response) error {
 		if resp.StatusCode >= http.StatusMultipleChoices {
 			return readProblem(resp)

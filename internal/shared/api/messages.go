@@ -154,6 +154,20 @@ type Status struct {
 	// Holders are the newest round's key holders, if it has any. Only operators are told whom they Rejected.
 	Holders  []HolderStatus `json:"holders,omitempty"`
 	Rejected []Rejection    `json:"rejected,omitempty"`
+	// Model is empty for the federation's first, whose status also lists the added Models.
+	Model  string         `json:"model,omitempty"`
+	Models []ModelSummary `json:"models,omitempty"`
+	// ShapeOrder is the hash of the order that last gave the model a shape. A bank
+	// that does not know it reads the orders again.
+	ShapeOrder round.Hash `json:"shape_order,omitzero"`
+}
+
+// ModelSummary is an added model at a glance, by a view that may be a little old.
+type ModelSummary struct {
+	Name            string       `json:"name"`
+	OpenRound       round.Number `json:"open_round"`
+	LatestPublished round.Number `json:"latest_published"`
+	Why             string       `json:"why"`
 }
 
 // WithLedgerRole names the nodes that say they have one of some roles in the ledger.

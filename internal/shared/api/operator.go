@@ -24,6 +24,8 @@ type Outcome struct {
 	Warning string `json:"warning,omitempty"`
 	// Waiting says why a node has not been removed yet, or why new terms do not apply yet.
 	Waiting string `json:"waiting,omitempty"`
+	// Models names the added models, in the answer to an order of the first.
+	Models []string `json:"models,omitempty"`
 }
 
 // Overview asks for the node's overview of the cluster.

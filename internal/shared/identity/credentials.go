@@ -21,6 +21,7 @@ const resumableSessions = 128
 type Credentials struct {
 	dir string
 	trust
+	model string // see ForModel
 
 	mu      sync.Mutex
 	pair    *keyPair

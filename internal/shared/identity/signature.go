@@ -41,7 +41,7 @@ func digest(purpose string, message []byte) []byte {
 // Sign signs message for one purpose, a constant such as "receipt".
 func (c *Credentials) Sign(purpose string, message []byte) (Signature, error) {
 	pair := c.current()
-	value, err := ecdsa.SignASN1(rand.Reader, pair.key, digest(purpose, message))
+	value, err := ecdsa.SignASN1(rand.Reader, pair.key, digest(c.scoped(purpose), message))
 	if err != nil {
 		return Signature{}, fmt.Errorf("signing a %s: %w", purpose, err)
 	}
@@ -61,7 +61,7 @@ func (c *Credentials) Verify(role Role, purpose string, message []byte, s Signat
 		return Signer{}, fmt.Errorf("signer of the %s: %s is not a %s", purpose, by.Identity, role)
 	}
 	// Every shard of a node checks the same receipt, so the answer is remembered.
-	signed, certificate := digest(purpose, message), sha256.Sum256(s.Certificate)
+	signed, certificate := digest(c.scoped(purpose), message), sha256.Sum256(s.Certificate)
 	_, err = c.signatures.check(sha256.Sum256(slices.Concat(signed, certificate[:], s.Value)), func() (struct{}, error) {
 		if !ecdsa.VerifyASN1(by.key, signed, s.Value) {
 			return struct{}{}, fmt.Errorf("the signature of %s does not match the %s", by.Identity, purpose)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -40,6 +41,11 @@ type Federation struct {
 	Model   model.Layout `json:"model"`
 	Terms   Terms        `json:"terms"`
 	Nodes   []Address    `json:"nodes"`
+	// Plan is what the dealt key was planned for. An operator plans further models like it.
+	Plan plan.Request `json:"plan,omitzero"`
+	// Accepted has the limits that a bank has set on the plans of some models. The
+	// other models may be no weaker than the bank's key.
+	Accepted map[string]plan.Limits `json:"accepted_plans,omitempty"`
 }
 
 // Terms are what the bank has agreed to. It holds the cluster to them, whatever
@@ -107,4 +113,12 @@ func Open(dir string) (*Kit, error) {
 		return nil, err
 	}
 	return &Kit{Dir: dir, Credentials: credentials, Federation: federation}, nil
+}
+
+// ForModel returns the kit as it would be if an added model were the federation's only one.
+func (k *Kit) ForModel(origin *round.Origin) *Kit {
+	scoped := *k
+	scoped.Credentials = k.Credentials.ForModel(origin.Name)
+	scoped.Federation.Genesis, scoped.Federation.Model = origin.Shape.Order, origin.Shape.Layout
+	return &scoped
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -41,6 +42,11 @@ func (l Layout) Parameters() int {
 		n += t.Parameters()
 	}
 	return n
+}
+
+// Equal reports whether two layouts have the same tensors.
+func (l Layout) Equal(other Layout) bool {
+	return slices.EqualFunc(l, other, func(a, b Tensor) bool { return a.Name == b.Name && slices.Equal(a.Shape, b.Shape) })
 }
 
 // Check reports whether a layout from outside is well formed.

@@ -32,8 +32,11 @@ type header map[string]entry
 var dtypeBytes = map[string]int{"F16": 2, "BF16": 2, "F32": 4, "F64": 8}
 
 // LayoutOf returns the layout of a safetensors file. Its header is enough.
-func LayoutOf(safetensors []byte) (Layout, error) {
-	h, err := readHeader(bytes.NewReader(safetensors))
+func LayoutOf(safetensors []byte) (Layout, error) { return ReadLayout(bytes.NewReader(safetensors)) }
+
+// ReadLayout is LayoutOf for a stream. It reads only the header.
+func ReadLayout(r io.Reader) (Layout, error) {
+	h, err := readHeader(r)
 	if err != nil {
 		return nil, err
 	}

@@ -99,7 +99,7 @@ func (s *State) revoke(o *Order) (*Change, error) {
 		}
 	case identity.Node:
 		// A node that has taken itself off the list can be revoked all the same.
-		if i, known := s.findNode(NodeName(name)); known {
+		if i, known := s.findNode(NodeName(name)); known && s.Model == "" {
 			// Its acks and reports are void, and its shards and its vote move.
 			node := &c.Head.Nodes[i]
 			node.Incarnation, node.AckKey, node.Down, node.Draining = node.Incarnation+1, nil, true, true

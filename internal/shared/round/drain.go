@@ -74,6 +74,8 @@ type Holding struct {
 type Handover struct {
 	Holdings map[NodeName]Holding
 	Voters   []NodeName
+	// OtherModels, if not empty, says why an added model still needs the node.
+	OtherModels string
 }
 
 // StillNeeded says why a draining node cannot be removed yet, or returns "".
@@ -109,7 +111,7 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 	if slices.Contains(h.Voters, name) {
 		return "it still has a vote in the ledger"
 	}
-	return ""
+	return h.OtherModels
 }
 
 // lacking names a replica that does not have its part of a round yet, or returns "".

@@ -29,6 +29,9 @@ type Instruction struct {
 	Amend *Amendment `json:"amend,omitempty"`
 	// Terms proposes new terms. They apply once two operators have proposed the same.
 	Terms *Terms `json:"terms,omitempty"`
+	// AddModel starts another model, and Reshape gives this one a new shape.
+	AddModel *NewModel `json:"add_model,omitempty"`
+	Reshape  *Shape    `json:"reshape,omitempty"`
 	// Revoke bars a certificate or a holder at once.
 	Revoke *Revocation `json:"revoke,omitempty"`
 	// Drain starts to take a node out of service, and Keep calls that off.
@@ -69,6 +72,8 @@ type Order struct {
 	Time     time.Time `json:"time"`
 	Operator string    `json:"operator"`
 	Instruction
+
+	hash Hash // of the signed text
 }
 
 // Sequence numbers the orders from 1.
@@ -111,18 +116,20 @@ func (s *SignedOrder) open(v Verifier, revoked Revocations) (*Order, identity.Id
 	bad := func(format string, args ...any) (*Order, identity.Identity, error) {
 		return nil, identity.Identity{}, refusal.New(refusal.BadRequest, format, args...)
 	}
-	if len(s.Text) > maxOrderBytes {
-		return bad("an order may have at most %d bytes", maxOrderBytes)
+	if len(s.Text) > maxShapeOrderBytes {
+		return bad("an order may have at most %d bytes; share fewer tensors, or give them shorter names", maxShapeOrderBytes)
 	}
 	by, err := v.Verify(identity.Operator, purposeOrder, []byte(s.Text), s.Signature)
 	if err != nil {
 		return bad("%v", err)
 	}
-	o, decoder := new(Order), json.NewDecoder(bytes.NewReader([]byte(s.Text)))
+	o, decoder := (&Order{hash: s.Hash()}), json.NewDecoder(bytes.NewReader([]byte(s.Text)))
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(o); {
 	case err != nil:
 		return bad("the order cannot be read (%v); check the client's version", err)
+	case len(s.Text) > maxOrderBytes && o.AddModel == nil && o.Reshape == nil:
+		return bad("such an order may have at most %d bytes", maxOrderBytes)
 	case o.Instruction.count() != 1:
 		return bad("an order must have exactly one instruction")
 	case o.Operator != by.Name || o.Time.After(by.NotAfter):
@@ -159,6 +166,10 @@ func (o *Order) String() string {
 		return fmt.Sprintf("propose %s from round %d", o.Terms, o.from())
 	case o.Revoke != nil:
 		return fmt.Sprintf("revoke %s", o.Revoke)
+	case o.AddModel != nil:
+		return fmt.Sprintf("add model %s, with %s and %s", o.AddModel.Name, o.AddModel.Terms, &o.AddModel.Shape)
+	case o.Reshape != nil:
+		return fmt.Sprintf("give the model %s from round %d", o.Reshape, o.from())
 	case o.Drain != "":
 		return fmt.Sprintf("drain %s", o.Drain)
 	case o.Keep != "":

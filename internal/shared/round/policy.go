@@ -21,6 +21,12 @@ type Policy struct {
 	// Orders is the chain so far, and Notices those of them that banks need.
 	Orders, Notices []*SignedOrder
 
+	// Model is the name of an added model, or "" for the first, which also lists those Models.
+	Model  string
+	Models []*AddedModel
+	// Shape is that of the next round, or nil if it is still the one in the kits.
+	Shape *OrderedShape
+
 	Settings Settings
 	// Terms bound what a single operator may do to the settings.
 	Terms Terms
@@ -124,6 +130,9 @@ type effect func(*Policy)
 // decide refuses an order, or returns its effect. It looks only at the policy, so
 // every node comes to the same answer, however much later it reads the order.
 func (p *Policy) decide(o *Order, by identity.Identity) (effect, error) {
+	if err := p.checkScope(o); err != nil {
+		return nil, err
+	}
 	if r, ok := o.revocation(); ok {
 		return p.decideRevocation(o, by, r)
 	}
@@ -136,6 +145,10 @@ func (p *Policy) decide(o *Order, by identity.Identity) (effect, error) {
 		return p.decideAmendment(o)
 	case o.Terms != nil:
 		return p.decideTerms(o, by)
+	case o.AddModel != nil:
+		return p.decideNewModel(o)
+	case o.Reshape != nil:
+		return p.decideShape(o)
 	case o.Resume:
 		return func(p *Policy) { p.resume(o.At) }, nil
 	}

@@ -20,18 +20,21 @@ type Snapshot struct {
 	Orders Position `json:"orders"`
 
 	// The rest shows operators what those orders add up to. A restore works it out afresh.
-	Settings  Settings     `json:"settings"`
-	Terms     Terms        `json:"terms"`
-	Proposals []Proposal   `json:"proposals,omitempty"`
-	Members   []Member     `json:"members"`
-	Revoked   []Revocation `json:"revoked"`
-	Gaps      Gaps         `json:"gaps,omitempty"`
+	Settings  Settings      `json:"settings"`
+	Terms     Terms         `json:"terms"`
+	Proposals []Proposal    `json:"proposals,omitempty"`
+	Members   []Member      `json:"members"`
+	Revoked   []Revocation  `json:"revoked"`
+	Gaps      Gaps          `json:"gaps,omitempty"`
+	Shape     *OrderedShape `json:"shape,omitempty"`
+	Models    []string      `json:"models,omitempty"`
 }
 
 // Snapshot returns what a backup keeps of s.
 func (s *State) Snapshot() *Snapshot {
 	return &Snapshot{
 		Head: s.Head, Orders: s.Position(), Settings: s.Settings, Terms: s.Terms, Proposals: s.Proposals, Members: s.Roster(), Gaps: s.Gaps,
+		Shape: s.Shape, Models: s.ModelNames(),
 		Revoked: slices.SortedFunc(maps.Keys(s.Revoked), func(a, b Revocation) int { return cmp.Compare(a.String(), b.String()) }),
 		Rounds:  slices.DeleteFunc(s.SortedRounds(), func(r *Round) bool { return !r.IsPublished() }),
 	}
@@ -42,6 +45,8 @@ type Past struct {
 	Head   Head           `json:"head"` // its nodes are not used
 	Rounds []*Round       `json:"rounds"`
 	Orders []*SignedOrder `json:"orders"`
+	// Models has the same for each added model.
+	Models map[string]*Past `json:"models,omitempty"`
 }
 
 // maxFirstRound keeps round numbers exact in every language's JSON.
@@ -52,6 +57,15 @@ const maxFirstRound Number = 1 << 48
 // cluster ever opened, which the snapshot cannot know: two sums of one round would
 // give away their difference.
 func (b *Snapshot) Restore(g Genesis, v Verifier, orders []*SignedOrder, first Number) (Genesis, error) {
+	p, err := g.Policy(v)
+	if err != nil {
+		return g, err
+	}
+	return b.RestoreModel(g, p, orders, first)
+}
+
+// RestoreModel is Restore for any model, whose policy before its first order is p.
+func (b *Snapshot) RestoreModel(g Genesis, p Policy, orders []*SignedOrder, first Number) (Genesis, error) {
 	if first <= b.Head.Newest {
 		return g, fmt.Errorf("round %d had opened when the backup was made, and more may have since: "+
 			"give a first round above any that was ever opened", b.Head.Newest)
@@ -59,9 +73,8 @@ func (b *Snapshot) Restore(g Genesis, v Verifier, orders []*SignedOrder, first N
 	if first > maxFirstRound {
 		return g, fmt.Errorf("give a first round of at most %d", maxFirstRound)
 	}
-	_, errOfNodes := g.Head()
-	p, err := g.Policy(v)
-	if err = cmp.Or(errOfNodes, err); err != nil {
+	_, err := g.Head()
+	if err != nil {
 		return g, err
 	}
 	if p, err = p.With(orders...); err != nil || p.Position() != b.Orders {
@@ -74,6 +87,7 @@ func (b *Snapshot) Restore(g Genesis, v Verifier, orders []*SignedOrder, first N
 	}
 	g.Past = &Past{Head: b.Head, Orders: orders}
 	g.Past.Head.Newest, g.Past.Head.RestoredAt = first-1, first
+	g.Past.Head.NodesAsOf, g.Past.Head.FirstOrders = 0, 0
 	for _, r := range b.Rounds {
 		restored := *r
 		restored.Phase, restored.Former, restored.Placement = Retired, nil, placeOn(ringOf(g.Nodes), len(r.Results))

@@ -38,6 +38,10 @@ type State struct {
 // rewritten so often, nothing that grows with the federation's age belongs in it.
 type Head struct {
 	Nodes []Node `json:"nodes"` // sorted by name
+	// NodesAsOf is the revision of the first model's head from which an added model
+	// copied Nodes, and FirstOrders is how many orders the first model had then.
+	NodesAsOf   int64  `json:"nodes_as_of,omitempty"`
+	FirstOrders uint64 `json:"first_orders,omitempty"`
 	// Newest is the highest round ever opened.
 	Newest Number `json:"newest"`
 	// Latest is the highest round ever published, and LatestManifest its hash.

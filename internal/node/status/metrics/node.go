@@ -31,6 +31,17 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 	}))
 }
 
+// WatchModel adds the figures of an added model's rounds. They have the same names as
+// the first model's, and the model's name as a label.
+func (m *Metrics) WatchModel(name string, node *aggregator.Node) {
+	prometheus.WrapRegistererWith(prometheus.Labels{"model": name}, m.registry).MustRegister(collector(func(s sink) {
+		state, _ := node.View.State()
+		if _, stale := node.View.OutOfTouch(); !stale {
+			s.round(state, node)
+		}
+	}))
+}
+
 // collector describes nothing in advance, since not every scrape has every figure.
 type collector func(sink)
 
@@ -99,8 +110,6 @@ func (s sink) cluster(state *round.State) {
 		complaints += len(state.ComplaintsAbout(n))
 	}
 	s.gauge("complaints", "Banks' signed reports that a retained round failed verification; a lower bound.", float64(complaints))
-	s.gauge("round_newest", "The highest round opened.", float64(state.Newest))
-	s.gauge("round_latest_published", "The highest round published.", float64(state.Latest))
 }
 
 // round describes the round under way. Between rounds its figures are zero.
@@ -125,6 +134,8 @@ func (s sink) round(state *round.State, node *aggregator.Node) {
 		}
 	}
 	receipts := state.ReceiptCount(r)
+	s.gauge("round_newest", "The highest round opened.", float64(state.Newest))
+	s.gauge("round_latest_published", "The highest round published.", float64(state.Latest))
 	s.gauge("round_open", "1 while a round takes uploads.", oneIf(r.Phase == round.Open))
 	s.gauge("round_receipts", "Receipts in the round under way.", float64(receipts))
 	s.gauge("round_quorum", "Receipts that it needs.", float64(r.Quorum))

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// An operator may add a model or give one a new shape, with no new kits. The bank
+// learns of that from the signed orders, and keeps what it has learnt in its state
+// folder. It reads the orders again only when a round does not fit what it knows.
+
+const shapesFile, originFile, modelsDir = "shapes.json", "origin.json", "models"
+
+// newest stands for a round later than any other.
+const newest = ^round.Number(0)
+
+// shapes is what the bank knows of its model's shapes.
+type shapes struct {
+	first []round.OrderedShape // the one that an added model began with
+
+	mu sync.Mutex
+	// list has the oldest first. It is empty while the first model has the shape in the kit.
+	list []round.OrderedShape
+	keys map[round.Hash]*ckks.Key // those derived so far, by their order
+}
+
+func (s *shapes) all() []round.OrderedShape {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.list
+}
+
+// in returns the shape of round n, or nil if that is the one in the kit.
+func (s *shapes) in(n round.Number) *round.OrderedShape {
+	for _, shape := range slices.Backward(s.all()) {
+		if shape.From <= max(n, 1) {
+			return &shape
+		}
+	}
+	return nil
+}
+
+// openModel makes b the bank of a named model, and reads what it knows of that model's shapes.
+func (b *Bank) openModel(name string) (err error) {
+	b.shapes.keys = map[round.Hash]*ckks.Key{}
+	if name != "" && name != round.FirstModel {
+		if err := b.openAddedModel(name); err != nil {
+			return err
+		}
+	}
+	// A file that cannot be read is no loss, because the orders say it all again.
+	known, _ := readRecord[[]round.OrderedShape](b.state.path("", shapesFile))
+	if b.shapes.list = b.shapes.first; known != nil {
+		b.shapes.list = *known
+	} else if b.shapes.first != nil {
+		_, err = b.refresh(b.lifetime)
+	}
+	return err
+}
+
+// openAddedModel reads a model's origin only once, so a name always means the same model to this bank.
+func (b *Bank) openAddedModel(name string) error {
+	if err := identity.CheckName(name); err != nil {
+		return refusal.New(refusal.BadRequest, "the model's name: %v", err)
+	}
+	b.state = stateDir(b.state.path(modelsDir, name))
+	path := b.state.path("", originFile)
+	origin, err := readRecord[round.Origin](path)
+	if origin == nil && err == nil {
+		defer b.cluster.CloseIdle()
+		if origin, err = b.cluster.Origin(b.lifetime, name); err == nil {
+			origin, err = writeOnce(path, origin)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	b.kit, b.cluster, b.shapes.first = b.kit.ForModel(origin), b.cluster.ForOrigin(origin), []round.OrderedShape{origin.Shape}
+	// The rounds from which keys were installed are the first model's, and mean nothing here.
+	for i := range b.keys {
+		b.keys[i].fromRound = 0
+	}
+	return nil
+}
+
+// Refresh asks the cluster whether the model has a new shape, checks the operators'
+// signatures, and reports whether anything changed. [Bank.OpenRound], [Bank.Status]
+// and [Bank.Fetch] do that by themselves when it is needed.
+func (b *Bank) Refresh(ctx context.Context) (changed bool, err error) { return call(ctx, b, b.refresh) }
+
+func (b *Bank) refresh(ctx context.Context) (changed bool, err error) {
+	ordered, err := b.cluster.Shapes(ctx)
+	if err != nil {
+		return false, err
+	}
+	before, list := b.shapes.all(), slices.Concat(b.shapes.first, ordered)
+	if len(list) > 0 || len(before) > 0 {
+		if err := b.state.keepShapes(list); err != nil {
+			return false, err
+		}
+	}
+	b.shapes.mu.Lock()
+	defer b.shapes.mu.Unlock()
+	b.shapes.list = list
+	return !slices.EqualFunc(before, list, func(a, b round.OrderedShape) bool { return a.Order == b.Order }), nil
+}
+
+// refreshUnlessKnown reads the orders again if the newest shape is not that of the given order.
+func (b *Bank) refreshUnlessKnown(ctx context.Context, order round.Hash) (err error) {
+	if known := cmp.Or(b.shapes.in(newest), &round.OrderedShape{}); known.Order != order {
+		_, err = b.refresh(ctx)
+	}
+	return err
+}
+
+// keepShapes replaces its file. If two processes race, the older list may win, and
+// that only costs another reading of the orders.
+func (d stateDir) keepShapes(list []round.OrderedShape) error {
+	path := d.path("", shapesFile)
+	text, err := durable.EncodeRecord(list)
+	if err = cmp.Or(err, makeFolderFor(path)); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, 0o600)
+}
+
+func (b *Bank) layoutIn(n round.Number) model.Layout {
+	if shape := b.shapes.in(n); shape != nil {
+		return shape.Layout
+	}
+	return b.kit.Federation.Model
+}
+
+// baseKeyID returns the id of the key in the kit that round n's key is, or is derived from.
+func (b *Bank) baseKeyID(n round.Number, key round.KeyID) round.KeyID {
+	if shape := b.shapes.in(n); shape != nil {
+		return shape.BaseKey
+	}
+	return key
+}
+
+// keyFor returns the key of round n, given the key in the kit that the bank would use
+// for it. The plan is one operator's word, so it must be at least as good as that
+// key's own, or as the limits that the bank has accepted for this model.
+func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
+	shape, name := b.shapes.in(n), cmp.Or(b.cluster.Model(), round.FirstModel)
+	if shape == nil {
+		return base, nil
+	}
+	// An expelled bank still holds the older keys, and could derive whatever comes from them.
+	if shape.BaseKey != base.ID() {
+		return nil, refusal.New(refusal.WrongKey, "round %d of model %s is under a key derived from %s, and this bank's key is %x; "+
+			"install the federation's current key, or ask the operator to rotate to it", n, name, shape.BaseKey, base.ID())
+	}
+	limits, accepted := b.kit.Federation.Accepted[name]
+	if !accepted {
+		limits = base.Plan().Limits()
+	}
+	if err := limits.Admit(shape.Plan); err != nil {
+		return nil, refusal.New(refusal.Terms, "the plan of model %s is weaker than this bank has agreed to: %v; "+
+			"if the banks have agreed to that, run 'sealedsum model accept', and otherwise tell them", name, err)
+	}
+	b.shapes.mu.Lock()
+	defer b.shapes.mu.Unlock()
+	if b.shapes.keys[shape.Order] == nil {
+		key, err := base.ForShape(shape.Order, shape.Plan)
+		if err != nil {
+			return nil, refusal.New(refusal.Terms, "the plan of model %s cannot be used: %v; tell the other banks", name, err)
+		}
+		b.shapes.keys[shape.Order] = key
+	}
+	return b.shapes.keys[shape.Order], nil
+}
+
+// spoolKeys returns every key under which the bank may have kept ciphertext for round n.
+func (b *Bank) spoolKeys(n round.Number) keyring {
+	if i := b.keys.index(b.baseKeyID(n, round.KeyID{})); i >= 0 {
+		if key, err := b.keyFor(n, b.keys[i].Key); err == nil {
+			return keyring{{Key: key}}
+		}
+	}
+	return b.keys
+}
+
+// submitInShape is submit for a bank that may not have heard of the round's shape yet.
+func (b *Bank) submitInShape(ctx context.Context, n round.Number, weight uint64, values []float32) (*Submission, error) {
+	before := b.layoutIn(n)
+	submission, err := b.submit(ctx, n, weight, values)
+	if !refusal.Is(err, refusal.WrongKey, refusal.Terms) {
+		return submission, err
+	}
+	if changed, refreshErr := b.refresh(ctx); refreshErr != nil || !changed {
+		return nil, cmp.Or(refreshErr, err)
+	}
+	// Even if the number of values is the same, they would land in the wrong tensors.
+	if after := b.layoutIn(n); !after.Equal(before) {
+		return nil, refusal.New(refusal.BadUpdate, "the model has a new shape in round %d, with %d parameters; 'sealedsum describe' lists its tensors",
+			n, after.Parameters())
+	}
+	return b.submit(ctx, n, weight, values)
+}
+
+// keyOfRound is keyOf for a bank that may not have heard of the round's shape yet.
+func (b *Bank) keyOfRound(ctx context.Context, m *round.Manifest) (*ckks.Key, error) {
+	shape := b.shapes.in(m.Round)
+	if shape == nil && b.keys.index(m.Key.ID) < 0 || shape != nil && shape.Key().ID != m.Key.ID {
+		if _, err := b.refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return b.keyOf(m)
+}

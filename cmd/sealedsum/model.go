@@ -1,0 +1,248 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func newModelCommand() *cobra.Command {
+	cmd := newGroup("model", "Run several models with the same kits, or give one a new shape",
+		newModelListCommand(), newModelAddCommand(), newModelReshapeCommand(), newModelAcceptCommand())
+	cmd.Long = cmd.Short + ".\n\n" +
+		"Each model has its own rounds, roster, settings, terms and plan. Other commands choose one\n" +
+		"with --model NAME. The model that the federation was dealt with is called \"" + round.FirstModel + "\"."
+	return cmd
+}
+
+func newModelListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list --kit KIT", Short: "Show each model and its rounds", Args: cobra.NoArgs}
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		s, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		models := append([]api.ModelSummary{{Name: round.FirstModel, OpenRound: s.OpenRound, LatestPublished: s.LatestPublished, Why: s.Why}}, s.Models...)
+		return printResult(cmd, map[string]any{"models": models}, func(w io.Writer) { printModels(w, models) })
+	})
+}
+
+func printModels(w io.Writer, models []api.ModelSummary) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "MODEL\tLATEST\tSTATE")
+	for _, m := range models {
+		fmt.Fprintf(table, "%s\t%d\t%s\n", m.Name, m.LatestPublished, m.Why)
+	}
+}
+
+// limitFlags are the parts of a plan that an operator may choose. Zero keeps a value.
+func limitFlags(cmd *cobra.Command) *plan.Limits {
+	l := new(plan.Limits)
+	cmd.Flags().Float64Var(&l.Bound, "bound", 0, "the largest magnitude of any value")
+	cmd.Flags().Float64Var(&l.Tolerance, "tolerance", 0, "the largest error in any averaged value")
+	cmd.Flags().Float64Var(&l.NormLimit, "norm-limit", 0, "the largest L2 norm of an update, if uploads are screened")
+	return l
+}
+
+func withDefaults(l, defaults plan.Limits) plan.Limits {
+	return plan.Limits{Bound: cmp.Or(l.Bound, defaults.Bound), Tolerance: cmp.Or(l.Tolerance, defaults.Tolerance), NormLimit: cmp.Or(l.NormLimit, defaults.NormLimit)}
+}
+
+// planShape plans for the tensors of a file. What the limits leave out is as in the
+// model that c and its ledger are about.
+func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, path string, limits plan.Limits, quorum int) (shape round.Shape, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return shape, err
+	}
+	defer file.Close()
+	if shape.Layout, err = model.ReadLayout(file); err != nil {
+		return shape, fmt.Errorf("%s: %w", path, err)
+	}
+	request, dealt := c.Federation().Plan, c.Federation().Plan.Limits()
+	if shape.BaseKey = ledger.Settings.Key.ID; ledger.Shape != nil {
+		request, shape.BaseKey = ledger.Shape.Plan.Request, ledger.Shape.BaseKey
+	}
+	var roster residue.Roster
+	for _, m := range ledger.Members {
+		if m.Cap > 0 {
+			roster = append(roster, residue.WeightRange{Least: m.Least, Cap: m.Cap})
+		}
+	}
+	limits = withDefaults(limits, request.Limits())
+	request.Parameters, request.Bound, request.Tolerance, request.NormLimit = shape.Layout.Parameters(), limits.Bound, limits.Tolerance, limits.NormLimit
+	if shape.Plan, err = plan.New(request.ForRoster(roster, quorum)); err != nil {
+		return shape, err
+	}
+	if weaker := dealt.Admit(shape.Plan); weaker != nil {
+		cmd.PrintErrf("Warning: this plan is weaker than the one that the banks were dealt: %v. No bank uses it until it has run 'sealedsum model accept'.\n", weaker)
+	}
+	return shape, nil
+}
+
+func newModelAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "add --kit KIT NAME FILE.safetensors", Args: cobra.ExactArgs(2),
+		Short: "As an operator, start another model with the tensors of a file",
+		Long: "As an operator, start another model. Only the names and shapes of the file's tensors are used.\n\n" +
+			"The model starts with the first model's roster, and with its plan, terms and settings unless\n" +
+			"flags say otherwise. The terms may only be stricter. Banks need no new kit.",
+	}
+	flags, limits := cmd.Flags(), limitFlags(cmd)
+	quorum := flags.Int("quorum", 0, "banks needed to publish; it is also the least that one operator can set later")
+	share := flags.Int("largest-share", 0, "the most of a round's weight that one bank may have, in `percent`")
+	deadline := flags.Duration("deadline", 0, "from a round's opening to its planned close")
+	cadence := flags.Duration("cadence", 0, "from one opening to the next; 0 is as soon as the last publishes")
+	manual := flags.Bool("manual", false, "an operator opens each round")
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+		ledger, err := c.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		m := round.NewModel{
+			Name: args[0], Terms: round.Terms{Quorum: cmp.Or(*quorum, ledger.Terms.Quorum), LargestShare: cmp.Or(*share, ledger.Terms.LargestShare)},
+			Settings: round.Amendment{
+				Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline),
+				Cadence: valueIfSet(cmd, "cadence", cadence), Manual: valueIfSet(cmd, "manual", manual),
+			},
+		}
+		if m.Shape, err = planShape(cmd, c, ledger, args[1], *limits, m.Terms.Quorum); err != nil {
+			return err
+		}
+		if _, err := c.Order(ctx, round.Instruction{AddModel: &m}); err != nil {
+			return err
+		}
+		status, err := awaitModel(ctx, c, m.Name)
+		if err != nil {
+			return err
+		}
+		result := map[string]any{"model": m.Name, "plan": m.Shape.Plan, "open_round": status.OpenRound}
+		return printResult(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "Model %s has %s.\n%s\n", m.Name, &m.Shape, status.Why) })
+	})
+}
+
+// awaitModel waits a little for a new model's first round, so that banks can submit at once.
+func awaitModel(ctx context.Context, first *remote.Cluster, name string) (*api.Status, error) {
+	const patience, pause = 30 * time.Second, 100 * time.Millisecond
+	c, err := first.ForModel(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := c.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for until := time.Now().Add(patience); ; time.Sleep(pause) {
+		status, err := c.Status(ctx)
+		if err != nil || status.NewestRound > 0 || status.Blocked || ledger.Settings.Manual || time.Now().After(until) {
+			return status, err
+		}
+	}
+}
+
+func newModelReshapeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "reshape --kit KIT NAME FILE.safetensors", Args: cobra.ExactArgs(2),
+		Short: "As an operator, give a model the tensors of a file from its next round on",
+		Long: "As an operator, give a model the tensors of a file from its next round on. The open round\n" +
+			"keeps its shape, and published rounds stay readable. Banks need no new kit.",
+	}
+	limits := limitFlags(cmd)
+	return federationCommand(cmd, func(ctx context.Context, first *remote.Cluster, args []string) error {
+		c, err := first.ForModel(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		ledger, err := c.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		shape, err := planShape(cmd, c, ledger, args[1], *limits, ledger.Terms.Quorum)
+		if err != nil {
+			return err
+		}
+		outcome, err := c.Order(ctx, round.Instruction{Reshape: &shape})
+		if err != nil {
+			return err
+		}
+		return printOutcome(cmd, outcome, fmt.Sprintf("Model %s has %d parameters", args[0], shape.Plan.Parameters))
+	})
+}
+
+// rotateModels moves every model to a new key. One whose key is derived keeps its
+// layout and its plan, and gets a new shape that differs only in the base key.
+func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key) (*api.Outcome, error) {
+	ledger, err := c.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if key.Holders != nil && (ledger.Shape != nil || len(ledger.Models) > 0) {
+		return nil, refusal.New(refusal.BadRequest, "a federation that has added or reshaped a model cannot have key holders")
+	}
+	order := round.Instruction{Amend: &round.Amendment{Key: &key}}
+	if ledger.Shape != nil {
+		order = round.Instruction{Reshape: &round.Shape{Layout: ledger.Shape.Layout, Plan: ledger.Shape.Plan, BaseKey: key.ID}}
+	}
+	outcome, err := c.Order(ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range outcome.Models {
+		added, err := c.ForModel(ctx, name)
+		if err == nil {
+			_, err = rotateModels(ctx, added, key)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("model %s still has the old key, so run this again: %w", name, err)
+		}
+	}
+	return outcome, nil
+}
+
+func newModelAcceptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "accept --kit KIT NAME [--bound B] [--tolerance T]", Args: cobra.ExactArgs(1),
+		Short: "As a bank, take part in a model whose bound or tolerance is larger than the kit's",
+		Long: "As a bank, set the largest bound, tolerance and norm limit that it accepts for one model.\n" +
+			"Each that is left out is that of the key that the bank was dealt.",
+	}
+	limits, dir := limitFlags(cmd), cmd.Flags().String("kit", "", "your kit")
+	require(cmd, "kit")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		federation, err := kit.ReadFederation(*dir)
+		if err != nil {
+			return err
+		}
+		accepted := withDefaults(*limits, federation.Plan.Limits())
+		if !(accepted.Bound > 0 && accepted.Tolerance > 0 && accepted.NormLimit >= 0) {
+			return refusal.New(refusal.BadRequest, "the bound, the tolerance and the norm limit must be positive")
+		}
+		if federation.Accepted == nil {
+			federation.Accepted = map[string]plan.Limits{}
+		}
+		federation.Accepted[args[0]] = accepted
+		if err := federation.Write(*dir); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]any{"model": args[0], "accepted": accepted}, func(w io.Writer) {
+			fmt.Fprintf(w, "For model %s, this kit now accepts a bound of up to %g and a tolerance of up to %g.\n", args[0], accepted.Bound, accepted.Tolerance)
+		})
+	}
+	return cmd
+}

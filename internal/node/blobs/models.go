@@ -1,0 +1,34 @@
+package blobs
+
+import "path"
+
+// ModelFolder holds the files of an added model, laid out as the first model's are.
+func ModelFolder(name string) string { return "model-" + name }
+
+// ModelDisk returns the part of a disk that belongs to a model. The first model, "", has the top.
+func ModelDisk(d Disk, name string) Disk {
+	if name == "" {
+		return d
+	}
+	return folderDisk{d, ModelFolder(name)}
+}
+
+type folderDisk struct {
+	Disk
+	folder string
+}
+
+func (d folderDisk) Put(name string, data []byte) error {
+	return d.Disk.Put(path.Join(d.folder, name), data)
+}
+
+func (d folderDisk) Get(name string, buf []byte) ([]byte, error) {
+	return d.Disk.Get(path.Join(d.folder, name), buf)
+}
+
+func (d folderDisk) List(dir string) ([]string, error) { return d.Disk.List(path.Join(d.folder, dir)) }
+func (d folderDisk) Remove(name string) error          { return d.Disk.Remove(path.Join(d.folder, name)) }
+
+// ShareDiskWith makes this store's failed writes count as the first model's. Only that
+// model marks nodes down, and it may itself be writing nothing. Call it before Run.
+func (s *Store) ShareDiskWith(first *Store) { s.disk.diskHealth = first.disk.diskHealth }

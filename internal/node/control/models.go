@@ -1,0 +1,36 @@
+package control
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// trackNodes keeps the ledger's list of nodes true. Only the first model watches the
+// nodes themselves, so further models send no probes, and all agree on who is down.
+func (c *Controller) trackNodes(ctx context.Context) {
+	if c.View.First == nil {
+		c.watchNeighbours(ctx)
+	} else {
+		c.copyNodes(ctx)
+	}
+}
+
+// copyNodes passes each start, mark, drain and removal on from the first model to this one.
+func (c *Controller) copyNodes(ctx context.Context) {
+	for ctx.Err() == nil {
+		first, firstChanged := c.View.First.Head()
+		state, _ := c.View.State()
+		if state.CopyNodes(first) == nil {
+			clock.Await(ctx, firstChanged, nil, timing.Idle)
+			continue
+		}
+		c.View.AwaitHead(ctx, state, c.turn(first))
+		if _, err := c.update(ctx, "copy the list of nodes", func(s *round.State) (*round.Change, error) { return s.CopyNodes(first), nil }); err != nil {
+			clock.Sleep(ctx, timing.Retry)
+		}
+		c.View.AwaitHead(ctx, state, timing.Retry)
+	}
+}

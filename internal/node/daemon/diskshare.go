@@ -1,0 +1,92 @@
+package daemon
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A model may take any free space but that which the others need for their next
+// rounds. No model can claim more than an equal part of the disk in that way.
+
+// diskUse is one model's claim on the disk, in bytes.
+type diskUse struct{ holds, needs int64 }
+
+// allowance returns how much more model i may store.
+func allowance(free int64, uses []diskUse, i int) int64 {
+	capacity := free
+	for _, u := range uses {
+		capacity += u.holds
+	}
+	keptFor := func(u diskUse) int64 { return max(min(capacity/int64(len(uses))-u.holds, u.needs), 0) }
+	unclaimed := free
+	for j, u := range uses {
+		if j != i {
+			unclaimed -= keptFor(u)
+		}
+	}
+	return max(unclaimed, keptFor(uses[i]))
+}
+
+// mayStore reports whether this model may take so many of the disk's free bytes.
+func (d *daemon) mayStore(bytes, free int64) bool {
+	all := d.models.all()
+	if len(all) == 1 {
+		return true
+	}
+	uses, self, othersNeed := make([]diskUse, len(all)), 0, int64(0)
+	for i, m := range all {
+		state, _ := m.ledger.State()
+		if uses[i].needs = roundBytes(state, round.NodeName(d.config.Name)); m == d {
+			self = i
+		} else {
+			othersNeed += uses[i].needs
+		}
+	}
+	// Measuring the folders is slow, and needed only when the disk is getting full.
+	if bytes <= free-othersNeed {
+		return true
+	}
+	for i, holds := range d.diskUse.measure(all) {
+		uses[i].holds = holds
+	}
+	return bytes <= allowance(free, uses, self)
+}
+
+// roundBytes is a generous estimate of what a model's next round puts on one node.
+func roundBytes(s *round.State, node round.NodeName) int64 {
+	// Partial sums and results take about as much as a few more banks.
+	const sumsAsBanks = 8
+	r := s.Rounds[s.Newest]
+	if r == nil {
+		return 0
+	}
+	share, _ := r.ShareOf(node)
+	return int64(min(float64(share)*float64(r.Banks/len(r.Groups)+sumsAsBanks), math.MaxInt64/(round.MaxAddedModels+2)))
+}
+
+// diskMeter remembers for a moment how much each model holds.
+type diskMeter struct {
+	mu    sync.Mutex
+	holds []int64
+	at    time.Time
+}
+
+func (m *diskMeter) measure(all []*daemon) []int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.holds) != len(all) || time.Since(m.at) > timing.Retry {
+		m.holds = []int64{all[0].disk.Bytes(".")}
+		for _, added := range all[1:] {
+			holds := added.disk.Bytes(blobs.ModelFolder(added.model()))
+			m.holds[0] -= holds
+			m.holds = append(m.holds, holds)
+		}
+		m.at = time.Now()
+	}
+	return m.holds
+}

@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Each added model has a Server of its own, with the same Routes. The first model's
+// Server hands it the requests under /v1/models/NAME.
+
+const modelPattern = api.ModelsPath + "{model}/"
+
+// AddModel starts to serve an added model.
+func (s *Server) AddModel(name string, other *Server) { s.models.Store(name, other) }
+
+func (s *Server) model(name string) *Server {
+	found, _ := s.models.Load(name)
+	other, _ := found.(*Server)
+	return other
+}
+
+func (s *Server) routeToModel() http.HandlerFunc {
+	refuse := s.counted(Route{modelPattern, anyone, (*Server).absentModel})
+	return func(w http.ResponseWriter, r *http.Request) {
+		name := r.PathValue("model")
+		other := s.model(name)
+		if other == nil {
+			refuse(w, r)
+			return
+		}
+		request, url := *r, *r.URL
+		url.Path, url.RawPath = "/v1"+strings.TrimPrefix(url.Path, api.ModelsPath+name), ""
+		request.URL = &url
+		other.ServeHTTP(w, &request)
+	}
+}
+
+// absentModel asks the ledger before it denies a model, which may only just have been added.
+func (s *Server) absentModel(c *call) error {
+	state, err := s.Node.View.Fresh(c.Context())
+	if err != nil {
+		return err
+	}
+	name := c.PathValue("model")
+	if state.AddedModel(name) == nil {
+		return round.NoSuchModel(name)
+	}
+	return refusal.New(refusal.Unavailable, "model %s is starting on this node; try another", name)
+}
+
+// neededByModels says why an added model cannot do without a draining node yet, or returns "".
+func (s *Server) neededByModels(ctx context.Context, name round.NodeName) string {
+	first, err := s.Node.View.Fresh(ctx)
+	if err != nil {
+		return "the ledger cannot be read"
+	}
+	leaving, _ := first.Node(name)
+	for _, model := range first.ModelNames() {
+		why := "this node has not started it yet"
+		if other := s.model(model); other != nil {
+			why = other.stillNeeds(ctx, leaving)
+		}
+		if why != "" {
+			return fmt.Sprintf("in model %s, %s", model, why)
+		}
+	}
+	return ""
+}
+
+func (s *Server) stillNeeds(ctx context.Context, leaving round.Node) string {
+	handover := s.handover(ctx)
+	state, err := s.Node.View.Fresh(ctx)
+	if err != nil {
+		return "the ledger cannot be read"
+	}
+	// Until the model has heard of this very drain, it may give the node more shards.
+	if copied, _ := state.Node(leaving.Name); !copied.Draining || copied.DrainOrder != leaving.DrainOrder {
+		return "the drain has not begun"
+	}
+	return state.StillNeeded(leaving.Name, handover)
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// keyPrefix starts every key. An added model's keys have "models/NAME/" after it.
+	keyPrefix = "sealedsum/v1/"
+	// modelPollEvery is rare, so that an idle model costs little, and still keeps its view
+	// from going stale. Every request that needs an up-to-date view makes its own read.
+	modelPollEvery = timing.MaxStaleness * 2 / 5
+)
+
+// ForModel returns the ledger of an added model, given its policy before any order.
+// It has its own keys in the same etcd, so no transaction of one model waits for another's.
+func (l *Ledger) ForModel(first round.Policy, log *slog.Logger) *Ledger {
+	other := New(modelKV{l.kv, keyPrefix + "models/" + first.Model + "/"}, first, l.node, log)
+	other.pollEvery = modelPollEvery
+	return other
+}
+
+// createModels restores the added models. That must come before the first model's
+// head, because a node that finds a model without a head starts it at round 1.
+func (l *Ledger) createModels(ctx context.Context, g round.Genesis) error {
+	if g.Past == nil {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(g.Past.Models)) {
+		if err := l.ForModel(round.Policy{Model: name}, l.log).Create(ctx, round.Genesis{Nodes: g.Nodes, Past: g.Past.Models[name]}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// modelKV shows one model's keys as if they were the only ones.
+type modelKV struct {
+	kv     KV
+	prefix string
+}
+
+func (m modelKV) stored(key string) string { return m.prefix + strings.TrimPrefix(key, keyPrefix) }
+
+func (m modelKV) shown(entries []Entry) []Entry {
+	entries = slices.Clone(entries)
+	for i, e := range entries {
+		entries[i].Key = keyPrefix + strings.TrimPrefix(e.Key, m.prefix)
+	}
+	return entries
+}
+
+func (m modelKV) Revision(ctx context.Context, key string) (int64, error) {
+	return m.kv.Revision(ctx, m.stored(key))
+}
+
+func (m modelKV) List(ctx context.Context, prefix string) ([]Entry, error) {
+	entries, err := m.kv.List(ctx, m.stored(prefix))
+	return m.shown(entries), err
+}
+
+func (m modelKV) Txn(ctx context.Context, guards []Guard, ops []Op) (bool, error) {
+	guards, ops = slices.Clone(guards), slices.Clone(ops)
+	for i, g := range guards {
+		guards[i].Key = m.stored(g.Key)
+	}
+	for i, op := range ops {
+		ops[i].Key = m.stored(op.Key)
+	}
+	return m.kv.Txn(ctx, guards, ops)
+}
+
+func (m modelKV) Watch(ctx context.Context, prefix string, after int64, apply func([]Entry) error) error {
+	return m.kv.Watch(ctx, m.stored(prefix), after, func(entries []Entry) error { return apply(m.shown(entries)) })
+}

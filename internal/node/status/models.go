@@ -1,0 +1,35 @@
+package status
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// addedModels has the *Service of each added model that runs on this node, by its name.
+type addedModels struct{ sync.Map }
+
+// AddModel makes the first model's status tell of another.
+func (s *Service) AddModel(name string, other *Service) { s.models.Store(name, other) }
+
+// describeModels says which model a status is about, and sums up the ones that it has added.
+func (s *Service) describeModels(state *round.State, status *api.Status) {
+	if status.Model = state.Model; state.Shape != nil {
+		status.ShapeOrder = state.Shape.Order
+	}
+	for _, name := range state.ModelNames() {
+		summary := api.ModelSummary{Name: name, Why: "It is starting on this node."}
+		found, _ := s.models.Load(name)
+		if other, ok := found.(*Service); ok && other.View.Joined() {
+			its, _ := other.View.State()
+			described := other.Describe(its, nil)
+			summary.OpenRound, summary.LatestPublished, summary.Why = described.OpenRound, described.LatestPublished, described.Why
+			if missing := len(its.UnheededRevocations(&state.Policy)); missing > 0 {
+				status.Warnings = append(status.Warnings, fmt.Sprintf("Model %s lacks %s that 'sealedsum log' shows: give the order again.", name, count(missing, "revocation")))
+			}
+		}
+		status.Models = append(status.Models, summary)
+	}
+}

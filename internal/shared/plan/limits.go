@@ -1,0 +1,29 @@
+package plan
+
+import "fmt"
+
+// Limits are the weakest plan that a bank accepts for a model. A single operator can
+// add a model or reshape one, so a bank must not take that plan on trust.
+type Limits struct {
+	// Bound limits how far one bank can move the average.
+	Bound     float64 `json:"bound"`
+	Tolerance float64 `json:"tolerance"`
+	// NormLimit is 0 if uploads need not be screened.
+	NormLimit float64 `json:"norm_limit,omitempty"`
+}
+
+// Limits returns the limits that the request just meets.
+func (req Request) Limits() Limits { return Limits{req.Bound, req.Tolerance, req.NormLimit} }
+
+// Admit refuses a plan that is weaker than the limits in any respect.
+func (l Limits) Admit(p Plan) error {
+	switch {
+	case p.Bound > l.Bound:
+		return fmt.Errorf("its bound of %g is above %g", p.Bound, l.Bound)
+	case p.Tolerance > l.Tolerance:
+		return fmt.Errorf("its tolerance of %g is coarser than %g", p.Tolerance, l.Tolerance)
+	case l.NormLimit > 0 && (p.NormLimit == 0 || p.NormLimit > l.NormLimit):
+		return fmt.Errorf("it does not limit an update's norm to %g", l.NormLimit)
+	}
+	return nil
+}
