@@ -2,6 +2,8 @@ package voter
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -107,7 +109,7 @@ func (d *directory) pointConn() {
 	voters := d.likelyVoters(d.saved.Membership)
 	home := slices.IndexFunc(voters, func(p Peer) bool { return p.Name == d.self.Name })
 	if home < 0 {
-		home = int(hashOf(d.self.Name) % uint64(len(voters)))
+		home = homeOf(d.self.Name, len(voters))
 	}
 	var urls []string
 	for _, p := range slices.Concat(voters[home:], voters[:home]) {
@@ -116,6 +118,13 @@ func (d *directory) pointConn() {
 	if err := d.conn.SetEndpoints(urls); err != nil {
 		d.log.Warn("could not connect to a ledger voter", "error", err)
 	}
+}
+
+// homeOf picks the voter that a node without a vote talks to. It needs a hash that
+// mixes well: FNV modulo 5 sent nearly all of node-1 to node-100 to one voter.
+func homeOf(name string, voters int) int {
+	hash := sha256.Sum256([]byte(name))
+	return int(binary.BigEndian.Uint64(hash[:]) % uint64(voters))
 }
 
 // likelyVoters falls back on the founders while no membership is known.
