@@ -44,7 +44,17 @@ type Bank struct {
 	Kit     *kit.Kit
 	Cluster *remote.Cluster
 	// turn is the latest, whose link the bank's calls share.
-	turn atomic.Pointer[Turn]
+	turn  atomic.Pointer[Turn]
+	nodes nodesFile
+}
+
+// nodesFile stands in for the file in which a bank's commands remember the nodes.
+type nodesFile struct{ listings atomic.Value }
+
+func (f *nodesFile) Store(listings []remote.Listing) { f.listings.Store(listings) }
+func (f *nodesFile) Load() []remote.Listing {
+	listings, _ := f.listings.Load().([]remote.Listing)
+	return listings
 }
 
 // OpenBank reads a bank's kit from the folder of a deal.
@@ -58,10 +68,11 @@ func OpenBank(kits string, name round.Bank, weightCap uint64) (*Bank, error) {
 	return b, nil
 }
 
-// Reconnect makes the bank forget its TLS sessions and all that it has learnt of
-// the nodes, as a newly started command would.
+// Reconnect makes the bank forget its TLS sessions and which nodes have failed, as a
+// newly started command would.
 func (b *Bank) Reconnect() {
 	b.Cluster = remote.New(b.Kit, func(next http.RoundTripper) http.RoundTripper { return transport{b, next} })
+	b.Cluster.UseMemory(&b.nodes)
 }
 
 // NewestKey returns the newest key in the bank's kit.

@@ -35,9 +35,28 @@ type Memory interface {
 // of there. Call it before the first call on the cluster.
 func (c *Cluster) UseMemory(memory Memory) {
 	c.memory = memory
-	for _, listing := range memory.Load() {
+	listings := memory.Load()
+	for _, listing := range listings {
 		c.nodes.addFallbacks(listing.Nodes)
 	}
+	group := agreedGroup(listings)
+	c.nodes.prefer(func(name round.NodeName) bool {
+		return slices.ContainsFunc(group, func(a api.Address) bool { return a.Name == name })
+	})
+}
+
+// agreedGroup returns the nodes that served the bank last, if two nodes have named the
+// same ones. Asking those first saves a handshake with a node of another group. One
+// node's word is not enough, or a node that lies could have the bank always ask it first.
+func agreedGroup(listings []Listing) []api.Address {
+	for i, listing := range listings {
+		agrees := func(other Listing) bool { return slices.Equal(other.Nodes, listing.Nodes) }
+		// A list that was cut short would send every bank to the same few nodes.
+		if len(listing.Nodes) < maxListed && slices.ContainsFunc(listings[i+1:], agrees) {
+			return listing.Nodes
+		}
+	}
+	return nil
 }
 
 // Addresses returns the nodes of the kit, and those that have been heard of since.

@@ -30,3 +30,13 @@ func TestAListThatDoesNotChangeIsWrittenOnlyTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAGroupThatTwoNodesNamedIsAskedFirst(t *testing.T) {
+	group, liar := []api.Address{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []api.Address{{Name: "c"}}
+	if got := agreedGroup([]Listing{{"c", liar}, {"a", group}}); got != nil {
+		t.Errorf("one node's word made the bank prefer %v", got)
+	}
+	if got := agreedGroup([]Listing{{"c", liar}, {"a", group}, {"b", group}}); !slices.Equal(got, group) {
+		t.Errorf("the bank prefers %v", got)
+	}
+}
