@@ -611,6 +611,7 @@ components:
             ingest: {type: array, description: 'Bytes a second, oldest first.', items: {type: integer}}
             ingest_step_s: {type: number}
             roster: {type: array, nullable: true, items: {type: object, required: [bank, state]}}
+            groups: {type: integer, description: 'With several, shards has each group’s in turn, and then the result’s.'}
             shards: {type: array, nullable: true, items: {type: array, items: {type: object, required: [node, state]}}}
             gaps: {type: array, items: {type: object, required: [first, last, reason]}}
     RoundSummary:
@@ -652,6 +653,7 @@ components:
         revision: {type: integer}
         round: {type: integer, description: The newest round that the node has seen.}
         round_age_ns: {type: integer, description: 'How long ago it saw that round open, by its own clock.'}
+        receipts: {type: object, additionalProperties: {type: integer}, description: 'That round’s receipts in each group of banks that the node follows.'}
         unfinished: {type: integer}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
         expiring:

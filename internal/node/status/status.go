@@ -58,6 +58,12 @@ func (s *Service) Health() *api.Health {
 	}
 	h.Rejected = s.Relay.Rejections(state)
 	h.Round, h.RoundAge = s.Control.NewestSeen()
+	h.Receipts = map[int]int{}
+	for id, group := range state.Groups {
+		if id.Round == h.Round && len(group.Receipts) > 0 {
+			h.Receipts[id.Group] = len(group.Receipts)
+		}
+	}
 	h.Unfinished, h.Lacking = s.Fold.Backlog(state)
 	h.Unfinished += s.Blobs.Missing()
 	return h
@@ -115,7 +121,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	for _, r := range state.SortedRounds() {
 		status.Rounds = append(status.Rounds, api.RoundSummary{
 			Round: r.Number, Phase: r.Phase, OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, PublishedAt: r.PublishedAt,
-			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: state.ReceiptCount(r), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
+			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: receiptCount(state, r, nodes), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
 		})
 	}
 	s.describeModels(state, status)
@@ -125,7 +131,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	}
 	if r := state.Rounds[state.Newest]; r != nil {
 		status.Phase, status.Quorum, status.LargestShare, status.Banks = r.Phase, r.Quorum, r.LargestShare, r.Banks
-		status.Receipts = state.ReceiptCount(r)
+		status.Receipts = receiptCount(state, r, nodes)
 		status.DeadlineInS = (r.Deadline - s.Control.RoundAge(state)).Seconds()
 		if r.Phase == round.Open {
 			status.OpenRound = r.Number
@@ -144,6 +150,25 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 		status.Why += " The cluster was restored from a backup, and has no latest round until a new one publishes."
 	}
 	return status
+}
+
+// receiptCount takes the word of each group's own nodes, where they have been asked.
+// The view alone is a few seconds behind on the groups that it does not follow.
+func receiptCount(state *round.State, r *round.Round, nodes []api.NodeStatus) (total int) {
+	if r.IsPublished() {
+		return r.BanksIn
+	}
+	for group := range r.Groups {
+		g := state.Groups[round.GroupID{Round: r.Number, Group: group}]
+		count := max(len(g.Receipts), g.Summary.Banks)
+		for _, node := range nodes {
+			if h := node.Health; h != nil && h.Round == r.Number && !state.Follows(group) {
+				count = max(count, h.Receipts[group])
+			}
+		}
+		total += count
+	}
+	return total
 }
 
 // survey asks every node how it is. Concurrent callers share one survey.
@@ -194,21 +219,24 @@ func (s *Service) why(state *round.State, status *api.Status) string {
 // lostPieces describes a receipted piece that no replica can get, if there is one.
 func lostPieces(state *round.State, r *round.Round, nodes []api.NodeStatus) string {
 	// Two replicas that each lack a piece hold up their shard, even if the pieces differ.
-	stuck, silent := map[int]int{}, map[round.NodeName]bool{}
+	stuck, silent := map[round.GroupShard]int{}, map[round.NodeName]bool{}
+	shardOf := func(l api.Lack) round.GroupShard {
+		return round.GroupShard{GroupID: state.GroupOf(r, l.Bank), Shard: l.Shard}
+	}
 	var lacks []api.Lack
 	for _, node := range nodes {
 		if silent[node.Name] = node.Health == nil; node.Health != nil {
-			counted := map[int]bool{}
+			counted := map[round.GroupShard]bool{}
 			for _, lack := range node.Health.Lacking {
-				if lack.Round == r.Number && !counted[lack.Shard] {
-					stuck[lack.Shard]++
-					lacks, counted[lack.Shard] = append(lacks, lack), true
+				if lack.Round == r.Number && !counted[shardOf(lack)] {
+					stuck[shardOf(lack)]++
+					lacks, counted[shardOf(lack)] = append(lacks, lack), true
 				}
 			}
 		}
 	}
 	for _, lack := range lacks {
-		if stuck[lack.Shard] < round.AcksNeeded {
+		if stuck[shardOf(lack)] < round.AcksNeeded {
 			continue
 		}
 		var hopes []string
@@ -228,6 +256,11 @@ func lostPieces(state *round.State, r *round.Round, nodes []api.NodeStatus) stri
 }
 
 func whyUnpublished(state *round.State, r *round.Round) string {
+	for group := range r.Groups {
+		if replicas, waiting := awaitedInGroup(state, r, group); waiting {
+			return fmt.Sprintf("Round %d is closed. Group %d has yet to add up its banks' updates, on %s, %s and %s.", r.Number, group, replicas[0], replicas[1], replicas[2])
+		}
+	}
 	if r.AwaitsKeySums() {
 		return fmt.Sprintf("Round %d is closed, and its key holders are opening it.", r.Number)
 	}
@@ -238,4 +271,17 @@ func whyUnpublished(state *round.State, r *round.Round) string {
 		}
 	}
 	return fmt.Sprintf("Round %d is closed, and about to publish.", r.Number)
+}
+
+// awaitedInGroup returns the replicas of a shard whose last sum the other groups still wait for.
+func awaitedInGroup(state *round.State, r *round.Round, group int) (_ round.ReplicaSet, waiting bool) {
+	id := round.GroupID{Round: r.Number, Group: group}
+	entries, known := state.GroupEntries(id)
+	for shard, replicas := range r.Groups[group] {
+		isSummed := known && (len(entries) == 0 || len(state.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, len(entries))) > 0)
+		if len(r.Groups) > 1 && !isSummed {
+			return replicas, true
+		}
+	}
+	return round.ReplicaSet{}, false
 }

@@ -224,6 +224,8 @@ type Health struct {
 	// was by its own clock. Another node asks before it closes the round.
 	Round    round.Number  `json:"round,omitempty"`
 	RoundAge time.Duration `json:"round_age_ns,omitempty"`
+	// Receipts counts those of Round in each group of banks that it follows.
+	Receipts map[int]int `json:"receipts,omitempty"`
 	// Unfinished counts the shards for which it has yet to fetch or fold something.
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.

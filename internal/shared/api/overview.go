@@ -28,7 +28,10 @@ type Overview struct {
 	IngestStepS float64 `json:"ingest_step_s"`
 	// Roster has the banks of a round that has yet to publish, by name.
 	Roster []BankProgress `json:"roster"`
-	// Shards has the replicas of each shard of the newest round.
+	// Groups is how many groups of banks the newest round has.
+	Groups int `json:"groups"`
+	// Shards has the replicas of each shard of the newest round. With several groups it
+	// has each group's shards in turn, and then those of the result.
 	Shards [][round.Replicas]Replica `json:"shards"`
 	Gaps   []round.Gap               `json:"gaps,omitempty"`
 }
@@ -102,6 +105,9 @@ type Activity struct {
 	// Uploads are those to Round that have no receipt yet.
 	Round   round.Number          `json:"round"`
 	Uploads map[round.Bank]Upload `json:"uploads"`
+	// In lists the banks with a receipt for Round, if the round has several groups.
+	// A node knows only those of its own.
+	In []round.Bank `json:"in,omitempty"`
 	// Ingest is the bytes that banks sent in each IngestStep, the latest last.
 	Ingest []int64 `json:"ingest"`
 }

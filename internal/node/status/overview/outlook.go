@@ -30,7 +30,7 @@ func fill(o *api.Overview, s *round.State, activities []api.Activity) {
 	o.Outlook, o.Gaps = api.Idle, s.Gaps[max(len(s.Gaps)-gapsShown, 0):]
 	o.Ingest, o.IngestStepS = ingestRate(activities), api.IngestStep.Seconds()
 	if r := s.Rounds[s.Newest]; r != nil {
-		o.DeadlineS, o.Shards = r.Deadline.Seconds(), shardMap(s, r, o.Nodes)
+		o.DeadlineS, o.Groups, o.Shards = r.Deadline.Seconds(), len(r.Groups), shardMap(s, r, o.Nodes)
 	}
 	if r := s.Current(); r != nil {
 		o.Roster = roster(s, r, o.DeadlineInS, activities)
@@ -75,10 +75,13 @@ func ingestRate(activities []api.Activity) []int64 {
 }
 
 func roster(s *round.State, r *round.Round, leftS float64, activities []api.Activity) []api.BankProgress {
-	uploads := map[round.Bank]api.Upload{}
+	uploads, in := map[round.Bank]api.Upload{}, map[round.Bank]bool{}
 	for _, a := range activities {
 		if a.Round != r.Number {
 			continue
+		}
+		for _, bank := range a.In {
+			in[bank] = true
 		}
 		for bank, u := range a.Uploads {
 			if sum, seen := uploads[bank]; seen {
@@ -94,7 +97,7 @@ func roster(s *round.State, r *round.Round, leftS float64, activities []api.Acti
 	for _, bank := range slices.Sorted(maps.Keys(s.Members)) {
 		p := api.BankProgress{Bank: bank, State: api.Absent}
 		switch u, began := uploads[bank]; {
-		case s.Receipts[r.Number].Of(bank) != nil:
+		case in[bank] || s.Receipts[r.Number].Of(bank) != nil:
 			p.State = api.In
 		case s.Members[bank].CapIn(r.Number) == 0:
 			continue
@@ -121,8 +124,16 @@ func shardMap(s *round.State, r *round.Round, nodes []api.NodeStatus) [][round.R
 	for _, node := range nodes {
 		health[node.Name] = node.Health
 	}
-	shards := make([][round.Replicas]api.Replica, len(r.Placement))
-	for shard, names := range r.Placement {
+	placement := r.Placement
+	if len(r.Groups) > 1 {
+		placement = append(slices.Concat(r.Groups...), r.Placement...)
+	}
+	shards := make([][round.Replicas]api.Replica, len(placement))
+	for at, names := range placement {
+		group, shard := at/len(r.Placement), at%len(r.Placement)
+		lacks := func(l api.Lack) bool {
+			return l.Round == r.Number && l.Shard == shard && s.GroupOf(r, l.Bank).Group == group
+		}
 		for i, name := range names {
 			_, reported := s.CurrentReport(r.Number, name).Results[shard]
 			state := api.Healthy
@@ -131,12 +142,12 @@ func shardMap(s *round.State, r *round.Round, nodes []api.NodeStatus) [][round.R
 				state = api.Unreachable
 			case h.Problem != "":
 				state = api.Unfit
-			case reported:
+			case reported && at >= len(placement)-len(r.Placement):
 				state = api.Reported
-			case slices.ContainsFunc(h.Lacking, func(l api.Lack) bool { return l.Round == r.Number && l.Shard == shard }):
+			case slices.ContainsFunc(h.Lacking, lacks):
 				state = api.Lacking
 			}
-			shards[shard][i] = api.Replica{Node: name, State: state}
+			shards[at][i] = api.Replica{Node: name, State: state}
 		}
 	}
 	return shards
@@ -149,7 +160,7 @@ func outlook(o *api.Overview, r *round.Round) (api.Outlook, string) {
 	trouble := ""
 	if short := shortShards(o.Shards); short > 0 {
 		trouble = fmt.Sprintf("Of its %d shards, %d cannot reach %d working replicas. "+
-			"No upload can finish, and nothing can publish, until nodes come back or are replaced.",
+			"No upload that needs them can finish, and nothing can publish, until nodes come back or are replaced.",
 			len(o.Shards), short, round.AcksNeeded)
 	}
 	count := map[api.BankState]int{}

@@ -114,7 +114,14 @@ func (r *recorder) activity(now time.Time, s *round.State) *api.Activity {
 			a.Ingest = append(a.Ingest, 0)
 		}
 	}
-	if current := s.Current(); current == nil || current.Number != r.round {
+	current := s.Current()
+	if current != nil && len(current.Groups) > 1 {
+		a.Round = current.Number // other nodes may have taken all of its banks' requests
+		for _, receipt := range s.Receipts[current.Number].All() {
+			a.In = append(a.In, receipt.Bank)
+		}
+	}
+	if current == nil || current.Number != r.round {
 		return a
 	}
 	for bank, u := range r.uploads {

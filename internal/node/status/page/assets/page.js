@@ -134,6 +134,13 @@ function showNodes(o) {
   }));
 }
 
+// With several groups, the overview has each group's shards in turn, and then the result's.
+function shardName(o, at) {
+  if (o.groups <= 1) return `shard ${at}`;
+  const each = o.shards.length / (o.groups + 1), group = Math.floor(at / each);
+  return `shard ${at % each} of ${group < o.groups ? `group ${group}` : 'the result'}`;
+}
+
 // showShards draws a column for each shard. Pointing at a node picks out its replicas.
 function showShards(o) {
   const shards = o.shards ?? [], pointedAt = $('nodes').querySelector('div:hover')?.dataset.node;
@@ -141,8 +148,8 @@ function showShards(o) {
   fitCells($('shards'), shards.length * 4, 150, 22);
   const named = shards.length <= maxNamedShards;
   $('shards').className = named ? 'named' : '';
-  update($('shards'), shards.map((replicas, shard) => make('div',
-    { title: [`shard ${shard}`, ...replicas.map((r) => `${r.node}: ${r.state}`)].join('\n') },
+  update($('shards'), shards.map((replicas, at) => make('div',
+    { title: [shardName(o, at), ...replicas.map((r) => `${r.node}: ${r.state}`)].join('\n') },
     ...replicas.map((r) => make('i', { className: replicaTones[r.state] + (pointedAt && r.node !== pointedAt ? ' dim' : '') }, named ? r.node : '')))));
 }
 
