@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -26,8 +27,13 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // needles are byte strings to look for, by name.
@@ -200,6 +206,46 @@ func TestNodesHoldNoKeyAndNoPlaintext(t *testing.T) {
 	secrets.expectIn(t, node, "after planting", slices.Sorted(maps.Keys(secrets)))
 	if got := secrets.inFiles(t, c.BankKit(0)); !slices.ContainsFunc(got, func(name string) bool { return strings.HasPrefix(name, "key") }) {
 		t.Errorf("the search finds only %q in a bank's kit", got)
+	}
+}
+
+// The test plays the holders' part with their own keys, to learn the secrets that nodes must never have seen.
+func TestNodesHoldNoShareAndNoSumOfKeys(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Holders, spec.Federation.NormLimit = 4, 100
+	ctx, c, secrets := clustertest.Context(t), clustertest.Up(t, spec), needles{}
+	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
+	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
+	add := func(name string, residues []uint64) {
+		secrets[name], _ = binary.Append(nil, binary.LittleEndian, residues[:6])
+		secrets[name+" in base64"] = base64.StdEncoding.AppendEncode(nil, secrets[name])
+		secrets[name+" in JSON"] = fmt.Appendf(nil, "%d,%d", residues[0], residues[1])
+	}
+	m := must.Get(round.ParseManifest(must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 1, clustertest.Patience)).Manifest.Encoded))
+	add("the sum of the keys", must.Get(sharing.OpenSums(key, 1, m.Banks, m.KeySums)))
+	for _, holder := range c.Holders() {
+		block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(holder.DataDir + "/keys/*.pem"))[0])))
+		seat := must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(must.Get(sharing.CharterOf(key)), 1))
+		sum := make(ckks.UploadKey, key.Plan().Residue.Degree)
+		for _, file := range must.Get(filepath.Glob(holder.DataDir + "/shares/*/*.json")) {
+			var saved struct {
+				Content struct {
+					Header holders.Header
+					Sealed map[int][]byte
+				}
+			}
+			must.Do(json.Unmarshal(must.Get(os.ReadFile(file)), &saved))
+			share := must.Get(seat.OpenShare(saved.Content.Header, saved.Content.Sealed[seat.Index]))
+			sum.Add(share)
+			add(fmt.Sprint(holder.Name, "'s share for ", saved.Content.Header.Bank), share)
+			add(holder.Name+"'s sum", sum)
+		}
+	}
+	for _, node := range c.Nodes() {
+		secrets.expectIn(t, node, "after a round", nil)
+	}
+	if found := secrets.inMemory(t, c.Pid("holder-1")); len(found) == 0 {
+		t.Error("the search finds nothing even in a holder's memory")
 	}
 }
 
