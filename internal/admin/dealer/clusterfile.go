@@ -72,6 +72,7 @@ type federationTable struct {
 	Manual       bool         `toml:"manual"`
 	RetainRounds int          `toml:"retain_rounds"`
 	ReplaceAfter string       `toml:"replace_after"`
+	CacheURL     string       `toml:"cache_url"`
 }
 
 type nodeSettings struct {
@@ -82,6 +83,7 @@ type nodeSettings struct {
 	DataDir     string `toml:"data_dir"`
 	BufferMB    int    `toml:"buffer_mb"`
 	ReserveMB   int    `toml:"reserve_mb"`
+	CacheListen string `toml:"cache_listen"`
 }
 
 type nodeTable struct {
@@ -151,7 +153,7 @@ func (c *clusterFile) duration(setting, text string) time.Duration {
 func (c *clusterFile) federation() Federation {
 	t := c.Federation
 	f := Federation{
-		Name: t.Name, Model: model.Flat(t.Parameters),
+		Name: t.Name, Model: model.Flat(t.Parameters), CacheURL: t.CacheURL,
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
 		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare, Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),
@@ -180,6 +182,9 @@ func (c *clusterFile) federation() Federation {
 	if f.Cadence > 0 && f.Cadence < f.Deadline {
 		c.refuse("rounds cannot open every %v if each takes %v: raise federation.cadence or lower federation.deadline", f.Cadence, f.Deadline)
 	}
+	if u, err := url.Parse(t.CacheURL); t.CacheURL != "" && (err != nil || u.Scheme != "https" || u.Host == "") {
+		c.refuse("federation.cache_url is %q: give an https address, since whoever sees a request to the cache can repeat it", t.CacheURL)
+	}
 	if f.Cadence > 0 && f.Manual {
 		c.refuse("rounds open either on a cadence or by hand: remove federation.cadence or federation.manual")
 	}
@@ -196,6 +201,7 @@ func (c *clusterFile) node(t nodeTable) kit.NodeConfig {
 	config.URL = cmp.Or(t.URL, config.URL)
 	config.AdminListen = net.JoinHostPort(adminBind, strconv.Itoa(port+1))
 	config.DataDir = cmp.Or(t.DataDir, d.DataDir, config.DataDir)
+	config.CacheListen = cmp.Or(t.CacheListen, d.CacheListen)
 	config.BufferMB, config.ReserveMB = cmp.Or(t.BufferMB, d.BufferMB), cmp.Or(t.ReserveMB, d.ReserveMB)
 
 	if _, _, err := net.SplitHostPort(t.Host); t.Host == "" || err == nil || net.ParseIP(t.Host).IsUnspecified() {

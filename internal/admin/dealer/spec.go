@@ -30,6 +30,8 @@ type Spec struct {
 type Federation struct {
 	Name  string
 	Model model.Layout
+	// CacheURL is the one in kit.Federation.
+	CacheURL string
 
 	Profile   plan.Profile
 	Bound     float64
@@ -202,7 +204,7 @@ func (s Spec) founders() (nodes []round.Node) {
 }
 
 func (s Spec) public() kit.Federation {
-	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms()}
+	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms(), CacheURL: s.Federation.CacheURL}
 	for _, node := range s.Nodes {
 		f.Nodes = append(f.Nodes, node.Config.Address())
 	}

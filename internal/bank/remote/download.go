@@ -99,6 +99,13 @@ func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, 
 	if part == api.Sum {
 		want = m.Shards[r.shard].Sum
 	}
+	if part == api.Aggregate && t.cache != nil && !t.cacheFailed.Load() {
+		if data, err := t.cache(ctx, want, buf); err == nil && round.HashOf(data) == want {
+			return data, nil
+		}
+		// The cache is not trusted, and a bad one must not cost its timeout for every shard.
+		t.cacheFailed.Store(true)
+	}
 	damaged := 0
 	err = t.onReplica(ctx, r, func(node Node) error {
 		if data, err = node.Shard(ctx, m.Round, r.shard, part, buf); err != nil || round.HashOf(data) == want {

@@ -22,7 +22,8 @@ type transfer struct {
 	fetchInfo func(context.Context) (*api.RoundInfo, error)
 	// refreshing is a lock. It is held across a call, which a mutex must not be: the
 	// simulation's time stands still while anything waits for one.
-	refreshing chan struct{}
+	refreshing  chan struct{}
+	cacheFailed atomic.Bool
 }
 
 func (c *Cluster) newTransfer(info *api.RoundInfo, fetchInfo func(context.Context) (*api.RoundInfo, error)) *transfer {

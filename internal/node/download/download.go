@@ -103,6 +103,32 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 	if err != nil {
 		return nil, err
 	}
+	return d.read(ctx, r, index, part)
+}
+
+// AggregateByHash returns the shard of a retained aggregate that has this hash, from
+// whichever node keeps it. It says NotPublished if the view shows no such shard.
+func (d *Service) AggregateByHash(ctx context.Context, hash round.Hash) ([]byte, error) {
+	var r *round.Round
+	var index int
+	// A bank may have heard of the publication before this node.
+	err := d.View.Check(ctx, func(s *round.State) error {
+		for _, r = range s.SortedRounds() {
+			index = slices.IndexFunc(r.Results, func(result round.Result) bool { return result.Aggregate == hash })
+			if index >= 0 && s.Readable(r.Number) == nil {
+				return nil
+			}
+		}
+		return refusal.New(refusal.NotPublished, "no retained aggregate has that hash")
+	})
+	if err != nil {
+		return nil, err
+	}
+	return d.read(ctx, r, index, api.Aggregate)
+}
+
+func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.Part) ([]byte, error) {
+	number := r.Number
 	// The ledger's word is not enough, since any node could name any file there.
 	state, _ := d.View.State()
 	m, err := d.Blobs.Manifest(ctx, state, number)

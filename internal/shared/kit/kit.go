@@ -41,6 +41,8 @@ type Federation struct {
 	Model   model.Layout `json:"model"`
 	Terms   Terms        `json:"terms"`
 	Nodes   []Address    `json:"nodes"`
+	// CacheURL, if set, is an HTTP cache or object store that banks ask for aggregates before the nodes.
+	CacheURL string `json:"cache_url,omitempty"`
 	// Plan is what the dealt key was planned for. An operator plans further models like it.
 	Plan plan.Request `json:"plan,omitzero"`
 	// Accepted has the limits that a bank has set on the plans of some models. The
