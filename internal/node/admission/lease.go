@@ -163,6 +163,10 @@ func (l *Lease) Receive(ctx context.Context, read func() error) error {
 	if slow.Stop() || err != nil || l.pool != &l.a.pools[BankPiece] {
 		return err
 	}
+	// Those that wait for memory hold turns. If this piece waited for one of theirs, neither would move.
+	if l.pool.wanted() {
+		return nil
+	}
 	return l.takeTurn(ctx, math.MinInt64)
 }
 
