@@ -5,7 +5,7 @@ groups:
     rules:
       - alert: SealedSumRoundAtRisk
         expr: |
-          max by (job) (
+          max by (job, model) (
             sealedsum_round_receipts + deriv(sealedsum_round_receipts[2m]) * sealedsum_round_remaining_seconds < sealedsum_round_quorum
             and sealedsum_round_receipts < sealedsum_round_quorum
             and sealedsum_round_remaining_seconds > 0
@@ -19,21 +19,21 @@ groups:
           runbook: docs/runbook.md#sealedsumroundatrisk
 
       - alert: SealedSumRoundDelayed
-        expr: max by (job) (sealedsum_round_remaining_seconds < -30 and sealedsum_round_receipts < sealedsum_round_quorum)
+        expr: max by (job, model) (sealedsum_round_remaining_seconds < -30 and sealedsum_round_receipts < sealedsum_round_quorum)
         labels: {severity: critical}
         annotations:
           summary: The open round is past its deadline without a quorum.
           runbook: docs/runbook.md#sealedsumrounddelayed
 
       - alert: SealedSumRoundNotPublishing
-        expr: max by (job) (sealedsum_round_closed_seconds) > 60
+        expr: max by (job, model) (sealedsum_round_closed_seconds) > 60
         labels: {severity: critical}
         annotations:
           summary: A round closed over a minute ago and has not published.
           runbook: docs/runbook.md#sealedsumroundnotpublishing
 
       - alert: SealedSumRoundMiscounted
-        expr: max by (job) (sealedsum_round_miscounted) == 1
+        expr: max by (job, model) (sealedsum_round_miscounted) == 1
         labels: {severity: critical}
         annotations:
           summary: A round's sum does not match its receipts, and is being withheld.
@@ -48,7 +48,7 @@ groups:
           runbook: docs/runbook.md#sealedsumpieceslacking
 
       - alert: SealedSumShardsDegraded
-        expr: max by (job) (sealedsum_round_degraded_shards) > 0
+        expr: max by (job, model) (sealedsum_round_degraded_shards) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -38,6 +38,9 @@ type Options struct {
 	// Administer has an operator revoke a bank, keep rotating the key, and drain
 	// one node after another. It is for a local campaign with a bank to spare.
 	Administer bool
+	// SecondModel has the banks also train an added model, which keeps changing its shape.
+	// Its events are checked, but are not written to Record.
+	SecondModel bool
 	// Record takes the events, and Log a line now and then.
 	Record, Log io.Writer
 }
@@ -55,7 +58,7 @@ type Cluster struct {
 func Against(ctx context.Context, kits string, o Options) (*history.Report, error) {
 	return run(ctx, kits, o, func(ctx context.Context, l *load) bool {
 		clock.Sleep(ctx, o.Duration)
-		return l.calm(ctx, l.nodeNames())
+		return l.everyModel(func(l *load) bool { return l.calm(ctx, l.nodeNames()) })
 	})
 }
 
@@ -125,25 +128,27 @@ func run(ctx context.Context, kits string, o Options, faults func(context.Contex
 	}
 	l.logf("the record starts at %s", l.Began.Format(time.RFC3339Nano))
 
-	playing, stop := context.WithCancel(ctx)
+	if o.SecondModel {
+		if l.second, err = l.addModel(ctx); err != nil {
+			return nil, err
+		}
+	}
+	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var clients sync.WaitGroup
-	clients.Go(func() { l.probeNodes(playing) })
-	clients.Go(func() { l.playRounds(playing); stop() })
-	if faults(playing, l) {
-		l.last.Store(l.current.Load())
-		e := history.Event{Op: history.Stall, Start: l.Now(), Note: "the last round, or the reading of earlier ones"}
-		if clock.Sleep(playing, o.Patience) {
-			l.Add(e)
-		}
+	playing := map[*load]context.Context{l: l.play(running, &clients)}
+	if l.second != nil {
+		playing[l.second] = l.second.play(running, &clients)
+	}
+	if faults(playing[l], l) {
+		l.everyModel(func(l *load) bool { l.finish(playing[l]); return true })
 	}
 	stop()
 	clients.Wait()
-	events, err := l.Take()
-	if err := errors.Join(context.Cause(ctx), err); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
-	return history.Check(events)
+	return l.check()
 }
 
 func (l *load) logf(format string, args ...any) {

@@ -70,6 +70,20 @@ func TestOperatorsOrdersUnderFaults(t *testing.T) {
 	runLocal(t, o, (*nemesis).drainAtRandom)
 }
 
+func TestTwoModelsUnderFaults(t *testing.T) {
+	t.Parallel()
+	o := options(t, 30*time.Second)
+	o.Seed, o.SecondModel, o.AbandonOneIn = 4, true, 6
+	runLocal(t, o, (*nemesis).strikeAtRandom)
+}
+
+func TestTwoModelsAreDrainedUnderFaults(t *testing.T) {
+	t.Parallel()
+	o := options(t, 20*time.Second)
+	o.Seed, o.SecondModel, o.Administer = 5, true, true
+	runLocal(t, o, (*nemesis).drainAtRandom)
+}
+
 // The moment that a bank has its receipt, every node loses power and one its
 // disk too, each in turn. No bank sends a receipted update again.
 func TestReceiptOutlivesAnyDiskAndAllPower(t *testing.T) {

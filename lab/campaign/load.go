@@ -43,6 +43,8 @@ type load struct {
 	terms    history.Terms
 	deadline time.Duration
 	shards   int
+	second   *load       // plays the second model, if this plays the first and there is one
+	added    *addedModel // set if this plays the second
 
 	current    atomic.Uint64              // the round being played
 	published  atomic.Uint64              // the newest round that was played and published
@@ -198,6 +200,9 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 			}
 			parts[t.random.IntN(len(parts))](t, ctx)
 		})
+	}
+	if l.added != nil && n%reshapeOneIn == 0 {
+		turns.Go(func() { (&turn{play: p, random: l.draws(n, "reshape")}).reshape(ctx) })
 	}
 	// The seed chooses these rounds, so that none is given up because it is stuck.
 	if random := l.draws(n, "abandon"); l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {

@@ -241,7 +241,7 @@ func (n *nemesis) awaitRepair(ctx context.Context, action workload.Action, nodes
 	if action == workload.Bitrot {
 		clock.Sleep(ctx, scrubTime)
 	}
-	if n.awaitFreshRound(ctx) && n.awaitStatus(ctx, func(s *api.Status) bool { return isWhole(s, nodes) }) {
+	if n.everyModel(func(l *load) bool { return l.awaitFreshRound(ctx) }) && n.awaitStatus(ctx, func(s *api.Status) bool { return isWhole(s, nodes) }) {
 		n.damaged.Store(false)
 	}
 }
@@ -332,7 +332,7 @@ func (n *nemesis) settle(ctx context.Context) bool {
 			n.must(n.rig.Revive())
 		}
 	})
-	return n.calm(ctx, n.staying())
+	return n.everyModel(func(l *load) bool { return l.calm(ctx, n.staying()) })
 }
 
 // dumpStacks ends each node with its goroutines' stacks in its log.

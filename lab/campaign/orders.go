@@ -84,6 +84,9 @@ func (l *load) rotate(ctx context.Context) {
 
 // keyOf returns round n's key. If that may be a new one, it waits for the opening.
 func (l *load) keyOf(ctx context.Context, n round.Number) *ckks.Key {
+	if l.added != nil {
+		return l.keyOfShape(ctx, n)
+	}
 	for l.Administer {
 		info, err := l.Operator.Round(ctx, n)
 		if err == nil {

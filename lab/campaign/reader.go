@@ -98,9 +98,13 @@ func (l *load) verify(ctx context.Context, n round.Number) {
 	readers.Wait()
 }
 
+func (l *load) readerOptions(b *actor.Bank) client.Options {
+	return client.Options{Model: l.Operator.Model(), StateDir: filepath.Join(l.scratch, string(b.Name))}
+}
+
 func (l *load) fetch(ctx context.Context, b *actor.Bank, e *history.Event) error {
 	// Opened afresh, as by the command, it finds the nodes that its kit has gained.
-	reader, err := client.Open(b.Kit.Dir, client.Options{StateDir: filepath.Join(l.scratch, string(b.Name))})
+	reader, err := client.Open(b.Kit.Dir, l.readerOptions(b))
 	if err != nil {
 		l.abort(err)
 		return err

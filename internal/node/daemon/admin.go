@@ -22,6 +22,7 @@ func (d *daemon) adminHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", page.New(d.watcher.Overview, d.manifest))
 	mux.HandleFunc("GET /models/{name}/", d.modelPage)
+	mux.Handle("GET /models/{name}/metrics", http.RedirectHandler("../../metrics", http.StatusFound))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", d.ready)
 	mux.Handle("GET /metrics", d.metrics.Handler())
@@ -77,6 +78,9 @@ func (d *daemon) health() *api.Health {
 	h.Version, h.Formats = version.Program, version.Formats()
 	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
 	h.Throttled, h.BufferBytes = d.admission.Throttled(), d.admission.HeldBytes()
+	if d.first == nil {
+		d.addModelsHealth(h)
+	}
 	if d.voter != nil {
 		status := d.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/status/page"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -87,4 +88,17 @@ func (d *daemon) modelPage(w http.ResponseWriter, r *http.Request) {
 func (d *daemon) hasJoinedAll(state *round.State) bool {
 	all := d.models.all()
 	return len(all) > len(state.Models) && !slices.ContainsFunc(all, func(m *daemon) bool { return !m.node.View.Joined() })
+}
+
+// addModelsHealth counts the added models' work as the node's. Otherwise an operator could
+// take a node for caught up, and restart the next, while it still lacked their files.
+func (d *daemon) addModelsHealth(h *api.Health) {
+	state, _ := d.ledger.State()
+	if state.Models != nil && !d.hasJoinedAll(state) {
+		h.Unfinished++
+	}
+	for _, m := range d.models.all()[1:] {
+		its := m.node.Status.Health()
+		h.Unfinished, h.IngestBytes, h.Repairs = h.Unfinished+its.Unfinished, h.IngestBytes+its.IngestBytes, h.Repairs+its.Repairs
+	}
 }

@@ -55,6 +55,9 @@ function showVerdict(o) {
   $('why').textContent = o.why;
   $('forecast').textContent = o.forecast ?? '';
   update($('warnings'), (o.warnings ?? []).map((warning) => make('li', { className: 'warn' }, warning)));
+  update($('models'), o.model
+    ? [make('li', {}, `This is model ${o.model}. `, make('a', { href: '../../' }, 'All models'))]
+    : (o.models ?? []).map((m) => make('li', {}, make('a', { href: `models/${m.name}/` }, `Model ${m.name}`), `: ${m.why}`)));
   document.title = `SealedSum: ${label}`;
 
   const figure = (name, value, note) => make('div', {}, make('dt', {}, name), make('dd', {}, value, make('small', {}, note)));

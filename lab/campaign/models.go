@@ -1,0 +1,189 @@
+package campaign
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
+	"github.com/sealedsum/sealedsum/lab/history"
+)
+
+// With Options.SecondModel the same banks also train an added model, under the same
+// faults. It has a load and a record of its own, and must keep every promise by itself.
+const (
+	secondModel  = "second"
+	reshapeOneIn = 3
+)
+
+// addedModel is what a load needs if it plays an added model.
+type addedModel struct {
+	shape round.Shape
+	base  *ckks.Key
+}
+
+// addModel has the operator add the second model, and returns the load that plays it.
+func (l *load) addModel(ctx context.Context) (*load, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.Patience)
+	defer cancel()
+	request := l.key.Plan().Request
+	request.Parameters = request.Parameters*2/3 + 1
+	p, err := plan.New(request)
+	if err != nil {
+		return nil, err
+	}
+	shape := round.Shape{Layout: model.Flat(p.Parameters), Plan: p, BaseKey: l.key.ID()}
+	// It opens no round until its roster is settled.
+	asked := &round.NewModel{Name: secondModel, Shape: shape, Terms: l.Kit.Federation.Terms, Settings: round.Amendment{Manual: new(true)}}
+	if _, err := l.Operator.Order(ctx, round.Instruction{AddModel: asked}); err != nil {
+		return nil, err
+	}
+	origin, err := l.Operator.Origin(ctx, secondModel)
+	if err != nil {
+		return nil, err
+	}
+	second := &load{Options: l.Options, kits: l.kits, scratch: l.scratch, abort: l.abort, receipted: l.receipted, deadline: l.deadline, terms: l.terms}
+	second.Administer, second.Seed, second.added = false, l.Seed+1<<32, &addedModel{shape, l.key}
+	recorder := &actor.Recorder{Began: l.Began, CallLimit: callLimit, Out: io.Discard}
+	second.Auditor = &actor.Auditor{Recorder: recorder, Kit: l.Kit.ForModel(origin), Operator: l.Operator.ForOrigin(origin)}
+	if second.key, err = l.key.ForShape(origin.Shape.Order, p); err != nil {
+		return nil, err
+	}
+	if err := second.enrol(ctx, l, origin); err != nil {
+		return nil, err
+	}
+	second.terms.Banks, second.terms.Residue = len(second.banks), p.Residue
+	if _, err := second.Operator.Amend(ctx, round.Amendment{Manual: new(false)}); err != nil {
+		return nil, err
+	}
+	return second, second.findRound(ctx)
+}
+
+// enrol takes over the first model's banks, but for one that is going to be revoked.
+func (l *load) enrol(ctx context.Context, first *load, origin *round.Origin) error {
+	for _, b := range first.banks[len(first.trusted()):] {
+		if _, err := l.Operator.SetCap(ctx, b.Name, 0); err != nil {
+			return err
+		}
+	}
+	for _, b := range first.trusted() {
+		same := &actor.Bank{Name: b.Name, Cap: b.Cap, Kit: b.Kit.ForModel(origin)}
+		same.Reconnect()
+		l.banks = append(l.banks, same)
+		// The first opening needs the cluster, which later may be down.
+		reader, err := client.Open(b.Kit.Dir, l.readerOptions(b))
+		if err != nil {
+			return err
+		}
+		reader.Close()
+	}
+	return nil
+}
+
+// reshape renames the model's tensor at some moment of the round. The next round to open gets a new key.
+func (t *turn) reshape(ctx context.Context) {
+	t.wait(t.deadline)
+	shape := t.added.shape
+	shape.Layout = model.Layout{{Name: fmt.Sprint("from-round-", t.Number), Shape: []int{shape.Plan.Parameters}}}
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	// Any outcome will do: keyOfShape reads what became of the order.
+	_, _ = t.Operator.Order(ctx, round.Instruction{Reshape: &shape})
+}
+
+// keyOfShape waits for round n to open, and derives its key from the signed orders.
+func (l *load) keyOfShape(ctx context.Context, n round.Number) *ckks.Key {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, actor.RetryPause) {
+		if _, err := l.Operator.Round(ctx, n); refusal.Is(err, refusal.Abandoned) {
+			break
+		} else if err != nil {
+			continue
+		}
+		if key, err := l.added.keyIn(ctx, l.Operator, n); key != nil {
+			return key
+		} else if err == nil {
+			break
+		}
+	}
+	return l.key
+}
+
+// keyIn returns nil if round n still has the model's first shape.
+func (m *addedModel) keyIn(ctx context.Context, c *remote.Cluster, n round.Number) (key *ckks.Key, err error) {
+	shapes, err := c.Shapes(ctx)
+	for i := len(shapes) - 1; i >= 0; i-- {
+		if shapes[i].From <= n {
+			return m.base.ForShape(shapes[i].Order, shapes[i].Plan)
+		}
+	}
+	return nil, err
+}
+
+// everyModel does something for each model at once, and reports whether it succeeded for all.
+func (l *load) everyModel(do func(*load) bool) bool {
+	if l.second == nil {
+		return do(l)
+	}
+	var second bool
+	var wg sync.WaitGroup
+	wg.Go(func() { second = do(l.second) })
+	first := do(l)
+	wg.Wait()
+	return first && second
+}
+
+// play runs the load until its last round, or until ctx ends.
+func (l *load) play(ctx context.Context, clients *sync.WaitGroup) (playing context.Context) {
+	playing, stop := context.WithCancel(ctx)
+	clients.Go(func() { l.probeNodes(playing) })
+	clients.Go(func() { l.playRounds(playing); stop() })
+	return playing
+}
+
+// finish lets the round under way be the last, and records a stall if the load does not then end.
+func (l *load) finish(playing context.Context) {
+	l.last.Store(l.current.Load())
+	e := history.Event{Op: history.Stall, Start: l.Now(), Note: "the last round, or the reading of earlier ones"}
+	select {
+	case <-playing.Done():
+	case <-time.After(l.Patience):
+		l.Add(e)
+	}
+}
+
+// check checks the record of each model, and adds up the findings.
+func (l *load) check() (*history.Report, error) {
+	events, err := l.Take()
+	if err != nil {
+		return nil, err
+	}
+	report, err := history.Check(events)
+	if err != nil || l.second == nil {
+		return report, err
+	}
+	second, err := l.second.check()
+	if err != nil {
+		return nil, err
+	}
+	l.second.logf("the second model had %d rounds and %d receipts", second.Rounds, second.Receipts)
+	report.OK, report.MaxError = report.OK && second.OK, max(report.MaxError, second.MaxError)
+	report.Rounds, report.Abandoned, report.Receipts = report.Rounds+second.Rounds, report.Abandoned+second.Abandoned, report.Receipts+second.Receipts
+	for outcome, calls := range second.Calls {
+		report.Calls[outcome] += calls
+	}
+	for _, v := range second.Violations {
+		v.Detail = "in the second model: " + v.Detail
+		report.Violations = append(report.Violations, v)
+	}
+	return report, nil
+}

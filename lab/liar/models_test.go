@@ -1,0 +1,100 @@
+package liar
+
+import (
+	"testing"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// newModel is an honest request for a model like the first, with a change to its plan.
+func (v *victim) newModel(name string, change func(*plan.Request)) *round.NewModel {
+	request, ledger := v.operator.Federation().Plan, must.Get(v.operator.Snapshot(v.ctx))
+	if change != nil {
+		change(&request)
+	}
+	shape := round.Shape{Layout: model.Flat(request.Parameters), Plan: must.Get(plan.New(request)), BaseKey: ledger.Settings.Key.ID}
+	return &round.NewModel{Name: name, Shape: shape, Terms: ledger.Terms}
+}
+
+func (v *victim) addModel(m *round.NewModel) *remote.Cluster {
+	must.Get(v.operator.Order(v.ctx, round.Instruction{AddModel: m}))
+	added := must.Get(v.operator.ForModel(v.ctx, m.Name))
+	for must.Get(added.Status(v.ctx)).OpenRound == 0 {
+	}
+	return added
+}
+
+func (v *victim) submitTo(name string, bank int, n uint64) error {
+	b := must.Get(client.Open(v.BankKit(bank), client.Options{Model: name, Patience: clustertest.Patience}))
+	defer b.Close()
+	_, err := b.Submit(v.ctx, n, 1, make([]float32, b.Parameters()))
+	return err
+}
+
+func TestOneOperatorCannotWeakenAnythingThroughAModel(t *testing.T) {
+	v := newVictim(t, nil)
+	// Nodes refuse weaker terms, and a plan that does not keep its own promises.
+	for name, attack := range map[string]struct {
+		change func(*round.NewModel)
+		code   refusal.Code
+	}{
+		"terms":    {func(m *round.NewModel) { m.Terms.Quorum = 2 }, refusal.Terms},
+		"quorum":   {func(m *round.NewModel) { m.Settings.Quorum = new(1) }, refusal.Terms},
+		"insecure": {func(m *round.NewModel) { m.Shape.Plan.Residue.Degree = 1024 }, refusal.BadRequest},
+		"coarse":   {func(m *round.NewModel) { m.Shape.Plan.Scale /= 1000 }, refusal.BadRequest},
+		"overflow": {func(m *round.NewModel) { m.Shape.Plan.Scale *= 1000 }, refusal.BadRequest},
+	} {
+		m := v.newModel(name, nil)
+		attack.change(m)
+		_, err := v.operator.Order(v.ctx, round.Instruction{AddModel: m})
+		v.want(name, err, attack.code, "")
+	}
+	// Banks refuse a sound plan that is not what they agreed to.
+	for name, change := range map[string]func(*plan.Request){
+		"bound":     func(r *plan.Request) { r.Bound *= 2 },
+		"tolerance": func(r *plan.Request) { r.Tolerance *= 10 },
+		"profile":   func(r *plan.Request) { r.Profile = plan.Standard },
+	} {
+		v.addModel(v.newModel(name, change))
+		v.want(name, v.submitTo(name, 0, 1), refusal.Terms, name)
+	}
+	// A new shape is held to the same, and a model's quorum to its terms.
+	added := v.addModel(v.newModel("honest", nil))
+	_, err := added.Amend(v.ctx, round.Amendment{Quorum: new(2)})
+	v.want("a lower quorum", err, refusal.Terms, "")
+	must.Get(v.operator.Order(v.ctx, round.Instruction{Reshape: &v.newModel("", func(r *plan.Request) { r.Tolerance *= 10 }).Shape}))
+	v.play(1)
+	v.want("a coarser shape", v.submit(0, 2, 1), refusal.Terms, "tolerance")
+}
+
+func TestNothingSignedForOneModelCountsInAnother(t *testing.T) {
+	v := newVictim(t, nil)
+	one, other := v.addModel(v.newModel("one", nil)), v.addModel(v.newModel("other", nil))
+	for bank := range 4 {
+		must.Do(v.submitTo("one", bank, 1))
+	}
+	manifest := must.Get(one.Await(v.ctx, 1, clustertest.Patience)).Manifest
+	must.Get(manifest.CheckVouchers(one.Credentials(), nil, manifest.OpenedAt))
+	for _, elsewhere := range []*remote.Cluster{v.operator, other} {
+		if _, err := manifest.CheckVouchers(elsewhere.Credentials(), nil, manifest.OpenedAt); err == nil {
+			t.Errorf("the vouchers of one model pass in model %q", elsewhere.Model())
+		}
+	}
+	must.Get(one.Amend(v.ctx, round.Amendment{RetainRounds: new(3)}))
+	order := must.Get(one.Orders(v.ctx))[0]
+	for _, elsewhere := range []*remote.Cluster{v.operator, other} {
+		err := elsewhere.Conn("node-1").Call(v.ctx, "POST", "/v1/orders", order, nil)
+		v.want("another model's order", err, refusal.BadRequest, "does not match")
+	}
+	// Nor do two models with the same plan share a key.
+	if keys := [2]round.KeyID{manifest.Key.ID, must.Get(other.Round(v.ctx, 1)).Key.ID}; keys[0] == keys[1] {
+		t.Errorf("both models have key %s", keys[0])
+	}
+}
