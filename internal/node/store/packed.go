@@ -47,7 +47,8 @@ type pack struct {
 	mu       sync.Mutex
 	records  map[string]record // nil until the segments have been scanned
 	sequence uint64
-	unread   []string // segments that could not be scanned yet
+	begun    map[string]bool // the names that this process has begun to write
+	unread   []string        // segments that could not be scanned yet
 	// idle has the end of each segment that may be written to and is not being.
 	// A segment has one writer at a time, so one write's failure is no other's.
 	idle []record
@@ -66,7 +67,7 @@ func (p *Packed) find(name string) (k *pack, within string, err error) {
 	}
 	p.mu.Lock()
 	if k = p.packs[folder]; k == nil {
-		k = &pack{dir: dir}
+		k = &pack{dir: dir, begun: map[string]bool{}}
 		p.packs[folder] = k
 	}
 	p.mu.Unlock()
@@ -147,6 +148,8 @@ func (p *Packed) append(k *pack, name string, data []byte) error {
 	}
 	k.sequence++
 	r.sequence, r.size = k.sequence, int64(len(data))
+	replaces := k.begun[name] || k.records[name].path != "" || len(k.unread) > 0
+	k.begun[name] = true
 	k.mu.Unlock()
 	if r.path == "" {
 		r.path = filepath.Join(k.dir, rand.Text())
@@ -155,7 +158,7 @@ func (p *Packed) append(k *pack, name string, data []byte) error {
 			return err
 		}
 	}
-	synced, err := r.write(name, data)
+	synced, err := r.write(name, data, replaces)
 	if synced {
 		p.fsyncs.Add(1)
 	}

@@ -20,11 +20,11 @@ import (
 const (
 	headerBytes  = 256
 	tagBytes     = 26
-	maxNameBytes = headerBytes - tagBytes - 28
+	maxNameBytes = headerBytes - tagBytes - 29
 )
 
 var (
-	recordMagic = [4]byte{'S', 'S', 'L', '2'}
+	recordMagic = [4]byte{'S', 'S', 'L', '3'}
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -37,6 +37,10 @@ type header struct {
 	// Sequence rises through a pack. Of two records with one name, the later counts.
 	Sequence uint64
 	Size     int64
+	// Replaces says that an earlier record may have the same name. Only then is there a
+	// DataCRC, since a torn record must not hide a sound one. Otherwise it is like a
+	// rotten one, which its reader will notice, and a pass over every piece is saved.
+	Replaces bool
 	DataCRC  uint32
 	Name     [maxNameBytes]byte
 	CRC      uint32 // of the fields above
@@ -70,8 +74,11 @@ func (r record) headBuffer() []byte {
 }
 
 // write writes the record and syncs it, and returns whether it got as far as the sync.
-func (r record) write(name string, data []byte) (synced bool, err error) {
-	h := header{Magic: recordMagic, Segment: tagOf(r.path), Sequence: r.sequence, Size: r.size, DataCRC: crc32.Checksum(data, castagnoli)}
+func (r record) write(name string, data []byte, replaces bool) (synced bool, err error) {
+	h := header{Magic: recordMagic, Segment: tagOf(r.path), Sequence: r.sequence, Size: r.size, Replaces: replaces}
+	if replaces {
+		h.DataCRC = crc32.Checksum(data, castagnoli)
+	}
 	copy(h.Name[:], name)
 	head := r.headBuffer()
 	if _, err := binary.Encode(head, binary.BigEndian, &h); err != nil {
@@ -171,7 +178,7 @@ func scan(path string, found func(name string, r record)) (unreadable error) {
 			if offset > info.Size() {
 				return unreadable
 			}
-			if data, err := r.read(nil); err != nil || crc32.Checksum(data, castagnoli) != h.DataCRC {
+			if data, err := r.read(nil); err != nil || h.Replaces && crc32.Checksum(data, castagnoli) != h.DataCRC {
 				return cmp.Or(unreadable, err)
 			}
 		}

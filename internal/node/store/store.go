@@ -3,7 +3,8 @@
 // A file gets its name only after its bytes are on disk, so a name never shows
 // part of a file. It is durable once Put has returned nil, or if it was there
 // when Open returned. The store does not check contents: its callers name files
-// by what they hold, and verify them on reading.
+// by what they hold, and verify them on reading. In a pack, that is also how they
+// find a record that a power cut tore before its Put returned.
 package store
 
 import (
