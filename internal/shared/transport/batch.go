@@ -10,16 +10,16 @@ import (
 	"sync"
 )
 
-// batchBytes is how much goes to the kernel in one write. crypto/tls alone
-// writes each 16 KB record by itself, and the system calls and small packets
+// batchBytes is how much goes to or from the kernel in one call. crypto/tls alone
+// moves each 16 KB record by itself, and the system calls and small packets
 // then cost more than the encryption.
 const batchBytes = 256 << 10
 
 // batches has room for a batch and its records' overhead. A connection holds
-// one only while it writes.
+// one only while it writes, or while it reads a large body.
 var batches = sync.Pool{New: func() any { return new([batchBytes + batchBytes/64]byte) }}
 
-// batchedConn is a TLS connection that writes in batches.
+// batchedConn is a TLS connection that reads and writes in batches.
 type batchedConn struct {
 	*tls.Conn
 	socket *batchingSocket
@@ -36,6 +36,32 @@ type batchingSocket struct {
 	net.Conn
 	mu    sync.Mutex
 	batch []byte // not nil while records are being gathered
+
+	// The rest belongs to the one goroutine that reads.
+	wanted    int // by the reader above TLS
+	readAhead *[batchBytes + batchBytes/64]byte
+	unread    []byte // part of readAhead
+}
+
+// Read reads ahead only as far as the reader above TLS has asked. So a connection
+// that is idle, or whose request is waiting for its turn, holds no batch.
+func (s *batchingSocket) Read(p []byte) (n int, err error) {
+	if s.readAhead == nil {
+		if s.wanted < batchBytes/4 {
+			return s.Conn.Read(p)
+		}
+		s.readAhead = batches.Get().(*[batchBytes + batchBytes/64]byte)
+		n, err = s.Conn.Read(s.readAhead[:min(s.wanted, batchBytes)])
+		if s.unread = s.readAhead[:n]; n > 0 {
+			err = nil // the next read will meet it again
+		}
+	}
+	n = copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		batches.Put(s.readAhead)
+		s.readAhead, s.unread = nil, nil
+	}
+	return n, err
 }
 
 func (s *batchingSocket) Write(p []byte) (int, error) {
@@ -63,6 +89,12 @@ func (s *batchingSocket) gather(write func() error) error {
 	}
 	s.batch = nil
 	return err
+}
+
+// Read must not be called concurrently, and net/http does not.
+func (c batchedConn) Read(p []byte) (int, error) {
+	c.socket.wanted = len(p)
+	return c.Conn.Read(p)
 }
 
 // Write must not be called concurrently, and net/http does not.
