@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// targetPieceBytes keeps a piece small enough to hold in memory and to
-	// send again, and large enough to pay for its request, ack and fsync.
-	targetPieceBytes = 2 << 20
+	// A piece should be small enough to hold in memory and to send again, and large enough
+	// to pay for its request, ack and fsync. Only a large update gets large pieces: its
+	// banks need fast links anyway, and one piece is still a small part of it.
+	usualPieceBytes, largestPieceBytes, piecesOfLargeUpdate = 2 << 20, 4 << 20, 48
 	// A piece smaller than minPieceBytes costs more in its request than in its bytes.
 	// A small update is still cut into minShards, to share the work between some nodes.
 	minPieceBytes, minShards = 256 << 10, 9
@@ -60,7 +61,8 @@ func PlaceGroups(nodes []Node, banks, groupBanks, ciphertexts, ciphertextBytes i
 // shardCount gives every node the same number of shards, unless that would make the pieces tiny.
 func shardCount(nodes, ciphertexts, ciphertextBytes int) int {
 	updateBytes := ciphertexts * ciphertextBytes
-	perNode := (updateBytes-1)/(nodes*targetPieceBytes) + 1
+	pieceBytes := min(max(updateBytes/piecesOfLargeUpdate, usualPieceBytes), largestPieceBytes)
+	perNode := (updateBytes-1)/(nodes*pieceBytes) + 1
 	return min(nodes*perNode, max(updateBytes/minPieceBytes, minShards), ciphertexts, MaxShards)
 }
 
