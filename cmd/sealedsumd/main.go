@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 
@@ -18,17 +19,24 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
-// gcPercent is low because a node's heap is mostly sums and buffers. They hold
-// no pointers, so collecting is cheap, and the default would double them.
+// gcPercent is low because a large heap is mostly sums. They hold no pointers,
+// so collecting is cheap, and the default would double them.
 const gcPercent = 40
 
+// ballastBytes keeps a small heap from being collected many times a second, since Go has
+// no setting for a least heap. The ballast is never touched, so it takes no memory itself.
+const ballastBytes = 128 << 20
+
 func main() {
+	var ballast []byte
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+		ballast = make([]byte, ballastBytes)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
+	runtime.KeepAlive(ballast)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "sealedsumd:", err)
 		os.Exit(1)

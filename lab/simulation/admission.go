@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
@@ -77,8 +78,8 @@ func (p *process) probe(ctx context.Context, number round.Number, bank round.Ban
 	return api.Probed{Ticket: ticket.Token, Again: again}, err
 }
 
-// withPiece runs use with a piece in leased memory. That memory is wiped when use
-// releases it, so a node that goes on reading it stores a damaged piece.
+// withPiece runs use with a piece in leased memory. That memory is wiped when its last
+// holder releases it, so a node that goes on reading it stores a damaged piece.
 func (p *process) withPiece(ctx context.Context, r admission.Request, piece ingest.Piece, use func(ingest.Piece, func()) error) error {
 	r.Round, r.Piece, r.Bytes = p.loadOf(piece.Round), piece.Hash, len(piece.Data)
 	lease, err := p.admission.Acquire(ctx, r)
@@ -88,10 +89,18 @@ func (p *process) withPiece(ctx context.Context, r admission.Request, piece inge
 	data := lease.Buffer()
 	copy(data, piece.Data)
 	piece.Data, piece.Ticket = data, lease.Place
-	err = use(piece, func() {
-		clear(data)
-		lease.Release()
-	})
+	var holders atomic.Int32
+	hold := func(release func()) func() {
+		holders.Add(1)
+		return func() {
+			if holders.Add(-1) == 0 {
+				clear(data)
+			}
+			release()
+		}
+	}
+	piece.Share = func() func() { return hold(lease.Share()) }
+	err = use(piece, hold(lease.Release))
 	lease.Done(err)
 	return err
 }

@@ -47,7 +47,8 @@ type Controller struct {
 	Config
 	gate          gate
 	turns, probes *queue
-	pools         [uses]pool
+	pools         [uses]*queue
+	spares        *spareBuffers
 
 	mu       sync.Mutex
 	accounts map[Caller]*account // only holders of a certificate get one, which bounds the map
@@ -90,11 +91,11 @@ type upload struct {
 
 // New returns the admission of a node that has just started.
 func New(c Config) *Controller {
-	a := &Controller{Config: c, accounts: map[Caller]*account{}}
+	a := &Controller{Config: c, spares: new(spareBuffers), accounts: map[Caller]*account{}}
 	a.gate.line, a.turns, a.probes = newQueue(1), newQueue(turns), newQueue(probesAtOnce)
 	sizes := [uses]int{BankPiece: c.BufferBytes * 2 / 3, PeerPiece: c.BufferBytes / 3, Download: c.BufferBytes / 4, Message: c.BufferBytes / 8}
 	for use, size := range sizes {
-		a.pools[use] = pool{newQueue(size), new(spares)}
+		a.pools[use] = newQueue(size)
 	}
 	return a
 }
@@ -102,11 +103,11 @@ func New(c Config) *Controller {
 // ForModel returns the admission of another model on the same node. It has a gate,
 // tickets and meters of its own, and shares the node's turns and memory fairly.
 func (a *Controller) ForModel(signer Signer, log *slog.Logger) *Controller {
-	other := &Controller{Config: a.Config, accounts: map[Caller]*account{}}
+	other := &Controller{Config: a.Config, spares: a.spares, accounts: map[Caller]*account{}}
 	other.Signer, other.Log = signer, log
 	other.gate.line, other.turns, other.probes = newQueue(1), a.turns.addQueue(), a.probes.addQueue()
 	for use, p := range a.pools {
-		other.pools[use] = pool{p.addQueue(), p.spares}
+		other.pools[use] = p.addQueue()
 	}
 	return other
 }

@@ -3,8 +3,6 @@ package admission
 import (
 	"context"
 	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -66,11 +64,11 @@ type Lease struct {
 	Place Place
 
 	a                                *Controller
-	pool                             *pool
+	pool                             *queue
 	caller                           Caller
 	since                            time.Time // when it was granted
 	bytes                            int
-	buf                              []byte
+	buf                              *buffer
 	leave, refund, endTurn, giveBack func()
 }
 
@@ -79,7 +77,7 @@ type Lease struct {
 // bank's piece, and for memory. If that takes too long it returns the refusal Overloaded.
 func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
 	nothing := func() {}
-	l := &Lease{Place: r.Place, a: a, caller: r.Caller, pool: &a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
+	l := &Lease{Place: r.Place, a: a, caller: r.Caller, pool: a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
 	if l.Place == 0 {
 		l.Place = placeNow()
 	}
@@ -149,9 +147,16 @@ func (a *Controller) enter(caller Caller, use Use) (leave func(), err error) {
 // Buffer returns the leased memory, which holds whatever was there before.
 func (l *Lease) Buffer() []byte {
 	if l.buf == nil {
-		l.buf = l.pool.buffer(l.bytes)
+		l.buf = l.a.spares.get(l.bytes)
 	}
-	return l.buf
+	return l.buf.data[:l.bytes]
+}
+
+// Share keeps the buffer from being used again until release is called, even if the
+// lease ends first. From then on the caller must count it against a limit of its own.
+func (l *Lease) Share() (release func()) {
+	l.buf.holders.Add(1)
+	return l.buf.release
 }
 
 // Receive runs read, which fills the buffer from the network. A slow sender gives
@@ -160,7 +165,7 @@ func (l *Lease) Buffer() []byte {
 func (l *Lease) Receive(ctx context.Context, read func() error) error {
 	slow := time.AfterFunc(maxTurnReading, l.endTurn)
 	err := read()
-	if slow.Stop() || err != nil || l.pool != &l.a.pools[BankPiece] {
+	if slow.Stop() || err != nil || l.pool != l.a.pools[BankPiece] {
 		return err
 	}
 	// Those that wait for memory hold turns. If this piece waited for one of theirs, neither would move.
@@ -193,7 +198,9 @@ func (l *Lease) Done(outcome error) {
 
 // Release gives the memory back.
 func (l *Lease) Release() {
-	l.pool.keep(l.buf)
+	if l.buf != nil {
+		l.buf.release()
+	}
 	l.giveBack()
 }
 
@@ -203,36 +210,4 @@ func (a *Controller) HeldBytes() (bytes int) {
 		bytes += a.pools[use].held()
 	}
 	return bytes
-}
-
-// pool is a queue for memory. It keeps the buffers that come back, because memory
-// that the kernel must map afresh costs more than the piece that is read into it.
-type pool struct {
-	*queue
-	*spares
-}
-
-type spares struct {
-	spareMu sync.Mutex
-	spare   [][]byte
-}
-
-func (p *pool) buffer(bytes int) (buf []byte) {
-	p.spareMu.Lock()
-	if last := len(p.spare) - 1; last >= 0 {
-		buf, p.spare = p.spare[last], slices.Delete(p.spare, last, last+1)
-	}
-	p.spareMu.Unlock()
-	if cap(buf) < bytes || cap(buf) > 2*bytes {
-		return make([]byte, bytes)
-	}
-	return buf[:bytes]
-}
-
-func (p *pool) keep(buf []byte) {
-	p.spareMu.Lock()
-	defer p.spareMu.Unlock()
-	if buf != nil {
-		p.spare = append(p.spare, buf)
-	}
 }

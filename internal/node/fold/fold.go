@@ -76,9 +76,11 @@ func New(c Config) *Service {
 	return s
 }
 
-// Add keeps a copy of a piece that has just become durable, so that it need not be
-// read from the disk when its receipt comes.
-func (s *Service) Add(n round.Number, hash round.Hash, piece []byte) { s.cache.put(n, hash, piece) }
+// Add keeps a piece that has just become durable, so that it need not be read from the
+// disk when its receipt comes. It calls release when it no longer needs the bytes.
+func (s *Service) Add(n round.Number, hash round.Hash, piece []byte, release func()) {
+	s.cache.put(n, hash, piece, release)
+}
 
 // Backlog counts the shards for which this node has yet to fetch or fold something,
 // and names some receipted pieces that it could get from nowhere.

@@ -198,9 +198,9 @@ func (r *replica) checkReceipt(state *round.State, record *round.Round, receipt 
 func (r *replica) foldLocal(ctx context.Context, record *round.Round, receipt *round.Receipt) (folded bool) {
 	hash := receipt.Pieces[r.id.Shard]
 	_ = r.work(ctx, func(buf []byte) []byte { // the caller sees that ctx has ended
-		if piece := r.cache.take(hash); piece != nil {
-			folded = r.add(record, receipt, piece) == nil
-			r.cache.recycle(piece)
+		if piece, ok := r.cache.take(hash); ok {
+			folded = r.add(record, receipt, piece.data) == nil
+			piece.release()
 			return buf
 		}
 		piece, err := r.Files.Load(r.files().Piece(hash), buf)

@@ -132,7 +132,7 @@ func (s *Server) readHeader(c *call) (h round.Header, err error) {
 
 // readPiece reads the rest of a piece into the lease's buffer.
 func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ingest.Piece, error) {
-	p := ingest.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Data: lease.Buffer()}
+	p := ingest.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Data: lease.Buffer(), Share: lease.Share}
 	check := func(silence time.Duration) error {
 		if lease.MustYield(silence) {
 			return errStalled()

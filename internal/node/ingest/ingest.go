@@ -28,8 +28,8 @@ type Config struct {
 	Blobs  *blobs.Store
 	Peers  Peers
 	AckKey ed25519.PrivateKey
-	// Stored is told of each piece that has become durable, while its bytes are still in memory.
-	Stored   func(n round.Number, hash round.Hash, piece []byte)
+	// Stored is told of each piece that has become durable, and may use its bytes until it calls release.
+	Stored   func(n round.Number, hash round.Hash, piece []byte, release func())
 	RoundAge func(*round.State) time.Duration
 	// Screen has a round's key holders pass an upload and save its shares.
 	Screen func(context.Context, *round.Round, round.Bank, round.Claim) error
@@ -63,6 +63,8 @@ type Piece struct {
 	Hash   round.Hash
 	Ticket int64
 	Data   []byte
+	// Share, if set, keeps Data from being overwritten until release is called.
+	Share func() (release func())
 }
 
 // Begin tells a bank whether it may upload, before it sends any ciphertext.
@@ -134,7 +136,9 @@ func (s *Service) keep(r *round.Round, h round.Header, p Piece) (round.Ack, erro
 			return round.Ack{}, err
 		}
 		s.rate.add(len(p.Data))
-		s.Stored(r.Number, p.Hash, p.Data)
+		if p.Share != nil {
+			s.Stored(r.Number, p.Hash, p.Data, p.Share())
+		}
 	}
 	return round.SignAck(s.AckKey, s.self, s.View.Incarnation(), h, p.Hash), nil
 }

@@ -17,7 +17,11 @@ func (p *Params) NewSum(first, count int) *Sum {
 	if err := p.checkRun(first, count, 1); err != nil {
 		panic("residue: " + err.Error())
 	}
-	return &Sum{p: p, count: count, residues: make([]uint64, count*len(p.rows)*p.lit.Degree)}
+	residues := make([]uint64, count*len(p.rows)*p.lit.Degree)
+	// A fold reads before it writes. For fresh memory the kernel would then map a shared
+	// page of zeros, and interrupt every core to replace it a moment later.
+	clear(residues)
+	return &Sum{p: p, count: count, residues: residues}
 }
 
 // Add adds a bank's upload at its weight. The upload must have passed Check for
