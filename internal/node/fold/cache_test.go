@@ -1,7 +1,6 @@
 package fold
 
 import (
-	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,27 +8,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-func pieceOf(b byte, size int) (round.Hash, []byte) {
-	return round.Hash{b}, bytes.Repeat([]byte{b}, size)
+func (c *pieceCache) has(hash round.Hash) bool {
+	_, ok := c.take(hash)
+	return ok
 }
 
-func (c *pieceCache) allocated() (total int) {
-	for _, p := range c.pieces {
-		total += cap(p.data)
-	}
-	for _, buf := range c.spare {
-		total += cap(buf)
-	}
-	return total
-}
-
-func TestCacheKeepsItsOwnCopyUntilItIsTaken(t *testing.T) {
-	c := newPieceCache(1000)
-	hash, piece := pieceOf(1, 160)
-	c.put(1, hash, piece)
-	clear(piece) // the request's buffer goes to the next upload
-	if _, want := pieceOf(1, 160); !bytes.Equal(c.take(hash), want) || c.take(hash) != nil {
-		t.Error("the piece was changed, or could be taken twice")
+func TestCacheKeepsABufferUntilItIsTaken(t *testing.T) {
+	c, data, released := newPieceCache(1000), make([]byte, 160), false
+	c.put(1, round.Hash{1}, data, func() { released = true })
+	piece, ok := c.take(round.Hash{1})
+	if !ok || &piece.data[0] != &data[0] || released || c.has(round.Hash{1}) {
+		t.Error("the piece was copied, or released too soon, or could be taken twice")
 	}
 }
 
@@ -39,15 +28,14 @@ func TestFullCacheGivesWayOnlyWhenItsPiecesAreOldOrTheirRoundIsOver(t *testing.T
 		"over": func(c *pieceCache) { c.dropRounds(func(n round.Number) bool { return n == 1 }) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newPieceCache(bufferSize(160))
-			first, piece := pieceOf(1, 160)
-			second := round.Hash{2}
-			c.put(1, first, piece)
-			if c.put(2, second, piece); c.take(second) != nil {
+			c, piece := newPieceCache(160), make([]byte, 160)
+			first, second := round.Hash{1}, round.Hash{2}
+			c.put(1, first, piece, func() {})
+			if c.put(2, second, piece, func() {}); c.has(second) {
 				t.Errorf("%s: a full cache took a piece", name)
 			}
 			makeRoom(c)
-			if c.put(2, second, piece); c.take(second) == nil || c.take(first) != nil {
+			if c.put(2, second, piece, func() {}); !c.has(second) || c.has(first) {
 				t.Errorf("%s: the first piece did not give way", name)
 			}
 		})
@@ -56,16 +44,17 @@ func TestFullCacheGivesWayOnlyWhenItsPiecesAreOldOrTheirRoundIsOver(t *testing.T
 
 func TestCacheNeitherOutgrowsNorLosesItsRoom(t *testing.T) {
 	const limit = 4000
-	c := newPieceCache(limit)
+	c, unreleased := newPieceCache(limit), 0
 	for i := range 2000 {
-		hash, piece := pieceOf(byte(i%7), 16+i*37%900)
-		c.put(round.Number(i/50), hash, piece)
-		if buf := c.take(round.Hash{byte(i * 3 % 11)}); buf != nil {
-			c.recycle(buf)
+		data := make([]byte, 16+i*37%900)
+		unreleased += len(data)
+		c.put(round.Number(i/50), round.Hash{byte(i % 7)}, data, func() { unreleased -= len(data) })
+		if piece, ok := c.take(round.Hash{byte(i * 3 % 11)}); ok {
+			piece.release()
 		}
 		c.dropRounds(func(n round.Number) bool { return int(n) < i/50 })
-		if c.room < 0 || c.allocated()+c.room != limit {
-			t.Fatalf("after %d pieces it has %d bytes, and room for %d", i+1, c.allocated(), c.room)
+		if c.room < 0 || unreleased+c.room != limit {
+			t.Fatalf("after %d pieces it has %d bytes, and room for %d", i+1, unreleased, c.room)
 		}
 	}
 }

@@ -1,0 +1,27 @@
+package admission
+
+import "testing"
+
+func TestSharedBufferIsUsedAgainOnlyAfterItsLastHolder(t *testing.T) {
+	for _, bytes := range []int{100, 300 << 10, 4<<20 + 1} {
+		var spares spareBuffers
+		first := spares.get(bytes)
+		first.data[bytes-1] = 1
+		release := (&Lease{buf: first}).Share()
+		if first.release(); spares.get(bytes) == first {
+			t.Errorf("a buffer of %d bytes was given out while it was shared", bytes)
+		}
+		if release(); spares.get(bytes) != first {
+			t.Errorf("a buffer of %d bytes was not used again", bytes)
+		}
+	}
+}
+
+func TestSpareBuffersDoNotPileUp(t *testing.T) {
+	var spares spareBuffers
+	for bytes := 1; bytes < 1<<23; bytes *= 3 {
+		if spares.get(bytes).release(); len(spares.list) != 1 {
+			t.Fatalf("one buffer was in use at a time, but %d are kept", len(spares.list))
+		}
+	}
+}
