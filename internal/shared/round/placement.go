@@ -8,10 +8,14 @@ import (
 )
 
 const (
-	// A piece should be small enough to hold in memory and to send again, and large enough
-	// to pay for its request, ack and fsync. Only a large update gets large pieces: its
-	// banks need fast links anyway, and one piece is still a small part of it.
-	usualPieceBytes, largestPieceBytes, piecesOfLargeUpdate = 2 << 20, 4 << 20, 48
+	// When a node dies, a bank must send again the piece that was on its way there. With
+	// piecesPerUpdate, a bank that needs the whole deadline loses only a few seconds.
+	piecesPerUpdate = 36
+	// maxPieceBytes keeps a piece small enough that a node can hold many in memory.
+	maxPieceBytes = 4 << 20
+	// With so many banks that they form groups, the cost of each piece's request, acks
+	// and place in the ledger matters more, and pieces may be as large as groupPieceBytes.
+	groupPieceBytes = 2 << 20
 	// A piece smaller than minPieceBytes costs more in its request than in its bytes.
 	// A small update is still cut into minShards, to share the work between some nodes.
 	minPieceBytes, minShards = 256 << 10, 9
@@ -43,7 +47,7 @@ func (rs ReplicaSet) Has(node NodeName) bool { return slices.Contains(rs[:], nod
 // exist yet, so nothing moves.
 func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
 	ring := ringOf(nodes)
-	return placeOn(ring, shardCount(len(ring), ciphertexts, ciphertextBytes))
+	return placeOn(ring, shardCount(len(ring), 1, ciphertexts, ciphertextBytes))
 }
 
 // PlaceGroups divides the nodes among the groups of banks, and does for each group
@@ -51,17 +55,20 @@ func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
 func PlaceGroups(nodes []Node, banks, groupBanks, ciphertexts, ciphertextBytes int) (groups [][]ReplicaSet, results []ReplicaSet) {
 	ring := ringOf(nodes)
 	count := groupCount(banks, groupBanks, len(ring))
-	shards := shardCount(len(ring)/count, ciphertexts, ciphertextBytes)
+	shards := shardCount(len(ring)/count, count, ciphertexts, ciphertextBytes)
 	for group := range count {
 		groups = append(groups, placeOn(ring[group*len(ring)/count:(group+1)*len(ring)/count], shards))
 	}
 	return groups, placeOn(ring, shards)
 }
 
-// shardCount gives every node the same number of shards, unless that would make the pieces tiny.
-func shardCount(nodes, ciphertexts, ciphertextBytes int) int {
+// shardCount gives every node of a group the same number of shards, unless that would make the pieces tiny.
+func shardCount(nodes, groups, ciphertexts, ciphertextBytes int) int {
 	updateBytes := ciphertexts * ciphertextBytes
-	pieceBytes := min(max(updateBytes/piecesOfLargeUpdate, usualPieceBytes), largestPieceBytes)
+	pieceBytes := min(max(updateBytes/piecesPerUpdate+1, minPieceBytes*3/2), maxPieceBytes)
+	if groups > 1 {
+		pieceBytes = max(pieceBytes, groupPieceBytes)
+	}
 	perNode := (updateBytes-1)/(nodes*pieceBytes) + 1
 	return min(nodes*perNode, max(updateBytes/minPieceBytes, minShards), ciphertexts, MaxShards)
 }
