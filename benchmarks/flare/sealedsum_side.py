@@ -20,6 +20,7 @@ def run(updates: list[Update], profile: Literal["compact", "standard"], nodes: i
         tolerance=1e-3,
         profile=profile,
         bound=BOUND,
+        min_weight=min(update.weight for update in updates),
         max_weight=max(update.weight for update in updates),
     ) as cluster:
         servers = [psutil.Process(int(path.read_text())) for path in cluster.dir.glob("nodes/*/pid")]
