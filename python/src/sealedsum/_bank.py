@@ -3,6 +3,7 @@
 import operator
 import os
 from pathlib import Path
+from typing import Any
 
 import safetensors.numpy
 
@@ -22,6 +23,7 @@ class Bank:
 
     Args:
         kit: the folder that the bank was dealt.
+        model: which of the federation's models to train; by default its first.
         state_dir: the folder for receipts, unpublished ciphertext and the checkpoint; by default in the kit.
         retry_for: seconds to keep trying through an outage, in a call that has no longer `wait`.
         uplink_mb_s: the speed of the bank's link. A very slow link then starts with one piece at a time.
@@ -32,33 +34,36 @@ class Bank:
         self,
         kit: str | os.PathLike[str],
         *,
+        model: str | None = None,
         state_dir: str | os.PathLike[str] | None = None,
         retry_for: float = 60,
         uplink_mb_s: float | None = None,
         progress: Progress | bool = True,
     ) -> None:
         self.kit = Path(kit).absolute()
-        about = run("describe", *flags(kit=self.kit))
+        state = None if state_dir is None else Path(state_dir).absolute()
+        self._describe = ["describe", *flags(kit=self.kit, model=model, state_dir=state)]
+        about = run(*self._describe)
         self.name: str = about["bank"]
+        self.model: str = about["name"]
         self.bound: float = about["bound"]
         """The largest magnitude that a value may have."""
         self.error_bound: float = about["error_bound"]
         """The largest error in any averaged value."""
         self.noise: float = about["noise"]
         """The standard deviation of the error in an averaged value, at most."""
-        self.layout: dict[str, tuple[int, ...]] = {t["name"]: tuple(t["shape"]) for t in about["model"]}
-        """The shape of each tensor of the federation's shared base."""
+        self.layout = _layout(about)
+        """The shape of each tensor of the shared base, as the bank last heard. See `refresh`."""
         self._progress = progress
         self._uplink = flags(uplink_mb_s=uplink_mb_s)
-        self._access = flags(kit=self.kit, retry_for=duration(retry_for))
-        state = None if state_dir is None else Path(state_dir).absolute()
-        self.checkpoint = (state or self.kit / "state") / "checkpoints" / "head.safetensors"
+        self._access = flags(kit=self.kit, model=model, retry_for=duration(retry_for))
+        self.checkpoint = (state or self.kit / "state") / "checkpoints" / f"{self.model}.safetensors"
         """The file in which the PyTorch, Flower and FLARE integrations keep the private tensors."""
         self._access += flags(state_dir=state)
         self._transfer = [*self._access, *flags(progress="json")]
 
     def __repr__(self) -> str:
-        return f"Bank({str(self.kit)!r})"
+        return f"Bank({str(self.kit)!r}, model={self.model!r})"
 
     def submit(
         self, tensors: Tensors, *, round: int, weight: int, clip: bool = False, wait: float = 0
@@ -77,7 +82,7 @@ class Bank:
         """
         if operator.index(weight) < 1:
             raise BadUpdate(f"the weight must be at least 1, not {weight}")
-        arrays = self.to_layout(tensors)
+        arrays = self._to_layout_of(_checked(round), tensors)
         if clip:
             arrays = _tensors.clip(arrays, self.bound, self.name)
         update = safetensors.numpy.save(arrays)
@@ -109,20 +114,28 @@ class Bank:
             manifest = Manifest.from_json(command.result(progress=report)["manifest"])
         command.log_warnings()
         tensors = safetensors.numpy.load(bytes(command.output))
-        return Aggregate(manifest, {name: tensors[name] for name in self.layout})
+        return Aggregate(manifest, dict(sorted(tensors.items())))
 
     def status(self) -> Status:
         """Asks the cluster which round is open and which was published last."""
         return Status.from_json(run("status", *self._access))
 
-    def to_layout(self, tensors: Tensors) -> Arrays:
-        """Returns tensors as float32, or raises `BadUpdate` unless they are exactly those of `layout`."""
-        found = _tensors.find(self.layout, tensors, missing="of the federation's base is missing: add it")
-        if extra := tensors.keys() - set(found.values()):
-            raise BadUpdate(f'tensor "{min(extra)}" is not in the federation\'s base: leave it out')
-        for name, own in found.items():
-            _tensors.check_shape(own, tensors[own], self.layout[name])
-        return _tensors.to_float32({name: tensors[own] for name, own in found.items()})
+    def refresh(self) -> None:
+        """Asks the cluster whether the model has been given a new shape, and updates `layout` and the limits."""
+        about = run(*self._describe, "--refresh")
+        self.layout, self.bound = _layout(about), about["bound"]
+        self.error_bound, self.noise = about["error_bound"], about["noise"]
+
+    def _to_layout_of(self, round: int, tensors: Tensors) -> Arrays:
+        try:
+            return _tensors.to_layout(tensors, self.layout)
+        except BadUpdate:  # The round may be one before or after a change of shape.
+            layout = _layout(run(*self._describe, "--refresh", *flags(round=round)))
+        return _tensors.to_layout(tensors, layout)
+
+
+def _layout(about: dict[str, Any]) -> dict[str, tuple[int, ...]]:
+    return {tensor["name"]: tuple(tensor["shape"]) for tensor in about["model"]}
 
 
 def _checked(round: int) -> int:

@@ -35,9 +35,9 @@ class LocalCluster:
         self.kits = sorted((self.dir / "banks").iterdir())
         """The banks' kits, in order."""
 
-    def banks(self) -> list[Bank]:
-        """Opens every kit."""
-        return [Bank(kit) for kit in self.kits]
+    def banks(self, model: str | None = None) -> list[Bank]:
+        """Opens every kit, for one model; by default the first."""
+        return [Bank(kit, model=model) for kit in self.kits]
 
     def close(self) -> None:
         self._finalizer()

@@ -25,6 +25,7 @@ class Member:
     """One bank's model. It is given the model's tensors, and returns those that are to be replaced."""
 
     def __init__(self, bank: Bank, model: Tensors, *, clip: bool, optimizer: FedAdam | None) -> None:
+        self._layout = bank.layout
         layout = {name: shape for name, shape in bank.layout.items() if not name.startswith(_fedadam.PREFIX)}
         if optimizer is None and layout != bank.layout:
             raise BadRequest("the federation trains with FedAdam: pass optimizer=FedAdam(...)")
@@ -44,23 +45,26 @@ class Member:
     def restore_head(self, model: Tensors) -> Model:
         """Returns the private tensors of the checkpoint, or nothing if the bank has none."""
         self._saved = _checkpoint.read(self.bank.checkpoint)
+        head = {name for name in self.sharing.private if _tensors.is_learned(name, model[name])}
         if self._saved is None:
-            has_head = any(
-                _tensors.is_floating(model[name]) and not _tensors.is_statistic(name)
-                for name in self.sharing.private
-            )
-            self._head_is_in_doubt = has_head and not _start.marker(self.bank).exists()
+            self._head_is_in_doubt = bool(head) and not _start.marker(self.bank).exists()
             return {}
-        saved = self._saved.tensors
-        try:
-            found = _tensors.find(self.sharing.private, saved)
-            for name, kept in found.items():
+        saved, found = self._saved.tensors, {}
+        for name in self.sharing.private:
+            try:
+                kept = _tensors.find([name], saved, missing="is not in it")[name]
                 _tensors.check_shape(name, model[name], saved[kept].shape)
-            if extra := saved.keys() - set(found.values()):
-                raise BadUpdate(f'the model has no private tensor "{min(extra)}"')
-        except BadUpdate as error:
-            raise CheckpointError(f"{self.bank.checkpoint} is of another model: {error}. {REMEDY}") from error
+                found[name] = kept
+            except BadUpdate as error:
+                if name in head:  # A base with a new shape may well have new running statistics.
+                    raise self._of_another_model(str(error)) from error
+        for name in sorted(saved.keys() - set(found.values())):
+            if _tensors.is_learned(name, saved[name]):
+                raise self._of_another_model(f'the model has no private tensor "{name}"')
         return {name: saved[kept] for name, kept in found.items()}
+
+    def _of_another_model(self, why: str) -> CheckpointError:
+        return CheckpointError(f"{self.bank.checkpoint} is of another model: {why}. {REMEDY}")
 
     def replace_head(self, model: Tensors) -> None:
         """Goes on with the model's own private tensors, whatever the checkpoint holds."""
@@ -101,10 +105,11 @@ class Member:
     def adopt(self, aggregate: Aggregate) -> Model:
         """Returns the base that follows from an aggregate, under the model's names."""
         self._check_head(aggregate.manifest)
-        if self._optimizer is None:
-            self.base = {name: aggregate.tensors[name] for name in self.sharing.names}
-        else:
-            self.base, self._optimizer_state = self._optimizer.step(aggregate.tensors)
+        if {name: array.shape for name, array in aggregate.tensors.items()} != self._layout:
+            self._check_new_shape(aggregate)
+        base, state = self._optimizer.step(aggregate.tensors) if self._optimizer else (aggregate.tensors, {})
+        self.base = _carry_over(self.base, base)
+        self._optimizer_state = _carry_over(self._optimizer_state, state)
         self.round = aggregate.manifest.round
         return self.sharing.spread(self.base)
 
@@ -138,6 +143,21 @@ class Member:
         )
         self._head_is_in_doubt = False
 
+    def _check_new_shape(self, aggregate: Aggregate) -> None:
+        """A program for the newest shape may start from a round of the shape before, but not the reverse."""
+        self.bank.refresh()
+        if self.bank.layout != self._layout:
+            raise BadUpdate(f'model "{self.bank.model}" has a new shape: start a program that has that shape')
+        old = aggregate.tensors
+        fresh = [
+            name for name, array in self.base.items() if name not in old or old[name].shape != array.shape
+        ]
+        log.warning(
+            "%s carries the base of round %d over to the model's new shape. "
+            "These tensors start from this program's values, which must be the same at every bank: %s",
+            *(self.bank.name, aggregate.manifest.round, ", ".join(fresh) or "none"),
+        )
+
     def _check_size_of_change(self, base: Arrays) -> None:
         changes = [base[name] - self.base[name] for name in base]
         # Frozen layers, and the rows of an embedding that training did not touch, say nothing of the steps.
@@ -151,3 +171,11 @@ class Member:
                 *(self.bank.name, change, self.bank.noise),
             )
         self._warned_of_noise = near
+
+
+def _carry_over(current: Arrays, new: Arrays) -> Arrays:
+    """Replaces each tensor for which there is a new one of the same name and shape."""
+    return {
+        name: new[name] if name in new and new[name].shape == array.shape else array
+        for name, array in current.items()
+    }

@@ -39,7 +39,9 @@ class Task:
     """One task at a site. The kit's layout says which tensors are shared, and all others are private."""
 
     def __init__(self, bank: Bank, initial: Tensors, after: int, options: Options, *, restore: bool) -> None:
-        self._options = options
+        self._options, deadline = options, Deadline(options.wait)
+        # With an old layout, a layer that has been added to the base would be taken for a private one.
+        deadline.persist(bank.name, bank.refresh)
         self._member = member = Member(bank, initial, clip=options.clip, optimizer=options.optimizer)
         self.model: Model = {name: _tensors.to_numpy(tensor).copy() for name, tensor in initial.items()}
         """The model to train or evaluate."""
@@ -47,7 +49,7 @@ class Task:
             self._replace(member.restore_head(self.model))
         else:
             member.replace_head(self.model)
-        if aggregate := self._await_base(after, Deadline(options.wait)):
+        if aggregate := self._await_base(after, deadline):
             self._replace(member.adopt(aggregate))
         self._started = time.monotonic()
 

@@ -42,7 +42,7 @@ def agree_on_start(
     elif tensors is None:
         raise BadRequest(f"{source} is the source, so it must pass the initial weights")
     else:
-        own = bank.to_layout(tensors)
+        own = _tensors.to_layout(tensors, bank.layout)
     if latest is None:
         _checkpoint.replace(marker(bank), source.encode())
         latest = start.exchange(own, after=0)

@@ -52,6 +52,21 @@ def to_float32(tensors: Tensors) -> Arrays:
     return arrays
 
 
+def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Arrays:
+    """Returns tensors as float32, or raises `BadUpdate` unless they are exactly those of the layout."""
+    found = find(layout, tensors, missing="of the federation's base is missing: add it")
+    if extra := tensors.keys() - set(found.values()):
+        raise BadUpdate(f'tensor "{min(extra)}" is not in the federation\'s base: leave it out')
+    for name, own in found.items():
+        check_shape(own, tensors[own], layout[name])
+    return to_float32({name: tensors[own] for name, own in found.items()})
+
+
+def is_learned(name: str, tensor: Any) -> bool:
+    """Counters and running statistics are not learned: a few batches make them again."""
+    return is_floating(tensor) and not is_statistic(name)
+
+
 def is_statistic(name: str) -> bool:
     return name.endswith(STATISTICS)
 

@@ -58,6 +58,7 @@ class LoadBase(Filter):
     Args:
         kit: the path of the bank's kit at the site, where {site} stands for the site's name.
         initial: "module:function" that returns the untrained model's tensors.
+        model: which of the federation's models to train; by default its first.
         initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
             Without it, initial must return the same base at every bank.
         initial_weight: the weight for such a start, if the banks may not use 1.
@@ -73,6 +74,7 @@ class LoadBase(Filter):
         self,
         kit: str,
         initial: str,
+        model: str | None = None,
         initial_from: str | None = None,
         initial_weight: int = 1,
         state_dir: str | None = None,
@@ -86,14 +88,15 @@ class LoadBase(Filter):
         # FLARE writes a job's configuration from the attributes that are named like these arguments.
         self.kit, self.initial, self.initial_from, self.state_dir = kit, initial, initial_from, state_dir
         self.initial_weight, self.fedadam, self.restore_head = initial_weight, fedadam, restore_head
-        self.clip, self.max_lag, self.wait = clip, max_lag, wait
+        self.model, self.clip, self.max_lag, self.wait = model, clip, max_lag, wait
 
     def process(self, shareable: Shareable, fl_ctx: FLContext) -> Shareable:
         dxo = from_shareable(shareable)
         if ROUND not in dxo.data:
             raise BadRequest("the server wants parameters in the clear: give it a ReceiptAggregator")
         site = fl_ctx.get_identity_name()
-        bank = Bank(self.kit.format(site=site), state_dir=self.state_dir and self.state_dir.format(site=site))
+        state_dir = self.state_dir and self.state_dir.format(site=site)
+        bank = Bank(self.kit.format(site=site), model=self.model, state_dir=state_dir)
         optimizer = None if self.fedadam is None else FedAdam(**self.fedadam)
         options = Options(
             self.clip, self.max_lag, self.wait, self.initial_from, self.initial_weight, optimizer
@@ -180,7 +183,7 @@ class SealedSumRecipe(Recipe):
 
     Args:
         initial, initial_from, initial_weight, kit, state_dir: as for `LoadBase`.
-        restore_head, clip, max_lag, wait: as for `LoadBase`.
+        model, restore_head, clip, max_lag, wait: as for `LoadBase`.
         optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
         min_clients: the sites in each round; at least the federation's quorum.
         name, num_rounds, train_script, train_args, stop_cond, patience: as for FLARE's FedAvgRecipe.
@@ -199,6 +202,7 @@ class SealedSumRecipe(Recipe):
         train_args: str = "",
         stop_cond: str | None = None,
         patience: int | None = None,
+        model: str | None = None,
         initial_from: str | None = None,
         initial_weight: int = 1,
         state_dir: str | None = None,
@@ -224,7 +228,17 @@ class SealedSumRecipe(Recipe):
         job.to_clients(ScriptRunner(script=train_script, script_args=train_args, **script_options))
         fedadam = None if optimizer is None else asdict(optimizer) | {"betas": list(optimizer.betas)}
         load = LoadBase(
-            kit, initial, initial_from, initial_weight, state_dir, fedadam, restore_head, clip, max_lag, wait
+            kit,
+            initial,
+            model,
+            initial_from,
+            initial_weight,
+            state_dir,
+            fedadam,
+            restore_head,
+            clip,
+            max_lag,
+            wait,
         )
         job.to_clients(load, tasks=["train"], filter_type=FilterType.TASK_DATA)
         job.to_clients(SubmitBase(), tasks=["train"], filter_type=FilterType.TASK_RESULT)

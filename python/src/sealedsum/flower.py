@@ -41,6 +41,7 @@ class SealedSumMod:
 
     Args:
         initial: returns the untrained model's tensors, by name. A `NumPyClient` gets them in that order.
+        model: which of the federation's models to train; by default its first.
         initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
             Without it, initial must return the same base at every bank.
         initial_weight: the weight for such a start, if the banks may not use 1.
@@ -57,6 +58,7 @@ class SealedSumMod:
         self,
         initial: Callable[[], Tensors],
         *,
+        model: str | None = None,
         initial_from: str | None = None,
         initial_weight: int = 1,
         kits: str | os.PathLike[str] | None = None,
@@ -67,6 +69,7 @@ class SealedSumMod:
         wait: float = 3600,
     ) -> None:
         self._initial, self._kits, self._restore_head = initial, kits, restore_head
+        self._model = model
         self._options = Options(clip, max_lag, wait, initial_from, initial_weight, optimizer)
 
     def __call__(
@@ -97,7 +100,8 @@ class SealedSumMod:
     def _bank(self, context: Context) -> Bank:
         node, folder = context.node_config, self._kits or context.run_config.get(KITS_SETTING)
         if KIT_SETTING in node:
-            return Bank(str(node[KIT_SETTING]), state_dir=cast(str | None, node.get(STATE_SETTING)))
+            state_dir = cast(str | None, node.get(STATE_SETTING))
+            return Bank(str(node[KIT_SETTING]), model=self._model, state_dir=state_dir)
         if not folder or "partition-id" not in node:
             raise BadRequest(
                 f"this node has no kit: start a SuperNode with --node-config '{KIT_SETTING}=\"PATH\"', "
@@ -106,7 +110,7 @@ class SealedSumMod:
         kits = sorted(path for path in Path(str(folder)).iterdir() if path.is_dir())
         if (partition := int(node["partition-id"])) >= len(kits):
             raise BadRequest(f"{folder} has only {len(kits)} kits: simulate no more nodes than that")
-        return Bank(kits[partition])
+        return Bank(kits[partition], model=self._model)
 
 
 def _only(records: Iterable[Any], kind: str) -> Any:

@@ -89,6 +89,20 @@ def _marked(state: dict[str, torch.Tensor], shared: Patterns, private: Patterns)
     return [n for n in state if n in chosen and state[n].is_floating_point() and not _tensors.is_statistic(n)]
 
 
+def _join(
+    bank: Bank, state: dict[str, torch.Tensor], marked: list[str], clip: bool, optimizer: FedAdam | None
+) -> Member:
+    """The federation's layout must not make the bank share a tensor that it did not mark."""
+    member = Member(bank, state, clip=clip, optimizer=optimizer)
+    for name, names in member.sharing.names.items():
+        if not set(names) & set(marked):
+            raise BadUpdate(f'tensor "{name}" of the federation\'s base is not marked as shared: add it')
+    for name in marked:
+        if name in member.sharing.private:
+            raise BadUpdate(f'tensor "{name}" is not in the federation\'s base: mark it as private')
+    return member
+
+
 @dataclass(frozen=True)
 class Exchange:
     """The outcome of a round."""
@@ -134,8 +148,12 @@ class SharedBase:
         self.bank, self._model, self._max_lag = bank, model, max_lag
         state = _state(model)
         marked = _marked(state, shared, private)
-        self._member = member = Member(bank, state, clip=clip, optimizer=optimizer)
-        self._check_marking(marked)
+        try:
+            member = _join(bank, state, marked, clip, optimizer)
+        except BadUpdate:  # The bank may not have heard that the model has a new shape.
+            bank.refresh()
+            member = _join(bank, state, marked, clip, optimizer)
+        self._member = member
         if member.sharing.statistics:
             log.warning("%s keeps its batch normalization statistics, and sends placeholders", bank.name)
         if round and optimizer is not None:
@@ -235,16 +253,6 @@ class SharedBase:
             except (Forbidden, Terms, WrongKey) as error:
                 log.warning("%s is left out until somebody mends this: %s", self.bank.name, error)
             time.sleep(LOCKED_OUT_PAUSE_S)
-
-    def _check_marking(self, marked: list[str]) -> None:
-        """The kit must not make the bank share a tensor that it did not mark."""
-        sharing = self._member.sharing
-        for name, names in sharing.names.items():
-            if not set(names) & set(marked):
-                raise BadUpdate(f'tensor "{name}" of the federation\'s base is not marked as shared: add it')
-        for name in marked:
-            if name in sharing.private:
-                raise BadUpdate(f'tensor "{name}" is not in the federation\'s base: mark it as private')
 
     def _check_common_start(self, update: Arrays, first: Aggregate) -> None:
         """The average of unrelated random models is far from each, however little they were trained."""
