@@ -57,3 +57,9 @@ The default example is now the Give Me Some Credit set, at ten banks, for 30 rou
 machine, in one run. The model and its settings were left as they were for the synthetic data, and nothing was tuned. Two results are less
 flattering than the synthetic ones, and [the example](../examples/fraud/README.md) reports both: one shared model beats private heads, 0.376 to
 0.363, and most of the gap to training alone (0.265) is overfitting, since that reaches 0.343 in its best round.
+
+## A new shape must not share the head
+
+In Flower and FLARE the federation's layout said which tensors were shared. That was safe while the layout came with the kit. Now one operator
+can change it, and could name a bank's head. Refusing tensors that are in the checkpoint would not protect a bank that has none yet. So a bank
+shares only the names in its kit, unless its own program lists others with `shared=`.

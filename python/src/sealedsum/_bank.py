@@ -121,7 +121,7 @@ class Bank:
         return Status.from_json(run("status", *self._access))
 
     def refresh(self) -> None:
-        """Asks the cluster whether the model has been given a new shape, and updates `layout` and the limits."""
+        """Asks the cluster whether the model has a new shape, and updates `layout` and the limits."""
         about = run(*self._describe, "--refresh")
         self.layout, self.bound = _layout(about), about["bound"]
         self.error_bound, self.noise = about["error_bound"], about["noise"]

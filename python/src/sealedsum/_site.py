@@ -5,6 +5,7 @@ of a job. A site waits for that round and then trains from the latest base, so a
 everything cannot set the model back.
 """
 
+import json
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -18,15 +19,18 @@ from sealedsum._fedadam import FedAdam
 from sealedsum._member import Member
 from sealedsum._records import Aggregate, Model, Receipt
 from sealedsum._rounds import LeftOut
-from sealedsum._tensors import Tensors
+from sealedsum._tensors import Patterns, Tensors
 from sealedsum._waiting import Deadline, log
-from sealedsum.errors import Abandoned, BadUpdate
+from sealedsum.errors import Abandoned, BadUpdate, Terms
+
+FIRST_MODEL = "default"
 
 
 @dataclass(frozen=True)
 class Options:
     """The settings that Flower's mod and FLARE's filters have in common."""
 
+    shared: Patterns | None
     clip: bool
     max_lag: int
     wait: float
@@ -36,13 +40,14 @@ class Options:
 
 
 class Task:
-    """One task at a site. The kit's layout says which tensors are shared, and all others are private."""
+    """One task at a site. Tensors that are not in the federation's layout are private."""
 
     def __init__(self, bank: Bank, initial: Tensors, after: int, options: Options, *, restore: bool) -> None:
         self._options, deadline = options, Deadline(options.wait)
         # With an old layout, a layer that has been added to the base would be taken for a private one.
         deadline.persist(bank.name, bank.refresh)
         self._member = member = Member(bank, initial, clip=options.clip, optimizer=options.optimizer)
+        _check_consent(member, initial, options.shared)
         self.model: Model = {name: _tensors.to_numpy(tensor).copy() for name, tensor in initial.items()}
         """The model to train or evaluate."""
         if restore:
@@ -101,6 +106,23 @@ class Task:
                         f'"{name}" is tied to shared "{twin}" in training, but not in `initial`: '
                         "have that return the state_dict() of a real model"
                     )
+
+
+def _check_consent(member: Member, model: Tensors, shared: Patterns | None) -> None:
+    """One operator can add a model or change its shape, and must not get at a private tensor that way."""
+    if shared is not None:
+        agreed = _tensors.matching(dict.fromkeys([*model, *map(_tensors.plain_name, model)]), shared)
+    elif member.bank.model == FIRST_MODEL:
+        dealt = json.loads((member.bank.kit / "federation.json").read_text())["model"]
+        agreed = {tensor["name"] for tensor in dealt}
+    else:
+        agreed = set()
+    for name, names in member.sharing.names.items():
+        if not agreed & {name, *names, *map(_tensors.plain_name, names)}:
+            raise Terms(
+                f'the federation asks for tensor "{name}", which this bank has not agreed to share: '
+                "if it may be shared, name the whole base with shared="
+            )
 
 
 def next_round(current: int, receipts: Iterable[Receipt]) -> int:

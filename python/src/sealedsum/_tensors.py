@@ -106,17 +106,17 @@ def find(wanted: Iterable[str], names: Iterable[str], missing: str = "is missing
     """Returns which of names stands for each wanted one, if need be without the parts that wrappers add."""
     by_plain_name: dict[str, list[str]] = {}
     for name in names:
-        by_plain_name.setdefault(_plain(name), []).append(name)
+        by_plain_name.setdefault(plain_name(name), []).append(name)
     found = {}
     for name in wanted:
-        candidates = by_plain_name.get(_plain(name), [])
+        candidates = by_plain_name.get(plain_name(name), [])
         if name not in candidates and len(candidates) != 1:
             raise BadUpdate(f'tensor "{name}" {missing}')
         found[name] = name if name in candidates else candidates[0]
     return found
 
 
-def _plain(name: str) -> str:
+def plain_name(name: str) -> str:
     return ".".join(part for part in name.split(".") if part not in WRAPPERS)
 
 

@@ -59,6 +59,7 @@ class LoadBase(Filter):
         kit: the path of the bank's kit at the site, where {site} stands for the site's name.
         initial: "module:function" that returns the untrained model's tensors.
         model: which of the federation's models to train; by default its first.
+        shared: the modules or tensors that may be shared; by default those that the kit was dealt for.
         initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
             Without it, initial must return the same base at every bank.
         initial_weight: the weight for such a start, if the banks may not use 1.
@@ -75,6 +76,7 @@ class LoadBase(Filter):
         kit: str,
         initial: str,
         model: str | None = None,
+        shared: str | list[str] | None = None,
         initial_from: str | None = None,
         initial_weight: int = 1,
         state_dir: str | None = None,
@@ -88,7 +90,7 @@ class LoadBase(Filter):
         # FLARE writes a job's configuration from the attributes that are named like these arguments.
         self.kit, self.initial, self.initial_from, self.state_dir = kit, initial, initial_from, state_dir
         self.initial_weight, self.fedadam, self.restore_head = initial_weight, fedadam, restore_head
-        self.model, self.clip, self.max_lag, self.wait = model, clip, max_lag, wait
+        self.model, self.shared, self.clip, self.max_lag, self.wait = model, shared, clip, max_lag, wait
 
     def process(self, shareable: Shareable, fl_ctx: FLContext) -> Shareable:
         dxo = from_shareable(shareable)
@@ -99,7 +101,7 @@ class LoadBase(Filter):
         bank = Bank(self.kit.format(site=site), model=self.model, state_dir=state_dir)
         optimizer = None if self.fedadam is None else FedAdam(**self.fedadam)
         options = Options(
-            self.clip, self.max_lag, self.wait, self.initial_from, self.initial_weight, optimizer
+            self.shared, self.clip, self.max_lag, self.wait, self.initial_from, self.initial_weight, optimizer
         )
         # A site that restarts in the middle of a job has lost its properties, but is past the first round.
         restore = self.restore_head or dxo.data[ROUND] > 0 or fl_ctx.get_prop(TASK) is not None
@@ -183,7 +185,7 @@ class SealedSumRecipe(Recipe):
 
     Args:
         initial, initial_from, initial_weight, kit, state_dir: as for `LoadBase`.
-        model, restore_head, clip, max_lag, wait: as for `LoadBase`.
+        model, shared, restore_head, clip, max_lag, wait: as for `LoadBase`.
         optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
         min_clients: the sites in each round; at least the federation's quorum.
         name, num_rounds, train_script, train_args, stop_cond, patience: as for FLARE's FedAvgRecipe.
@@ -203,6 +205,7 @@ class SealedSumRecipe(Recipe):
         stop_cond: str | None = None,
         patience: int | None = None,
         model: str | None = None,
+        shared: str | list[str] | None = None,
         initial_from: str | None = None,
         initial_weight: int = 1,
         state_dir: str | None = None,
@@ -228,17 +231,8 @@ class SealedSumRecipe(Recipe):
         job.to_clients(ScriptRunner(script=train_script, script_args=train_args, **script_options))
         fedadam = None if optimizer is None else asdict(optimizer) | {"betas": list(optimizer.betas)}
         load = LoadBase(
-            kit,
-            initial,
-            model,
-            initial_from,
-            initial_weight,
-            state_dir,
-            fedadam,
-            restore_head,
-            clip,
-            max_lag,
-            wait,
+            *(kit, initial, model, shared, initial_from, initial_weight, state_dir),
+            *(fedadam, restore_head, clip, max_lag, wait),
         )
         job.to_clients(load, tasks=["train"], filter_type=FilterType.TASK_DATA)
         job.to_clients(SubmitBase(), tasks=["train"], filter_type=FilterType.TASK_RESULT)

@@ -21,7 +21,7 @@ from sealedsum._bank import Bank
 from sealedsum._fedadam import FedAdam
 from sealedsum._records import Receipt
 from sealedsum._site import Options, Task, next_round
-from sealedsum._tensors import Tensors
+from sealedsum._tensors import Patterns, Tensors
 from sealedsum._waiting import log
 from sealedsum.errors import BadRequest, BadUpdate, SealedSumError
 
@@ -42,6 +42,7 @@ class SealedSumMod:
     Args:
         initial: returns the untrained model's tensors, by name. A `NumPyClient` gets them in that order.
         model: which of the federation's models to train; by default its first.
+        shared: the modules or tensors that may be shared; by default those that the kit was dealt for.
         initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
             Without it, initial must return the same base at every bank.
         initial_weight: the weight for such a start, if the banks may not use 1.
@@ -59,6 +60,7 @@ class SealedSumMod:
         initial: Callable[[], Tensors],
         *,
         model: str | None = None,
+        shared: Patterns | None = None,
         initial_from: str | None = None,
         initial_weight: int = 1,
         kits: str | os.PathLike[str] | None = None,
@@ -70,7 +72,7 @@ class SealedSumMod:
     ) -> None:
         self._initial, self._kits, self._restore_head = initial, kits, restore_head
         self._model = model
-        self._options = Options(clip, max_lag, wait, initial_from, initial_weight, optimizer)
+        self._options = Options(shared, clip, max_lag, wait, initial_from, initial_weight, optimizer)
 
     def __call__(
         self, message: Message, context: Context, call_next: Callable[[Message, Context], Message]

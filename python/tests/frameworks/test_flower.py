@@ -13,13 +13,14 @@ from typing import Any
 
 import numpy as np
 import pytest
+import safetensors.numpy
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, MetricRecord, RecordDict
 
 import sealedsum
 from example_apps import EXAMPLES, load, plaintext_bases
 from sealedsum import LocalCluster
 from sealedsum.flower import SealedSumMod
-from support import assert_close, make_base
+from support import assert_close, command, make_base
 
 
 @contextmanager
@@ -71,13 +72,13 @@ def test_training_matches_plaintext_and_the_server_sees_only_receipts(
 
 
 def simulate(kits: object) -> subprocess.CompletedProcess[str]:
-    command = [sys.executable, str(Path(__file__).with_name("flower_simulation.py")), str(kits)]
+    program = [sys.executable, str(Path(__file__).with_name("flower_simulation.py")), str(kits)]
     settings = {
         "PYTHONPATH": str(EXAMPLES / "flower"),
         "FLWR_TELEMETRY_ENABLED": "0",
         "RAY_USAGE_STATS_ENABLED": "0",
     }
-    return subprocess.run(command, env=os.environ | settings, capture_output=True, text=True)
+    return subprocess.run(program, env=os.environ | settings, capture_output=True, text=True)
 
 
 def test_numpy_clients_in_the_simulator_continue_in_a_second_run(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -111,7 +112,12 @@ Model = dict[str, Any]
 
 
 def run_task(
-    cluster: LocalCluster, kind: str, initial: Model, train: Callable[[Model], Model], terms: bool = True
+    cluster: LocalCluster,
+    kind: str,
+    initial: Model,
+    train: Callable[[Model], Model],
+    terms: bool = True,
+    **options: Any,
 ) -> Message:
     """Gives the first bank the first task of a new run."""
 
@@ -126,7 +132,7 @@ def run_task(
         content["sealedsum"] = ConfigRecord({"round": 0, "arrays": "arrays", "config": "c", "weight": "n"})
     message = Message(content, metadata=Metadata(1, "id", 1, 2, "", "", 0, 1e12, kind))  # type: ignore[call-overload]
     context = Context(1, 2, {"sealedsum-kit": str(cluster.kits[0])}, RecordDict(), {})
-    return SealedSumMod(lambda: initial)(message, context, client)
+    return SealedSumMod(lambda: initial, **options)(message, context, client)
 
 
 def call_mod(cluster: LocalCluster, kind: str, terms: bool, trained: Model) -> Message:
@@ -154,6 +160,22 @@ def test_a_new_run_gets_the_trained_base_and_head() -> None:
 def test_a_run_that_died_in_a_round_leaves_nothing_to_clear_up(cluster: LocalCluster) -> None:
     first, again = (run_task(cluster, "train", make_base(0), add_one) for _ in range(2))
     assert again.content["sealedsum"] == first.content["sealedsum"]
+
+
+def test_an_operator_cannot_make_a_bank_share_its_head(tmp_path: Path) -> None:
+    initial = {"base": np.zeros(3), "head": np.zeros(2)}
+    safetensors.numpy.save_file(initial, whole := tmp_path / "whole.safetensors")
+    with sealedsum.local_cluster({"base": initial["base"]}, banks=1) as cluster:
+        operator = ["--kit", cluster.operator_kit]
+        command("model", "add", *operator, "cards", whole)
+        command("model", "reshape", *operator, "default", whole)
+        command("round", "abandon", *operator, "--round", 1, "--reason", "a test")
+        for model in ("default", "cards"):
+            for shared in (None, "base"):
+                with pytest.raises(sealedsum.Terms, match="has not agreed to share"):
+                    run_task(cluster, "train", initial, add_one, model=model, shared=shared)
+            run_task(cluster, "train", initial, add_one, model=model, shared=["base", "head"])
+            assert_close(cluster.banks(model)[0].fetch(wait=60).tensors, add_one(initial))
 
 
 def test_tied_and_wrapped_weights_get_the_average() -> None:

@@ -50,7 +50,7 @@ def test_training_carries_over_to_a_new_shape(tmp_path: Path, caplog: pytest.Log
         before = SharedBase(bank, old, shared="base")
         order("reshape", cluster, bank.model, new, tmp_path)
         before.exchange(weight=train(old, 1))  # The open round keeps its shape.
-        with pytest.raises(sealedsum.BadUpdate, match=r'"base.1.bias" .* missing'):
+        with pytest.raises(sealedsum.BadUpdate, match="new shape in round 2"):
             before.exchange(weight=1)
 
         SharedBase(cluster.banks()[0], new, shared="base").run(lambda: 1, until_round=2)
