@@ -91,8 +91,10 @@ func (r remoteNode) receipt(n round.Number, entry round.Entry) *api.Receipt {
 	return &api.Receipt{Round: n, Entry: entry, Signature: signature}
 }
 
-func (r remoteNode) Suspect() bool { return false }
-func (r remoteNode) CloseIdle()    {}
+func (r remoteNode) Connect(context.Context)  {}
+func (r remoteNode) RoundTrip() time.Duration { return 0 }
+func (r remoteNode) Suspect() bool            { return false }
+func (r remoteNode) CloseIdle()               {}
 
 func (r remoteNode) Round(ctx context.Context, number round.Number) (*api.RoundInfo, error) {
 	return askRemote(ctx, r, fmt.Sprint("round ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
@@ -135,7 +137,9 @@ func (r remoteNode) Commit(ctx context.Context, number round.Number, claim round
 	})
 }
 
-func (r remoteNode) Manifest(ctx context.Context, number round.Number, detail round.Detail, wait time.Duration) ([]byte, error) {
+// AwaitManifest has one pulse stand for all, so a node is late only once the wait is over.
+func (r remoteNode) AwaitManifest(ctx context.Context, number round.Number, detail round.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
+	heard(api.Pulse{Next: wait})
 	m, err := askRemote(ctx, r, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
 		return n.Download.Manifest(ctx, number, wait)
 	})

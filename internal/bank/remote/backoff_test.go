@@ -23,8 +23,9 @@ type reply struct {
 	nodes []api.Address
 }
 
-func (r *reply) Suspect() bool { return false }
-func (r *reply) CloseIdle()    {}
+func (r *reply) Suspect() bool            { return false }
+func (r *reply) CloseIdle()               {}
+func (r *reply) RoundTrip() time.Duration { return 0 }
 
 func (r *reply) Round(context.Context, round.Number) (*api.RoundInfo, error) {
 	time.Sleep(r.after)

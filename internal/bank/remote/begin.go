@@ -12,11 +12,12 @@ import (
 
 // awaitAdmission is Begin for a bank that will wait until the cluster has room.
 // On a cluster that has room it takes one round trip. It also returns the size of a
-// probe, or 0 if the bank's link has been measured meanwhile.
-func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (info *api.RoundInfo, probeBytes int, err error) {
+// probe, or 0 if the bank's link has been measured meanwhile, and whether the bank had to wait.
+func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (info *api.RoundInfo, probeBytes int, waited bool, err error) {
+	firstCall := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
 	info, err = c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) {
 		if b.Ticket == "" {
-			info, err := node.Begin(ctx, n, b)
+			info, err := firstCall(node)
 			if err != nil {
 				return nil, err
 			}
@@ -24,6 +25,7 @@ func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begi
 				return info, nil
 			}
 		}
+		waited = true
 		// The probe runs beside the wait, so it delays nobody who is admitted anyway.
 		waiting, stop := context.WithCancel(ctx)
 		probed := make(chan string, 1)
@@ -45,7 +47,7 @@ func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begi
 		}
 		return info, err
 	})
-	return info, probeBytes, err
+	return info, probeBytes, waited, err
 }
 
 // place is an admitted upload's standing in the nodes' queues.

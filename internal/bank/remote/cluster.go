@@ -42,6 +42,9 @@ type Cluster struct {
 	// firstReplica says which of each shard's replicas is asked first. It stays the
 	// same, so that a download resumes the TLS sessions of the upload.
 	firstReplica int
+	// firstShard, modulo the number of shards, is where transfers start. It differs
+	// between banks, which spreads the load.
+	firstShard int
 }
 
 // triesPerPause is how many nodes are tried before backing off.
@@ -51,7 +54,7 @@ const triesPerPause = round.Replicas
 func NewIn(env Environment, pinned Pinned, addresses []api.Address) *Cluster {
 	c := &Cluster{
 		Detail: round.Short, Pinned: pinned,
-		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.AcksNeeded),
+		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.AcksNeeded), firstShard: env.IntN(1 << 20),
 		nodes: nodeList{env: env, byName: map[round.NodeName]*knownNode{}},
 	}
 	c.nodes.learn(addresses)
@@ -63,6 +66,13 @@ func (c *Cluster) Bank() round.Bank { return c.bank }
 
 // CloseIdle closes the connections that are not in use.
 func (c *Cluster) CloseIdle() { c.nodes.closeIdle(c.nodes.names()...) }
+
+// closeIdleButOne keeps a connection to the node that will be asked next, such as for the round's result.
+func (c *Cluster) closeIdleButOne() {
+	if names := c.nodes.names(); len(names) > 0 {
+		c.nodes.closeIdle(names[1:]...)
+	}
+}
 
 // try calls one node. The answer is final unless another node might do better.
 func (c *Cluster) try(name round.NodeName, retry *backoff, call func(Node) error) (final bool, err error) {
@@ -114,7 +124,7 @@ func ask[N, T any](ctx context.Context, onAny func(context.Context, func(N) erro
 
 // Round tells where round n's shards are. Round 0 is the latest published.
 func (c *Cluster) Round(ctx context.Context, n round.Number) (*api.RoundInfo, error) {
-	return c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) { return node.Round(ctx, n) })
+	return c.roundInfo(ctx, impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Round(ctx, n) }))
 }
 
 func (c *Cluster) roundInfo(ctx context.Context, call func(Node) (*api.RoundInfo, error)) (*api.RoundInfo, error) {

@@ -3,61 +3,12 @@ package remote
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
-
-// pollFor is how long one node is asked to hold a request for a manifest. It is
-// also how long a paused node can delay the news of a publication, beyond the
-// time to find that it has stopped.
-const pollFor = 6 * timing.RoundTrip
-
-// Publication is a published round whose manifest has been verified.
-type Publication struct {
-	Manifest *round.Manifest
-	Encoded  []byte
-	info     *api.RoundInfo
-}
-
-// Await returns round n once it is published, or the refusal NotPublished if
-// that takes longer than wait. Round 0 is the latest published.
-func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration) (*Publication, error) {
-	p := &Publication{}
-	for until := c.env.Now().Add(wait); ; {
-		err := c.poll(ctx, p, n, min(max(until.Sub(c.env.Now()), 0), pollFor))
-		if err == nil {
-			return p, nil
-		}
-		if !refusal.Is(err, refusal.NotPublished) || !c.env.Now().Before(until) {
-			return nil, err
-		}
-	}
-}
-
-// poll fills in p if round n is published within wait.
-func (c *Cluster) poll(ctx context.Context, p *Publication, n round.Number, wait time.Duration) (err error) {
-	if n == 0 {
-		if p.info, err = c.Round(ctx, 0); err != nil {
-			if refusal.Is(err, refusal.NotPublished) {
-				c.env.Sleep(ctx, min(wait, timing.Retry))
-			}
-			return err
-		}
-		n = p.info.Round
-	} else if p.info == nil {
-		// Learning the placement now saves a round trip after the publication. If the
-		// round has none, the request for its manifest will say why.
-		if p.info, err = c.Round(ctx, n); refusal.Is(err, refusal.Unavailable) {
-			return err
-		}
-	}
-	return c.fetchManifest(ctx, p, n, c.Detail, wait)
-}
 
 // shardBuffers is shared by all clusters, for the sake of load generators.
 var shardBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -90,7 +41,15 @@ func (c *Cluster) onShards(ctx context.Context, p *Publication, do func(context.
 		return refusal.New(refusal.VerificationFailed, "the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
 	}
 	t := c.newTransfer(info, fetchInfo)
-	return t.run(ctx, t.allShards(), window{usualWindow, usualWindow}, func(ctx context.Context, r shardRequest) error { return do(ctx, t, r) })
+	if c.Detail == round.Short {
+		t.pace.lateness = lateDownload // an audit's requests differ in size, and nobody waits for it
+	}
+	return t.run(ctx, t.allShards(), c.downloadWindow(), func(ctx context.Context, r shardRequest) error { return do(ctx, t, r) })
+}
+
+func (c *Cluster) downloadWindow() window {
+	size := min(forDistance(usualWindow, c.nodes.roundTrip()), api.MaxDownloadsAtOnce)
+	return window{size, size}
 }
 
 // read returns one file of a shard, from the first replica whose copy is right.
@@ -107,7 +66,7 @@ func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, 
 		t.cacheFailed.Store(true)
 	}
 	damaged := 0
-	err = t.onReplica(ctx, r, func(node Node) error {
+	err = t.onReplica(ctx, r, func(ctx context.Context, node Node) error {
 		if data, err = node.Shard(ctx, m.Round, r.shard, part, buf); err != nil || round.HashOf(data) == want {
 			return err
 		}

@@ -38,10 +38,12 @@ type Node interface {
 	PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]round.Ack, error)
 	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error)
 	Commit(context.Context, round.Number, round.Claim) (*api.Receipt, error)
-	Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) ([]byte, error)
+	AwaitManifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error)
 	Notices(ctx context.Context, after int) ([]*round.SignedOrder, error)
 	Complain(context.Context, round.Complaint) error
 	Shard(ctx context.Context, n round.Number, shard int, part api.Part, buf []byte) ([]byte, error)
+	Connect(context.Context)
+	RoundTrip() time.Duration
 	Suspect() bool
 	CloseIdle()
 }

@@ -140,6 +140,29 @@ func (l *nodeList) failed(name round.NodeName, conn Node, answered bool) {
 	}
 }
 
+// avoid has some nodes tried last for a while.
+func (l *nodeList) avoid(names ...round.NodeName) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range names {
+		if n := l.byName[name]; n != nil {
+			n.avoidUntil = l.env.Now().Add(avoidFor + timing.SlowRetry) // this outlasts the pause between two pulses
+		}
+	}
+}
+
+// roundTrip is the network's round trip to the nodes, or 0 if it is not known.
+func (l *nodeList) roundTrip() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range l.order {
+		if conn := l.byName[name].conn; conn != nil {
+			return conn.RoundTrip()
+		}
+	}
+	return 0
+}
+
 // healthyFirst yields the known nodes among names, leaving those that have failed
 // to the end. It looks at a node only when its turn comes, because looking may ping it.
 func (l *nodeList) healthyFirst(names []round.NodeName) iter.Seq[round.NodeName] {
@@ -161,7 +184,7 @@ func (l *nodeList) health(name round.NodeName) (known, healthy bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n := l.byName[name]
-	return n != nil, n != nil && !n.Down && l.env.Now().After(n.avoidUntil) && (n.conn == nil || !n.conn.Suspect())
+	return n != nil, n != nil && !n.Down && !n.Slow && l.env.Now().After(n.avoidUntil) && (n.conn == nil || !n.conn.Suspect())
 }
 
 func (l *nodeList) closeIdle(names ...round.NodeName) {

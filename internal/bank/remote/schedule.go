@@ -16,7 +16,15 @@ const (
 	// Both of these are longer than a request to a saturated node takes. If that
 	// shrank the window, the earliest uploads would leave their buffers to later ones.
 	quickRequest, slowRequest = 3 * veryQuickRequest, 6 * veryQuickRequest
+	// nearRoundTrip is the longest round trip that the usual windows are made for.
+	nearRoundTrip = timing.RoundTrip / 5
 )
+
+// forDistance widens a window for a bank that is far away. A new connection spends its
+// first round trips on handshakes and on TCP's slow start, and all can do that at once.
+func forDistance(size int, roundTrip time.Duration) int {
+	return size * int(max((roundTrip+nearRoundTrip/2)/nearRoundTrip, 1))
+}
 
 // window is how many requests may be under way.
 type window struct{ size, max int }

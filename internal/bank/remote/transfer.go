@@ -8,6 +8,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // maxDamaged is how often a piece or a shard may arrive damaged before the client
@@ -24,6 +26,8 @@ type transfer struct {
 	// simulation's time stands still while anything waits for one.
 	refreshing  chan struct{}
 	cacheFailed atomic.Bool
+	refreshing  chan struct{}
+	pace        pace
 }
 
 func (c *Cluster) newTransfer(info *api.RoundInfo, fetchInfo func(context.Context) (*api.RoundInfo, error)) *transfer {
@@ -40,7 +44,13 @@ func (t *transfer) allShards() []int {
 	return shards
 }
 
+func (t *transfer) schedule(shards []int, w window) *schedule {
+	first := t.firstShard % len(shards)
+	return newSchedule(t.info.Load(), slices.Concat(shards[first:], shards[:first]), t.firstReplica, w)
+}
+
 // run calls do for each of the shards, a few at a time, and stops at the first error.
+// It leaves the quickest node first in line for the next call, with its connection open.
 func (t *transfer) run(ctx context.Context, shards []int, w window, do func(context.Context, shardRequest) error) (failure error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -49,9 +59,8 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 		took time.Duration
 		err  error
 	}
-	// Every bank starts at another shard, which spreads the load.
-	first := t.env.IntN(len(shards))
-	s := newSchedule(t.info.Load(), slices.Concat(shards[first:], shards[:first]), t.firstReplica, w)
+	s := t.schedule(shards, w)
+	var quickest outcome
 	for done := make(chan outcome); s.running > 0 || len(s.waiting) > 0; {
 		if r, ok := s.next(t.info.Load().Placement); ok {
 			go func() {
@@ -66,17 +75,24 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 			failure, s.waiting = o.err, nil
 			cancel()
 		}
-		if s.finished(o.shardRequest, o.took) {
+		if before := quickest.node; before == "" || o.took < quickest.took {
+			if quickest = o; before != o.node && s.left[before] == 0 {
+				t.nodes.closeIdle(before)
+			}
+		}
+		if s.finished(o.shardRequest, o.took) && o.node != quickest.node {
 			t.nodes.closeIdle(o.node)
 		}
 	}
+	t.nodes.prefer(func(name round.NodeName) bool { return name == quickest.node })
 	return failure
 }
 
 // onReplica makes a call on one replica of a shard after another, until one gives
-// a final answer.
-func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(Node) error) error {
-	for retry := t.backoff(); ; {
+// a final answer. The first time round, it leaves a replica that is late for one that may not be.
+func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(context.Context, Node) error) error {
+	untried := slices.Clone(t.info.Load().Placement[r.shard][:])
+	for retry := t.backoff(); ; untried = nil {
 		info := t.info.Load()
 		replicas := info.Placement[r.shard]
 		// The chosen replica is tried first, and the standby last.
@@ -86,8 +102,9 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(Node
 		}
 		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", r.shard))
 		for name := range t.nodes.healthyFirst(replicas[:]) {
+			untried = slices.DeleteFunc(untried, func(other round.NodeName) bool { return other == name })
 			var final bool
-			if final, failure = t.try(name, retry, call); final {
+			if final, failure = t.try(name, retry, func(node Node) error { return t.paced(ctx, node, untried, call) }); final {
 				return failure
 			}
 		}
@@ -98,6 +115,26 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(Node
 			return err
 		}
 	}
+}
+
+// paced makes one request, and gives it up if it is late and one of some other nodes could take it.
+func (t *transfer) paced(ctx context.Context, node Node, others []round.NodeName, call func(context.Context, Node) error) (err error) {
+	started, others := t.env.Now(), slices.Clone(others)
+	isHealthy := func(name round.NodeName) bool { _, healthy := t.nodes.health(name); return healthy }
+	timeLeft := func() time.Duration {
+		left := t.pace.timeLeft(started, t.env.Now())
+		if left <= 0 && !slices.ContainsFunc(others, isHealthy) {
+			return timing.SlowRetry
+		}
+		return left
+	}
+	t.pace.start(started)
+	err = t.unlessLate(ctx, timeLeft, func(ctx context.Context) error { return call(ctx, node) })
+	t.pace.end(started, t.env.Now(), err == nil)
+	if refusal.Is(err, refusal.Overloaded) {
+		t.pace.bePatient() // to start requests again would only add to the load
+	}
+	return err
 }
 
 // refresh replaces a stale placement, unless another request has just done so.

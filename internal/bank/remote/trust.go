@@ -37,18 +37,18 @@ func (c *Cluster) Remember(notices ...round.Notice) {
 // Manifest returns round n's manifest, from the first node whose copy two nodes
 // vouch for in every shard. It waits up to wait for the round to publish.
 func (c *Cluster) Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) (*round.Manifest, error) {
-	var p Publication
-	err := c.fetchManifest(ctx, &p, n, detail, wait)
-	return p.Manifest, err
+	w := &waiter{Cluster: c}
+	err := w.fetchManifest(ctx, n, detail, wait)
+	return w.Publication.Manifest, err
 }
 
-func (c *Cluster) fetchManifest(ctx context.Context, p *Publication, n round.Number, detail round.Detail, wait time.Duration) error {
-	forged := 0
-	return c.onAnyNode(ctx, func(node Node) (err error) {
-		if p.Encoded, err = node.Manifest(ctx, n, detail, wait); err != nil {
+func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) error {
+	forged, p := 0, &w.Publication
+	return w.onAnyNode(ctx, func(node Node) (err error) {
+		if p.Encoded, err = w.askForManifest(ctx, node, n, detail, wait); err != nil {
 			return err
 		}
-		p.Manifest, err = c.verify(ctx, node, p.Encoded, n, detail)
+		p.Manifest, err = w.verify(ctx, node, p.Encoded, n, detail)
 		if _, isForged := errors.AsType[forgery](err); !isForged {
 			return err
 		}

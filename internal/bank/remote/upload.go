@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Source holds an encrypted update. It must give the same bytes every time.
@@ -55,9 +56,9 @@ func newUploader(t *transfer, u Upload) *uploader {
 // Send uploads an update and returns its receipt, verified. If the bank had a
 // receipt before, it returns the refusal Duplicate, which ReceiptIn opens.
 func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
-	defer c.CloseIdle()
+	defer c.closeIdleButOne()
 	begin := api.Begin{Key: u.Key, Weight: u.Weight}
-	info, probeBytes, err := c.awaitAdmission(ctx, u.Round, begin)
+	info, probeBytes, waited, err := c.awaitAdmission(ctx, u.Round, begin)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +69,10 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	begin.Ticket = info.Ticket
 	s := newUploader(c.newTransfer(info, func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, begin) }), u)
 	s.place.ticket, s.place.probeBytes = info.Ticket, probeBytes
+	// A piece that is held already takes no time, and would make all the others seem late.
+	if !waited && !u.Resume {
+		s.pace.lateness = lateUpload
+	}
 	receipt, err := s.send(ctx)
 	if earlier, ok := ReceiptIn(err); ok && earlier.Digest == s.claim.Digest() {
 		// This call's own commit went through, and its answer was lost.
@@ -113,12 +118,14 @@ func ReceiptIn(err error) (*api.Receipt, bool) {
 // window starts with no more pieces than the link can carry in slowRequest. Each
 // holds a node's buffer meanwhile, and many slow banks would otherwise take them all.
 func (s *uploader) window() window {
-	info, size := s.info.Load(), float64(firstUploadWindow)
+	info := s.info.Load()
+	largest := min(uploadWindowPerNode*len(info.Nodes), maxUploadWindow)
+	size := float64(min(forDistance(firstUploadWindow, s.nodes.roundTrip()), max(largest/2, firstUploadWindow)))
 	if s.UplinkMBS > 0 && info.UpdateBytes > 0 {
 		pieceMB := float64(info.UpdateBytes) / 1e6 / float64(len(info.Placement))
 		size = min(size, max(slowRequest.Seconds()*s.UplinkMBS/pieceMB, 1))
 	}
-	return window{size: int(size), max: min(uploadWindowPerNode*len(info.Nodes), maxUploadWindow)}
+	return window{size: int(size), max: largest}
 }
 
 // send delivers the pieces and commits them, until the cluster has the acks that it needs.
@@ -136,7 +143,7 @@ func (s *uploader) send(ctx context.Context) (*api.Receipt, error) {
 		if err := s.claim.Sign(s.env, s.Genesis, s.Round, s.Terms); err != nil {
 			return nil, err
 		}
-		receipt, err := ask(ctx, s.onAnyNode, func(node Node) (*api.Receipt, error) { return node.Commit(ctx, s.Round, s.claim) })
+		receipt, err := s.commit(ctx)
 		if !refusal.Is(err, refusal.MissingAcks) {
 			return receipt, err
 		}
@@ -153,7 +160,19 @@ func (s *uploader) send(ctx context.Context) (*api.Receipt, error) {
 			return nil, err
 		}
 		s.Resume, s.Progress = true, nil
+		s.pace.bePatient()
 	}
+}
+
+// commit asks for the receipt. Where pieces were slow, the commit may be slow too.
+func (s *uploader) commit(ctx context.Context) (*api.Receipt, error) {
+	limit := answerWithin + lateUpload.factor*s.pace.usual()
+	if s.pace.isPatient() {
+		limit = timing.Idle
+	}
+	return ask(ctx, s.onAnyNode, impatientOnce(ctx, s.Cluster, limit, func(ctx context.Context, node Node) (*api.Receipt, error) {
+		return node.Commit(ctx, s.Round, s.claim)
+	}))
 }
 
 func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
@@ -178,7 +197,7 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 		}
 	}
 	mayBeHeld := s.Resume
-	deliver := func(node Node) (err error) {
+	deliver := func(ctx context.Context, node Node) (err error) {
 		defer func() { s.place.improve(ctx, node, s.Round, err) }()
 		ticket := s.place.current()
 		if mayBeHeld {
@@ -186,8 +205,10 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 				return err
 			}
 		}
-		mayBeHeld = true
 		claim.Acks, err = node.PutPiece(ctx, s.Round, claim.Hash, ticket, header, ciphertexts)
+		// After a late request the bank's link is idle, while the next replica would
+		// look for the piece at the very node that is slow.
+		mayBeHeld = !isLate(ctx)
 		return err
 	}
 	for range maxDamaged {

@@ -65,13 +65,19 @@ func retained(s *round.State, number round.Number) (*round.Round, error) {
 // says NotPublished only after waiting, and only if that was true at some
 // moment of the call.
 func (d *Service) Manifest(ctx context.Context, number round.Number, wait time.Duration) (*blobs.Manifest, error) {
+	return d.AwaitManifest(ctx, number, wait, func(*round.State) time.Duration { return wait })
+}
+
+// AwaitManifest is Manifest, and calls waiting whenever it starts to wait. That says
+// how soon it wants to be called again.
+func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait time.Duration, waiting func(*round.State) time.Duration) (*blobs.Manifest, error) {
 	mark, until := d.View.Ledger.Now(), time.Now().Add(wait)
 	state, err := d.View.Current()
 	if err != nil {
 		return nil, err
 	}
 	for refusal.Is(state.Readable(number), refusal.NotPublished) && time.Now().Before(until) && ctx.Err() == nil {
-		d.View.AwaitHead(ctx, state, time.Until(until))
+		d.View.AwaitHead(ctx, state, min(waiting(state), time.Until(until)))
 		state, _ = d.View.State()
 	}
 	if refusal.Is(state.Readable(number), refusal.NotPublished) {

@@ -36,7 +36,11 @@ func (s *Server) manifest(c *call) error {
 		return err
 	}
 	waitMs, _ := strconv.ParseUint(c.URL.Query().Get("wait_ms"), 10, 32)
-	m, err := s.Node.Download.Manifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait))
+	waiting := func(*round.State) time.Duration { return api.MaxWait }
+	if c.URL.Query().Get("pulse") == "1" {
+		waiting = func(state *round.State) time.Duration { return s.pulse(c, state) }
+	}
+	m, err := s.Node.Download.AwaitManifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait), waiting)
 	if err == nil {
 		err = s.Node.View.Authorize(c.Context(), c.caller) // it may have been revoked while it waited
 	}

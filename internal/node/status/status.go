@@ -97,7 +97,7 @@ func Unsurveyed(records []round.Node) []api.NodeStatus {
 	nodes := make([]api.NodeStatus, len(records))
 	for i, node := range records {
 		nodes[i] = api.NodeStatus{
-			Address: api.Address{Name: node.Name, URL: node.URL, Down: node.Down},
+			Address: api.Address{Name: node.Name, URL: node.URL, Down: node.Down, Slow: node.Slow},
 			Zone:    node.Zone, Draining: node.Draining, Incarnation: node.Incarnation,
 		}
 	}

@@ -181,7 +181,7 @@ func RoundInfo(s *round.State, r *round.Round, bank round.Bank) *api.RoundInfo {
 	}
 	for _, node := range s.Nodes {
 		if bank == "" || len(r.Groups) == 1 || info.Uses(node.Name) {
-			info.Nodes = append(info.Nodes, api.Address{Name: node.Name, URL: node.URL, Down: node.Down})
+			info.Nodes = append(info.Nodes, api.Address{Name: node.Name, URL: node.URL, Down: node.Down, Slow: node.Slow})
 		}
 	}
 	return info

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
@@ -67,14 +68,27 @@ func (c *Conn) Commit(ctx context.Context, n round.Number, claim round.Claim) (*
 }
 
 // Manifest asks for round n's manifest, and waits a little for it to publish.
-func (c *Conn) Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) (encoded []byte, err error) {
+func (c *Conn) Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) ([]byte, error) {
+	return c.AwaitManifest(ctx, n, detail, wait, nil)
+}
+
+// AwaitManifest is Manifest for a caller who wants to hear the node's pulses meanwhile.
+// The start of the answer counts as a last pulse, since the rest may need a slow link.
+func (c *Conn) AwaitManifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration, heard func(Pulse)) (encoded []byte, err error) {
 	path := fmt.Sprintf("/v1/rounds/%d/manifest?wait_ms=%d", n, wait.Milliseconds())
 	for name, each := range Details {
 		if each == detail {
 			path += "&detail=" + name
 		}
 	}
-	err = c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path, Quiet: wait}, func(resp *http.Response) (err error) {
+	r := transport.Request{Method: http.MethodGet, Path: path, Quiet: wait}
+	if heard != nil {
+		r.Path, r.Interim = path+"&pulse=1", func(h http.Header) { heard(parsePulse(h)) }
+	}
+	err = c.Do(ctx, r, func(resp *http.Response) (err error) {
+		if heard != nil {
+			heard(Pulse{Next: timing.Idle})
+		}
 		encoded, err = readAll(resp, nil)
 		return err
 	})

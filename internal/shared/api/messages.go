@@ -38,6 +38,9 @@ const CachePath = "/aggregates/"
 // MaxWait bounds how long a node holds a request for a manifest.
 const MaxWait = 10 * time.Second
 
+// MaxDownloadsAtOnce is how many shards a bank asks for at a time, from all nodes together.
+const MaxDownloadsAtOnce = 24
+
 // Problem is a refusal as an RFC 9457 problem document.
 type Problem struct {
 	Type   string `json:"type"`
@@ -105,6 +108,8 @@ type Address struct {
 	Name round.NodeName `json:"name"`
 	URL  string         `json:"url"`
 	Down bool           `json:"down,omitempty"`
+	// Slow says that other nodes have found it much slower than the rest.
+	Slow bool `json:"slow"`
 }
 
 // Acks is the answer to a piece.

@@ -101,6 +101,8 @@ type Node struct {
 	// operator's. Either way the node's shards move, if they can.
 	Down     bool `json:"down,omitempty"`
 	Draining bool `json:"draining,omitempty"`
+	// Slow is set and cleared by other nodes. Rounds that are under way move off the node.
+	Slow bool `json:"slow,omitempty"`
 	// DrainOrder is the sequence number of the order that last began to drain it.
 	DrainOrder uint64 `json:"drain_order,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,16 @@ func (c *Conn) CloseIdle() {
 	c.pool.CloseIdleConnections()
 }
 
+// RoundTrip is the network's round trip to the nearest node that any of the caller's
+// Conns has reached. It is 0 before the first connection, and through a proxy.
+func (c *Conn) RoundTrip() time.Duration { return c.latencies.roundTrip() }
+
+// Connect leaves a connection ready for a later call. Calls that overlap leave one each.
+func (c *Conn) Connect(ctx context.Context) {
+	// A failure marks the node as suspect, which is all that the later call needs to know.
+	_ = c.Do(ctx, Request{Method: http.MethodGet, Path: PingPath}, func(*http.Response) error { return nil })
+}
+
 func (c *Conn) ping(ctx context.Context) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+PingPath, nil)
 	if err != nil {
@@ -65,6 +76,8 @@ type Request struct {
 	Body [][]byte
 	// Quiet is how long the node is expected to say nothing.
 	Quiet time.Duration
+	// Interim, if set, is given the header of each answer with a status of 1xx.
+	Interim func(http.Header)
 }
 
 // Do makes a call and hands the answer to read. It gives up on a node
@@ -87,12 +100,15 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 
 func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*http.Response) error) error {
 	// The end of a handshake is a sign of life, and saves a ping and the handshake that it would need.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if !got.Reused {
 			watch.progress()
 		}
-	}})
-	req, err := http.NewRequestWithContext(ctx, r.Method, c.url+r.Path, nil)
+	}}
+	if r.Interim != nil {
+		trace.Got1xxResponse = func(_ int, h textproto.MIMEHeader) error { r.Interim(http.Header(h)); return nil }
+	}
+	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), r.Method, c.url+r.Path, nil)
 	if err != nil {
 		return err
 	}

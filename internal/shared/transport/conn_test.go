@@ -62,7 +62,7 @@ func TestConnCarriesEverySize(t *testing.T) {
 func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	address, issue := echoServer(t)
 	isServed := func(c *identity.Credentials) bool {
-		conn, err := dialTLS(context.Background(), address, c.ClientTLS("node-1"))
+		conn, err := new(Dialer).dialTLS(context.Background(), address, c.ClientTLS("node-1"))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -63,7 +63,7 @@ func (d *Dialer) route(c *Conn, config *tls.Config) error {
 	config = forHost(address.Hostname(), config)
 	c.pool.DialTLSContext = func(ctx context.Context, _, hostPort string) (net.Conn, error) {
 		start := time.Now()
-		conn, err := dialTLS(ctx, hostPort, config)
+		conn, err := d.dialTLS(ctx, hostPort, config)
 		if err == nil {
 			d.latencies.note(c.node, time.Since(start))
 		}
@@ -79,10 +79,10 @@ func (d *Dialer) route(c *Conn, config *tls.Config) error {
 	return err
 }
 
-func dialTLS(ctx context.Context, hostPort string, config *tls.Config) (net.Conn, error) {
+func (d *Dialer) dialTLS(ctx context.Context, hostPort string, config *tls.Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Handshake)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+	socket, err := d.connect(ctx, hostPort)
 	if err != nil {
 		return nil, err
 	}
@@ -92,4 +92,38 @@ func dialTLS(ctx context.Context, hostPort string, config *tls.Config) (net.Conn
 		return nil, err
 	}
 	return conn, nil
+}
+
+// connect opens a TCP connection. The kernel waits a whole second before it repeats a
+// lost first packet, so a second attempt starts as soon as the first is overdue.
+func (d *Dialer) connect(ctx context.Context, hostPort string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		socket net.Conn
+		err    error
+	}
+	first := make(chan outcome)
+	attempt := func() {
+		start := time.Now()
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+		if err == nil {
+			d.latencies.noteConnect(roundTripOf(socket.(*net.TCPConn), time.Since(start)))
+		}
+		select {
+		case first <- outcome{socket, err}:
+		case <-ctx.Done():
+			if err == nil {
+				socket.Close()
+			}
+		}
+	}
+	go attempt()
+	defer time.AfterFunc(max(d.latencies.roundTrip()*3/2, timing.RoundTrip), attempt).Stop()
+	select {
+	case o := <-first:
+		return o.socket, o.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

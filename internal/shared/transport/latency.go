@@ -17,6 +17,23 @@ const latencyMemory = timing.Handshake
 type latencies struct {
 	mu      sync.Mutex
 	samples map[string]sample // the last of each node
+	// quickestConnect is the network's own delay, because the node's kernel answers a
+	// TCP handshake however busy the node is.
+	quickestConnect time.Duration
+}
+
+func (l *latencies) noteConnect(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.quickestConnect == 0 || took < l.quickestConnect {
+		l.quickestConnect = took
+	}
+}
+
+func (l *latencies) roundTrip() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.quickestConnect
 }
 
 type sample struct {

@@ -1,0 +1,143 @@
+package remote
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// pollFor is how long one node is asked to hold a request for a manifest.
+	// Meanwhile it sends pulses, so a node that has stopped is noticed much sooner.
+	pollFor = api.MaxWait * 3 / 5
+	// pulseGrace is how late a pulse may be, apart from the network's delay.
+	pulseGrace = 2 * timing.RoundTrip
+	// connectEvery keeps the connections for a download from being closed as idle.
+	connectEvery = timing.Stall / 3
+)
+
+// Publication is a published round whose manifest has been verified.
+type Publication struct {
+	Manifest *round.Manifest
+	Encoded  []byte
+	info     *api.RoundInfo
+}
+
+// Await returns round n once it is published, or the refusal NotPublished if
+// that takes longer than wait. Round 0 is the latest published.
+func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration) (*Publication, error) {
+	w := &waiter{Cluster: c}
+	for until := c.env.Now().Add(wait); ; {
+		err := w.poll(ctx, n, min(max(until.Sub(c.env.Now()), 0), pollFor))
+		if err == nil {
+			return &w.Publication, nil
+		}
+		if !refusal.Is(err, refusal.NotPublished) || !c.env.Now().Before(until) {
+			return nil, err
+		}
+	}
+}
+
+// waiter is one wait for a manifest.
+type waiter struct {
+	*Cluster
+	Publication
+	// moves counts the nodes that were left for being late, since one last answered.
+	moves int
+
+	mu          sync.Mutex
+	connectedAt time.Time
+	avoid       []round.NodeName // as the last pulse had it
+	// placedAround is what avoid was when the placement was last asked for.
+	placedAround []round.NodeName
+}
+
+// poll fills in the publication if round n is published within wait.
+func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (err error) {
+	if n == 0 {
+		if w.info, err = w.Round(ctx, 0); err != nil {
+			if refusal.Is(err, refusal.NotPublished) {
+				w.env.Sleep(ctx, min(wait, timing.Retry))
+			}
+			return err
+		}
+		n = w.info.Round
+	} else if w.info == nil || w.shardsHaveMoved() {
+		// Learning the placement now saves a round trip after the publication. If the
+		// round has none, the request for its manifest will say why.
+		if w.info, err = w.Round(ctx, n); refusal.Is(err, refusal.Unavailable) {
+			return err
+		}
+	}
+	return w.fetchManifest(ctx, n, w.Detail, wait)
+}
+
+// shardsHaveMoved reports, once for each change, that the placement names a node that should be avoided.
+func (w *waiter) shardsHaveMoved() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	isNews := !slices.Equal(w.avoid, w.placedAround)
+	w.placedAround = w.avoid
+	return isNews && slices.ContainsFunc(w.avoid, w.info.Uses)
+}
+
+// askForManifest waits at one node for as long as its pulses come on time. The grace
+// doubles with each move, so that banks do not chase round an overloaded cluster.
+func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, detail round.Detail, wait time.Duration) (encoded []byte, err error) {
+	var mu sync.Mutex
+	info, grace := w.info, pulseGrace<<min(w.moves, 6)
+	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)
+	heard := func(p api.Pulse) {
+		mu.Lock()
+		due, roundTrips = w.env.Now().Add(p.Next), callRoundTrips/2
+		mu.Unlock()
+		w.heed(ctx, p, info)
+	}
+	timeLeft := func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		return min(due.Add(grace+roundTrips*node.RoundTrip()).Sub(w.env.Now()), pulseGrace)
+	}
+	err = w.unlessLate(ctx, timeLeft, func(ctx context.Context) (err error) {
+		encoded, err = node.AwaitManifest(ctx, n, detail, wait, heard)
+		return err
+	})
+	if w.moves++; err != errLate {
+		w.moves = 0
+		// The next poll stays with a node that has answered, and needs no new connection.
+		if name := w.nodes.nameOf(node); refusal.Is(err, refusal.NotPublished) {
+			w.nodes.prefer(func(other round.NodeName) bool { return other == name })
+		}
+	}
+	return encoded, err
+}
+
+// heed acts on a node's advice. That is not signed, and bad advice costs only time.
+func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
+	w.nodes.avoid(p.Avoid...)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.avoid = p.Avoid
+	// A bank that is near saves too little to be worth the nodes' memory.
+	if p.Connect && info != nil && w.nodes.roundTrip() > nearRoundTrip && w.env.Now().Sub(w.connectedAt) > connectEvery {
+		w.connectedAt = w.env.Now()
+		w.connectFor(context.WithoutCancel(ctx), info)
+	}
+}
+
+// connectFor opens the connections with which a download will start.
+func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
+	t := c.newTransfer(info, nil)
+	s := t.schedule(t.allShards(), c.downloadWindow())
+	for _, r := range s.waiting[:min(len(s.waiting), s.size)] {
+		if _, healthy := c.nodes.health(r.node); healthy {
+			go c.nodes.conn(r.node).Connect(ctx)
+		}
+	}
+}

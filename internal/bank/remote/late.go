@@ -1,0 +1,149 @@
+package remote
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A call that is late is given up and made at another node. It is not repeated beside
+// the first, because banks that kept reading from a node with a slow link would keep
+// that link full, and the other replicas could not get the shard from it either.
+
+var errLate error = refusal.New(refusal.Unavailable, "the node was much slower than expected")
+
+const (
+	// answerWithin is how long a small call may take, apart from its round trips.
+	answerWithin = timing.DiskSync * 3 / 2
+	// callRoundTrips covers a new connection, a request and one lost packet.
+	callRoundTrips = 6
+	// lookAgain is how soon a call notices that its time limit has become shorter.
+	lookAgain = timing.RoundTrip / 2
+)
+
+// unlessLate makes a call, and ends it with errLate once timeLeft is no longer positive.
+func (c *Cluster) unlessLate(ctx context.Context, timeLeft func() time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for left := timeLeft(); left > 0; left = timeLeft() {
+			if !c.env.Sleep(ctx, left) {
+				return
+			}
+		}
+		cancel(errLate)
+	}()
+	err := call(ctx)
+	if err != nil && isLate(ctx) {
+		return errLate
+	}
+	return err
+}
+
+func isLate(ctx context.Context) bool { return context.Cause(ctx) == errLate }
+
+// impatientOnce wraps a small call so that the first node to be asked gets only so long.
+// Later nodes get as long as they need: if two are slow, the cause is probably load.
+func impatientOnce[T any](ctx context.Context, c *Cluster, limit time.Duration, call func(context.Context, Node) (T, error)) func(Node) (T, error) {
+	isFirst := true
+	return func(node Node) (answer T, err error) {
+		if !isFirst {
+			return call(ctx, node)
+		}
+		isFirst = false
+		began := c.env.Now()
+		timeLeft := func() time.Duration { return limit + callRoundTrips*node.RoundTrip() - c.env.Now().Sub(began) }
+		err = c.unlessLate(ctx, timeLeft, func(ctx context.Context) (err error) {
+			answer, err = call(ctx, node)
+			return err
+		})
+		return answer, err
+	}
+}
+
+// lateness says how far behind the others a request for a shard must be before it is moved.
+type lateness struct {
+	least  time.Duration
+	factor time.Duration // of the time that the others took
+}
+
+var (
+	// A replica itself sends a third copy when one is a second late, and should get that chance.
+	lateUpload   = lateness{least: 2 * timing.DiskSync, factor: 4}
+	lateDownload = lateness{least: timing.RoundTrip * 3 / 2, factor: 2}
+)
+
+// pace compares the requests of one transfer, which all have about the same size.
+// It is pure: its caller tells it the time.
+type pace struct {
+	mu                sync.Mutex
+	lateness          lateness // zero if no request is ever late
+	running, finished int
+	began, finishedAt time.Time
+	recent            []time.Duration // how long the last few requests took
+}
+
+// bePatient is for a transfer whose delays say nothing about any one node.
+func (p *pace) bePatient() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lateness = lateness{}
+}
+
+func (p *pace) isPatient() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lateness == lateness{}
+}
+
+func (p *pace) start(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.running++; p.began.IsZero() {
+		p.began = now
+	}
+}
+
+func (p *pace) end(started, now time.Time, succeeded bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.running--; succeeded {
+		p.finished, p.finishedAt = p.finished+1, now
+		p.recent = append(p.recent[max(len(p.recent)+1-usualWindow, 0):], now.Sub(started))
+	}
+}
+
+// usual is the median time of the last few requests.
+func (p *pace) usual() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.recent) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(p.recent))[len(p.recent)/2]
+}
+
+// timeLeft returns how long a request may go on before it should be looked at again.
+// It is not positive if the request is late.
+func (p *pace) timeLeft(started, now time.Time) time.Duration {
+	usual := p.usual()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.lateness == (lateness{}) {
+		return timing.Idle
+	}
+	left := max(p.lateness.least, p.lateness.factor*usual) - now.Sub(started)
+	if p.finished < max(p.running, 1) {
+		return max(left, lookAgain) // most are slow, so no one node is to blame
+	}
+	// The bank's own link has carried a request at least this often. If that link were
+	// the limit, then all those under way would have ended in the time that they add up
+	// to, however unfairly they share it. So a slow bank never moves anything.
+	linkTime := p.finishedAt.Sub(p.began) / time.Duration(p.finished) * time.Duration(p.running)
+	quiet := min(now.Sub(p.finishedAt), now.Sub(started))
+	return max(left, min(linkTime*3/2-quiet, lookAgain))
+}

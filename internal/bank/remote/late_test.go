@@ -1,0 +1,114 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// readAll runs a download in which serve stands for each request. It returns how
+// long that took by the test's own clock, and how many requests were repeated.
+func readAll(t *testing.T, info *api.RoundInfo, serve func(context.Context, round.NodeName)) (took time.Duration, repeated int) {
+	replies := map[string]*reply{}
+	var addresses []api.Address
+	for _, replicas := range info.Placement {
+		url := "https://" + string(replicas[0])
+		replies[url], addresses = &reply{}, append(addresses, api.Address{Name: replicas[0], URL: url})
+	}
+	tr, began := scripted(replies, addresses...).newTransfer(info, nil), time.Now()
+	tr.pace.lateness = lateDownload
+	var requests atomic.Int64
+	err := tr.run(t.Context(), tr.allShards(), window{firstUploadWindow, maxUploadWindow}, func(ctx context.Context, r shardRequest) error {
+		return tr.onReplica(ctx, r, func(ctx context.Context, node Node) error {
+			requests.Add(1)
+			serve(ctx, tr.nodes.nameOf(node))
+			return ctx.Err()
+		})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return time.Since(began), int(requests.Load()) - len(info.Placement)
+}
+
+func TestATransferLeavesTwoSlowReplicasOfOneShard(t *testing.T) {
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			took, _ := readAll(t, infoFor(12, 1, 60), func(ctx context.Context, node round.NodeName) {
+				if clock.Sleep(ctx, 50*time.Millisecond); node == "node-003" || node == "node-004" {
+					clock.Sleep(ctx, time.Minute)
+				}
+			})
+			if took > 2*time.Second {
+				t.Errorf("the download took %s", took)
+			}
+		})
+	}
+}
+
+func TestABankWithASlowLinkRepeatsNothing(t *testing.T) {
+	const steps = 20
+	for _, perShard := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 20 * time.Second} {
+		for range 20 {
+			synctest.Test(t, func(t *testing.T) {
+				var mu sync.Mutex
+				var shares float64
+				// The requests share the link, and some get ten times as much of it as others.
+				_, repeated := readAll(t, infoFor(12, 1, 150), func(ctx context.Context, _ round.NodeName) {
+					share := 1 + 9*rand.Float64()
+					add := func(s float64) float64 { mu.Lock(); defer mu.Unlock(); shares += s; return shares }
+					add(share)
+					defer add(-share)
+					for done := 0.0; done < 1 && clock.Sleep(ctx, perShard/steps); {
+						done += share / add(0) / steps
+					}
+				})
+				if repeated > 0 {
+					t.Errorf("at %s a shard, %d requests were repeated", perShard, repeated)
+				}
+			})
+		}
+	}
+}
+
+// pulsing is a node that holds a request for a manifest, and falls silent at some time.
+type pulsing struct {
+	reply
+	silentAt time.Time
+}
+
+func (p *pulsing) AwaitManifest(ctx context.Context, _ round.Number, _ round.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
+	const every = 300 * time.Millisecond
+	for until := time.Now().Add(wait); time.Now().Before(until); clock.Sleep(ctx, every) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if time.Now().Before(p.silentAt) {
+			heard(api.Pulse{Next: every})
+		}
+	}
+	return nil, refusal.New(refusal.NotPublished, "not yet")
+}
+
+func TestAWaitingBankLeavesANodeOnlyWhenItsPulsesStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, node := &waiter{Cluster: scripted(nil)}, &pulsing{silentAt: time.Now().Add(pollFor + time.Second)}
+		if _, err := w.askForManifest(t.Context(), node, 1, round.Short, pollFor); !refusal.Is(err, refusal.NotPublished) {
+			t.Errorf("a node that pulsed was left: %v", err)
+		}
+		_, err := w.askForManifest(t.Context(), node, 1, round.Short, pollFor)
+		if silence := time.Since(node.silentAt); !errors.Is(err, errLate) || silence > time.Second {
+			t.Errorf("after a silence of %s: %v", silence, err)
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The headers of a pulse.
+const (
+	headerNextMs  = "Sealedsum-Next-Ms"
+	headerConnect = "Sealedsum-Connect"
+	headerAvoid   = "Sealedsum-Avoid"
+)
+
+// Pulse is what a node says now and then, as an interim answer "102 Processing", while
+// it holds a request for a manifest. It costs far less than a new request would.
+type Pulse struct {
+	// Next is when the next pulse or the answer will follow.
+	Next time.Duration
+	// Connect says that the round is about to publish, and that the nodes have room for
+	// the connections of a bank that wants to open them early.
+	Connect bool
+	// Avoid names the nodes that are slow or down.
+	Avoid []round.NodeName
+}
+
+// Send writes the pulse, and leaves none of its headers for the final answer.
+func (p Pulse) Send(w http.ResponseWriter) {
+	h := w.Header()
+	h.Set(headerNextMs, strconv.FormatInt(p.Next.Milliseconds(), 10))
+	if p.Connect {
+		h.Set(headerConnect, "1")
+	}
+	for _, name := range p.Avoid {
+		h.Add(headerAvoid, string(name))
+	}
+	w.WriteHeader(http.StatusProcessing)
+	for _, name := range []string{headerNextMs, headerConnect, headerAvoid} {
+		h.Del(name)
+	}
+}
+
+func parsePulse(h http.Header) Pulse {
+	nextMs, _ := strconv.ParseUint(h.Get(headerNextMs), 10, 32) // 0 only makes the node late sooner
+	p := Pulse{Next: min(time.Duration(nextMs)*time.Millisecond, MaxWait), Connect: h.Get(headerConnect) == "1"}
+	for _, name := range h.Values(headerAvoid) {
+		p.Avoid = append(p.Avoid, round.NodeName(name))
+	}
+	return p
+}
