@@ -61,7 +61,14 @@ paths:
         - $ref: '#/components/parameters/round'
         - $ref: '#/components/parameters/wait'
         - {name: detail, in: query, description: How many of its sections to send., schema: {type: string, enum: [full, short, bare], default: short}}
+        - {name: pulse, in: query, description: With 1 the node sends interim answers while it waits., schema: {type: integer, enum: [0, 1], default: 0}}
       responses:
+        '102':
+          description: A pulse. Its headers are advice, and are not signed.
+          headers:
+            Sealedsum-Next-Ms: {description: When the next pulse or the answer will follow., schema: {type: integer}}
+            Sealedsum-Connect: {description: 1 if the round is about to publish and the caller may open its connections now., schema: {type: integer}}
+            Sealedsum-Avoid: {description: A node that is slow or down. It may be repeated., schema: {type: string}}
         '200': {$ref: '#/components/responses/Manifest'}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/rounds/{round}/shards/{shard}/aggregate:
@@ -296,6 +303,17 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Health'}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/peer/trial:
+    post:
+      operationId: trial
+      summary: Store 2 MiB, read it back and send it, so that the caller can time the node
+      x-roles: [node]
+      requestBody:
+        description: Up to 2 MiB of padding.
+        content: {application/octet-stream: {}}
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/peer/holding:
     get:
       operationId: holding
@@ -518,6 +536,7 @@ components:
         name: {type: string}
         url: {type: string}
         down: {type: boolean}
+        slow: {type: boolean, description: Two other nodes have found it much slower than the rest.}
     RoundInfo:
       type: object
       required: [round, phase, key, terms, placement, nodes]
@@ -634,6 +653,7 @@ components:
         name: {type: string}
         url: {type: string}
         down: {type: boolean}
+        slow: {type: boolean, description: Two other nodes have found it much slower than the rest.}
         zone: {type: string}
         draining: {type: boolean}
         incarnation: {type: integer}
@@ -654,6 +674,7 @@ components:
         round: {type: integer, description: The newest round that the node has seen.}
         round_age_ns: {type: integer, description: 'How long ago it saw that round open, by its own clock.'}
         receipts: {type: object, additionalProperties: {type: integer}, description: 'That round’s receipts in each group of banks that the node follows.'}
+        finds_slow: {type: array, items: {type: string}, description: The nodes that have just failed its trials of their speed.}
         unfinished: {type: integer}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
         expiring:

@@ -71,6 +71,8 @@ func printNodes(w io.Writer, nodes []api.NodeStatus, withHealth bool) {
 			state := "up"
 			if n.Down {
 				state = "down"
+			} else if n.Slow {
+				state = "slow"
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\n", n.Name, n.URL, state)
 		}
@@ -98,6 +100,8 @@ func nodeState(n api.NodeStatus) string {
 		return n.Health.Problem
 	case n.Draining:
 		return "draining"
+	case n.Slow:
+		return "slow"
 	}
 	return nodeOK
 }

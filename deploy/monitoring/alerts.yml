@@ -81,6 +81,14 @@ groups:
           summary: "{{ $labels.instance }} runs but is unfit to hold shards."
           runbook: docs/runbook.md#sealedsumnodeunfit
 
+      - alert: SealedSumNodeSlow
+        expr: max by (node) (sealedsum_slow_node) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is much slower than the other nodes."
+          runbook: docs/runbook.md#sealedsumnodeslow
+
       - alert: SealedSumDiskLow
         expr: sealedsum_disk_free_bytes < 1.5 * sealedsum_round_pending_bytes or sealedsum_disk_free_bytes < 1e9
         for: 1m

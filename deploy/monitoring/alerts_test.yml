@@ -102,6 +102,25 @@ tests:
           - {labels: '{alertname="SealedSumPiecesLacking"}', value: 1}
           - {labels: '{alertname="SealedSumShardsDegraded"}', value: 1}
 
+  - name: a node is slow for ten minutes, and two others say so
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
+      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-1", node="node-3"}', values: '1x10 stale'}
+      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-2", node="node-3"}', values: '1x10 stale'}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: SealedSumNodeSlow
+      - eval_time: 5m
+        alertname: SealedSumNodeSlow
+        exp_alerts:
+          - exp_labels: {node: node-3, severity: warning}
+            exp_annotations:
+              summary: node-3 is much slower than the other nodes.
+              runbook: docs/runbook.md#sealedsumnodeslow
+      - eval_time: 13m
+        alertname: SealedSumNodeSlow
+
   - name: nodes die one after the other
     interval: 1m
     input_series:

@@ -40,7 +40,7 @@ type Outside struct {
 }
 
 // IsFit reports whether a node answers and has no problem.
-func IsFit(n api.NodeStatus) bool { return !n.Down && n.Health != nil && n.Health.Problem == "" }
+func IsFit(n api.NodeStatus) bool { return !n.Down && !n.Slow && n.Health != nil && n.Health.Problem == "" }
 
 // Prepare implements Executor.
 func (o *Outside) Prepare([]workload.Fault) error {
@@ -161,7 +161,7 @@ func (o *Outside) affected(ctx context.Context, f workload.Fault, targets []stri
 			case f.Action == workload.DiskFull:
 				shows[i] = now.Down || (h != nil && (h.Problem != "" || h.FreeBytes <= 0))
 			case f.Action == workload.SlowDisk || f.Action == workload.SlowLink:
-				shows[i] = isTarget && (now.Down || (h != nil && 2*taken[now.Name] < sorted[len(sorted)/2]) ||
+				shows[i] = isTarget && (now.Down || now.Slow || (h != nil && 2*taken[now.Name] < sorted[len(sorted)/2]) ||
 					(f.Action == workload.SlowLink && o.servesSlowly(ctx, now.Name, f.LinkMBs)))
 			default:
 				shows[i] = isTarget && h != nil && h.Repairs > before.Health.Repairs

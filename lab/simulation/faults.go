@@ -28,6 +28,7 @@ var Faults = []Fault{
 	{"full disk", fillDisk},
 	{"failing disk", failDisk},
 	{"slow disk", slowDisk},
+	{"slow node", func(w *world, m *machine, d dice, length time.Duration) { slowDisk(w, m, d, 4*length) }}, // long enough to be marked
 	{"hung disk", hangDisk},
 	{"partition", (*world).partition},
 	{"one-way partition", (*world).cutOneWay},

@@ -146,6 +146,15 @@ func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	})
 }
 
+// Trial has no padding, since simulated links have no speed. A slow disk fails it.
+func (p peers) Trial(ctx context.Context, of round.Node, _ int) error {
+	defer p.enter()()
+	_, err := callPeer(ctx, p, opCall, of, "trial", func(_ context.Context, n *aggregator.Node) (any, error) {
+		return nil, n.Blobs.Trial([]byte("trial"))
+	})
+	return err
+}
+
 func flipBit(data []byte, d dice) []byte {
 	data = slices.Clone(data)
 	if len(data) > 0 {

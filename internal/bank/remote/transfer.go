@@ -26,7 +26,6 @@ type transfer struct {
 	// simulation's time stands still while anything waits for one.
 	refreshing  chan struct{}
 	cacheFailed atomic.Bool
-	refreshing  chan struct{}
 	pace        pace
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
+	"github.com/sealedsum/sealedsum/internal/node/speed"
 	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -32,6 +33,7 @@ type Peers interface {
 	blobs.Peers
 	ingest.Peers
 	control.Peers
+	speed.Peers
 	relay.Peers
 }
 
@@ -65,6 +67,7 @@ type Node struct {
 	Blobs    *blobs.Store
 	Fold     *fold.Service
 	Control  *control.Controller
+	Speed    *speed.Judge
 	Download *download.Service
 	Status   *status.Service
 }
@@ -73,16 +76,20 @@ type Node struct {
 func New(c Config) *Node {
 	c.Self.AckKey = c.AckKey.Public().(ed25519.PublicKey)
 	n := &Node{View: view.New(c.Self, c.Ledger, c.Log)}
-	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, MayStore: c.MayStore, Peers: c.Peers, Log: c.Log})
-	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Log: c.Log})
+	n.Speed = speed.New(speed.Config{Self: c.Self.Name, View: n.View, Peers: c.Peers, Log: c.Log})
+	if c.First != nil {
+		n.Speed = c.First.Speed // a machine is slow for all models alike
+	}
+	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, MayStore: c.MayStore, Peers: c.Peers, Late: n.Speed.Suspect, Log: c.Log})
+	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Heard: n.Speed.Hear, Log: c.Log})
 	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log})
 	n.Relay = relay.New(relay.Config{View: n.View, Peers: c.Peers, Log: c.Log})
 	n.Ingest = ingest.New(ingest.Config{
 		Screen: n.Relay.Screen,
-		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge,
+		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,
 	})
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs}
-	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Relay: n.Relay, Peers: c.Peers, Log: c.Log})
+	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Speed: n.Speed, Relay: n.Relay, Peers: c.Peers, Log: c.Log})
 	if c.First != nil {
 		state, _ := n.View.State()
 		n.View.First = c.First.View
@@ -99,6 +106,9 @@ func (n *Node) Run(ctx context.Context) {
 		return
 	}
 	var wg sync.WaitGroup
+	if n.View.First == nil {
+		wg.Go(func() { n.Speed.Run(ctx) })
+	}
 	for _, loop := range []func(context.Context){n.Blobs.Run, n.Fold.Run, n.Control.Run, n.Relay.Run} {
 		wg.Go(func() { loop(ctx) })
 	}

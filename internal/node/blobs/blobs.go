@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -45,6 +47,8 @@ type Config struct {
 	View  View
 	Disk  Disk
 	Peers Peers
+	// Late, if set, is told of each node that is slow to send a file.
+	Late func(round.NodeName)
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
 	MayStore func(bytes, free int64) bool
 	Log      *slog.Logger
@@ -65,6 +69,7 @@ type Store struct {
 	results   results
 	partials  partials
 	manifests manifestCache
+	trials    singleflight.Group
 
 	damageFound clock.Signal
 	repairs     atomic.Int64
@@ -76,7 +81,7 @@ func New(c Config) *Store {
 	return &Store{
 		Stored: clock.NewSignal(), self: c.Self, view: c.View, log: c.Log, damageFound: clock.NewSignal(),
 		disk:      &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, diskHealth: new(diskHealth)},
-		fetcher:   &fetcher{self: c.Self, peers: c.Peers, slots: make(chan struct{}, maxFetches), overtakenAt: map[round.NodeName]time.Time{}},
+		fetcher:   &fetcher{self: c.Self, peers: c.Peers, late: c.Late, slots: make(chan struct{}, maxFetches), overtakenAt: map[round.NodeName]time.Time{}},
 		inventory: &inventory{entries: map[File]entry{}},
 		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
 		partials:  partials{own: map[round.GroupShard][]round.PartialSum{}, changed: make(chan struct{})},

@@ -27,6 +27,7 @@ type disk struct {
 // diskHealth is shared by all the models of a node.
 type diskHealth struct {
 	written atomic.Int64 // bytes
+	reads   reads
 
 	mu          sync.Mutex
 	failure     error

@@ -26,6 +26,7 @@ const (
 type fetcher struct {
 	self  round.NodeName
 	peers Peers
+	late  func(round.NodeName) // may be nil
 	slots chan struct{}
 
 	mu          sync.Mutex
@@ -69,6 +70,9 @@ func (x *fetcher) fetchFromAny(ctx context.Context, state *round.State, names []
 		}
 		select {
 		case <-late:
+			if x.late != nil {
+				x.late(asked[len(asked)-1])
+			}
 		case a := <-answers:
 			i := slices.Index(asked, a.from)
 			if a.err == nil {
@@ -116,7 +120,7 @@ func (x *fetcher) responsiveFirst(state *round.State, names []round.NodeName) []
 	for i, name := range names {
 		switch peer, known := state.Node(name); {
 		case !known || name == x.self || slices.Index(names, name) < i:
-		case peer.Down || time.Since(x.overtakenAt[name]) < overtakenMemory:
+		case peer.Down || peer.Slow || time.Since(x.overtakenAt[name]) < overtakenMemory:
 			last = append(last, peer)
 		default:
 			first = append(first, peer)

@@ -30,7 +30,9 @@ type Config struct {
 	Blobs  *blobs.Store
 	Peers  Peers
 	Signer round.Signer
-	Log    *slog.Logger
+	// Heard, if set, is told which nodes a neighbour finds slow.
+	Heard func([]round.NodeName)
+	Log   *slog.Logger
 }
 
 // Controller is one node's share in running the cluster.

@@ -25,6 +25,8 @@ func (c *Controller) Problem() string {
 		return "it is starting, and has not caught up with the ledger"
 	case silence > timing.DiskHung:
 		return fmt.Sprintf("its disk hangs: it has finished no write for %s", silence.Round(time.Second))
+	case c.Blobs.ReadSilence() > timing.DiskHung:
+		return fmt.Sprintf("its disk hangs: it has finished no read for %s", c.Blobs.ReadSilence().Round(time.Second))
 	case outOfTouch:
 		return "it cannot reach a majority of the ledger"
 	case failure != nil:
@@ -47,7 +49,7 @@ func (c *Controller) watchNeighbours(ctx context.Context) {
 		// A node that was itself paused or cut off knows nothing about the others. Nor
 		// may it judge while its own disk hangs, since all may hang if they share storage.
 		_, outOfTouch := c.View.OutOfTouch()
-		if outOfTouch || time.Since(last) >= timing.MaxStaleness || c.Blobs.Silence() >= timing.DiskHung/2 {
+		if outOfTouch || time.Since(last) >= timing.MaxStaleness || max(c.Blobs.Silence(), c.Blobs.ReadSilence()) >= timing.DiskHung/2 {
 			unfit = nil
 		}
 		last = time.Now()
@@ -67,6 +69,8 @@ func (c *Controller) findUnfit(ctx context.Context, peers []round.Node) (unfit [
 	for i, health := range Survey(ctx, c.Peers, peers, timing.ProbeTimeout) {
 		if health == nil || health.Problem != "" {
 			unfit = append(unfit, peers[i])
+		} else if c.Heard != nil {
+			c.Heard(health.FindsSlow)
 		}
 	}
 	return unfit

@@ -45,7 +45,7 @@ func (c *Controller) takeSteps(ctx context.Context) {
 func (c *Controller) turn(s *round.State) time.Duration {
 	ahead := 0
 	for _, node := range s.Nodes {
-		if node.Name < c.self && !node.Down {
+		if node.Name < c.self && !node.Down && !node.Slow {
 			ahead++
 		}
 	}

@@ -162,7 +162,7 @@ func (d *daemon) guideVoter(ctx context.Context) error {
 			var nodes []voter.Node
 			for _, n := range state.Nodes {
 				peer := voter.Peer{Name: string(n.Name), Zone: n.Zone, ClientURL: n.LedgerClientURL, PeerURL: n.LedgerPeerURL}
-				nodes = append(nodes, voter.Node{Peer: peer, Down: n.Down, Draining: n.Draining})
+				nodes = append(nodes, voter.Node{Peer: peer, Down: n.Down, Draining: n.Draining, Slow: n.Slow})
 			}
 			d.voter.SetNodes(nodes)
 			d.voter.SetAdmission(func(cert *x509.Certificate) error {

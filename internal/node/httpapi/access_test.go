@@ -55,6 +55,7 @@ var access = map[string]string{
 	"GET /v1/holder/calls":                                        "holder",
 	"POST /v1/holder/answers":                                     "holder",
 	"GET /v1/peer/health":                                         "node",
+	"POST /v1/peer/trial":                                         "node",
 	"GET /v1/peer/activity":                                       "node",
 	"GET /v1/peer/holding":                                        "node",
 }

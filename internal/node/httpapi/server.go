@@ -65,9 +65,10 @@ var (
 
 const (
 	pingPattern = "GET " + api.PingPath
-	// These three have a body that is not JSON.
+	// These four have a body that is not JSON.
 	probePattern     = "POST /v1/rounds/{round}/probe"
 	putPiecePattern  = "PUT /v1/rounds/{round}/pieces/{hash}"
+	trialPattern     = "POST /v1/peer/trial"
 	copyPiecePattern = "PUT /v1/peer/rounds/{round}/pieces/{hash}"
 )
 
@@ -105,6 +106,7 @@ var Routes = []Route{
 	{"GET /v1/peer/rounds/{round}/manifest", nodes, (*Server).peerManifest},
 	{"POST /v1/peer/rounds/{round}/shards/{shard}/sketches/{hash}", nodes, (*Server).sketchPiece},
 	{"GET /v1/peer/health", nodes, (*Server).health},
+	{trialPattern, nodes, (*Server).trial},
 	{"GET /v1/peer/activity", nodes, (*Server).activity},
 	{"GET /v1/peer/holding", nodes, (*Server).holding},
 }

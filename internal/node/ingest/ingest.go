@@ -31,6 +31,8 @@ type Config struct {
 	// Stored is told of each piece that has become durable, and may use its bytes until it calls release.
 	Stored   func(n round.Number, hash round.Hash, piece []byte, release func())
 	RoundAge func(*round.State) time.Duration
+	// Late, if set, is told of each node that is slow to take a copy.
+	Late func(round.NodeName)
 	// Screen has a round's key holders pass an upload and save its shares.
 	Screen func(context.Context, *round.Round, round.Bank, round.Claim) error
 }

@@ -31,11 +31,12 @@ type copyOutcome struct {
 // replicate writes a checked piece on two of its replicas, and returns their acks.
 // The third gets it only if one of those fails or is late.
 func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
-	state, _ := s.View.State()
+	state, headChanged := s.View.Head()
+	replicas := state.ReplicasFor(r, h.Bank)[h.Shard]
 	// A late copy outlives the bank's request.
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
-	untried := s.copies.choose(state, s.self, state.ReplicasFor(r, h.Bank)[h.Shard])
+	untried := s.copies.choose(state, s.self, replicas)
 	late := time.NewTimer(s.copies.lateAfter(s.self, untried[:round.AcksNeeded]))
 	defer late.Stop()
 	var pending []round.NodeName
@@ -54,11 +55,21 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
 		select {
 		case <-late.C:
+			s.noteLate(pending)
 			startNext()
+		case <-headChanged:
+			// The nodes that this piece is waiting for may just have been replaced for being slow.
+			state, headChanged = s.View.Head()
+			for _, name := range newcomers(state, h, &replicas) {
+				untried = slices.Insert(untried, 0, name)
+				startNext()
+			}
 		case o := <-outcomes:
-			pending = slices.DeleteFunc(pending, func(name round.NodeName) bool { return name == o.node })
+			i := slices.Index(pending, o.node)
+			pending = slices.Delete(pending, i, i+1)
 			if o.err == nil {
-				acks = append(acks, o.ack)
+				// A node that was replaced and has come back must not count twice.
+				acks = append(slices.DeleteFunc(acks, func(a round.Ack) bool { return a.Node == o.node }), o.ack)
 			} else {
 				failures = append(failures, o.err)
 				startNext()
@@ -79,6 +90,24 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 		return nil, s.whyNoCopies(ctx, h, p, failures)
 	}
 	return acks, nil
+}
+
+func (s *Service) noteLate(names []round.NodeName) {
+	for _, name := range names {
+		if s.Late != nil {
+			s.Late(name)
+		}
+	}
+}
+
+// newcomers brings a piece's replicas up to date, and returns those that are new.
+func newcomers(state *round.State, h round.Header, replicas *round.ReplicaSet) []round.NodeName {
+	r, before := state.Rounds[h.Round], *replicas
+	if r == nil {
+		return nil
+	}
+	*replicas = state.ReplicasFor(r, h.Bank)[h.Shard]
+	return slices.DeleteFunc(slices.Clone(replicas[:]), before.Has)
 }
 
 // copyTo stores a piece on one node, which may be this one.
@@ -112,13 +141,13 @@ type copyStat struct {
 }
 
 // choose orders the replicas in which a piece is to be stored. This node comes first,
-// since it has the bytes already. A node that is down or still busy with a late copy comes last.
+// since it has the bytes already. A node that is down, slow or still busy with a late copy comes last.
 func (c *copyStats) choose(state *round.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	rank := func(name round.NodeName) int {
 		switch node, _ := state.Node(name); {
-		case node.Down || c.nodes[name].late > 0:
+		case node.Down || node.Slow || c.nodes[name].late > 0:
 			return 2
 		case name != self:
 			return 1

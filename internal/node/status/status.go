@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/fold"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
+	"github.com/sealedsum/sealedsum/internal/node/speed"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -31,6 +32,7 @@ type Config struct {
 	Blobs   *blobs.Store
 	Fold    *fold.Service
 	Control *control.Controller
+	Speed   *speed.Judge
 	Relay   *relay.Relay
 	Peers   control.Peers
 	Log     *slog.Logger
@@ -54,7 +56,7 @@ func (s *Service) Health() *api.Health {
 	state, _ := s.View.State()
 	h := &api.Health{
 		Problem: s.Control.Problem(), Revision: state.Revision, FreeBytes: s.Blobs.FreeBytes(),
-		IngestBytes: s.Ingest.Bytes(), Repairs: s.Blobs.Repairs(), Expiring: s.expiries.list(),
+		IngestBytes: s.Ingest.Bytes(), Repairs: s.Blobs.Repairs(), Expiring: s.expiries.list(), FindsSlow: s.Speed.Findings(),
 	}
 	h.Rejected = s.Relay.Rejections(state)
 	h.Round, h.RoundAge = s.Control.NewestSeen()

@@ -60,8 +60,11 @@ func (e *expiries) list() (list []api.Expiry) {
 
 // warnings says what an operator should attend to, although no round is held up by it yet.
 func warnings(nodes []api.NodeStatus) (sentences []string) {
-	var throttled, expiring, versions []string
+	var slow, throttled, expiring, versions []string
 	for _, node := range nodes {
+		if node.Slow {
+			slow = append(slow, string(node.Name))
+		}
 		if node.Health == nil {
 			continue
 		}
@@ -72,6 +75,9 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 		for _, e := range node.Health.Expiring {
 			expiring = append(expiring, fmt.Sprintf("%s (%s)", e.Holder, e.At.Format(time.DateOnly)))
 		}
+	}
+	if slow != nil {
+		sentences = append(sentences, "Much slower than the other nodes, so rounds avoid them: "+someOf(slow)+".")
 	}
 	if throttled != nil {
 		sentences = append(sentences, "Slowed down for asking far more than a round needs: "+someOf(throttled)+".")

@@ -234,6 +234,8 @@ type Health struct {
 	RoundAge time.Duration `json:"round_age_ns,omitempty"`
 	// Receipts counts those of Round in each group of banks that it follows.
 	Receipts map[int]int `json:"receipts,omitempty"`
+	// FindsSlow names the nodes that have just failed its trials of their speed.
+	FindsSlow []round.NodeName `json:"finds_slow,omitempty"`
 	// Unfinished counts the shards for which it has yet to fetch or fold something.
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.

@@ -3,10 +3,12 @@ package api
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // The calls that only nodes may make.
@@ -29,6 +31,18 @@ func (c *Conn) PeerManifest(ctx context.Context, n round.Number) ([]byte, error)
 // Health asks another node how it is.
 func (c *Conn) Health(ctx context.Context) (*Health, error) {
 	return callFor[Health](ctx, c, http.MethodGet, "/v1/peer/health", nil)
+}
+
+// TrialBytes is the size of the file in a trial of a node's speed, and the most padding that is sent with it.
+const TrialBytes = 2 << 20
+
+// Trial sends padding to another node, which stores a file, reads it back and sends it.
+func (c *Conn) Trial(ctx context.Context, padding []byte) error {
+	r := transport.Request{Method: http.MethodPost, Path: "/v1/peer/trial", Body: [][]byte{padding}, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
+	return c.Do(ctx, r, func(resp *http.Response) error {
+		_, err := io.CopyN(io.Discard, resp.Body, TrialBytes)
+		return err
+	})
 }
 
 // Activity asks another node what it has seen of the banks.

@@ -11,7 +11,7 @@ import (
 // The settings that apply where a genesis leaves them out.
 const (
 	DefaultRetainRounds = 12
-	DefaultReplaceAfter = 20 * time.Second
+	DefaultReplaceAfter = 10 * time.Second
 )
 
 // Genesis is how a federation starts, as the dealer writes it. Every node's kit

@@ -108,10 +108,15 @@ func zoneMates(chosen []Node, n Node) int {
 	return mates
 }
 
-// ringOf orders the usable nodes so that zones take turns. With too few, it
-// adds unusable ones: a shard always has three replicas, alive or not.
+// ringOf orders the nodes that take work so that zones take turns. With too few, it
+// adds slow and then unusable ones: a shard always has three replicas, alive or not.
 func ringOf(nodes []Node) []Node {
-	ring := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !n.Usable() })
+	ring := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !n.TakesWork() })
+	for _, n := range nodes {
+		if len(ring) < Replicas && n.Usable() && n.Slow {
+			ring = append(ring, n)
+		}
+	}
 	for _, down := range []bool{false, true} {
 		for _, n := range nodes {
 			if len(ring) < Replicas && !n.Usable() && n.Down == down {
@@ -133,18 +138,18 @@ func ringOf(nodes []Node) []Node {
 	return ring
 }
 
-// replaceUnusable returns the placements with every unusable replica swapped for
+// replaceUnfit returns the placements with every replica that is not fit swapped for
 // a spare node, where there is one, and whether anything changed. The other
 // replicas stay, so only what must move does.
-func (h *Head) replaceUnusable(placements ...[]ReplicaSet) ([][]ReplicaSet, bool) {
+func (h *Head) replaceUnfit(isFit func(Node) bool, placements ...[]ReplicaSet) ([][]ReplicaSet, bool) {
 	load := map[NodeName]int{}
 	for _, replicas := range slices.Concat(placements...) {
 		for _, name := range replicas {
 			load[name]++
 		}
 	}
-	unusable := func(name NodeName) bool { n, known := h.Node(name); return !known || !n.Usable() }
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(load)), unusable) {
+	unfit := func(name NodeName) bool { n, known := h.Node(name); return !known || !isFit(n) }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(load)), unfit) {
 		return placements, false
 	}
 	placements, changed := slices.Clone(placements), false
@@ -153,7 +158,7 @@ func (h *Head) replaceUnusable(placements ...[]ReplicaSet) ([][]ReplicaSet, bool
 		for shard := range placements[p] {
 			replicas := &placements[p][shard]
 			for i, name := range replicas {
-				if !unusable(name) {
+				if !unfit(name) {
 					continue
 				}
 				if spare, ok := h.spareFor(*replicas, name, load); ok {
@@ -161,21 +166,30 @@ func (h *Head) replaceUnusable(placements ...[]ReplicaSet) ([][]ReplicaSet, bool
 					load[spare]++
 				}
 			}
+			if slices.ContainsFunc(replicas[:], unfit) && h.standSlowBy(replicas) {
+				changed = true
+			}
 		}
 	}
 	return placements, changed
 }
 
-// spareFor picks the least loaded node that keeps the set spread over zones.
+// spareFor picks the least loaded node that keeps the set spread over zones. A slow
+// node is picked last, and only in place of one that is unusable.
 func (h *Head) spareFor(replicas ReplicaSet, leaving NodeName, load map[NodeName]int) (NodeName, bool) {
-	var staying, spares []Node
+	var staying, spares, slowSpares []Node
 	for _, n := range h.Nodes {
 		switch {
 		case replicas.Has(n.Name) && n.Name != leaving:
 			staying = append(staying, n)
-		case !replicas.Has(n.Name) && n.Usable():
+		case !replicas.Has(n.Name) && n.TakesWork():
 			spares = append(spares, n)
+		case !replicas.Has(n.Name) && n.Usable():
+			slowSpares = append(slowSpares, n)
 		}
+	}
+	if n, known := h.Node(leaving); len(spares) == 0 && !(known && n.Usable()) {
+		spares = slowSpares
 	}
 	if len(spares) == 0 {
 		return "", false

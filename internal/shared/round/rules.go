@@ -143,21 +143,26 @@ func (s *State) CurrentReport(n Number, name NodeName) Report {
 	return *report
 }
 
-// replace moves one round's shards off unusable nodes, the newest round first.
+// replace moves one round's shards off unusable nodes, the newest round first, and off
+// slow ones unless the round has retired.
 // The old replica deletes nothing, so it can still feed its successor.
 func (s *State) replace() *Change {
-	if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Usable() }) {
+	if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.TakesWork() }) {
 		return nil
 	}
 	for _, r := range slices.Backward(s.SortedRounds()) {
-		groups, groupsChanged := s.replaceUnusable(r.Groups...)
-		results, resultsChanged := s.replaceUnusable(r.Placement)
+		isFit := Node.TakesWork
+		if r.Phase == Retired {
+			isFit = Node.Usable
+		}
+		groups, groupsChanged := s.replaceUnfit(isFit, r.Groups...)
+		results, resultsChanged := s.replaceUnfit(isFit, r.Placement)
 		if groupsChanged || resultsChanged {
 			c := s.edit()
 			edited := c.editRound(r)
 			edited.Groups, edited.Placement, edited.Former = groups, results[0], slices.Clone(r.Former)
 			for _, n := range s.Nodes {
-				if !n.Usable() && r.Involves(n.Name) && !slices.Contains(r.Former, n.Name) {
+				if !isFit(n) && r.Involves(n.Name) && !slices.Contains(r.Former, n.Name) {
 					edited.Former = append(edited.Former, n.Name)
 				}
 			}

@@ -68,7 +68,7 @@ func exposureOf(nodes []Node, placement []ReplicaSet) (e exposure) {
 	for i, failed := range nodes {
 		head := Head{Nodes: slices.Clone(nodes)}
 		head.Nodes[i].Down = true
-		mended, _ := head.replaceUnusable(placement)
+		mended, _ := head.replaceUnfit(Node.Usable, placement)
 		sent, fetched, busiest := map[NodeName]float64{}, map[NodeName]float64{}, 0.0
 		for shard, set := range placement {
 			for seat, name := range mended[0][shard] {

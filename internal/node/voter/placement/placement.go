@@ -15,6 +15,7 @@ type Node struct {
 	recovery.Peer
 	Down     bool // it has been unresponsive for long enough to lose its vote
 	Draining bool // an operator is taking it out of service
+	Slow     bool // its link or its disk is much slower than the others'
 }
 
 // fewestVoters is how far the ledger shrinks when no spare node can take a
@@ -112,6 +113,11 @@ func (s State) mayStay(name string) bool {
 	return listed && !n.Draining && (!n.Down || s.isLive(name))
 }
 
+func (s State) isSlow(name string) bool {
+	n, _ := s.Node(name)
+	return n.Slow
+}
+
 func (s State) isLive(name string) bool {
 	_, ok := s.Live[name]
 	return ok
@@ -122,7 +128,7 @@ func (s State) NextMove() Move {
 	next := s.placeVotes()
 	// A leader that must go hands over first, and its successor removes it.
 	leaving := next.Kind == Remove && next.Member.Name == s.Leader
-	if successor, ok := s.successor(); ok && (leaving || next.Kind == Stay && s.slowerThan(successor)) {
+	if successor, ok := s.successor(); ok && (leaving || next.Kind == Stay && (s.slowerThan(successor) || s.isSlow(s.Leader) && !s.isSlow(successor.Name))) {
 		return Move{HandOver, successor}
 	}
 	if leaving {
@@ -136,6 +142,9 @@ func (s State) successor() (recovery.Member, bool) {
 	others := slices.DeleteFunc(s.Members.Voters(), func(c recovery.Member) bool { return c.Name == s.Leader || !s.isLive(c.Name) })
 	if staying := slices.DeleteFunc(slices.Clone(others), func(c recovery.Member) bool { return !s.mayStay(c.Name) }); len(staying) > 0 {
 		others = staying
+	}
+	if quick := slices.DeleteFunc(slices.Clone(others), func(c recovery.Member) bool { return s.isSlow(c.Name) }); len(quick) > 0 {
+		others = quick
 	}
 	if len(others) == 0 {
 		return recovery.Member{}, false
@@ -152,7 +161,7 @@ func (s State) worstSync(of recovery.Member) time.Duration {
 func (s State) slowerThan(successor recovery.Member) bool {
 	const slow, factor = 150 * time.Millisecond, 5
 	own, other := s.Live[s.Leader].FastestSync, s.worstSync(successor)
-	return own > slow && other > 0 && own > factor*other && s.mayStay(successor.Name)
+	return own > slow && other > 0 && own > factor*other && s.mayStay(successor.Name) && !s.isSlow(successor.Name)
 }
 
 // placeVotes returns one step towards the wanted voters. A voter that still works

@@ -38,7 +38,7 @@ func TestFounders(t *testing.T) {
 
 // Each case plays moves until there are none. Nodes are a, b, c... and a leads.
 func TestMoves(t *testing.T) {
-	for _, tc := range []struct{ name, members, zones, down, silent, draining, want string }{
+	for _, tc := range []struct{ name, members, zones, down, silent, draining, slow, want string }{
 		{name: "nothing to do", members: "abc", zones: "xxxx"},
 		{name: "a dead voter goes first", members: "abc", zones: "xxxx", down: "c", silent: "c", want: "-c +d ^d"},
 		{name: "a working voter goes last", members: "abc", zones: "xxxx", draining: "c", want: "+d ^d -c"},
@@ -51,6 +51,7 @@ func TestMoves(t *testing.T) {
 		{name: "shrink", members: "abcde", zones: "xxxxx", draining: "e", want: "-e -b"},
 		{name: "unlisted", members: "abd", zones: "xxx", want: "+c ^c -d"},
 		{name: "a drained leader", members: "abc", zones: "xxxx", draining: "a", want: "+d ^d >b -a"},
+		{name: "a slow leader hands over, and keeps its vote", members: "abc", zones: "xxxx", slow: "ab", want: ">c"},
 		{name: "spread over zones", members: "abc", zones: "xxyz", want: "+d ^d -b"},
 		{name: "a dead learner", members: "abD", zones: "xxxx", down: "d", silent: "d", want: "-d +c ^c"},
 		{name: "a whole zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "-d -e +f ^f +g ^g"},
@@ -58,7 +59,7 @@ func TestMoves(t *testing.T) {
 		s := State{Leader: "a", Members: membersNamed(tc.members), Live: map[string]recovery.Report{}}
 		for i, zone := range tc.zones {
 			name := string(rune('a' + i))
-			s.Nodes = append(s.Nodes, Node{recovery.Peer{Name: name, Zone: string(zone)}, strings.Contains(tc.down, name), strings.Contains(tc.draining, name)})
+			s.Nodes = append(s.Nodes, Node{recovery.Peer{Name: name, Zone: string(zone)}, strings.Contains(tc.down, name), strings.Contains(tc.draining, name), strings.Contains(tc.slow, name)})
 		}
 		for _, name := range strings.Split("abcdefg", "") {
 			if !strings.Contains(tc.silent, name) {

@@ -13,7 +13,7 @@ const outlooks = {
   publishing: ['Publishing', 'good'], blocked: ['Needs an operator', 'bad'], refused: ['Banks refused the last round', 'bad'],
 };
 const bankTones = { in: 'good', uploading: 'busy', straggling: 'warn', absent: 'none' };
-const nodeTones = { healthy: 'good', draining: 'none', unfit: 'warn', unreachable: 'bad' };
+const nodeTones = { healthy: 'good', draining: 'none', slow: 'warn', unfit: 'warn', unreachable: 'bad' };
 const replicaTones = { reported: 'good', healthy: 'calm', lacking: 'warn', unfit: 'warn', unreachable: 'bad' };
 
 const $ = (id) => document.getElementById(id);
@@ -112,6 +112,7 @@ function judgeNode(n) {
   const marked = n.down ? '; marked down, so its shards move to other nodes where they can' : '';
   if (!n.health) return { state: 'unreachable', problem: `not answering${marked}` };
   if (n.health.problem) return { state: 'unfit', problem: n.health.problem + marked };
+  if (n.slow) return { state: 'slow', problem: 'much slower than the other nodes, so rounds avoid it until it recovers' };
   return { state: n.draining ? 'draining' : 'healthy' };
 }
 

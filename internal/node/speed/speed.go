@@ -1,0 +1,236 @@
+// Package speed finds the nodes that work but are much slower than the rest, and marks
+// them in the ledger, so that rounds move off them. It also finds when they have recovered.
+//
+// A late copy or fetch only raises a suspicion. The evidence is a trial (trial.go), in which
+// the suspect and some other nodes do the same work. So when all nodes are overloaded
+// none is slow, and a node whose own link is slow accuses nobody. A mark takes the
+// trials of two nodes. A wrong one costs some copying, and nothing else.
+package speed
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// A node is marked after failuresToMark trials in a row. If nobody agrees after
+	// maxFailures, this node lets the matter rest for a while.
+	failuresToMark, maxFailures = 3, 15
+	// A suspect is left alone for a while after its trials, and for longer each time,
+	// because trials add to the load of a cluster that is merely busy.
+	firstRest, longestRest = 3 * timing.ProbeEvery, 24 * timing.ProbeEvery
+	// hearsayLasts is how long another node's finding counts after it was last heard.
+	hearsayLasts = 3 * timing.ProbeEvery
+
+	// A slow node is cleared after passing so many trials in a row. That number doubles
+	// each time it is slow again within relapseWithin, so that it cannot flap.
+	firstPasses, mostPasses = 3, 96
+	retrialEvery            = 3 * timing.ProbeEvery
+	relapseWithin           = 10 * time.Minute
+)
+
+// Peers calls other nodes. Trial is answered by the method of blobs.Store of that name.
+type Peers interface {
+	Health(ctx context.Context, of round.Node) (*api.Health, error)
+	// Trial sends a node some padding, and has it store a file, read it back and send it.
+	Trial(ctx context.Context, of round.Node, paddingBytes int) error
+}
+
+// View is the part of view.View that a Judge needs.
+type View interface {
+	Head() (*round.State, <-chan struct{})
+	Update(context.Context, ledger.Rule) (*round.Change, error)
+}
+
+// Config is all that a Judge needs.
+type Config struct {
+	Self  round.NodeName
+	View  View
+	Peers Peers
+	Log   *slog.Logger
+}
+
+// Judge is one node's opinion of the others' speed.
+type Judge struct {
+	Config
+	wake clock.Signal
+
+	mu    sync.Mutex
+	files map[round.NodeName]*file
+	turn  int // varies the nodes that suspects are compared with
+}
+
+// file is what a Judge remembers of one node.
+type file struct {
+	suspected, onTrial, foundSlow bool
+	// heardAt is when another node last said that it finds this one slow.
+	heardAt time.Time
+	// rest is the length of the pause that ends at restUntil.
+	rest      time.Duration
+	restUntil time.Time
+	// markedAt is when the ledger was last seen to call it slow.
+	markedAt     time.Time
+	wasMarked    bool
+	passesNeeded int
+}
+
+// New returns a judge, which only collects suspicions until Run is called.
+func New(c Config) *Judge {
+	return &Judge{Config: c, wake: clock.NewSignal(), files: map[round.NodeName]*file{}}
+}
+
+func (j *Judge) edit(name round.NodeName, change func(*file)) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.files[name] == nil {
+		j.files[name] = &file{}
+	}
+	change(j.files[name])
+}
+
+func (j *Judge) fileOf(name round.NodeName) (copied file) {
+	j.edit(name, func(f *file) { copied = *f })
+	return copied
+}
+
+// Suspect notes that a call to a node is late.
+func (j *Judge) Suspect(name round.NodeName) {
+	j.edit(name, func(f *file) {
+		if !f.onTrial && !time.Now().Before(f.restUntil) {
+			f.suspected = true
+			j.wake.Raise()
+		}
+	})
+}
+
+// Hear notes that another node finds some nodes slow. This one then tries them too.
+func (j *Judge) Hear(findings []round.NodeName) {
+	state, _ := j.View.Head()
+	for _, name := range findings {
+		if _, known := state.Node(name); known {
+			j.edit(name, func(f *file) { f.heardAt = time.Now() })
+			j.Suspect(name)
+		}
+	}
+}
+
+// Findings names the nodes that have just failed this node's trials.
+func (j *Judge) Findings() (names []round.NodeName) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for name, f := range j.files {
+		if f.foundSlow {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Run tries suspects, and slow nodes that may have recovered, until ctx ends.
+func (j *Judge) Run(ctx context.Context) {
+	var trials sync.WaitGroup
+	defer trials.Wait()
+	for ctx.Err() == nil {
+		state, changed := j.View.Head()
+		for _, node := range state.Nodes {
+			j.edit(node.Name, func(f *file) {
+				f.noteMark(node.Slow)
+				wanted, hold := f.suspected, j.investigate
+				if f.suspected = false; node.Slow {
+					wanted, hold = j.isGuardian(state, node), j.awaitRecovery
+				}
+				if wanted && !f.onTrial && !node.Down && node.Name != j.Self {
+					f.onTrial = true
+					trials.Go(func() {
+						hold(ctx, node)
+						j.edit(node.Name, (*file).endTrials)
+						j.wake.Raise()
+					})
+				}
+			})
+		}
+		clock.Await(ctx, changed, j.wake, timing.Idle)
+	}
+}
+
+func (f *file) noteMark(slow bool) {
+	if slow && !f.wasMarked {
+		if f.passesNeeded = min(2*f.passesNeeded, mostPasses); time.Since(f.markedAt) > relapseWithin {
+			f.passesNeeded = firstPasses
+		}
+	}
+	if slow || f.wasMarked {
+		f.markedAt, f.rest, f.restUntil = time.Now(), 0, time.Time{}
+	}
+	f.wasMarked = slow
+}
+
+func (f *file) endTrials() {
+	if f.rest = min(2*f.rest, longestRest); time.Since(f.restUntil) > longestRest {
+		f.rest = firstRest
+	}
+	f.onTrial, f.foundSlow, f.restUntil = false, false, time.Now().Add(f.rest)
+}
+
+// isStill reports whether the ledger's record of a node is as it was in what matters here.
+func (j *Judge) isStill(node round.Node) bool {
+	state, _ := j.View.Head()
+	now, known := state.Node(node.Name)
+	return known && !now.Down && now.Slow == node.Slow && now.Incarnation == node.Incarnation
+}
+
+// investigate tries a suspect until it passes or is marked.
+func (j *Judge) investigate(ctx context.Context, node round.Node) {
+	for failures := 1; failures <= maxFailures && j.isStill(node); failures++ {
+		if !j.answers(ctx, node) || j.try(ctx, node, whenSuspected) != failed {
+			return
+		}
+		j.edit(node.Name, func(f *file) { f.foundSlow = true })
+		if failures >= failuresToMark && time.Since(j.fileOf(node.Name).heardAt) < hearsayLasts {
+			j.mark(ctx, node, true)
+		}
+		clock.Sleep(ctx, timing.Retry)
+	}
+}
+
+// isGuardian reports whether this node is the one to try a slow node again: the next that takes work.
+func (j *Judge) isGuardian(state *round.State, slow round.Node) bool {
+	i := slices.IndexFunc(state.Nodes, func(n round.Node) bool { return n.Name == slow.Name })
+	others := slices.Concat(state.Nodes[i+1:], state.Nodes[:i])
+	next := slices.IndexFunc(others, round.Node.TakesWork)
+	return next >= 0 && others[next].Name == j.Self
+}
+
+// awaitRecovery tries a slow node now and then, and clears it once it keeps passing.
+func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
+	for passes := 0; clock.Sleep(ctx, retrialEvery) && j.isStill(node); {
+		if state, _ := j.View.Head(); !j.isGuardian(state, node) {
+			return
+		}
+		if passes++; j.try(ctx, node, whenMarked) != passed {
+			passes = 0
+		}
+		if passes >= j.fileOf(node.Name).passesNeeded {
+			j.mark(ctx, node, false)
+			return
+		}
+	}
+}
+
+func (j *Judge) mark(ctx context.Context, node round.Node, slow bool) {
+	// If the ledger cannot be reached, later trials lead here again.
+	change, _ := j.View.Update(ctx, func(s *round.State) (*round.Change, error) { return s.MarkSlow(node.Name, node.Incarnation, slow), nil })
+	if change != nil {
+		j.Log.Warn("marked a node", "other", node.Name, "slow", slow)
+	}
+}

@@ -1,0 +1,109 @@
+package speed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// A node is compared with the middle one of so many others.
+	references = 3
+	// If they take longer than this, the whole cluster or this node is in trouble, and nobody is judged.
+	referenceTimeout = 2 * timing.DiskSync
+)
+
+// standard is what a node must do to pass a trial. It must take no longer than least,
+// or than factor times what the others take, and it must do so several times running.
+type standard struct {
+	paddingBytes, times int
+	least, factor       time.Duration
+}
+
+var (
+	// A suspect is sent little, because what is sent stays queued for its link after the trial has ended.
+	whenSuspected = standard{paddingBytes: api.TrialBytes / 8, times: 1, least: timing.DiskSync / 2, factor: 4}
+	// A marked node has no work, so it must do better to be cleared than to have stayed.
+	// A disk or a link that is held to a rate may also let one short burst through.
+	whenMarked = standard{paddingBytes: api.TrialBytes, times: 4, least: timing.DiskSync / 4, factor: 2}
+)
+
+type verdict int
+
+const (
+	undecided verdict = iota
+	passed
+	failed
+)
+
+// answers tells a slow node from one that has stopped, which package control deals with.
+func (j *Judge) answers(ctx context.Context, node round.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*timing.ProbeTimeout)
+	defer cancel()
+	_, err := j.Peers.Health(ctx, node)
+	return err == nil
+}
+
+// try holds one trial.
+func (j *Judge) try(ctx context.Context, node round.Node, s standard) verdict {
+	usual, known := j.timeOthers(ctx, node.Name, s.paddingBytes)
+	if !known {
+		return undecided
+	}
+	for range s.times {
+		limited, cancel := context.WithTimeout(ctx, max(s.least, s.factor*usual))
+		err := j.Peers.Trial(limited, node, s.paddingBytes)
+		timedOut := limited.Err() != nil && ctx.Err() == nil
+		if cancel(); err != nil && timedOut {
+			return failed
+		} else if err != nil {
+			return undecided
+		}
+	}
+	return passed
+}
+
+// timeOthers returns how long it takes until most of a few other nodes have done a trial's work.
+func (j *Judge) timeOthers(ctx context.Context, except round.NodeName, paddingBytes int) (_ time.Duration, known bool) {
+	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
+	defer cancel()
+	others, began := j.chooseOthers(except), time.Now()
+	outcomes := make(chan error, len(others))
+	for _, other := range others {
+		go func() { outcomes <- j.Peers.Trial(ctx, other, paddingBytes) }()
+	}
+	done := 0
+	for range others {
+		if <-outcomes == nil {
+			done++
+		}
+		if 2*done >= len(others) {
+			return time.Since(began), true
+		}
+	}
+	return 0, false
+}
+
+// chooseOthers picks different nodes each time, and different ones than other judges do.
+func (j *Judge) chooseOthers(except round.NodeName) []round.Node {
+	state, _ := j.View.Head()
+	others := slices.DeleteFunc(slices.Clone(state.Nodes), func(n round.Node) bool {
+		return !n.TakesWork() || n.Name == except || n.Name == j.Self
+	})
+	if len(others) <= references {
+		return others
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.turn++
+	first := j.turn + int(round.HashOf([]byte(j.Self))[0])
+	chosen := make([]round.Node, references)
+	for i := range chosen {
+		chosen[i] = others[(first+i*len(others)/references)%len(others)]
+	}
+	return chosen
+}
