@@ -106,8 +106,13 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
-      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-1", node="node-3"}', values: '1x10 stale'}
-      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-2", node="node-3"}', values: '1x10 stale'}
+      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-1", node="node-3"}', values: '1x10 0x10'}
+      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-2", node="node-3"}', values: '1x10 0x10'}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumNodeSlow"}', value: 1}
     alert_rule_test:
       - eval_time: 1m
         alertname: SealedSumNodeSlow

@@ -93,9 +93,7 @@ func (s sink) node(h *api.Health) {
 func (s sink) cluster(state *round.State) {
 	nodes := map[string]float64{"up": 0, "down": 0, "draining": 0}
 	for _, node := range state.Nodes {
-		if node.Slow {
-			s.labelled("slow_node", "1 for each node that is marked as much slower than the others.", "node", string(node.Name), 1)
-		}
+		s.labelled("slow_node", "1 if the labelled node is marked as much slower than the others.", "node", string(node.Name), oneIf(node.Slow))
 		switch {
 		case node.Draining:
 			nodes["draining"]++
