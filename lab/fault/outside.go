@@ -40,7 +40,9 @@ type Outside struct {
 }
 
 // IsFit reports whether a node answers and has no problem.
-func IsFit(n api.NodeStatus) bool { return !n.Down && !n.Slow && n.Health != nil && n.Health.Problem == "" }
+func IsFit(n api.NodeStatus) bool {
+	return !n.Down && !n.Slow && n.Health != nil && n.Health.Problem == ""
+}
 
 // Prepare implements Executor.
 func (o *Outside) Prepare([]workload.Fault) error {
