@@ -5,7 +5,8 @@
 //     earlier ones, and gives each a signed ticket (ticket.go).
 //   - Probes (probe.go) measure the links of the banks that wait there, so that a
 //     bank which needs most of the round starts at once.
-//   - Leases (lease.go) bound memory, and serve the earliest ticket first.
+//   - Leases (lease.go) bound memory, and serve the earliest ticket first. A piece that
+//     arrives slowly moves to the disk instead (spill.go).
 //   - Meters (meter.go) slow down a bank that calls far more than a round needs.
 //
 // Nothing here believes what a bank says about itself. The package touches no
@@ -47,6 +48,7 @@ type Controller struct {
 	Config
 	gate          gate
 	turns, probes *queue
+	scratch       *queue // bytes of slow pieces on the disk
 	pools         [uses]*queue
 	spares        *spareBuffers
 
@@ -93,6 +95,7 @@ type upload struct {
 func New(c Config) *Controller {
 	a := &Controller{Config: c, spares: new(spareBuffers), accounts: map[Caller]*account{}}
 	a.gate.line, a.turns, a.probes = newQueue(1), newQueue(turns), newQueue(probesAtOnce)
+	a.scratch = newQueue(scratchFactor * c.BufferBytes)
 	sizes := [uses]int{BankPiece: c.BufferBytes * 2 / 3, PeerPiece: c.BufferBytes / 3, Download: c.BufferBytes / 4, Message: c.BufferBytes / 8}
 	for use, size := range sizes {
 		a.pools[use] = newQueue(size)
@@ -103,7 +106,7 @@ func New(c Config) *Controller {
 // ForModel returns the admission of another model on the same node. It has a gate,
 // tickets and meters of its own, and shares the node's turns and memory fairly.
 func (a *Controller) ForModel(signer Signer, log *slog.Logger) *Controller {
-	other := &Controller{Config: a.Config, spares: a.spares, accounts: map[Caller]*account{}}
+	other := &Controller{Config: a.Config, spares: a.spares, scratch: a.scratch, accounts: map[Caller]*account{}}
 	other.Signer, other.Log = signer, log
 	other.gate.line, other.turns, other.probes = newQueue(1), a.turns.addQueue(), a.probes.addQueue()
 	for use, p := range a.pools {

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -70,6 +71,7 @@ type Lease struct {
 	bytes                            int
 	buf                              *buffer
 	leave, refund, endTurn, giveBack func()
+	spilled                          atomic.Bool
 }
 
 // Acquire is the one call by which a request may come to hold a piece or any other
@@ -182,7 +184,7 @@ func (l *Lease) MustYield(silence time.Duration) bool {
 	l.a.mu.Lock()
 	hoards := l.caller.Kind == Bank && l.a.account(l.caller).leases[BankPiece] > maxSlowPieces
 	l.a.mu.Unlock()
-	return (silence > MaxSilenceWhenBusy || hoards && time.Since(l.since) > slowPiece) && l.pool.wanted()
+	return (silence > MaxSilenceWhenBusy || hoards && time.Since(l.since) > slowPiece) && l.pool.wanted() && !l.spilled.Load()
 }
 
 // Done ends the request's turn and its claim on the caller's quota. The bank pays
@@ -200,6 +202,7 @@ func (l *Lease) Done(outcome error) {
 func (l *Lease) Release() {
 	if l.buf != nil {
 		l.buf.release()
+		l.buf = nil
 	}
 	l.giveBack()
 }

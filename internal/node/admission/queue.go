@@ -120,6 +120,13 @@ func (q *queue) contended() bool {
 	return len(q.waiters) > 0
 }
 
+// isHalfLent reports whether all models together hold more than half of the supply.
+func (s *supply) isHalfLent() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return 2*s.total > s.size
+}
+
 func (q *queue) held() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -159,7 +159,7 @@ func (d *daemon) makeModel() {
 	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
 	d.api = httpapi.New(httpapi.Config{
 		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
-		Voters: d.voters, Peers: d.peers, Admission: d.admission,
+		Voters: d.voters, Peers: d.peers, Admission: d.admission, ScratchDir: d.config.DataDir,
 	})
 	d.models.add(d)
 }

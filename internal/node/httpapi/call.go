@@ -105,9 +105,17 @@ func errStalled() error {
 	return refusal.New(refusal.Overloaded, "the piece arrives too slowly; send it again, and fewer at once")
 }
 
-// readFull waits for a slow sender but not for a silent one. Now and then it
-// tells check how long the sender has been silent, and stops at its refusal.
+// readFull is readBody that fills buf.
 func (c *call) readFull(buf []byte, check func(silence time.Duration) error) error {
+	return c.readBody(check, func(body io.Reader) error {
+		_, err := io.ReadFull(body, buf)
+		return err
+	})
+}
+
+// readBody waits for a slow sender but not for a silent one. While read runs, it tells
+// check now and then how long the sender has been silent, and stops at its refusal.
+func (c *call) readBody(check func(silence time.Duration) error, read func(body io.Reader) error) error {
 	var reads atomic.Int64
 	done, stopped := make(chan struct{}), make(chan error)
 	go func() {
@@ -134,16 +142,16 @@ func (c *call) readFull(buf []byte, check func(silence time.Duration) error) err
 			}
 		}
 	}()
-	_, err := io.ReadFull(countingReader{c.Body, &reads}, buf)
+	err := read(countingReader{c.Body, &reads})
 	close(done)
 	if refused := <-stopped; refused != nil {
 		c.w.Header().Set("Connection", "close")
 		return refused
 	}
-	if err != nil {
+	if _, refused := errors.AsType[*refusal.Error](err); err != nil && !refused {
 		return refusal.New(refusal.BadUpdate, "the piece is truncated (%v); send it again", err)
 	}
-	return nil
+	return err
 }
 
 type countingReader struct {

@@ -37,7 +37,9 @@ type Config struct {
 	Voters    func() []string
 	Peers     *Peers
 	Admission *admission.Controller
-	Log       *slog.Logger
+	// ScratchDir takes pieces that arrive slowly. If it is "", they stay in memory.
+	ScratchDir string
+	Log        *slog.Logger
 }
 
 // Server is the API as an http.Handler.

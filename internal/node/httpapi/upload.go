@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"io"
 	"strconv"
 	"time"
@@ -132,7 +133,7 @@ func (s *Server) readHeader(c *call) (h round.Header, err error) {
 
 // readPiece reads the rest of a piece into the lease's buffer.
 func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ingest.Piece, error) {
-	p := ingest.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Data: lease.Buffer(), Share: lease.Share}
+	p := ingest.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Share: lease.Share}
 	check := func(silence time.Duration) error {
 		if lease.MustYield(silence) {
 			return errStalled()
@@ -143,7 +144,13 @@ func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ing
 		}
 		return nil
 	}
-	return p, lease.Receive(c.Context(), func() error { return c.readFull(p.Data[copy(p.Data, h.Bytes()):], check) })
+	err := lease.Receive(c.Context(), func() error {
+		return c.readBody(check, func(body io.Reader) error { return s.fill(c, lease, io.MultiReader(bytes.NewReader(h.Bytes()), body)) })
+	})
+	if err == nil {
+		p.Data = lease.Buffer()
+	}
+	return p, err
 }
 
 func (s *Server) commit(c *call) error {
