@@ -130,7 +130,7 @@ func (t *turn) encrypt(n round.Number) *actor.Update {
 	u, err := actor.NewUpdate(t.key.Params(), t.scratch)
 	if err == nil {
 		t.made = append(t.made, u)
-		u.Key, u.Round, u.Values = t.Key, n, workload.SpanningUpdate(t.random.Uint64(), t.key.Plan().Bound)
+		u.Key, u.Kit, u.Round, u.Values = t.Key, t.bank.Kit, n, workload.SpanningUpdate(t.random.Uint64(), t.key.Plan().Bound)
 		u.Bank, u.Weight = t.bank.Name, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
 		_, err = actor.Encrypt(context.Background(), u)
 	}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -51,6 +52,7 @@ type Cluster struct {
 	Binary                   string // as in devcluster.Options
 	Nodes, Banks, Parameters int
 	Profile                  plan.Profile
+	Holders                  int // key holders, which are killed and paused too
 }
 
 // Against runs a campaign on the running cluster that the kits in a folder were
@@ -83,6 +85,10 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 			Model: model.Flat(c.Parameters), Profile: c.Profile, Bound: 8, Quorum: (2*c.Banks + 2) / 3,
 			Deadline: 1500 * time.Millisecond, RetainRounds: 5, ReplaceAfter: 5 * time.Second,
 		},
+	}
+	if spec.Holders = c.Holders; c.Holders > 0 {
+		// The banks' values are spread evenly over the bound, so their norm is 0.58 of the largest possible.
+		spec.Federation.NormLimit = 0.6 * spec.Federation.Bound * math.Sqrt(float64(c.Parameters))
 	}
 	rig := fault.NewRig(o.Seed, fault.Actions...)
 	defer rig.Close()

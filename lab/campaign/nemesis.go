@@ -62,20 +62,21 @@ const (
 // A nemesis, as Jepsen calls it, draws and injects the faults of a local campaign.
 type nemesis struct {
 	*load
-	cluster *devcluster.Cluster
-	rig     *fault.Rig
-	draw    *rand.Rand
-	stalls  *rand.Rand
-	nodes   []string // those not lost for good
-	leaving []string // those that were ever drained, or are being
-	healing sync.WaitGroup
+	cluster     *devcluster.Cluster
+	rig         *fault.Rig
+	draw        *rand.Rand
+	stalls      *rand.Rand
+	holderDraws *rand.Rand
+	nodes       []string // those not lost for good
+	leaving     []string // those that were ever drained, or are being
+	healing     sync.WaitGroup
 	// damaged is set from a destructive fault until the cluster has made up for it.
 	damaged  atomic.Bool
 	lastHarm workload.Action
 }
 
 func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
-	return &nemesis{load: l, cluster: cluster, rig: rig, draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"), nodes: l.nodeNames()}
+	return &nemesis{load: l, cluster: cluster, rig: rig, draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"), holderDraws: l.draws(0, "holders"), nodes: l.nodeNames()}
 }
 
 // strikeAtRandom injects overlapping faults for the campaign's duration.
@@ -98,6 +99,7 @@ func (n *nemesis) strikeUntil(ctx context.Context, done func() bool) bool {
 		if !n.strikeOnce(ctx) {
 			return false
 		}
+		n.strikeHolders(ctx)
 		if n.stalls.IntN(stallOneIn) == 0 {
 			n.stall(ctx)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -62,7 +63,7 @@ func (t *turn) administer(ctx context.Context) {
 }
 
 func (l *load) rotate(ctx context.Context) {
-	key, err := ckks.GenerateKey(l.key.Plan())
+	key, err := nextKey(l.key)
 	for _, b := range l.banks {
 		if err == nil {
 			err = kit.InstallKey(b.Kit.Dir, key.ID(), key.Marshal(), 0)
@@ -74,7 +75,7 @@ func (l *load) rotate(ctx context.Context) {
 	}
 	l.newKeys.Store(round.KeyID(key.ID()), key)
 	l.Persist(ctx, history.Event{Op: history.Rotate, Key: key.ID()}, func(ctx context.Context, e *history.Event) error {
-		outcome, err := l.Operator.Amend(ctx, round.Amendment{Key: &round.Key{ID: key.ID(), Residue: key.Plan().Residue}})
+		outcome, err := l.Operator.Amend(ctx, round.Amendment{Key: new(sharing.ForNodes(key))})
 		if err == nil {
 			e.Round = outcome.NextRound
 		}

@@ -90,8 +90,10 @@ func (h *Holder) catchUp(r *roundShares, shares []holders.Share) error {
 // thresholds of holders share an honest one, so only one set can be elected.
 func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err error) {
 	uploads, set, err := h.checkSet(r, call.Banks)
-	if err == nil {
-		err = h.disk.recordVote(r.Round, set)
+	if voted := r.voted.Load(); err == nil && (voted == nil || *voted != set) {
+		if err = h.disk.recordVote(r.Round, set); err == nil {
+			r.voted.Store(&set)
+		}
 	}
 	if refusal.Is(err, refusal.Terms, refusal.Forbidden, refusal.BadRequest) {
 		h.Counts.RefusedSets.Add(1)

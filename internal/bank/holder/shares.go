@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
@@ -26,6 +27,8 @@ type roundShares struct {
 	*sharing.Seat
 	charter *holders.Charter
 	disk    disk
+	// voted is the set whose vote is known to be durable. It saves a second sync while the banks wait.
+	voted atomic.Pointer[round.Hash]
 
 	mu    sync.Mutex
 	banks map[round.Bank]*bankShares

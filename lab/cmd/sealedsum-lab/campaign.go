@@ -45,9 +45,10 @@ func newCampaignCommand() *cobra.Command {
 	flags.IntVar(&f.cluster.Banks, "banks", 12, "its banks")
 	flags.IntVar(&f.cluster.Parameters, "parameters", 40_000, "the size of its model")
 	flags.StringVar((*string)(&f.cluster.Profile), "profile", string(plan.Compact), "its profile: compact or standard")
+	flags.IntVar(&f.cluster.Holders, "holders", 0, "its key holders, which are killed and paused too")
 	flags.BoolVar(&f.options.Administer, "administer", false, "have an operator revoke one of its banks, rotate its key and drain its nodes meanwhile")
 	flags.BoolVar(&f.options.SecondModel, "second-model", false, "have the banks also train an added model, which keeps changing its shape")
-	for _, local := range []string{"administer", "second-model", "dir", "nodes", "banks", "parameters", "profile"} {
+	for _, local := range []string{"administer", "second-model", "dir", "nodes", "banks", "parameters", "profile", "holders"} {
 		cmd.MarkFlagsMutuallyExclusive("kits", local)
 	}
 	cmd.AddCommand(&cobra.Command{

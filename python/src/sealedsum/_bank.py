@@ -77,7 +77,8 @@ class Bank:
             tensors: exactly the tensors of `layout`, in any floating-point type.
             round: the open round.
             weight: a whole number from 1 to the bank's cap, such as its number of transactions.
-            clip: clip values to the bound and log what changed, instead of raising `BadUpdate`.
+            clip: clip values to the bound, and the L2 norm to any key holders' limit, and log what
+                changed, instead of raising `BadUpdate` or `RejectedUpdate`.
             wait: seconds to wait for the round to open, or for an outage to end.
         """
         if operator.index(weight) < 1:
@@ -87,7 +88,7 @@ class Bank:
             arrays = _tensors.clip(arrays, self.bound, self.name)
         update = safetensors.numpy.save(arrays)
         terms = flags(round=_checked(round), weight=operator.index(weight))
-        args = ["submit", "-", *self._transfer, *self._uplink, *terms]
+        args = ["submit", "-", *self._transfer, *self._uplink, *terms, *(["--clip"] if clip else [])]
 
         def attempt() -> Receipt:
             with reporter(self._progress, self.name, "uploading") as report, Command(args) as command:

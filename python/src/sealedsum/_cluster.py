@@ -68,6 +68,8 @@ def local_cluster(
     max_weight: int = 1_000_000,
     deadline: float = 60,
     retain_rounds: int | None = None,
+    holders: int | None = None,
+    norm_limit: float | None = None,
 ) -> LocalCluster:
     """Starts a cluster for notebooks and tests, and returns once round 1 is open.
 
@@ -85,6 +87,8 @@ def local_cluster(
         max_weight: each bank's weight cap.
         deadline: seconds from a round's opening to its close.
         retain_rounds: how many published aggregates to keep.
+        holders: how many key holders to start, from 4 to 16; by default the banks share a secret.
+        norm_limit: with holders, the largest L2 norm of an update; by default 250.
     """
     blank = {name: np.zeros(_tensors.shape(tensor), np.float16) for name, tensor in base.items()}
     folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
@@ -101,5 +105,7 @@ def local_cluster(
         max_weight=max_weight,
         deadline=duration(deadline),
         retain_rounds=retain_rounds,
+        holders=holders,
+        norm_limit=norm_limit,
     )
     return LocalCluster(folder, options)
