@@ -35,7 +35,7 @@ func newDealCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "folder for the kits")
-	cmd.Flags().StringVar(&add, "add", "", "deal only this new bank, node or operator, under the authority already in --out")
+	cmd.Flags().StringVar(&add, "add", "", "deal only this new bank, node, operator or key holder, under the authority already in --out")
 	cmd.Flags().BoolVar(&refound, "refound", false, "deal only the nodes, under the authority already in --out, to restore a backup on")
 	cmd.MarkFlagsMutuallyExclusive("add", "refound")
 	require(cmd, "out")

@@ -32,9 +32,13 @@ func requireSound(t *testing.T, report *history.Report, err error) {
 }
 
 func runLocal(t *testing.T, o Options, script func(*nemesis, context.Context) bool) {
+	runWithHolders(t, o, 0, script)
+}
+
+func runWithHolders(t *testing.T, o Options, holders int, script func(*nemesis, context.Context) bool) {
 	c := Cluster{
 		Dir: t.TempDir(), Binary: filepath.Join(clustertest.Binaries(t), "sealedsumd"),
-		Nodes: 3, Banks: 6, Parameters: 12_000, Profile: plan.Compact,
+		Nodes: 3, Banks: 6, Parameters: 12_000, Profile: plan.Compact, Holders: holders,
 	}
 	t.Cleanup(func() {
 		if cluster, err := devcluster.Open(c.Dir, devcluster.Options{}); err == nil {
@@ -58,6 +62,16 @@ func TestAbandonedRoundsUnderFaults(t *testing.T) {
 	o := options(t, 20*time.Second)
 	o.Seed, o.AbandonOneIn = 2, 2
 	runLocal(t, o, (*nemesis).strikeAtRandom)
+}
+
+func TestKeyHoldersUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	o := options(t, 40*time.Second)
+	o.Seed = 4
+	runWithHolders(t, o, 4, (*nemesis).strikeAtRandom)
 }
 
 func TestOperatorsOrdersUnderFaults(t *testing.T) {
