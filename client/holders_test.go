@@ -115,6 +115,19 @@ func TestARoundWaitsForItsHoldersAndSaysForWhom(t *testing.T) {
 	wantAverage(t, c, 1, 0.5)
 }
 
+// Only its own group's nodes know of a bank's receipt, and the holders must open them all as one set.
+func TestHoldersOpenARoundWithSeveralGroups(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Nodes, spec.Holders, spec.Federation.NormLimit, spec.Federation.GroupBanks = 6, 4, 100, 1
+	c := clustertest.Up(t, spec)
+	for round := uint64(1); round <= 2; round++ {
+		for i := range 4 {
+			submitConstant(t, c, round, i, float32(i)/8)
+		}
+		wantAverage(t, c, round, 1.5/8)
+	}
+}
+
 func TestAHolderWithAnEmptyDiskTakesNoPart(t *testing.T) {
 	c := withHolders(t, 4)
 	submitConstant(t, c, 1, 0, 0.5)

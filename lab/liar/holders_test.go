@@ -266,10 +266,14 @@ func TestAnUploadHasOneChallengeAndOneSetOfMasks(t *testing.T) {
 			t.Errorf("holder %d answers another challenge: %v", seat+1, a.Refusal)
 		}
 	}
+	call := holders.Call{Part: &holders.Upload{Bank: z.Header.Bank, ID: z.Header.ID()}}
+	if part := e.ask(0, call).Part; part == nil || !slices.Equal(part, e.ask(0, call).Part) {
+		t.Error("a holder has no part, or a second one")
+	}
 	// Masks come from the key's id, which is in the charter.
 	other := *e.charter
 	other.Key[0]++
-	call := holders.Call{Check: &holders.Check{Charter: &other, Share: holders.Share{Header: z.Header, Sealed: z.Sealed[0]}}}
+	call = holders.Call{Check: &holders.Check{Charter: &other, Share: holders.Share{Header: z.Header, Sealed: z.Sealed[0]}}}
 	if call.Scope = (holders.Scope{Charter: other.Hash(), Round: 1}); e.ask(0, call).Refusal == nil {
 		t.Error("a holder sketched a share under another charter's masks")
 	}

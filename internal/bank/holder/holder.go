@@ -39,6 +39,7 @@ type Holder struct {
 	disk  disk
 	keys  []*sharing.Keys
 	cores chan struct{} // held while sketching
+	queue atomic.Int64  // parts that have been asked for and not yet made
 
 	mu     sync.Mutex
 	rounds map[holders.Scope]*roundShares
@@ -96,6 +97,8 @@ func (h *Holder) answer(call holders.Call) (a holders.Answer, err error) {
 		return h.check(r, call.Check.Share)
 	case call.Keep != nil:
 		return a, h.catchUp(r, shares)
+	case call.Part != nil:
+		return h.part(r, *call.Part)
 	case call.Judge != nil:
 		return a, h.judge(r, call.Judge)
 	case call.Spares != nil:

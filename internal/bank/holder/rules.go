@@ -16,6 +16,8 @@ import (
 // expiryGrace lets a holder that was away catch up on an upload whose bank's certificate has expired since.
 const expiryGrace = 7 * 24 * time.Hour
 
+var errNoShare = refusal.New(refusal.NotHeld, "this holder has no share of that upload")
+
 // checkSignature keeps nodes from inventing banks.
 func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader) error {
 	id := header.ID()
@@ -26,27 +28,38 @@ func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader
 	return nil
 }
 
-// check is the first half of the screen. The share is durable before the answer leaves.
+// check starts the screen. The share is durable before the answer leaves.
 func (h *Holder) check(r *roundShares, share holders.Share) (holders.Answer, error) {
 	u, err := r.keep(share)
 	if err != nil {
 		return holders.Answer{}, h.noteRejection(share.Header.Header, err)
 	}
-	h.cores <- struct{}{}
-	defer func() { <-h.cores }()
-	part, err := u.part()
-	return holders.Answer{Challenge: r.Challenge(u.id), Part: part, Behind: r.behind()}, err
+	return holders.Answer{Challenge: r.Challenge(u.id), Behind: r.behind(), Queue: float64(h.queue.Load()) / float64(cap(h.cores))}, nil
 }
 
-// judge is the second half. The absent holders' shares are durable before the answer leaves.
-func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
-	u := r.find(call.Bank, round.Nonce(call.Upload[:]))
+// part sketches this holder's share. Asking again costs nothing, and gets the same sketch.
+func (h *Holder) part(r *roundShares, asked holders.Upload) (a holders.Answer, err error) {
+	u := r.find(asked.Bank, round.Nonce(asked.ID[:]))
 	if u == nil {
-		return refusal.New(refusal.NotHeld, "this holder has no share of that upload")
+		return a, errNoShare
 	}
-	for seat := range r.Holders.Seats {
-		if (call.Parts[seat] == nil) == (call.Spares[seat] == nil) || call.Parts[r.Index] == nil || len(call.Parts)+len(call.Spares) != len(r.Holders.Seats) {
-			return refusal.New(refusal.BadRequest, "each holder must have answered, or have its share kept by the others")
+	h.queue.Add(1)
+	defer h.queue.Add(-1)
+	h.cores <- struct{}{}
+	defer func() { <-h.cores }()
+	a.Part, err = u.part()
+	return a, err
+}
+
+// judge ends the screen. The absent holders' shares are durable before the answer leaves.
+func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
+	u := r.find(call.Bank, round.Nonce(call.ID[:]))
+	if u == nil {
+		return errNoShare
+	}
+	for seat := range call.Spares {
+		if seat < 0 || seat >= len(r.Holders.Seats) || seat == r.Index {
+			return refusal.New(refusal.BadRequest, "seat %d is not another holder's", seat)
 		}
 	}
 	if err := r.countJudgement(u, round.HashOf(fmt.Append(u.id[:], call.Sketch))); err != nil {

@@ -62,7 +62,7 @@ func (s *Seat) Screen(upload round.Hash, weight uint64, ofCiphertexts []uint64, 
 			}
 		}
 	}
-	ofKey, ok := interpolate(opened, s.Holders.SharesNeeded(), s.Holders.Threshold)
+	ofKey, ok := interpolate(opened, s.Holders.SharesNeeded(), s.Holders.PartsNeeded())
 	if !ok || len(ofCiphertexts) != sketch.Length || slices.Max(ofCiphertexts) >= p.Residue.Primes[0] {
 		return ErrTooFewParts
 	}

@@ -82,10 +82,10 @@ func (f *federation) change(u *upload, edit func(body []uint64, prime uint64)) *
 	return u
 }
 
-// parts are those of the last seven holders.
+// parts are those of the last five holders.
 func (f *federation) parts(u *upload) (map[int][]byte, error) {
 	parts := map[int][]byte{}
-	for _, seat := range f.seats[3:] {
+	for _, seat := range f.seats[5:] {
 		share, err := seat.OpenShare(u.Header.Header, u.Sealed[seat.Index])
 		if err != nil {
 			return nil, err
@@ -182,17 +182,17 @@ func TestAHolderChecksItsShareAlone(t *testing.T) {
 	}
 }
 
-func TestALyingHolderCannotChangeAVerdict(t *testing.T) {
+func TestAWrongPartGivesNoVerdict(t *testing.T) {
 	f := newFederation(100)
 	u := f.encrypt("a", light, light, f.withNorm(1, 100))
 	parts := must.Get(f.parts(u))
-	parts[4] = must.Get(f.seats[4].Part(u.Header.ID(), u.key))
+	parts[6] = must.Get(f.seats[6].Part(u.Header.ID(), u.key))
 	if err := f.judge(u, parts); err != ErrTooFewParts {
-		t.Errorf("with six true parts and a lie: %v", err)
+		t.Errorf("with four true parts and a wrong one: %v", err)
 	}
 	parts[0] = must.Get(f.seats[0].Part(u.Header.ID(), must.Get(f.seats[0].OpenShare(u.Header.Header, u.Sealed[0]))))
 	if err := f.judge(u, parts); err != nil {
-		t.Errorf("with seven true parts and a lie: %v", err)
+		t.Errorf("with five true parts and a wrong one: %v", err)
 	}
 }
 

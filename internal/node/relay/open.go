@@ -95,7 +95,7 @@ func (p panel) askToOpen(ctx context.Context, ballot holders.Open) (outcome, err
 	if ballot.Votes != nil {
 		seats = slices.DeleteFunc(seats, func(seat int) bool { return ballot.Votes[seat] == nil })
 	}
-	o := p.askAll(ctx, seats, true, func(int) holders.Call { return holders.Call{Open: &ballot} })
+	o := p.askAll(ctx, seats, p.Threshold, true, func(int) holders.Call { return holders.Call{Open: &ballot} })
 	for _, seat := range seats {
 		var why string
 		if err := o.failures[seat]; err != nil && len(o.answers) < p.Threshold {

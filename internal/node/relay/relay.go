@@ -93,9 +93,9 @@ type outcome struct {
 	failures map[int]error
 }
 
-// askAll calls some holders at once. It returns when all have answered, or when a threshold
+// askAll calls some holders at once. It returns when all have answered, or when enough
 // have. If it is patient, the others then get as long again, so that they need not catch up later.
-func (p panel) askAll(ctx context.Context, seats []int, patient bool, callFor func(seat int) holders.Call) outcome {
+func (p panel) askAll(ctx context.Context, seats []int, enough int, patient bool, callFor func(seat int) holders.Call) outcome {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	o, began := outcome{map[int]holders.Answer{}, map[int]error{}}, time.Now()
@@ -108,9 +108,9 @@ func (p panel) askAll(ctx context.Context, seats []int, patient bool, callFor fu
 			defer mu.Unlock()
 			if err != nil {
 				o.failures[seat] = err
-			} else if o.answers[seat] = answer; len(o.answers) == p.Threshold && patient {
+			} else if o.answers[seat] = answer; len(o.answers) == enough && patient {
 				time.AfterFunc(max(time.Since(began), minGrace), cancel)
-			} else if len(o.answers) == p.Threshold {
+			} else if len(o.answers) == enough {
 				cancel()
 			}
 		})

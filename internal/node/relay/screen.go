@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +33,8 @@ type screening struct {
 	bank     round.Bank
 	claim    round.Claim
 	envelope holders.Envelope
+	// isRetry has every holder sketch the upload, in case the few that did so last time were at fault.
+	isRetry bool
 }
 
 // Screen returns nil only if a threshold of the holders have passed an upload, and have
@@ -42,7 +46,7 @@ func (r *Relay) Screen(ctx context.Context, record *round.Round, bank round.Bank
 		return err
 	}
 	// Waiting here spares the bank from sending its envelope again and again while holders are away.
-	for until := time.Now().Add(timing.QueueWait); ; {
+	for until := time.Now().Add(timing.QueueWait); ; s.isRetry = true {
 		err := s.run(ctx)
 		if refusal.Is(err, refusal.RejectedUpdate) {
 			r.noteRejection(api.Rejection{Round: record.Number, Bank: bank, Reason: refusal.From(err).Message})
@@ -76,7 +80,7 @@ func (s *screening) run(ctx context.Context) error {
 		}
 		return s.shortfall(o)
 	}
-	checked := s.askAll(ctx, present, true, func(seat int) holders.Call {
+	checked := s.askAll(ctx, present, s.Threshold, true, func(seat int) holders.Call {
 		share := holders.Share{Header: s.envelope.Header, Sealed: s.envelope.Sealed[seat]}
 		return holders.Call{Check: &holders.Check{Charter: &s.envelope.Charter, Share: share}}
 	})
@@ -84,22 +88,40 @@ func (s *screening) run(ctx context.Context) error {
 	if err := s.verdict(checked, 1); err != nil {
 		return err
 	}
-	judge := &holders.Judge{Bank: s.bank, Upload: s.envelope.Header.ID(), Parts: map[int][]byte{}, Spares: map[int][]byte{}}
+	s.catchUpBehind(checked)
+	judge := &holders.Judge{Upload: holders.Upload{Bank: s.bank, ID: s.envelope.Header.ID()}, Spares: map[int][]byte{}}
 	for seat, sealed := range s.envelope.Sealed {
-		if part := checked.answers[seat].Part; len(part) > 0 {
-			judge.Parts[seat] = part
-		} else {
+		if _, answered := checked.answers[seat]; !answered {
 			judge.Spares[seat] = sealed
 		}
 	}
-	s.catchUpBehind(checked)
-	var err error
-	if judge.Sketch, err = s.sketch(ctx, commonChallenge(checked)); err != nil {
+	var g errgroup.Group
+	g.Go(func() (err error) { judge.Sketch, err = s.sketch(ctx, commonChallenge(checked)); return err })
+	g.Go(func() (err error) { judge.Parts, err = s.parts(ctx, checked, judge.Upload); return err })
+	if err := g.Wait(); err != nil {
 		return err
 	}
-	judged := s.askAll(ctx, checked.seats(), false, func(int) holders.Call { return holders.Call{Judge: judge} })
+	judged := s.askAll(ctx, checked.seats(), s.Threshold, false, func(int) holders.Call { return holders.Call{Judge: judge} })
 	// Honest holders all come to the same verdict, so it takes more than the corrupt ones to reject.
 	return s.verdict(judged, s.Corrupt()+1)
+}
+
+// parts has the least busy holders sketch their shares.
+func (s *screening) parts(ctx context.Context, checked outcome, upload holders.Upload) (map[int][]byte, error) {
+	seats, enough := checked.seats(), s.Threshold
+	if !s.isRetry {
+		rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+		slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(checked.answers[a].Queue, checked.answers[b].Queue) })
+		seats, enough = seats[:s.PartsNeeded()], s.PartsNeeded()
+	}
+	parts := map[int][]byte{}
+	for seat, answer := range s.askAll(ctx, seats, enough, false, func(int) holders.Call { return holders.Call{Part: &upload} }).answers {
+		parts[seat] = answer.Part
+	}
+	if len(parts) < s.PartsNeeded() {
+		return nil, refusal.New(refusal.Unavailable, "only %d key holders have sketched the upload; try again", len(parts))
+	}
+	return parts, nil
 }
 
 // verdict returns the holders' refusal of the upload, if enough of them give it.

@@ -13,6 +13,7 @@ type Call struct {
 	ID uint64 `json:"id"`
 	Scope
 	Check  *Check  `json:"check,omitempty"`
+	Part   *Upload `json:"part,omitempty"`
 	Judge  *Judge  `json:"judge,omitempty"`
 	Spares *Spares `json:"spares,omitempty"`
 	Keep   *Keep   `json:"keep,omitempty"`
@@ -20,19 +21,24 @@ type Call struct {
 }
 
 // Check asks a holder to verify and save its share of a new upload. The answer has
-// Challenge, Part and Behind.
+// Challenge, Behind and Queue.
 type Check struct {
 	Charter *Charter `json:"charter"`
 	Share   Share    `json:"share"`
 }
 
+// Upload names an upload that a holder has checked. As a request, it asks for the holder's Part.
+type Upload struct {
+	Bank round.Bank `json:"bank"`
+	ID   round.Hash `json:"id"`
+}
+
 // Judge asks for the screen's verdict. An answer without a refusal passes the upload.
 type Judge struct {
-	Bank   round.Bank `json:"bank"`
-	Upload round.Hash `json:"upload"`
+	Upload
 	// Sketch is that of the ciphertexts.
 	Sketch []uint64 `json:"sketch"`
-	// Every seat is in Parts, with its answer to Check, or in Spares, with its sealed share.
+	// Parts are by seat. Spares has the sealed share of every holder that did not answer Check.
 	Parts  map[int][]byte `json:"parts"`
 	Spares map[int][]byte `json:"spares,omitempty"`
 }
@@ -70,6 +76,8 @@ type Answer struct {
 	Refusal *refusal.Error `json:"refusal,omitempty"`
 
 	Challenge sketch.Challenge `json:"challenge,omitzero"`
+	// Queue is how many parts the holder has yet to work out, for each of its cores.
+	Queue float64 `json:"queue,omitempty"`
 	// Part is the sketch of the masks times the holder's share. Only holders can read it.
 	Part []byte `json:"part,omitempty"`
 	// Behind lists the seats for which this holder keeps undelivered shares.

@@ -58,6 +58,10 @@ func (h *Holders) Corrupt() int { return min(2*h.Threshold-len(h.Seats)-1, (h.Th
 // Threshold of holders have that many honest ones, whose sums leave no room for a lie.
 func (h *Holders) SharesNeeded() int { return h.Threshold - h.Corrupt() }
 
+// PartsNeeded is how many holders sketch an upload, which is most of their work. One more than
+// determine the sketch shows up a fault. More would gain nothing, since any holder could help a cheat in other ways.
+func (h *Holders) PartsNeeded() int { return h.SharesNeeded() + 1 }
+
 // IsSignedBy reports whether the holder in a seat signed a message.
 func (h *Holders) IsSignedBy(seat int, message, signature []byte) bool {
 	return seat >= 0 && seat < len(h.Seats) && len(h.Seats[seat].SignKey) == ed25519.PublicKeySize &&
