@@ -5,7 +5,8 @@ info:
   description: >
     Every call is HTTP/1.1 over TLS 1.3 with a client certificate, which is the caller's identity; x-roles says who may
     make it. Every call is safe to repeat. A client gives its protocol version in the header Sealedsum-Protocol
-    (see compatibility.md). protocol.md gives the order of the calls and the binary formats.
+    (see compatibility.md). protocol.md gives the order of the calls and the binary formats. The paths are those of the
+    federation's first model. An added model has the same ones, with /v1/models/NAME in place of /v1.
 paths:
   /v1/ping:
     get:
@@ -493,6 +494,7 @@ components:
         next_round: {type: integer, description: The first round that had not opened.}
         warning: {type: string, description: Set while a quorum is out of reach.}
         waiting: {type: string, description: Why a node has not been removed yet or new terms do not apply yet.}
+        models: {type: array, items: {type: string}, description: The added models.}
     Snapshot:
       type: object
       required: [head, orders, settings, terms, members, revoked, rounds]
@@ -508,6 +510,8 @@ components:
         orders: {$ref: '#/components/schemas/Position'}
         settings: {$ref: '#/components/schemas/Settings'}
         terms: {$ref: '#/components/schemas/Terms'}
+        shape: {type: object, required: [layout, plan, base_key, from, order]}
+        models: {type: array, items: {type: string}}
         proposals: {type: array, items: {type: object, required: [operator, terms]}}
         gaps: {type: array, items: {type: object, required: [first, last, reason]}}
         members: {type: array, items: {type: object, required: [bank, cap]}}
@@ -613,6 +617,9 @@ components:
         why: {type: string}
         largest_share: {type: integer}
         blocked: {type: boolean}
+        model: {type: string, description: Missing for the federation's first model.}
+        models: {type: array, items: {type: object, required: [name, open_round, latest_published, why]}, description: The added models.}
+        shape_order: {$ref: '#/components/schemas/Hash'}
         warnings: {type: array, items: {type: string}, description: "For operators: throttled banks and expiring certificates."}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/NodeStatus'}}
         rounds: {type: array, nullable: true, items: {$ref: '#/components/schemas/RoundSummary'}}

@@ -55,6 +55,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |
 | [administration](administration.md) | membership, rotation, backup |
+| [models](models.md) | several models with the same kits, and new shapes |
 | [versions](versions.md) | what works together, the upgrade test, and reproducible releases |
 | [status-page](status-page.md) | the page and the metrics |
 | **The end** | |

@@ -90,7 +90,7 @@ groups:
           runbook: docs/runbook.md#sealedsumnodeslow
 
       - alert: SealedSumDiskLow
-        expr: sealedsum_disk_free_bytes < 1.5 * sealedsum_round_pending_bytes or sealedsum_disk_free_bytes < 1e9
+        expr: sealedsum_disk_free_bytes < 1.5 * sum without (model) (sealedsum_round_pending_bytes) or sealedsum_disk_free_bytes < 1e9
         for: 1m
         labels: {severity: warning}
         annotations:
