@@ -187,6 +187,9 @@ func (r planReport) write(w io.Writer) {
 	fmt.Fprintf(w, "security      a %d-bit modulus at degree %d, where 128-bit security allows %d\n", r.ModulusBits, p.Residue.Degree, r.SecureBits)
 	if c := r.Cluster; c != nil {
 		fmt.Fprintf(w, "nodes         %d, of 2 cores and 4 GB, for %d shards\n", c.Nodes, c.Shards)
+		if c.Groups > 1 {
+			fmt.Fprintf(w, "groups        %d, so that a bank uses about %d of the nodes\n", c.Groups, c.Nodes/c.Groups)
+		}
 		fmt.Fprintf(w, "node's disk   %.0f GB, and %.2f GB a year for manifests\n", c.DiskBytes/1e9, c.ArchiveBytes/1e9)
 		fmt.Fprintf(w, "node's link   %.2f Gbit/s in, %.2f Gbit/s out\n", c.InRate*8/1e9, c.OutRate*8/1e9)
 		if !c.Enough {

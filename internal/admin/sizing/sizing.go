@@ -13,11 +13,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// What a node of 2 cores is planned for, in bytes a second: half of what one was
-// measured to take from banks, with its copies, and to serve.
+// What a node of 2 cores is planned for. docs/sizing.md has the measurements.
 const (
-	uploadRate   = 25e6
-	downloadRate = 90e6
+	// uploadRate is the bytes a second that it takes from banks, with bankCost for each, besides its copies.
+	uploadRate = 43e6
+	// downloadRate is the bytes a second that it serves.
+	downloadRate = 175e6
+	// bankCost is the part of a bank's work that does not depend on the size of its update:
+	// handshakes, signatures and the receipt. It is given as the upload that costs as much.
+	bankCost = 4e6
 )
 
 // The times that apply where a federation has no others in mind.
@@ -74,7 +78,7 @@ func For(l Load) (Cluster, error) {
 	most := round.Replicas * len(groups) * len(results)
 	largest := l.on(most)
 	// Start where a perfectly even load would fit.
-	even := float64(l.Banks) * float64(l.Params.WholeUpdateBytes()) / l.UploadWindow.Seconds() / uploadRate
+	even := float64(l.Banks) * (float64(l.Params.WholeUpdateBytes()) + bankCost) / l.UploadWindow.Seconds() / uploadRate
 	for nodes := round.Replicas * max(int(even/round.Replicas), 1); largest.Enough && nodes < most; nodes += round.Replicas * (1 + nodes/150) {
 		if c := l.on(nodes); c.Enough {
 			return c, nil
@@ -93,8 +97,9 @@ func (l Load) on(nodes int) Cluster {
 	manifest := float64(l.Banks) * entryBytes
 	in := stored / l.UploadWindow.Seconds()
 	served := (banks*taken*float64(p.ShrunkBytes())/round.AcksNeeded + float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
+	work := in / round.AcksNeeded * (1 + bankCost/float64(p.WholeUpdateBytes()))
 	return Cluster{
-		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: in/round.AcksNeeded <= uploadRate && served <= downloadRate,
+		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: work <= uploadRate && served <= downloadRate,
 		DiskBytes:    roundsOnDisk*stored + round.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
 		InRate:       in, OutRate: max(in/round.AcksNeeded, served),

@@ -35,7 +35,7 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 	}{
 		{30, 5, plan.Compact}, {30, 5, plan.Standard}, {300, 5, plan.Compact}, {300, 5, plan.Standard},
 		{300, 100, plan.Compact}, {1000, 5, plan.Compact}, {1000, 5, plan.Standard}, {1000, 100, plan.Compact},
-		{4400, 5, plan.Compact}, {10_000, 1, plan.Compact}, {10_000, 5, plan.Compact},
+		{4400, 5, plan.Compact}, {10_000, 1, plan.Compact}, {10_000, 5, plan.Compact}, {30_000, 1, plan.Compact},
 	} {
 		load := loadOf(t, row.banks, row.millions*1e6, row.profile)
 		c, err := sizing.For(load)
@@ -52,7 +52,7 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 
 func TestMoreNodesCannotSplitAShard(t *testing.T) {
 	load := loadOf(t, 200_000, 300_000, plan.Compact)
-	load.DownloadWindow = 5 * time.Second
+	load.DownloadWindow = 2 * time.Second
 	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Groups*c.Shards {
 		t.Errorf("in seconds: %+v, %v", c, err)
 	}
