@@ -129,14 +129,14 @@ func (p *pace) usual() time.Duration {
 
 // timeLeft returns how long a request may go on before it should be looked at again.
 // It is not positive if the request is late.
-func (p *pace) timeLeft(started, now time.Time) time.Duration {
+func (p *pace) timeLeft(started, now time.Time, roundTrip time.Duration) time.Duration {
 	usual := p.usual()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.lateness == (lateness{}) {
 		return timing.Idle
 	}
-	left := max(p.lateness.least, p.lateness.factor*usual) - now.Sub(started)
+	left := max(p.lateness.least, p.lateness.factor*usual) + callRoundTrips*roundTrip - now.Sub(started)
 	if p.finished < max(p.running, 1) {
 		return max(left, lookAgain) // most are slow, so no one node is to blame
 	}

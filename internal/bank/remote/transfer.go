@@ -121,7 +121,7 @@ func (t *transfer) paced(ctx context.Context, node Node, others []round.NodeName
 	started, others := t.env.Now(), slices.Clone(others)
 	isHealthy := func(name round.NodeName) bool { _, healthy := t.nodes.health(name); return healthy }
 	timeLeft := func() time.Duration {
-		left := t.pace.timeLeft(started, t.env.Now())
+		left := t.pace.timeLeft(started, t.env.Now(), node.RoundTrip())
 		if left <= 0 && !slices.ContainsFunc(others, isHealthy) {
 			return timing.SlowRetry
 		}

@@ -79,7 +79,7 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 		return err
 	}
 	// The ports come first: they keep a second process away from the data.
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := transport.OpenPort(ctx, config.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; is this node running already?", err)
 	}

@@ -144,8 +144,8 @@ func ringOf(nodes []Node) []Node {
 func (h *Head) replaceUnfit(isFit func(Node) bool, placements ...[]ReplicaSet) ([][]ReplicaSet, bool) {
 	load := map[NodeName]int{}
 	for _, replicas := range slices.Concat(placements...) {
-		for _, name := range replicas {
-			load[name]++
+		for position, name := range replicas {
+			load[name] += loadAt(position)
 		}
 	}
 	unfit := func(name NodeName) bool { n, known := h.Node(name); return !known || !isFit(n) }
@@ -163,7 +163,7 @@ func (h *Head) replaceUnfit(isFit func(Node) bool, placements ...[]ReplicaSet) (
 				}
 				if spare, ok := h.spareFor(*replicas, name, load); ok {
 					replicas[i], changed = spare, true
-					load[spare]++
+					load[spare] += loadAt(i)
 				}
 			}
 			if slices.ContainsFunc(replicas[:], unfit) && h.standSlowBy(replicas) {
@@ -172,6 +172,15 @@ func (h *Head) replaceUnfit(isFit func(Node) bool, placements ...[]ReplicaSet) (
 		}
 	}
 	return placements, changed
+}
+
+// loadAt weighs a replica's work. The first two take every piece and serve every
+// download, so to count the standby's alike would let some spares get far too much.
+func loadAt(position int) int {
+	if position < AcksNeeded {
+		return 10
+	}
+	return 1
 }
 
 // spareFor picks the least loaded node that keeps the set spread over zones. A slow

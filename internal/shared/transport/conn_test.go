@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
-	"net"
 	"net/http"
 	"testing"
 
@@ -29,7 +28,7 @@ func echoServer(t *testing.T) (string, func(role identity.Role, name string) *id
 		check(err)
 		return c
 	}
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	inner, err := OpenPort(t.Context(), "127.0.0.1:0")
 	check(err)
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)

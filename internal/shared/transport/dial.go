@@ -20,6 +20,8 @@ const (
 	// idleTimeout is shorter than a node's, so that the caller closes first.
 	idleTimeout  = timing.Stall * 2 / 3
 	maxIdleConns = 64
+	// firstWindowBytes is also how much of a piece that waits for its turn at a node can lie in the kernel.
+	firstWindowBytes = 512 << 10
 )
 
 // Wrap puts something of the caller's between a Conn and the network, such as
@@ -106,7 +108,7 @@ func (d *Dialer) connect(ctx context.Context, hostPort string) (net.Conn, error)
 	first := make(chan outcome)
 	attempt := func() {
 		start := time.Now()
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+		socket, err := (&net.Dialer{Control: widenWindow}).DialContext(ctx, "tcp", hostPort)
 		if err == nil {
 			d.latencies.noteConnect(roundTripOf(socket.(*net.TCPConn), time.Since(start)))
 		}

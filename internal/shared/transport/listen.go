@@ -12,6 +12,12 @@ import (
 // maxConnsPerCaller keeps one caller from taking all of a node's connections.
 const maxConnsPerCaller = 256
 
+// OpenPort opens the port of a node's API, to be passed to Listen.
+func OpenPort(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: widenWindow}
+	return config.Listen(ctx, "tcp", address)
+}
+
 // Listen returns the listener for a node's API.
 func Listen(inner net.Listener, config *tls.Config) net.Listener {
 	return &listener{Listener: inner, config: config, open: map[string]int{}}

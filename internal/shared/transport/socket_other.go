@@ -4,7 +4,10 @@ package transport
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
 func roundTripOf(_ *net.TCPConn, took time.Duration) time.Duration { return took }
+
+func widenWindow(_, _ string, _ syscall.RawConn) error { return nil }
