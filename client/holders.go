@@ -13,7 +13,8 @@ import (
 // NormLimit is the largest L2 norm that the key holders let an update to a round have.
 // It is 0 if the federation has no key holders.
 func (b *Bank) NormLimit(number uint64) float64 {
-	if key := b.keys.forUpload(round.Number(number)); key.Holders() != nil {
+	n := round.Number(number)
+	if key, err := b.keyFor(n, b.keys.forUpload(n)); err == nil && key.Holders() != nil {
 		return key.Plan().NormLimit
 	}
 	return 0
@@ -44,7 +45,7 @@ func (b *Bank) newEncryptor(key *ckks.Key, use *ckks.Round, l *label) (*ckks.Enc
 		return encryptor, nil
 	}
 	encryptor, envelope, err := sharing.NewEncryptor(key, use, sharing.Upload{
-		Round: l.Round, Bank: b.kit.Credentials, Weight: l.Weight, Terms: b.kit.Federation.Terms,
+		Model: b.kit.Credentials.Model(), Round: l.Round, Bank: b.kit.Credentials, Weight: l.Weight, Terms: b.kit.Federation.Terms,
 	})
 	if err != nil {
 		return nil, err

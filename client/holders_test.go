@@ -12,9 +12,12 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func withHolders(t *testing.T, count int) *devcluster.Cluster {
@@ -23,23 +26,23 @@ func withHolders(t *testing.T, count int) *devcluster.Cluster {
 	return clustertest.Up(t, spec)
 }
 
-func submitConstant(t *testing.T, c *devcluster.Cluster, round uint64, i int, value float32) {
+func submitConstant(t *testing.T, c *devcluster.Cluster, number uint64, i int, value float32) {
 	t.Helper()
 	bank := clustertest.Bank(t, c, i)
-	if _, err := bank.Submit(clustertest.Context(t), round, 10, constant(bank, value)); err != nil {
+	if _, err := bank.Submit(clustertest.Context(t), number, 10, constant(bank, value)); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func wantAverage(t *testing.T, c *devcluster.Cluster, round uint64, want float64) {
+func wantAverage(t *testing.T, c *devcluster.Cluster, number uint64, want float64) {
 	t.Helper()
-	aggregate, err := clustertest.Bank(t, c, 1).Fetch(clustertest.Context(t), round, clustertest.Patience)
+	aggregate, err := clustertest.Bank(t, c, 1).Fetch(clustertest.Context(t), number, clustertest.Patience)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for i, v := range aggregate.Values {
 		if !(math.Abs(float64(v)-want) <= 1e-5) {
-			t.Fatalf("parameter %d of round %d is %v, want %v", i, round, v, want)
+			t.Fatalf("parameter %d of round %d is %v, want %v", i, number, v, want)
 		}
 	}
 }
@@ -120,11 +123,11 @@ func TestHoldersOpenARoundWithSeveralGroups(t *testing.T) {
 	spec := clustertest.Small()
 	spec.Nodes, spec.Holders, spec.Federation.NormLimit, spec.Federation.GroupBanks = 6, 4, 100, 1
 	c := clustertest.Up(t, spec)
-	for round := uint64(1); round <= 2; round++ {
+	for n := uint64(1); n <= 2; n++ {
 		for i := range 4 {
-			submitConstant(t, c, round, i, float32(i)/8)
+			submitConstant(t, c, n, i, float32(i)/8)
 		}
-		wantAverage(t, c, round, 1.5/8)
+		wantAverage(t, c, n, 1.5/8)
 	}
 }
 
@@ -143,4 +146,17 @@ func TestAHolderWithAnEmptyDiskTakesNoPart(t *testing.T) {
 		submitConstant(t, c, 1, i, 0.5)
 	}
 	wantAverage(t, c, 1, 0.5)
+}
+
+func TestOneOperatorCannotReshapeTheHoldersAway(t *testing.T) {
+	c := withHolders(t, 4)
+	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
+	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
+	must.Get(operator.Order(ctx, round.Instruction{Reshape: &round.Shape{Layout: operator.Federation().Model, Plan: key.Plan(), BaseKey: key.ID()}}))
+	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
+	wantAverage(t, c, 1, 0)
+	bank := clustertest.Bank(t, c, 0)
+	if _, err := bank.Submit(ctx, 2, 1, constant(bank, 0)); !errors.Is(err, client.ErrTerms) {
+		t.Errorf("a round without the holders: %v", err)
+	}
 }

@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -173,6 +175,9 @@ func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
 	defer b.shapes.mu.Unlock()
 	if b.shapes.keys[shape.Order] == nil {
 		key, err := base.ForShape(shape.Order, shape.Plan)
+		if err == nil && !sharing.ForNodes(key).Equal(shape.Key()) {
+			err = errors.New("it does not have the key holders that this bank's key has")
+		}
 		if err != nil {
 			return nil, refusal.New(refusal.Terms, "the plan of model %s cannot be used: %v; tell the other banks", name, err)
 		}

@@ -79,7 +79,7 @@ func run(ctx context.Context, dir string) error {
 		return err
 	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("holder", self.Name)
-	h, err := holder.Open(holder.Config{Dir: config.DataDir, Verifier: k.Credentials, Terms: k.Federation.Terms, Log: log})
+	h, err := holder.Open(holder.Config{Dir: config.DataDir, Credentials: k.Credentials, Terms: k.Federation.Terms, Log: log})
 	if err != nil {
 		return err
 	}

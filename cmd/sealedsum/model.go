@@ -79,6 +79,8 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, pa
 	if shape.BaseKey = ledger.Settings.Key.ID; ledger.Shape != nil {
 		request, shape.BaseKey = ledger.Shape.Plan.Request, ledger.Shape.BaseKey
 	}
+	// The holders are the same whatever the shape, so they are named apart from any one key.
+	shape.Holders = ledger.Settings.Key.Holders.For(round.KeyID{}, plan.Plan{})
 	var roster residue.Roster
 	for _, m := range ledger.Members {
 		if m.Cap > 0 {
@@ -192,12 +194,12 @@ func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key) (*api.O
 	if err != nil {
 		return nil, err
 	}
-	if key.Holders != nil && (ledger.Shape != nil || len(ledger.Models) > 0) {
-		return nil, refusal.New(refusal.BadRequest, "a federation that has added or reshaped a model cannot have key holders")
+	if key.Holders != nil && ledger.Shape != nil && ledger.Shape.Plan.NormLimit == 0 {
+		return nil, refusal.New(refusal.BadRequest, "key holders need a norm limit: give the model one with 'sealedsum model reshape --norm-limit'")
 	}
 	order := round.Instruction{Amend: &round.Amendment{Key: &key}}
 	if ledger.Shape != nil {
-		order = round.Instruction{Reshape: &round.Shape{Layout: ledger.Shape.Layout, Plan: ledger.Shape.Plan, BaseKey: key.ID}}
+		order = round.Instruction{Reshape: &round.Shape{Layout: ledger.Shape.Layout, Plan: ledger.Shape.Plan, BaseKey: key.ID, Holders: key.Holders.For(round.KeyID{}, plan.Plan{})}}
 	}
 	outcome, err := c.Order(ctx, order)
 	if err != nil {

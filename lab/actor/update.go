@@ -135,7 +135,7 @@ func (u *Update) newEncryptor(use *ckks.Round) (*ckks.Encryptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	envelope, err := sharing.Share(u.Key, key, sharing.Upload{Round: u.Round, Bank: u.Kit.Credentials, Weight: u.Weight, Terms: u.Kit.Federation.Terms})
+	envelope, err := sharing.Share(u.Key, key, sharing.Upload{Model: u.Kit.Credentials.Model(), Round: u.Round, Bank: u.Kit.Credentials, Weight: u.Weight, Terms: u.Kit.Federation.Terms})
 	if err != nil {
 		return nil, err
 	}

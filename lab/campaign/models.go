@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -42,7 +43,7 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	shape := round.Shape{Layout: model.Flat(p.Parameters), Plan: p, BaseKey: l.key.ID()}
+	shape := round.Shape{Layout: model.Flat(p.Parameters), Plan: p, BaseKey: l.key.ID(), Holders: sharing.ForNodes(l.key).Holders}
 	// It opens no round until its roster is settled.
 	asked := &round.NewModel{Name: secondModel, Shape: shape, Terms: l.Kit.Federation.Terms, Settings: round.Amendment{Manual: new(true)}}
 	if _, err := l.Operator.Order(ctx, round.Instruction{AddModel: asked}); err != nil {

@@ -169,7 +169,7 @@ func (e *escrow) corruptVote(seat int, uploads []*sharedUpload) []byte {
 		id := z.Header.ID()
 		ids = append(ids, id[:]...)
 	}
-	return must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(e.charter, 1)).Vote(round.HashOf(ids))
+	return must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(e.charter, "", 1)).Vote(round.HashOf(ids))
 }
 
 // The sums of all four banks and of the first three would reveal the fourth.

@@ -2,7 +2,6 @@ package ckks
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -16,14 +15,14 @@ func (k *Key) ForShape(order [sha256.Size]byte, p plan.Plan) (*Key, error) {
 	if p.Profile != k.plan.Profile {
 		return nil, fmt.Errorf("the plan has the %s profile, and the federation's key the %s profile", p.Profile, k.plan.Profile)
 	}
-	// A derived key has no holders, so every bank could read the uploads made under it.
-	if k.Holders() != nil {
-		return nil, errors.New("a federation with key holders cannot add or reshape a model")
-	}
 	derived, err := ImportKey(p, k.expand(append([]byte(shapeLabel), order[:]...)))
+	// Without the holders, every bank could read the uploads made under the new key.
+	if err == nil && k.panel != nil {
+		derived, err = derived.WithHolders(*k.panel)
+	}
 	if err != nil {
 		return nil, err
 	}
-	derived.id = [len(derived.id)]byte(order[:])
+	derived.id, derived.base = [len(derived.id)]byte(order[:]), k
 	return derived, nil
 }

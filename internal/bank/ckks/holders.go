@@ -38,7 +38,12 @@ func (k *Key) Holders() *holders.Panel { return k.panel }
 
 // SumsSeed is the seed of the key pair to which holders seal their sums. With holders,
 // that is all that the banks' secret is used for.
-func (k *Key) SumsSeed() []byte { return k.expand(slices.Concat([]byte(sumsLabel), k.id[:])) }
+func (k *Key) SumsSeed() []byte {
+	if k.base != nil {
+		return k.base.SumsSeed() // An operator names a shape's holders, and could not name a new key pair.
+	}
+	return k.expand(slices.Concat([]byte(sumsLabel), k.id[:]))
+}
 
 // checkSlotLimit is wider with holders. A cheat can hide a few times the error bound
 // from their screen, and must not be able to make every bank refuse the round with that.
@@ -76,7 +81,7 @@ type Masks struct{ round *Round }
 // maxKeptParameters bounds the memory of a Masks at 128 MB.
 const maxKeptParameters = 16 << 20
 
-// NewMasks returns the masks of a round of the first model, given only what is public of its key.
+// NewMasks returns the masks of a round, given only what is public of its key.
 func NewMasks(id [16]byte, p plan.Plan, number uint64) (*Masks, error) {
 	k := &Key{id: id, plan: p}
 	if err := k.build(); err != nil {

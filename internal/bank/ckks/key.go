@@ -45,6 +45,7 @@ type Key struct {
 	id       [16]byte
 	plan     plan.Plan
 	panel    *holders.Panel // nil unless the uploads' keys go to key holders
+	base     *Key           // the key that ForShape derived this one from, or nil
 	params   *residue.Params
 	scheme   lattigo.Parameters
 	encoder  *lattigo.Encoder

@@ -27,6 +27,8 @@ import (
 //	shares/ROUND-CHARTER/charter
 //	shares/ROUND-CHARTER/UPLOAD.json     its own share and any spares, still sealed
 //
+// For an added model, a dot and the model's name follow the names in votes and shares.
+//
 // The keys are beside the votes so that the two can only be lost together. A holder that
 // kept its keys and forgot its votes could vote twice.
 type disk string
@@ -91,10 +93,10 @@ func (d disk) readKeys() (all []*sharing.Keys, err error) {
 	return all, nil
 }
 
-// recordVote returns nil only if the disk durably says that this is the set of round n.
+// recordVote returns nil only if the disk durably says that this is the set of a round, under whatever charter.
 // A record that has rotted matches no set, so it makes the holder abstain.
-func (d disk) recordVote(n round.Number, set round.Hash) error {
-	path, text := d.path("votes", fmt.Sprint(uint64(n))), fmt.Appendln(nil, set)
+func (d disk) recordVote(scope holders.Scope, set round.Hash) error {
+	path, text := d.path("votes", fmt.Sprint(uint64(scope.Round))+extension(scope)), fmt.Appendln(nil, set)
 	earlier, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = durable.Create(path, text, 0o600); !errors.Is(err, fs.ErrExist) {
@@ -106,14 +108,21 @@ func (d disk) recordVote(n round.Number, set round.Hash) error {
 		return err
 	}
 	if !bytes.Equal(earlier, text) {
-		return refusal.New(refusal.Forbidden, "this holder has voted for another set of banks in round %d", n)
+		return refusal.New(refusal.Forbidden, "this holder has voted for another set of banks in round %d", scope.Round)
 	}
 	// Whoever wrote the record may have crashed before its name was durable.
 	return durable.Sync(d.path("votes"))
 }
 
 func (d disk) roundPath(scope holders.Scope, file string) string {
-	return d.path("shares", fmt.Sprintf("%d-%s", scope.Round, scope.Charter), file)
+	return d.path("shares", fmt.Sprintf("%d-%s", scope.Round, scope.Charter)+extension(scope), file)
+}
+
+func extension(scope holders.Scope) string {
+	if scope.Model == "" {
+		return ""
+	}
+	return "." + scope.Model
 }
 
 // readCharter returns nil if there is none, or it is damaged. The next share brings another copy.
@@ -139,11 +148,11 @@ func (d disk) startRound(scope holders.Scope, charter *holders.Charter) error {
 	return durable.WriteFile(d.roundPath(scope, "charter"), text, 0o600)
 }
 
-func (d disk) deleteRoundsBefore(n round.Number) error {
+func (d disk) deleteRoundsBefore(opened holders.Scope) error {
 	rounds, err := os.ReadDir(d.path("shares"))
 	for _, entry := range rounds {
 		var number round.Number
-		if _, scanErr := fmt.Sscanf(entry.Name(), "%d-", &number); scanErr == nil && number < n {
+		if _, scanErr := fmt.Sscanf(entry.Name(), "%d-", &number); scanErr == nil && number < opened.Round && filepath.Ext(entry.Name()) == extension(opened) {
 			err = errors.Join(err, os.RemoveAll(d.path("shares", entry.Name())))
 		}
 	}

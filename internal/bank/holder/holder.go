@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -24,8 +25,8 @@ const maxRounds = 64
 type Config struct {
 	// Dir is the folder that Init made.
 	Dir string
-	// Verifier checks banks' certificates.
-	Verifier round.Verifier
+	// Credentials check banks' certificates.
+	Credentials *identity.Credentials
 	// Terms are the weakest that this holder opens a round under, whatever the banks signed.
 	Terms round.Terms
 	Log   *slog.Logger
@@ -48,7 +49,7 @@ type Holder struct {
 // Counts says what a holder has done since it started.
 type Counts struct {
 	Passed, Rejected, CaughtUp, RefusedSets atomic.Uint64
-	// Opened is the last round whose sum was given out.
+	// Opened is the first model's last round whose sum was given out.
 	Opened atomic.Uint64
 }
 
@@ -74,6 +75,10 @@ func (h *Holder) Answer(call holders.Call) holders.Answer {
 }
 
 func (h *Holder) answer(call holders.Call) (a holders.Answer, err error) {
+	// The name goes into the names of files.
+	if call.Model != "" && identity.CheckName(call.Model) != nil {
+		return a, refusal.New(refusal.BadRequest, "no model can be called %q", call.Model)
+	}
 	var charter *holders.Charter
 	var shares []holders.Share
 	if call.Check != nil {
@@ -144,23 +149,23 @@ func (h *Holder) sit(scope holders.Scope, charter *holders.Charter) (*sharing.Se
 	}
 	for _, keys := range h.keys {
 		if keys.SeatIn(charter.Panel) >= 0 {
-			return keys.Sit(charter, scope.Round)
+			return keys.Sit(charter, scope.Model, scope.Round)
 		}
 	}
 	return nil, refusal.New(refusal.WrongKey, "none of this holder's keys is in key %s; the banks must make a key with its present card", charter.Key)
 }
 
-// forgetBefore deletes the shares of earlier rounds. A quorum of banks has moved on from
+// forgetBefore deletes the shares of a model's earlier rounds. A quorum of banks has moved on from
 // them, and the fewer shares there are, the less a stolen key opens.
-func (h *Holder) forgetBefore(n round.Number) {
+func (h *Holder) forgetBefore(opened holders.Scope) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for scope := range h.rounds {
-		if scope.Round < n {
+		if scope.Model == opened.Model && scope.Round < opened.Round {
 			delete(h.rounds, scope)
 		}
 	}
-	if err := h.disk.deleteRoundsBefore(n); err != nil {
+	if err := h.disk.deleteRoundsBefore(opened); err != nil {
 		h.Log.Warn("old shares could not be deleted", "error", err)
 	}
 }

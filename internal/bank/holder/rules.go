@@ -21,7 +21,7 @@ var errNoShare = refusal.New(refusal.NotHeld, "this holder has no share of that 
 // checkSignature keeps nodes from inventing banks.
 func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader) error {
 	id := header.ID()
-	by, err := h.Verifier.Verify(identity.Bank, holders.PurposeHeader, id[:], header.Signature)
+	by, err := h.Credentials.ForModel(scope.Model).Verify(identity.Bank, holders.PurposeHeader, id[:], header.Signature)
 	if err != nil || by.Name != string(header.Bank) || header.Scope != scope || time.Since(by.NotAfter) > expiryGrace {
 		return refusal.New(refusal.BadUpdate, "%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
 	}
@@ -104,7 +104,7 @@ func (h *Holder) catchUp(r *roundShares, shares []holders.Share) error {
 func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err error) {
 	uploads, set, err := h.checkSet(r, call.Banks)
 	if voted := r.voted.Load(); err == nil && (voted == nil || *voted != set) {
-		if err = h.disk.recordVote(r.Round, set); err == nil {
+		if err = h.disk.recordVote(r.Scope, set); err == nil {
 			r.voted.Store(&set)
 		}
 	}
@@ -123,9 +123,12 @@ func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err
 		sum.Add(u.share)
 		banks[i] = round.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
 	}
-	if a.Sum, err = r.SealSum(banks, sum); err == nil && h.Counts.Opened.Swap(uint64(r.Round)) != uint64(r.Round) {
-		h.Log.Info("opened a round", "round", r.Round, "banks", len(banks), "set", set)
-		go h.forgetBefore(r.Round)
+	if a.Sum, err = r.SealSum(banks, sum); err == nil && !r.opened.Swap(true) {
+		h.Log.Info("opened a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
+		if r.Model == "" {
+			h.Counts.Opened.Store(uint64(r.Round))
+		}
+		go h.forgetBefore(r.Scope)
 	}
 	return a, err
 }

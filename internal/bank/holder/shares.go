@@ -28,7 +28,8 @@ type roundShares struct {
 	charter *holders.Charter
 	disk    disk
 	// voted is the set whose vote is known to be durable. It saves a second sync while the banks wait.
-	voted atomic.Pointer[round.Hash]
+	voted  atomic.Pointer[round.Hash]
+	opened atomic.Bool
 
 	mu    sync.Mutex
 	banks map[round.Bank]*bankShares

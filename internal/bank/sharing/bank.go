@@ -17,6 +17,7 @@ const checksPerShare = 2
 
 // Upload says whose upload is being encrypted, and for what.
 type Upload struct {
+	Model  string // "" is the first
 	Round  round.Number
 	Bank   round.Signer
 	Weight uint64
@@ -51,7 +52,7 @@ func Share(key *ckks.Key, uploadKey ckks.UploadKey, u Upload) (*holders.Envelope
 // Enclose signs a header for some shares, and seals each to its holder.
 func Enclose(charter *holders.Charter, u Upload, shares []ckks.UploadKey) (*holders.Envelope, error) {
 	h := holders.Header{
-		Scope: holders.Scope{Charter: charter.Hash(), Round: u.Round},
+		Scope: holders.Scope{Model: u.Model, Charter: charter.Hash(), Round: u.Round},
 		Bank:  round.Bank(u.Bank.Self().Name), Weight: u.Weight, Terms: u.Terms,
 	}
 	for _, share := range shares {

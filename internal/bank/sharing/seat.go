@@ -27,8 +27,8 @@ type Seat struct {
 	masks   func() (*ckks.Masks, error)
 }
 
-// Sit returns the place of a holder's keys in round n under a charter.
-func (k *Keys) Sit(charter *holders.Charter, n round.Number) (*Seat, error) {
+// Sit returns the place of a holder's keys in round n of a model, under a charter.
+func (k *Keys) Sit(charter *holders.Charter, model string, n round.Number) (*Seat, error) {
 	if err := cmp.Or(charter.Plan.Check(), charter.Check(charter.Plan)); err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (k *Keys) Sit(charter *holders.Charter, n round.Number) (*Seat, error) {
 	if err != nil || round.HashOf(secret) != charter.SecretHash {
 		return nil, errors.New("the panel's secret was not sealed to this holder")
 	}
-	s.Scope, s.secret = holders.Scope{Charter: s.Holders.Charter, Round: n}, secret
+	s.Scope, s.secret = holders.Scope{Model: model, Charter: s.Holders.Charter, Round: n}, secret
 	s.masks = sync.OnceValues(func() (*ckks.Masks, error) { return ckks.NewMasks(charter.Key, charter.Plan, uint64(n)) })
 	return s, nil
 }

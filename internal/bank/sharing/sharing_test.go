@@ -45,7 +45,7 @@ func newFederation(parameters int) *federation {
 	f := &federation{key: must.Get(ckks.ParseKey(key.Marshal())), kits: roundtest.New()}
 	f.use = f.key.Round("", testRound)
 	for _, keys := range all {
-		f.seats = append(f.seats, must.Get(keys.Sit(must.Get(CharterOf(f.key)), testRound)))
+		f.seats = append(f.seats, must.Get(keys.Sit(must.Get(CharterOf(f.key)), "", testRound)))
 	}
 	return f
 }

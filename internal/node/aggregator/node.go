@@ -84,6 +84,9 @@ func New(c Config) *Node {
 	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Heard: n.Speed.Hear, Log: c.Log})
 	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log})
 	n.Relay = relay.New(relay.Config{View: n.View, Peers: c.Peers, Log: c.Log})
+	if c.First != nil {
+		n.Relay.First = c.First.Relay
+	}
 	n.Ingest = ingest.New(ingest.Config{
 		Screen: n.Relay.Screen,
 		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,

@@ -225,7 +225,7 @@ func TestNodesHoldNoShareAndNoSumOfKeys(t *testing.T) {
 	add("the sum of the keys", must.Get(sharing.OpenSums(key, 1, m.Banks, m.KeySums)))
 	for _, holder := range c.Holders() {
 		block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(holder.DataDir + "/keys/*.pem"))[0])))
-		seat := must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(must.Get(sharing.CharterOf(key)), 1))
+		seat := must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(must.Get(sharing.CharterOf(key)), "", 1))
 		sum := make(ckks.UploadKey, key.Plan().Residue.Degree)
 		for _, file := range must.Get(filepath.Glob(holder.DataDir + "/shares/*/*.json")) {
 			var saved struct {

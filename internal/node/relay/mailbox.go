@@ -34,6 +34,9 @@ type mailbox struct {
 }
 
 func (r *Relay) mailbox(holder string) *mailbox {
+	if r.First != nil {
+		return r.First.mailbox(holder)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.mailboxes[holder] == nil {

@@ -38,6 +38,8 @@ type Config struct {
 	View  *view.View
 	Peers Peers
 	Log   *slog.Logger
+	// First is the first model's relay, if this is an added model's. Holders poll only that one.
+	First *Relay
 }
 
 // Relay has the holders screen uploads and open rounds.
@@ -70,7 +72,8 @@ type panel struct {
 }
 
 func (r *Relay) panelOf(record *round.Round) panel {
-	return panel{r, record.Key.Holders, holders.Scope{Charter: record.Key.Holders.Charter, Round: record.Number}}
+	state, _ := r.View.State()
+	return panel{r, record.Key.Holders, holders.Scope{Model: state.Model, Charter: record.Key.Holders.Charter, Round: record.Number}}
 }
 
 func (p panel) ask(ctx context.Context, seat int, call holders.Call) (holders.Answer, error) {

@@ -80,13 +80,13 @@ type Charter struct {
 }
 
 // Hash names the charter.
-func (c *Charter) Hash() round.Hash { return hashOf("sealedsum charter\n", c) }
+func (c *Charter) Hash() round.Hash { return c.Holders().Charter }
 
 // Holders returns what nodes need to know of the charter.
 func (c *Charter) Holders() *round.Holders {
 	h := c.public()
-	h.Charter = c.Hash()
-	return h
+	h.Panel = hashOf("sealedsum panel\n", []any{c.Panel, c.BanksKey})
+	return h.For(c.Key, c.Plan)
 }
 
 func hashOf(label string, v any) round.Hash {

@@ -8,8 +8,9 @@ import (
 // PurposeHeader is the purpose for which a bank signs a Header.
 const PurposeHeader = "shares"
 
-// Scope is one round under one charter.
+// Scope is one round of one model, under one charter.
 type Scope struct {
+	Model   string       `json:"model,omitempty"` // "" is the first
 	Charter round.Hash   `json:"charter"`
 	Round   round.Number `json:"round"`
 }

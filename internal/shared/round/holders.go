@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
 // These keep a round's key sums within one record of the ledger.
@@ -17,7 +20,8 @@ const (
 
 // Holders is what nodes know of a key's holders. Banks take the same from their key file.
 type Holders struct {
-	// Charter is the hash of all that is public of the key.
+	// Panel is the hash of the holders' and the banks' public keys. Charter covers the key's id and plan too.
+	Panel   Hash `json:"panel"`
 	Charter Hash `json:"charter"`
 	// Threshold is how many holders must pass each upload, and open each round.
 	Threshold int `json:"threshold"`
@@ -29,6 +33,17 @@ type Holders struct {
 type Seat struct {
 	Name    string            `json:"name"`
 	SignKey ed25519.PublicKey `json:"sign_key"`
+}
+
+// For returns the same holders, serving a key with this id and plan. It returns nil if h is nil.
+func (h *Holders) For(key KeyID, p plan.Plan) *Holders {
+	if h == nil {
+		return nil
+	}
+	served := *h
+	text, _ := json.Marshal(p) // A plan is plain numbers, which always encode.
+	served.Charter = HashOf([]byte("sealedsum charter\n"), h.Panel[:], key[:], text)
+	return &served
 }
 
 // Check refuses holders who could not keep their promise with even one of them corrupt.

@@ -34,10 +34,12 @@ type Shape struct {
 	Plan   plan.Plan    `json:"plan"`
 	// BaseKey is the key in the banks' kits from which they derive this shape's key.
 	BaseKey KeyID `json:"base_key"`
+	// Holders are those of the base key, if it has any. Banks take them from their kits, and refuse a shape with others.
+	Holders *Holders `json:"holders,omitempty"`
 }
 
 func (s *Shape) check() error {
-	if err := cmp.Or(s.Layout.Check(), s.Plan.Check()); err != nil {
+	if err := cmp.Or(s.Layout.Check(), s.Plan.Check(), s.Holders.Check()); err != nil {
 		return err
 	}
 	if s.Layout.Parameters() != s.Plan.Parameters {
@@ -61,7 +63,8 @@ type OrderedShape struct {
 // Key names the shape's key after its order. So an operator, who has no secret, knows
 // the name, and no two models or shapes ever have the same key.
 func (s *OrderedShape) Key() Key {
-	return Key{ID: KeyID(s.Order[:len(KeyID{})]), Residue: s.Plan.Residue}
+	id := KeyID(s.Order[:len(KeyID{})])
+	return Key{ID: id, Residue: s.Plan.Residue, Holders: s.Holders.For(id, s.Plan)}
 }
 
 // NewModel asks for another model. It starts with the first model's roster, and
@@ -117,8 +120,6 @@ func (p *Policy) checkScope(o *Order) error {
 	switch {
 	case p.Model != "" && (o.AddModel != nil || o.Drain != "" || o.Keep != "" || o.Remove != ""):
 		return refusal.New(refusal.BadRequest, "that order concerns the whole federation; give it without naming a model")
-	case p.Settings.Key.Holders != nil && (o.AddModel != nil || o.Reshape != nil):
-		return refusal.New(refusal.BadRequest, "a federation with key holders cannot add or reshape a model")
 	case p.Shape != nil && o.Amend != nil && o.Amend.Key != nil:
 		return refusal.New(refusal.BadRequest, "this model's key is derived from the one in the banks' kits, so only a new shape can change it")
 	}
