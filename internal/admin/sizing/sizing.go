@@ -41,6 +41,8 @@ const (
 	// fixedDiskBytes is the store's reserve and room for a copy of the ledger.
 	fixedDiskBytes = 1.5e9
 	roundsPerYear  = 365 * 144
+	// voters is how many nodes of a large cluster run the ledger.
+	voters = 5
 )
 
 // Load is what a federation asks of its cluster in each round.
@@ -76,6 +78,9 @@ func For(l Load) (Cluster, error) {
 	// Beyond this, some nodes would hold nothing.
 	groups, results := l.place(round.Replicas * round.MaxShards)
 	most := round.Replicas * len(groups) * len(results)
+	if len(groups) > 1 {
+		most += voters
+	}
 	largest := l.on(most)
 	// Start where a perfectly even load would fit.
 	even := float64(l.Banks) * (float64(l.Params.WholeUpdateBytes()) + bankCost) / l.UploadWindow.Seconds() / uploadRate
@@ -109,7 +114,7 @@ func (l Load) on(nodes int) Cluster {
 func (l Load) place(nodes int) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
 	records := make([]round.Node, nodes)
 	for i := range records {
-		records[i].Name = round.NodeName(strconv.Itoa(i))
+		records[i].Name, records[i].Votes = round.NodeName(strconv.Itoa(i)), i < voters
 	}
 	return round.PlaceGroups(records, l.Banks, round.DefaultGroupBanks, l.Params.Ciphertexts(), l.Params.UploadBytes())
 }

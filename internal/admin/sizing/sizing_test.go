@@ -53,7 +53,7 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 func TestMoreNodesCannotSplitAShard(t *testing.T) {
 	load := loadOf(t, 200_000, 300_000, plan.Compact)
 	load.DownloadWindow = 2 * time.Second
-	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Groups*c.Shards {
+	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Groups*c.Shards+5 {
 		t.Errorf("in seconds: %+v, %v", c, err)
 	}
 	load.UploadWindow, load.DownloadWindow = time.Hour, time.Hour

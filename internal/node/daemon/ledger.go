@@ -16,9 +16,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Init is the one-time step that lets a founding node create the cluster. It
@@ -177,6 +179,17 @@ func (d *daemon) guideVoter(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// announceVote keeps the ledger's record of whether this node has a vote up to date.
+func (d *daemon) announceVote(ctx context.Context) {
+	for d.voter != nil && clock.Sleep(ctx, timing.ProbeEvery) {
+		votes := slices.Contains(d.voters(), d.config.Name)
+		// A failure only leaves the load less even until the next attempt.
+		_, _ = d.node.View.Update(ctx, func(s *round.State) (*round.Change, error) {
+			return s.MarkVoter(round.NodeName(d.config.Name), votes), nil
+		})
+	}
 }
 
 func (d *daemon) voters() []string {

@@ -54,6 +54,9 @@ func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
 // what Place does. It also places each shard's result.
 func PlaceGroups(nodes []Node, banks, groupBanks, ciphertexts, ciphertextBytes int) (groups [][]ReplicaSet, results []ReplicaSet) {
 	ring := ringOf(nodes)
+	if others := withoutVoters(ring); groupCount(banks, groupBanks, len(others)) > 1 {
+		ring = ringOf(others) // so that the zones take turns again
+	}
 	count := groupCount(banks, groupBanks, len(ring))
 	shards := shardCount(len(ring)/count, count, ciphertexts, ciphertextBytes)
 	for group := range count {
