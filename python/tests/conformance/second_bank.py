@@ -1,0 +1,291 @@
+"""A bank, written from docs/kits.md, docs/protocol.md and docs/openapi.yaml alone.
+
+It makes the checks that the documents ask for, but keeps nothing on disk and does not resume an upload.
+"""
+
+import base64
+import http.client
+import json
+import math
+import re
+import secrets
+import socket
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import numpy as np
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+from numpy.typing import NDArray
+
+from second_ckks import Contributor, Key, profile_of, require
+from second_formats import (
+    Manifest,
+    Terms,
+    claim_message,
+    hash_of,
+    piece_header,
+    receipt_statement,
+    signed_bytes,
+)
+
+Json = Any
+Tensors = Mapping[str, NDArray[np.float32]]
+
+KIT_VERSION = 2
+PROTOCOL = "2"
+PATIENCE_S = 300
+ECDSA = ec.ECDSA(hashes.SHA256())
+
+
+class RefusalError(Exception):
+    def __init__(self, problem: Json):
+        super().__init__(f"{problem['code']}: {problem['message']}")
+        self.problem, self.code = problem, problem["code"]
+
+
+def subject(certificate: x509.Certificate, field: x509.ObjectIdentifier = NameOID.COMMON_NAME) -> str:
+    return str(certificate.subject.get_attributes_for_oid(field)[0].value)
+
+
+class Kit:
+    def __init__(self, folder: Path):
+        self.folder = folder
+        federation = json.loads((folder / "federation.json").read_text())
+        require(federation["version"] <= KIT_VERSION, "the kit is too new")
+        self.federation = bytes.fromhex(federation["genesis"])
+        self.model, self.nodes = federation["model"], federation["nodes"]
+        self.terms = Terms(**federation["terms"])
+        self.certificate = x509.load_pem_x509_certificate((folder / "cert.pem").read_bytes())
+        self.name = subject(self.certificate)
+        self._keys = sorted(map(self._read_key, (folder / "keys").glob("*.pem")), key=lambda key: key[0])
+
+    @staticmethod
+    def _read_key(path: Path) -> tuple[int, int, Key]:
+        data = base64.b64decode(path.read_text().split("-----")[2])
+        require(data[0] == 2, "the key file has an unknown version")
+        name = re.fullmatch(r"(\d+)-from-round-(\d+)-\w+\.pem", path.name)
+        serial, first_round = map(int, name.groups()) if name else (0, 0)
+        return serial, first_round, Key(data[1:33], data[33:])
+
+    def key_to_encrypt(self, round: int) -> Key:
+        usable = [key for _, first_round, key in self._keys if first_round <= round]
+        return usable[-1] if usable else self._keys[0][2]
+
+    def key_to_decrypt(self, key_id: bytes) -> Key:
+        return {key.id: key for _, _, key in self._keys}[key_id]
+
+    def flatten(self, tensors: Tensors) -> NDArray[np.float64]:
+        return np.concatenate([tensors[tensor["name"]].ravel() for tensor in self.model]).astype(np.float64)
+
+    def unflatten(self, vector: NDArray[np.float32]) -> Tensors:
+        parts = np.split(vector, np.cumsum([math.prod(tensor["shape"]) for tensor in self.model])[:-1])
+        return {t["name"]: part.reshape(t["shape"]) for t, part in zip(self.model, parts, strict=True)}
+
+    def sign(self, purpose: str, message: bytes) -> Json:
+        key = serialization.load_pem_private_key((self.folder / "key.pem").read_bytes(), None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        certificate = self.certificate.public_bytes(serialization.Encoding.DER)
+        value = key.sign(signed_bytes(purpose, message), ECDSA)
+        return {
+            "certificate": base64.b64encode(certificate).decode(),
+            "value": base64.b64encode(value).decode(),
+        }
+
+    def verify(self, role: str, purpose: str, message: bytes, der: bytes, value: bytes) -> x509.Certificate:
+        """Check a signature and its certificate, and return the certificate."""
+        certificate, file = x509.load_der_x509_certificate(der), "node" if role == "node" else "member"
+        pems = b"".join(path.read_bytes() for path in self.folder.glob(f"*{file}-ca.pem"))
+        issuers = [ca for ca in x509.load_pem_x509_certificates(pems) if ca.subject == certificate.issuer]
+        require(bool(issuers), "the signer's authority is unknown")
+        certificate.verify_directly_issued_by(issuers[0])
+        require(subject(certificate, NameOID.ORGANIZATIONAL_UNIT_NAME) == role, f"the signer is not a {role}")
+        key = certificate.public_key()
+        assert isinstance(key, ec.EllipticCurvePublicKey)
+        key.verify(value, signed_bytes(purpose, message), ECDSA)
+        return certificate
+
+    def verify_json(self, role: str, purpose: str, message: bytes, signature: Json) -> None:
+        der, value = base64.b64decode(signature["certificate"]), base64.b64decode(signature["value"])
+        self.verify(role, purpose, message, der, value)
+
+
+class Cluster:
+    def __init__(self, kit: Kit):
+        self.urls = {node["name"]: node["url"] for node in kit.nodes}
+        self._tls = ssl.create_default_context(cafile=kit.folder / "node-ca.pem")
+        self._tls.minimum_version = ssl.TLSVersion.TLSv1_3
+        self._tls.load_cert_chain(kit.folder / "cert.pem", kit.folder / "key.pem")
+
+    def call(
+        self, method: str, path: str, body: Json = None, at: Sequence[str] = (), ticket: str = ""
+    ) -> bytes:
+        """Ask the nodes in turn until one answers, or refuses for good."""
+        headers = {"Sealedsum-Protocol": PROTOCOL} | ({"Sealedsum-Ticket": ticket} if ticket else {})
+        data = json.dumps(body).encode() if isinstance(body, dict) else body
+        give_up = time.monotonic() + PATIENCE_S
+        while True:
+            for node in at or self.urls:
+                try:
+                    return self._ask(node, method, path, data, headers)
+                except (RefusalError, ConnectionError, TimeoutError) as error:
+                    if time.monotonic() > give_up or (
+                        isinstance(error, RefusalError) and not error.problem["retry"]
+                    ):
+                        raise
+            time.sleep(0.2)
+
+    def _ask(self, node: str, method: str, path: str, data: bytes | None, headers: dict[str, str]) -> bytes:
+        url = urlsplit(self.urls[node])
+        connection = http.client.HTTPConnection(url.netloc)
+        with self._tls.wrap_socket(
+            socket.create_connection((url.hostname, url.port or 443), 60), server_hostname=node
+        ) as connection.sock:
+            connection.request(method, path, data, headers)
+            with connection.getresponse() as response:
+                if response.status >= 400:
+                    raise RefusalError(json.loads(response.read()))
+                return response.read()
+
+    def round_info(self, method: str, path: str, body: Json = None) -> Json:
+        info = json.loads(self.call(method, path, body))
+        self.urls |= {node["name"]: node["url"] for node in info["nodes"]}
+        return info
+
+
+class SecondBank:
+    def __init__(self, kit: Path):
+        self.kit = Kit(kit)
+        self.cluster = Cluster(self.kit)
+        self.sent: dict[int, Contributor] = {}
+        self.began_ms: dict[int, float] = {}
+        self.notices: list[Json] = []
+        self.notices_hash = self.kit.federation
+        self.last_fetched: Manifest | None = None
+
+    def submit(self, tensors: Tensors, round: int, weight: int) -> Json:
+        kit, key = self.kit, self.kit.key_to_encrypt(round)
+        self.began_ms[round] = 1000 * time.time()
+        info = self._begin(round, {"key": key.id.hex(), "weight": weight})
+        require(Terms(**info["terms"]).is_at_least(kit.terms), "the round's terms are too weak")
+
+        sender = Contributor(kit.name, weight, secrets.token_bytes(12))
+        ciphertexts = profile_of(key, "", round).encrypt(kit.flatten(tensors), sender)
+        pieces = [
+            self._send(info, key, sender, shard, ciphertexts) for shard in range(len(info["placement"]))
+        ]
+        digest = hash_of(*(bytes.fromhex(piece["hash"]) for piece in pieces))
+        claim = {
+            "key": key.id.hex(),
+            "nonce": sender.nonce.hex(),
+            "weight": weight,
+            "pieces": pieces,
+            "terms": vars(kit.terms),
+            "signature": kit.sign(
+                "claim", claim_message(kit.federation, key.id, round, kit.terms, sender, digest)
+            ),
+        }
+        receipt = json.loads(
+            self.cluster.call("POST", f"/v1/rounds/{round}/commit", claim, info["placement"][0])
+        )
+
+        fingerprint = key.format.add_fingerprints([bytes.fromhex(piece["fingerprint"]) for piece in pieces])
+        kit.verify_json(
+            "node", "receipt", receipt_statement(round, sender, digest, fingerprint), receipt["signature"]
+        )
+        self.sent[round] = sender
+        return receipt
+
+    def _begin(self, round: int, request: Json) -> Json:
+        while True:
+            info = self.cluster.round_info("POST", f"/v1/rounds/{round}/begin", request)
+            if not info.get("wait"):
+                return info
+            request["ticket"] = info["ticket"]
+
+    def _send(self, info: Json, key: Key, sender: Contributor, shard: int, ciphertexts: list[bytes]) -> Json:
+        round, shards = info["round"], len(info["placement"])
+        indices = range(shard * len(ciphertexts) // shards, (shard + 1) * len(ciphertexts) // shards)
+        own = ciphertexts[indices.start : indices.stop]
+        fingerprint = key.format.fingerprint(indices.start, own)
+        piece = piece_header(key.id, round, sender, shard, indices, fingerprint) + b"".join(own)
+        name = hash_of(piece).hex()
+        path, replicas = f"/v1/rounds/{round}/pieces/{name}", info["placement"][shard]
+        acks = json.loads(self.cluster.call("PUT", path, piece, replicas, info["ticket"]))["acks"]
+        return {"hash": name, "fingerprint": fingerprint.hex(), "acks": acks}
+
+    def fetch(self, round: int) -> tuple[Tensors, Manifest]:
+        manifest = self._manifest(round, "wait_ms=5000")
+        self._check_vouchers(manifest, self._notices_of(manifest))
+        key = self.kit.key_to_decrypt(manifest.key_id)
+        require(json.loads(manifest.format_json) == key.plan["residue"], "the format is not the key's")
+        require(manifest.terms.is_at_least(self.kit.terms), "the round's terms are too weak")
+        require(manifest.terms.is_met_by(manifest.banks), "the round does not meet its terms")
+        require(round not in self.sent or self.sent[round] in manifest.banks, "this bank was left out")
+        self._check_chain(manifest)
+
+        download = b""
+        for shard, replicas in enumerate(self.cluster.round_info("GET", f"/v1/rounds/{round}")["placement"]):
+            data = self.cluster.call("GET", f"/v1/rounds/{round}/shards/{shard}/aggregate", at=replicas)
+            require(hash_of(data) == manifest.aggregate_hash(shard), "a shard is not the manifest's")
+            download += data
+        return self.kit.unflatten(profile_of(key, "", round).decrypt(download, manifest.banks)), manifest
+
+    def _manifest(self, round: int, query: str) -> Manifest:
+        manifest = Manifest(self.cluster.call("GET", f"/v1/rounds/{round}/manifest?{query}"))
+        require(
+            (manifest.federation, manifest.round) == (self.kit.federation, round), "this is another round"
+        )
+        return manifest
+
+    def _notices_of(self, manifest: Manifest) -> list[Json]:
+        """Return the notices that the manifest covers, with those that this bank already knew."""
+        notices, running = list(self.notices), self.notices_hash
+        while running != manifest.notices_hash:
+            page = json.loads(self.cluster.call("GET", f"/v1/notices?after={len(notices)}"))
+            require(bool(page), "the notices do not lead to the manifest's hash")
+            text = page[0]["text"].encode()
+            self.kit.verify_json("operator", "order", text, page[0]["signature"])
+            notices.append(json.loads(text))
+            running = hash_of(running, hash_of(text))
+        return notices
+
+    def _check_vouchers(self, manifest: Manifest, notices: list[Json]) -> None:
+        began = [at for round, at in self.began_ms.items() if round <= manifest.round]
+        nodes: list[set[str]] = [set() for _ in manifest.results]
+        for voucher in manifest.vouchers:
+            message = manifest.voucher_message(voucher.results)
+            signer = self.kit.verify("node", "voucher", message, voucher.certificate, voucher.signature)
+            expired = 1000 * signer.not_valid_after_utc.timestamp() < max([manifest.opened_ms, *began])
+            if expired or any(revokes(notice, signer, manifest.round) for notice in notices):
+                continue
+            for shard, result in voucher.results:
+                if result == manifest.results[shard]:
+                    nodes[shard].add(subject(signer))
+        require(all(len(names) >= 2 for names in nodes), "a shard lacks two vouchers")
+        self.notices, self.notices_hash = notices, manifest.notices_hash
+
+    def _check_chain(self, manifest: Manifest) -> None:
+        """Follow the chain back to the last round that was fetched. This bank fetches rounds in order."""
+        link, last = manifest, self.last_fetched
+        while last and link.round > last.round:
+            earlier = self._manifest(link.previous_round, "detail=bare")
+            require(earlier.hash == link.previous_hash, "the chain of manifests is broken")
+            link = earlier
+        require(last is None or link.hash == last.hash, "the cluster has changed a round that was fetched")
+        self.last_fetched = manifest
+
+
+def revokes(notice: Json, node: x509.Certificate, round: int) -> bool:
+    revoked = notice.get("revoke", {})
+    by_name = (revoked.get("role"), revoked.get("name")) == ("node", subject(node))
+    by_serial = "serial" in revoked and int(revoked["serial"], 16) == node.serial_number
+    return bool(
+        notice["at"]["latest"] < round and (by_name or by_serial or notice.get("remove") == subject(node))
+    )

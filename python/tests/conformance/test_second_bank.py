@@ -1,0 +1,114 @@
+"""A bank that was written from the documents shares rounds with the real command, on a real cluster."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from cryptography.exceptions import InvalidSignature
+from safetensors.numpy import load_file, save_file
+
+from second_bank import RefusalError, SecondBank, Tensors
+from second_ckks import VerificationError, profile_of
+from second_formats import Manifest
+
+# In the documented order, layer10 comes before layer2. It is not square, and fills several ciphertexts.
+SHAPES = {"layer2": (7,), "layer10": (130, 70), "scalar": ()}
+OFFICIAL_WEIGHT, SECOND_WEIGHT = 3000, 2000
+
+
+def make_update(seed: int) -> Tensors:
+    random = np.random.default_rng(seed)
+    return {name: random.uniform(-8, 8, shape).astype(np.float32) for name, shape in SHAPES.items()}
+
+
+class Federation:
+    """Four nodes and two banks. The first bank uses the real command."""
+
+    def __init__(self, folder: Path):
+        self.folder = folder
+
+    def run(self, arguments: str) -> Any:
+        program = shutil.which(
+            "sealedsum", path=f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+        )
+        assert program, "install the package first, with `make python-package`"
+        command = [program, "--json", *arguments.split()]
+        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=600)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return json.loads(done.stdout)
+
+    def submit(self, update: Tensors, round: int) -> None:
+        save_file(dict(update), self.folder / "update")
+        self.run(f"submit --kit dev/banks/bank-0001 --round {round} --weight {OFFICIAL_WEIGHT} update")
+
+    def fetch(self, round: int) -> Tensors:
+        self.run(f"fetch --kit dev/banks/bank-0001 --round {round} --wait 5m --out average")
+        return load_file(self.folder / "average")
+
+
+@pytest.fixture(params=["compact", "standard"])
+def federation(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Federation]:
+    federation = Federation(tmp_path)
+    save_file(dict(make_update(0)), tmp_path / "model")
+    try:
+        terms = "--quorum 2 --largest-share 60"
+        federation.run(
+            f"dev up --dir dev --nodes 4 --banks 2 --model model --profile {request.param} {terms}"
+        )
+        yield federation
+    finally:
+        federation.run("dev down --dir dev")
+
+
+def share_a_round(federation: Federation, bank: SecondBank, round: int) -> Manifest:
+    ours, theirs = make_update(2 * round), make_update(2 * round + 1)
+    receipt = bank.submit(ours, round, SECOND_WEIGHT)
+    with pytest.raises(RefusalError) as refusal:
+        bank.submit(ours, round, SECOND_WEIGHT)
+    assert refusal.value.problem["receipt"]["digest"] == receipt["digest"]
+    federation.submit(theirs, round)
+
+    average, manifest = bank.fetch(round)
+    official, plan = federation.fetch(round), bank.kit.key_to_decrypt(manifest.key_id).plan
+    for name in SHAPES:
+        true = np.average([ours[name], theirs[name]], axis=0, weights=[SECOND_WEIGHT, OFFICIAL_WEIGHT])
+        np.testing.assert_allclose(average[name], true, rtol=0, atol=plan["error_bound"])
+
+    # The order of floating-point operations is not specified, so a rare value may round the other way.
+    mine, its = bank.kit.flatten(average), bank.kit.flatten(official)
+    assert np.count_nonzero(mine != its) <= 2
+    np.testing.assert_allclose(mine, its, rtol=2**-23, atol=plan.get("grid", 0))
+    federation.run(f"audit --kit dev/operator --round {round}")
+    return manifest
+
+
+def test_both_clients_get_the_same_average(federation: Federation) -> None:
+    bank = SecondBank(federation.folder / "dev/banks/bank-0002")
+    first = share_a_round(federation, bank, 1)
+
+    federation.run("revoke --kit dev/operator --node node-4")
+    second = share_a_round(federation, bank, 2)
+    assert second.previous_hash == first.hash
+    assert [notice["revoke"] for notice in bank.notices] == [{"role": "node", "name": "node-4"}]
+
+    check_that_lies_are_noticed(bank, second)
+
+
+def check_that_lies_are_noticed(bank: SecondBank, manifest: Manifest) -> None:
+    """The checks above would also pass if the second bank checked nothing."""
+    shards = [f"/v1/rounds/{manifest.round}/shards/{shard}/aggregate" for shard in range(manifest.shards)]
+    download = b"".join(bank.cluster.call("GET", path) for path in shards)
+    profile = profile_of(bank.kit.key_to_decrypt(manifest.key_id), "", manifest.round)
+    with pytest.raises(VerificationError, match="is off"):
+        profile.decrypt(download, manifest.banks[:1])
+
+    manifest.statement += b" "
+    with pytest.raises(InvalidSignature):
+        bank._check_vouchers(manifest, bank.notices)
