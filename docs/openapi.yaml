@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: SealedSum
-  version: '1'
+  version: '2'
   description: >
     Every call is HTTP/1.1 over TLS 1.3 with a client certificate, which is the caller's identity; x-roles says who may
     make it. Every call is safe to repeat. A client gives its protocol version in the header Sealedsum-Protocol

@@ -1,6 +1,6 @@
 """A bank, written from docs/kits.md, docs/protocol.md and docs/openapi.yaml alone.
 
-It makes the checks that the documents ask for, but keeps nothing on disk and does not resume an upload.
+It checks what it is told, but keeps nothing on disk, and knows no key holders, added models or restores.
 """
 
 import base64
@@ -48,6 +48,7 @@ class RefusalError(Exception):
     def __init__(self, problem: Json):
         super().__init__(f"{problem['code']}: {problem['message']}")
         self.problem, self.code = problem, problem["code"]
+        self.is_final = not problem["retry"] or self.code == "missing_acks"
 
 
 def subject(certificate: x509.Certificate, field: x509.ObjectIdentifier = NameOID.COMMON_NAME) -> str:
@@ -111,9 +112,9 @@ class Kit:
         key.verify(value, signed_bytes(purpose, message), ECDSA)
         return certificate
 
-    def verify_json(self, role: str, purpose: str, message: bytes, signature: Json) -> None:
+    def verify_json(self, role: str, purpose: str, message: bytes, signature: Json) -> x509.Certificate:
         der, value = base64.b64decode(signature["certificate"]), base64.b64decode(signature["value"])
-        self.verify(role, purpose, message, der, value)
+        return self.verify(role, purpose, message, der, value)
 
 
 class Cluster:
@@ -135,9 +136,7 @@ class Cluster:
                 try:
                     return self._ask(node, method, path, data, headers)
                 except (RefusalError, ConnectionError, TimeoutError) as error:
-                    if time.monotonic() > give_up or (
-                        isinstance(error, RefusalError) and not error.problem["retry"]
-                    ):
+                    if time.monotonic() > give_up or (isinstance(error, RefusalError) and error.is_final):
                         raise
             time.sleep(0.2)
 
@@ -170,8 +169,17 @@ class SecondBank:
         self.last_fetched: Manifest | None = None
 
     def submit(self, tensors: Tensors, round: int, weight: int) -> Json:
+        """If a replica was replaced meanwhile, start again under a new nonce."""
+        while True:
+            try:
+                return self._submit_once(tensors, round, weight)
+            except RefusalError as refusal:
+                if refusal.code != "missing_acks":
+                    raise
+
+    def _submit_once(self, tensors: Tensors, round: int, weight: int) -> Json:
         kit, key = self.kit, self.kit.key_to_encrypt(round)
-        self.began_ms[round] = 1000 * time.time()
+        self.began_ms.setdefault(round, 1000 * time.time())
         info = self._begin(round, {"key": key.id.hex(), "weight": weight})
         require(Terms(**info["terms"]).is_at_least(kit.terms), "the round's terms are too weak")
 
@@ -251,7 +259,8 @@ class SecondBank:
             page = json.loads(self.cluster.call("GET", f"/v1/notices?after={len(notices)}"))
             require(bool(page), "the notices do not lead to the manifest's hash")
             text = page[0]["text"].encode()
-            self.kit.verify_json("operator", "order", text, page[0]["signature"])
+            signer = self.kit.verify_json("operator", "order", text, page[0]["signature"])
+            require(not any(revokes(notice, signer) for notice in notices), "a notice's signer was revoked")
             notices.append(json.loads(text))
             running = hash_of(running, hash_of(text))
         return notices
@@ -263,7 +272,7 @@ class SecondBank:
             message = manifest.voucher_message(voucher.results)
             signer = self.kit.verify("node", "voucher", message, voucher.certificate, voucher.signature)
             expired = 1000 * signer.not_valid_after_utc.timestamp() < max([manifest.opened_ms, *began])
-            if expired or any(revokes(notice, signer, manifest.round) for notice in notices):
+            if expired or any(revokes(n, signer) for n in notices if n["at"]["latest"] < manifest.round):
                 continue
             for shard, result in voucher.results:
                 if result == manifest.results[shard]:
@@ -282,10 +291,7 @@ class SecondBank:
         self.last_fetched = manifest
 
 
-def revokes(notice: Json, node: x509.Certificate, round: int) -> bool:
-    revoked = notice.get("revoke", {})
-    by_name = (revoked.get("role"), revoked.get("name")) == ("node", subject(node))
-    by_serial = "serial" in revoked and int(revoked["serial"], 16) == node.serial_number
-    return bool(
-        notice["at"]["latest"] < round and (by_name or by_serial or notice.get("remove") == subject(node))
-    )
+def revokes(notice: Json, certificate: x509.Certificate) -> bool:
+    revoked = {"role": "node", "name": notice["remove"]} if "remove" in notice else notice.get("revoke")
+    holder = {"role": subject(certificate, NameOID.ORGANIZATIONAL_UNIT_NAME), "name": subject(certificate)}
+    return revoked in (holder, {"serial": f"{certificate.serial_number:x}"})

@@ -29,7 +29,7 @@ def make_update(seed: int) -> Tensors:
 
 
 class Federation:
-    """Four nodes and two banks. The first bank uses the real command."""
+    """Three nodes and two banks. The first bank uses the real command."""
 
     def __init__(self, folder: Path):
         self.folder = folder
@@ -60,7 +60,7 @@ def federation(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Feder
     try:
         terms = "--quorum 2 --largest-share 60"
         federation.run(
-            f"dev up --dir dev --nodes 4 --banks 2 --model model --profile {request.param} {terms}"
+            f"dev up --dir dev --nodes 3 --banks 2 --model model --profile {request.param} {terms}"
         )
         yield federation
     finally:
@@ -93,10 +93,10 @@ def test_both_clients_get_the_same_average(federation: Federation) -> None:
     bank = SecondBank(federation.folder / "dev/banks/bank-0002")
     first = share_a_round(federation, bank, 1)
 
-    federation.run("revoke --kit dev/operator --node node-4")
+    federation.run("revoke --kit dev/operator --serial abc123")
     second = share_a_round(federation, bank, 2)
     assert second.previous_hash == first.hash
-    assert [notice["revoke"] for notice in bank.notices] == [{"role": "node", "name": "node-4"}]
+    assert [notice["revoke"] for notice in bank.notices] == [{"serial": "abc123"}]
 
     check_that_lies_are_noticed(bank, second)
 
@@ -108,6 +108,10 @@ def check_that_lies_are_noticed(bank: SecondBank, manifest: Manifest) -> None:
     profile = profile_of(bank.kit.key_to_decrypt(manifest.key_id), "", manifest.round)
     with pytest.raises(VerificationError, match="is off"):
         profile.decrypt(download, manifest.banks[:1])
+
+    revoked = [{"at": {"latest": 0}, "remove": name} for name in ("node-1", "node-2")]
+    with pytest.raises(VerificationError, match="lacks two vouchers"):
+        bank._check_vouchers(manifest, revoked)
 
     manifest.statement += b" "
     with pytest.raises(InvalidSignature):
