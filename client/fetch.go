@@ -38,9 +38,12 @@ type Aggregate struct {
 // keeps to the kit's terms, it lies on one chain with the rounds that this bank has
 // fetched before, the bank's own receipt is in it, every shard has the manifest's
 // hash, and every ciphertext decrypts. If one of these checks fails, the bank
-// reports that to the cluster.
+// reports that to the cluster. It returns [ErrAbandoned] only if an operator has signed for that.
 func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
-	return call(ctx, b, func(ctx context.Context) (*Aggregate, error) { return b.fetch(ctx, round.Number(number), wait) })
+	return call(ctx, b, func(ctx context.Context) (*Aggregate, error) {
+		aggregate, err := b.fetch(ctx, round.Number(number), wait)
+		return aggregate, b.cluster.CheckAbandoned(ctx, round.Number(number), err)
+	})
 }
 
 func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duration) (*Aggregate, error) {

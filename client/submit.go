@@ -26,6 +26,10 @@ type Submission struct {
 // After any failure it is safe to call Submit again: the upload resumes, or the
 // error is [ErrDuplicate] with the receipt that was missed. A duplicate also gives
 // the cluster back any piece of the receipted update that it has lost.
+//
+// Any other refusal is one node's word, and that node may have filed the update all the
+// same. So before sending the same values to another round, see with [Bank.Fetch] that this
+// one was abandoned or published without them. Two sums that share updates reveal the rest.
 func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values []float32) (*Submission, error) {
 	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
 		submission, err := b.submitInShape(ctx, round.Number(number), weight, values)

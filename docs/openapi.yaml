@@ -205,7 +205,7 @@ paths:
     get:
       operationId: consents
       summary: The banks' signatures that this node has kept of a retained round, or `not_held`
-      x-roles: [operator]
+      x-roles: [operator, node]
       parameters:
         - $ref: '#/components/parameters/round'
       responses:

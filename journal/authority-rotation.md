@@ -17,7 +17,7 @@ takes two rolling restarts. `cmd/sealedsum/testdata/authority.txtar` does one on
 
 **Retired authorities stay in the kit**, in files of their own, because the chain of orders, old manifests and backups must still verify. They
 open no connection. The price is that a rotation voids no signature: someone with an old authority's key *and* a current kit to deliver with
-could still forge one. To close that, the chain of orders would have to record when the old authority ended.
+could still forge one. A [later review](security-review.md) closed that: an operator now revokes the old authority.
 
 ## Smaller decisions
 

@@ -61,15 +61,14 @@ func newAuditCommand() *cobra.Command {
 			if err := cluster.Audit(cmd.Context(), p); err != nil {
 				return failedResult{err, result}
 			}
-			result.OK, result.Unproven = true, cluster.AuditSignatures(cmd.Context(), p.Manifest)
+			if result.Unproven = cluster.Consents(cmd.Context(), p.Manifest).Lacking(p.Manifest); result.Unproven != nil {
+				return failedResult{refusal.New(refusal.VerificationFailed, "no node that answers can show that %d of the banks in round %d signed their updates, %s for one; "+
+					"try again once every node is up, and then ask those banks (--json lists them)", len(result.Unproven), result.Round, result.Unproven[0]), result}
+			}
+			result.OK = true
 			return printResult(cmd, result, func(w io.Writer) {
 				fmt.Fprintf(w, "ok: round %d is exactly the weighted sum of its %d receipts\n", result.Round, result.Banks)
-				if result.Unproven == nil {
-					fmt.Fprintln(w, "two nodes vouch for each shard, and each bank signed its update")
-				} else {
-					fmt.Fprintf(w, "two nodes vouch for each shard, but no node could show the signatures of %d banks; unless their disks were lost, "+
-						"ask those banks (--json lists them)\n", len(result.Unproven))
-				}
+				fmt.Fprintln(w, "two nodes vouch for each shard, and each bank signed its update")
 			})
 		},
 	}
@@ -98,6 +97,9 @@ func auditExport(cmd *cobra.Command, kitDir, model, dir string, first, last roun
 	if result.Findings, err = export.Audit(first, last); err == nil && result.Manifests == 0 {
 		err = refusal.New(refusal.NotPublished, "%s has no published round in that range; choose another", dir)
 	}
+	if err == nil && result.Unproven != nil {
+		err = refusal.New(refusal.VerificationFailed, "%s does not show that every bank signed its update in rounds %v; export them again, and then audit the cluster", dir, result.Unproven)
+	}
 	if err != nil {
 		return failedResult{err, result}
 	}
@@ -105,7 +107,7 @@ func auditExport(cmd *cobra.Command, kitDir, model, dir string, first, last roun
 	return printResult(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "ok: the %d manifests of rounds %d to %d form one chain, which ends in %s\n",
 			result.Manifests, result.First, result.Last, result.LastManifest)
-		fmt.Fprintf(w, "%d of the rounds came with their ciphertext, and each is exactly the weighted sum of its receipts\n", result.Sums)
+		fmt.Fprintf(w, "%d of the rounds came with their ciphertext, and each is exactly the weighted sum of receipts that their banks signed\n", result.Sums)
 		for _, gap := range result.Unpublished {
 			fmt.Fprintf(w, "rounds %d to %d are not in the chain; 'sealedsum log' says why\n", gap[0], gap[1])
 		}

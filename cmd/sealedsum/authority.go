@@ -18,7 +18,8 @@ func newCertRotateCommand() *cobra.Command {
 
 func newCertRetireCommand() *cobra.Command {
 	return authorityCommand("retire", "Finish replacing the certificate authorities: stop accepting the old ones",
-		(*identity.Authority).Retire, "A node refuses the old certificates from its next restart.")
+		(*identity.Authority).Retire, "A node refuses the old certificates from its next restart. Once all have restarted, "+
+			"revoke the old authorities as 'sealedsum status' says, so that they can sign nothing more.")
 }
 
 func authorityCommand(name, short string, step func(a *identity.Authority, dir string) error, next string) *cobra.Command {

@@ -20,7 +20,8 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Refuse a certificate, or all those of one holder, at once and for good",
 		Long: "Refuse a certificate, or all those of one holder, at once and for good.\n\n" +
 			"Use --serial for a private key that has leaked: its holder can go on with a new\n" +
-			"certificate. A name that is revoked can never be used again.",
+			"certificate. The serial number of a retired authority revokes all that it certified.\n" +
+			"A name that is revoked can never be used again.",
 		Args: cobra.NoArgs,
 	}
 	var r round.Revocation

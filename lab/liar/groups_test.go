@@ -7,7 +7,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -53,9 +56,79 @@ func TestLargestShareHoldsAcrossGroups(t *testing.T) {
 	if a := must.Get(v.bank(1).Fetch(v.ctx, 1, clustertest.Patience)); len(a.Manifest.Banks) != 4 {
 		t.Errorf("the round has %v", a.Manifest.Banks)
 	}
-	for m := must.Get(v.operator.Await(v.ctx, 1, 0)).Manifest; v.operator.AuditSignatures(v.ctx, m) != nil; time.Sleep(20 * time.Millisecond) {
-		if v.ctx.Err() != nil {
-			t.Fatal("the groups' nodes do not have every bank's signature")
+	v.awaitAudit(1)
+}
+
+// Nodes of another group take a group's receipts on the word of two nodes' partial sums.
+// So the forger lets those be made under the banks' own terms, and then slips in orders
+// that weaken the terms and are dated before the round.
+func TestTermsCannotBeWeakenedAfterTheUpdatesWereAdded(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) {
+		twoGroups(s)
+		s.Caps, s.Federation.Quorum, s.Federation.Deadline = append(s.Caps, 1000, 1000), 5, time.Second
+	})
+	f, id := v.forger(), round.GroupID{Round: 1, Group: 0}
+	clustertest.Submit(t, v.Cluster, 1, 0, 2, 4)
+	f.await("a partial sum of all three", func(s *round.State) bool { return s.DueSum(id) == 3 && s.IsCheckpointAgreed(id) })
+	f.write(func(s *round.State, c *round.Change) {
+		tip := round.Tip{Position: s.Position()}
+		for _, operator := range []round.Signer{v.operator.Credentials(), v.member(identity.Operator, "oscar")} {
+			order := must.Get(tip.Sign(operator, time.Now(), round.Instruction{Terms: &round.Terms{Quorum: 3}}))
+			c.Orders, tip.Position = append(c.Orders, order), round.Position{Count: tip.Position.Count + 1, Hash: order.Hash()}
 		}
+		r := new(*s.Rounds[1])
+		r.Quorum, r.Phase, r.Orders, r.Placement = 3, round.Closed, 2, r.Groups[1]
+		c.Rounds, c.FirstOrder = []*round.Round{r}, 1
+	})
+	f.await("the group's last report", func(s *round.State) bool {
+		return slices.ContainsFunc(s.Groups[id].Holders[0], func(h round.PartialHolder) bool { return h.Report.Final })
+	})
+	if _, err := v.operator.Await(v.ctx, 1, 3*time.Second); !refusal.Is(err, refusal.NotPublished) {
+		t.Errorf("three banks that asked for a quorum of 5 were published: %v", err)
+	}
+}
+
+// The forger swaps a receipt that the replicas have added for another, and hopes that
+// they store the old sum under the new list's name.
+func TestRunningSumCannotBeRelabelled(t *testing.T) {
+	v := newVictim(t, nil)
+	f, id := v.forger(), round.GroupID{Round: 1}
+	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
+	swapped := append(slices.Clone(f.state().Receipts[1].All()[:2]), f.signedUpload(1, 3))
+	f.deleteKeys("/receipt/")
+	for _, receipt := range swapped {
+		f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+	}
+	f.editRound(1, func(r *round.Round) { r.Phase = round.Closed })
+	s := f.await("a sum of three receipts", func(s *round.State) bool { return s.Latest == 1 || s.IsCheckpointAgreed(id) })
+	if s.Latest == 1 {
+		return // the replicas began again, and the fingerprints of what they added up are the new list's
+	}
+	r := s.Rounds[1]
+	var want, got residue.Fingerprint
+	for _, receipt := range swapped {
+		want = r.Params.AddScaled(want, receipt.Fingerprint, receipt.Weight)
+	}
+	relabelled := true
+	for shard := range r.Placement {
+		sum := s.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, 3)[0]
+		got, relabelled = r.Params.AddScaled(got, sum.Fingerprint, 1), relabelled && sum.Entries == round.HashEntries(r.Rules(), round.EntriesOf(swapped))
+	}
+	if relabelled && got != want {
+		t.Error("two nodes signed the sum of other updates than those that it names")
+	}
+}
+
+// A bank's own signature is good in any group, so only its place on the roster keeps it from counting twice.
+func TestBankCannotCountInTwoGroups(t *testing.T) {
+	v := newVictim(t, twoGroups)
+	f := v.forger()
+	clustertest.Submit(t, v.Cluster, 1, 0, 1)
+	again := *f.state().Receipts[1].Of("bank-0001")
+	again.Group = 1
+	f.write(func(_ *round.State, c *round.Change) { c.Receipt = &again })
+	f.editRound(1, func(r *round.Round) { r.Phase = round.Closed })
+	for node := range v.Nodes() {
+		v.until(node, `"bank-0001" is out of order or listed twice`)
 	}
 }

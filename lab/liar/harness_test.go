@@ -69,6 +69,11 @@ func (v *victim) credentials(node int) *identity.Credentials {
 	return must.Get(identity.Load(v.Nodes()[node].Dir))
 }
 
+// member has the authority certify one more bank or operator.
+func (v *victim) member(role identity.Role, name string) *identity.Credentials {
+	return must.Get(must.Get(identity.LoadAuthority(v.AuthorityDir())).Credentials(identity.Subject{Role: role, Name: name}))
+}
+
 // until asks one node for the operator's status until it says something.
 func (v *victim) until(node int, words string) *api.Status {
 	v.t.Helper()
@@ -113,6 +118,18 @@ func (v *victim) forger() *forger {
 }
 
 func (f *forger) state() *round.State { return must.Get(f.ledger.Sync(f.ctx)) }
+
+// await returns the ledger once something holds of it.
+func (f *forger) await(what string, holds func(*round.State) bool) *round.State {
+	f.t.Helper()
+	for ; f.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		if s, err := f.ledger.Sync(f.ctx); err == nil && holds(s) {
+			return s
+		}
+	}
+	f.t.Fatalf("the ledger never had %s", what)
+	return nil
+}
 
 // write commits a change that no rule has allowed.
 func (f *forger) write(forge func(s *round.State, c *round.Change)) {

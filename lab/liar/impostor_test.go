@@ -213,3 +213,63 @@ func TestNodeCannotTalkItsWayOutOfItsRevocation(t *testing.T) {
 		t.Errorf("the revocation applies after round %d, and the impostor heard %v", at.Latest, i.heard)
 	}
 }
+
+// An operator signs how far the rounds have come as the ledger has it, and the forger controls that.
+func TestRevocationCountsFromTheRoundThatBroughtIt(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
+	stolen, own := v.credentials(3), v.credentials(0)
+	v.forger().write(func(s *round.State, c *round.Change) {
+		misled, revoke := round.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}, &round.Revocation{Role: "node", Name: "node-4"}
+		c.Orders, c.FirstOrder = []*round.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), round.Instruction{Revoke: revoke}))}, 1
+	})
+	v.play(1)
+	must.Get(v.bank(0).Fetch(v.ctx, 1, 0))
+	p, i := v.play(2), v.impostor(0, 0)
+	i.serve(v, p)
+	i.forge(p.Manifest, func(m *round.Manifest) { roundtest.Vouch(m, own, stolen) })
+	_, err := i.bank.Fetch(v.ctx, 2, 0)
+	v.want("the revoked node's voucher", err, refusal.VerificationFailed, "node node-4 had been revoked")
+}
+
+// Whoever has the keys of a retired authority cannot connect, but a node can deliver what they sign.
+func TestRevokedAuthorityCanSignNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Create(t, clustertest.Small())
+	leaked, authority := must.Get(identity.LoadAuthority(c.AuthorityDir())), must.Get(identity.LoadAuthority(c.AuthorityDir()))
+	must.Do(authority.Rotate(c.AuthorityDir()))
+	must.Do(authority.Retire(c.AuthorityDir()))
+	for _, dir := range []string{c.Nodes()[0].Dir, c.Nodes()[1].Dir, c.Nodes()[2].Dir, c.OperatorKit(), c.BankKit(0), c.BankKit(1), c.BankKit(2), c.BankKit(3)} {
+		self := must.Get(identity.Load(dir)).Self()
+		renewed := identity.Subject{Role: self.Role, Name: self.Name}
+		if self.Role == identity.Node {
+			renewed.Hosts = []string{"127.0.0.1"}
+		}
+		must.Do(authority.Issue(dir, renewed))
+	}
+	v := &victim{c, t, clustertest.Context(t), clustertest.Operator(t, c)}
+	must.Do(c.Start(v.ctx))
+	v.until(1, "can still sign")
+	for _, serial := range authority.RetiredAuthorities() {
+		must.Get(v.operator.Revoke(v.ctx, round.Revocation{Serial: serial}))
+	}
+	mint := func(role identity.Role, name string) *identity.Credentials {
+		return must.Get(leaked.Credentials(identity.Subject{Role: role, Name: name}))
+	}
+
+	p, i := v.play(1), v.impostor(0, 0)
+	i.serve(v, p)
+	i.notices = must.Get(v.operator.Orders(v.ctx))
+	i.forge(p.Manifest, func(m *round.Manifest) { roundtest.Vouch(m, v.credentials(0), mint(identity.Node, "node-2")) })
+	_, err := i.bank.Fetch(v.ctx, 1, 0)
+	v.want("a node's voucher", err, refusal.VerificationFailed, "had been revoked")
+
+	f := v.forger()
+	order := must.Get(f.state().Tip().Sign(mint(identity.Operator, "operator"), time.Now(), round.Instruction{Cap: &round.CapChange{Bank: "bank-0001", Cap: 1}}))
+	if _, err := f.state().CarryOut(order, time.Now(), round.Handover{}); !refusal.Is(err, refusal.Forbidden) {
+		t.Errorf("an operator's order: %v", err)
+	}
+	clustertest.Submit(t, c, 2, 0, 1, 2)
+	receipt := f.uploadAs(2, mint(identity.Bank, "bank-0004"), f.state().Terms)
+	f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+	f.wantNoVouchers(2, "has been revoked")
+}

@@ -1,6 +1,9 @@
 package liar
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -36,6 +39,23 @@ func (f *forger) upload(n round.Number, bank round.Bank) *round.Receipt {
 		receipt.Pieces, receipt.Fingerprint = append(receipt.Pieces, round.HashOf(piece)), r.Params.AddScaled(receipt.Fingerprint, h.Fingerprint, 1)
 	}
 	receipt.Digest = round.Digest(receipt.Pieces)
+	return receipt
+}
+
+// signedUpload is upload with the bank's own signature, which a node has if the bank ever tried to commit.
+func (f *forger) signedUpload(n round.Number, bank int) *round.Receipt {
+	own := remoteOf(f.BankKit(bank))
+	return f.uploadAs(n, own.Credentials(), own.Terms)
+}
+
+func (f *forger) uploadAs(n round.Number, bank round.Signer, agreed round.Terms) *round.Receipt {
+	receipt := f.upload(n, round.Bank(bank.Self().Name))
+	claim := round.Claim{Key: f.state().Settings.Key.ID, Weight: 1}
+	for _, hash := range receipt.Pieces {
+		claim.Pieces = append(claim.Pieces, round.PieceClaim{Hash: hash})
+	}
+	must.Do(claim.Sign(bank, f.state().Genesis, n, agreed))
+	receipt.Consent = claim.Consent
 	return receipt
 }
 
@@ -236,15 +256,55 @@ func TestNodesVouchOnlyForWhatTheyAddedUp(t *testing.T) {
 	}
 }
 
-func TestAuditChecksEachBanksSignature(t *testing.T) {
+// Banks send an abandoned round's updates to the next round. If the first could publish all
+// the same, with one bank more or less, the difference would be that bank's update.
+func TestNodeCannotPassARoundOffAsAbandoned(t *testing.T) {
 	v := newVictim(t, nil)
-	m := v.play(1).Manifest
-	for v.operator.AuditSignatures(v.ctx, m) != nil && v.ctx.Err() == nil {
-		time.Sleep(20 * time.Millisecond) // the nodes store them in the background
+	f := v.forger()
+	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
+	// With this, even honest nodes say that the round was lost in a restore.
+	f.write(func(_ *round.State, c *round.Change) { c.Head.RestoredAt = 2 })
+	for node := range v.Nodes() {
+		v.until(node, "restored from a backup")
 	}
-	v.wantOutput("audit --round 1", v.OperatorKit(), `{"ok":true,"round":1,"banks":4,"total_weight":4}`)
-	m.Banks[2].Digest[0]++
-	if unproven := v.operator.AuditSignatures(v.ctx, m); !slices.Equal(unproven, []round.Bank{"bank-0003"}) {
-		t.Errorf("with the update of bank-0003 replaced, the audit doubts %v", unproven)
+	_, err := v.bank(0).Fetch(v.ctx, 1, 0)
+	v.want("a node's word", err, refusal.Unavailable, "no operator has signed")
+
+	f.write(func(_ *round.State, c *round.Change) { c.Head.RestoredAt = 0 })
+	must.Do(v.operator.Abandon(v.ctx, 1, "a test"))
+	_, err = v.bank(0).Fetch(v.ctx, 1, 0)
+	v.want("an operator's word", err, refusal.Abandoned, "a test")
+	// Nor can a round that was really abandoned be put back into the chain.
+	v.until(1, "Round 2 is open")
+	f.editRound(2, func(r *round.Round) { r.Previous = 1 })
+	f.wantNoVouchers(2, "follows round 1, which an operator gave up")
+}
+
+// An override can take the ledger back to before a round that banks have seen.
+func TestOverrideLeadsToNoSecondSumOfARound(t *testing.T) {
+	v := newVictim(t, nil)
+	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
+	must.Get(v.operator.Conn("node-1").Status(v.ctx)) // it answers only once it has caught up
+	must.Do(v.Stop(v.ctx, "node-1"))
+	clustertest.Submit(t, v.Cluster, 1, 3)
+	must.Get(v.bank(3).Fetch(v.ctx, 1, clustertest.Patience))
+	must.Do(v.Kill())
+	for _, node := range v.Nodes()[1:] {
+		must.Do(os.RemoveAll(filepath.Join(node.DataDir, "ledger")))
 	}
+	must.Get(exec.CommandContext(v.ctx, filepath.Join(clustertest.Binaries(t), "sealedsumd"), "override", "--kit", v.Nodes()[0].Dir).Output())
+	must.Do(v.Start(v.ctx))
+
+	f := v.forger()
+	f.editRound(1, func(r *round.Round) { r.Phase = round.Closed })
+	for node := 1; node <= 2; node++ {
+		v.until(node, "has changed round 1 since it closed")
+	}
+	// Abandoning the round lets the federation go on, but a bank that saw it knows of the loss.
+	must.Do(v.operator.Abandon(v.ctx, 1, "the ledger went back"))
+	v.until(1, "Round 2 is open")
+	v.play(2)
+	must.Get(v.bank(0).Fetch(v.ctx, 2, 0))
+	_, err := v.bank(3).Fetch(v.ctx, 2, 0)
+	v.want("the bank that saw round 1", err, refusal.VerificationFailed, "round 2 leaves out round 1")
 }

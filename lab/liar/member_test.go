@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
@@ -109,14 +110,7 @@ func TestWeakerTermsTakeTwoOperatorsAndEachBanksConsent(t *testing.T) {
 	// claim all the same, finds no other that will vouch.
 	clustertest.Submit(t, v.Cluster, 1, 1, 2, 3)
 	f := v.forger()
-	receipt := f.upload(1, "bank-0001")
-	claim := round.Claim{Key: f.state().Settings.Key.ID, Weight: 1}
-	for _, hash := range receipt.Pieces {
-		claim.Pieces = append(claim.Pieces, round.PieceClaim{Hash: hash})
-	}
-	unwilling := remoteOf(v.BankKit(0))
-	must.Do(claim.Sign(unwilling.Credentials(), unwilling.Genesis, 1, unwilling.Terms))
-	receipt.Consent = claim.Consent
+	receipt := f.signedUpload(1, 0)
 	f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
 	f.wantNoVouchers(1, "agreed to a quorum of 5")
 
@@ -164,4 +158,21 @@ func TestRoundThatNobodyCanDecryptRaisesAnAlarm(t *testing.T) {
 		}
 		response.Body.Close()
 	}
+}
+
+func TestEveryKindOfCallIsMetered(t *testing.T) {
+	v := newVictim(t, nil)
+	flooding, stop := context.WithCancel(v.ctx)
+	var flood sync.WaitGroup
+	for bank, path := range []string{api.PingPath, "/v1/nothing"} {
+		conn := remoteOf(v.BankKit(bank)).Conn("node-1")
+		flood.Go(func() {
+			for flooding.Err() == nil {
+				_ = conn.Call(flooding, http.MethodGet, path, nil, nil) // it does not care for the answer
+			}
+		})
+	}
+	v.until(1, "Slowed down for asking far more than a round needs: bank-0001, bank-0002.")
+	stop()
+	flood.Wait()
 }

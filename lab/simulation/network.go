@@ -139,6 +139,13 @@ func (p peers) ArchivedManifest(ctx context.Context, from round.Node, number rou
 	})
 }
 
+func (p peers) Consents(ctx context.Context, from round.Node, number round.Number) ([]byte, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, from, fmt.Sprint("consents ", number), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
+		return n.Blobs.Consents(number)
+	})
+}
+
 func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opHealth, of, "health", func(_ context.Context, n *aggregator.Node) (*api.Health, error) {

@@ -81,6 +81,9 @@ type Findings struct {
 	Sums int `json:"sums"`
 	// Unpublished lists the ranges of rounds that have no manifest, because they were abandoned or lost.
 	Unpublished [][2]round.Number `json:"unpublished"`
+	// Unproven lists those of the rounds with ciphertext in which some bank's own signature is lacking.
+	// That fails an audit, but a cluster can be restored all the same.
+	Unproven []round.Number `json:"unproven_rounds,omitempty"`
 }
 
 // Audit checks the rounds from first to last. A 0 stands for the export's own first or last
@@ -112,7 +115,11 @@ func (e *Export) Audit(first, last round.Number) (Findings, error) {
 		if err := e.auditRound(params, m); err != nil {
 			return err
 		}
-		found.add(m, first, slices.Contains(e.WithSums, m.Round))
+		withSums := slices.Contains(e.WithSums, m.Round)
+		if withSums && e.folder.consents(e.policy, m).Lacking(m) != nil {
+			found.Unproven = slices.Insert(found.Unproven, 0, m.Round)
+		}
+		found.add(m, first, withSums)
 		return nil
 	})
 	if err != nil && !refusal.Is(err, refusal.VerificationFailed) {
@@ -207,6 +214,23 @@ func (e *Export) Shard(n round.Number, shard int) (aggregate, sum []byte, err er
 		return nil, nil, err
 	}
 	return e.folder.shard(m, shard)
+}
+
+// Consents returns the banks' signatures of a round, as far as the export has them.
+func (e *Export) Consents(n round.Number) (round.Consents, error) {
+	m, _, err := e.folder.manifest(e.policy, n)
+	if err != nil {
+		return nil, err
+	}
+	return e.folder.consents(e.policy, m), nil
+}
+
+// consents reads the banks' signatures of a round, and leaves out any that is wrong.
+func (f folder) consents(t voucherPolicy, m *round.Manifest) round.Consents {
+	encoded, _ := os.ReadFile(f.consentsPath(m.Round)) // then they are all lacking
+	consents := round.Consents{}
+	consents.Add(t.verifier, m, encoded)
+	return consents
 }
 
 // manifest reads a manifest and checks its vouchers.

@@ -5,6 +5,7 @@
 //	manifests/N                a manifest, with its vouchers
 //	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
 //	rounds/N/SHARD.sum         the exact sum, which no bank may see
+//	rounds/N/consents          each bank's own signature of its entry in the manifest
 //
 // A backup is an export of every round, whose index also holds the ledger. It has the
 // backup of each added model in models/NAME.
@@ -59,6 +60,10 @@ func (f folder) manifestPath(n round.Number) string {
 
 func (f folder) shardPath(n round.Number, shard int, part api.Part) string {
 	return filepath.Join(string(f), "rounds", fmt.Sprint(n), fmt.Sprintf("%d.%s", shard, part))
+}
+
+func (f folder) consentsPath(n round.Number) string {
+	return filepath.Join(string(f), "rounds", fmt.Sprint(n), "consents")
 }
 
 func (f folder) index() (*Index, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
@@ -134,6 +135,9 @@ func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *
 			index.LastManifest = hash
 		}
 		if isRetained {
+			if err := s.copyConsents(ctx, f, trust, m); err != nil {
+				return err
+			}
 			index.WithSums = slices.Insert(index.WithSums, 0, n)
 		}
 		n, want = m.Previous, m.PreviousManifest
@@ -153,6 +157,16 @@ func (s Source) copyRound(ctx context.Context, f folder, p *remote.Publication, 
 		}
 	}
 	return nil
+}
+
+// copyConsents adds to the banks' signatures that the folder has of a round, if any are lacking.
+func (s Source) copyConsents(ctx context.Context, f folder, trust voucherPolicy, m *round.Manifest) error {
+	consents := f.consents(trust, m)
+	if consents.Lacking(m) == nil {
+		return nil
+	}
+	maps.Copy(consents, s.cluster.Consents(ctx, m))
+	return f.write(f.consentsPath(m.Round), consents.Bytes())
 }
 
 func (f folder) hasShards(m *round.Manifest) bool {

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -20,6 +21,27 @@ func (c *Cluster) Orders(ctx context.Context) (orders []*round.SignedOrder, err 
 			return orders, err
 		}
 	}
+}
+
+// CheckAbandoned returns a node's refusal of round n as it is, unless it says Abandoned
+// and no operator has signed for that. Banks send an abandoned round's updates to the
+// next. If both rounds then published, their difference could be one bank's update.
+func (c *Cluster) CheckAbandoned(ctx context.Context, n round.Number, refused error) error {
+	if !refusal.Is(refused, refusal.Abandoned) || c.Notices().IsLost(n) {
+		return refused
+	}
+	orders, err := c.Orders(ctx)
+	if err == nil {
+		_, _, err = round.ReadLog(c.Credentials(), c.Genesis, orders)
+	}
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(orders, func(o *round.SignedOrder) bool { return o.Peek().GivesUp(n) }) {
+		return refused
+	}
+	return refusal.New(refusal.Unavailable, "no operator has signed for what a node says of round %d (%v); "+
+		"keep its update out of other rounds, try again, and tell the operator if this goes on", n, refused)
 }
 
 // Log returns what operators did, oldest first. It checks every signature, that the

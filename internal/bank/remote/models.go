@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -73,7 +74,7 @@ func (c *Cluster) revokeInModels(ctx context.Context, r round.Revocation, first 
 		defer model.CloseIdle()
 		outcome, err := model.revoke(ctx, r)
 		switch {
-		case refusal.Is(err, refusal.BadRequest): // the first model took the order, so this is a bank that is not on this roster
+		case refusal.Is(err, refusal.BadRequest) && r.Role == string(identity.Bank): // the first model took the order, so this is a bank that is not on this roster
 		case err != nil:
 			return fmt.Errorf("model %s has yet to revoke %s, so give the order again: %w", name, r, err)
 		case outcome.Warning != "":

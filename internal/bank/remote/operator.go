@@ -48,9 +48,10 @@ func (c *Cluster) OpenRound(ctx context.Context, n round.Number) error {
 	return err
 }
 
-// Abandon gives up round n for good.
+// Abandon gives up round n for good. It tells two nodes, because one that lies could
+// show the order to banks and keep it from the other nodes.
 func (c *Cluster) Abandon(ctx context.Context, n round.Number, reason string) error {
-	_, err := c.Order(ctx, round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: reason}})
+	_, err := c.orderTwice(ctx, round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: reason}})
 	return err
 }
 
@@ -80,7 +81,12 @@ func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome,
 }
 
 func (c *Cluster) revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
-	what, first := round.Instruction{Revoke: new(r.Canonical())}, (*api.Conn)(nil)
+	return c.orderTwice(ctx, round.Instruction{Revoke: new(r.Canonical())})
+}
+
+// orderTwice gives an order to two nodes.
+func (c *Cluster) orderTwice(ctx context.Context, what round.Instruction) (*api.Outcome, error) {
+	var first *api.Conn
 	outcome, err := ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) {
 		first = conn
 		return conn.Order(ctx, c.Credentials(), what)
@@ -163,23 +169,21 @@ func (c *Cluster) Snapshot(ctx context.Context) (*round.Snapshot, error) {
 	return ask(ctx, c.Any, func(conn *api.Conn) (*round.Snapshot, error) { return conn.Snapshot(ctx) })
 }
 
-// AuditSignatures returns the banks of a round whose own signature of their entry no
-// node can show. Those that vouch for the round have checked them all, but the
-// copies are not replaced when every node that had them has lost its disk.
-func (c *Cluster) AuditSignatures(ctx context.Context, m *round.Manifest) (unproven []round.Bank) {
-	signed := map[round.Bank]bool{}
-	for name := range c.nodes.healthyFirst(c.nodes.names()) {
-		if consents, err := c.Conn(name).Consents(ctx, m.Round); err == nil {
-			m.AuditConsents(c.env, consents, signed)
+// Consents gathers the banks' own signatures of a round from the nodes. Nodes store them
+// in the background, so if some are lacking it tries again for a few seconds.
+func (c *Cluster) Consents(ctx context.Context, m *round.Manifest) round.Consents {
+	consents := round.Consents{}
+	for until := c.env.Now().Add(timing.QueueWait); ; c.env.Sleep(ctx, timing.Retry) {
+		for name := range c.nodes.healthyFirst(c.nodes.names()) {
+			if encoded, err := c.Conn(name).Consents(ctx, m.Round); err == nil {
+				consents.Add(c.env, m, encoded)
+			}
+			if len(consents) == len(m.Banks) {
+				return consents
+			}
 		}
-		if len(signed) == len(m.Banks) {
-			break
+		if c.env.Now().After(until) || ctx.Err() != nil {
+			return consents
 		}
 	}
-	for _, e := range m.Banks {
-		if !signed[e.Bank] {
-			unproven = append(unproven, e.Bank)
-		}
-	}
-	return unproven
 }

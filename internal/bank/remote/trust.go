@@ -77,6 +77,9 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 		if learnt, err = c.readNotices(ctx, node, m.Notices); err != nil {
 			return nil, err
 		}
+		for i := range learnt {
+			learnt[i] = learnt[i].Before(m.Round)
+		}
 		known = known.With(learnt...)
 	}
 	if _, err := m.CheckVouchers(c.env, known.Revoked, m.OpenedAt); err != nil {

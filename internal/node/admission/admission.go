@@ -79,8 +79,10 @@ func bankCaller(bank round.Bank) Caller { return Caller{Bank, string(bank)} }
 // account is all that the node remembers of one caller.
 type account struct {
 	leases [uses]int
-	meter  meter
-	upload upload
+	// downloadBytes is the memory that its downloads hold or wait for.
+	downloadBytes int
+	meter         meter
+	upload        upload
 }
 
 // upload is what the node remembers of a bank's upload to one round.

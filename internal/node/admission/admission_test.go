@@ -297,3 +297,20 @@ func TestTricklingSendersYieldOnlyToThoseWhoWait(t *testing.T) {
 		}
 	})
 }
+
+func TestBankThatStopsReadingHoldsLittleOfTheMemoryForDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		download := func(bank round.Bank) error {
+			_, err := a.Acquire(t.Context(), Request{Caller: bankCaller(bank), Use: Download, Bytes: pieceBytes, Round: large})
+			return err
+		}
+		for bank := range 5 {
+			for download(bankName(bank)) == nil {
+			}
+		}
+		if err := download("honest"); err != nil {
+			t.Errorf("five banks that never finish a download have shut out a sixth: %v", err)
+		}
+	})
+}

@@ -30,6 +30,9 @@ const (
 var quotas = [uses]int{BankPiece: 16, Download: 32, Message: 2}
 
 const (
+	// downloadShares keeps one bank to an eighth of the memory for downloads, or to one
+	// file if that is more. A bank that stopped reading would otherwise hold it all.
+	downloadShares = 4 * 8
 	// turns is how many banks' pieces a node works on at once: enough to keep its
 	// disk and its links busy. The rest wait unread, so that a busy node finishes
 	// updates instead of advancing all of them a little.
@@ -97,7 +100,7 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 		return err
 	}
 	l.refund = refund
-	leave, err := l.a.enter(r.Caller, r.Use)
+	leave, err := l.a.enter(r)
 	if err != nil {
 		return err
 	}
@@ -131,18 +134,23 @@ func (l *Lease) takeTurn(ctx context.Context, place Place) error {
 }
 
 // enter counts a request against its caller's quota.
-func (a *Controller) enter(caller Caller, use Use) (leave func(), err error) {
+func (a *Controller) enter(r Request) (leave func(), err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	held := &a.account(caller).leases[use]
-	if caller.Kind != Node && *held >= quotas[use] {
-		return nil, refusal.New(refusal.Overloaded, "%s has %d such requests under way at this node; send fewer at once", caller.Name, *held)
+	account, bytes := a.account(r.Caller), 0
+	if r.Caller.Kind == Bank && r.Use == Download {
+		bytes = r.Bytes
 	}
-	*held++
+	held := &account.leases[r.Use]
+	hoards := bytes > 0 && account.downloadBytes > 0 && account.downloadBytes+bytes > a.BufferBytes/downloadShares
+	if r.Caller.Kind != Node && *held >= quotas[r.Use] || hoards {
+		return nil, refusal.New(refusal.Overloaded, "%s has %d such requests under way at this node; send fewer at once", r.Caller.Name, *held)
+	}
+	*held, account.downloadBytes = *held+1, account.downloadBytes+bytes
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		*held--
+		*held, account.downloadBytes = *held-1, account.downloadBytes-bytes
 	}, nil
 }
 

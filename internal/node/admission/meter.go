@@ -20,10 +20,11 @@ const (
 	newPieces
 	repeatedPieces
 	downloads
+	pings
 	kindsOfWork
 )
 
-var workNames = [kindsOfWork]string{"calls", "pieces", "repeated pieces", "downloads"}
+var workNames = [kindsOfWork]string{"calls", "pieces", "repeated pieces", "downloads", "pings"}
 
 const (
 	// callBytes is the cost of any call, in the same unit as the bytes of a piece.
@@ -48,6 +49,8 @@ func budgetOf(w work, r Round) budget {
 		newPieces:      {32*mb + 3*up, max(up/30, 1*mb)},
 		repeatedPieces: {16*mb + up, max(up/120, 0.5*mb)},
 		downloads:      {64*mb + 4*down, max(down/10, 2*mb)},
+		// A client has one ping under way at a time, and pings a node at most every timing.Retry.
+		pings: {256 * callBytes, 20 * callBytes},
 	}[w]
 }
 
@@ -63,6 +66,13 @@ type meter struct {
 // given size, or returns the refusal Overloaded. r is the newest round.
 func (a *Controller) ChargeCall(ctx context.Context, bank round.Bank, r Round, jsonBytes int) error {
 	_, err := a.charge(ctx, bank, calls, r, callBytes+jsonCost*jsonBytes)
+	return err
+}
+
+// ChargePing is ChargeCall for a ping. Pings have a budget of their own, or a bank that
+// is being slowed down for its calls would take the node for dead.
+func (a *Controller) ChargePing(ctx context.Context, bank round.Bank) error {
+	_, err := a.charge(ctx, bank, pings, Round{}, callBytes)
 	return err
 }
 

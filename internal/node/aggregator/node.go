@@ -45,9 +45,11 @@ type Config struct {
 	AckKey ed25519.PrivateKey
 	// Signer signs with the node's certificate.
 	Signer round.Signer
-	Ledger *ledger.Ledger
-	Disk   blobs.Disk
-	Peers  Peers
+	// RetiredAuthorities are those in the node's kit, by their serial numbers.
+	RetiredAuthorities []string
+	Ledger             *ledger.Ledger
+	Disk               blobs.Disk
+	Peers              Peers
 	// First is the same process's node of the federation's first model, if this is an added model's.
 	First *Node
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
@@ -92,7 +94,10 @@ func New(c Config) *Node {
 		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,
 	})
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs}
-	n.Status = status.New(status.Config{View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Speed: n.Speed, Relay: n.Relay, Peers: c.Peers, Log: c.Log})
+	n.Status = status.New(status.Config{
+		View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Speed: n.Speed, Relay: n.Relay,
+		Peers: c.Peers, Log: c.Log, RetiredAuthorities: c.RetiredAuthorities,
+	})
 	if c.First != nil {
 		state, _ := n.View.State()
 		n.View.First = c.First.View
@@ -112,7 +117,7 @@ func (n *Node) Run(ctx context.Context) {
 	if n.View.First == nil {
 		wg.Go(func() { n.Speed.Run(ctx) })
 	}
-	for _, loop := range []func(context.Context){n.Blobs.Run, n.Fold.Run, n.Control.Run, n.Relay.Run} {
+	for _, loop := range []func(context.Context){n.Blobs.Run, n.Blobs.RepairConsents, n.Fold.Run, n.Control.Run, n.Relay.Run} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

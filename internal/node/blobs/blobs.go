@@ -33,6 +33,7 @@ type Disk interface {
 type Peers interface {
 	File(ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error)
 	ArchivedManifest(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
+	Consents(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
 }
 
 // View is the part of view.View that a Store needs.

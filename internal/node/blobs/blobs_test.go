@@ -61,6 +61,10 @@ func (c fakeCluster) ArchivedManifest(_ context.Context, _ round.Node, n round.N
 	return c.remote[manifestFile(n)], nil
 }
 
+func (c fakeCluster) Consents(context.Context, round.Node, round.Number) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
 var (
 	content = []byte("some ciphertext")
 	hash    = round.HashOf(content)

@@ -13,12 +13,21 @@ type Backup interface {
 	Manifests(use func(n round.Number, manifest []byte) error) error
 	// Shard returns the two files of a shard.
 	Shard(n round.Number, shard int) (aggregate, sum []byte, err error)
+	// Consents returns the banks' signatures of a round, as far as the backup has them.
+	Consents(n round.Number) (round.Consents, error)
 }
 
 // Restore puts a node's share of a backup on its disk, before its first start.
 func Restore(disk Disk, name round.NodeName, g round.Genesis, backup Backup) error {
 	put := func(f File, data []byte) error { return disk.Put(f.name(), f.encode(data)) }
 	for _, r := range g.Past.Rounds {
+		consents, err := backup.Consents(r.Number)
+		if err == nil {
+			err = disk.Put(consentsFile(r.Number), withChecksum(consents.Bytes()))
+		}
+		if err != nil {
+			return err
+		}
 		for _, index := range r.ShardsOf(name) {
 			id, want := Shard{r.Number, index}, r.Results[index]
 			aggregate, sum, err := backup.Shard(r.Number, index)

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -65,23 +64,6 @@ func (s *Store) IsMadeFrom(id Shard, r round.Result, basis round.Hash) bool {
 	s.results.mu.Lock()
 	defer s.results.mu.Unlock()
 	return s.results.own[id] == ownResult{r, basis}
-}
-
-func consentsFile(n round.Number) string { return roundFolder(n) + "/consents" }
-
-// KeepConsents stores the banks' signatures for audits, until their round expires.
-// Every node that saw them does, so a lost copy is not replaced.
-func (s *Store) KeepConsents(n round.Number, receipts []*round.Receipt) error {
-	return s.WriteNote(consentsFile(n), round.EncodeConsents(receipts))
-}
-
-// Consents returns what KeepConsents stored.
-func (s *Store) Consents(n round.Number) ([]byte, error) {
-	data, err := s.ReadNote(consentsFile(n))
-	if err != nil {
-		return nil, refusal.New(refusal.NotHeld, "%s holds no signatures of round %d; ask another node", s.self, n)
-	}
-	return data, nil
 }
 
 // PutResult stores a result that this node has folded.

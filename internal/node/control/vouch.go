@@ -55,7 +55,7 @@ func (c *Controller) commit(state *round.State) error {
 	committed := v.wanted.Round
 	objection := v.examine(state)
 	if n, receipts := v.wanted.Round, state.Receipts[v.wanted.Round].All(); n != committed && len(receipts) > 0 {
-		go c.Blobs.KeepConsents(n, receipts) // no bank should wait for this, and a failure shows in the node's health
+		go c.Blobs.KeepConsents(n, round.ConsentsOf(receipts)) // no bank should wait for this, and a failure shows in the node's health
 	}
 	if before := v.objection.Swap(&objection); objection != nil && (before == nil || *before == nil) {
 		c.Log.Error("refusing to vouch", "error", objection)

@@ -152,7 +152,7 @@ func (d *daemon) makeModel() {
 		first, cacheBytes = d.first.node, cacheBytes/4
 	}
 	d.node = aggregator.New(aggregator.Config{
-		Self: d.config.Record(), AckKey: d.ackKey, Signer: d.kit.Credentials, Ledger: d.ledger,
+		Self: d.config.Record(), AckKey: d.ackKey, Signer: d.kit.Credentials, Ledger: d.ledger, RetiredAuthorities: d.kit.Credentials.RetiredAuthorities(),
 		Disk: blobs.ModelDisk(d.files, d.model()), MayStore: d.mayStore, First: first, Peers: d.peers,
 		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), CacheBytes: cacheBytes, Log: d.log,
 	})

@@ -120,6 +120,10 @@ func (x *cluster) ArchivedManifest(context.Context, round.Node, round.Number) ([
 	return nil, errors.ErrUnsupported
 }
 
+func (x *cluster) Consents(context.Context, round.Node, round.Number) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (x *cluster) Health(_ context.Context, of round.Node) (*api.Health, error) {
 	if x.nodes[of.Name].dead {
 		return nil, errors.New("no answer")

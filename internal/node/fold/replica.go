@@ -43,9 +43,10 @@ type runningSum struct {
 	*residue.Sum
 	expected residue.Fingerprint // what the sum's should be
 	receipts int
-	// entries are those of the receipts. The sum is named after them, and not after the
-	// ledger's present list, which a node that lies could have changed meanwhile.
+	// entries are those of the receipts, and rules what they were checked against. The sum is named
+	// after them, and not after the ledger's present records, which a node that lies could have changed.
 	entries []round.Entry
+	rules   round.Hash
 	missing []missingPiece
 }
 
@@ -79,7 +80,10 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 		return min(pause, recheckEvery), nil
 	}
 	isDue := held.Receipts < due
-	if r.running == nil || isDue && r.running.receipts > due {
+	if r.running == nil || r.running.rules != record.Rules() || isDue && r.running.receipts > due {
+		if err := state.CheckRound(record); err != nil {
+			return 0, err
+		}
 		if err := r.startFrom(ctx, record, held, receipts); err != nil {
 			return 0, err
 		}
@@ -111,7 +115,7 @@ func (r *replica) copyAgreed(ctx context.Context, state *round.State, record *ro
 	r.copyAfter = time.Time{}
 	receipts := state.Groups[r.id.GroupID].Receipts
 	for _, sum := range agreed {
-		if sum.Receipts > len(receipts) || sum.Entries != round.HashEntries(round.EntriesOf(receipts[:sum.Receipts])) {
+		if sum.Receipts > len(receipts) || sum.Entries != round.HashEntries(record.Rules(), round.EntriesOf(receipts[:sum.Receipts])) {
 			continue // only a forged ledger has such a sum
 		}
 		var failedWrite error
@@ -142,7 +146,7 @@ func (r *replica) deleteSuperseded(state *round.State, held round.PartialSum) {
 func (r *replica) startFrom(ctx context.Context, record *round.Round, held round.PartialSum, receipts []*round.Receipt) error {
 	r.running = nil
 	entries := round.EntriesOf(receipts[:min(held.Receipts, len(receipts))])
-	if held.Receipts > 0 && held.Entries != round.HashEntries(entries) {
+	if held.Receipts > 0 && held.Entries != round.HashEntries(record.Rules(), entries) {
 		return errors.New("the ledger no longer has the receipts that this node has added up")
 	}
 	var failure error
@@ -157,7 +161,7 @@ func (r *replica) startFrom(ctx context.Context, record *round.Round, held round
 			sum.AddSum(data)
 			buf = data
 		}
-		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts, entries: entries}
+		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts, entries: entries, rules: record.Rules()}
 		return buf
 	})
 	return errors.Join(err, failure)
@@ -255,7 +259,7 @@ func (r *replica) add(record *round.Round, receipt *round.Receipt, piece []byte)
 
 // storeRunningSum makes the running sum durable. Only then can it be reported.
 func (r *replica) storeRunningSum(ctx context.Context, record *round.Round) error {
-	partial := round.PartialSum{Shard: r.id.Shard, Receipts: r.running.receipts, Entries: round.HashEntries(r.running.entries)}
+	partial := round.PartialSum{Shard: r.id.Shard, Receipts: r.running.receipts, Entries: round.HashEntries(r.running.rules, r.running.entries)}
 	var data []byte
 	var malformed error
 	if err := r.work(ctx, func(buf []byte) []byte {

@@ -92,12 +92,12 @@ func (r *resultReplica) readySums(state *round.State, record *round.Round) (read
 			candidates = []round.PartialSum{r.Files.Partial(sum.id)}
 		}
 		last := slices.IndexFunc(candidates, func(c round.PartialSum) bool {
-			return c.Receipts == len(entries) && c.Entries == round.HashEntries(entries)
+			return c.Receipts == len(entries) && c.Entries == round.HashEntries(record.Rules(), entries)
 		})
 		if !known || len(entries) > 0 && last < 0 {
 			continue
 		}
-		sum.entries = round.HashEntries(entries)
+		sum.entries = round.HashEntries(record.Rules(), entries)
 		for _, e := range entries {
 			sum.partial, sum.weight = candidates[last], sum.weight+e.Weight
 		}

@@ -43,7 +43,7 @@ var access = map[string]string{
 	"GET /v1/orders":                                              "bank operator",
 	"GET /v1/notices":                                             "bank operator",
 	"POST /v1/complaints":                                         "bank",
-	"GET /v1/rounds/{round}/consents":                             "operator",
+	"GET /v1/rounds/{round}/consents":                             "operator node",
 	"GET /v1/orders/tip":                                          "operator",
 	"POST /v1/orders":                                             "operator",
 	"GET /v1/ledger":                                              "operator",

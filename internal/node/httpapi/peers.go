@@ -91,6 +91,15 @@ func (p *Peers) ArchivedManifest(ctx context.Context, from round.Node, n round.N
 	return conn.PeerManifest(ctx, n)
 }
 
+// Consents implements aggregator.Peers.
+func (p *Peers) Consents(ctx context.Context, from round.Node, n round.Number) ([]byte, error) {
+	conn, err := p.conn(from)
+	if err != nil {
+		return nil, err
+	}
+	return conn.Consents(ctx, n)
+}
+
 // Health implements aggregator.Peers. It tries even a suspect node, so that
 // the status shows one that is back as soon as it is.
 func (p *Peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {

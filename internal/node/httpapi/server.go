@@ -61,6 +61,7 @@ var (
 	operators  = []identity.Role{identity.Operator}
 	nodes      = []identity.Role{identity.Node}
 	members    = []identity.Role{identity.Bank, identity.Operator}
+	auditors   = []identity.Role{identity.Operator, identity.Node}
 	anyone     = []identity.Role{identity.Bank, identity.Operator, identity.Node, identity.Holder}
 	keyHolders = []identity.Role{identity.Holder}
 )
@@ -95,7 +96,7 @@ var Routes = []Route{
 
 	{"GET /v1/overview", operators, (*Server).overview},
 	{"GET /v1/rounds/{round}/shards/{shard}/sum", operators, (*Server).sum},
-	{"GET /v1/rounds/{round}/consents", operators, (*Server).consents},
+	{"GET /v1/rounds/{round}/consents", auditors, (*Server).consents},
 	{"GET /v1/orders/tip", operators, (*Server).tip},
 	{"POST /v1/orders", operators, (*Server).order},
 	{"GET /v1/ledger", operators, (*Server).snapshot},
@@ -122,9 +123,19 @@ func New(c Config) *Server {
 	s.mux.HandleFunc(modelPattern, s.routeToModel())
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		c := &call{w: w, Request: r}
-		s.refuse(c, cmp.Or(c.checkProtocol(), error(refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version"))))
+		s.refuse(c, s.unknownEndpoint(c))
 	})
 	return s
+}
+
+// unknownEndpoint meters its caller too, or a bank could repeat such calls for free.
+func (s *Server) unknownEndpoint(c *call) error {
+	if c.caller, _ = s.Credentials.Peer(c.TLS); c.caller.Role == identity.Bank {
+		if err := s.Admission.ChargeCall(c.Context(), c.bank(), s.loadOf(s.state().Newest), 0); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(c.checkProtocol(), error(refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version")))
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
@@ -159,8 +170,13 @@ func (s *Server) authorize(route Route, c *call) error {
 	if c.caller.Role != identity.Node {
 		s.Node.Status.SawCertificate(c.caller, c.TLS.PeerCertificates[0].NotAfter)
 	}
-	// A ping says only that the process runs, and must wait for nothing.
+	// A ping says only that the process runs, and waits for nothing but its own meter.
 	if route.Pattern == pingPattern {
+		if c.caller.Role == identity.Bank {
+			if err := s.Admission.ChargePing(c.Context(), c.bank()); err != nil {
+				return err
+			}
+		}
 		return c.checkRevoked(s.state())
 	}
 	// The meter comes first, so that forbidden calls cannot be repeated for free.

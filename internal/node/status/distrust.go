@@ -40,3 +40,13 @@ func complaints(state *round.State, withNames bool) (sentences []string) {
 	}
 	return sentences
 }
+
+// unrevokedAuthorities has a sentence for each retired authority whose certificates can still sign.
+func (s *Service) unrevokedAuthorities(state *round.State) (sentences []string) {
+	for _, serial := range s.RetiredAuthorities {
+		if !state.Revoked.Has(round.Revocation{Serial: serial}) {
+			sentences = append(sentences, fmt.Sprintf("A retired authority's certificates can still sign: run 'sealedsum revoke --serial %s'.", serial))
+		}
+	}
+	return sentences
+}

@@ -36,6 +36,8 @@ type Config struct {
 	Relay   *relay.Relay
 	Peers   control.Peers
 	Log     *slog.Logger
+	// RetiredAuthorities are those in the node's kit, by their serial numbers.
+	RetiredAuthorities []string
 }
 
 // Service describes the node and the cluster.
@@ -116,7 +118,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	}
 	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes, Warnings: warnings(nodes)}
 	isSurveyed := slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Health != nil })
-	status.Warnings = append(complaints(state, isSurveyed), status.Warnings...)
+	status.Warnings = slices.Concat(complaints(state, isSurveyed), status.Warnings, s.unrevokedAuthorities(state))
 	if tampering := s.Tampering(state); tampering != "" {
 		status.Warnings = slices.Insert(status.Warnings, 0, tampering)
 	}

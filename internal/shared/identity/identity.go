@@ -42,6 +42,8 @@ type Identity struct {
 	Role   Role   `json:"role"`
 	Name   string `json:"name"`
 	Serial string `json:"serial"` // of the certificate, in lower-case hexadecimal
+	// Authority is the serial number of the authority's certificate. Only the signer of a verified signature has it.
+	Authority string `json:"-"`
 }
 
 func (id Identity) String() string { return string(id.Role) + " " + id.Name }

@@ -119,7 +119,9 @@ func TestSignatures(t *testing.T) {
 	stranger := issue(t, must.Get(NewAuthority("theirs")), Subject{Role: Node, Name: "node-1"})
 	message := []byte("round 7")
 	good := must.Get(node.Sign("manifest", message))
-	if by := must.Get(bank.VerifyNode("manifest", message, good)); by != node.Self() {
+	want := node.Self()
+	want.Authority = a.nodes.active[0].SerialNumber.Text(16)
+	if by := must.Get(bank.VerifyNode("manifest", message, good)); by != want {
 		t.Errorf("signed by %v", by)
 	}
 	for name, s := range map[string]Signature{

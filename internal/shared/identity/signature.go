@@ -85,10 +85,14 @@ func (c *Credentials) signerOf(der []byte) (by signer, err error) {
 	if err != nil {
 		return by, err
 	}
-	if by.Identity, err = c.issued(cert); err != nil {
+	if by.Identity, err = Of(cert); err != nil {
 		return by, err
 	}
-	by.NotAfter = cert.NotAfter
+	authority := issuerAmong(cert, c.of(by.Role).all())
+	if authority == nil {
+		return by, errNotIssued(by.Identity)
+	}
+	by.Authority, by.NotAfter = authority.SerialNumber.Text(16), cert.NotAfter
 	by.key, err = publicKey(cert.PublicKey)
 	return by, err
 }

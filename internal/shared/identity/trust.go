@@ -99,23 +99,42 @@ func (t *trust) write(dir string, writeFile func(string, []byte, fs.FileMode) er
 // rotation. It ignores dates.
 func (t *trust) issued(cert *x509.Certificate) (Identity, error) {
 	id, err := Of(cert)
-	if err == nil && !signedByAny(cert, t.of(id.Role).all()) {
-		return Identity{}, fmt.Errorf("the certificate of %s was not issued by this federation", id)
+	if err == nil && issuerAmong(cert, t.of(id.Role).all()) == nil {
+		return Identity{}, errNotIssued(id)
 	}
 	return id, err
+}
+
+func errNotIssued(id Identity) error {
+	return fmt.Errorf("the certificate of %s was not issued by this federation", id)
+}
+
+// RetiredAuthorities returns the serial numbers of the authorities that open no more connections.
+// What they certified can still sign until an operator revokes those numbers.
+func (t *trust) RetiredAuthorities() (serials []string) {
+	for _, cert := range slices.Concat(t.nodes.retired, t.members.retired) {
+		serials = append(serials, cert.SerialNumber.Text(16))
+	}
+	return serials
 }
 
 // usable is issued for a certificate that is to open connections.
 func (t *trust) usable(cert *x509.Certificate) (Identity, error) {
 	id, err := t.issued(cert)
-	if err == nil && !signedByAny(cert, t.of(id.Role).active) {
+	if err == nil && issuerAmong(cert, t.of(id.Role).active) == nil {
 		return Identity{}, fmt.Errorf("the certificate of %s is from a retired authority: renew it with 'sealedsum cert request'", id)
 	}
 	return id, err
 }
 
-func signedByAny(cert *x509.Certificate, authorities []*x509.Certificate) bool {
-	return slices.ContainsFunc(authorities, func(ca *x509.Certificate) bool { return cert.CheckSignatureFrom(ca) == nil })
+// issuerAmong returns the authority that signed a certificate, or nil.
+func issuerAmong(cert *x509.Certificate, authorities []*x509.Certificate) *x509.Certificate {
+	for _, authority := range authorities {
+		if cert.CheckSignatureFrom(authority) == nil {
+			return authority
+		}
+	}
+	return nil
 }
 
 func poolOf(certs ...*x509.Certificate) *x509.CertPool {

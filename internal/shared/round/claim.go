@@ -89,6 +89,10 @@ func (p *Policy) CheckRound(r *Round) error {
 	if _, abandoned := p.Gaps.Of(r.Number); abandoned {
 		return fmt.Errorf("the ledger has a record of round %d, which an operator gave up", r.Number)
 	}
+	// Banks send an abandoned round's updates again, so the two sums must never lie on one chain.
+	if _, abandoned := p.Gaps.Of(r.Previous); abandoned {
+		return fmt.Errorf("the ledger's record of round %d follows round %d, which an operator gave up", r.Number, r.Previous)
+	}
 	return nil
 }
 
@@ -108,25 +112,4 @@ func appendSignature(b []byte, s identity.Signature) []byte {
 
 func (d *decoder) signature() identity.Signature {
 	return identity.Signature{Certificate: d.section(), Value: d.section()}
-}
-
-// EncodeConsents returns what an audit needs of some receipts, beside their manifest.
-func EncodeConsents(receipts []*Receipt) (b []byte) {
-	for _, receipt := range receipts {
-		b = receipt.Consent.appendTo(appendSection(b, []byte(receipt.Bank)))
-	}
-	return b
-}
-
-// AuditConsents adds to signed each bank of a full manifest whose signature of its
-// entry is among the consents. It passes over any other, since a node may lie.
-func (m *Manifest) AuditConsents(v Verifier, consents []byte, signed map[Bank]bool) {
-	for d := (&decoder{rest: consents}); len(d.rest) > 0; {
-		bank, consent := Bank(d.section()), d.consent()
-		if entry, listed := m.Entry(bank); listed && !signed[bank] {
-			if _, err := consent.verify(v, m.Federation, m.Key.ID, m.Round, m.Terms(), entry); err == nil {
-				signed[bank] = true
-			}
-		}
-	}
 }

@@ -32,6 +32,17 @@ func (o *Order) notice(before Hash, signed *SignedOrder) (Notice, bool) {
 	return n, n.Revoked != nil || o.Resume
 }
 
+// Before returns the notice as it is known from the manifest of round n. An operator
+// takes an order's moment from the ledger, so a node that forges that could put its own
+// revocation off for ever, or have a restore lose every round to come.
+func (n Notice) Before(round Number) Notice {
+	n.At.Latest = min(n.At.Latest, round-1)
+	if n.Revoked == nil {
+		n.At.Newest = min(n.At.Newest, round-1)
+	}
+	return n
+}
+
 // ReadNotices checks orders, from the first notice on, until their running hash is
 // the one that a manifest names. It ignores those after that, for which no node has vouched.
 func ReadNotices(v Verifier, genesis Hash, orders []*SignedOrder, until Hash) ([]Notice, error) {

@@ -180,6 +180,11 @@ func (o *Order) String() string {
 	return fmt.Sprintf("resume with round %d, from a backup whose latest round is %d", o.from(), o.At.Latest)
 }
 
+// GivesUp reports whether the order abandons round n, or confirms that a restore has lost it.
+func (o *Order) GivesUp(n Number) bool {
+	return o.Abandon != nil && o.Abandon.Round == n || o.Resume && n > o.At.Latest && n <= o.At.Newest
+}
+
 // revocation returns what the order revokes, if anything.
 func (o *Order) revocation() (Revocation, bool) {
 	switch {

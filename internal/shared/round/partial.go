@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -24,9 +25,17 @@ type PartialSum struct {
 	Fingerprint residue.Fingerprint `json:"fingerprint"`
 }
 
-// HashEntries names a list of receipts.
-func HashEntries(entries []Entry) Hash {
-	var buf []byte
+// Rules names all that a replica checks a receipt against, of a round's record: the
+// key, the terms and the number of shards. It never changes unless a node lies.
+func (r *Round) Rules() Hash {
+	return HashOf(r.Key.ID[:], binary.BigEndian.AppendUint32(r.Terms().appendTo(nil), uint32(len(r.Placement))))
+}
+
+// HashEntries names a list of receipts that passed under some Rules. A node in another
+// group never sees those receipts, and knows only from this name that their banks
+// agreed to the terms that it is about to vouch for.
+func HashEntries(rules Hash, entries []Entry) Hash {
+	buf := rules[:]
 	for _, e := range entries {
 		buf = e.appendTo(buf)
 	}

@@ -24,7 +24,8 @@ type Verifier interface {
 }
 
 // Revocation bars, for good, either one certificate, by Serial, or every
-// certificate of one holder, by Role and Name.
+// certificate of one holder, by Role and Name. The serial number of an authority
+// bars all that it has certified, or ever will.
 type Revocation struct {
 	Role   string `json:"role,omitempty"`
 	Name   string `json:"name,omitempty"`
@@ -60,7 +61,7 @@ func (all Revocations) covers(r Revocation, at Moment) bool {
 
 // check refuses a certificate that was revoked at a moment for which counts is true.
 func (all Revocations) check(id identity.Identity, counts func(Moment) bool) error {
-	for _, r := range []Revocation{{Role: string(id.Role), Name: id.Name}, {Serial: id.Serial}} {
+	for _, r := range []Revocation{{Role: string(id.Role), Name: id.Name}, {Serial: id.Serial}, {Serial: id.Authority}} {
 		if at, revoked := all[r]; revoked && counts(at) {
 			return refusal.New(refusal.Forbidden, "%s has been revoked for good; ask the operator for a new kit", r)
 		}

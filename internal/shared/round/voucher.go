@@ -69,7 +69,7 @@ func (s *State) Basis(r *Round) Hash {
 	groups := make([]Hash, len(r.Groups))
 	for group := range groups {
 		entries, _ := s.GroupEntries(GroupID{r.Number, group})
-		groups[group] = HashEntries(entries)
+		groups[group] = HashEntries(r.Rules(), entries)
 	}
 	return BasisOf(len(r.Placement), groups)
 }

@@ -10,6 +10,7 @@ import selectors
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -28,6 +29,8 @@ _starting = threading.Lock()
 os.register_at_fork(
     before=_starting.acquire, after_in_parent=_starting.release, after_in_child=_starting.release
 )
+
+_warned = set[tuple[str, str]]()
 
 
 def flags(**values: object) -> list[str]:
@@ -122,7 +125,12 @@ class Command:
     def log_warnings(self) -> None:
         """Passes on what a command that succeeded wrote to standard error."""
         for line in self._log:
-            log.warning("%s", line)
+            # Every command warns of the same certificate, and a bank that waits runs one every second.
+            today = (line, time.strftime("%F"))
+            if today not in _warned:
+                log.warning("%s", line)
+            if line.startswith("warning: the certificate"):
+                _warned.add(today)
 
     def _answered(self) -> bool:
         """The answer is one line, and the last thing that a command writes."""

@@ -7,7 +7,7 @@ from sealedsum._bank import Bank
 from sealedsum._records import Aggregate, Receipt, Status
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import Deadline, log
-from sealedsum.errors import Abandoned, Duplicate, Expired, NotPublished, RoundClosed
+from sealedsum.errors import Abandoned, Duplicate, Expired, NotPublished, RoundClosed, Unavailable
 
 
 @dataclass(frozen=True)
@@ -25,6 +25,9 @@ class Rounds:
         # The round to which the current update was sent. The answer may have been lost, so the update
         # goes to no other round until we know that this one did not take it.
         self._sent_to: int | None = None
+        # The round that refused the current update. That is only one node's word.
+        self._refused_by: int | None = None
+        self._published = 0  # The cluster has said that this round, or a later one, has published.
 
     @property
     def has_sent(self) -> bool:
@@ -34,10 +37,27 @@ class Rounds:
     def status(self, deadline: Deadline) -> Status:
         return deadline.persist(self.bank.name, self.bank.status)
 
+    def expect(self, round: int) -> None:
+        """Holds the cluster to its word that a round, or a later one, has published.
+
+        A node could otherwise hand back the base that the banks have just trained from. They would send
+        nearly the same updates to a second round, and the difference of the two would show who joined.
+        """
+        self._published = max(self._published, round)
+
+    def _fetch_latest(self, wait: float = 0) -> Aggregate:
+        aggregate = self.bank.fetch(wait=wait)
+        if aggregate.manifest.round < self._published:
+            raise Unavailable(
+                f"a node names round {aggregate.manifest.round} as the latest, after saying that a later one "
+                "had published; tell the operator if this goes on"
+            )
+        return aggregate
+
     def latest(self, deadline: Deadline) -> Aggregate | None:
         """Returns the latest aggregate, or None if no round has published."""
         try:
-            return deadline.persist(self.bank.name, self.bank.fetch)
+            return deadline.persist(self.bank.name, self._fetch_latest)
         except NotPublished:
             return None
 
@@ -55,6 +75,8 @@ class Rounds:
             if self._sent_to is None:
                 status = self.status(deadline)
                 if status.latest_published > stale_after:
+                    self._refused_by = None
+                    self.expect(stale_after + 1)
                     return LeftOut(f"round {status.latest_published} published before the update was ready")
                 if status.open_round is None or not ready(status):
                     if not deadline.left():
@@ -63,7 +85,11 @@ class Rounds:
                         )
                     deadline.pause()
                     continue
-                self._sent_to = status.open_round
+                if (refused_by := self._refused_by) and self._may_be_in(refused_by, deadline):
+                    self._refused_by = None
+                    self.expect(refused_by)
+                    return LeftOut(f"round {refused_by} refused the update, and yet may have it")
+                self._sent_to, self._refused_by = status.open_round, None
             try:
                 return self.bank.submit(update, round=self._sent_to, weight=weight, wait=deadline.left())
             except Duplicate as duplicate:
@@ -74,8 +100,21 @@ class Rounds:
                 return duplicate.receipt
             except (RoundClosed, Abandoned, Expired) as error:
                 log.warning("%s is left out of round %d: %s", self.bank.name, self._sent_to, error)
-                self._sent_to = None
+                self._sent_to, self._refused_by = None, self._sent_to
                 deadline.pause()
+
+    def _may_be_in(self, round: int, deadline: Deadline) -> bool:
+        """Checks a refusal against what two nodes or an operator have signed.
+
+        A node that lies could file the updates that it claims to refuse. If they then went to a second
+        round too, with one more bank, the difference of the two averages would be that bank's update.
+        """
+        try:
+            return self.bank.name in self.bank.fetch(round, wait=deadline.left()).manifest.banks
+        except Abandoned:
+            return False
+        except Expired:
+            return True
 
     def exchange(
         self,
@@ -101,7 +140,9 @@ class Rounds:
             return outcome, aggregate
 
     def _fetch(self, round: int | None, deadline: Deadline) -> Aggregate:
-        try:
-            return self.bank.fetch(round, wait=deadline.left())
-        except Expired:  # The bank was cut off for so long that its round is no longer kept.
-            return self.bank.fetch(wait=deadline.left())
+        if round is not None:
+            try:
+                return self.bank.fetch(round, wait=deadline.left())
+            except Expired:  # The bank was cut off for so long that its round is no longer kept.
+                self.expect(round)
+        return deadline.persist(self.bank.name, lambda: self._fetch_latest(deadline.left()))

@@ -90,6 +90,8 @@ class Task:
                 return member.bank.fetch(after, wait=deadline.left())
             except Abandoned:
                 log.warning("%s: round %d was abandoned, and its updates are lost", member.bank.name, after)
+        else:
+            member.rounds.expect(after)
         return member.catch_up(deadline, self._options.initial_from, self._options.initial_weight)
 
     def _replace(self, tensors: Model) -> None:

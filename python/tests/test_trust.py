@@ -1,0 +1,57 @@
+"""What a bank does about a node that lies, and about its own certificate."""
+
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from sealedsum import Bank, LocalCluster, Receipt, RoundClosed, Status, Unavailable
+from sealedsum._rounds import LeftOut, Rounds
+from sealedsum._waiting import Deadline
+from support import PATIENCE_S, command, make_base
+
+
+class Deceived(Bank):
+    """A bank whose node files its update, says that it came too late, and hides that the round published."""
+
+    def submit(self, *args: Any, **options: Any) -> Receipt:
+        receipt = super().submit(*args, **options)
+        assert receipt.round == 1, "the same update went to a second round"
+        self.fetch(1, wait=PATIENCE_S)
+        raise RoundClosed("round 1 is closed")
+
+    def status(self) -> Status:
+        return replace(super().status(), latest_published=0)
+
+
+def test_a_false_refusal_does_not_put_an_update_into_two_rounds(cluster: LocalCluster) -> None:
+    first, second = cluster.banks()
+    second.submit(make_base(2), round=1, weight=1, wait=PATIENCE_S)
+    outcome = Rounds(Deceived(first.kit)).submit(make_base(1), 1, Deadline(PATIENCE_S), stale_after=0)
+    assert isinstance(outcome, LeftOut)
+
+
+def test_a_bank_does_not_go_on_from_an_older_round_than_it_was_told_of(cluster: LocalCluster) -> None:
+    banks = cluster.banks()
+    for bank in banks:
+        bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
+    banks[0].fetch(1, wait=PATIENCE_S)
+    rounds = Rounds(banks[0])
+    rounds.expect(2)
+    with pytest.raises(Unavailable, match="names round 1 as the latest"):
+        rounds.latest(Deadline(0))
+
+
+def test_a_certificate_that_ends_soon_is_logged_once(
+    cluster: LocalCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    kit, request, cert = cluster.banks()[0].kit, tmp_path / "request.pem", tmp_path / "cert.pem"
+    command("cert", "request", "--kit", kit, "--out", request)
+    renewal = ["--renews", Path(kit) / "cert.pem", "--lifetime", "24h", "--out", cert, request]
+    command("cert", "sign", "--authority", cluster.dir / "authority", *renewal)
+    command("cert", "install", "--kit", kit, cert)
+    bank = Bank(kit)
+    bank.status()
+    bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
+    assert caplog.text.count("the certificate of bank bank-0001 expires at") == 1
