@@ -131,6 +131,25 @@ func TestHoldersOpenARoundWithSeveralGroups(t *testing.T) {
 	}
 }
 
+func TestAHolderWithAnOldDiskSitsOutOneRound(t *testing.T) {
+	c := withHolders(t, 4)
+	submitConstant(t, c, 1, 0, 0.5)
+	must.Do(c.Kill("holder-2"))
+	for _, shares := range must.Get(filepath.Glob(must.Get(c.Node("holder-2")).DataDir + "/shares/*")) {
+		must.Do(os.RemoveAll(shares))
+	}
+	must.Do(c.Start(clustertest.Context(t), "holder-2"))
+	for i := 1; i < 4; i++ {
+		submitConstant(t, c, 1, i, 0.5)
+	}
+	wantAverage(t, c, 1, 0.5)
+	must.Do(c.Kill("holder-1"))
+	for i := range 4 {
+		submitConstant(t, c, 2, i, 0.25)
+	}
+	wantAverage(t, c, 2, 0.25)
+}
+
 func TestAHolderWithAnEmptyDiskTakesNoPart(t *testing.T) {
 	c := withHolders(t, 4)
 	submitConstant(t, c, 1, 0, 0.5)

@@ -71,3 +71,10 @@ lets any bank collude.
 The screen's check sums cannot see a value that hides in the rounding of 4,888 check slots, which is about four times the error
 bound. With the usual limit, a cheat could pass the screen and still make every bank refuse the round. With holders the limit is a
 thirty-second of the bound. A wrong sum still fails it in all but 2^-20 of ciphertexts.
+
+## Five sketch, not ten
+
+A holder's sketch of 5 million parameters took 89 to 105 ms on a busy machine, over half of it in the inverse transform. At 10,000 banks in two
+minutes that is about 8 cores, if every holder sketches every upload. At first they did, and a verdict needed seven agreeing parts. But any one holder can
+already help a cheat, by telling it the challenge, or frame a bank, by saying that its share is bad. So seven bought nothing. Now the five least busy holders
+sketch, while the replicas sketch the pieces. That costs one more round trip, and halves the holders' work.

@@ -1,0 +1,153 @@
+package holder
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+const testBanks, testQuorum = 4, 3
+
+// panel is five of seven holders, of whom two may be corrupt, with one upload from each bank.
+type panel struct {
+	holders   []*Holder
+	envelopes []*holders.Envelope
+}
+
+func newPanel(t *testing.T) *panel {
+	p, kits, terms := &panel{}, roundtest.New(), round.Terms{Quorum: testQuorum}
+	var cards []holders.Card
+	for i := range 7 {
+		dir := t.TempDir()
+		card, _, err := Init(dir, fmt.Sprint("holder-", i))
+		must.Do(err)
+		cards = append(cards, card)
+		p.holders = append(p.holders, must.Get(Open(Config{Dir: dir, Credentials: kits.Operator("any"), Terms: terms, Log: slog.New(slog.DiscardHandler)})))
+	}
+	request := plan.Request{Profile: plan.Compact, Parameters: 10, Bound: 8, TotalWeight: 10, LargestCap: 1, NormLimit: 5}
+	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request)))).WithHolders(must.Get(sharing.NewPanel(cards, 5))))
+	for i := range testBanks {
+		upload := sharing.Upload{Round: 1, Bank: kits.Bank(round.Bank(fmt.Sprint("bank-", i))), Weight: 1, Terms: terms}
+		_, envelope, err := sharing.NewEncryptor(key, key.Round("", 1), upload)
+		must.Do(err)
+		p.envelopes = append(p.envelopes, envelope)
+	}
+	for seat := range p.holders {
+		for _, e := range p.envelopes {
+			if a := p.ask(seat, holders.Call{Check: &holders.Check{Charter: &e.Charter, Share: holders.Share{Header: e.Header, Sealed: e.Sealed[seat]}}}); a.Refusal != nil {
+				t.Fatal(a.Refusal)
+			}
+		}
+	}
+	return p
+}
+
+func (p *panel) ask(seat int, call holders.Call) holders.Answer {
+	call.Scope = p.envelopes[0].Header.Scope
+	return p.holders[seat].Answer(call)
+}
+
+func (p *panel) restart(seat int) { p.holders[seat] = must.Get(Open(p.holders[seat].Config)) }
+
+func (p *panel) votePath(seat int) string { return filepath.Join(p.holders[seat].Dir, "votes", "1") }
+
+// without lists every bank but one, if there is such a bank.
+func (p *panel) without(bank int) (banks []holders.Listed) {
+	for i, e := range p.envelopes {
+		if i != bank {
+			banks = append(banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
+		}
+	}
+	return banks
+}
+
+// setsOpened plays lying nodes that ask for two sets in a random order, show any votes that they
+// have for either, and crash holders. Some holders come back with an old disk, and so vote again.
+func (p *panel) setsOpened(random *rand.Rand, forgetful int) int {
+	for seat := range p.holders {
+		os.Remove(p.votePath(seat))
+		p.restart(seat)
+	}
+	sets := [2][]holders.Listed{p.without(-1), p.without(random.IntN(testBanks))}
+	votes, opened := [2]map[int][]byte{{}, {}}, map[int]bool{}
+	for range 80 {
+		seat, set := random.IntN(len(p.holders)), random.IntN(2)
+		if random.IntN(3) == 0 {
+			if seat < forgetful {
+				os.Remove(p.votePath(seat))
+			}
+			p.restart(seat)
+		}
+		a := p.ask(seat, holders.Call{Open: &holders.Open{Banks: sets[set], Votes: votes[(set+random.IntN(8)/7)%2]}})
+		if a.Vote != nil {
+			votes[set][seat] = a.Vote
+		}
+		if a.Sum != nil {
+			opened[set] = true
+		}
+	}
+	return len(opened)
+}
+
+func TestRandomCallsAndCrashesOpenOneSetAtMost(t *testing.T) {
+	p := newPanel(t)
+	var counts []int
+	for seed := range uint64(20) {
+		counts = append(counts, p.setsOpened(rand.New(rand.NewPCG(seed, 0)), 2))
+	}
+	if slices.Max(counts) != 1 {
+		t.Errorf("sets opened, by seed: %v", counts)
+	}
+	// The same nodes do find two sets once too many holders forget their votes.
+	for seed := uint64(0); p.setsOpened(rand.New(rand.NewPCG(seed, 0)), 5) < 2; seed++ {
+		if seed == 20 {
+			t.Fatal("the attack never works, so this test shows nothing")
+		}
+	}
+}
+
+func TestAHolderDoesNotVoteUnlessItCanRecordThat(t *testing.T) {
+	p, ballot := newPanel(t), new(holders.Open)
+	ballot.Banks = p.without(-1)
+	must.Do(os.RemoveAll(filepath.Dir(p.votePath(0))))
+	if a := p.ask(0, holders.Call{Open: ballot}); a.Vote != nil {
+		t.Error("a holder voted although its disk failed")
+	}
+	p.ask(1, holders.Call{Open: ballot})
+	must.Do(os.WriteFile(p.votePath(1), nil, 0o600))
+	p.restart(1)
+	if a := p.ask(1, holders.Call{Open: ballot}); a.Vote != nil {
+		t.Error("a holder voted although the record of its vote had rotted")
+	}
+}
+
+func TestARottenShareIsNotUsedAndNotBlamedOnItsBank(t *testing.T) {
+	p := newPanel(t)
+	e := p.envelopes[0]
+	path := p.holders[0].disk.roundPath(e.Header.Scope, e.Header.ID().String()+".json")
+	text := must.Get(os.ReadFile(path))
+	text[len(text)/2] ^= 1
+	must.Do(os.WriteFile(path, text, 0o600))
+	p.restart(0)
+	ballot := holders.Call{Open: &holders.Open{Banks: p.without(-1)}}
+	if a := p.ask(0, ballot); a.Refusal == nil || a.Refusal.Code != refusal.NotHeld || p.holders[0].Counts.Rejected.Load() != 0 {
+		t.Errorf("with a rotten share: %v", a.Refusal)
+	}
+	p.ask(0, holders.Call{Keep: &holders.Keep{Charter: &e.Charter, Shares: []holders.Share{{Header: e.Header, Sealed: e.Sealed[0]}}}})
+	if a := p.ask(0, ballot); a.Vote == nil {
+		t.Errorf("with the share given back: %v", a.Refusal)
+	}
+}
