@@ -55,6 +55,25 @@ type playing struct {
 	uploading atomic.Int64
 	// waits and transfers have a place for each bank that this process has the sockets for.
 	waits, transfers *semaphore.Weighted
+	// downloads begins when the first bank has the manifest.
+	downloads     cpuSpan
+	firstManifest sync.Once
+}
+
+// cpuSpan is the start of a stretch of time, by the clock and by this process's use of its cores.
+type cpuSpan struct {
+	began time.Time
+	cpu   time.Duration
+}
+
+func startCPUSpan() cpuSpan { return cpuSpan{time.Now(), actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)} }
+
+// share is the mean use of the cores since then, or 0 if the span never began.
+func (s cpuSpan) share() float64 {
+	if s.began.IsZero() {
+		return 0
+	}
+	return float64(actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-s.cpu) / float64(time.Since(s.began)) / float64(runtime.GOMAXPROCS(0))
 }
 
 // generate plays the whole run, in step with the coordinator.
@@ -200,7 +219,7 @@ func (g *generator) play(ctx context.Context, p *playing, parts []workload.Part,
 	p.uploading.Store(int64(len(g.banks)))
 	p.HoldBack.Update(fault.Hold{All: slices.ContainsFunc(g.w.Faults, func(f workload.Fault) bool { return f.At.Kind == workload.AtDownload && f.Rounds.Has(p.n) })})
 	g.playing.Store(p)
-	cpuBefore := actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+	whole := startCPUSpan()
 
 	turns := make([]*actor.Turn, len(g.banks))
 	var banks sync.WaitGroup
@@ -215,7 +234,7 @@ func (g *generator) play(ctx context.Context, p *playing, parts []workload.Part,
 	}
 	p.Background.Go(func() { r.Stalled = p.addStalled(turns, round.SpanOf(g.Share.Index, g.Share.Of, g.Stalled).Count) })
 	banks.Wait()
-	r.CPUShare = float64(actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpuBefore) / float64(p.Now()-p.opened) / float64(runtime.GOMAXPROCS(0))
+	r.CPUShare, r.DownloadCPUShare = whole.share(), p.downloads.share()
 	p.giveUp()
 	p.Background.Wait()
 
@@ -240,6 +259,7 @@ func (p *playing) playBank(t *actor.Turn, deadline time.Duration) {
 		clock.Sleep(uploading, p.opened+deadline-p.Now())
 		var publication *remote.Publication
 		if p.withSockets(t, p.waits, func() { publication = t.Await(p.Over) }); publication != nil {
+			p.firstManifest.Do(func() { p.downloads = startCPUSpan() })
 			p.withSockets(t, p.transfers, func() { t.Download(p.Over, publication) })
 		}
 	})

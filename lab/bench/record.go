@@ -66,6 +66,8 @@ type RoundRecord struct {
 	Encrypted    int     `json:"encrypted"`
 	// CPUShare is the generator's mean use of its cores while the clock ran.
 	CPUShare float64 `json:"cpu_share"`
+	// DownloadCPUShare is the same from its first manifest on.
+	DownloadCPUShare float64 `json:"download_cpu_share"`
 	// ShortOfFiles says that its limit on open files held a bank up.
 	ShortOfFiles bool `json:"short_of_files,omitempty"`
 	// Stalled is the mean number of added stalled connections while banks were sending.

@@ -79,10 +79,11 @@ type RoundReport struct {
 	// WireRefusals counts every refused call.
 	WireRefusals map[refusal.Code]int `json:"wire_refusals"`
 
-	SlowestReaders   []Timeline `json:"slowest_readers"`
-	SlowestReceipts  []Timeline `json:"slowest_receipts"`
-	GeneratorCPU     float64    `json:"generator_cpu_share"` // of the busiest
-	StalledConnCount float64    `json:"stalled_connections,omitempty"`
+	SlowestReaders       []Timeline `json:"slowest_readers"`
+	SlowestReceipts      []Timeline `json:"slowest_receipts"`
+	GeneratorCPU         float64    `json:"generator_cpu_share"` // of the busiest
+	GeneratorDownloadCPU float64    `json:"generator_download_cpu_share"`
+	StalledConnCount     float64    `json:"stalled_connections,omitempty"`
 }
 
 // Spread is a time over banks. A percentile is the value at its nearest rank.
@@ -145,10 +146,14 @@ func (m *mergedRound) measure() RoundReport {
 		r.CloseS, r.CloseToPublishS = m.closedAt, max(m.seconds(seen.End)-m.closedAt, 0)
 	}
 	for _, g := range m.generators {
+		r.GeneratorDownloadCPU = max(r.GeneratorDownloadCPU, g.DownloadCPUShare)
 		r.GeneratorCPU, r.StalledConnCount = max(r.GeneratorCPU, g.CPUShare), r.StalledConnCount+g.Stalled
 	}
 	if r.GeneratorCPU > busyShare {
 		m.note("a generator used %.0f%% of its cores, and may have been the bottleneck", 100*r.GeneratorCPU)
+	}
+	if r.GeneratorDownloadCPU > busyShare && r.GeneratorCPU <= busyShare {
+		m.note("a generator used %.0f%% of its cores during the downloads, and may have been their bottleneck", 100*r.GeneratorDownloadCPU)
 	}
 	if slices.ContainsFunc(m.generators, func(g RoundRecord) bool { return g.ShortOfFiles }) {
 		m.note("banks waited for a generator's sockets: raise 'ulimit -n', or use more generators")
