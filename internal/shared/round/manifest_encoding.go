@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
@@ -153,6 +154,9 @@ func (m *Manifest) decodeBanks(b []byte) error {
 		return errors.New("manifest: the list of banks is not the one that the statement names")
 	}
 	d, name := &decoder{rest: b}, []byte{}
+	// The names share a few allocations, since a list may have tens of thousands.
+	var names strings.Builder
+	names.Grow(len(b))
 	m.Banks, m.Detail = make([]Entry, m.BankCount), Short
 	for i := range m.Banks {
 		shared, added := int(d.take(1)[0]), int(d.take(1)[0])
@@ -160,7 +164,10 @@ func (m *Manifest) decodeBanks(b []byte) error {
 			return errors.New("manifest: impossible name")
 		}
 		name = append(name[:shared], d.take(added)...)
-		m.Banks[i] = Entry{Bank: Bank(name), Weight: d.uvarint(), Nonce: Nonce(d.take(len(Nonce{})))}
+		names.Write(name)
+		e := &m.Banks[i]
+		e.Bank, e.Weight = Bank(names.String()[names.Len()-len(name):]), d.uvarint()
+		copy(e.Nonce[:], d.take(len(Nonce{})))
 	}
 	m.KeySums = d.keySums()
 	return d.finish("manifest: banks")
