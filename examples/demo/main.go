@@ -24,7 +24,7 @@ import (
 const (
 	banks      = 8
 	parameters = 5_000_000
-	tolerance  = 1e-3
+	tolerance  = 1e-5 // the default of `dev up`
 	victim     = "node-2"
 )
 
