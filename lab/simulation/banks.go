@@ -47,6 +47,10 @@ func (c client) takePart(r *round.Round, weight uint64) {
 			c.w.after(c.upTo(15*time.Second), again.submit)
 		}
 	}
+	if len(r.Groups) > 1 && c.chance(c.w.Mischief) {
+		stray := c.newUpload(r, weight)
+		c.w.after(c.upTo(time.Second), func() { stray.stray(r) })
+	}
 	if honest.submit(); c.chance(0.3) {
 		c.fetch(r.Number)
 	}
@@ -154,7 +158,7 @@ func (u *upload) lieOnce(r *round.Round) {
 		u.setPiece(shard, h, body)
 		u.w.oracle.expect(u.update)
 	}
-	if u.sendPiecesOnce(r) != nil {
+	if u.sendPiecesOnce(r, u.w.oracle.state.ReplicasFor(r, u.header.Bank)) != nil {
 		u.w.note("lie or its pieces refused", u.name, u.lie)
 		return
 	}
@@ -164,20 +168,27 @@ func (u *upload) lieOnce(r *round.Round) {
 	lie := pick(u.dice, claimLies...)
 	u.lie = lie.name
 	lie.tell(&u.claim, &u.claim.Pieces[shard])
-	state := u.w.oracle.state
-	err := u.claim.Sign(u.w.federation.Bank(round.Bank(u.name)), state.Genesis, r.Number, state.Terms)
-	node := remoteNode{u.client, u.anyNode().record.Name}
-	if u.w.unlocked(func() { _, err = node.Commit(u.w.ctx, r.Number, u.claim) }); err != nil {
+	if u.commitOnce(r, u.anyNode().record.Name) != nil {
 		u.w.note("lie refused", u.name, u.lie)
 	}
 }
 
+// commitOnce signs the claim as it is, and presents it to one node.
+func (u *upload) commitOnce(r *round.Round, at round.NodeName) error {
+	state := u.w.oracle.state
+	err := u.claim.Sign(u.w.federation.Bank(round.Bank(u.name)), state.Genesis, r.Number, state.Terms)
+	if err == nil {
+		u.w.unlocked(func() { _, err = remoteNode{u.client, at}.Commit(u.w.ctx, r.Number, u.claim) })
+	}
+	return err
+}
+
 // sendPiecesOnce sends the pieces as they are, which the real client would not.
-func (u *upload) sendPiecesOnce(r *round.Round) error {
+func (u *upload) sendPiecesOnce(r *round.Round, placement []round.ReplicaSet) error {
 	errs := make([]error, len(u.pieces))
 	var sending sync.WaitGroup
 	for shard, piece := range u.pieces {
-		node := remoteNode{u.client, pick(u.dice, u.w.oracle.state.ReplicasFor(r, u.header.Bank)[shard][:]...)}
+		node := remoteNode{u.client, pick(u.dice, placement[shard][:]...)}
 		sending.Go(func() {
 			u.claim.Pieces[shard].Acks, errs[shard] = node.PutPiece(u.w.ctx, r.Number, piece.Hash, "", piece.Data)
 		})

@@ -40,6 +40,25 @@ func (f files) holds(hash round.Hash) bool {
 	return false
 }
 
+func (f files) heldUntilRot(it *item) bool {
+	for _, c := range f {
+		if slices.Contains(c.rotted, it) {
+			return true
+		}
+	}
+	return false
+}
+
+// without returns the items in the files that others lacks, or has another version of.
+func (f files) without(others files) (items []*item) {
+	for name, c := range f {
+		if others[name] != c {
+			items = append(items, c.items...)
+		}
+	}
+	return items
+}
+
 // drive is a machine's disk.
 type drive struct {
 	// visible is what a process sees, and durable what is sure to outlast a
@@ -121,6 +140,7 @@ func (k disk) Put(name string, data []byte) error {
 		k.w.note("disk put failed", k.name, name)
 		return errIO
 	}
+	k.w.oracle.checkNotForged(k.machine, data)
 	c, old := k.w.oracle.identify(name, slices.Clone(data)), v.visible[name]
 	if v.visible[name] = c; old != nil {
 		k.w.oracle.checkDeletion(k.machine, name, old)

@@ -13,7 +13,7 @@ import (
 
 // drain replaces a machine in good order, while the other faults go on.
 func (w *world) drain(m *machine, _ dice, _ time.Duration) {
-	if len(w.machines) >= maxMachines || m.leaving {
+	if len(w.machines) >= w.maxMachines() || m.leaving {
 		return
 	}
 	m.leaving = true

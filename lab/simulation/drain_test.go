@@ -12,7 +12,7 @@ import (
 // copies of what it has of one kind rot, and it is drained at once.
 func rotThenDrain(seed uint64, kind string) Scenario {
 	s := NewScenario(seed)
-	s.Nodes, s.UsedRounds, s.Handicap, s.MishapRate, s.Mischief, s.Reckless = 4, 0, nil, 0, 0, false
+	s.Nodes, s.UsedRounds, s.Handicap, s.MishapRate, s.Mischief, s.Reckless, s.DoubleLoss = 4, 0, nil, 0, 0, false, false
 	s.Latency, s.StormRounds, s.StormLength = 2*time.Millisecond, 1, time.Minute
 	s.Settings.Manual, s.Settings.Quorum, s.Settings.Deadline, s.Settings.RetainRounds = false, len(s.Weights), 30*time.Second, 12
 	s.Settings.ReplaceAfter = time.Second

@@ -58,6 +58,7 @@ func (w *world) storm() {
 		f, m := pick(d, w.Faults...), pick(d, w.machines...)
 		strike := func() {
 			d := w.dice("strike", m.name)
+			w.harmed = true
 			w.note("fault: "+f.Name, m.name, "")
 			f.strike(w, m, d, d.upTo(pick(d, 100*time.Millisecond, 2*time.Second, 10*time.Second)))
 		}
@@ -140,21 +141,19 @@ func (w *world) blackOut(_ *machine, d dice, length time.Duration) {
 // destroy leaves a drive with other files, unless that would take the last
 // copy of something that no system could then get back.
 func (w *world) destroy(v *drive, left files) bool {
-	var gone []*item
-	for name, c := range v.durable {
-		if left[name] != c {
-			gone = append(gone, c.items...)
-		}
-	}
-	if slices.ContainsFunc(gone, func(it *item) bool { return !left.holds(it.hash) && w.oracle.isIrreplaceable(v, it) }) {
+	if slices.ContainsFunc(v.durable.without(left), func(it *item) bool { return !left.holds(it.hash) && w.oracle.isIrreplaceable(v, it) }) {
 		w.note("fault withheld", "", "")
 		return false
 	}
-	for _, it := range gone {
+	w.leaveDrive(v, left)
+	return true
+}
+
+func (w *world) leaveDrive(v *drive, left files) {
+	for _, it := range v.durable.without(left) {
 		v.destroyed[it.hash] = w.oracle.state.Revision
 	}
 	v.durable = maps.Clone(left)
-	return true
 }
 
 func (w *world) swapDisk(m *machine, left files, length time.Duration) {
@@ -206,7 +205,7 @@ func (w *world) rotFile(m *machine, name string, d dice) {
 
 // loseNode takes a machine away for good, and adds one if too few are left.
 func (w *world) loseNode(m *machine, d dice, _ time.Duration) {
-	if len(w.machines) >= maxMachines || !w.destroy(m.drive, files{}) {
+	if len(w.machines) >= w.maxMachines() || !w.destroy(m.drive, files{}) {
 		return
 	}
 	m.scrap()

@@ -40,6 +40,7 @@ func (w *world) handicap(f Fault) {
 			return
 		}
 	}
+	w.harmed = true
 	w.note("handicap: "+f.Name, m.name, "")
 	for w.oracle.state.Latest < w.lastRound {
 		if f.strike(w, m, d, 2*time.Second); !w.sleep(w.ctx, time.Second) {

@@ -96,6 +96,7 @@ func (k kv) Watch(ctx context.Context, prefix string, after int64, apply func([]
 		if err := k.leg(ctx, opWatch, d, k.w.latency(d)); err != nil {
 			return err
 		}
+		k.w.oracle.checkView(k.process)
 		revisions, changed, err := k.w.store.Since(prefix, after)
 		if err != nil {
 			k.w.note("ledger watch compacted", k.name, "")

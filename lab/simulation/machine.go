@@ -55,8 +55,6 @@ type trap struct {
 	spring func()
 }
 
-const maxMachines = 8
-
 // The kinds of operation.
 const (
 	opPut    = "disk put"

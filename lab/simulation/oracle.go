@@ -26,6 +26,7 @@ type oracle struct {
 	rounds  map[round.Number]*history
 	updates map[round.Hash]*update // by digest
 	items   map[round.Hash]*item
+	forged  map[round.Hash]*machine // false partial sums, and who signed each
 }
 
 // history is what has happened in a round, including what the ledger forgets.
@@ -56,7 +57,7 @@ func newOracle(w *world) *oracle {
 	policy := w.federation.Policy(w.genesis())
 	o := &oracle{
 		w: w, state: &round.State{Policy: policy}, changed: make(chan struct{}),
-		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{},
+		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{}, forged: map[round.Hash]*machine{},
 	}
 	founder := ledger.New(w.store, policy, "", slog.New(slog.DiscardHandler))
 	if err := founder.Create(w.ctx, w.genesis()); err != nil {
@@ -112,6 +113,7 @@ func (o *oracle) follow() {
 	if o.state.Newest < before.Newest || o.state.Latest < before.Latest {
 		o.w.violate("the newest or the latest round went backwards")
 	}
+	o.noteCoverage(before)
 	for _, node := range o.state.Nodes {
 		was, _ := before.Node(node.Name)
 		if was.Incarnation != node.Incarnation {
@@ -165,6 +167,7 @@ func (o *oracle) checkReceipts(before *round.State, n round.Number) {
 			}
 			h.updates, h.entries[receipt.Bank] = append(h.updates, u), receipt.Entry
 			o.expectPartialSums(before.Rounds[n], receipt.Group, u)
+			o.expectSlack(u)
 			o.w.note("receipt", "oracle", string(receipt.Bank))
 		}
 	}

@@ -31,19 +31,23 @@ func (o *oracle) sumsCovering(it *item) []*item {
 }
 
 // isAgreed reports whether two nodes have reported a partial sum, so that a third may use it.
-func (o *oracle) isAgreed(sum *item) bool {
-	var nodes []round.NodeName
+func (o *oracle) isAgreed(sum *item) bool { return len(o.signersOf(sum)) >= 2 }
+
+func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
 	for _, h := range o.state.Groups[sum.place.GroupID].Holders[sum.place.Shard] {
 		if partialID(h.Hash) == sum.hash && !slices.Contains(nodes, h.Report.Node) {
 			nodes = append(nodes, h.Report.Node)
 		}
 	}
-	return len(nodes) >= 2
+	return nodes
 }
 
-// isSuperseded reports whether some files have a later partial sum that can stand in for this one.
+// isSuperseded reports whether some files have a later partial sum that can stand in for
+// this one. That sum may have rotted, for no node can rule that out at the moment when it deletes.
 func (o *oracle) isSuperseded(it *item, left files) bool {
-	return it.kind == aPartial && slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool { return left.holds(sum.hash) && o.isAgreed(sum) })
+	return it.kind == aPartial && (o.w.Miscounts || slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool {
+		return o.isAgreed(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum))
+	}))
 }
 
 // isSummedElsewhere reports whether a drive other than except has an agreed sum that includes a piece.
@@ -59,11 +63,12 @@ func (o *oracle) needsDrive(v *drive, sum *item) bool {
 	})
 }
 
-// keptSince is promisedSince for an item that a partial sum may stand in for.
+// keptSince is promisedSince for an item that a partial sum may stand in for. A sum counts
+// on a node only if that node has signed it, for the others' signatures may lapse.
 func (o *oracle) keptSince(revision int64, it *item, nodes []round.NodeName) (copies int) {
 	for _, node := range nodes {
 		if slices.ContainsFunc(append([]*item{it}, o.sumsCovering(it)...), func(form *item) bool {
-			return o.promisedSince(revision, form.hash, []round.NodeName{node}) > 0
+			return o.promisedSince(revision, form.hash, []round.NodeName{node}) > 0 && (form.kind != aPartial || slices.Contains(o.signersOf(form), node))
 		}) {
 			copies++
 		}

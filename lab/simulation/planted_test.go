@@ -18,7 +18,10 @@ import (
 //go:embed testdata/planted.txtar
 var plantedPatches []byte
 
-var inner = flag.Bool("inner", false, "this is the build that TestInnerBuild makes")
+var (
+	inner     = flag.Bool("inner", false, "this is the build that TestInnerBuild makes")
+	innerRuns = flag.String("planted", "TestPlanted|TestFingerprint", "the tests that TestInnerBuild runs, as for -run")
+)
 
 // plantedVariable lists the planted bugs that are switched on.
 const plantedVariable = "SEALEDSUM_PLANTED"
@@ -45,7 +48,7 @@ func TestInnerBuild(t *testing.T) {
 	if here, there := tracesOf(t, os.Args[0], 1, 5), tracesOf(t, binary, 1, 5); !slices.Equal(here, there) {
 		t.Errorf("with no bug switched on, the two builds differ:\n%q\n%q", here, there)
 	}
-	out, err := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run=TestPlanted|TestFingerprint", "-inner").CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run="+*innerRuns, "-test.timeout=8m", "-inner").CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Fatal(err)
 	}
@@ -76,6 +79,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"half folded, no self-check, no publish check", "published a wrong sum"},
 		{"group added twice, no self-check, no publish check", "published a wrong sum"},
 		{"group left out, no self-check, no publish check", "published a wrong sum"},
+		{"receipt covered twice, no publish check", "published a wrong sum"},
+		{"one node's sum is enough", "believed one node"},
+		{"standby never copies", "no slack"},
+		{"late checkpoints", "no slack"},
+		{"barrier is not awaited", "torn view"},
+		{"superseded too early", "deleted what is needed"},
+		{"bank joins any group", "second receipt"},
 		{"ack before fsync", "receipt without two durable copies"},
 		{"one replica", "receipt without two durable copies"},
 		{"receipt after close", "receipt after close"},
@@ -113,9 +123,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// mayShow saves the time of seeds that lack what the rarest bug needs.
+// mayShow saves the time of seeds that lack what the rarest bugs need.
 func mayShow(s Scenario, bugs string) bool {
 	switch bugs {
+	case "standby never copies", "late checkpoints":
+		return s.DoubleLoss
+	case "one node's sum is enough":
+		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "forged partial sum" })
+	case "bank joins any group":
+		return s.Settings.GroupBanks == 1 && s.Nodes >= 6
 	case "report outlives restart":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
 	}
@@ -123,7 +139,7 @@ func mayShow(s Scenario, bugs string) bool {
 }
 
 // TestFingerprintStopsMiscounts has every replica miscount a bank of weight 1
-// among 2^32 in the same way, so that they all agree on the wrong sum.
+// among 2^32, or its whole group, in the same way, so that they all agree on the wrong sum.
 func TestFingerprintStopsMiscounts(t *testing.T) {
 	for _, c := range []struct{ bugs, verdict, why string }{
 		{"none", "", ""},
@@ -133,14 +149,21 @@ func TestFingerprintStopsMiscounts(t *testing.T) {
 		{"half folded, no self-check", "no progress", "will not publish: the fingerprint"},
 		{"folded twice, no self-check, no publish check", "published a wrong sum", ""},
 		{"half folded, no self-check, no publish check", "published a wrong sum", ""},
+		{"group added twice", "no progress", "has it from 0"},
+		{"group left out", "no progress", "has it from 0"},
+		{"group added twice, no self-check", "no progress", "will not publish: the fingerprint"},
+		{"group left out, no self-check", "no progress", "will not publish: the fingerprint"},
 	} {
 		t.Run(c.bugs, func(t *testing.T) {
 			plant(t, c.bugs)
 			for seed := range uint64(4) {
 				s := NewScenario(seed)
-				s.Faults, s.Handicap, s.MishapRate, s.Mischief = nil, nil, 0, 0
-				s.Weights, s.Settings.Quorum = []uint64{1, 1 << 31, 1<<31 - 1}, 3
-				s.Settings.Deadline = time.Second
+				s.Faults, s.Handicap, s.MishapRate, s.Mischief, s.DoubleLoss = nil, nil, 0, 0, false
+				s.Weights, s.Settings.Quorum, s.Miscounts = []uint64{1, 1 << 31, 1<<31 - 1}, 3, c.bugs != "none"
+				if s.Settings.Deadline = time.Second; strings.HasPrefix(c.bugs, "group") {
+					// The light bank is all of group 1.
+					s.Nodes, s.Settings.GroupBanks, s.Weights = 6, 1, []uint64{1 << 31, 1, 1<<31 - 1}
+				}
 				o := play(t, s, nil)
 				if !strings.HasPrefix(o.Violation, c.verdict) || (o.Violation == "") != (c.verdict == "") || !strings.Contains(o.Why, c.why) {
 					t.Errorf("seed %d: the verdict is %q and the status %q, want %q and %q", seed, o.Violation, o.Why, c.verdict, c.why)

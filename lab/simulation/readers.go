@@ -144,7 +144,7 @@ func (c client) order(at *machine, what string, instruction round.Instruction, h
 // bytes again, or abandons the round.
 func (w *world) rescue() {
 	c := w.newClient("rescuer")
-	abandons := c.chance(0.3)
+	abandons := c.chance(0.3) && !w.DoubleLoss
 	for w.sleep(w.ctx, 2*time.Second+c.upTo(time.Second)) {
 		status, err := ask(c, c.anyNode(), "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) { return n.Status.Status(ctx) })
 		if err != nil {
@@ -157,6 +157,9 @@ func (w *world) rescue() {
 		}
 		for _, u := range w.oracle.updatesWithLostPieces(r.Number) {
 			w.note("lost piece", c.name, string(u.header.Bank))
+			if w.DoubleLoss && u.hasSlack {
+				w.violate("no slack: two disks took the update of %s in round %d", u.header.Bank, r.Number)
+			}
 			if abandons {
 				c.abandon(c.anyNode(), r.Number)
 				break

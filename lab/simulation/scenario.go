@@ -37,6 +37,11 @@ type Scenario struct {
 	Skewed bool
 	// Reckless lets faults destroy the last copy of a receipted piece.
 	Reckless bool
+	// DoubleLoss destroys two disks of a healthy cluster, just when an update is promised to survive that.
+	DoubleLoss bool
+	// Miscounts is for a planted bug that spoils partial sums. The oracle then lets
+	// those pass, so that a test can see whether the nodes go on to publish.
+	Miscounts bool
 }
 
 const (
@@ -89,8 +94,38 @@ func NewScenario(seed uint64) Scenario {
 		// Six nodes are enough for two groups, and a round has one while a node is down.
 		s.Nodes, s.Settings.GroupBanks = max(s.Nodes, pick(d, 6, 7)), 1
 	}
+	if d.chance(0.25) {
+		s.widen(d)
+	}
+	for _, f := range GroupFaults {
+		if d.chance(share / 2) {
+			s.Faults = append(s.Faults, f)
+		}
+	}
+	if d.chance(0.08) {
+		s.aimAtSlack()
+	}
 	return s
 }
+
+// widen gives a scenario enough banks for several checkpoints a round, and up to three groups.
+func (s *Scenario) widen(d dice) {
+	banks := 5 + d.IntN(5)
+	s.Weights = nil
+	for range banks {
+		s.Weights = append(s.Weights, pick(d, 1, 1+d.Uint64N(1000), maxWeight/uint64(banks)))
+	}
+	s.Nodes, s.Settings.GroupBanks, s.Settings.Quorum = pick(d, 3, 4, 7, 9, 10), pick(d, 1, 1, 3), 1+d.IntN(banks)
+}
+
+// aimAtSlack leaves the cluster healthy, in a round long enough for an early update's time to run out.
+func (s *Scenario) aimAtSlack() {
+	s.Faults, s.Handicap, s.MishapRate, s.Reckless, s.DoubleLoss = nil, nil, 0, false, true
+	s.Settings.Deadline, s.StormRounds, s.StormLength = 3*slackWithin, 1, time.Minute
+}
+
+// maxMachines bounds how many machines faults may add.
+func (s Scenario) maxMachines() int { return max(8, s.Nodes+3) }
 
 func bankName(i int) round.Bank { return round.Bank(fmt.Sprintf("bank-%d", i+1)) }
 

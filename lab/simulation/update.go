@@ -21,6 +21,8 @@ type update struct {
 	claim  round.Claim
 	// lie says why the update must not get a receipt, or is empty.
 	lie string
+	// hasSlack is set once it is promised to survive the loss of two disks.
+	hasSlack bool
 }
 
 // newUpdate makes random ciphertexts. To a server they are as good as real ones.

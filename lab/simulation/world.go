@@ -67,6 +67,8 @@ type world struct {
 	// of them is over.
 	stormy   bool
 	healedAt time.Time
+	// harmed is set by the first fault.
+	harmed bool
 	// lastRound, once set, is the last round that banks take part in.
 	lastRound round.Number
 }

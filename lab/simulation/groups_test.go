@@ -1,0 +1,61 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// calm is a scenario in which nothing goes wrong, and every bank is waited for.
+func calm(seed uint64) Scenario {
+	s := NewScenario(seed)
+	s.Faults, s.Handicap, s.MishapRate, s.Reckless, s.DoubleLoss = nil, nil, 0, false, false
+	s.Settings.Quorum = len(s.Weights)
+	return s
+}
+
+// withGroups gives a scenario so many groups, and a spare node.
+func withGroups(s Scenario, groups int) Scenario {
+	s.Nodes, s.Settings.GroupBanks, s.Weights = 3*groups+1, 1, slices.Repeat([]uint64{1}, 3*groups)
+	s.Settings.Quorum = len(s.Weights)
+	return s
+}
+
+func doubleLoss(seed uint64) Scenario {
+	s := withGroups(calm(seed), 1+int(seed%3))
+	s.aimAtSlack()
+	return s
+}
+
+// playAll wants some seeds to pass, and between them to reach some events.
+func playAll(t *testing.T, scenario func(seed uint64) Scenario, events ...string) {
+	counts := map[string]int{}
+	for seed := range uint64(12) {
+		o := play(t, scenario(seed), nil)
+		if o.Violation != "" {
+			t.Errorf("seed %d: %s", seed, o.Violation)
+		}
+		for _, event := range events {
+			counts[event] += o.Counts[event]
+		}
+	}
+	for _, event := range events {
+		if counts[event] == 0 {
+			t.Errorf("no seed reached %q", event)
+		}
+	}
+	t.Log(counts)
+}
+
+func TestUpdateSurvivesAnyTwoDisksTenSecondsAfterItsReceipt(t *testing.T) {
+	playAll(t, doubleLoss, "slack checked", "fault: two disks", "further checkpoint", "round with 3 groups")
+}
+
+func TestGroupsChangeAndReplicasAreReplacedTwice(t *testing.T) {
+	playAll(t, func(seed uint64) Scenario {
+		s := withGroups(calm(seed), 2+int(seed%2))
+		s.Faults, s.FaultGap, s.StormRounds, s.Mischief = GroupFaults, 2*time.Second, 4, 0.5
+		s.Settings.ReplaceAfter = time.Second
+		return s
+	}, "number of groups changed", "replaced twice", "standby made a sum", "stray pieces refused", "fault: forged partial sum")
+}

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// slackWithin is how soon after its receipt, in a healthy cluster, an update
+// must be able to survive the loss of any two disks.
+const slackWithin = 10 * time.Second
+
+// isHealthy reports whether nothing has gone wrong in this run so far.
+func (w *world) isHealthy() bool { return w.MishapRate == 0 && !w.harmed && !w.Miscounts }
+
+// expectSlack checks an update once its time is up. Three disks that could each
+// stand in for the other two cover every pair at once.
+func (o *oracle) expectSlack(u *update) {
+	o.w.after(slackWithin, func() {
+		h := o.history(u.header.Round)
+		if !o.w.isHealthy() || h.dropped {
+			return
+		}
+		for shard := range u.pieces {
+			if disks := o.disksWith(u, shard); disks < round.Replicas {
+				o.w.violate("no slack: %s after its receipt, shard %d of %s in round %d is on %d disks", slackWithin, shard, u.header.Bank, u.header.Round, disks)
+			}
+		}
+		u.hasSlack = true
+		o.w.note("slack checked", "oracle", string(u.header.Bank))
+		if o.w.DoubleLoss && o.state.Current() != nil && o.state.Current().Number == u.header.Round {
+			o.w.loseTwoDisks(u)
+		}
+	})
+}
+
+// disksWith counts the disks from which one shard of an update could be had: as
+// its piece, in a partial sum that two nodes have signed, or in the published result.
+func (o *oracle) disksWith(u *update, shard int) (disks int) {
+	piece, r := o.items[u.pieces[shard].Hash], o.state.Rounds[u.header.Round]
+	for _, m := range o.w.machines {
+		isSummed := slices.ContainsFunc(o.sumsCovering(piece), func(sum *item) bool { return m.drive.keeps(sum.hash) && o.isAgreed(sum) })
+		isPublished := r.IsPublished() && m.drive.keeps(r.Results[shard].Sum) && m.drive.keeps(r.Results[shard].Aggregate)
+		if m.drive.keeps(piece.hash) || isSummed || isPublished {
+			disks++
+		}
+	}
+	return disks
+}
+
+// loseTwoDisks destroys two disks at once, without asking what is on them. Mostly
+// they are those that hold one of an update's pieces. Later updates may be lost with them.
+func (w *world) loseTwoDisks(u *update) {
+	r := w.oracle.state.Current()
+	// Two replicas may be about to publish a later update, which nobody could then send again.
+	if r.Phase != round.Open {
+		return
+	}
+	d := w.dice("two disks")
+	victims := slices.Clone(w.machines)
+	d.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	if piece := pick(d, u.pieces...); d.chance(0.8) {
+		victims = slices.DeleteFunc(victims, func(m *machine) bool { return !m.drive.keeps(piece.Hash) })
+	}
+	w.harmed = true
+	w.note("fault: two disks", victims[0].name, victims[1].name)
+	for _, m := range victims[:2] {
+		w.leaveDrive(m.drive, files{})
+		if m.drive.visible = (files{}); d.chance(0.5) {
+			w.restart(m, d.upTo(10*time.Second))
+		} else {
+			m.scrap()
+			w.addMachine()
+		}
+	}
+}
