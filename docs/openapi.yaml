@@ -551,6 +551,10 @@ components:
         key: {$ref: '#/components/schemas/Key'}
         placement: {type: array, nullable: true, items: {type: array, minItems: 3, maxItems: 3, items: {type: string}}}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/Address'}}
+        groups:
+          type: array
+          description: For operators, if the round has several groups of banks. The replicas that take each group's pieces, by shard.
+          items: {type: array, items: {type: array, minItems: 3, maxItems: 3, items: {type: string}}}
         ticket: {type: string}
         update_bytes: {type: integer}
         wait: {type: boolean, description: "The cluster is busy. Ask again with the ticket, and send a probe meanwhile."}

@@ -173,7 +173,7 @@ func (c *coordinator) round(ctx context.Context, n int) (more bool, err error) {
 	}
 	defer func() {
 		strikes, _ := c.injector.Report()
-		r.Doomed = fault.Doom(strikes, c.monitor.lastHealth(), r.Placement)
+		r.Doomed = fault.Doom(strikes, c.monitor.lastHealth(), r.Groups...)
 		r.Events, _ = c.Take() // it writes no file
 		c.cluster.Rounds = append(c.cluster.Rounds, *r)
 	}()
@@ -258,7 +258,7 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) (publi
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		if info, err := c.Operator.Round(waiting, r.Number); err == nil {
-			r.Placement = info.Placement
+			r.Placement, r.Groups = info.Placement, info.PieceReplicas()
 		}
 		if p, _ := c.AwaitManifest(waiting, r.Number); p != nil {
 			publication.Store(p)

@@ -218,9 +218,9 @@ func (m *mergedRound) checkSafeguards() {
 	if len(m.Placement) != len(m.manifest.Shards) {
 		m.fail("safeguards", "the replicas of %d of the %d shards are known", len(m.Placement), len(m.manifest.Shards))
 	}
-	for shard, replicas := range m.Placement {
+	for i, replicas := range slices.Concat(m.Placement, slices.Concat(m.ClusterRound.Groups...)) {
 		if nodes := slices.Compact(slices.Sorted(slices.Values(replicas[:]))); len(nodes) < 3 || nodes[0] == "" {
-			m.fail("safeguards", "shard %d is on %v, not on three nodes", shard, replicas)
+			m.fail("safeguards", "shard %d is on %v, not on three nodes", i%len(m.Placement), replicas)
 			return
 		}
 	}

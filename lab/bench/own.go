@@ -27,7 +27,7 @@ func FederationOf(w *workload.Workload) dealer.Federation {
 	}
 	return dealer.Federation{
 		Name: "bench", Model: model.Flat(f.Parameters), Profile: plan.Profile(f.Profile), Bound: f.Bound, Tolerance: f.Tolerance, NormLimit: f.NormLimit,
-		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true, RetainRounds: retainRounds,
+		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true, RetainRounds: retainRounds, GroupBanks: w.Cluster.GroupBanks,
 	}
 }
 

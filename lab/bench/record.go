@@ -98,6 +98,8 @@ type ClusterRound struct {
 	Events    []history.Event    `json:"events"`
 	Placement []round.ReplicaSet `json:"placement"`
 	Usage     Usage              `json:"usage"`
+	// Groups has the replicas that take the pieces of each group of banks.
+	Groups [][]round.ReplicaSet `json:"groups"`
 	// Doomed says how faults took every copy of a piece, or a majority of the
 	// ledger, for good. Then the round need not publish.
 	Doomed string `json:"doomed,omitempty"`

@@ -53,6 +53,8 @@ type Cluster struct {
 	Nodes, Banks, Parameters int
 	Profile                  plan.Profile
 	Holders                  int // key holders, which are killed and paused too
+	// GroupBanks is the setting of that name. A small one gives six nodes or more several groups of banks.
+	GroupBanks int
 }
 
 // Against runs a campaign on the running cluster that the kits in a folder were
@@ -83,7 +85,7 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 		Options: devcluster.Options{Binary: c.Binary},
 		Federation: dealer.Federation{
 			Model: model.Flat(c.Parameters), Profile: c.Profile, Bound: 8, Quorum: (2*c.Banks + 2) / 3,
-			Deadline: 1500 * time.Millisecond, RetainRounds: 5, ReplaceAfter: 5 * time.Second,
+			Deadline: 1500 * time.Millisecond, RetainRounds: 5, ReplaceAfter: 5 * time.Second, GroupBanks: c.GroupBanks,
 		},
 	}
 	if spec.Holders = c.Holders; c.Holders > 0 {

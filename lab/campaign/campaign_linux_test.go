@@ -32,14 +32,12 @@ func requireSound(t *testing.T, report *history.Report, err error) {
 }
 
 func runLocal(t *testing.T, o Options, script func(*nemesis, context.Context) bool) {
-	runWithHolders(t, o, 0, script)
+	runOn(t, Cluster{Nodes: 3}, o, script)
 }
 
-func runWithHolders(t *testing.T, o Options, holders int, script func(*nemesis, context.Context) bool) {
-	c := Cluster{
-		Dir: t.TempDir(), Binary: filepath.Join(clustertest.Binaries(t), "sealedsumd"),
-		Nodes: 3, Banks: 6, Parameters: 12_000, Profile: plan.Compact, Holders: holders,
-	}
+func runOn(t *testing.T, c Cluster, o Options, script func(*nemesis, context.Context) bool) {
+	c.Dir, c.Binary = t.TempDir(), filepath.Join(clustertest.Binaries(t), "sealedsumd")
+	c.Banks, c.Parameters, c.Profile = 6, 12_000, plan.Compact
 	t.Cleanup(func() {
 		if cluster, err := devcluster.Open(c.Dir, devcluster.Options{}); err == nil {
 			clustertest.Finish(t, cluster)
@@ -52,6 +50,14 @@ func runWithHolders(t *testing.T, o Options, holders int, script func(*nemesis, 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	runLocal(t, options(t, 40*time.Second), (*nemesis).strikeAtRandom)
+}
+
+func TestRandomFaultsWithTwoGroups(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	runOn(t, Cluster{Nodes: 7, GroupBanks: 1}, options(t, 40*time.Second), (*nemesis).strikeAtRandom)
 }
 
 func TestAbandonedRoundsUnderFaults(t *testing.T) {
@@ -71,7 +77,7 @@ func TestKeyHoldersUnderFaults(t *testing.T) {
 	t.Parallel()
 	o := options(t, 40*time.Second)
 	o.Seed = 4
-	runWithHolders(t, o, 4, (*nemesis).strikeAtRandom)
+	runOn(t, Cluster{Nodes: 3, Holders: 4}, o, (*nemesis).strikeAtRandom)
 }
 
 func TestOperatorsOrdersUnderFaults(t *testing.T) {

@@ -240,6 +240,8 @@ func (l *load) calm(ctx context.Context, nodes []string) (recovered bool) {
 	for left := slices.Clone(nodes); len(left) > 0 && clock.Sleep(ctx, actor.RetryPause); {
 		left = slices.DeleteFunc(left, func(node string) bool {
 			if !slices.Contains(l.nodeNames(), node) {
+				// A round tells a bank only of its own group's nodes, and the status of all.
+				_, _ = l.banks[0].Cluster.Status(ctx) // the next pass shows whether it has helped
 				return false
 			}
 			_, outcome := l.banks[0].AskLatest(ctx, l.Recorder, probeLimit, node)

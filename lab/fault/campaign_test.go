@@ -91,7 +91,7 @@ func randomWorkload(seed int) string {
 	profile, parameters, nodes := pick(r, "compact", "standard"), pick(r, 1000, 30_000, 150_000), pick(r, 3, 3, 4, 5, 7)
 	table("name = 'random'; seed = %d; rounds = %d; give_up_s = 120", seed, rounds)
 	table("[federation]; banks = 10; quorum = 6; parameters = %d; profile = %q; deadline_s = %d", parameters, profile, pick(r, 2, 6))
-	table("[cluster]; nodes = %d", nodes)
+	table("[cluster]; nodes = %d; group_banks = %d", nodes, 1+seed%2*199) // seven nodes are enough for two groups
 	table("[weights]; kind = %q; max = 1_000_000; skew = 1.2", pick(r, "equal", "zipf", "one-giant"))
 	table("[values]; kind = %q; scale = 0.5", pick(r, "gaussian", "student-t", "at-bound", "constant"))
 	table("[arrival]; kind = %q; window_s = 1; link_mb_s = %d", pick(r, "uniform", "front", "back"), pick(r, 0, 5, 10))

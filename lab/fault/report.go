@@ -46,7 +46,7 @@ func (in *Injector) Report() (strikes []Strike, failures []string) {
 
 // Doom says how the strikes so far took a majority of the ledger, or every copy of
 // a piece, for good. It returns "" if they did not, and the round must publish.
-func Doom(strikes []Strike, health map[round.NodeName]api.Health, placement []round.ReplicaSet) string {
+func Doom(strikes []Strike, health map[round.NodeName]api.Health, groups ...[]round.ReplicaSet) string {
 	lostLog, lostPieces := losses(strikes)
 	var voters, lostVoters int
 	lacking := map[int]bool{}
@@ -63,11 +63,13 @@ func Doom(strikes []Strike, health map[round.NodeName]api.Health, placement []ro
 	if lostVoters > 0 && 2*lostVoters >= voters {
 		return fmt.Sprintf("the faults took %d of the ledger's %d voters for good", lostVoters, voters)
 	}
-	for shard, replicas := range placement {
-		lost := len(slices.DeleteFunc(replicas[:], func(n round.NodeName) bool { return !lostPieces[n] }))
-		// A receipted piece may have had no third copy yet.
-		if lost == round.Replicas || (lost == round.AcksNeeded && lacking[shard]) {
-			return fmt.Sprintf("the faults took every copy of a piece of shard %d", shard)
+	for _, placement := range groups {
+		for shard, replicas := range placement {
+			lost := len(slices.DeleteFunc(replicas[:], func(n round.NodeName) bool { return !lostPieces[n] }))
+			// A receipted piece may not have been in a partial sum on the third replica yet.
+			if lost == round.Replicas || (lost == round.AcksNeeded && lacking[shard]) {
+				return fmt.Sprintf("the faults took every copy of a piece of shard %d", shard)
+			}
 		}
 	}
 	return ""

@@ -35,6 +35,7 @@ type targeter struct {
 
 	mu        sync.Mutex
 	number    round.Number
+	// placement has the replicas of every shard, of every group of banks and of the results.
 	placement []round.ReplicaSet
 }
 
@@ -163,7 +164,7 @@ func (t *targeter) askRound(ctx context.Context, place *int) round.Phase {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.placement = info.Placement
+	t.placement = append(slices.Concat(info.Groups...), info.Placement...)
 	return info.Phase
 }
 

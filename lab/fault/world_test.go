@@ -39,9 +39,21 @@ func newWorld(t *testing.T, nodes int, actions ...workload.Action) *world {
 }
 
 func newWorldWith(t *testing.T, nodes int, replaceAfter time.Duration, actions ...workload.Action) *world {
-	t.Parallel()
 	spec := clustertest.Small()
-	spec.Nodes, spec.Federation.Model, spec.Federation.ReplaceAfter = nodes, model.Flat(parameters), replaceAfter
+	spec.Nodes, spec.Federation.ReplaceAfter = nodes, replaceAfter
+	return newWorldOf(t, spec, actions...)
+}
+
+// newWorldOfGroups has a group of banks for every three nodes.
+func newWorldOfGroups(t *testing.T, nodes int, actions ...workload.Action) *world {
+	spec := clustertest.Small()
+	spec.Nodes, spec.Federation.ReplaceAfter, spec.Federation.GroupBanks = nodes, 3*time.Second, 1
+	return newWorldOf(t, spec, actions...)
+}
+
+func newWorldOf(t *testing.T, spec devcluster.Spec, actions ...workload.Action) *world {
+	t.Parallel()
+	spec.Federation.Model = model.Flat(parameters)
 	w := &world{T: t, rig: fault.NewRig(1, actions...)}
 	w.rig.Shim(&spec.Options)
 	w.cluster = clustertest.Create(t, spec)

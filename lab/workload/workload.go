@@ -60,6 +60,8 @@ type Federation struct {
 // Cluster is the [cluster] table.
 type Cluster struct {
 	Nodes int `toml:"nodes"`
+	// GroupBanks is the cluster's setting of that name, or 0 for its default.
+	GroupBanks int `toml:"group_banks"`
 }
 
 // Weights is the [weights] table.

@@ -178,6 +178,8 @@ func RoundInfo(s *round.State, r *round.Round, bank round.Bank) *api.RoundInfo {
 	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Terms: r.Terms(), Placement: r.Placement}
 	if bank != "" {
 		info.Placement = s.ReplicasFor(r, bank)
+	} else if len(r.Groups) > 1 {
+		info.Groups = r.Groups
 	}
 	for _, node := range s.Nodes {
 		if bank == "" || len(r.Groups) == 1 || info.Uses(node.Name) {

@@ -82,6 +82,8 @@ type RoundInfo struct {
 	Terms     round.Terms        `json:"terms"`
 	Placement []round.ReplicaSet `json:"placement"`
 	Nodes     []Address          `json:"nodes"`
+	// Groups is for operators, if the round has several groups of banks. It has the replicas that take each group's pieces.
+	Groups [][]round.ReplicaSet `json:"groups,omitempty"`
 	// Ticket is the cluster's signed record of an upload's place in the queue. A busy
 	// node serves the earliest first, so that started updates finish before new ones get going.
 	Ticket string `json:"ticket,omitempty"`
@@ -96,6 +98,14 @@ type RoundInfo struct {
 // Span returns the ciphertexts of a shard.
 func (r *RoundInfo) Span(shard int) round.Span {
 	return round.SpanOf(shard, len(r.Placement), r.Key.Residue.Ciphertexts)
+}
+
+// PieceReplicas returns, for each group of banks and each shard, the nodes that take its pieces.
+func (r *RoundInfo) PieceReplicas() [][]round.ReplicaSet {
+	if len(r.Groups) == 0 {
+		return [][]round.ReplicaSet{r.Placement}
+	}
+	return r.Groups
 }
 
 // Uses reports whether a node is a replica of some shard.

@@ -43,12 +43,13 @@ func newCampaignCommand() *cobra.Command {
 	flags.StringVar(&f.cluster.Dir, "dir", "", "`folder` for the local cluster (default: a temporary one, kept only after a failure)")
 	flags.IntVar(&f.cluster.Nodes, "nodes", 3, "nodes of the local cluster")
 	flags.IntVar(&f.cluster.Banks, "banks", 12, "its banks")
+	flags.IntVar(&f.cluster.GroupBanks, "group-banks", 0, "the least number of its banks in a group; a small one gives every three nodes a group")
 	flags.IntVar(&f.cluster.Parameters, "parameters", 40_000, "the size of its model")
 	flags.StringVar((*string)(&f.cluster.Profile), "profile", string(plan.Compact), "its profile: compact or standard")
 	flags.IntVar(&f.cluster.Holders, "holders", 0, "its key holders, which are killed and paused too")
 	flags.BoolVar(&f.options.Administer, "administer", false, "have an operator revoke one of its banks, rotate its key and drain its nodes meanwhile")
 	flags.BoolVar(&f.options.SecondModel, "second-model", false, "have the banks also train an added model, which keeps changing its shape")
-	for _, local := range []string{"administer", "second-model", "dir", "nodes", "banks", "parameters", "profile", "holders"} {
+	for _, local := range []string{"administer", "second-model", "dir", "nodes", "banks", "group-banks", "parameters", "profile", "holders"} {
 		cmd.MarkFlagsMutuallyExclusive("kits", local)
 	}
 	cmd.AddCommand(&cobra.Command{

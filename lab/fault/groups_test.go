@@ -1,0 +1,109 @@
+package fault_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+func (w *world) groups(n round.Number) [][]round.ReplicaSet {
+	w.Helper()
+	info, err := w.operator.Round(w.ctx, n)
+	w.must(err)
+	return info.PieceReplicas()
+}
+
+func TestThreeGroupsOutliveAKill(t *testing.T) {
+	w := newWorldOfGroups(t, 9, workload.Kill)
+	if groups := w.groups(1); len(groups) != 3 {
+		t.Fatalf("the round has %d groups", len(groups))
+	}
+	w.submit(1, 0, 1)
+	restart := w.apply(workload.Kill, string(w.groups(1)[0][0][0]))
+	w.submit(1, 2, 3)
+	w.check(1)
+	w.wholeRound(2)
+	restart()
+	w.settled()
+	w.wholeRound(3)
+}
+
+// Both replicas that took a shard's pieces lose their disks as soon as the nodes say that
+// they have finished. The simulation checks that this takes under 10 s. No bank sends anything again.
+func TestUpdatesSurviveTwoWipedDisks(t *testing.T) {
+	for _, nodes := range []int{3, 6} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			w := newWorldOfGroups(t, nodes, workload.Wipe)
+			w.submit(1, 0, 1, 2)
+			w.settled()
+			replicas := w.groups(1)[0][0]
+			if sums, _ := filepath.Glob(filepath.Join(must.Get(w.cluster.Node(string(replicas[2]))).DataDir, "store/rounds/1/partials/0/*")); len(sums) == 0 {
+				t.Fatal("the standby has no partial sum")
+			}
+			w.apply(workload.Wipe, string(replicas[0]), string(replicas[1]))()
+			w.submit(1, 3)
+			w.check(1)
+		})
+	}
+}
+
+// pieceCounter counts the pieces that a bank sends.
+type pieceCounter struct {
+	next http.RoundTripper
+	sent *atomic.Int64
+}
+
+func (c pieceCounter) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Method == http.MethodPut {
+		c.sent.Add(1)
+	}
+	return c.next.RoundTrip(req)
+}
+
+// zeros is an update that needs no encryption. To a node it is as good as any.
+type zeros struct{ params *residue.Params }
+
+func (z zeros) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.Fingerprint, error) {
+	data := make([]byte, span.Count*z.params.UploadBytes())
+	fingerprint, err := z.params.Check(span.First, data)
+	return data, fingerprint, err
+}
+
+// A disk is lost between the last ack and the commit, which voids that node's acks.
+func TestLostDiskMakesNoBankSendAgainWhatAnotherReplicaHolds(t *testing.T) {
+	for seat := range round.AcksNeeded {
+		t.Run(fmt.Sprint("replica ", seat), func(t *testing.T) {
+			w := newWorldWith(t, 3, time.Hour, workload.Wipe)
+			w.settled()
+			var sent atomic.Int64
+			bankKit := must.Get(kit.Open(w.cluster.BankKit(0)))
+			bank := remote.New(bankKit, func(next http.RoundTripper) http.RoundTripper { return pieceCounter{next, &sent} })
+			key, victim := must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0])), string(w.groups(1)[0][0][seat])
+			commits := 0
+			_, err := bank.Send(w.ctx, remote.Upload{Round: 1, Key: key.ID(), Weight: 1000, Source: zeros{key.Params()}, BeforeCommit: func() error {
+				if commits++; commits == 1 {
+					w.apply(workload.Wipe, victim)()
+					w.must(w.cluster.WaitReady(w.ctx, victim))
+					w.settled()
+					sent.Store(0)
+				}
+				return nil
+			}})
+			if err != nil || commits < 2 || sent.Load() > 0 {
+				t.Errorf("the bank sent %d pieces again, and tried %d commits: %v", sent.Load(), commits, err)
+			}
+		})
+	}
+}
