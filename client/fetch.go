@@ -32,7 +32,8 @@ type Aggregate struct {
 	Bytes int64 `json:"bytes"`
 }
 
-// Fetch returns a round's aggregate, waiting up to wait for it to publish.
+// Fetch returns a round's aggregate, waiting up to wait for it to publish. If the
+// cluster has lost a piece of this bank's update, Fetch sends that piece again meanwhile.
 //
 // It returns nothing unless two different nodes vouch for every shard, the round
 // keeps to the kit's terms, it lies on one chain with the rounds that this bank has
@@ -103,7 +104,9 @@ func (b *Bank) await(ctx context.Context, number round.Number, wait time.Duratio
 		return nil, err
 	}
 	b.cluster.Remember(kept...)
-	publication, err := b.cluster.Await(ctx, number, wait)
+	publication, err := b.cluster.AwaitAndMend(ctx, number, wait, func(ctx context.Context, shards []int) {
+		_ = b.resend(ctx, number, shards...) // the replicas will ask again, and the status names the loss meanwhile
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -139,11 +139,11 @@ func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, duplicate er
 
 // resend offers the cluster every encryption that was kept for a round. The
 // cluster takes only the one that has the receipt, and only until it publishes.
-func (b *Bank) resend(ctx context.Context, n round.Number) error {
+func (b *Bank) resend(ctx context.Context, n round.Number, shards ...int) error {
 	spools, failures := b.state.sealedSpools(n, b.spoolKeys(n))
 	defer closeAll(spools)
 	for _, spool := range spools {
-		err := b.cluster.Resend(ctx, spool.upload())
+		err := b.cluster.Resend(ctx, spool.upload(), shards...)
 		if refusal.Is(err, refusal.Unavailable) {
 			return err
 		}

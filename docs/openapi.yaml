@@ -437,6 +437,7 @@ components:
         retry_after_s: {type: number}
         receipt: {$ref: '#/components/schemas/Receipt'}
         shards: {type: array, nullable: true, items: {type: integer}}
+        closed: {type: boolean, description: 'With not_published: the round has closed. If that lasts, ask its replicas what they lack.'}
     Begin:
       type: object
       required: [key, weight]
@@ -519,11 +520,12 @@ components:
         rounds: {type: array, items: {type: object, required: [number, key, results, manifest]}}
     Holding:
       type: object
-      required: [incarnation, shards, receipts, archived_among, reread_for]
+      required: [incarnation, shards, summed, revisions, archived_among, reread_for]
       properties:
         incarnation: {type: integer}
         shards: {type: object, additionalProperties: {type: array, items: {type: integer}}}
-        receipts: {type: object, additionalProperties: {type: integer}}
+        summed: {type: array, nullable: true, items: {type: object}}
+        revisions: {type: object, additionalProperties: {type: integer}}
         archived_among: {type: array, nullable: true, items: {type: string}}
         reread_for: {type: integer}
         unreadable: {type: integer}
@@ -551,6 +553,7 @@ components:
         key: {$ref: '#/components/schemas/Key'}
         placement: {type: array, nullable: true, items: {type: array, minItems: 3, maxItems: 3, items: {type: string}}}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/Address'}}
+        lacking: {type: array, items: {type: integer}, description: The shards of the bank's receipted update that this node can get from nowhere. Send them again.}
         groups:
           type: array
           description: For operators, if the round has several groups of banks. The replicas that take each group's pieces, by shard.

@@ -36,12 +36,23 @@ type keptShard struct {
 // the bank gets none.
 func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 	t.Call(ctx, 0, history.Event{Op: history.Manifest, Round: t.Number, Bank: t.Name}, func(ctx context.Context, e *history.Event) (err error) {
-		if p, err = t.Cluster.Await(ctx, t.Number, Forever); err == nil {
+		if p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend); err == nil {
 			e.Hash = t.Result.takeManifest(p, t.Key.Params())
 		}
 		return err
 	})
 	return p
+}
+
+// resend sends some lost pieces of the update that has the bank's receipt.
+func (t *Turn) resend(ctx context.Context, shards []int) {
+	for _, u := range []*Update{t.First, t.Second} {
+		if receipt := t.Receipt(); u != nil && receipt != nil && *receipt == u.Update {
+			upload := t.Upload(u)
+			upload.Progress = nil                        // these bytes were acked once already
+			_ = t.Cluster.Resend(ctx, upload, shards...) // the replicas will ask again
+		}
+	}
 }
 
 func (r *Result) takeManifest(p *remote.Publication, params *residue.Params) round.Hash {

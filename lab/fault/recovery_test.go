@@ -304,6 +304,7 @@ func TestEveryCopyOfAPieceIsGone(t *testing.T) {
 			}
 			w.check(1)
 		},
+		"the bank waits for the result": func(w *world) { w.check(1) },
 		"an operator abandons": func(w *world) {
 			w.must(w.operator.Abandon(w.ctx, 1, "a piece is lost"))
 			if _, err := w.banks[1].Fetch(w.ctx, 1, 0); !refusal.Is(err, refusal.Abandoned) {

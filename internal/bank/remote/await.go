@@ -32,7 +32,14 @@ type Publication struct {
 // Await returns round n once it is published, or the refusal NotPublished if
 // that takes longer than wait. Round 0 is the latest published.
 func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration) (*Publication, error) {
-	w := &waiter{Cluster: c}
+	return c.AwaitAndMend(ctx, n, wait, nil)
+}
+
+// AwaitAndMend is Await for a bank that still has its update. Two disks that are lost
+// within seconds of its receipt can take a piece with them, and the round then stays
+// closed. In that case it calls resend, which should offer those shards to [Cluster.Resend].
+func (c *Cluster) AwaitAndMend(ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, shards []int)) (*Publication, error) {
+	w, wasClosed := &waiter{Cluster: c}, false
 	for until := c.env.Now().Add(wait); ; {
 		err := w.poll(ctx, n, min(max(until.Sub(c.env.Now()), 0), pollFor))
 		if err == nil {
@@ -41,7 +48,38 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 		if !refusal.Is(err, refusal.NotPublished) || !c.env.Now().Before(until) {
 			return nil, err
 		}
+		// Nearly every round publishes within one poll of its close, and then this costs nothing.
+		if wasClosed && resend != nil {
+			if shards := c.lackingShards(ctx, n); len(shards) > 0 {
+				resend(ctx, shards)
+			}
+		}
+		wasClosed = refusal.From(err).Closed
 	}
+}
+
+// lackingShards asks each of the bank's replicas which of its pieces that one can get
+// from nowhere. One that does not answer is asked again next time.
+func (c *Cluster) lackingShards(ctx context.Context, n round.Number) []int {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+	defer cancel()
+	info, err := c.Round(ctx, n)
+	if err != nil {
+		return nil
+	}
+	var asking sync.WaitGroup
+	lacking := make([][]int, len(info.Nodes))
+	for i, address := range info.Nodes {
+		if node := c.nodes.conn(address.Name); node != nil && !address.Down && info.Uses(address.Name) {
+			asking.Go(func() {
+				if answer, err := node.Round(ctx, n); err == nil {
+					lacking[i] = answer.Lacking
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return slices.Concat(lacking...)
 }
 
 // waiter is one wait for a manifest.

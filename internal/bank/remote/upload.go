@@ -94,7 +94,8 @@ func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.
 
 // Resend gives the replicas of an unpublished round whichever pieces of a
 // receipted update they have lost. u must be the upload that got the receipt.
-func (c *Cluster) Resend(ctx context.Context, u Upload) error {
+// If some shards are named, it offers only those.
+func (c *Cluster) Resend(ctx context.Context, u Upload, only ...int) error {
 	defer c.CloseIdle()
 	fetchInfo := func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, u.Round) }
 	info, err := fetchInfo(ctx)
@@ -103,7 +104,11 @@ func (c *Cluster) Resend(ctx context.Context, u Upload) error {
 	}
 	u.Resume = true
 	s := newUploader(c.newTransfer(info, fetchInfo), u)
-	return s.run(ctx, s.allShards(), s.window(), s.sendPiece)
+	shards := slices.DeleteFunc(s.allShards(), func(shard int) bool { return len(only) > 0 && !slices.Contains(only, shard) })
+	if len(shards) == 0 {
+		return nil
+	}
+	return s.run(ctx, shards, s.window(), s.sendPiece)
 }
 
 // ReceiptIn returns the receipt that a Duplicate refusal carries.

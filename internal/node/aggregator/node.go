@@ -93,7 +93,7 @@ func New(c Config) *Node {
 		Screen: n.Relay.Screen,
 		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,
 	})
-	n.Download = &download.Service{View: n.View, Blobs: n.Blobs}
+	n.Download = &download.Service{View: n.View, Blobs: n.Blobs, Lacking: n.Fold.Lacking}
 	n.Status = status.New(status.Config{
 		View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Speed: n.Speed, Relay: n.Relay,
 		Peers: c.Peers, Log: c.Log, RetiredAuthorities: c.RetiredAuthorities,

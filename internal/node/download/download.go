@@ -18,6 +18,8 @@ import (
 type Service struct {
 	View  *view.View
 	Blobs *blobs.Store
+	// Lacking returns the shards of a bank's update that this node can get from nowhere.
+	Lacking func(round.Number, round.Bank) []int
 }
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
@@ -47,7 +49,9 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 		_, err := retained(state, number)
 		return nil, err
 	}
-	return view.RoundInfo(state, r, bank), nil
+	info := view.RoundInfo(state, r, bank)
+	info.Lacking = d.Lacking(number, bank)
+	return info, nil
 }
 
 // retained returns a round whose results may be read.
@@ -86,7 +90,9 @@ func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait t
 		}
 	}
 	if err := state.Readable(number); err != nil {
-		return nil, err
+		refused, r := refusal.From(err), state.Rounds[number]
+		refused.Closed = r != nil && r.Phase == round.Closed
+		return nil, refused
 	}
 	return d.Blobs.Manifest(ctx, state, number)
 }

@@ -92,9 +92,23 @@ func (s *Service) Backlog(state *round.State) (unfinished int, lacking []api.Lac
 		if !s.backlogs[t].done {
 			unfinished++
 		}
-		lacking = append(lacking, s.backlogs[t].lacking...)
+		lacks := s.backlogs[t].lacking
+		lacking = append(lacking, lacks[:min(len(lacks), maxLacksShown)]...)
 	}
 	return unfinished, lacking
+}
+
+// Lacking returns the shards of a bank's receipted update that this node could get from nowhere.
+func (s *Service) Lacking(n round.Number, bank round.Bank) (shards []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for t, b := range s.backlogs {
+		if slices.Contains(b.lacking, api.Lack{Round: n, Shard: t.Shard, Bank: bank}) {
+			shards = append(shards, t.Shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
 }
 
 func (s *Service) setBacklog(t task, b backlog) {

@@ -283,7 +283,7 @@ func (r *replica) showBacklog(coversAll bool) {
 	b := backlog{done: coversAll && (r.running == nil || len(r.running.missing) == 0)}
 	if r.running != nil {
 		for _, m := range r.running.missing {
-			if !m.failedAt.IsZero() && len(b.lacking) < maxLacksShown {
+			if !m.failedAt.IsZero() {
 				b.lacking = append(b.lacking, api.Lack{Round: r.id.Round, Shard: r.id.Shard, Bank: m.Bank})
 			}
 		}

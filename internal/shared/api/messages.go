@@ -82,6 +82,8 @@ type RoundInfo struct {
 	Terms     round.Terms        `json:"terms"`
 	Placement []round.ReplicaSet `json:"placement"`
 	Nodes     []Address          `json:"nodes"`
+	// Lacking lists the shards of the bank's receipted update that the answering node can get from nowhere.
+	Lacking []int `json:"lacking,omitempty"`
 	// Groups is for operators, if the round has several groups of banks. It has the replicas that take each group's pieces.
 	Groups [][]round.ReplicaSet `json:"groups,omitempty"`
 	// Ticket is the cluster's signed record of an upload's place in the queue. A busy

@@ -86,6 +86,8 @@ type Error struct {
 	Receipt json.RawMessage `json:"receipt,omitempty"`
 	// Shards lists the shards that need new acks, with MissingAcks.
 	Shards []int `json:"shards,omitempty"`
+	// Closed says, with NotPublished, that the round no longer waits for any bank's update.
+	Closed bool `json:"closed,omitempty"`
 }
 
 const (
