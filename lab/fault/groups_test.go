@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
@@ -23,6 +25,25 @@ func (w *world) groups(n round.Number) [][]round.ReplicaSet {
 	info, err := w.operator.Round(w.ctx, n)
 	w.must(err)
 	return info.PieceReplicas()
+}
+
+// finished waits until the replicas of each group have the same view, and nothing left to do.
+// Those of different groups read different records, so their revisions need not meet.
+func (w *world) finished(n round.Number) {
+	w.Helper()
+	sets := slices.Concat(w.groups(n)...)
+	w.until("every replica has finished", func(s *api.Status) bool {
+		revisions := map[round.NodeName]int64{}
+		for _, node := range s.Nodes {
+			if node.Health == nil || node.Health.Unfinished > 0 {
+				return false
+			}
+			revisions[node.Name] = node.Health.Revision
+		}
+		return !slices.ContainsFunc(sets, func(r round.ReplicaSet) bool {
+			return revisions[r[0]] != revisions[r[1]] || revisions[r[0]] != revisions[r[2]]
+		})
+	})
 }
 
 func TestThreeGroupsOutliveAKill(t *testing.T) {
@@ -47,7 +68,7 @@ func TestUpdatesSurviveTwoWipedDisks(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			w := newWorldOfGroups(t, nodes, workload.Wipe)
 			w.submit(1, 0, 1, 2)
-			w.settled()
+			w.finished(1)
 			replicas := w.groups(1)[0][0]
 			if sums, _ := filepath.Glob(filepath.Join(must.Get(w.cluster.Node(string(replicas[2]))).DataDir, "store/rounds/1/partials/0/*")); len(sums) == 0 {
 				t.Fatal("the standby has no partial sum")

@@ -51,7 +51,7 @@ func (c client) takePart(r *round.Round, weight uint64) {
 		stray := c.newUpload(r, weight)
 		c.w.after(c.upTo(time.Second), func() { stray.stray(r) })
 	}
-	if honest.submit(); c.chance(0.3) {
+	if honest.submit(); c.chance(0.3) || c.w.DoubleLoss {
 		c.fetch(r.Number)
 	}
 }
@@ -95,7 +95,11 @@ func (u *upload) submit() {
 func (c client) fetch(number round.Number) {
 	var shards sync.Map
 	err := c.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
-		p, err := cluster.Await(ctx, number, time.Minute)
+		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, func(ctx context.Context, shards []int) {
+			if u := c.lostUpdate(number); u != nil {
+				_ = cluster.Resend(ctx, u.forRemote(), shards...) // the replicas will ask again
+			}
+		})
 		if err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ func withGroups(s Scenario, groups int) Scenario {
 func doubleLoss(seed uint64) Scenario {
 	s := withGroups(calm(seed), 1+int(seed%3))
 	s.aimAtSlack()
+	s.EarlyLoss = false
 	return s
 }
 
@@ -49,6 +50,14 @@ func playAll(t *testing.T, scenario func(seed uint64) Scenario, events ...string
 
 func TestUpdateSurvivesAnyTwoDisksTenSecondsAfterItsReceipt(t *testing.T) {
 	playAll(t, doubleLoss, "slack checked", "fault: two disks", "further checkpoint", "round with 3 groups")
+}
+
+func TestWaitingBankMendsWhatTwoDisksTookSooner(t *testing.T) {
+	playAll(t, func(seed uint64) Scenario {
+		s := doubleLoss(seed)
+		s.EarlyLoss = true
+		return s
+	}, "asked to resend")
 }
 
 func TestGroupsChangeAndReplicasAreReplacedTwice(t *testing.T) {

@@ -144,7 +144,7 @@ func (c client) order(at *machine, what string, instruction round.Instruction, h
 // bytes again, or abandons the round.
 func (w *world) rescue() {
 	c := w.newClient("rescuer")
-	abandons := c.chance(0.3) && !w.DoubleLoss
+	abandons := c.chance(0.3)
 	for w.sleep(w.ctx, 2*time.Second+c.upTo(time.Second)) {
 		status, err := ask(c, c.anyNode(), "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) { return n.Status.Status(ctx) })
 		if err != nil {
@@ -152,14 +152,12 @@ func (w *world) rescue() {
 		}
 		w.Why = status.Why
 		r := w.oracle.state.Current()
-		if r == nil || !strings.Contains(status.Why, "cannot publish") {
+		// After a double loss every bank is waiting for the result, and must mend the round by itself.
+		if r == nil || !strings.Contains(status.Why, "cannot publish") || w.DoubleLoss {
 			continue
 		}
 		for _, u := range w.oracle.updatesWithLostPieces(r.Number) {
 			w.note("lost piece", c.name, string(u.header.Bank))
-			if w.DoubleLoss && u.hasSlack {
-				w.violate("no slack: two disks took the update of %s in round %d", u.header.Bank, r.Number)
-			}
 			if abandons {
 				c.abandon(c.anyNode(), r.Number)
 				break

@@ -38,7 +38,8 @@ type Scenario struct {
 	// Reckless lets faults destroy the last copy of a receipted piece.
 	Reckless bool
 	// DoubleLoss destroys two disks of a healthy cluster, just when an update is promised to survive that.
-	DoubleLoss bool
+	// With EarlyLoss it does so just after a receipt, and the bank must send a piece again.
+	DoubleLoss, EarlyLoss bool
 	// Miscounts is for a planted bug that spoils partial sums. The oracle then lets
 	// those pass, so that a test can see whether the nodes go on to publish.
 	Miscounts bool
@@ -104,6 +105,7 @@ func NewScenario(seed uint64) Scenario {
 	}
 	if d.chance(0.08) {
 		s.aimAtSlack()
+		s.EarlyLoss = d.chance(0.3)
 	}
 	return s
 }

@@ -17,6 +17,9 @@ func (w *world) isHealthy() bool { return w.MishapRate == 0 && !w.harmed && !w.M
 // expectSlack checks an update once its time is up. Three disks that could each
 // stand in for the other two cover every pair at once.
 func (o *oracle) expectSlack(u *update) {
+	if o.w.DoubleLoss && o.w.EarlyLoss {
+		o.w.after(o.w.dice("early loss").upTo(slackWithin/2), func() { o.w.loseTwoDisks(u) })
+	}
 	o.w.after(slackWithin, func() {
 		h := o.history(u.header.Round)
 		if !o.w.isHealthy() || h.dropped {
@@ -29,10 +32,21 @@ func (o *oracle) expectSlack(u *update) {
 		}
 		u.hasSlack = true
 		o.w.note("slack checked", "oracle", string(u.header.Bank))
-		if o.w.DoubleLoss && o.state.Current() != nil && o.state.Current().Number == u.header.Round {
+		if o.w.DoubleLoss {
 			o.w.loseTwoDisks(u)
 		}
 	})
+}
+
+// lostUpdate returns the update that a bank has been asked to send again. It is called without the world's lock.
+func (c client) lostUpdate(n round.Number) *update {
+	c.w.mu.Lock()
+	defer c.w.mu.Unlock()
+	u := c.w.oracle.updates[c.w.oracle.history(n).entries[round.Bank(c.name)].Digest]
+	if c.w.note("asked to resend", c.name, ""); u != nil && u.hasSlack && c.w.DoubleLoss {
+		c.w.violate("no slack: two disks took the update of %s in round %d", c.name, n)
+	}
+	return u
 }
 
 // disksWith counts the disks from which one shard of an update could be had: as
@@ -52,9 +66,8 @@ func (o *oracle) disksWith(u *update, shard int) (disks int) {
 // loseTwoDisks destroys two disks at once, without asking what is on them. Mostly
 // they are those that hold one of an update's pieces. Later updates may be lost with them.
 func (w *world) loseTwoDisks(u *update) {
-	r := w.oracle.state.Current()
-	// Two replicas may be about to publish a later update, which nobody could then send again.
-	if r.Phase != round.Open {
+	// After the close, two replicas may be about to publish a recent update, which nobody could then send again.
+	if w.harmed || w.oracle.history(u.header.Round).closed {
 		return
 	}
 	d := w.dice("two disks")
