@@ -437,6 +437,10 @@ components:
         retry_after_s: {type: number}
         receipt: {$ref: '#/components/schemas/Receipt'}
         shards: {type: array, nullable: true, items: {type: integer}}
+        others:
+          type: array
+          description: Some nodes to try, from one that is cut off from the ledger or whose disk is full.
+          items: {type: object, required: [name, url], properties: {name: {type: string}, url: {type: string}}}
         closed: {type: boolean, description: 'With not_published: the round has closed. If that lasts, ask its replicas what they lack.'}
     Begin:
       type: object

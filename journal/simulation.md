@@ -11,7 +11,7 @@ make simulate SEEDS=100000         # over all cores; a failing seed prints the c
 
 ## What a run is
 
-A seed draws a cluster (3 to 6 nodes, 2 to 4 banks, a ring of degree 16) and some of 19 kinds of fault. They strike at
+A seed draws a cluster (3 to 10 nodes, 2 to 9 banks, a ring of degree 16) and some of over 20 kinds of fault. They strike at
 random times, just after a change of the ledger, or at a chosen step of a disk or ledger operation. Apart from them, any
 operation may be slow, fail, or fail and take effect, even after its process has died; watches fall silent and skip.
 Banks lie in 14 ways, send two updates at once, or sit on their acks.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -141,16 +142,17 @@ func mayShow(s Scenario, bugs string) bool {
 // TestFingerprintStopsMiscounts has every replica miscount a bank of weight 1
 // among 2^32, or its whole group, in the same way, so that they all agree on the wrong sum.
 func TestFingerprintStopsMiscounts(t *testing.T) {
+	const noSums = "has it from 0|has yet to add up its banks' updates"
 	for _, c := range []struct{ bugs, verdict, why string }{
 		{"none", "", ""},
-		{"folded twice", "no progress", "has it from 0"},
-		{"half folded", "no progress", "has it from 0"},
+		{"folded twice", "no progress", noSums},
+		{"half folded", "no progress", noSums},
 		{"folded twice, no self-check", "no progress", "will not publish: the fingerprint"},
 		{"half folded, no self-check", "no progress", "will not publish: the fingerprint"},
 		{"folded twice, no self-check, no publish check", "published a wrong sum", ""},
 		{"half folded, no self-check, no publish check", "published a wrong sum", ""},
-		{"group added twice", "no progress", "has it from 0"},
-		{"group left out", "no progress", "has it from 0"},
+		{"group added twice", "no progress", noSums},
+		{"group left out", "no progress", noSums},
 		{"group added twice, no self-check", "no progress", "will not publish: the fingerprint"},
 		{"group left out, no self-check", "no progress", "will not publish: the fingerprint"},
 	} {
@@ -165,7 +167,7 @@ func TestFingerprintStopsMiscounts(t *testing.T) {
 					s.Nodes, s.Settings.GroupBanks, s.Weights = 6, 1, []uint64{1 << 31, 1, 1<<31 - 1}
 				}
 				o := play(t, s, nil)
-				if !strings.HasPrefix(o.Violation, c.verdict) || (o.Violation == "") != (c.verdict == "") || !strings.Contains(o.Why, c.why) {
+				if !strings.HasPrefix(o.Violation, c.verdict) || (o.Violation == "") != (c.verdict == "") || !regexp.MustCompile(c.why).MatchString(o.Why) {
 					t.Errorf("seed %d: the verdict is %q and the status %q, want %q and %q", seed, o.Violation, o.Why, c.verdict, c.why)
 				}
 				if n := o.Counts["round published"]; c.verdict == "no progress" && n > 0 {

@@ -21,15 +21,6 @@ type reply struct {
 	after time.Duration
 	err   error
 	nodes []api.Address
-	// full refuses uploads, and still describes rounds.
-	full bool
-}
-
-func (r *reply) Begin(ctx context.Context, n round.Number, _ api.Begin) (*api.RoundInfo, error) {
-	if r.full {
-		return nil, refusal.New(refusal.Overloaded, "the disk is full")
-	}
-	return r.Round(ctx, n)
 }
 
 func (r *reply) Suspect() bool            { return false }
@@ -55,12 +46,13 @@ func scripted(replies map[string]*reply, addresses ...api.Address) *Cluster {
 	return NewIn(&script{network{Credentials: roundtest.New().Bank("bank")}, replies}, Pinned{}, addresses)
 }
 
-func TestBankFindsOtherNodesThroughOneWhoseDiskIsFull(t *testing.T) {
+func TestBankFindsOtherNodesThroughOneThatRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		nodes := []api.Address{{Name: "a", URL: "https://a"}, {Name: "b", URL: "https://b"}}
-		cluster := scripted(map[string]*reply{"https://a": {nodes: nodes, full: true}, "https://b": {nodes: nodes}}, nodes[0])
+		cutOff := refusal.New(refusal.Unavailable, "no ledger")
+		cutOff.Others = []refusal.Node{{Name: "b", URL: "https://b"}}
+		cluster := scripted(map[string]*reply{"https://a": {err: cutOff}, "https://b": {}}, api.Address{Name: "a", URL: "https://a"})
 		cluster.Patience = time.Minute
-		if _, _, _, err := cluster.awaitAdmission(t.Context(), 1, api.Begin{}); err != nil {
+		if _, err := cluster.Round(t.Context(), 1); err != nil {
 			t.Error(err)
 		}
 	})

@@ -15,17 +15,9 @@ import (
 // probe, or 0 if the bank's link has been measured meanwhile, and whether the bank had to wait.
 func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (info *api.RoundInfo, probeBytes int, waited bool, err error) {
 	firstCall := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
-	hasListed := false
 	info, err = c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) {
 		if b.Ticket == "" {
 			info, err := firstCall(node)
-			if refusal.Is(err, refusal.Overloaded) && !hasListed {
-				// A node whose disk is full may be the only one that the bank still knows.
-				if listed, err := node.Round(ctx, n); err == nil {
-					c.learnFrom(node, listed.Nodes)
-					hasListed = true
-				}
-			}
 			if err != nil {
 				return nil, err
 			}

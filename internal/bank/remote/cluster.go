@@ -84,6 +84,10 @@ func (c *Cluster) try(name round.NodeName, retry *backoff, call func(Node) error
 	}
 	if refused {
 		retry.refused = err
+		others := refusal.From(err).Others
+		for _, other := range others[:min(len(others), refusal.MaxOthers)] {
+			c.nodes.addFallbacks([]api.Address{{Name: round.NodeName(other.Name), URL: other.URL}})
+		}
 	}
 	if refusal.Is(err, refusal.Overloaded) {
 		retry.discount(c.env.Now().Sub(began))

@@ -84,7 +84,7 @@ func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Ban
 	}
 	share, _ := r.ShareOf(s.self)
 	if err := s.Blobs.CheckRoom(share); err != nil {
-		return nil, err
+		return nil, s.View.Redirect(err)
 	}
 	return view.RoundInfo(state, r, bank), nil
 }

@@ -121,7 +121,24 @@ func (v *View) FreshSince(ctx context.Context, mark ledger.Mark) (*round.State, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, v.timeout())
 	defer cancel()
-	return v.Ledger.SyncSince(ctx, mark)
+	state, err := v.Ledger.SyncSince(ctx, mark)
+	if err != nil {
+		return nil, v.Redirect(err)
+	}
+	return state, nil
+}
+
+// Redirect adds some other nodes to a refusal that is this node's own fault. The view may
+// be old, and still know of nodes that have joined since the caller last heard from the cluster.
+func (v *View) Redirect(err error) error {
+	state, _ := v.State()
+	refused := *refusal.From(err)
+	for _, node := range state.Nodes {
+		if node.Usable() && node.Name != v.Self.Name && len(refused.Others) < refusal.MaxOthers {
+			refused.Others = append(refused.Others, refusal.Node{Name: string(node.Name), URL: node.URL})
+		}
+	}
+	return &refused
 }
 
 // Update commits a rule, within the time that a request may wait.

@@ -88,6 +88,17 @@ type Error struct {
 	Shards []int `json:"shards,omitempty"`
 	// Closed says, with NotPublished, that the round no longer waits for any bank's update.
 	Closed bool `json:"closed,omitempty"`
+	// Others names some nodes to try, since the one that refuses may be the only one that the caller still knows.
+	Others []Node `json:"others,omitempty"`
+}
+
+// MaxOthers bounds the nodes that a refusal names.
+const MaxOthers = 6
+
+// Node says where a node is.
+type Node struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
 }
 
 const (
