@@ -33,8 +33,8 @@ type targeter struct {
 	executor Executor
 	nodes    []*nodeView
 
-	mu        sync.Mutex
-	number    round.Number
+	mu     sync.Mutex
+	number round.Number
 	// placement has the replicas of every shard, of every group of banks and of the results.
 	placement []round.ReplicaSet
 }

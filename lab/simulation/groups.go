@@ -71,7 +71,7 @@ func (w *world) forgePartialSum(m *machine, d dice, _ time.Duration) {
 	}
 	span := r.Span(id.Shard)
 	data := exactSum(r.Key.Residue, span, []*update{newUpdate(r, "nobody", 1, d)})
-	sum := round.PartialSum{Shard: id.Shard, Receipts: len(receipts), Entries: round.HashEntries(round.EntriesOf(receipts)), Hash: round.HashOf(data)}
+	sum := round.PartialSum{Shard: id.Shard, Receipts: len(receipts), Entries: round.HashEntries(r.Rules(), round.EntriesOf(receipts)), Hash: round.HashOf(data)}
 	sum.Fingerprint, _ = r.Params.SumFingerprint(span.First, data) // the sum is well formed
 	w.oracle.forged[sum.Hash] = m
 	m.drive.visible[fmt.Sprintf("rounds/%d/partials/%d/%s", r.Number, id.Shard, sum.Hash)] = &content{data: data}
