@@ -78,3 +78,24 @@ A holder's sketch of 5 million parameters took 89 to 105 ms on a busy machine, o
 minutes that is about 8 cores, if every holder sketches every upload. At first they did, and a verdict needed seven agreeing parts. But any one holder can
 already help a cheat, by telling it the challenge, or frame a bank, by saying that its share is bad. So seven bought nothing. Now the five least busy holders
 sketch, while the replicas sketch the pieces. That costs one more round trip, and halves the holders' work.
+
+## Measured
+
+`workloads/holders.toml` ran twice on one machine of 32 cores, with all ten holders, the six nodes and the banks on it. Each time the same workload ran beside it with
+the shared secret, no cheats and no faults. Both runs passed every check, and all ten cheating uploads were refused. An upload was 16.14 MB with its envelope.
+
+The machine was busy with other work, with a load of 30 to 50 in the first run and of 110 to 190 in the second. So these show the order of the cost, and no more.
+The waits are in seconds, for the slowest 1% of banks, in rounds 1, 2 and 3. Round 2 kills three holders, and round 3 pauses three at the close.
+
+| | receipt wait | close to publication | added wait |
+| --- | --- | --- | --- |
+| holders, when all ten sketched (b75e72c) | 0.36, 0.42, 0.54 | 0.87, 0.20, 0.39 | 4.05, 1.81, 1.59 |
+| the shared secret beside it | 0.06, 0.37, 0.15 | 0.11, 0.10, 0.17 | 1.26, 1.03, 2.54 |
+| holders (487b871) | 0.54, 2.06, 0.99 | 0.43, 0.46, 2.23 | 5.88, 4.70, 6.82 |
+| the shared secret beside it | 0.33, 1.58, 0.86 | 0.27, 0.30, 0.65 | 3.41, 5.04, 5.74 |
+
+We wanted each wait to be at most 1 s longer, or 3 s in a round with faults. The receipt wait met that in every round. The added wait missed it in the first round of both
+runs, by being 2.8 s and 2.5 s longer. Most of that came after the publication, and we did not find out why. Nodes used a third more CPU, some of which was for the faults.
+
+With 2,000 banks of 100,000 parameters on nine nodes, 83 uploads arrived each second, as they would from 10,000 banks in two minutes. Every honest bank was in, with a receipt
+wait of 0.48 to 0.61 s, through kills of holders and of a node. That tests the calls and the syncs at that rate, but not the sketches of a large model.
