@@ -132,6 +132,9 @@ func TestAZoneIsLostForGoodUnderLoad(t *testing.T) {
 			r := newRegion(t, nodes, banks, 100_000, replaceAfter)
 			zone := worstZone(r.until("the ledger has its voters", hasFiveVoters))
 			tr, playing := &traffic{banks: r.banks}, new(errgroup.Group)
+			for _, bank := range r.banks {
+				tr.players = append(tr.players, libraryPlayer(bank))
+			}
 			play := func(n uint64, first, end int) {
 				for bank := first; bank < end; bank++ {
 					playing.Go(func() error { return tr.play(t.Context(), n, bank) })
