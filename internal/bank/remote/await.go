@@ -133,7 +133,7 @@ func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, 
 	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)
 	heard := func(p api.Pulse) {
 		mu.Lock()
-		due, roundTrips = w.env.Now().Add(p.Next), callRoundTrips/2
+		due, roundTrips = w.env.Now().Add(p.Next), lossRoundTrips
 		mu.Unlock()
 		w.heed(ctx, p, info)
 	}
@@ -163,11 +163,13 @@ func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
 	defer w.mu.Unlock()
 	w.avoid = p.Avoid
 	// A bank that is near saves too little to be worth the nodes' memory.
-	if p.Connect && info != nil && w.nodes.roundTrip() > nearRoundTrip && w.env.Now().Sub(w.connectedAt) > connectEvery {
+	if p.Connect && info != nil && w.isFar() && w.env.Now().Sub(w.connectedAt) > connectEvery {
 		w.connectedAt = w.env.Now()
 		w.connectFor(context.WithoutCancel(ctx), info)
 	}
 }
+
+func (c *Cluster) isFar() bool { return c.nodes.roundTrip() > nearRoundTrip }
 
 // connectFor opens the connections with which a download will start.
 func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {

@@ -19,8 +19,9 @@ var errLate error = refusal.New(refusal.Unavailable, "the node was much slower t
 const (
 	// answerWithin is how long a small call may take, apart from its round trips.
 	answerWithin = timing.DiskSync * 3 / 2
-	// callRoundTrips covers a new connection, a request and one lost packet.
-	callRoundTrips = 6
+	// lossRoundTrips is what one lost packet costs. callRoundTrips adds a new connection and a request.
+	lossRoundTrips = 3
+	callRoundTrips = lossRoundTrips + 3
 	// lookAgain is how soon a call notices that its time limit has become shorter.
 	lookAgain = timing.RoundTrip / 2
 )
@@ -136,7 +137,7 @@ func (p *pace) timeLeft(started, now time.Time, roundTrip time.Duration) time.Du
 	if p.lateness == (lateness{}) {
 		return timing.Idle
 	}
-	left := max(p.lateness.least, p.lateness.factor*usual) + callRoundTrips*roundTrip - now.Sub(started)
+	left := max(p.lateness.least, p.lateness.factor*usual) + lossRoundTrips*roundTrip - now.Sub(started)
 	if p.finished < max(p.running, 1) {
 		return max(left, lookAgain) // most are slow, so no one node is to blame
 	}

@@ -110,13 +110,11 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 	return r, true
 }
 
-// finished reports whether no more requests are planned for the node that r went to.
-func (s *schedule) finished(r shardRequest, took time.Duration) bool {
+func (s *schedule) finished(r shardRequest, took time.Duration) {
 	s.adjust(took)
 	s.running--
 	s.busy[r.node]--
 	s.left[r.planned]--
-	return s.left[r.node] == 0
 }
 
 // alignReplicas reorders each shard's first two replicas so that a node keeps one position in

@@ -74,13 +74,15 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 			failure, s.waiting = o.err, nil
 			cancel()
 		}
-		if before := quickest.node; before == "" || o.took < quickest.took {
-			if quickest = o; before != o.node && s.left[before] == 0 {
-				t.nodes.closeIdle(before)
-			}
+		before := quickest.node
+		if s.finished(o.shardRequest, o.took); before == "" || o.took < quickest.took {
+			quickest = o
 		}
-		if s.finished(o.shardRequest, o.took) && o.node != quickest.node {
-			t.nodes.closeIdle(o.node)
+		// A far bank keeps its connections, in case a late request has to be moved to one.
+		for _, name := range []round.NodeName{before, o.node} {
+			if s.left[name] == 0 && name != quickest.node && !t.isFar() {
+				t.nodes.closeIdle(name)
+			}
 		}
 	}
 	t.nodes.prefer(func(name round.NodeName) bool { return name == quickest.node })
