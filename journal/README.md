@@ -14,6 +14,8 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
 | [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |
+| [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
+| [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |
 | [identity](identity.md) | two certificate authorities |
