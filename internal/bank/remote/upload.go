@@ -36,8 +36,9 @@ type Upload struct {
 	BeforeCommit func() error
 }
 
-// An upload's window starts small, since its link may be slow. It ends large: the
-// fewer uploads it takes to fill the cluster, the fewer are half done at the close.
+// An upload's window is the number of pieces that it has in flight. It starts small,
+// since the bank's link may be slow. It may grow large, because a busy cluster should
+// finish a few uploads quickly: those that are half done at the close are wasted.
 const firstUploadWindow, maxUploadWindow, uploadWindowPerNode = 4, 32, 6
 
 // uploader is an upload under way.
@@ -62,14 +63,16 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A node could misstate the terms, but then no other would fold the signed claim.
+	// A node could lie about the round's terms. That gains it nothing, because the bank
+	// signs its own terms, and no honest node adds the update to a weaker round.
 	if err := info.Terms.CheckAgreed(u.Round, c.Terms); err != nil {
 		return nil, err
 	}
 	begin.Ticket = info.Ticket
 	s := newUploader(c.newTransfer(info, func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, begin) }), u)
 	s.place.ticket, s.place.probeBytes = info.Ticket, probeBytes
-	// A piece that is held already takes no time, and would make all the others seem late.
+	// A late piece is moved to another replica, but not when resuming: the pieces that
+	// the cluster already has are answered at once, and would make the others seem late.
 	if !waited && !u.Resume {
 		s.pace.lateness = lateUpload
 	}
@@ -87,7 +90,7 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	return receipt, receipt.Verify(c.env)
 }
 
-// Begin asks whether the bank may upload to round n on these terms.
+// Begin asks whether the bank may upload to round n with this key and weight.
 func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
 	return c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
 }
@@ -211,8 +214,9 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 			}
 		}
 		claim.Acks, err = node.PutPiece(ctx, s.Round, claim.Hash, ticket, header, ciphertexts)
-		// After a late request the bank's link is idle, while the next replica would
-		// look for the piece at the very node that is slow.
+		// If this attempt failed, the piece may have arrived all the same, so the next
+		// attempt first asks for acks. After a late one it sends the piece at once instead,
+		// because the next replica would try to get it from the very node that is slow.
 		mayBeHeld = !isLate(ctx)
 		return err
 	}

@@ -98,7 +98,7 @@ func (a Ack) isCurrent(node Node, h Header, hash Hash) bool {
 
 // CheckHeader refuses a header that does not belong in round r.
 func (s *State) CheckHeader(r *Round, h Header) error {
-	if err := s.checkTerms(r, h.Bank, h.Key, h.Weight); err != nil {
+	if err := s.checkKeyAndWeight(r, h.Bank, h.Key, h.Weight); err != nil {
 		return err
 	}
 	if h.Round != r.Number {
@@ -111,8 +111,8 @@ func (s *State) CheckHeader(r *Round, h Header) error {
 	return nil
 }
 
-// checkTerms refuses a bank, key or weight that round r does not allow.
-func (s *State) checkTerms(r *Round, bank Bank, key KeyID, weight uint64) error {
+// checkKeyAndWeight refuses a bank, key or weight that round r does not allow.
+func (s *State) checkKeyAndWeight(r *Round, bank Bank, key KeyID, weight uint64) error {
 	least, limit := s.Members[bank].LeastIn(r.Number), s.Members[bank].CapIn(r.Number)
 	switch {
 	case limit == 0:

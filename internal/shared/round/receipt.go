@@ -161,13 +161,13 @@ func Duplicate(n Number, bank Bank) *refusal.Error {
 	return refusal.New(refusal.Duplicate, "%s already has a receipt for round %d; nothing more is needed", bank, n)
 }
 
-// Admit returns round n if the bank may start an upload on these terms.
+// Admit returns round n if the bank may start an upload with this key and weight.
 func (s *State) Admit(n Number, bank Bank, key KeyID, weight uint64) (*Round, error) {
 	r, err := s.OpenTo(n, bank)
 	if err != nil {
 		return nil, err
 	}
-	return r, s.checkTerms(r, bank, key, weight)
+	return r, s.checkKeyAndWeight(r, bank, key, weight)
 }
 
 // Commit is the rule for a receipt: the round is open, the bank has none yet,
@@ -210,7 +210,8 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 	return s.changeForReceipt(r, receipt), nil
 }
 
-// isAcked looks at one ack at most for each replica, so that no node counts
+// isAcked reports whether enough of a shard's replicas have acked a piece since they
+// last started. It looks at one ack at most for each replica, so that no node counts
 // twice and a flood of false acks costs nothing.
 func (s *State) isAcked(replicas ReplicaSet, h Header, p PieceClaim) bool {
 	valid := 0

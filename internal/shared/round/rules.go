@@ -19,8 +19,10 @@ type Clock struct {
 	SinceOpening time.Duration
 }
 
-// Next returns the step that the cluster should take now, or nil. Any node may
-// take it: the ledger lets one attempt through.
+// Next returns the step that the cluster should take now, or nil. A round is opened,
+// closed, published, retired and at last dropped, in that order, and its shards are
+// moved off failed nodes on the way. Any node may take the step, because the ledger
+// lets only one attempt through.
 //
 // An error means that the replicas' sums do not match the receipts. The round
 // must not publish, and the error says why.
@@ -143,9 +145,9 @@ func (s *State) CurrentReport(n Number, name NodeName) Report {
 	return *report
 }
 
-// replace moves one round's shards off unusable nodes, the newest round first, and off
-// slow ones unless the round has retired.
-// The old replica deletes nothing, so it can still feed its successor.
+// replace moves the shards of one round off nodes that are down or draining, starting
+// with the newest round. Until a round retires, its shards also move off slow nodes.
+// The old replica deletes nothing, so the new one can still copy files from it.
 func (s *State) replace() *Change {
 	if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.TakesWork() }) {
 		return nil
