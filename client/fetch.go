@@ -123,7 +123,8 @@ func (b *Bank) accept(ctx context.Context, m *round.Manifest) (*ckks.Key, error)
 	if err := b.checkChain(ctx, m); err != nil {
 		return nil, err
 	}
-	// A node could backdate a round to when its certificate was still good, but not this bank's own clock.
+	// A node whose certificate has expired could claim that the round opened earlier. So the
+	// certificates are checked at a time when, by this bank's own clock, it had not published.
 	unpublishedAt, err := b.state.unpublishedAt(m.Round)
 	if err != nil {
 		return nil, err
@@ -141,7 +142,8 @@ func (b *Bank) accept(ctx context.Context, m *round.Manifest) (*ckks.Key, error)
 	return key, b.state.keepManifest(m)
 }
 
-// checkReceipt needs no digest, because the bank signed only one update with its nonce.
+// checkReceipt refuses a manifest that leaves out an update for which this bank has a receipt.
+// Comparing nonces is enough, because the bank signs only one update with each nonce.
 func (b *Bank) checkReceipt(m *round.Manifest) error {
 	receipt, err := b.state.receipt(m.Round)
 	if receipt == nil {
@@ -173,14 +175,14 @@ func (b *Bank) complain(ctx context.Context, n round.Number, fault round.Fault, 
 
 // shardDecrypter returns a function that decrypts one shard into its part of values.
 func shardDecrypter(key *ckks.Key, decryptor *ckks.Decryptor, m *round.Manifest, values []float32) func(shard int, data []byte) error {
-	size, shares := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(values, key.Plan().ValuesPerCiphertext))
+	size, chunks := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(values, key.Plan().ValuesPerCiphertext))
 	return func(shard int, data []byte) error {
 		span := m.Span(shard)
 		if len(data) != span.Count*size {
 			return refusal.New(refusal.VerificationFailed, "shard %d has the wrong length; tell the operator", shard)
 		}
 		for i := range span.Count {
-			if err := decryptor.Decrypt(shares[span.First+i], span.First+i, data[i*size:][:size]); err != nil {
+			if err := decryptor.Decrypt(chunks[span.First+i], span.First+i, data[i*size:][:size]); err != nil {
 				return refusal.New(refusal.VerificationFailed, "ciphertext %d of round %d: %v; do not use this round", span.First+i, m.Round, err)
 			}
 		}

@@ -29,7 +29,7 @@ type label struct {
 	Key    round.KeyID  `json:"key"`
 	Nonce  round.Nonce  `json:"nonce"`
 	Weight uint64       `json:"weight"`
-	// Values identifies the plaintext, under the key.
+	// Values is the plaintextTag of the values that were encrypted.
 	Values       round.Hash            `json:"values"`
 	Fingerprints []residue.Fingerprint `json:"fingerprints"`
 	// Checksums has the CRC-32C of each ciphertext.
@@ -45,6 +45,9 @@ func (l label) name() string { return fmt.Sprintf("%d-%s", l.Round, l.Nonce) }
 // spool is one encryption of an update, in a file. Each ciphertext is made
 // once, by whoever wants it first: the upload, or a worker that runs ahead of
 // it. Retries send the same bytes, because a key must never encrypt twice.
+//
+// A spool is sealed once every ciphertext has been synced and its label written.
+// Only a sealed spool is used again after a crash.
 type spool struct {
 	label
 	dir    stateDir
@@ -58,8 +61,9 @@ type spool struct {
 	stop    context.CancelFunc
 }
 
-// tag identifies a plaintext without helping anyone to guess it.
-func tag(key *ckks.Key, values []float32) round.Hash {
+// plaintextTag lets a second Submit tell whether it has the same values as a kept spool.
+// It is a keyed hash, so that someone who reads the label cannot test guesses of the values.
+func plaintextTag(key *ckks.Key, values []float32) round.Hash {
 	mac := hmac.New(sha256.New, key.Marshal())
 	var buf []byte
 	for chunk := range slices.Chunk(values, 4096) {
@@ -89,13 +93,14 @@ func (d stateDir) newSpool(l label, key *ckks.Key, encryptor *ckks.Encryptor, va
 	return s, nil
 }
 
+// prepare sets up the functions that encrypt and seal. It encrypts nothing yet.
 func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values []float32) {
 	ctx, stop := context.WithCancel(context.Background())
 	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
 	for range cap(buffers) {
 		buffers <- make([]byte, s.params.UploadBytes())
 	}
-	for share := range slices.Chunk(values, key.Plan().ValuesPerCiphertext) {
+	for chunk := range slices.Chunk(values, key.Plan().ValuesPerCiphertext) {
 		index := len(s.encrypt)
 		s.encrypt = append(s.encrypt, sync.OnceValue(func() (err error) {
 			buf := <-buffers
@@ -103,7 +108,7 @@ func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values []float
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if err = encryptor.Encrypt(buf, index, share); err == nil {
+			if err = encryptor.Encrypt(buf, index, chunk); err == nil {
 				s.Checksums[index] = crc32.Checksum(buf, castagnoli)
 				s.Fingerprints[index], err = s.params.Check(index, buf)
 			}

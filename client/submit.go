@@ -53,7 +53,7 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 	} else if past {
 		return nil, b.refusePastRound(ctx, n, api.Begin{Key: key.ID(), Weight: weight})
 	}
-	wanted := label{Round: n, Key: key.ID(), Weight: weight, Values: tag(key, values)}
+	wanted := label{Round: n, Key: key.ID(), Weight: weight, Values: plaintextTag(key, values)}
 	kept, err := b.state.sealedSpools(n, b.spoolKeys(n))
 	if err != nil {
 		return nil, err
@@ -104,7 +104,8 @@ func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Be
 func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {
 	m := &progressMeter{total: spool.size(), report: b.progress}
 	upload := spool.upload()
-	// The ciphertext is durable here before the receipt makes it matter.
+	// The spool is synced before the receipt is asked for. If the cluster later loses a
+	// piece of a receipted update, only these same bytes can replace it.
 	upload.Progress, upload.BeforeCommit = m.add, spool.awaitSealed
 	sentAt := time.Now()
 	receipt, err := b.cluster.Send(ctx, upload)
