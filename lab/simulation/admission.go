@@ -88,7 +88,7 @@ func (p *process) withPiece(ctx context.Context, r admission.Request, piece inge
 	}
 	data := lease.Buffer()
 	copy(data, piece.Data)
-	piece.Data, piece.Ticket = data, lease.Place
+	piece.Data, piece.QueuePlace = data, lease.Place
 	var holders atomic.Int32
 	hold := func(release func()) func() {
 		holders.Add(1)
@@ -130,7 +130,7 @@ func fromBank(bank round.Bank, ticket string) admission.Request {
 }
 
 func (p *process) keepCopy(ctx context.Context, piece ingest.Piece) (answer api.Acks, err error) {
-	r := admission.Request{Caller: admission.Caller{Kind: admission.Node}, Use: admission.PeerPiece, Place: piece.Ticket}
+	r := admission.Request{Caller: admission.Caller{Kind: admission.Node}, Use: admission.PeerPiece, Place: piece.QueuePlace}
 	err = p.withPiece(ctx, r, piece, func(piece ingest.Piece, release func()) error {
 		defer release()
 		ack, err := p.node.Ingest.KeepCopy(ctx, piece)

@@ -91,7 +91,7 @@ func New(c Config) *Node {
 	}
 	n.Ingest = ingest.New(ingest.Config{
 		Screen: n.Relay.Screen,
-		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.Add, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,
+		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.CachePiece, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,
 	})
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs, Lacking: n.Fold.Lacking}
 	n.Status = status.New(status.Config{

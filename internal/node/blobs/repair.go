@@ -80,6 +80,7 @@ func (s *Store) survey(state *round.State) (unverified, sound []File) {
 		for _, f := range s.filesOf(r) {
 			// Until a round retires, package fold gets the first copy of each
 			// file, since it needs the bytes. Fetching here would do that twice.
+			// So only files that this node has had before are repaired until then.
 			if e := s.inventory.get(f); e.writers == 0 && (r.Phase == round.Retired || e != entry{}) {
 				add(f, since)
 			}
@@ -120,7 +121,8 @@ func (s *Store) repair(ctx context.Context, files []File, headChanged <-chan str
 	return err == nil
 }
 
-// verify is ensure that also records a failure, and tells of a new manifest.
+// verify reads a file, and fetches it if it is missing or damaged. It records a failure,
+// and wakes the loop that reports when a manifest has been stored.
 func (s *Store) verify(ctx context.Context, f File, buf []byte) ([]byte, error) {
 	data, err := s.ensure(ctx, f, buf)
 	if err != nil {

@@ -61,7 +61,7 @@ type task struct {
 
 type backlog struct {
 	done    bool       // it holds all that it should, for now
-	lacking []api.Lack // the pieces that could be had from nowhere
+	lacking []api.Lack // the pieces that no node could send
 }
 
 // New returns a service, which keeps what it is given until Run is called.
@@ -76,9 +76,9 @@ func New(c Config) *Service {
 	return s
 }
 
-// Add keeps a piece that has just become durable, so that it need not be read from the
+// CachePiece keeps a piece that has just become durable, so that it need not be read from the
 // disk when its receipt comes. It calls release when it no longer needs the bytes.
-func (s *Service) Add(n round.Number, hash round.Hash, piece []byte, release func()) {
+func (s *Service) CachePiece(n round.Number, hash round.Hash, piece []byte, release func()) {
 	s.cache.put(n, hash, piece, release)
 }
 

@@ -34,14 +34,15 @@ type replica struct {
 	standby standby
 	// running is nil while the replica is not folding.
 	running *runningSum
-	// copyAfter is set when an agreed sum could be had from nowhere.
+	// copyAfter is set when no node could send an agreed sum. Until that time the replica
+	// does not ask again, and adds up the pieces itself.
 	copyAfter time.Time
 }
 
 // runningSum covers the group's first receipts, except for those that are still missing.
 type runningSum struct {
 	*residue.Sum
-	expected residue.Fingerprint // what the sum's should be
+	expected residue.Fingerprint // the sum of the added pieces' fingerprints, which the sum's own must equal
 	receipts int
 	// entries are those of the receipts, and rules what they were checked against. The sum is named
 	// after them, and not after the ledger's present records, which a node that lies could have changed.
@@ -59,6 +60,11 @@ type missingPiece struct {
 func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, Index: r.id.Shard} }
 
 // step does what can be done now, and says how long it may be until the next.
+//
+// It compares two counts of the group's receipts: those that the partial sum on this
+// node's disk covers (held), and those that the newest checkpoint or the close asks a
+// sum of (due). While held is behind, it adds pieces up to exactly the due count, so
+// that every replica stores the same bytes. Otherwise it adds each receipt as it comes.
 func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (pause time.Duration, err error) {
 	if !state.Follows(r.id.Group) {
 		return timing.Idle, nil
@@ -104,8 +110,9 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 	return min(pause, recheckEvery), nil
 }
 
-// copyAgreed stores the newest agreed sum that can be had, if that is newer than
-// the one held. It returns the one held then, which covers no receipts if there is none.
+// copyAgreed copies the newest partial sum that two nodes have reported, if it is newer
+// than this node's own. That is how a standby gets the third copy, and how a node with an
+// empty disk catches up. It returns the sum that the node holds afterwards, which may be empty.
 func (r *replica) copyAgreed(ctx context.Context, state *round.State, record *round.Round) (round.PartialSum, error) {
 	held := r.Files.Partial(r.id)
 	agreed := state.AgreedSums(r.id, held.Receipts+1)

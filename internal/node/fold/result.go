@@ -22,14 +22,15 @@ type resultReplica struct {
 	*Service
 	task
 	total total
-	// copyAfter is set when the published result could be had from nowhere.
+	// copyAfter is set when no node could send the published result. Until that time the
+	// replica does not ask again, and works the result out itself.
 	copyAfter time.Time
 }
 
 // total is the sum of the groups that have been added so far.
 type total struct {
 	mu sync.Mutex
-	// groups has the HashEntries of each.
+	// groups has, for each group that was added, the hash of its list of banks.
 	groups map[int]round.Hash
 	weight uint64
 	// only is the first sum's bytes. With one group they need not be unpacked at all.

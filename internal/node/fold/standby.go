@@ -13,7 +13,8 @@ import (
 )
 
 // patience is how long a standby waits for the other two replicas to agree on a sum.
-// Taking over needlessly costs a few seconds' pieces, just when the nodes may be busy.
+// To take over, it must fetch and add the pieces since the last agreed sum. Doing that
+// without need would add load just when the nodes may be busy.
 type patience struct {
 	// beforeProbe is how long it waits before it asks whether they are alive,
 	// and probe is how long they may take to answer.
@@ -24,7 +25,7 @@ type patience struct {
 
 var (
 	whileOpen = patience{beforeProbe: timing.DiskSync, probe: timing.ProbeTimeout, afterFirst: 3 * timing.DiskSync, total: 10 * timing.DiskSync}
-	// After the close every bank is waiting.
+	// After the close every bank is waiting for the result, so the standby takes over sooner.
 	afterClose = patience{beforeProbe: timing.RoundTrip / 2, probe: 2 * timing.RoundTrip, afterFirst: timing.DiskSync, total: 4 * timing.DiskSync}
 )
 

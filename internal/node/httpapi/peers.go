@@ -60,7 +60,7 @@ func (p *Peers) KeepCopy(ctx context.Context, to round.Node, piece ingest.Piece)
 	if err != nil {
 		return round.Ack{}, err
 	}
-	answer, err := conn.CopyPiece(ctx, piece.Round, piece.Hash, piece.Ticket, piece.Data)
+	answer, err := conn.CopyPiece(ctx, piece.Round, piece.Hash, piece.QueuePlace, piece.Data)
 	if err != nil {
 		return round.Ack{}, err
 	}

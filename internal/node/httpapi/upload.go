@@ -74,7 +74,7 @@ func (s *Server) putPiece(c *call) (err error) {
 		lease.Release()
 		return err
 	}
-	// The third copy may outlive this call, so Accept releases the memory.
+	// A copy to a slow replica may still need the buffer after this call, so Accept releases it.
 	acks, err := s.Node.Ingest.Accept(c.Context(), c.bank(), piece, lease.Release)
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
@@ -96,7 +96,7 @@ func (s *Server) copyPiece(c *call) error {
 	return c.sendJSON(api.Acks{Acks: []round.Ack{ack}, Behind: s.Admission.IsBehind()}, err)
 }
 
-// ackAgain reads the piece from the disk and copies it to the other replicas, so
+// ackAgain reads the piece from the disk and copies it to a second replica, so
 // it costs as much as a piece from the network.
 func (s *Server) ackAgain(c *call) error {
 	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: s.fileSizes(c).piece})
@@ -133,7 +133,7 @@ func (s *Server) readHeader(c *call) (h round.Header, err error) {
 
 // readPiece reads the rest of a piece into the lease's buffer.
 func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ingest.Piece, error) {
-	p := ingest.Piece{Round: c.round, Hash: c.hash, Ticket: lease.Place, Share: lease.Share}
+	p := ingest.Piece{Round: c.round, Hash: c.hash, QueuePlace: lease.Place, Share: lease.Share}
 	check := func(silence time.Duration) error {
 		if lease.MustYield(silence) {
 			return errStalled()

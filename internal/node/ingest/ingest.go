@@ -1,5 +1,5 @@
 // Package ingest takes an update from its bank. It checks each piece, stores it here
-// and on the other replicas, signs the acks, and turns a full set of acks into a receipt.
+// and on a second replica, signs the acks, and turns a full set of acks into a receipt.
 package ingest
 
 import (
@@ -63,7 +63,9 @@ type Piece struct {
 	Round round.Number
 	// Hash is the sender's claim, until a replica has checked it.
 	Hash   round.Hash
-	Ticket int64
+	// QueuePlace is the upload's place in the admission queue. It goes with the copy,
+	// so that the second replica serves uploads in the same order.
+	QueuePlace int64
 	Data   []byte
 	// Share, if set, keeps Data from being overwritten until release is called.
 	Share func() (release func())
@@ -77,7 +79,7 @@ func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Ban
 	}
 	r, err := state.Admit(number, bank, b.Key, b.Weight)
 	if err != nil {
-		return nil, s.explain(ctx, err, number, bank)
+		return nil, s.withEarlierReceipt(ctx, err, number, bank)
 	}
 	if err := s.refuseDuplicate(ctx, state, number, bank); err != nil {
 		return nil, err
@@ -89,7 +91,8 @@ func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Ban
 	return view.RoundInfo(state, r, bank), nil
 }
 
-// Expect refuses a piece on its header alone, or returns its round.
+// Expect returns the round of a piece if this node should take it. It needs only the
+// header, so a piece that will be refused does not have to be read.
 func (s *Service) Expect(ctx context.Context, number round.Number, h round.Header, hash round.Hash) (r *round.Round, err error) {
 	err = s.View.Check(ctx, func(state *round.State) error {
 		if r, err = state.Wants(number, h, hash); err == nil && !(state.ReplicasFor(r, h.Bank)[h.Shard].Has(s.self) && state.KnowsReceiptOf(number, h.Bank)) {
@@ -98,7 +101,7 @@ func (s *Service) Expect(ctx context.Context, number round.Number, h round.Heade
 		return err
 	})
 	if err != nil {
-		return nil, s.explain(ctx, err, number, h.Bank)
+		return nil, s.withEarlierReceipt(ctx, err, number, h.Bank)
 	}
 	return r, s.Blobs.CheckRoom(r.PieceBytes(h.Shard))
 }
@@ -155,8 +158,8 @@ func (s *Service) KeepCopy(ctx context.Context, p Piece) (round.Ack, error) {
 	return s.keep(r, h, p)
 }
 
-// Accept takes a piece from its bank and sends it to the other replicas. It
-// returns as soon as two of the three have acked, and calls release when it no
+// Accept takes a piece from its bank, stores it and copies it to a second replica. It
+// returns as soon as two replicas have acked, and calls release when it no
 // longer needs p.Data, which may be later.
 func (s *Service) Accept(ctx context.Context, bank round.Bank, p Piece, release func()) ([]round.Ack, error) {
 	r, h, err := s.check(ctx, p)
@@ -223,7 +226,7 @@ func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Ba
 		change, err = s.View.Update(ctx, rule)
 	}
 	if err != nil {
-		return round.Entry{}, s.explain(ctx, err, number, bank)
+		return round.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
 	}
 	return change.Receipt.Entry, nil
 }
@@ -237,9 +240,10 @@ type DuplicateError struct {
 func (e *DuplicateError) Error() string { return e.Unwrap().Error() }
 func (e *DuplicateError) Unwrap() error { return round.Duplicate(e.Round, e.Entry.Bank) }
 
-// explain gives a bank that has a receipt that receipt, however long ago its
-// round closed. The view is at least as new as the one that refused.
-func (s *Service) explain(ctx context.Context, refused error, number round.Number, bank round.Bank) error {
+// withEarlierReceipt turns a refusal into a DuplicateError if the bank has a receipt
+// for the round, however long ago that closed. A bank that missed its receipt must not
+// be told that it came too late.
+func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number round.Number, bank round.Bank) error {
 	if !refusal.Is(refused, refusal.Duplicate, refusal.RoundClosed) {
 		return refused
 	}

@@ -33,7 +33,8 @@ type copyOutcome struct {
 func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
 	state, headChanged := s.View.Head()
 	replicas := state.ReplicasFor(r, h.Bank)[h.Shard]
-	// A late copy outlives the bank's request.
+	// If a third replica overtakes a late one, the bank gets its answer while the late
+	// copy is still under way. So the copies must not end with the bank's request.
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
 	untried := s.copies.choose(state, s.self, replicas)
@@ -116,8 +117,8 @@ func (s *Service) copyTo(ctx context.Context, node round.Node, r *round.Round, h
 	if node.Name == s.self {
 		o.ack, o.err = s.keep(r, h, p)
 	} else if o.ack, o.err = s.Peers.KeepCopy(ctx, node, p); refusal.Is(o.err, refusal.Forbidden) {
-		// It may be this node that is forbidden: a revoked one is the last to
-		// hear. If it is the bank, that replica will tell it so itself.
+		// This node may have been revoked without knowing it yet, so it must not pass the
+		// refusal on. If it is the bank that is forbidden, the next replica will say so.
 		o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
 	}
 	if o.err == nil || ctx.Err() != nil {
