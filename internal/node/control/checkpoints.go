@@ -14,17 +14,18 @@ const (
 	// checkpointAfter is how long a receipt waits for a checkpoint. An update must be
 	// on three disks within 10 s, and the rest of that time is for making and copying the sum.
 	checkpointAfter = 5 * time.Second
-	// unagreedFactor stretches that while the last checkpoint is unfinished. Replicas
-	// that are behind would skip different checkpoints, and so never agree on one.
+	// unagreedFactor makes that wait longer while the last checkpoint has no agreed sum.
+	// Otherwise replicas that are behind would skip different checkpoints, and never agree.
 	unagreedFactor = 3
 	// backupTurn is how long a node leaves a group's records to the node before it.
 	backupTurn = timing.RoundTrip / 2
 )
 
 // groupTimers says since when a group has been waiting for a checkpoint or a summary.
+// A summary tells the other groups, which do not read its receipts, how many it has.
 type groupTimers struct {
-	afterCheckpoint    int64 // the revision of the checkpoint that uncovered counts from
-	uncovered, unheard time.Time
+	afterCheckpoint                     int64 // the revision of the last checkpoint; a new one resets checkpointWantedAt
+	checkpointWantedAt, summaryWantedAt time.Time
 }
 
 // markCheckpoints writes the checkpoints and the summaries of this node's groups.
@@ -62,16 +63,16 @@ func (c *Controller) markGroup(ctx context.Context, state *round.State, id round
 		return s.Checkpoint(id), nil
 	}
 	if t.afterCheckpoint != last {
-		t.afterCheckpoint, t.uncovered = last, time.Time{}
+		t.afterCheckpoint, t.checkpointWantedAt = last, time.Time{}
 	}
 	// In a short round, the pieces after the last checkpoint should still be a small part of it.
 	wait := min(checkpointAfter, r.Deadline/4)
-	if time.Since(t.uncovered) >= wait && !t.uncovered.IsZero() && !state.IsCheckpointAgreed(id) {
+	if time.Since(t.checkpointWantedAt) >= wait && !t.checkpointWantedAt.IsZero() && !state.IsCheckpointAgreed(id) {
 		wait *= unagreedFactor
 	}
 	return min(
-		c.commitAfter(ctx, state, "announce a group's receipts", summarize, &t.unheard, turn),
-		c.commitAfter(ctx, state, "mark a checkpoint", checkpoint, &t.uncovered, wait+turn),
+		c.commitAfter(ctx, state, "announce a group's receipts", summarize, &t.summaryWantedAt, turn),
+		c.commitAfter(ctx, state, "mark a checkpoint", checkpoint, &t.checkpointWantedAt, wait+turn),
 	)
 }
 

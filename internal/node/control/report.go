@@ -17,12 +17,12 @@ const reportDelay = 150 * time.Millisecond
 
 // report tells the ledger which results and manifests are durable here.
 func (c *Controller) report(ctx context.Context) {
-	c.recallCommitment()
+	c.loadCommitment()
 	var waitingSince time.Time
 	for ctx.Err() == nil {
 		state, changed := c.View.State()
 		pause, waiting := timing.Idle, false
-		if c.commit(state) != nil {
+		if c.extendCommitment(state) != nil {
 			pause = timing.Retry // the failure shows in the node's health
 		}
 		for _, r := range slices.Backward(state.SortedRounds()) {

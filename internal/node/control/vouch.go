@@ -14,8 +14,9 @@ import (
 
 const commitmentFile = "vouched"
 
-// commitment is what this node holds the ledger to. It is kept on the disk, or a
-// node that forges the ledger would only have to wait for this one to restart.
+// commitment is what this node has seen in the ledger and will not let it take back.
+// It is kept on the disk, or a node that forges the ledger would only have to wait for
+// this one to restart.
 type commitment struct {
 	// Statement is the only one that the node will sign for Round. The difference
 	// between two sums of one round would be some banks' updates.
@@ -25,8 +26,11 @@ type commitment struct {
 	Orders round.Position `json:"orders"`
 }
 
-// vouching belongs to the loop that reports. Others read only the objection.
+// vouching is used only by the loop in report.go, so it needs no lock. Other goroutines
+// read only the objection.
 type vouching struct {
+	// wanted is the newest commitment, and durable the one on the disk. The node
+	// signs nothing until they have the same statement.
 	wanted, durable commitment
 	// checked is the record of the closed round that passed every check.
 	checked *round.Round
@@ -37,7 +41,7 @@ type vouching struct {
 	objection atomic.Pointer[error]
 }
 
-func (c *Controller) recallCommitment() {
+func (c *Controller) loadCommitment() {
 	v := &c.vouching
 	data, err := c.Blobs.ReadNote(commitmentFile)
 	if err == nil {
@@ -48,9 +52,9 @@ func (c *Controller) recallCommitment() {
 	}
 }
 
-// commit checks the ledger against the node's commitment, and extends that to the
+// extendCommitment checks the ledger against the node's commitment, and extends that to the
 // newest order and the closed round. It fails only if the disk does.
-func (c *Controller) commit(state *round.State) error {
+func (c *Controller) extendCommitment(state *round.State) error {
 	v := &c.vouching
 	committed := v.wanted.Round
 	objection := v.examine(state)

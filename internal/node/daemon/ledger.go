@@ -47,7 +47,7 @@ func Init(kitDir string) error {
 	if err := checkUnused(config); err != nil {
 		return err
 	}
-	return found(config, genesis)
+	return prepareFounder(config, genesis)
 }
 
 func checkUnused(config kit.NodeConfig) error {
@@ -59,7 +59,8 @@ func checkUnused(config kit.NodeConfig) error {
 	return nil
 }
 
-func found(config kit.NodeConfig, genesis round.Genesis) error {
+// prepareFounder writes what a node needs in its data folder to create the cluster at its first start.
+func prepareFounder(config kit.NodeConfig, genesis round.Genesis) error {
 	if err := markDataFormat(config.DataDir); err != nil {
 		return err
 	}
@@ -156,8 +157,8 @@ func (d *daemon) createLedger(ctx context.Context) error {
 	return nil
 }
 
-// guideVoter tells the embedded ledger which nodes may vote, and which are revoked.
-func (d *daemon) guideVoter(ctx context.Context) error {
+// sendNodesToVoter tells the embedded ledger which nodes may vote, and which are revoked.
+func (d *daemon) sendNodesToVoter(ctx context.Context) error {
 	for told := int64(0); d.voter != nil && ctx.Err() == nil; {
 		state, changed := d.ledger.Head()
 		if state.HeadRevision != told {
@@ -167,7 +168,7 @@ func (d *daemon) guideVoter(ctx context.Context) error {
 				nodes = append(nodes, voter.Node{Peer: peer, Down: n.Down, Draining: n.Draining, Slow: n.Slow})
 			}
 			d.voter.SetNodes(nodes)
-			d.voter.SetAdmission(func(cert *x509.Certificate) error {
+			d.voter.SetPeerCheck(func(cert *x509.Certificate) error {
 				id, err := identity.Of(cert)
 				return cmp.Or(err, state.CheckRevoked(string(id.Role), id.Name, id.Serial))
 			})

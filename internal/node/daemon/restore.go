@@ -52,7 +52,7 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 		err = restoreModels(k, backupDir, disk, genesis)
 	}
 	if err == nil {
-		err = found(config, genesis)
+		err = prepareFounder(config, genesis)
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(dir))

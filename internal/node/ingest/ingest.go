@@ -62,11 +62,11 @@ func (s *Service) Bytes() int64 { return s.bytes.Load() }
 type Piece struct {
 	Round round.Number
 	// Hash is the sender's claim, until a replica has checked it.
-	Hash   round.Hash
+	Hash round.Hash
 	// QueuePlace is the upload's place in the admission queue. It goes with the copy,
 	// so that the second replica serves uploads in the same order.
 	QueuePlace int64
-	Data   []byte
+	Data       []byte
 	// Share, if set, keeps Data from being overwritten until release is called.
 	Share func() (release func())
 }

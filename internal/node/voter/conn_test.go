@@ -100,7 +100,7 @@ func TestRevokedNodeIsNotBelieved(t *testing.T) {
 	must(t, err)
 
 	refusal := errors.New("revoked")
-	v.SetAdmission(func(*x509.Certificate) error { return refusal })
+	v.SetPeerCheck(func(*x509.Certificate) error { return refusal })
 	for _, connection := range []string{"an open", "a new"} {
 		if _, err := v.ask(t.Context(), revoked.cfg.Self, false, patience); !errors.Is(err, refusal) {
 			t.Errorf("on %s connection: %v", connection, err)

@@ -88,9 +88,9 @@ func (v *Voter) readNote(name string, value any) error {
 	return err
 }
 
-// found turns what Init left into the ledger's first log. That log is trusted
+// writeFirstLog turns what Init left into the ledger's first log. That log is trusted
 // no more than any other, since the folder may be an old copy.
-func (v *Voter) found() error {
+func (v *Voter) writeFirstLog() error {
 	var founders recovery.Members
 	err := v.readNote(foundersNote, &founders)
 	if err == nil {

@@ -105,9 +105,9 @@ type revocationFilter struct {
 	open  sync.Map // from *trackedConn to its caller's *x509.Certificate
 }
 
-// SetAdmission turns away every certificate for which check fails, and closes
+// SetPeerCheck turns away every certificate for which check fails, and closes
 // the connections that such certificates have open. check must not block.
-func (v *Voter) SetAdmission(check func(*x509.Certificate) error) {
+func (v *Voter) SetPeerCheck(check func(*x509.Certificate) error) {
 	f := &v.revocation
 	f.mu.Lock()
 	f.check = check

@@ -82,7 +82,7 @@ func (d *driver) source(a recovery.Action) *etcdfiles.Copy {
 
 func (d *driver) readDisk() error {
 	var c *etcdfiles.Copy
-	err := d.found()
+	err := d.writeFirstLog()
 	if err == nil {
 		c, err = d.folder.Load()
 	}

@@ -10,7 +10,7 @@ import (
 // Report is what a node tells its peers about its part in the ledger.
 type Report struct {
 	Name       string
-	Run        string // changes whenever the node may have forgotten something
+	Run        string // a random id, which changes whenever the node may have forgotten something, as at a restart
 	Membership Membership
 	MemberID   uint64 // set once its running member has caught up
 	Leader     string // whom its running member follows, perhaps itself
@@ -44,6 +44,7 @@ type comparison struct {
 // must be heard. The newest log itself says who the voters are, and any node
 // that remembers a later commit than that log holds can object.
 func compare(own Report, others []Report) comparison {
+	// The witness is the node, voter or not, that remembers the latest committed entry.
 	c, witness, heard := comparison{newest: own}, own, map[string]Report{}
 	var leaderRuns bool
 	for _, r := range append([]Report{own}, others...) {

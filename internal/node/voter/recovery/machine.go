@@ -25,7 +25,12 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// Kind says what an Action asks for.
+// Kind says what an Action asks for. A restart usually takes one of two paths:
+//
+//	the others have a quorum:  ReadDisk, SurveyAll, FetchCommitted, Install, Vote
+//	all voters were stopped:   ReadDisk, SurveyAll, (FetchLog, Install,) Survey, Install, Vote
+//
+// Anything that goes wrong leads to Wait, and then back to ReadDisk.
 type Kind int
 
 // Install and Override use the copy just fetched if From is set, and otherwise
@@ -33,7 +38,7 @@ type Kind int
 const (
 	ReadDisk       Kind = iota // check the log on disk; Own.Log is nil if it cannot be read
 	SurveyAll                  // ask Peers, and every other node known, for a report with its log
-	Survey                     // ask only Peers
+	Survey                     // ask only Peers, to confirm that nothing changed since SurveyAll
 	FetchCommitted             // download and check From's database, after a fresh commit
 	FetchLog                   // download and check From's database and all entries after it
 	Install                    // write the log with at least Term, and with its vote in that term spent
@@ -73,8 +78,8 @@ type Machine struct {
 	next    func(Input) Action // handles the outcome of the last action
 	since   time.Duration      // when the node began to wait for its vote
 	diskErr error
-	first   comparison // of the latest SurveyAll
-	voters  []Report   // the other voters' answers to it
+	first   comparison // the outcome of this attempt's first survey, which is its SurveyAll
+	voters  []Report   // the other voters' answers to that survey
 	source  Peer       // whose copy was fetched in this attempt, if any
 }
 
@@ -112,6 +117,7 @@ func (m *Machine) timeout(in Input) time.Duration {
 
 func (m *Machine) afterReadDisk(in Input) Action {
 	own, known := in.Own, in.Own.Membership.Members
+	// A node with no log that is not a member has nothing to recover. It waits in case it is given a vote.
 	if m.diskErr = in.Err; own.Log != nil && own.Log.Last.Index == 0 && !known.Has(own.Name) && !own.Override {
 		standBy := Action{Kind: Wait, Duration: 2 * timing.QuickRetry}
 		if len(known) == 0 {
@@ -137,6 +143,8 @@ func (m *Machine) afterSurvey(in Input) Action {
 		c = compare(in.Own, in.Reports)
 	}
 	m.first = c
+	// Voters that have a leader do not describe their logs, so a running quorum always
+	// shows up as an obstacle to comparing. The node then copies from that quorum.
 	source, running := quorumMember(in.Own.Name, in.Reports)
 	switch {
 	case c.obstacle != "" && running:
@@ -166,7 +174,8 @@ func quorumMember(self string, reports []Report) (source Peer, ok bool) {
 	return source, ok
 }
 
-// mayOverride lets only the first by name go ahead, if several nodes were told to.
+// mayOverride reports whether this node may go on without the missing voters, as an operator
+// told it to. If several nodes were told to, only the first by name does, so that one ledger results.
 func (m *Machine) mayOverride(in Input) bool {
 	yields := slices.ContainsFunc(in.Reports, func(r Report) bool { return r.Log == nil || r.Override && r.Name < in.Own.Name })
 	return in.Own.Override && in.Own.Log != nil && !yields && in.Now-m.since >= overrideDelay && m.first.newest.Log.Last.Index > 0
@@ -200,6 +209,7 @@ func (m *Machine) afterFetchLog(in Input) Action {
 	return m.useNewest(in)
 }
 
+// useNewest goes on once this node has the newest log, whether its own or one just fetched.
 func (m *Machine) useNewest(in Input) Action {
 	switch {
 	case m.first.obstacle != "":

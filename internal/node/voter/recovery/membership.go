@@ -11,7 +11,8 @@ import (
 // Position names an entry of the Raft log. The zero position is an empty log.
 type Position struct{ Term, Index uint64 }
 
-// Genesis is where every ledger starts.
+// Genesis is the position of the first entry in every ledger's Raft log. It has nothing to
+// do with round.Genesis, which is a federation's first roster and settings.
 var Genesis = Position{Term: 1, Index: 1}
 
 // After is Raft's "more up to date than".
