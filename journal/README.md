@@ -59,6 +59,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |
 | [administration](administration.md) | membership, rotation, backup |
 | [models](models.md) | several models with the same kits, and new shapes |
+| [newcomer-reading](newcomer-reading.md) | one update and two recoveries, followed through the code by someone new to it |
 | [second-client](second-client.md) | a bank written from the documents alone, and what they left out |
 | [versions](versions.md) | what works together, the upgrade test, and reproducible releases |
 | [status-page](status-page.md) | the page and the metrics |
