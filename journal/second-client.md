@@ -33,6 +33,10 @@ manifests and vouchers worked the first time that they ran.
 
 One page was wrong: `download-cache.md` still named aggregates by SHA-256.
 
+**What such a test cannot find.** Within minutes two checks were added to our client and not to `protocol.md`: that revoking an authority revokes all
+that it certified, and that a notice applies at the latest from the round that brought it. The test went on passing, because an honest cluster never
+needs either. They were found by reading the change, and added to the page and then to the second client.
+
 **Equal, not identical.** The documents do not fix the order of floating-point operations, so a value that falls almost exactly between two
 float32 numbers, or two points of the grid, may round either way. The test allows two such values among 9,108.
 

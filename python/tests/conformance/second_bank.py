@@ -13,6 +13,7 @@ import socket
 import ssl
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -53,6 +54,18 @@ class RefusalError(Exception):
 
 def subject(certificate: x509.Certificate, field: x509.ObjectIdentifier = NameOID.COMMON_NAME) -> str:
     return str(certificate.subject.get_attributes_for_oid(field)[0].value)
+
+
+@dataclass(frozen=True)
+class Signer:
+    certificate: x509.Certificate
+    authority: x509.Certificate
+
+    def is_revoked_by(self, notice: Json) -> bool:
+        revoked = {"role": "node", "name": notice["remove"]} if "remove" in notice else notice.get("revoke")
+        role, name = subject(self.certificate, NameOID.ORGANIZATIONAL_UNIT_NAME), subject(self.certificate)
+        serials = [{"serial": f"{c.serial_number:x}"} for c in (self.certificate, self.authority)]
+        return revoked in [{"role": role, "name": name}, *serials]
 
 
 class Kit:
@@ -99,8 +112,8 @@ class Kit:
             "value": base64.b64encode(value).decode(),
         }
 
-    def verify(self, role: str, purpose: str, message: bytes, der: bytes, value: bytes) -> x509.Certificate:
-        """Check a signature and its certificate, and return the certificate."""
+    def verify(self, role: str, purpose: str, message: bytes, der: bytes, value: bytes) -> Signer:
+        """Check a signature and its certificate."""
         certificate, file = x509.load_der_x509_certificate(der), "node" if role == "node" else "member"
         pems = b"".join(path.read_bytes() for path in self.folder.glob(f"*{file}-ca.pem"))
         issuers = [ca for ca in x509.load_pem_x509_certificates(pems) if ca.subject == certificate.issuer]
@@ -110,9 +123,9 @@ class Kit:
         key = certificate.public_key()
         assert isinstance(key, ec.EllipticCurvePublicKey)
         key.verify(value, signed_bytes(purpose, message), ECDSA)
-        return certificate
+        return Signer(certificate, issuers[0])
 
-    def verify_json(self, role: str, purpose: str, message: bytes, signature: Json) -> x509.Certificate:
+    def verify_json(self, role: str, purpose: str, message: bytes, signature: Json) -> Signer:
         der, value = base64.b64decode(signature["certificate"]), base64.b64decode(signature["value"])
         return self.verify(role, purpose, message, der, value)
 
@@ -260,8 +273,10 @@ class SecondBank:
             require(bool(page), "the notices do not lead to the manifest's hash")
             text = page[0]["text"].encode()
             signer = self.kit.verify_json("operator", "order", text, page[0]["signature"])
-            require(not any(revokes(notice, signer) for notice in notices), "a notice's signer was revoked")
-            notices.append(json.loads(text))
+            require(not any(map(signer.is_revoked_by, notices)), "a notice's signer was revoked")
+            notice = json.loads(text)
+            notice["at"]["latest"] = min(notice["at"]["latest"], manifest.round - 1)
+            notices.append(notice)
             running = hash_of(running, hash_of(text))
         return notices
 
@@ -271,12 +286,14 @@ class SecondBank:
         for voucher in manifest.vouchers:
             message = manifest.voucher_message(voucher.results)
             signer = self.kit.verify("node", "voucher", message, voucher.certificate, voucher.signature)
-            expired = 1000 * signer.not_valid_after_utc.timestamp() < max([manifest.opened_ms, *began])
-            if expired or any(revokes(n, signer) for n in notices if n["at"]["latest"] < manifest.round):
+            expired = 1000 * signer.certificate.not_valid_after_utc.timestamp() < max(
+                [manifest.opened_ms, *began]
+            )
+            if expired or any(signer.is_revoked_by(n) for n in notices if n["at"]["latest"] < manifest.round):
                 continue
             for shard, result in voucher.results:
                 if result == manifest.results[shard]:
-                    nodes[shard].add(subject(signer))
+                    nodes[shard].add(subject(signer.certificate))
         require(all(len(names) >= 2 for names in nodes), "a shard lacks two vouchers")
         self.notices, self.notices_hash = notices, manifest.notices_hash
 
@@ -289,9 +306,3 @@ class SecondBank:
             link = earlier
         require(last is None or link.hash == last.hash, "the cluster has changed a round that was fetched")
         self.last_fetched = manifest
-
-
-def revokes(notice: Json, certificate: x509.Certificate) -> bool:
-    revoked = {"role": "node", "name": notice["remove"]} if "remove" in notice else notice.get("revoke")
-    holder = {"role": subject(certificate, NameOID.ORGANIZATIONAL_UNIT_NAME), "name": subject(certificate)}
-    return revoked in (holder, {"serial": f"{certificate.serial_number:x}"})
