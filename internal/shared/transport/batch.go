@@ -113,9 +113,32 @@ func (c batchedConn) Write(p []byte) (written int, err error) {
 
 // ReadFrom makes net/http send a request's body a batch at a time.
 func (c batchedConn) ReadFrom(r io.Reader) (int64, error) {
+	if limited, ok := r.(*io.LimitedReader); ok {
+		if body, ok := limited.R.(*bodyReader); ok {
+			return c.writeBorrowed(body)
+		}
+	}
 	buf := batches.Get().(*[batchBytes + batchBytes/64]byte)
 	defer batches.Put(buf)
 	return io.CopyBuffer(struct{ io.Writer }{c}, r, buf[:batchBytes])
+}
+
+// writeBorrowed encrypts a body straight from its owner's memory. That is in use only
+// while a batch is gathered, and never while the socket makes the batch wait.
+func (c batchedConn) writeBorrowed(body *bodyReader) (written int64, err error) {
+	for err == nil {
+		err = c.socket.gather(func() error {
+			return body.next(batchBytes, func(chunk []byte) error {
+				n, err := c.Conn.Write(chunk)
+				written += int64(n)
+				return err
+			})
+		})
+	}
+	if err == io.EOF {
+		return written, nil
+	}
+	return written, err
 }
 
 // Close does not wait behind a write to a peer that has stopped reading. HTTP

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,26 +152,38 @@ func (b *borrowedBody) end() {
 }
 
 func (b *borrowedBody) reader(parts [][]byte) io.ReadCloser {
-	readers := make([]io.Reader, len(parts))
-	for i, part := range parts {
-		readers[i] = bytes.NewReader(part)
-	}
-	return io.NopCloser(bodyReader{b, io.MultiReader(readers...)})
+	return &bodyReader{b, slices.Clone(parts)}
 }
 
 type bodyReader struct {
 	*borrowedBody
-	parts io.Reader
+	unread [][]byte
 }
 
-func (r bodyReader) Read(p []byte) (int, error) {
+// next lends the next bytes of the body to use, which must not wait for anything.
+func (r *bodyReader) next(limit int, use func([]byte) error) error {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	for len(r.unread) > 0 && len(r.unread[0]) == 0 {
+		r.unread = r.unread[1:]
+	}
+	if len(r.unread) == 0 {
+		return io.EOF
+	}
 	if r.ended {
-		return 0, io.ErrClosedPipe
+		return io.ErrClosedPipe
 	}
 	r.watch.progress()
-	return r.parts.Read(p)
+	chunk := r.unread[0][:min(limit, len(r.unread[0]))]
+	r.unread[0] = r.unread[0][len(chunk):]
+	return use(chunk)
+}
+
+func (r *bodyReader) Close() error { return nil }
+
+func (r *bodyReader) Read(p []byte) (n int, err error) {
+	err = r.next(len(p), func(chunk []byte) error { n = copy(p, chunk); return nil })
+	return n, err
 }
 
 type progressReader struct {
