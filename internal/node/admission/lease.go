@@ -37,6 +37,9 @@ const (
 	// disk and its links busy. The rest wait unread, so that a busy node finishes
 	// updates instead of advancing all of them a little.
 	turns = 16
+	// A large piece takes a turn for each turnBytes. Otherwise more updates would be half
+	// done at once than a node can keep in memory until their receipts.
+	turnBytes = 2 << 20
 	// maxTurnReading is how long a piece may take to arrive before it gives up its turn.
 	maxTurnReading = timing.RoundTrip * 2 / 5
 	// MaxSilenceWhenBusy is how long a silent sender may keep memory that another is waiting for.
@@ -126,7 +129,7 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 }
 
 func (l *Lease) takeTurn(ctx context.Context, place Place) error {
-	endTurn, err := l.a.turns.take(ctx, 1, place)
+	endTurn, err := l.a.turns.take(ctx, max(1, (l.bytes+turnBytes/2)/turnBytes), place)
 	if err == nil {
 		l.endTurn = endTurn
 	}

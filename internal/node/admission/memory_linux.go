@@ -13,14 +13,16 @@ const (
 // huge pages, with which every pass over a piece is faster, the disk's included.
 func allocate(bytes int) (data []byte, free func()) {
 	if bytes >= minMappedBytes {
-		// The kernel aligns a mapping of whole huge pages. What is never touched takes no memory.
-		whole := (bytes + hugePageBytes - 1) / hugePageBytes * hugePageBytes
+		// The pieces of a round differ by a ciphertext, and a buffer should fit them all.
+		// What is never touched takes no memory.
+		usable := bytes + bytes/8
+		// The kernel aligns a mapping of whole huge pages.
+		whole := (usable + hugePageBytes - 1) / hugePageBytes * hugePageBytes
 		if mapped, err := unix.Mmap(-1, 0, whole, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
 			// The last huge page may be up to a quarter empty. The advice fails only where there are none.
 			huge := (bytes + hugePageBytes/4) / hugePageBytes * hugePageBytes
 			_ = unix.Madvise(mapped[:huge], unix.MADV_HUGEPAGE)
 			_ = unix.Madvise(mapped[huge:], unix.MADV_NOHUGEPAGE)
-			usable := max(bytes, huge)
 			return mapped[:usable:usable], func() { _ = unix.Munmap(mapped) }
 		}
 	}

@@ -34,14 +34,14 @@ func newPieceCache(bytes int) *pieceCache {
 func (c *pieceCache) put(n round.Number, hash round.Hash, data []byte, release func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.room < cap(data) {
+	if c.room < len(data) {
 		c.drop(func(p cachedPiece) bool { return time.Since(p.at) > abandonedAfter })
 	}
-	if _, held := c.pieces[hash]; held || c.room < cap(data) {
+	if _, held := c.pieces[hash]; held || c.room < len(data) {
 		release()
 		return
 	}
-	c.room -= cap(data)
+	c.room -= len(data)
 	c.pieces[hash] = cachedPiece{data, release, n, time.Now()}
 }
 
@@ -51,7 +51,7 @@ func (c *pieceCache) take(hash round.Hash) (cachedPiece, bool) {
 	defer c.mu.Unlock()
 	piece, held := c.pieces[hash]
 	delete(c.pieces, hash)
-	c.room += cap(piece.data)
+	c.room += len(piece.data)
 	return piece, held
 }
 
@@ -67,7 +67,7 @@ func (c *pieceCache) drop(match func(cachedPiece) bool) {
 	for hash, p := range c.pieces {
 		if match(p) {
 			delete(c.pieces, hash)
-			c.room += cap(p.data)
+			c.room += len(p.data)
 			p.release()
 		}
 	}
