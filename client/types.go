@@ -43,8 +43,10 @@ type Manifest struct {
 	// Key is the id of the round's key.
 	Key string `json:"key"`
 	// OpenedAt and ClosedAt are by the nodes' clocks.
-	OpenedAt    time.Time      `json:"opened_at"`
-	ClosedAt    time.Time      `json:"closed_at"`
+	OpenedAt time.Time `json:"opened_at"`
+	ClosedAt time.Time `json:"closed_at"`
+	// Quorum is the fewest banks with which the round could have published.
+	Quorum      int            `json:"quorum"`
 	TotalWeight uint64         `json:"total_weight"`
 	Banks       []Contribution `json:"banks"` // sorted by name
 	// Encoded is the manifest, with its vouchers, in the format of docs/protocol.md.
@@ -60,7 +62,7 @@ type Contribution struct {
 func manifestOf(m *round.Manifest, encoded []byte) *Manifest {
 	public := &Manifest{
 		Round: uint64(m.Round), Hash: m.Hash().String(), Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
-		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt, TotalWeight: m.TotalWeight, Encoded: encoded,
+		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt, Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded,
 	}
 	for _, e := range m.Banks {
 		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight})
