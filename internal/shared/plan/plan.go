@@ -104,7 +104,7 @@ func New(req Request) (Plan, error) {
 	if err := req.check(); err != nil {
 		return Plan{}, err
 	}
-	if req.float32Error() > req.budget()/2 {
+	if req.float32Error() >= req.budget() {
 		return Plan{}, fmt.Errorf("float32 cannot hold values up to %g to within %g: lower the bound or raise the tolerance", req.Bound, req.Tolerance)
 	}
 	newPlan := newCompact

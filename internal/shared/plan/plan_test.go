@@ -104,6 +104,16 @@ func TestEverySensibleRequestIsMet(t *testing.T) {
 	}
 }
 
+// float32's own rounding takes about half of this tolerance, which leaves enough for the rest.
+func TestAToleranceNearThatOfFloat32IsMet(t *testing.T) {
+	for _, profile := range []Profile{Standard, Compact} {
+		req := Request{Profile: profile, Parameters: 50_000, Bound: 8, Tolerance: 1e-6, TotalWeight: 50_000_000}
+		if p, _ := mustPlan(t, req); p.ErrorBound > req.Tolerance {
+			t.Errorf("%+v: error %g", req, p.ErrorBound)
+		}
+	}
+}
+
 func TestRefusalsExplain(t *testing.T) {
 	request := func(profile Profile, parameters int, bound, tolerance float64, weight uint64) Request {
 		return Request{Profile: profile, Parameters: parameters, Bound: bound, Tolerance: tolerance, TotalWeight: weight}
