@@ -158,6 +158,8 @@ func (m *mergedRound) check() {
 
 func (m *mergedRound) excuse() string {
 	switch {
+	case m.manifest != nil && m.wasRead():
+		return "" // A round that needs no excuse is held to every check.
 	case m.manifest != nil || m.Opened == 0:
 	case math.IsInf(m.ideal.close, 1):
 		return "no quorum of banks could finish"
@@ -165,6 +167,17 @@ func (m *mergedRound) excuse() string {
 		return fmt.Sprintf("it could not close until %.1f s, which is after give_up_s", m.ideal.close)
 	}
 	return m.Doomed
+}
+
+// wasRead reports whether every bank got the aggregate, and the operator the sum.
+func (m *mergedRound) wasRead() bool {
+	reads := map[history.Op]int{}
+	for _, e := range m.events {
+		if e.Outcome == history.OK {
+			reads[e.Op]++
+		}
+	}
+	return reads[history.Download] == m.w.Federation.Banks && reads[history.Audit] > 0
 }
 
 func (m *mergedRound) checkCompared() {
