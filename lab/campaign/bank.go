@@ -126,12 +126,15 @@ func (t *turn) waitUntil(age time.Duration, receipts int) {
 // encrypt draws new values, and a weight from 1 to the bank's cap, evenly on a log
 // scale. The ciphertext is in a file until the turn ends, and afterwards only the
 // seed of its values is kept. On a failure it ends the campaign and the turn.
-func (t *turn) encrypt(n round.Number) *actor.Update {
+func (t *turn) encrypt(n round.Number, changes ...func(*actor.Update)) *actor.Update {
 	u, err := actor.NewUpdate(t.key.Params(), t.scratch)
 	if err == nil {
 		t.made = append(t.made, u)
 		u.Key, u.Kit, u.Round, u.Values = t.Key, t.bank.Kit, n, workload.SpanningUpdate(t.random.Uint64(), t.key.Plan().Bound)
 		u.Bank, u.Weight = t.bank.Name, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
+		for _, change := range changes {
+			change(u)
+		}
 		_, err = actor.Encrypt(context.Background(), u)
 	}
 	if err != nil {

@@ -42,6 +42,8 @@ type Options struct {
 	// SecondModel has the banks also train an added model, which keeps changing its shape.
 	// Its events are checked, but are not written to Record.
 	SecondModel bool
+	// Harsh adds slow links, the loss of two disks at once, and banks that cheat the key holders.
+	Harsh bool
 	// Record takes the events, and Log a line now and then.
 	Record, Log io.Writer
 }

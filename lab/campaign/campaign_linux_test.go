@@ -135,6 +135,17 @@ func TestReceiptWaitsForSlowFsyncs(t *testing.T) {
 	})
 }
 
+// The ledger's voters are among the nodes that lose their disks, and with key holders some banks cheat meanwhile.
+func TestReceiptsOutliveTwoDisksOnceTheSlackHasPassed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	o := options(t, 0)
+	o.Harsh = true
+	runOn(t, Cluster{Nodes: 3, Holders: 4}, o, (*nemesis).loseTwoDisks)
+}
+
 func TestEveryFounderIsReplaced(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")

@@ -54,7 +54,8 @@ type load struct {
 	plaintexts sync.Map                   // the values of each history.Update
 	newKeys    sync.Map                   // each *ckks.Key that an operator ordered, by its id
 	rotating   sync.Mutex
-	receipted  chan time.Time // wakes whoever waits for the next receipt, and says when its upload began
+	holdUp     atomic.Pointer[holdUp] // set if the next round is to be held up
+	receipted  chan time.Time         // wakes whoever waits for the next receipt, and says when its upload began
 }
 
 // open reads the kits of a deal.
@@ -180,6 +181,10 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 	over, end := context.WithCancel(ctx)
 	defer end()
 	p := &play{l, &actor.Round{Recorder: l.Recorder, Number: n, Key: l.keyOf(ctx, n), Over: over, OnReceipt: l.noteReceipt}, time.Now()}
+	held := l.holdUp.Swap(nil)
+	if held != nil {
+		held.taken <- p
+	}
 	order := l.draws(n, "parts").Perm(len(l.trusted()))
 	if l.Administer {
 		order = append(order, len(order))
@@ -193,6 +198,8 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 		t := &turn{play: p, bank: b.NewTurn(p.Round, workload.Part{}), random: l.draws(n, string(b.Name))}
 		turns.Go(func() {
 			defer t.freeUpdates()
+			held.wait(rank, l.terms.Quorum)
+			t.cheat(ctx)
 			parts := wayward
 			if rank < l.terms.Quorum {
 				parts = dependable
@@ -205,7 +212,7 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 		turns.Go(func() { (&turn{play: p, random: l.draws(n, "reshape")}).reshape(ctx) })
 	}
 	// The seed chooses these rounds, so that none is given up because it is stuck.
-	if random := l.draws(n, "abandon"); l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {
+	if random := l.draws(n, "abandon"); held == nil && l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {
 		turns.Go(func() { (&turn{play: p, random: random}).abandon(ctx) })
 	}
 	_, outcome := l.AwaitManifest(ctx, n)

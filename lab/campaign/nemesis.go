@@ -67,6 +67,7 @@ type nemesis struct {
 	draw        *rand.Rand
 	stalls      *rand.Rand
 	holderDraws *rand.Rand
+	harshDraws  *rand.Rand
 	nodes       []string // those not lost for good
 	leaving     []string // those that were ever drained, or are being
 	healing     sync.WaitGroup
@@ -76,7 +77,10 @@ type nemesis struct {
 }
 
 func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
-	return &nemesis{load: l, cluster: cluster, rig: rig, draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"), holderDraws: l.draws(0, "holders"), nodes: l.nodeNames()}
+	return &nemesis{
+		load: l, cluster: cluster, rig: rig, nodes: l.nodeNames(),
+		draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"), holderDraws: l.draws(0, "holders"), harshDraws: l.draws(0, "harsh"),
+	}
 }
 
 // strikeAtRandom injects overlapping faults for the campaign's duration.
@@ -102,6 +106,9 @@ func (n *nemesis) strikeUntil(ctx context.Context, done func() bool) bool {
 		n.strikeHolders(ctx)
 		if n.stalls.IntN(stallOneIn) == 0 {
 			n.stall(ctx)
+		}
+		if n.Harsh && !n.strikeHarshly(ctx) {
+			return false
 		}
 	}
 	return n.settle(ctx)
@@ -228,6 +235,10 @@ func (n *nemesis) apply(action workload.Action, targets []string) (heal func() e
 		power, powerErr := n.rig.Apply(fault.PowerLoss, n.nodes...)
 		_, rotErr := n.rig.Apply(workload.LedgerRot, targets...)
 		return power, errors.Join(powerErr, rotErr)
+	case twoDisks:
+		return n.rig.Apply(workload.Wipe, targets...)
+	case workload.SlowLink:
+		return n.rig.SlowLink(slowLinkMBs, targets...)
 	case brownout:
 		mend, lateErr := n.rig.Apply(fault.LateStore, targets...)
 		n.awaitReceiptSince(time.Now(), brownoutPatience)

@@ -173,6 +173,11 @@ func (r *Rig) Apply(action workload.Action, nodes ...string) (heal func() error,
 	return r.applyAll(workload.Fault{Action: action}, nodes)
 }
 
+// SlowLink is Apply for the one action that needs a speed.
+func (r *Rig) SlowLink(mbPerSecond float64, nodes ...string) (heal func() error, err error) {
+	return r.applyAll(workload.Fault{Action: workload.SlowLink, LinkMBs: mbPerSecond}, nodes)
+}
+
 // Prepare implements Executor.
 func (r *Rig) Prepare(faults []workload.Fault) error {
 	if slices.ContainsFunc(faults, func(f workload.Fault) bool { return f.Action == workload.Rollback }) {

@@ -49,7 +49,8 @@ func newCampaignCommand() *cobra.Command {
 	flags.IntVar(&f.cluster.Holders, "holders", 0, "its key holders, which are killed and paused too")
 	flags.BoolVar(&f.options.Administer, "administer", false, "have an operator revoke one of its banks, rotate its key and drain its nodes meanwhile")
 	flags.BoolVar(&f.options.SecondModel, "second-model", false, "have the banks also train an added model, which keeps changing its shape")
-	for _, local := range []string{"administer", "second-model", "dir", "nodes", "banks", "group-banks", "parameters", "profile", "holders"} {
+	flags.BoolVar(&f.options.Harsh, "harsh", false, "add slow links, the loss of two disks at once, and banks that cheat the key holders")
+	for _, local := range []string{"administer", "harsh", "second-model", "dir", "nodes", "banks", "group-banks", "parameters", "profile", "holders"} {
 		cmd.MarkFlagsMutuallyExclusive("kits", local)
 	}
 	cmd.AddCommand(&cobra.Command{
