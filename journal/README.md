@@ -52,6 +52,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | **Scale** | |
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
 | [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |
+| [cost-of-a-bank](cost-of-a-bank.md) | groups with thousands of banks: the voters, slow pieces, and what breaks first at 100,000 |
 | [placement](placement.md) | rings, triples and random sets |
 | **Using it** | |
 | [python-package](python-package.md) | the package and its integrations |

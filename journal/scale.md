@@ -95,6 +95,8 @@ voter that also held a shard used 42%, and the largest part of that was writing 
 
 ## On paper: 1,000 nodes and 100,000 banks
 
+This was written before there were groups. [cost-of-a-bank](cost-of-a-bank.md) works it out again.
+
 In the order in which they would break, for a round of two minutes:
 
 1. **Every node watches every receipt, and a receipt has a hash for each shard.** With 1,000 shards that is 32 KB, so 3.2 GB

@@ -1,6 +1,7 @@
 """Draws the plots of docs/performance.md from the reports in this folder. Needs matplotlib."""
 
 import json
+import statistics
 from pathlib import Path
 
 import matplotlib.pyplot as plt
@@ -49,6 +50,24 @@ def scaling() -> None:
     figure.savefig(IMAGES / "scaling.png", dpi=110)
 
 
+def cost_of_a_bank() -> None:
+    """Each entry of the file is one line of the plot: a list of rounds with the same load on a node."""
+    figure, axis = plt.subplots(figsize=(5.5, 3.4), layout="constrained")
+    for label, runs in report("cost-of-a-bank").items():
+        points = [(run["nodes"], 1000 * run["node_cpu_s"] / run["banks"]) for run in runs]
+        sizes = sorted({nodes for nodes, _ in points})
+        medians = [statistics.median(ms for nodes, ms in points if nodes == size) for size in sizes]
+        (line,) = axis.plot(sizes, medians, label=label)
+        axis.plot(*zip(*points, strict=True), "o", color=line.get_color(), markersize=4)
+    axis.set(xscale="log", xlabel="nodes, with 100 banks each", ylabel="node CPU for each bank, ms")
+    axis.set_ylim(0, 1.3 * axis.get_ylim()[1])
+    axis.minorticks_off()
+    axis.set_xticks((10, 30, 100), ("10", "30", "100"))
+    axis.legend()
+    figure.savefig(IMAGES / "cost-of-a-bank.png", dpi=110)
+
+
 if __name__ == "__main__":
     waits()
     scaling()
+    cost_of_a_bank()
