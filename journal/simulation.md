@@ -287,3 +287,36 @@ The simulated disk has no cache. The real store reads a file under 128 KiB throu
 **A further independent check, at `19af11c`.** Seeds 1 to 100,000 **all passed**, in 16 minutes on 13 cores: 902,115 receipts, 396,712 published rounds, and 55,141 removals
 with 2 files given back. All 20 planted bugs are caught. The oracle is stricter than before: it keeps the old rule for a removal and adds one, and gives a file back in fewer cases.
 The one unit test that was replaced had a sum go sound, rotten and sound. Its successor has those steps for pieces too, and rot that only a second reading can find is in `drain_test.go`.
+
+## An independent check of groups and partial sums
+
+The code of `c39c730` was read by someone who had not written it, and the simulation was widened to match: up to 9 banks and 3 groups,
+group counts that change between rounds, replicas that are replaced twice, banks that try another group's nodes, and a node that signs a false partial sum.
+The oracle now checks promise 11. Ten seconds after each receipt in a run without faults, three disks must each be able to supply the update. Some runs then
+destroy two disks, mostly the two with its piece, and the round must publish without that bank being asked for anything.
+
+Seven more bugs are planted, and each is caught: one node's sum is enough, the standby never copies, checkpoints come after 10 s, a barrier is not awaited, a superseded
+sum is deleted too early, a receipt is covered twice, and a bank joins any group. A group's sum that is added twice or left out is stopped by either fingerprint check alone.
+
+**Found by reading.** The first two were shown by a failing test before they were mended.
+
+1. **A piece of zeros deleted the partial sum in use.** Files are named by their content, so the next sum had the same name as the one that it superseded.
+   Any bank could have taken the third copy away from the others' updates.
+2. **A silent watch went unnoticed while another stream was busy.** Any change of the view counted as progress. Now only the streams that are behind count.
+3. **A drain could end before the successors had signed their sums.** The leaving node's signatures lapse with its name, so three sound copies could have been left with one signer.
+4. **A node whose certificate had expired would have written reports without end**, since its view left each one out and every signature is new.
+
+**Found by the simulation.**
+
+5. **A bank could be stranded** (seeds 1908 and 1478). The only node that it still knew had a full disk, or was cut off from the ledger, and its refusals said nothing of the nodes that had
+   joined. Groups make that likelier, because a bank hears only of its own. Such a refusal now names up to six other nodes.
+
+**Two copies need the bank's help.** Two disks that are lost within seconds of a receipt take its pieces, and the round used to wait for a person. Having every waiting bank offer its update again would
+move a whole round between the nodes just when they are in trouble. So a bank that finds its round closed at the end of two polls in a row asks its replicas what they lack, and sends only that.
+A round that publishes in time costs no extra request.
+
+**One change to the oracle is a loosening.** In 3 of the first 1,500 seeds a later sum rotted just before the node removed the earlier one, once in the same instant. No node can prevent that, so the removal is now
+excused if the later sum was agreed and on that disk. Faults still never take the last copy of anything.
+
+**Left as it is.** Reports of partial sums stay in the ledger until their round retires, so a long round with a steady trickle of receipts keeps three for every checkpoint. A round can publish on two replicas
+a moment before the third has its result, and if both disks go in that moment, the updates of the last seconds cannot be sent again.
