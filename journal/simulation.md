@@ -310,6 +310,7 @@ sum is deleted too early, a receipt is covered twice, and a bank joins any group
 
 5. **A bank could be stranded** (seeds 1908 and 1478). The only node that it still knew had a full disk, or was cut off from the ledger, and its refusals said nothing of the nodes that had
    joined. Groups make that likelier, because a bank hears only of its own. Such a refusal now names up to six other nodes.
+6. **A copy could be sent to a replica that had just been removed** (seed 3581). It failed under an empty name, so the node would have waited for it for ever, and never given the piece's memory back.
 
 **Two copies need the bank's help.** Two disks that are lost within seconds of a receipt take its pieces, and the round used to wait for a person. Having every waiting bank offer its update again would
 move a whole round between the nodes just when they are in trouble. So a bank that finds its round closed at the end of two polls in a row asks its replicas what they lack, and sends only that.
@@ -317,6 +318,7 @@ A round that publishes in time costs no extra request.
 
 **One change to the oracle is a loosening.** In 3 of the first 1,500 seeds a later sum rotted just before the node removed the earlier one, once in the same instant. No node can prevent that, so the removal is now
 excused if the later sum was agreed and on that disk. Faults still never take the last copy of anything.
+The oracle also took a file for not durable while it was being written again with the same bytes (seed 455), and now compares the bytes.
 
 **Left as it is.** Reports of partial sums stay in the ledger until their round retires, so a long round with a steady trickle of receipts keeps three for every checkpoint. A round can publish on two replicas
 a moment before the third has its result, and if both disks go in that moment, the updates of the last seconds cannot be sent again.

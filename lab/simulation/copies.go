@@ -129,7 +129,11 @@ func (o *oracle) isNeeded(it *item) bool {
 // in it may live on in its replacement, or in another file that is durable.
 func (o *oracle) checkDeletion(m *machine, name string, old *content) {
 	left := maps.Clone(m.drive.visible)
-	maps.DeleteFunc(left, func(other string, c *content) bool { return other != name && m.drive.durable[other] != c })
+	maps.DeleteFunc(left, func(other string, c *content) bool {
+		// A file that is being written again with the same bytes stays durable throughout.
+		durable := m.drive.durable[other]
+		return other != name && (durable == nil || !slices.Equal(durable.data, c.data))
+	})
 	for _, it := range old.items {
 		if o.isNeeded(it) && !left.holds(it.hash) && !o.isSuperseded(it, left) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)

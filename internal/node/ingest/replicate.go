@@ -43,9 +43,14 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 	var pending []round.NodeName
 	startNext := func() {
 		if len(untried) > 0 {
-			node, _ := state.Node(untried[0])
-			pending, untried = append(pending, untried[0]), untried[1:]
-			go func() { outcomes <- s.copyTo(copyCtx, node, r, h, p) }()
+			name := untried[0]
+			pending, untried = append(pending, name), untried[1:]
+			if node, known := state.Node(name); known {
+				go func() { outcomes <- s.copyTo(copyCtx, node, r, h, p) }()
+			} else {
+				// The view is newer than the round's record, and that replica has been removed since.
+				outcomes <- copyOutcome{node: name, err: refusal.New(refusal.Unavailable, "%s has left the cluster", name)}
+			}
 		}
 	}
 	for range round.AcksNeeded {
