@@ -49,7 +49,12 @@ One run each, on one shared and very busy machine: `slow-machines.toml` cut to 1
 | two disks of one shard at 5 MB/s | 7.3 s | 0.7 s | 12.7 s | 3.5 s |
 | two links at 1 MB/s from the close | 30.3 s | 2.6 s | 0.1 s | 0.3 s |
 
-In the last round the two were not the first two replicas of one shard, which is the worst case; only a unit test of the client covers that. On 6 nodes,
+In the last round the two shared no shard. **The worst case is still near 10 s with only 100 banks**: two replicas of one shard at 1 MB/s
+from the close. The standby must then get the shard over a link that every bank has just asked for it too. Three rounds gave 15.9, 15.6 and 2.6 s at first, where
+15 s was the length of the fault: banks left the waiting standby and went back. Shunning every late node for 30 s gave 15.1, 7.3 and 10.4 s. Shunning only those that
+have delivered nothing gave 7.6, 9.3 and 10.1 s, and was kept.
+
+On 6 nodes,
 a leader whose link was slow for a whole round gave an added wait of 1.4 s, and one at 1 MB/s from the close 5.4 s. With all six disks at 5 MB/s under a rush of 50 banks, no node was marked, and
 the added wait was 77.8 s. Run side by side, it was 72.4 s, and 76.8 s before the change.
 

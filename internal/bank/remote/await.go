@@ -158,7 +158,7 @@ func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, 
 
 // heed acts on a node's advice. That is not signed, and bad advice costs only time.
 func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
-	w.nodes.avoid(p.Avoid...)
+	w.nodes.avoid(p.Next+avoidFor, p.Avoid...)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.avoid = p.Avoid

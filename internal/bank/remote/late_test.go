@@ -18,7 +18,7 @@ import (
 
 // readAll runs a download in which serve stands for each request. It returns how
 // long that took by the test's own clock, and how many requests were repeated.
-func readAll(t *testing.T, info *api.RoundInfo, serve func(context.Context, round.NodeName)) (took time.Duration, repeated int) {
+func readAll(t *testing.T, info *api.RoundInfo, serve func(ctx context.Context, node round.NodeName, shard int)) (took time.Duration, repeated int) {
 	replies := map[string]*reply{}
 	var addresses []api.Address
 	for _, replicas := range info.Placement {
@@ -31,7 +31,7 @@ func readAll(t *testing.T, info *api.RoundInfo, serve func(context.Context, roun
 	err := tr.run(t.Context(), tr.allShards(), window{firstUploadWindow, maxUploadWindow}, func(ctx context.Context, r shardRequest) error {
 		return tr.onReplica(ctx, r, func(ctx context.Context, node Node) error {
 			requests.Add(1)
-			serve(ctx, tr.nodes.nameOf(node))
+			serve(ctx, tr.nodes.nameOf(node), r.shard)
 			return ctx.Err()
 		})
 	})
@@ -44,12 +44,32 @@ func readAll(t *testing.T, info *api.RoundInfo, serve func(context.Context, roun
 func TestATransferLeavesTwoSlowReplicasOfOneShard(t *testing.T) {
 	for range 50 {
 		synctest.Test(t, func(t *testing.T) {
-			took, _ := readAll(t, infoFor(12, 1, 60), func(ctx context.Context, node round.NodeName) {
+			took, _ := readAll(t, infoFor(12, 1, 60), func(ctx context.Context, node round.NodeName, _ int) {
 				if clock.Sleep(ctx, 50*time.Millisecond); node == "node-003" || node == "node-004" {
 					clock.Sleep(ctx, time.Minute)
 				}
 			})
 			if took > 2*time.Second {
+				t.Errorf("the download took %s", took)
+			}
+		})
+	}
+}
+
+// The standby has to get the shard from the slow replicas first, so it is late too.
+func TestABankStaysWithAStandbyRatherThanGoBack(t *testing.T) {
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			info, ready := infoFor(12, 1, 60), time.Now().Add(8*time.Second)
+			took, _ := readAll(t, info, func(ctx context.Context, node round.NodeName, shard int) {
+				replicas := info.Placement[shard]
+				if clock.Sleep(ctx, 50*time.Millisecond); node == "node-003" || node == "node-004" {
+					clock.Sleep(ctx, time.Minute)
+				} else if replicas[0] == "node-003" {
+					clock.Sleep(ctx, time.Until(ready))
+				}
+			})
+			if took > 9*time.Second {
 				t.Errorf("the download took %s", took)
 			}
 		})
@@ -64,7 +84,7 @@ func TestABankWithASlowLinkRepeatsNothing(t *testing.T) {
 				var mu sync.Mutex
 				var shares float64
 				// The requests share the link, and some get ten times as much of it as others.
-				_, repeated := readAll(t, infoFor(12, 1, 150), func(ctx context.Context, _ round.NodeName) {
+				_, repeated := readAll(t, infoFor(12, 1, 150), func(ctx context.Context, _ round.NodeName, _ int) {
 					share := 1 + 9*rand.Float64()
 					add := func(s float64) float64 { mu.Lock(); defer mu.Unlock(); shares += s; return shares }
 					add(share)

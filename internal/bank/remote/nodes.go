@@ -131,22 +131,22 @@ func (l *nodeList) conn(name round.NodeName) Node {
 // the node's next call goes to its other address.
 func (l *nodeList) failed(name round.NodeName, conn Node, answered bool) {
 	conn.CloseIdle()
+	l.avoid(avoidFor, name)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n := l.byName[name]
-	n.avoidUntil = l.env.Now().Add(avoidFor)
 	if !answered && n.otherURL != "" && n.conn == conn {
 		n.URL, n.otherURL, n.conn = n.otherURL, n.URL, nil
 	}
 }
 
 // avoid has some nodes tried last for a while.
-func (l *nodeList) avoid(names ...round.NodeName) {
+func (l *nodeList) avoid(length time.Duration, names ...round.NodeName) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, name := range names {
-		if n := l.byName[name]; n != nil {
-			n.avoidUntil = l.env.Now().Add(avoidFor + timing.SlowRetry) // this outlasts the pause between two pulses
+		if n, until := l.byName[name], l.env.Now().Add(length); n != nil && until.After(n.avoidUntil) {
+			n.avoidUntil = until
 		}
 	}
 }

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ type transfer struct {
 	refreshing  chan struct{}
 	cacheFailed atomic.Bool
 	pace        pace
+	delivered   sync.Map // the nodes at which a request has succeeded
 }
 
 func (c *Cluster) newTransfer(info *api.RoundInfo, fetchInfo func(context.Context) (*api.RoundInfo, error)) *transfer {
@@ -90,10 +92,10 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 }
 
 // onReplica makes a call on one replica of a shard after another, until one gives
-// a final answer. The first time round, it leaves a replica that is late for one that may not be.
+// a final answer. It leaves a replica that is late for one that seems better.
 func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(context.Context, Node) error) error {
-	untried := slices.Clone(t.info.Load().Placement[r.shard][:])
-	for retry := t.backoff(); ; untried = nil {
+	var atLeast time.Duration // doubles with each move, so that a request ends even if every replica is slow
+	for retry := t.backoff(); ; {
 		info := t.info.Load()
 		replicas := info.Placement[r.shard]
 		// The chosen replica is tried first, and the standby last.
@@ -103,10 +105,12 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(cont
 		}
 		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", r.shard))
 		for name := range t.nodes.healthyFirst(replicas[:]) {
-			untried = slices.DeleteFunc(untried, func(other round.NodeName) bool { return other == name })
 			var final bool
-			if final, failure = t.try(name, retry, func(node Node) error { return t.paced(ctx, node, untried, call) }); final {
+			if final, failure = t.try(name, retry, func(node Node) error { return t.paced(ctx, name, node, replicas, atLeast, call) }); final {
 				return failure
+			}
+			if failure == errLate {
+				atLeast = max(2*atLeast, timing.RoundTrip)
 			}
 		}
 		if err := retry.wait(ctx, failure); err != nil {
@@ -118,24 +122,41 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(cont
 	}
 }
 
-// paced makes one request, and gives it up if it is late and one of some other nodes could take it.
-func (t *transfer) paced(ctx context.Context, node Node, others []round.NodeName, call func(context.Context, Node) error) (err error) {
-	started, others := t.env.Now(), slices.Clone(others)
-	isHealthy := func(name round.NodeName) bool { _, healthy := t.nodes.health(name); return healthy }
+// paced makes one request. It gives that up if it is late, has run for at least some
+// time, and another replica seems better.
+func (t *transfer) paced(ctx context.Context, name round.NodeName, node Node, replicas round.ReplicaSet, atLeast time.Duration, call func(context.Context, Node) error) error {
+	started := t.env.Now()
+	isBetter := func(other round.NodeName) bool {
+		_, healthy := t.nodes.health(other)
+		return other != name && (healthy || t.hasDelivered(other) && !t.hasDelivered(name))
+	}
 	timeLeft := func() time.Duration {
-		left := t.pace.timeLeft(started, t.env.Now(), node.RoundTrip())
-		if left <= 0 && !slices.ContainsFunc(others, isHealthy) {
-			return timing.SlowRetry
+		now := t.env.Now()
+		left := max(t.pace.timeLeft(started, now, node.RoundTrip()), atLeast-now.Sub(started))
+		if left <= 0 && !slices.ContainsFunc(replicas[:], isBetter) {
+			return timing.Retry
 		}
 		return left
 	}
 	t.pace.start(started)
-	err = t.unlessLate(ctx, timeLeft, func(ctx context.Context) error { return call(ctx, node) })
+	err := t.unlessLate(ctx, timeLeft, func(ctx context.Context) error { return call(ctx, node) })
 	t.pace.end(started, t.env.Now(), err == nil)
-	if refusal.Is(err, refusal.Overloaded) {
+	switch {
+	case err == nil:
+		t.delivered.Store(name, true)
+	case err == errLate && !t.hasDelivered(name):
+		// Otherwise banks would soon come back to it from a standby that is only waiting
+		// for its own copy, and would keep that copy from getting through.
+		t.nodes.avoid(timing.Transfer, name)
+	case refusal.Is(err, refusal.Overloaded):
 		t.pace.bePatient() // to start requests again would only add to the load
 	}
 	return err
+}
+
+func (t *transfer) hasDelivered(name round.NodeName) bool {
+	_, ok := t.delivered.Load(name)
+	return ok
 }
 
 // refresh replaces a stale placement, unless another request has just done so.
