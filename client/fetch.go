@@ -43,7 +43,7 @@ type Aggregate struct {
 func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
 	return call(ctx, b, func(ctx context.Context) (*Aggregate, error) {
 		aggregate, err := b.fetch(ctx, round.Number(number), wait)
-		return aggregate, b.cluster.CheckAbandoned(ctx, round.Number(number), err)
+		return aggregate, b.state.noteLeftOut(round.Number(number), b.cluster.CheckAbandoned(ctx, round.Number(number), err))
 	})
 }
 
@@ -91,6 +91,7 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 		return nil, err
 	}
 	b.state.dropSpools(m.Round)
+	b.state.dropOffers(m.Round)
 	return a, nil
 }
 

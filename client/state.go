@@ -26,6 +26,8 @@ import (
 //	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
 //	first-use/KEY.json               a round from which each key is known to be in use
+//	offers/ROUND-KEY-VALUES.json     the key holders to whom it has sent some values, until it decrypts a later result
+//	left-out/ROUND.json              a note that such an offer was said to have come to nothing
 //	nodes.json                       the nodes that it has heard of; see [remote.Memory]
 //	shapes.json                      the shapes that operators have given the model
 //	models/NAME/                     the same for each added model, and origin.json: how it began

@@ -30,13 +30,15 @@ type Submission struct {
 // Any other refusal is one node's word, and that node may have filed the update all the
 // same. So before sending the same values to another round, see with [Bank.Fetch] that this
 // one was abandoned or published without them. Two sums that share updates reveal the rest.
+// With key holders Submit sees to that itself, and does not believe even an operator that a
+// round was abandoned: values that were sent to such a round get [ErrTerms] in any other.
 func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values []float32) (*Submission, error) {
 	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
 		submission, err := b.submitInShape(ctx, round.Number(number), weight, values)
 		if refusal.Is(err, refusal.Duplicate) {
 			return nil, b.acceptDuplicate(ctx, round.Number(number), err)
 		}
-		return submission, err
+		return submission, b.state.noteLeftOut(round.Number(number), err)
 	})
 }
 
@@ -54,6 +56,10 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 		return nil, b.refusePastRound(ctx, n, api.Begin{Key: key.ID(), Weight: weight})
 	}
 	wanted := label{Round: n, Key: key.ID(), Weight: weight, Values: plaintextTag(key, values)}
+	recordOffer, err := b.prepareOffer(ctx, key, wanted, values)
+	if err != nil {
+		return nil, err
+	}
 	kept, err := b.state.sealedSpools(n, b.spoolKeys(n))
 	if err != nil {
 		return nil, err
@@ -62,7 +68,7 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 	for _, spool := range kept {
 		if spool.Key == wanted.Key && spool.Weight == weight && spool.Values == wanted.Values {
 			// Ciphertext that has rotted on the disk can simply be made again.
-			if submission, err := b.upload(ctx, spool); !errors.Is(err, errDamaged) {
+			if submission, err := b.upload(ctx, spool, recordOffer); !errors.Is(err, errDamaged) {
 				return submission, err
 			}
 		}
@@ -76,7 +82,7 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 		return nil, err
 	}
 	defer spool.close()
-	return b.upload(ctx, spool)
+	return b.upload(ctx, spool, recordOffer)
 }
 
 func (b *Bank) checkValues(n round.Number, key *ckks.Key, values []float32) error {
@@ -101,12 +107,12 @@ func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Be
 		"for that round, or a later result. Nothing was uploaded; tell the operator", n)
 }
 
-func (b *Bank) upload(ctx context.Context, spool *spool) (*Submission, error) {
+func (b *Bank) upload(ctx context.Context, spool *spool, recordOffer func() error) (*Submission, error) {
 	m := &progressMeter{total: spool.size(), report: b.progress}
 	upload := spool.upload()
 	// The spool is synced before the receipt is asked for. If the cluster later loses a
 	// piece of a receipted update, only these same bytes can replace it.
-	upload.Progress, upload.BeforeCommit = m.add, spool.awaitSealed
+	upload.Progress, upload.BeforeCommit = m.add, func() error { return errors.Join(spool.awaitSealed(), recordOffer()) }
 	sentAt := time.Now()
 	receipt, err := b.cluster.Send(ctx, upload)
 	if err != nil {

@@ -69,8 +69,8 @@ lets any bank collude.
 ## The check slots are looser with holders
 
 The screen's check sums cannot see a value that hides in the rounding of 4,888 check slots, which is about four times the error
-bound. With the usual limit, a cheat could pass the screen and still make every bank refuse the round. With holders the limit is a
-thirty-second of the bound. A wrong sum still fails it in all but 2^-20 of ciphertexts.
+bound. With the usual limit, a cheat could pass the screen and still make every bank refuse the round. With holders the limit was at first a
+thirty-second of the bound. Since [the review](key-holders-review.md) it allows for what every bank in the round could hide.
 
 ## Five sketch, not ten
 

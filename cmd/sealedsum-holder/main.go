@@ -62,6 +62,7 @@ func initialise(cmd *cobra.Command, dir, name string) error {
 		return err
 	}
 	cmd.PrintErrf("The secret is in %s. Never back that folder up, or restore it.\n", file)
+	cmd.PrintErrf("Tell each bank that 'sealedsum key show' must list this card as %s.\n", card.Fingerprint())
 	return json.NewEncoder(cmd.OutOrStdout()).Encode(card)
 }
 

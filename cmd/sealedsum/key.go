@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -29,10 +28,18 @@ type publicKeyInfo struct {
 	ID      round.KeyID    `json:"id"`
 	Plan    plan.Plan      `json:"plan"`
 	Holders *round.Holders `json:"holders,omitempty"`
+	// Cards has the fingerprint of each holder's card, by name.
+	Cards map[string]string `json:"cards,omitempty"`
 }
 
 func publicInfoOf(key *ckks.Key) publicKeyInfo {
-	return publicKeyInfo{key.ID(), key.Plan(), sharing.ForNodes(key).Holders}
+	info := publicKeyInfo{key.ID(), key.Plan(), sharing.ForNodes(key).Holders, map[string]string{}}
+	if panel := key.Holders(); panel != nil {
+		for _, seat := range panel.Seats {
+			info.Cards[seat.Name] = seat.Fingerprint()
+		}
+	}
+	return info
 }
 
 func newKeyCommand() *cobra.Command {
@@ -232,7 +239,7 @@ func printPublicInfo(cmd *cobra.Command, f publicKeyInfo) error {
 		if h := f.Holders; h != nil {
 			fmt.Fprintf(w, "norm limit %g; %d of these holders must take part, and %d may be corrupt:\n", f.Plan.NormLimit, h.Threshold, h.Corrupt())
 			for _, seat := range h.Seats {
-				fmt.Fprintf(w, "  %s  %s\n", base64.StdEncoding.EncodeToString(seat.SignKey), seat.Name)
+				fmt.Fprintf(w, "  %s  %s\n", f.Cards[seat.Name], seat.Name)
 			}
 		}
 	})

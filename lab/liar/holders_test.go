@@ -47,6 +47,10 @@ type escrow struct {
 func newEscrow(t *testing.T, count int) *escrow {
 	spec := clustertest.Small()
 	spec.Holders, spec.Federation.NormLimit = count, 100
+	return escrowOf(t, spec)
+}
+
+func escrowOf(t *testing.T, spec devcluster.Spec) *escrow {
 	e := &escrow{Cluster: clustertest.Create(t, spec), t: t}
 	e.key = must.Get(ckks.ParseKey(must.Get(e.bank(0).SecretKeys())[0]))
 	e.charter = must.Get(sharing.CharterOf(e.key))

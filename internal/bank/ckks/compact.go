@@ -135,7 +135,7 @@ func (d *Decryptor) decryptCompact(w *workspace, index int, shrunk []byte) error
 		w.values[i] = float64(int64(top)>>(64-width)) * unit
 	}
 	for _, slot := range w.values[k.plan.ValuesPerCiphertext:] {
-		if !(math.Abs(slot) <= k.checkSlotLimit()) {
+		if !(math.Abs(slot) <= d.slack) {
 			return ErrWrongSum
 		}
 	}

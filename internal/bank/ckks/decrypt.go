@@ -29,6 +29,7 @@ type Decryptor struct {
 	total   uint64    // their weight
 	gain    uint64    // what the servers multiplied the sum by
 	turn    float64   // what the download's whole modulus is worth in values
+	slack   float64   // compact: how far from zero a check slot may be
 	secret  ring.Poly // compact: the gain times the sum of the uploads' keys, transformed
 	markers []float64 // standard: the weighted average, for each ciphertext
 }
@@ -54,7 +55,7 @@ func (r *Round) NewDecryptorWithKeySum(banks []Contributor, sum UploadKey) *Decr
 		d.err = r.key.checkUploadKey(sum)
 	}
 	if d.err == nil {
-		d.secret = r.key.transformKey(sum, d.gain)
+		d.secret, d.slack = r.key.transformKey(sum, d.gain), r.key.checkSlotLimit(len(banks), d.total)
 	}
 	return d
 }

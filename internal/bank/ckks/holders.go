@@ -45,13 +45,16 @@ func (k *Key) SumsSeed() []byte {
 	return k.expand(slices.Concat([]byte(sumsLabel), k.id[:]))
 }
 
-// checkSlotLimit is wider with holders. A cheat can hide a few times the error bound
-// from their screen, and must not be able to make every bank refuse the round with that.
-func (k *Key) checkSlotLimit() float64 {
-	if k.panel != nil {
-		return k.plan.Bound / 32
+// checkSlotLimit is wider with holders. Each bank can hide a little in a check slot from their
+// screen, and must not be able to make every bank refuse the round with that.
+func (k *Key) checkSlotLimit(banks int, totalWeight uint64) float64 {
+	p := k.plan
+	if k.panel == nil {
+		return p.ErrorBound
 	}
-	return k.plan.ErrorBound
+	// A slot of more than twice the screen's limit fails each of its check sums at least half the time.
+	hidden := float64(banks) * 2 * p.CheckSumLimit() / (p.Scale * float64(totalWeight))
+	return min(p.ErrorBound+hidden, p.Bound/2)
 }
 
 // Split makes Shamir shares of an upload's key, of which any needed determine it.

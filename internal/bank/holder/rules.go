@@ -18,11 +18,13 @@ const expiryGrace = 7 * 24 * time.Hour
 
 var errNoShare = refusal.New(refusal.NotHeld, "this holder has no share of that upload")
 
-// checkSignature keeps nodes from inventing banks.
+// checkSignature keeps nodes from inventing banks. Whoever has the key of a retired authority
+// could invent a quorum of them, and a holder cannot count on being told that it was revoked.
 func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader) error {
 	id := header.ID()
 	by, err := h.Credentials.ForModel(scope.Model).Verify(identity.Bank, holders.PurposeHeader, id[:], header.Signature)
-	if err != nil || by.Name != string(header.Bank) || header.Scope != scope || time.Since(by.NotAfter) > expiryGrace {
+	if err != nil || by.Name != string(header.Bank) || header.Scope != scope || time.Since(by.NotAfter) > expiryGrace ||
+		h.Credentials.IsFromRetiredAuthority(header.Signature) {
 		return refusal.New(refusal.BadUpdate, "%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
 	}
 	return nil

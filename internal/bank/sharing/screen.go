@@ -15,13 +15,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
 
-const (
-	// normSlack is how many times the square of the limit an estimate may be. The
-	// estimate is random, and this keeps an honest update at the limit from being refused.
-	normSlack = 2
-	// An honest check sum exceeds so many deviations with probability below 2^-45.
-	checkDeviations = 8
-)
+// normSlack is how many times the square of the limit an estimate may be. The
+// estimate is random, and this keeps an honest update at the limit from being refused.
+const normSlack = 2
 
 // ErrTooFewParts means that the screen could not be run, which says nothing of the upload.
 var ErrTooFewParts = errors.New("too few holders' sketches agree")
@@ -82,7 +78,7 @@ func judge(p plan.Plan, weight uint64, plain []float64) error {
 	buckets, checkSums := plain[:sketch.Buckets*sketch.Repeats], plain[sketch.Buckets*sketch.Repeats:]
 	ciphertexts, noise := float64(p.Residue.Ciphertexts), p.UploadNoise()
 	for _, sum := range checkSums {
-		if math.Abs(sum) > checkDeviations*noise*math.Sqrt(ciphertexts*plan.CheckSlots) {
+		if math.Abs(sum) > p.CheckSumLimit() {
 			return errors.New("it is garbage, or is not encrypted under the key that was shared")
 		}
 	}

@@ -46,7 +46,7 @@ func (p panel) deliverSpares(ctx context.Context, seat int) error {
 			if err != nil || answer.Missed == nil || len(answer.Missed.Shares) == 0 {
 				break
 			}
-			if _, err := p.ask(ctx, seat, holders.Call{Keep: answer.Missed}); refusal.Is(err, refusal.RejectedUpdate) {
+			if _, err := p.ask(ctx, seat, holders.Call{Keep: answer.Missed}); isBanksFault(err) {
 				p.blame(ctx, seat, answer.Missed)
 				return err
 			} else if err != nil {
@@ -61,12 +61,15 @@ func (p panel) deliverSpares(ctx context.Context, seat int) error {
 	return nil
 }
 
+// isBanksFault reports whether a holder will never take a share: it is bad, or its bank has used up its attempts there.
+func isBanksFault(err error) bool { return refusal.Is(err, refusal.RejectedUpdate, refusal.Forbidden) }
+
 // blame finds the bank that gave a bad share to a holder while it was away. Its receipt
 // stands, and the round does without that holder.
 func (p panel) blame(ctx context.Context, seat int, missed *holders.Keep) {
 	for _, share := range missed.Shares {
 		_, err := p.ask(ctx, seat, holders.Call{Keep: &holders.Keep{Charter: missed.Charter, Shares: []holders.Share{share}}})
-		if refusal.Is(err, refusal.RejectedUpdate) {
+		if isBanksFault(err) {
 			why := fmt.Sprintf("%s gave %s a bad share while it was away", share.Header.Bank, p.Seats[seat].Name)
 			p.noteTrouble(seat, trouble{why: why, isForGood: true})
 			p.noteRejection(api.Rejection{Round: p.scope.Round, Bank: share.Header.Bank, Reason: why})

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -64,8 +65,14 @@ func (s *screening) readEnvelope() error {
 		return refusal.New(refusal.BadUpdate, "round %d has key holders, and the claim has no shares for them; check the client's version", s.scope.Round)
 	}
 	h := e.Header
-	if e.Charter.Hash() != s.Charter || h.Scope != s.scope || h.Bank != s.bank || h.Weight != s.claim.Weight || h.Nonce() != s.claim.Nonce ||
-		len(e.Sealed) != len(s.Seats) || slices.ContainsFunc(e.Sealed, func(sealed []byte) bool { return len(sealed) == 0 }) {
+	// An operator tells the nodes who the holders are, and could name a lower threshold than the banks' key has.
+	if !reflect.DeepEqual(e.Charter.Holders(), s.Holders) {
+		return refusal.New(refusal.WrongKey, "round %d has other key holders, or another threshold, than this bank's key; tell the other banks", s.scope.Round)
+	}
+	// A share that is too large could not be brought to a holder that was away.
+	isMalformed := func(sealed []byte) bool { return len(sealed) == 0 || len(sealed) > round.MaxSealedBytes }
+	if h.Scope != s.scope || h.Bank != s.bank || h.Weight != s.claim.Weight || h.Nonce() != s.claim.Nonce ||
+		len(e.Sealed) != len(s.Seats) || slices.ContainsFunc(e.Sealed, isMalformed) {
 		return refusal.New(refusal.BadUpdate, "the shares are not those of this upload; encrypt the update again")
 	}
 	return s.record.Terms().CheckAgreed(s.scope.Round, h.Terms)
@@ -84,6 +91,12 @@ func (s *screening) run(ctx context.Context) error {
 		share := holders.Share{Header: s.envelope.Header, Sealed: s.envelope.Sealed[seat]}
 		return holders.Call{Check: &holders.Check{Charter: &s.envelope.Charter, Share: share}}
 	})
+	// A bank can use up its attempts at only a few holders. They would then be useless for the whole round.
+	for seat, err := range checked.failures {
+		if refusal.Is(err, refusal.Forbidden) {
+			return refusal.New(refusal.Forbidden, "%.400s, says %s", refusal.From(err).Message, s.Seats[seat].Name)
+		}
+	}
 	// A bank that gives a bad share to one holder is refused, though the others could do without it.
 	if err := s.verdict(checked, 1); err != nil {
 		return err

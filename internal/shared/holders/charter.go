@@ -23,6 +23,10 @@ type Card struct {
 	SignKey ed25519.PublicKey `json:"sign_key"`
 }
 
+// Fingerprint covers both keys. Whoever makes the banks' key file could otherwise put in a
+// seal key of their own beside a holder's true signing key, and read that holder's shares.
+func (c Card) Fingerprint() string { return hashOf("sealedsum card\n", c).String() }
+
 // Seat is one holder's place on a panel.
 type Seat struct {
 	Card

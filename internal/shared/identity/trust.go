@@ -118,6 +118,12 @@ func (t *trust) RetiredAuthorities() (serials []string) {
 	return serials
 }
 
+// IsFromRetiredAuthority reports whether a signature's certificate is one that a retired authority issued.
+func (t *trust) IsFromRetiredAuthority(s Signature) bool {
+	cert, err := x509.ParseCertificate(s.Certificate)
+	return err == nil && issuerAmong(cert, slices.Concat(t.nodes.retired, t.members.retired)) != nil
+}
+
 // usable is issued for a certificate that is to open connections.
 func (t *trust) usable(cert *x509.Certificate) (Identity, error) {
 	id, err := t.issued(cert)

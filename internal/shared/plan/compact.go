@@ -134,6 +134,12 @@ func (p Plan) uploadVariance() float64 {
 // it is divided by the scale. The screen must allow for it.
 func (p Plan) UploadNoise() float64 { return math.Sqrt(p.uploadVariance()) }
 
+// CheckSumLimit is the most that the screen lets a signed sum of one upload's check slots be, before it
+// is divided by the scale. That is 8 deviations, which an honest sum exceeds with probability below 2^-45.
+func (p Plan) CheckSumLimit() float64 {
+	return 8 * p.UploadNoise() * math.Sqrt(float64(p.Residue.Ciphertexts)*CheckSlots)
+}
+
 // compactVariance is that of a decrypted value, for the lightest sum and the worst gain.
 func (p Plan) compactVariance() float64 {
 	lit := p.Residue

@@ -14,8 +14,9 @@ import (
 
 // These keep a round's key sums within one record of the ledger.
 const (
-	MaxHolders     = 16
-	maxKeySumBytes = 36 << 10
+	MaxHolders = 16
+	// MaxSealedBytes bounds a sealed share, or a sealed sum of shares.
+	MaxSealedBytes = 36 << 10
 )
 
 // Holders is what nodes know of a key's holders. Banks take the same from their key file.
@@ -109,7 +110,7 @@ func BankList(entries []Entry) Hash {
 
 // IsSoundSum reports whether a sum's holder signed it for a list of banks, and it has a possible size.
 func (h *Holders) IsSoundSum(n Number, list Hash, sum KeySum) bool {
-	return len(sum.Sealed) <= maxKeySumBytes && h.IsSignedBy(sum.Seat, sum.Message(h.Charter, n, list), sum.Signature)
+	return len(sum.Sealed) <= MaxSealedBytes && h.IsSignedBy(sum.Seat, sum.Message(h.Charter, n, list), sum.Signature)
 }
 
 // CheckSums returns nil only if enough different holders signed these sums, for exactly these banks.
