@@ -322,3 +322,7 @@ The oracle also took a file for not durable while it was being written again wit
 
 **Left as it is.** Reports of partial sums stay in the ledger until their round retires, so a long round with a steady trickle of receipts keeps three for every checkpoint. A round can publish on two replicas
 a moment before the third has its result, and if both disks go in that moment, the updates of the last seconds cannot be sent again.
+
+**Results.** Seeds 1 to 10,000 ran on `e3385de`. Two failed, 455 and 3581 as described above, and both pass with their fixes; the rest were not run again, except seeds 3501 to 3752.
+The 9,750 seeds whose counts were kept had 132,048 receipts, 43,980 published rounds, 2,979 rounds of three groups and 737 losses of two disks. Two campaigns on real processes, of 9 nodes in three groups and of 7 nodes
+in two with an operator's orders, published 25 and 36 rounds and broke no promise.

@@ -133,6 +133,10 @@ func mayShow(s Scenario, bugs string) bool {
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "forged partial sum" })
 	case "bank joins any group":
 		return s.Settings.GroupBanks == 1 && s.Nodes >= 6
+	case "one clock decides":
+		return len(s.Faults) < 12 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "clock step across a restart" })
+	case "no scrub":
+		return len(s.Faults) < 8 && s.StormRounds > 1 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
 	case "report outlives restart":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
 	}
