@@ -50,7 +50,7 @@ func newCompact(req Request) (Plan, error) {
 		}
 	}
 	if fewestBits == math.MaxInt {
-		return Plan{}, req.tooHeavy(uint64(p.room() * float64(p.Residue.FullWeight)))
+		return Plan{}, req.tooHeavy(uint64(p.room() * float64(req.TotalWeight)))
 	}
 	best.leaveRoom()
 	best.ErrorBound = best.errorBound()

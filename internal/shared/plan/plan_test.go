@@ -128,6 +128,7 @@ func TestRefusalsExplain(t *testing.T) {
 		"compact profile takes":   request(Compact, 1, 8, 0, 1<<50),
 		"standard profile takes":  request(Standard, 1, 8, 0, math.MaxUint64),
 		"check the least weights": request(Compact, 1, 8, 0, 1).ForRoster(alike(3, 5, 1), 3),
+		"at most 709":             {Profile: Compact, Parameters: 50_000, Bound: 100, Tolerance: 1e-5, TotalWeight: 1e7, LargestCap: 1e7, NormLimit: 22363.14},
 		"a norm limit needs":      {Profile: Standard, Parameters: 1, Bound: 8, TotalWeight: 1, NormLimit: 1},
 		"ciphertexts, want 1 to":  request(Compact, math.MaxInt, 8, 0, 1),
 	} {
