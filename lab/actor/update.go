@@ -131,7 +131,8 @@ func (u *Update) newEncryptor(use *ckks.Round) (*ckks.Encryptor, error) {
 		return encryptor, nil
 	}
 	// A bank applies its own weight, so a cheat scales its values by using more than it declares.
-	encryptor, key, err := use.NewEncryptorWithRandomKey(u.Weight * max(u.Factor, 1))
+	// At the key's largest weight they fill the modulus, so nothing larger can be sent.
+	encryptor, key, err := use.NewEncryptorWithRandomKey(min(u.Weight*max(u.Factor, 1), u.params.MaxWeight()))
 	if err != nil {
 		return nil, err
 	}
