@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -53,11 +54,9 @@ type holdUp struct {
 // the slack, so it keeps one open for that long, and then wipes two replicas of a shard.
 // No bank sends a receipted update again, so the round publishes only if a third disk had them all.
 func (n *nemesis) loseTwoDisks(ctx context.Context) bool {
-	if !n.settle(ctx) || !n.expectWhole(ctx) {
+	isHealthy := func(s *api.Status) bool { return !n.damaged.Load() && isWhole(s, n.nodes) }
+	if !n.settle(ctx) || !n.expect(ctx, "all damage to be repaired", isHealthy) {
 		return false
-	}
-	if n.damaged.Load() {
-		return true // the scrub may have yet to find some rot
 	}
 	released := make(chan struct{})
 	release := sync.OnceFunc(func() { close(released) })
