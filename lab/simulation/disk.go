@@ -40,9 +40,10 @@ func (f files) holds(hash round.Hash) bool {
 	return false
 }
 
+// heldUntilRot reports whether a file held the item until rot that the node cannot yet know of.
 func (f files) heldUntilRot(it *item) bool {
 	for _, c := range f {
-		if slices.Contains(c.rotted, it) {
+		if !c.read && slices.Contains(c.rotted, it) {
 			return true
 		}
 	}

@@ -197,6 +197,23 @@ func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *tes
 	}
 }
 
+func TestEarlierPartialSumStaysWhileTheLaterOneIsDamaged(t *testing.T) {
+	x := newFixture(t, round.Open)
+	id, more := round.GroupShard{GroupID: round.GroupID{Round: 1}}, []byte("a later sum")
+	earlier, later := round.PartialSum{Receipts: 1, Hash: hash}, round.PartialSum{Receipts: 2, Hash: round.HashOf(more)}
+	must.Do(x.PutPartial(id, earlier, content))
+	must.Do(x.PutPartial(id, later, more))
+	x.rot(partialFile(id, later))
+	_, _ = x.Load(partialFile(id, later), nil)
+	if x.DeleteEarlierPartials(id); !x.Holds(partialFile(id, earlier)) {
+		t.Error("the only sound sum was deleted")
+	}
+	must.Do(x.PutPartial(id, later, more))
+	if x.DeleteEarlierPartials(id); x.Holds(partialFile(id, earlier)) {
+		t.Error("the earlier sum outlived the repair of the later one")
+	}
+}
+
 func TestRestartedNodeBelievesOnlyFilesThatItHasRead(t *testing.T) {
 	for _, c := range cases {
 		for _, rotten := range []bool{false, true} {

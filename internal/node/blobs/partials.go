@@ -107,6 +107,11 @@ func (s *Store) RecoverPartial(id round.GroupShard, sum round.PartialSum) bool {
 // DeleteEarlierPartials deletes the sums of a shard that cover less than the one
 // in use. Any that an earlier process left stay until the round retires.
 func (s *Store) DeleteEarlierPartials(id round.GroupShard) {
+	// The sum in use may have been found damaged since the caller looked. An earlier
+	// one is then this disk's only copy of the first receipts.
+	if s.Partial(id).Receipts == 0 {
+		return
+	}
 	for _, sum := range s.partials.takeEarlier(id) {
 		f := partialFile(id, sum)
 		s.inventory.forget(func(other File) bool { return other == f })
