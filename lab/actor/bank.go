@@ -130,8 +130,10 @@ type Traffic struct {
 	DownBytes  int64         `json:"down_bytes"`
 	AckedBytes int64         `json:"acked_bytes"`
 	// ForgedBytes is the size of the pieces that it sent in order to be refused.
-	ForgedBytes int64                `json:"forged_bytes,omitempty"`
-	Refusals    map[refusal.Code]int `json:"refusals,omitempty"`
+	ForgedBytes int64 `json:"forged_bytes,omitempty"`
+	// EnvelopeBytes is the size of the shares for the key holders, which go with its claim.
+	EnvelopeBytes int64                `json:"envelope_bytes,omitempty"`
+	Refusals      map[refusal.Code]int `json:"refusals,omitempty"`
 }
 
 // NewTurn starts the bank's part in a round.
@@ -165,6 +167,7 @@ func (t *Turn) Receipt() *history.Update {
 
 // Upload describes an update to the client.
 func (t *Turn) Upload(u *Update) remote.Upload {
+	t.note(func(traffic *Traffic) { traffic.EnvelopeBytes = int64(len(u.envelope)) })
 	return remote.Upload{Round: t.Number, Key: u.Key.ID(), Nonce: u.Nonce, Weight: u.Weight, Source: u, Envelope: u.envelope, Progress: func(bytes int) {
 		t.Acked.Add(int64(bytes))
 		t.note(func(traffic *Traffic) { traffic.AckedBytes += int64(bytes) })

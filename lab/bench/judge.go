@@ -196,7 +196,9 @@ func (m *mergedRound) isLeftOut(bank int) bool {
 		return false
 	}
 	_, in := m.manifest.Digests[m.traffic[bank].Bank]
-	return !in && m.ideal.finish[bank] <= float64(m.w.Federation.Deadline)-marginS
+	// The waits count the shares for key holders against the cluster, but no bank can finish without sending them.
+	finish := m.ideal.finish[bank] + transfer(m.traffic[bank].EnvelopeBytes, m.ideal.parts[bank].Up)
+	return !in && finish <= float64(m.w.Federation.Deadline)-marginS
 }
 
 func (m *mergedRound) checkFairness() {
