@@ -18,7 +18,7 @@ func infoFor(nodes, zones, ciphertexts int) *api.RoundInfo {
 	for i := range records {
 		records[i] = round.Node{Name: round.NodeName(fmt.Sprintf("node-%03d", i)), Zone: fmt.Sprint(i % zones)}
 	}
-	info.Placement = round.Place(records, ciphertexts, 327_680)
+	_, info.Placement = round.PlaceGroups(records, 1, 1, ciphertexts, 327_680)
 	return info
 }
 

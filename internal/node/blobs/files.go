@@ -127,9 +127,6 @@ func (s *Store) Load(f File, buf []byte) ([]byte, error) {
 // Holds reports whether a file is durable here, and was sound when it was last read.
 func (s *Store) Holds(f File) bool { return s.inventory.get(f).sound }
 
-// IsWriting reports whether a Put of the file is under way.
-func (s *Store) IsWriting(f File) bool { return s.inventory.get(f).writers > 0 }
-
 // File gives another node a piece, a partial sum or a result that this one holds.
 func (s *Store) File(number round.Number, index int, hash round.Hash) ([]byte, error) {
 	id := Shard{number, index}

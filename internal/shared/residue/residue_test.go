@@ -117,13 +117,13 @@ func TestSumMatchesBigIntegers(t *testing.T) {
 	})
 }
 
-func TestOrderAndSubtractionLeaveNoTrace(t *testing.T) {
+func TestOrderLeavesNoTrace(t *testing.T) {
 	forFormats(t, func(t *testing.T, p *Params, random *rand.Rand) {
 		a, b, c := randomUpdate(p, random).upload, randomUpdate(p, random).upload, randomUpdate(p, random).upload
 		plain, winding := p.NewSum(0, p.Ciphertexts()), p.NewSum(0, p.Ciphertexts())
 		plain.Add(a, 3)
 		plain.Add(b, 999)
-		winding.Sub(c, 77)
+		plain.Add(c, 77)
 		winding.Add(b, 999)
 		winding.Bytes()
 		winding.Add(c, 77)

@@ -27,18 +27,13 @@ func (p *Params) NewSum(first, count int) *Sum {
 // Add adds a bank's upload at its weight. The upload must have passed Check for
 // the same run of ciphertexts. It panics if upload has another length.
 func (s *Sum) Add(upload []byte, weight uint64) {
-	s.fold(upload, s.p.uploadBytes, s.p.multiplier(weight), false)
-}
-
-// Sub undoes an Add with the same arguments.
-func (s *Sum) Sub(upload []byte, weight uint64) {
-	s.fold(upload, s.p.uploadBytes, s.p.multiplier(weight), true)
+	s.fold(upload, s.p.uploadBytes, s.p.multiplier(weight))
 }
 
 // AddSum adds the packed sum of other banks, which must have passed
 // SumFingerprint for the same run of ciphertexts. The result is exactly that of
 // adding their uploads one by one. It panics if sum has another length.
-func (s *Sum) AddSum(sum []byte) { s.fold(sum, s.p.sumBytes, 1, false) }
+func (s *Sum) AddSum(sum []byte) { s.fold(sum, s.p.sumBytes, 1) }
 
 // multiplier is what a server multiplies an upload of the given weight by.
 func (p *Params) multiplier(weight uint64) uint64 {
@@ -48,8 +43,8 @@ func (p *Params) multiplier(weight uint64) uint64 {
 	return weight
 }
 
-// fold adds or subtracts a multiple of a run of ciphertexts of the given size.
-func (s *Sum) fold(run []byte, size int, multiplier uint64, negate bool) {
+// fold adds a multiple of a run of ciphertexts of the given size.
+func (s *Sum) fold(run []byte, size int, multiplier uint64) {
 	p, acc := s.p, s.residues
 	if len(run) != s.count*size {
 		panic(fmt.Sprintf("residue: %d bytes folded into a sum that takes %d", len(run), s.count*size))
@@ -57,9 +52,6 @@ func (s *Sum) fold(run []byte, size int, multiplier uint64, negate bool) {
 	for ; len(run) > 0; run = run[size:] {
 		for _, r := range p.rows {
 			w := multiplier % r.q
-			if negate {
-				w = (r.q - w) % r.q
-			}
 			for _, pt := range r.partsIn(run[:size]) {
 				p.kernel.mulAdd(acc[pt.column:][:pt.count], pt.packed(run), r.width, mulMod(w, pt.factor, r.q), r.q)
 			}

@@ -109,7 +109,7 @@ func TestGenesisRefusesWhatCannotWork(t *testing.T) {
 func TestOlderSnapshotsDoNotSeeLaterReceipts(t *testing.T) {
 	older := round.Receipts{}.With(&round.Receipt{Entry: round.Entry{Bank: "x"}})
 	newer := older.With(&round.Receipt{Entry: round.Entry{Bank: "y"}})
-	if older.Of("y") != nil || older.Len() != 1 || newer.Of("y") == nil || newer.Of("x") != older.Of("x") {
+	if older.Of("y") != nil || len(older.All()) != 1 || newer.Of("y") == nil || newer.Of("x") != older.Of("x") {
 		t.Error("the snapshots are mixed up")
 	}
 }

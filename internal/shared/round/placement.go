@@ -41,17 +41,10 @@ type ReplicaSet [Replicas]NodeName
 // Has reports whether node is in the set.
 func (rs ReplicaSet) Has(node NodeName) bool { return slices.Contains(rs[:], node) }
 
-// Place cuts an update into shards and gives each its replicas: a node of the ring
-// and its next neighbours in other zones. The nodes get equal shares, and each is the
-// standby for a third of its shards. Each round is placed afresh: its pieces do not
-// exist yet, so nothing moves.
-func Place(nodes []Node, ciphertexts, ciphertextBytes int) []ReplicaSet {
-	ring := ringOf(nodes)
-	return placeOn(ring, shardCount(len(ring), 1, ciphertexts, ciphertextBytes))
-}
-
-// PlaceGroups divides the nodes among the groups of banks, and does for each group
-// what Place does. It also places each shard's result.
+// PlaceGroups divides the nodes among the groups of banks, and cuts an update into shards.
+// In each group, and once more for the results, a shard gets a node of the ring and its
+// next neighbours in other zones. The nodes get equal shares, and each is the standby for a
+// third of its shards. Each round is placed afresh: its pieces do not exist yet, so nothing moves.
 func PlaceGroups(nodes []Node, banks, groupBanks, ciphertexts, ciphertextBytes int) (groups [][]ReplicaSet, results []ReplicaSet) {
 	ring := ringOf(nodes)
 	if others := withoutVoters(ring); groupCount(banks, groupBanks, len(others)) > 1 {

@@ -110,9 +110,6 @@ func (rs Receipts) With(r *Receipt) Receipts {
 // All returns the receipts, which the caller must not change.
 func (rs Receipts) All() []*Receipt { return rs.list }
 
-// Len is the number of receipts.
-func (rs Receipts) Len() int { return len(rs.list) }
-
 // Of returns the receipt of a bank, or nil.
 func (rs Receipts) Of(bank Bank) *Receipt {
 	if rs.index == nil {
