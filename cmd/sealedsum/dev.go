@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func newDevCommand() *cobra.Command {
@@ -160,7 +161,7 @@ func newDevStartCommand() *cobra.Command {
 		othersDown := slices.ContainsFunc(cluster.Nodes(), func(n devcluster.Node) bool { return n.Pid() == 0 })
 		if othersDown {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, 5*time.Second)
+			ctx, cancel = context.WithTimeout(ctx, timing.MaxStaleness)
 			defer cancel()
 		}
 		err := cluster.WaitReady(ctx, nodes...)

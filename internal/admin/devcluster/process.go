@@ -16,9 +16,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
+	// pollInterval is short because the nodes are on this machine, and every test waits for them.
 	pollInterval = 20 * time.Millisecond
 	// downGrace is how long Down lets nodes drain. With all of them leaving,
 	// there is little to wait for, and a node must survive SIGKILL anyway.
@@ -191,7 +194,7 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	})
 }
 
-var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
+var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * timing.ProbeEvery}
 
 // Ready asks the node whether it is ready, and returns its reason if not.
 func (n Node) Ready(ctx context.Context) error {

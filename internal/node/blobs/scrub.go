@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// The scrub reads sound files again at about 20 MB/s, and rests between two sweeps.
 	scrubBytesPerSecond = 20e6
-	scrubRest           = 10 * time.Second
+	scrubRest           = 10 * timing.DiskSync
 	// scrubSlowdown applies while pieces come in faster than the scrub reads.
 	scrubSlowdown = 10
 	// manifestsPerScrub keeps an archive of many years from delaying the other files.

@@ -13,7 +13,7 @@ import (
 
 // reportDelay is how long finished shards wait for the node's others, so that one
 // report usually covers them all.
-const reportDelay = 150 * time.Millisecond
+const reportDelay = timing.RoundTrip * 3 / 5
 
 // report tells the ledger which results and manifests are durable here.
 func (c *Controller) report(ctx context.Context) {

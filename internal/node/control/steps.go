@@ -11,7 +11,8 @@ import (
 
 // Nodes take turns at trying a step, so that usually only the first live one does.
 const (
-	turnLength = 40 * time.Millisecond
+	// The last node's turn comes after a second, however large the cluster is.
+	turnLength = 4 * timing.RoundTrip / maxTurns
 	maxTurns   = 25
 )
 

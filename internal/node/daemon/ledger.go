@@ -135,7 +135,7 @@ func (d *daemon) createLedger(ctx context.Context) error {
 		return err
 	}
 	// Every founder could write it. They take turns, so that usually one does.
-	turn := time.Duration(max(slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == d.config.Name }), 0)) * time.Second
+	turn := time.Duration(max(slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == d.config.Name }), 0)) * timing.SlowRetry
 	for due := time.After(turn); ctx.Err() == nil; {
 		state, changed := d.ledger.State()
 		if state.HeadRevision != 0 {
@@ -149,7 +149,7 @@ func (d *daemon) createLedger(ctx context.Context) error {
 			if err := d.ledger.Create(ctx, genesis); err != nil && ctx.Err() == nil {
 				d.log.Warn("cannot create the ledger yet", "error", err)
 			}
-			due = time.After(time.Second)
+			due = time.After(timing.SlowRetry)
 		case <-changed:
 		case <-ctx.Done():
 		}

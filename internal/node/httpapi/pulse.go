@@ -11,9 +11,9 @@ import (
 
 const (
 	// Banks need to notice quickly that a node has stopped only when a round is about to publish.
-	quickPulse, slowPulse = timing.RoundTrip * 3 / 2, 3 * time.Second
+	quickPulse, slowPulse = timing.RoundTrip * 3 / 2, 12 * timing.RoundTrip
 	// A round is near its end shortly before its deadline, or once only one bank in so many is missing.
-	lastSeconds, lastBanks = slowPulse + time.Second, 20
+	nearDeadline, lastBanks = slowPulse + 4*timing.RoundTrip, 20
 	// maxEarlyConnections bounds the connections that waiting banks are invited to open at a node.
 	maxEarlyConnections = 2048
 )
@@ -41,5 +41,5 @@ func (s *Server) pulse(c *call, state *round.State) time.Duration {
 func (s *Server) isNearEnd(state *round.State, r *round.Round) bool {
 	in := state.ReceiptCount(r)
 	return r.Phase != round.Open || (r.Banks-in)*lastBanks <= max(r.Banks, lastBanks) ||
-		in >= r.Quorum && r.Deadline-s.Node.Control.RoundAge(state) < lastSeconds
+		in >= r.Quorum && r.Deadline-s.Node.Control.RoundAge(state) < nearDeadline
 }

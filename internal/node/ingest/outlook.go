@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// meterMemory is about how far back a meter looks.
-	meterMemory = 2 * time.Second
+	meterMemory = 2 * timing.DiskSync
 	// ampleTime is a wide margin because a disk's first burst can be several times its real speed.
 	ampleTime = 4
 	// nearlyThrough is as much work as may be let in at once. More would wait in
 	// the nodes' queues for so long that pieces are turned away and sent again.
-	nearlyThrough = 10 * time.Second
+	nearlyThrough = timing.QueueWait * 5 / 2
 )
 
 // meter gives a recent rate. After a rest it starts from zero, so it errs low.

@@ -25,13 +25,15 @@ import (
 )
 
 const (
-	pollEvery = 500 * time.Millisecond
+	// pollEvery is how often a node asks for the ledger's revision, to learn how old its view is.
+	pollEvery = 2 * timing.RoundTrip
 	// watchPatience is how long a watch may stay still while the ledger is
 	// known to be ahead.
-	watchPatience = time.Second
-	retryPause    = 50 * time.Millisecond
-	readTimeout   = 10 * time.Second
-	listTimeout   = 2 * time.Minute
+	watchPatience = 4 * timing.RoundTrip
+	// A read of the revision outlasts several elections. A list may carry every receipt of a round.
+	readTimeout = 5 * timing.Election
+	listTimeout = 4 * timing.Transfer
+	// warnEvery keeps an outage from flooding the log.
 	warnEvery     = 10 * time.Second
 	recordsPerTxn = 100
 )
@@ -192,7 +194,7 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
 				if errors.Is(err, ErrRejected) {
 					return nil, refusal.New(refusal.Unavailable, "%v", err)
 				}
-				clock.Sleep(ctx, retryPause)
+				clock.Sleep(ctx, timing.QuickRetry)
 			}
 		}
 		if state, err = l.Sync(ctx); err != nil && writeErr != nil {
@@ -261,7 +263,7 @@ func (l *Ledger) poll(ctx context.Context) error {
 			return err
 		}
 		if l.readFailed(ctx, err); !upToDate {
-			clock.Sleep(ctx, retryPause)
+			clock.Sleep(ctx, timing.QuickRetry)
 			continue
 		}
 		l.mu.Lock()

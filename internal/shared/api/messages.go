@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
@@ -35,8 +36,9 @@ const PingPath = transport.PingPath
 // CachePath and the hash of a shard of an aggregate make its path at a cache of downloads.
 const CachePath = "/aggregates/"
 
-// MaxWait bounds how long a node holds a request for a manifest.
-const MaxWait = 10 * time.Second
+// MaxWait bounds how long a node holds a request for a manifest. It is well short
+// of the time after which a silent connection is closed.
+const MaxWait = timing.Stall / 3
 
 // MaxDownloadsAtOnce is how many shards a bank asks for at a time, from all nodes together.
 const MaxDownloadsAtOnce = 24

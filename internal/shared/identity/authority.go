@@ -23,7 +23,8 @@ const (
 	DefaultLifetime = 365 * 24 * time.Hour
 
 	authorityLifetime = 20 * DefaultLifetime
-	clockSlack        = time.Hour
+	// clockSlack dates a certificate back, so that a machine whose clock is behind accepts it at once.
+	clockSlack = time.Hour
 )
 
 // Authority holds both of a federation's certificate authorities, with their

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Code names a kind of refusal. Codes are stable: scripts branch on them.
@@ -102,8 +104,9 @@ type Node struct {
 }
 
 const (
-	defaultRetryAfter = 250 * time.Millisecond
-	maxRetryAfter     = time.Minute
+	defaultRetryAfter = timing.Retry
+	// maxRetryAfter keeps a faulty node from sending a caller away for good.
+	maxRetryAfter = time.Minute
 )
 
 // New returns a refusal with a formatted message.

@@ -159,6 +159,7 @@ func (s State) worstSync(of recovery.Member) time.Duration {
 // slowerThan reports whether the leader's disk is holding the ledger back. Every
 // write waits for the leader's fsync, and for only the faster of the others'.
 func (s State) slowerThan(successor recovery.Member) bool {
+	// A leader that syncs within this time is left alone, since a change of leader costs more than it could save.
 	const slow, factor = 150 * time.Millisecond, 5
 	own, other := s.Live[s.Leader].FastestSync, s.worstSync(successor)
 	return own > slow && other > 0 && own > factor*other && s.mayStay(successor.Name) && !s.isSlow(successor.Name)
