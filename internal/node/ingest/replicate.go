@@ -43,14 +43,9 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 	var pending []round.NodeName
 	startNext := func() {
 		if len(untried) > 0 {
-			name := untried[0]
+			name, state := untried[0], state
 			pending, untried = append(pending, name), untried[1:]
-			if node, known := state.Node(name); known {
-				go func() { outcomes <- s.copyTo(copyCtx, node, r, h, p) }()
-			} else {
-				// The view is newer than the round's record, and that replica has been removed since.
-				outcomes <- copyOutcome{node: name, err: refusal.New(refusal.Unavailable, "%s has left the cluster", name)}
-			}
+			go func() { outcomes <- s.copyTo(copyCtx, state, name, r, h, p) }()
 		}
 	}
 	for range round.AcksNeeded {
@@ -83,19 +78,23 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 		}
 	}
 	s.copies.addLate(1, pending...)
-	go func() {
-		grace := time.AfterFunc(lateCopyGrace, cancel)
-		for range pending {
-			s.copies.addLate(-1, (<-outcomes).node)
-		}
-		grace.Stop()
-		cancel()
-		release()
-	}()
+	go s.finishLateCopies(len(pending), outcomes, cancel, release)
 	if len(acks) < round.AcksNeeded {
 		return nil, s.whyNoCopies(ctx, h, p, failures)
 	}
 	return acks, nil
+}
+
+// finishLateCopies gives the copies that are still under way a little longer. They
+// read the piece's buffer, so it is released only when the last of them has ended.
+func (s *Service) finishLateCopies(count int, outcomes <-chan copyOutcome, cancel, release func()) {
+	grace := time.AfterFunc(lateCopyGrace, cancel)
+	for range count {
+		s.copies.addLate(-1, (<-outcomes).node)
+	}
+	grace.Stop()
+	cancel()
+	release()
 }
 
 func (s *Service) noteLate(names []round.NodeName) {
@@ -117,9 +116,14 @@ func newcomers(state *round.State, h round.Header, replicas *round.ReplicaSet) [
 }
 
 // copyTo stores a piece on one node, which may be this one.
-func (s *Service) copyTo(ctx context.Context, node round.Node, r *round.Round, h round.Header, p Piece) copyOutcome {
-	o, began := copyOutcome{node: node.Name}, time.Now()
-	if node.Name == s.self {
+func (s *Service) copyTo(ctx context.Context, state *round.State, name round.NodeName, r *round.Round, h round.Header, p Piece) copyOutcome {
+	node, known := state.Node(name)
+	if !known {
+		// The view is newer than the round's record, and that replica has been removed since.
+		return copyOutcome{node: name, err: refusal.New(refusal.Unavailable, "%s has left the cluster", name)}
+	}
+	o, began := copyOutcome{node: name}, time.Now()
+	if name == s.self {
 		o.ack, o.err = s.keep(r, h, p)
 	} else if o.ack, o.err = s.Peers.KeepCopy(ctx, node, p); refusal.Is(o.err, refusal.Forbidden) {
 		// This node may have been revoked without knowing it yet, so it must not pass the
@@ -127,7 +131,7 @@ func (s *Service) copyTo(ctx context.Context, node round.Node, r *round.Round, h
 		o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
 	}
 	if o.err == nil || ctx.Err() != nil {
-		s.copies.noteTime(node.Name, time.Since(began))
+		s.copies.noteTime(name, time.Since(began))
 	}
 	return o
 }
