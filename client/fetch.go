@@ -57,7 +57,7 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	if err != nil {
 		return nil, b.complain(ctx, m.Round, round.Forged, err)
 	}
-	decryptor, err := newDecryptor(key, key.Round("", uint64(m.Round)), m)
+	decryptor, err := newDecryptor(key, key.Round(uint64(m.Round)), m)
 	if err != nil {
 		return nil, b.complain(ctx, m.Round, round.Undecryptable, err)
 	}

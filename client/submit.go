@@ -73,7 +73,7 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 			}
 		}
 	}
-	encryptor, err := b.newEncryptor(key, key.Round("", uint64(n)), &wanted)
+	encryptor, err := b.newEncryptor(key, key.Round(uint64(n)), &wanted)
 	if err != nil {
 		return nil, err
 	}

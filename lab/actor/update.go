@@ -98,7 +98,7 @@ func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
 	for _, u := range updates {
 		which := fmt.Sprint(u.Key.ID(), u.Round)
 		if rounds[which] == nil {
-			if rounds[which] = u.Key.Round("", uint64(u.Round)); len(updates) > 1 {
+			if rounds[which] = u.Key.Round(uint64(u.Round)); len(updates) > 1 {
 				var masks CPUMeter
 				masks.Measure(func() { rounds[which] = rounds[which].WithMasksKept() })
 				masksTook = masks.Total()

@@ -46,7 +46,7 @@ func newComparison(key *ckks.Key, manifest *round.Manifest, w *workload.Workload
 		}
 	}
 	c.cpu.Measure(func() {
-		c.decryptor, c.err = sharing.NewDecryptor(key, key.Round("", uint64(manifest.Round)), manifest)
+		c.decryptor, c.err = sharing.NewDecryptor(key, key.Round(uint64(manifest.Round)), manifest)
 	})
 	return c
 }

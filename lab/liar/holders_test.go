@@ -136,7 +136,7 @@ func (z *sharedUpload) listed() holders.Listed {
 }
 
 func (e *escrow) encrypt(signer round.Signer, terms round.Terms) *sharedUpload {
-	encryptor, key, err := e.key.Round("", 1).NewEncryptorWithRandomKey(1)
+	encryptor, key, err := e.key.Round(1).NewEncryptorWithRandomKey(1)
 	must.Do(err)
 	z := &sharedUpload{key: key, params: e.key.Params()}
 	z.Envelope = must.Get(sharing.Share(e.key, key, sharing.Upload{Round: 1, Bank: signer, Weight: 1, Terms: terms}))

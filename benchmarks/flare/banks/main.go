@@ -80,7 +80,7 @@ func openBank(kitDir, update, weight string) (b *bank, err error) {
 }
 
 func (b *bank) encrypt(context.Context) error {
-	params, encryptor := b.key.Params(), b.key.Round("", firstRound).NewEncryptor(b.client.Name(), b.weight)
+	params, encryptor := b.key.Params(), b.key.Round(firstRound).NewEncryptor(b.client.Name(), b.weight)
 	b.nonce = encryptor.Nonce()
 	b.ciphertext = make([]byte, params.WholeUpdateBytes())
 	for share := range slices.Chunk(b.values, b.key.Plan().ValuesPerCiphertext) {

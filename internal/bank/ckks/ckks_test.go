@@ -68,8 +68,8 @@ func TestDecryptionCatchesAccidents(t *testing.T) {
 		for name, err := range map[string]error{
 			"wrong secret":    decrypt(thisRound(smallKey(profile)), a.banks, a.shrunk),
 			"wrong plan":      decrypt(thisRound(must.Get(ImportKey(otherPlan, k.secret))), a.banks, a.shrunk),
-			"wrong model":     decrypt(k.Round("other", testRound), a.banks, a.shrunk),
-			"wrong round":     decrypt(k.Round("", testRound+1), a.banks, a.shrunk),
+			"wrong model":     decrypt(thisRound(modelKey(k, 1)), a.banks, a.shrunk),
+			"wrong round":     decrypt(k.Round(testRound+1), a.banks, a.shrunk),
 			"missing bank":    decrypt(r, a.banks[1:], a.shrunk),
 			"swapped weights": decrypt(r, swapped, a.shrunk),
 			"wrong order":     decrypt(r, a.banks, slices.Concat(a.shrunk[size:], a.shrunk[:size])),

@@ -98,7 +98,7 @@ func TestOnlyAKeyThatEncryptsTwiceShowsTheDifference(t *testing.T) {
 
 func TestNoMaskServesTwice(t *testing.T) {
 	k, seen := smallKey(plan.Compact), map[[4]uint64]bool{}
-	for _, r := range []*Round{k.Round("", 1), k.Round("", 2), k.Round("a", 1), k.Round("b", 1), smallKey(plan.Compact).Round("", 1)} {
+	for _, r := range []*Round{k.Round(1), k.Round(2), modelKey(k, 1).Round(1), modelKey(k, 2).Round(1), smallKey(plan.Compact).Round(1)} {
 		for index := range k.params.Ciphertexts() {
 			start := [4]uint64(r.mask(k.workspace(), index).Coeffs[0])
 			if seen[start] {

@@ -23,7 +23,10 @@ func newTestKey(req plan.Request) *Key {
 }
 
 // thisRound is the round that the tests use unless they need another.
-func thisRound(k *Key) *Round { return k.Round("", testRound) }
+func thisRound(k *Key) *Round { return k.Round(testRound) }
+
+// modelKey is the key of an added model that has the same plan as the first.
+func modelKey(k *Key, order byte) *Key { return must.Get(k.ForShape([32]byte{order}, k.plan)) }
 
 func forProfiles(t *testing.T, test func(*testing.T, plan.Profile)) {
 	for _, profile := range profiles {

@@ -93,7 +93,7 @@ func NewMasks(id [16]byte, p plan.Plan, number uint64) (*Masks, error) {
 	if p.Profile != plan.Compact {
 		return nil, errNoUploadKeys
 	}
-	r := k.Round("", number)
+	r := k.Round(number)
 	if p.Parameters <= maxKeptParameters {
 		r = r.WithMasksKept()
 	}

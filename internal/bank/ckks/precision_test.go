@@ -23,7 +23,7 @@ func train(k *Key, step float32, differences bool) (mean, worst float64) {
 				update[i] += model[i]
 			}
 		}
-		r := k.Round("", number+1)
+		r := k.Round(number + 1)
 		a := runSharedRound(r, []uint64{1, 1, 1}, func(int, plan.Plan) []float32 { return update }, 1)
 		for i, v := range must.Get(decryptUpdate(r.NewDecryptor(a.banks), a.shrunk)) {
 			if differences {

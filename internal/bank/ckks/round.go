@@ -21,19 +21,18 @@ const (
 	maskLabel      = "sealedsum mask" // The mask is public, and is derived without the secret.
 )
 
-// Round is a key's use in one round of one model. It is safe for concurrent use.
+// Round is a key's use in one round. It is safe for concurrent use.
 type Round struct {
 	key *Key
-	// context goes into everything that is derived for the round, so that no two
-	// plans, models or rounds share a key or a mask even when they share a secret.
+	// context goes into everything that is derived for the round, so that no two rounds
+	// share a key or a mask. It has the key's id, which differs between plans and models.
 	context []byte
 	masks   []ring.Poly // nil unless they are kept
 }
 
-// Round returns the key's use in a round. The federation's first model has the
-// empty name.
-func (k *Key) Round(model string, number uint64) *Round {
-	return &Round{key: k, context: slices.Concat(k.id[:], bigEndian(uint64(len(model))), []byte(model), bigEndian(number))}
+// Round returns the key's use in a round.
+func (k *Key) Round(number uint64) *Round {
+	return &Round{key: k, context: slices.Concat(k.id[:], bigEndian(0), bigEndian(number))}
 }
 
 func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

@@ -204,7 +204,7 @@ func TestOnlyAReusedKeyFallsToStatistics(t *testing.T) {
 func TestNoStandardKeyServesTwice(t *testing.T) {
 	k := smallKey(plan.Standard)
 	s, seen := k.liftRing.NewPoly(), map[[4]uint64]bool{}
-	for _, r := range []*Round{k.Round("", 1), k.Round("", 2), k.Round("a", 1), k.Round("b", 1)} {
+	for _, r := range []*Round{k.Round(1), k.Round(2), modelKey(k, 1).Round(1), modelKey(k, 2).Round(1)} {
 		for index := range 3 {
 			r.secretKey(k.liftRing, s, index)
 			if seen[[4]uint64(s.Coeffs[0])] {

@@ -61,11 +61,11 @@ func TestDocumentedArithmetic(t *testing.T) {
 
 // keyVector has what both profiles' vectors have.
 type keyVector struct {
-	Plan            json.RawMessage
-	ID, Model, Bank string
-	Round, Weight   uint64
-	Index           int
-	Values          []float64
+	Plan          json.RawMessage
+	ID, Bank      string
+	Round, Weight uint64
+	Index         int
+	Values        []float64
 }
 
 // open returns the vector's round, and the download that it decrypts.
@@ -81,7 +81,7 @@ func (v keyVector) open(t *testing.T) (*Round, []byte) {
 	for at := range shrunk {
 		shrunk[at] = byte(at % 251)
 	}
-	return k.Round(v.Model, v.Round), shrunk
+	return k.Round(v.Round), shrunk
 }
 
 func TestDocumentedCompactKey(t *testing.T) {

@@ -41,7 +41,7 @@ func newPanel(t *testing.T) *panel {
 	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request)))).WithHolders(must.Get(sharing.NewPanel(cards, 5))))
 	for i := range testBanks {
 		upload := sharing.Upload{Round: 1, Bank: kits.Bank(round.Bank(fmt.Sprint("bank-", i))), Weight: 1, Terms: terms}
-		_, envelope, err := sharing.NewEncryptor(key, key.Round("", 1), upload)
+		_, envelope, err := sharing.NewEncryptor(key, key.Round(1), upload)
 		must.Do(err)
 		p.envelopes = append(p.envelopes, envelope)
 	}

@@ -43,7 +43,7 @@ func newFederation(parameters int) *federation {
 	}
 	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request.ForRoster(roster, 3))))).WithHolders(must.Get(NewPanel(cards, 7))))
 	f := &federation{key: must.Get(ckks.ParseKey(key.Marshal())), kits: roundtest.New()}
-	f.use = f.key.Round("", testRound)
+	f.use = f.key.Round(testRound)
 	for _, keys := range all {
 		f.seats = append(f.seats, must.Get(keys.Sit(must.Get(CharterOf(f.key)), "", testRound)))
 	}

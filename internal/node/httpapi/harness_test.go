@@ -30,7 +30,7 @@ func newBank(c *devcluster.Cluster, i int, value float32, wrap api.Wrap) *bank {
 	k := must.Get(kit.Open(c.BankKit(i)))
 	b := &bank{Cluster: remote.New(k, wrap), key: must.Get(ckks.ParseKey(must.Get(k.SecretKeys())[0]))}
 	b.upload = remote.Upload{Round: 1, Key: b.key.ID(), Weight: 1, Source: b}
-	encryptor, plan := b.key.Round("", 1).NewEncryptor(string(b.Bank()), 1), b.key.Plan()
+	encryptor, plan := b.key.Round(1).NewEncryptor(string(b.Bank()), 1), b.key.Plan()
 	b.upload.Nonce = encryptor.Nonce()
 	for index, share := range slices.Collect(slices.Chunk(slices.Repeat([]float32{value}, plan.Parameters), plan.ValuesPerCiphertext)) {
 		ciphertext := make([]byte, b.key.Params().UploadBytes())

@@ -197,7 +197,7 @@ class SecondBank:
         require(Terms(**info["terms"]).is_at_least(kit.terms), "the round's terms are too weak")
 
         sender = Contributor(kit.name, weight, secrets.token_bytes(12))
-        ciphertexts = profile_of(key, "", round).encrypt(kit.flatten(tensors), sender)
+        ciphertexts = profile_of(key, round).encrypt(kit.flatten(tensors), sender)
         pieces = [
             self._send(info, key, sender, shard, ciphertexts) for shard in range(len(info["placement"]))
         ]
@@ -256,7 +256,7 @@ class SecondBank:
             data = self.cluster.call("GET", f"/v1/rounds/{round}/shards/{shard}/aggregate", at=replicas)
             require(hash_of(data) == manifest.aggregate_hash(shard), "a shard is not the manifest's")
             download += data
-        return self.kit.unflatten(profile_of(key, "", round).decrypt(download, manifest.banks)), manifest
+        return self.kit.unflatten(profile_of(key, round).decrypt(download, manifest.banks)), manifest
 
     def _manifest(self, round: int, query: str) -> Manifest:
         manifest = Manifest(self.cluster.call("GET", f"/v1/rounds/{round}/manifest?{query}"))

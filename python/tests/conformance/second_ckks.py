@@ -170,11 +170,11 @@ class Key:
 class Profile:
     """What both profiles do with one key in one round."""
 
-    def __init__(self, key: Key, model: str, round: int):
+    def __init__(self, key: Key, round: int):
         self.key, self.format, self.degree = key, key.format, key.format.degree
         self.bound: float = key.plan["bound"]
         self.scale: float = key.plan["scale"]
-        self.context = key.id + u64(len(model.encode())) + model.encode() + u64(round)
+        self.context = key.id + u64(0) + u64(round)
 
     def derive(self, label: bytes, subject: bytes, length: int) -> bytes:
         return stream(self.key.expand(label + self.context + subject), length)
@@ -251,8 +251,8 @@ class Compact(Profile):
 
 
 class Standard(Profile):
-    def __init__(self, key: Key, model: str, round: int):
-        super().__init__(key, model, round)
+    def __init__(self, key: Key, round: int):
+        super().__init__(key, round)
         # After this twist, an ordinary Fourier transform evaluates a polynomial at every odd power of ζ.
         self._twist = np.exp(1j * np.pi * np.arange(self.degree) / self.degree)
         self._slots = np.array([pow(5, j, 2 * self.degree) // 2 for j in range(self.degree // 2)])
@@ -306,5 +306,5 @@ class Standard(Profile):
         return np.asarray((np.rint(values / grid - offsets) + offsets) * grid)
 
 
-def profile_of(key: Key, model: str, round: int) -> Profile:
-    return {"compact": Compact, "standard": Standard}[key.plan["profile"]](key, model, round)
+def profile_of(key: Key, round: int) -> Profile:
+    return {"compact": Compact, "standard": Standard}[key.plan["profile"]](key, round)

@@ -82,7 +82,7 @@ def key_and_download(vector: Any) -> tuple[Key, bytes]:
 
 def test_compact() -> None:
     key, download = key_and_download(COMPACT)
-    profile, index = Compact(key, COMPACT["model"], COMPACT["round"]), COMPACT["index"]
+    profile, index = Compact(key, COMPACT["round"]), COMPACT["index"]
     sender = Contributor(COMPACT["bank"], COMPACT["weight"], bytes.fromhex(COMPACT["nonce"]))
     assert profile.upload_key(sender)[:2] == COMPACT["key"]
     assert profile.mask(index)[:2] == COMPACT["mask"]
@@ -95,7 +95,7 @@ def test_compact() -> None:
 
 def test_standard() -> None:
     key, download = key_and_download(STANDARD)
-    profile, index = Standard(key, STANDARD["model"], STANDARD["round"]), STANDARD["index"]
+    profile, index = Standard(key, STANDARD["round"]), STANDARD["index"]
     assert profile.ciphertext_key(index)[: len(STANDARD["key"])] == STANDARD["key"]
     assert profile.marker(index, STANDARD["bank"]) == STANDARD["marker"]
     values = profile.decrypt_one(index, download, [Contributor(STANDARD["bank"], STANDARD["weight"], b"")])

@@ -105,7 +105,7 @@ def check_that_lies_are_noticed(bank: SecondBank, manifest: Manifest) -> None:
     """The checks above would also pass if the second bank checked nothing."""
     shards = [f"/v1/rounds/{manifest.round}/shards/{shard}/aggregate" for shard in range(manifest.shards)]
     download = b"".join(bank.cluster.call("GET", path) for path in shards)
-    profile = profile_of(bank.kit.key_to_decrypt(manifest.key_id), "", manifest.round)
+    profile = profile_of(bank.kit.key_to_decrypt(manifest.key_id), manifest.round)
     with pytest.raises(VerificationError, match="is off"):
         profile.decrypt(download, manifest.banks[:1])
 
