@@ -1,0 +1,90 @@
+package status
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// surveyed lists nodes a, b, c and so on. A nil health is that of a node that did not answer.
+func surveyed(healths ...*api.Health) (nodes []api.NodeStatus) {
+	for i, health := range healths {
+		nodes = append(nodes, api.NodeStatus{Address: api.Address{Name: round.NodeName(rune('a' + i))}, Health: health})
+	}
+	return nodes
+}
+
+func TestACertificateIsReportedUntilItIsRenewedOrLongUnused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Config{Log: slog.New(slog.DiscardHandler)})
+		north, south := identity.Identity{Role: identity.Bank, Name: "north"}, identity.Identity{Role: identity.Bank, Name: "south"}
+		want := func(when string, holders ...identity.Identity) {
+			t.Helper()
+			got := s.expiries.list()
+			if !slices.EqualFunc(got, holders, func(e api.Expiry, h identity.Identity) bool { return e.Holder == h.String() }) {
+				t.Errorf("%s the list is %v", when, got)
+			}
+		}
+		s.SawCertificate(north, time.Now().Add(identity.RenewWithin/2))
+		s.SawCertificate(south, time.Now().Add(identity.RenewWithin/3))
+		want("at first", south, north)
+		s.SawCertificate(south, time.Now().Add(identity.DefaultLifetime))
+		want("after a renewal", north)
+		time.Sleep(expiryMemory + time.Second)
+		want("a day later")
+	})
+}
+
+func TestWarningsNameEachBankAndVersionOnce(t *testing.T) {
+	if got := warnings(surveyed(&api.Health{Version: "v1"}, &api.Health{Version: "v1"}, nil)); got != nil {
+		t.Errorf("a cluster with nothing to attend to has the warnings %q", got)
+	}
+	throttled := []round.Bank{"north"}
+	got := warnings(surveyed(&api.Health{Version: "v2", Throttled: throttled}, &api.Health{Version: "v1", Throttled: throttled}, &api.Health{Version: "v1"}))
+	if len(got) != 2 || !strings.HasSuffix(got[0], ": north.") || !strings.Contains(got[1], ": v1, v2.") {
+		t.Errorf("the warnings are %q", got)
+	}
+}
+
+func TestAPieceIsLostOnlyIfTwoReplicasLackOne(t *testing.T) {
+	r := &round.Round{Number: 1, Groups: [][]round.ReplicaSet{{{"a", "b", "c"}}}}
+	lacking := func(banks ...round.Bank) *api.Health {
+		h := &api.Health{}
+		for _, bank := range banks {
+			h.Lacking = append(h.Lacking, api.Lack{Round: 1, Bank: bank})
+		}
+		return h
+	}
+	for _, tc := range []struct {
+		nodes []api.NodeStatus
+		want  string
+	}{
+		{surveyed(lacking("north", "south"), lacking(), lacking()), ""},
+		{surveyed(lacking("north"), lacking("south"), lacking()), "every copy is gone"},
+		{surveyed(lacking("north"), lacking("north"), nil), "unless c comes back"},
+	} {
+		if got := lostPieces(&round.State{}, r, tc.nodes); !strings.Contains(got, tc.want) || tc.want == "" && got != "" {
+			t.Errorf("got %q, want %q", got, tc.want)
+		}
+	}
+}
+
+func TestReceiptsOfOtherGroupsAreCountedByTheirOwnNodes(t *testing.T) {
+	r := &round.Round{Number: 2, Phase: round.Open, Groups: make([][]round.ReplicaSet, 2)}
+	state := &round.State{Followed: []int{0}, Groups: map[round.GroupID]round.Group{{Round: 2}: {Receipts: make([]*round.Receipt, 3)}}}
+	nodes := surveyed(
+		&api.Health{Round: 2, Receipts: map[int]int{0: 50, 1: 4}}, // The view itself knows group 0.
+		&api.Health{Round: 2, Receipts: map[int]int{1: 5}},
+		&api.Health{Round: 1, Receipts: map[int]int{1: 60}}, // This node is still in the last round.
+	)
+	if got := receiptCount(state, r, nodes); got != 3+5 {
+		t.Errorf("counted %d receipts", got)
+	}
+}
