@@ -55,7 +55,7 @@ All on one machine of 32 cores, which other work held at a load average of up to
 
 | | no flood | flood |
 | --- | --- | --- |
-| `flood.toml`, 810ce64 | 0.10, 0.12; 0.08, 0.09 | 0.26, 0.15; 0.24, 0.11 |
+| `flood.toml`, 4424a8f before it was rebased | 0.10, 0.12; 0.08, 0.09 | 0.26, 0.15; 0.24, 0.11 |
 | the same with no slow banks and all starting at once, 60c2705 | 3.46, 3.40; 3.91, 3.53; 4.13, 3.67 | 3.71, 3.87; 4.13, 3.86; 3.62, 4.07 |
 
 Nobody was left out, and the status named the five and no others. In the first row we also read the logs: every node's named the same five.

@@ -7,7 +7,7 @@ a node's work, so writing only two while banks wait looks like a third less work
 
 ## Both, built
 
-- **Three at once** (on main, `aggregator/replicate.go`). The first replica writes the piece and sends it to both others,
+- **Three at once** (as at 6ec6afc). The first replica writes the piece and sends it to both others,
   and answers after any two acks.
 - **Two and a hedge** (commit d207fa0, removed in 1bfe995). It sends to one other, and to the second only after a failure
   or 1 s of silence. The third replica fetches the piece for itself once it sees the receipt.

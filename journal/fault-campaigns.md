@@ -9,7 +9,7 @@ someone who had read the design and the client side but not the server. It sees 
 ## Choices
 
 **The recorded banks never repair anything.** The real client answers `duplicate` by resending pieces that the cluster
-has lost, which would hide a broken receipt. So uploads go through `internal/remote`, and only fetches through `client`.
+has lost, which would hide a broken receipt. So uploads go through `internal/bank/remote`, and only fetches through `client`.
 
 **Readers question single nodes.** Failover would hide a stale answer behind a good one. About half of all calls end with
 an unknown outcome, since they are aimed at dead and cut-off nodes on purpose.

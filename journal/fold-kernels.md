@@ -7,7 +7,7 @@ Every upload format is a list of packed runs, each added to part of a row with a
 inner product for the fingerprint, which also checks the range, and a multiply-add for the fold. Both were written three times.
 
 GB/s of upload on one core of an AMD EPYC (Zen 5) that was busy with other work, median of three:
-`go test ./internal/residue -run xx -bench Kernels -cpu 1`.
+`go test ./internal/shared/residue -run xx -bench Kernels -cpu 1`.
 
 | | portable | AVX2 | AVX-512 IFMA |
 | --- | --- | --- | --- |

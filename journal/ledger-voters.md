@@ -62,7 +62,7 @@ later made more patient; see [overload.md](overload.md#the-ledger).
 ## Figures
 
 Processes on one shared 32-core machine (load average about 60), two threads each, through TLS proxies.
-`go test ./internal/voter -run Measure -measure -v` repeats them.
+`go test ./internal/node/voter -run Measure -measure -v` repeats them.
 
 | | median | worst |
 | --- | --- | --- |

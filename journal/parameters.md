@@ -33,7 +33,7 @@ would have stopped near 5.
 ## Measured
 
 Largest error over all 5 million parameters, with a plan for a total weight of 2^32 and uniform values:
-`go test ./internal/ckks -run ExtremeWeights -v -parameters 5000000`. The six cases are one bank of weight 1, the maximum
+`go test ./internal/bank/ckks -run ExtremeWeights -v -parameters 5000000`. The six cases are one bank of weight 1, the maximum
 total, the worst gain, a giant present, the giant absent, and 2^32 exactly.
 
 | | standard | compact |

@@ -11,7 +11,7 @@ how often that happens, how even the load is, and how many nodes share a repair.
 - **Triples**: 33 fixed, disjoint sets, with one node left over.
 
 All are counted exactly, with three zones and the real choice of successors, by
-`go test ./internal/round -run TwoFailures -v`. Random is one seeded draw. The first rows are 5 million compact
+`go test ./internal/shared/round -run TwoFailures -v`. Random is one seeded draw. The first rows are 5 million compact
 parameters, the second the same in the standard profile, the third 100 million compact, and the last is the most shards
 that a round can have.
 
@@ -35,7 +35,7 @@ proportional to it.
 
 ## Repair time
 
-`BenchmarkRepair` in `internal/daemon` loses one of 12 node processes and times its successors, from the moment the shards
+`BenchmarkRepair` in `internal/node/daemon` loses one of 12 node processes and times its successors, from the moment the shards
 move until they hold every receipted piece. One run each, on a busy machine with one disk:
 
 | pieces | lost | time | a shard's rate |

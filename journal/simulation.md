@@ -1,11 +1,11 @@
 # A seeded simulation of the real code
 
 Campaigns on real processes are slow, and cannot repeat a failure. The bugs that matter
-need three or four rare things in a row. So `internal/simulation` runs the real `round`, `ledger` and `aggregator`
+need three or four rare things in a row. So `lab/simulation` runs the real `round`, `ledger` and `aggregator`
 packages over a simulated etcd, disks and network: about 37 simulated seconds for 85 ms of CPU.
 
 ```sh
-go test ./internal/simulation      # 60 seeds, the planted bugs, the replay check
+go test ./lab/simulation      # 60 seeds, the planted bugs, the replay check
 make simulate SEEDS=100000         # over all cores; a failing seed prints the command that replays it
 ```
 

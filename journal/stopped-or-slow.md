@@ -12,7 +12,7 @@ make every bank resend everything, which is how a busy cluster collapses.
 - **Hedging**: send the piece to a second replica after a delay. It doubles the bytes exactly when the cluster is busy,
   and on the bank's own link. Not built.
 - **Ask.** When a call has moved nothing for 0.7 s, ping that node on another connection. A ping waits for no queue, disk or
-  ledger. Give up only if it fails too (`api/liveness.go`). Nodes use the same code towards each other.
+  ledger. Give up only if it fails too (`transport/liveness.go`). Nodes use the same code towards each other.
 
 ## Result
 

@@ -1,4 +1,4 @@
-"""One round through a real local cluster: TLS, three copies, fsync and every check."""
+"""One round through a real local cluster: TLS, replication, fsync and every check."""
 
 import json
 import subprocess

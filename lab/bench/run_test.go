@@ -175,7 +175,7 @@ func TestInterruptionCleansUp(t *testing.T) {
 	}
 }
 
-// operate is an operator's loop: it kills each node that the board names.
+// operate is an operator's loop: it kills each node that the run asks it to.
 func operate(ctx context.Context, address string, cluster *devcluster.Cluster) error {
 	resp, err := http.Get("http://" + address + "/faults?follow")
 	for ; err != nil && clock.Sleep(ctx, retryPause); resp, err = http.Get("http://" + address + "/faults?follow") {

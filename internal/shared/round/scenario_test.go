@@ -223,7 +223,7 @@ func fingerprintOf(bank round.Bank, shard int) residue.Fingerprint {
 	return residue.Fingerprint{uint64(bank[0]), uint64(shard + 1)}
 }
 
-// upload makes a claim for the newest round. Its upload ID remembers which.
+// upload makes a claim for the newest round. Its nonce remembers which.
 func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
 	claim := &round.Claim{Key: testKey.ID, Nonce: round.Nonce{byte(f.Newest)}, Weight: weight}
 	if f.claims[bank] = claim; len(ackers) == 0 {
