@@ -87,11 +87,15 @@ func (c *call) jsonBytes() int { return int(min(uint64(c.ContentLength), maxJSON
 
 func (c *call) readJSON(v any) error {
 	c.setReadDeadline(time.Now().Add(timing.Stall))
-	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, maxJSONBytes))
+	defer c.setReadDeadline(time.Time{})
+	return c.decodeJSON(c.Body, v)
+}
+
+func (c *call) decodeJSON(r io.Reader, v any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(c.w, io.NopCloser(r), maxJSONBytes))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return refusal.New(refusal.Unavailable, "the request took too long to arrive; try again")
 	}
-	c.setReadDeadline(time.Time{})
 	if err == nil {
 		err = json.Unmarshal(body, v)
 	}

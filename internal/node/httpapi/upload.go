@@ -155,7 +155,7 @@ func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ing
 
 func (s *Server) commit(c *call) error {
 	var claim round.Claim
-	if err := c.readJSON(&claim); err != nil {
+	if err := s.readClaim(c, &claim); err != nil {
 		return err
 	}
 	entry, err := s.Node.Ingest.Commit(c.Context(), c.round, c.bank(), claim)
@@ -163,6 +163,26 @@ func (s *Server) commit(c *call) error {
 		return err
 	}
 	return c.sendJSON(s.signReceipt(c.round, entry))
+}
+
+// readClaim waits for a claim that arrives slowly. With key holders it carries hundreds of
+// kilobytes of shares, which a slow link could never deliver in the time that readJSON allows.
+func (s *Server) readClaim(c *call, claim *round.Claim) error {
+	if len(c.leases) == 0 {
+		return c.readJSON(claim) // it is too small to need a lease
+	}
+	began := time.Now()
+	check := func(time.Duration) error {
+		// The memory is this claim's for as long as readJSON would allow, and then while nobody else waits for it.
+		if c.leases[0].MustYield(time.Since(began) - timing.Stall) {
+			return refusal.New(refusal.Overloaded, "the claim arrives too slowly; send it again")
+		}
+		if err := s.Node.Ingest.ExpectClaim(c.Context(), c.round, c.bank()); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
+			return err
+		}
+		return nil
+	}
+	return c.readBody(check, func(body io.Reader) error { return c.decodeJSON(body, claim) })
 }
 
 func (s *Server) signReceipt(n round.Number, entry round.Entry) (*api.Receipt, error) {

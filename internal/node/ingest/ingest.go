@@ -106,6 +106,14 @@ func (s *Service) Expect(ctx context.Context, number round.Number, h round.Heade
 	return r, s.Blobs.CheckRoom(r.PieceBytes(h.Shard))
 }
 
+// ExpectClaim is Expect for a claim that has yet to arrive.
+func (s *Service) ExpectClaim(ctx context.Context, number round.Number, bank round.Bank) error {
+	return s.withEarlierReceipt(ctx, s.View.Check(ctx, func(state *round.State) error {
+		_, err := state.OpenTo(number, bank)
+		return err
+	}), number, bank)
+}
+
 // check verifies all that can be known of a piece without the key.
 func (s *Service) check(ctx context.Context, p Piece) (*round.Round, round.Header, error) {
 	h, err := round.ParseHeader(p.Data)

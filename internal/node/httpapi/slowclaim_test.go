@@ -1,0 +1,55 @@
+package httpapi_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// commitSlowly sends a claim as large as one with ten holders' shares, which takes
+// longer than timing.Stall to trickle in. It calls meanwhile just before.
+func commitSlowly(t *testing.T, meanwhile func(*devcluster.Cluster)) error {
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
+	slow := newBank(c, 0, 1, func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/commit") {
+				body := append(must.Get(io.ReadAll(r.Body)), bytes.Repeat([]byte(" "), 700_000)...)
+				r.Body, r.ContentLength = trickling{io.NopCloser(bytes.NewReader(body)), nil}, int64(len(body))
+			}
+			return next.RoundTrip(r)
+		})
+	})
+	info := must.Get(slow.Begin(ctx, 1, api.Begin{Key: slow.key.ID(), Weight: 1}))
+	claim := slow.claim(ctx, t, info)
+	meanwhile(c)
+	_, err := slow.Conn(info.Placement[0][0]).Commit(ctx, 1, claim)
+	return err
+}
+
+func TestSlowClaimGetsItsReceipt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	if err := commitSlowly(t, func(*devcluster.Cluster) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSlowClaimHearsThatItsRoundHasClosed(t *testing.T) {
+	t.Parallel()
+	err := commitSlowly(t, func(c *devcluster.Cluster) {
+		must.Do(clustertest.Operator(t, c).Abandon(clustertest.Context(t), 1, "a test"))
+	})
+	if !refusal.Is(err, refusal.RoundClosed) {
+		t.Errorf("got %v", err)
+	}
+}
