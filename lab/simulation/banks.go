@@ -47,6 +47,9 @@ func (c client) takePart(r *round.Round, weight uint64) {
 			c.w.after(c.upTo(15*time.Second), again.submit)
 		}
 	}
+	if c.w.panel != nil && c.chance(c.w.Mischief) {
+		c.cheatHolders(r, weight)
+	}
 	if len(r.Groups) > 1 && c.chance(c.w.Mischief) {
 		stray := c.newUpload(r, weight)
 		c.w.after(c.upTo(time.Second), func() { stray.stray(r) })
@@ -65,7 +68,12 @@ type upload struct {
 
 func (c client) newUpload(r *round.Round, weight uint64) *upload {
 	c.dice = newDice(c.Uint64(), 0)
-	u := &upload{client: c, update: newUpdate(r, round.Bank(c.name), weight, c.dice)}
+	u := &upload{client: c}
+	if c.w.panel != nil {
+		u.update = c.encrypt(r, weight, noCheat)
+	} else {
+		u.update = newUpdate(r, round.Bank(c.name), weight, c.dice)
+	}
 	c.w.oracle.expect(u.update)
 	return u
 }

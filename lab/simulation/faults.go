@@ -219,6 +219,11 @@ func (w *world) ends() []string {
 	for _, m := range w.machines {
 		ends = append(ends, m.name)
 	}
+	if w.panel != nil {
+		for _, m := range w.panel.seats {
+			ends = append(ends, m.name)
+		}
+	}
 	return ends
 }
 

@@ -66,6 +66,7 @@ const (
 	opWatch  = "ledger watch"
 	opCall   = "call"
 	opHealth = "health call"
+	opAnswer = "holder's answer"
 )
 
 func (w *world) addMachine() {
@@ -104,10 +105,7 @@ func (w *world) boot(m *machine) {
 	m.clockIsWrong = m.clockIsWrong || m.skew > m.lowestSkew
 	m.drive.syncAll() // as opening the store does
 	p := w.newProcess(m)
-	log := slog.New(slog.DiscardHandler)
-	if w.log != nil {
-		log = slog.New(slog.NewTextHandler(nodeLog{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
-	}
+	log := p.logger()
 	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), m.record.Name, log)
 	p.node = aggregator.New(aggregator.Config{
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
@@ -167,6 +165,13 @@ func (p *process) leg(ctx context.Context, kind string, d dice, length time.Dura
 func (p *process) enter() (leave func()) {
 	p.w.mu.Lock()
 	return p.w.mu.Unlock
+}
+
+func (p *process) logger() *slog.Logger {
+	if p.w.log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(nodeLog{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 }
 
 // nodeLog puts a node's own log among the events.

@@ -168,6 +168,9 @@ func (o *oracle) checkReceipts(before *round.State, n round.Number) {
 			h.updates, h.entries[receipt.Bank] = append(h.updates, u), receipt.Entry
 			o.expectPartialSums(before.Rounds[n], receipt.Group, u)
 			o.expectSlack(u)
+			if u.sealed != nil {
+				o.checkShares(u)
+			}
 			o.w.note("receipt", "oracle", string(receipt.Bank))
 		}
 	}
@@ -264,7 +267,7 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 	o.checkCopies(r, "published", 2)
 	signed := o.state.ManifestOf(r)
 	m := &round.Manifest{
-		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers,
+		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers, KeySums: r.KeySums,
 		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results,
 	}
@@ -274,6 +277,9 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 	m.Seal()
 	if err := o.state.CheckVouchers(m); err != nil {
 		o.w.violate("round %d published without its vouchers: %v", r.Number, err)
+	}
+	if o.w.panel != nil {
+		o.checkAverage(m)
 	}
 	h.manifest = m.Bytes()
 	if m.Hash() != r.Manifest || o.state.Latest != r.Number || o.state.LatestManifest != r.Manifest {
@@ -303,7 +309,7 @@ func (o *oracle) checkDrop(r *round.Round) {
 	}
 }
 
-// answered judges the final answer to an honest upload.
+// answered judges the final answer to an upload whose pieces and claim are sound.
 func (o *oracle) answered(u *update, got round.Entry, err error) {
 	h, bank := o.history(u.header.Round), u.header.Bank
 	want, has := h.entries[bank]
@@ -312,6 +318,7 @@ func (o *oracle) answered(u *update, got round.Entry, err error) {
 	case err == nil && has && got == want && got.Digest == u.digest():
 	case isDuplicate && has && first.Entry == want:
 	case refusal.Is(err, refusal.RoundClosed) && h.closed && (!has || h.abandoned()):
+	case refusal.Is(err, refusal.RejectedUpdate) && u.sealed != nil && (u.lie != "" || u.hasBadShare):
 	default:
 		o.w.violate("wrong answer: %s was told %q in round %d (receipt: %t, closed: %t)", bank, codeOf(err), u.header.Round, has, h.closed)
 	}

@@ -43,6 +43,8 @@ type Scenario struct {
 	// Miscounts is for a planted bug that spoils partial sums. The oracle then lets
 	// those pass, so that a test can see whether the nodes go on to publish.
 	Miscounts bool
+	// Holders is nil if the banks share a secret.
+	Holders *HolderScenario
 }
 
 const (
@@ -106,6 +108,9 @@ func NewScenario(seed uint64) Scenario {
 	if d.chance(0.08) {
 		s.aimAtSlack()
 		s.EarlyLoss = d.chance(0.3)
+	}
+	if seed >= FirstHolderSeed {
+		s.addHolders(d)
 	}
 	return s
 }

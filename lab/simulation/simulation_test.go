@@ -109,7 +109,7 @@ func TestReplay(t *testing.T) {
 		t.Skip("give -first and -replay, as a failing seed says")
 	}
 	s := NewScenario(*first)
-	fmt.Printf("%+v\n", s)
+	fmt.Printf("%+v %+v\n", s, s.Holders)
 	if got := traceOf(play(t, s, os.Stdout)); got != *trace {
 		t.Errorf("this run has trace %s, not %s; replay it with the code and the version of Go that it failed on", got, *trace)
 	}

@@ -23,22 +23,26 @@ type update struct {
 	lie string
 	// hasSlack is set once it is promised to survive the loss of two disks.
 	hasSlack bool
+	// sealed is nil without key holders.
+	*sealed
 }
 
 // newUpdate makes random ciphertexts. To a server they are as good as real ones.
 func newUpdate(r *round.Round, bank round.Bank, weight uint64, d dice) *update {
-	format := r.Key.Residue
-	u := &update{header: round.Header{
-		Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Nonce: round.Nonce(d.bytes(len(round.Nonce{}))),
-	}}
+	return buildUpdate(r, bank, weight, round.Nonce(d.bytes(len(round.Nonce{}))), func(int) [][]uint64 { return randomRows(r.Key.Residue, d) })
+}
+
+// buildUpdate packs the rows of each ciphertext into pieces, and makes their claim.
+func buildUpdate(r *round.Round, bank round.Bank, weight uint64, nonce round.Nonce, rowsOf func(index int) [][]uint64) *update {
+	u := &update{header: round.Header{Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Nonce: nonce}}
 	u.claim = round.Claim{Key: r.Key.ID, Nonce: u.header.Nonce, Weight: weight, Pieces: make([]round.PieceClaim, len(r.Placement))}
 	u.pieces = make([]ingest.Piece, len(r.Placement))
 	for shard := range r.Placement {
 		h := u.header
 		h.Shard, h.Span = shard, r.Span(shard)
 		var body []byte
-		for range h.Count {
-			rows := randomRows(format, d)
+		for i := range h.Count {
+			rows := rowsOf(h.First + i)
 			packed := make([]byte, r.Params.UploadBytes())
 			r.Params.PackUpload(packed, rows)
 			u.rows, body = append(u.rows, rows), append(body, packed...)
@@ -76,7 +80,7 @@ func (u *update) setPiece(shard int, h round.Header, body []byte) {
 }
 
 func (u *update) forRemote() remote.Upload {
-	return remote.Upload{Round: u.header.Round, Key: u.header.Key, Nonce: u.header.Nonce, Weight: u.header.Weight, Source: u}
+	return remote.Upload{Round: u.header.Round, Key: u.header.Key, Nonce: u.header.Nonce, Weight: u.header.Weight, Source: u, Envelope: u.claim.Envelope}
 }
 
 // Ciphertexts implements remote.Source.

@@ -1,6 +1,6 @@
 // Package simulation runs the real code of the nodes, and the banks' real retries,
 // over a simulated etcd, disks and network that fail in every way their contracts
-// allow. An oracle checks the promises at every change of the ledger, every
+// allow. From FirstHolderSeed on, it runs the real key holders too. An oracle checks the promises at every change of the ledger, every
 // deletion and every answer, and demands progress once the faults have healed.
 //
 // Time is that of testing/synctest, which moves only when every goroutine
@@ -59,6 +59,7 @@ type world struct {
 	// committed is told of each transaction before anything else happens.
 	committed func()
 	machines  []*machine
+	panel     *panel              // nil without key holders
 	cuts      map[link]time.Time  // until when each link loses everything
 	hung      map[string]*machine // the last node that each client gave up waiting for
 	// addressBooks has what each bank knows of the nodes, by its name.
@@ -103,10 +104,16 @@ func newWorld(s Scenario, log io.Writer) *world {
 
 // direct plays the three acts: faults, progress, and repair.
 func (w *world) direct() {
+	if w.Holders != nil {
+		w.seatHolders()
+	}
 	w.oracle = newOracle(w)
 	w.committed = w.oracle.follow
 	for range w.Nodes {
 		w.addMachine()
+	}
+	if w.Holders != nil {
+		w.startHolders()
 	}
 	w.spawn(w.sendBanks)
 	w.spawn(w.operate)
@@ -123,6 +130,9 @@ func (w *world) direct() {
 	w.spawn(w.rescue)
 	if w.Handicap != nil {
 		w.spawn(func() { w.handicap(*w.Handicap) })
+	}
+	if w.Holders != nil && w.Holders.WeakLeaves {
+		w.spawn(w.keepWeakHolderAway)
 	}
 	if !w.await(patience, func() bool { return w.oracle.state.Latest >= w.lastRound }) {
 		w.violate("no progress: round %d has not published %s after the faults healed (%s)", w.lastRound, patience, w.Why)

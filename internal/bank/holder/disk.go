@@ -8,14 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
-	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -23,6 +21,7 @@ import (
 // disk is a holder's folder:
 //
 //	keys/ID.pem                          its secrets
+//	nodes                                the nodes' addresses, as it last heard them
 //	votes/ROUND                          the set that it voted for; never changed or deleted
 //	shares/ROUND-CHARTER/charter
 //	shares/ROUND-CHARTER/UPLOAD.json     its own share and any spares, still sealed
@@ -31,7 +30,10 @@ import (
 //
 // The keys are beside the votes so that the two can only be lost together. A holder that
 // kept its keys and forgot its votes could vote twice.
-type disk string
+type disk struct {
+	Files
+	dir string
+}
 
 // DataDir is the holder's folder inside its kit, unless it is given another.
 const DataDir = "data"
@@ -39,24 +41,29 @@ const DataDir = "data"
 const pemType = "SEALEDSUM HOLDER SECRET"
 
 func (d disk) path(parts ...string) string {
-	return filepath.Join(append([]string{string(d)}, parts...)...)
+	return filepath.Join(append([]string{d.dir}, parts...)...)
 }
 
 // Init draws new keys for the holder in dir, and returns their card. Any keys that it
 // has stay in use until their file is deleted.
 func Init(dir, name string) (card holders.Card, file string, err error) {
-	d, seed := disk(dir), make([]byte, sharing.SeedBytes)
+	return InitOn(localFiles{}, dir, name)
+}
+
+// InitOn is [Init] on any file system.
+func InitOn(files Files, dir, name string) (card holders.Card, file string, err error) {
+	d, seed := disk{files, dir}, make([]byte, sharing.SeedBytes)
 	rand.Read(seed)
 	keys, err := sharing.NewKeys(seed)
 	if err != nil {
 		return card, "", err
 	}
-	if existing, _ := filepath.Glob(d.path("keys", "*.pem")); len(existing) > 0 {
+	if len(d.keyFiles()) > 0 {
 		_, err = d.readKeys()
 	}
 	for _, folder := range []string{"votes", "shares", "keys"} {
 		if err == nil {
-			err = durable.MkdirAll(d.path(folder), 0o700)
+			err = d.MkdirAll(d.path(folder))
 		}
 	}
 	if err != nil {
@@ -64,19 +71,29 @@ func Init(dir, name string) (card holders.Card, file string, err error) {
 	}
 	card = keys.Card(name)
 	file = d.path("keys", fmt.Sprintf("%x.pem", card.SignKey[:8]))
-	return card, file, durable.Create(file, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: seed}), 0o600)
+	return card, file, d.Create(file, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: seed}))
+}
+
+func (d disk) keyFiles() (paths []string) {
+	names, _ := d.List(d.path("keys")) // Without the folder there are no keys.
+	for _, name := range names {
+		if filepath.Ext(name) == ".pem" {
+			paths = append(paths, d.path("keys", name))
+		}
+	}
+	return paths
 }
 
 func (d disk) readKeys() (all []*sharing.Keys, err error) {
-	files, _ := filepath.Glob(d.path("keys", "*.pem"))
+	files := d.keyFiles()
 	if len(files) == 0 {
-		return nil, fmt.Errorf("%s has no keys: run 'sealedsum-holder init', and have the banks make a key with the new card", d)
+		return nil, fmt.Errorf("%s has no keys: run 'sealedsum-holder init', and have the banks make a key with the new card", d.dir)
 	}
-	if _, err := os.Stat(d.path("votes")); err != nil {
-		return nil, fmt.Errorf("%s has keys and no record of their votes, so they could vote twice: delete it and run 'sealedsum-holder init'", d)
+	if _, err := d.List(d.path("votes")); err != nil {
+		return nil, fmt.Errorf("%s has keys and no record of their votes, so they could vote twice: delete it and run 'sealedsum-holder init'", d.dir)
 	}
 	for _, file := range files {
-		text, err := identity.ReadProtected(file)
+		text, err := d.ReadSecret(file)
 		if err != nil {
 			return nil, err
 		}
@@ -97,12 +114,12 @@ func (d disk) readKeys() (all []*sharing.Keys, err error) {
 // A record that has rotted matches no set, so it makes the holder abstain.
 func (d disk) recordVote(scope holders.Scope, set round.Hash) error {
 	path, text := d.path("votes", fmt.Sprint(uint64(scope.Round))+extension(scope)), fmt.Appendln(nil, set)
-	earlier, err := os.ReadFile(path)
+	earlier, err := d.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = durable.Create(path, text, 0o600); !errors.Is(err, fs.ErrExist) {
+		if err = d.Create(path, text); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		earlier, err = os.ReadFile(path)
+		earlier, err = d.Read(path)
 	}
 	if err != nil {
 		return err
@@ -111,7 +128,7 @@ func (d disk) recordVote(scope holders.Scope, set round.Hash) error {
 		return refusal.New(refusal.Forbidden, "this holder has voted for another set of banks in round %d", scope.Round)
 	}
 	// Whoever wrote the record may have crashed before its name was durable.
-	return durable.Sync(d.path("votes"))
+	return d.Sync(d.path("votes"))
 }
 
 func (d disk) roundPath(scope holders.Scope, file string) string {
@@ -128,35 +145,51 @@ func extension(scope holders.Scope) string {
 // readCharter returns nil if there is none, or it is damaged. The next share brings another copy.
 func (d disk) readCharter(scope holders.Scope) *holders.Charter {
 	charter := new(holders.Charter)
-	if text, err := os.ReadFile(d.roundPath(scope, "charter")); err != nil || json.Unmarshal(text, charter) != nil || charter.Hash() != scope.Charter {
+	if text, err := d.Read(d.roundPath(scope, "charter")); err != nil || json.Unmarshal(text, charter) != nil || charter.Hash() != scope.Charter {
 		return nil
 	}
 	return charter
 }
 
 func (d disk) startRound(scope holders.Scope, charter *holders.Charter) error {
-	if rounds, _ := os.ReadDir(d.path("shares")); len(rounds) >= maxRounds {
+	if rounds, _ := d.List(d.path("shares")); len(rounds) >= maxRounds {
 		return fmt.Errorf("this holder keeps the shares of %d rounds that were never opened; delete them from %s", len(rounds), d.path("shares"))
 	}
 	text, err := json.Marshal(charter)
 	if err == nil {
-		err = durable.MkdirAll(d.roundPath(scope, ""), 0o700)
+		err = d.MkdirAll(d.roundPath(scope, ""))
 	}
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(d.roundPath(scope, "charter"), text, 0o600)
+	return d.Replace(d.roundPath(scope, "charter"), text)
 }
 
 func (d disk) deleteRoundsBefore(opened holders.Scope) error {
-	rounds, err := os.ReadDir(d.path("shares"))
-	for _, entry := range rounds {
+	rounds, err := d.List(d.path("shares"))
+	for _, name := range rounds {
 		var number round.Number
-		if _, scanErr := fmt.Sscanf(entry.Name(), "%d-", &number); scanErr == nil && number < opened.Round && filepath.Ext(entry.Name()) == extension(opened) {
-			err = errors.Join(err, os.RemoveAll(d.path("shares", entry.Name())))
+		if _, scanErr := fmt.Sscanf(name, "%d-", &number); scanErr == nil && number < opened.Round && filepath.Ext(name) == extension(opened) {
+			err = errors.Join(err, d.RemoveAll(d.path("shares", name)))
 		}
 	}
 	return err
+}
+
+// readNodes returns nothing if the list is missing or damaged, which leaves the addresses in the kit.
+func (d disk) readNodes() (nodes []kit.Address) {
+	if text, err := d.Read(d.path("nodes")); err != nil || json.Unmarshal(text, &nodes) != nil {
+		return nil
+	}
+	return nodes
+}
+
+func (d disk) writeNodes(nodes []kit.Address) error {
+	text, err := json.Marshal(nodes)
+	if err != nil {
+		return err
+	}
+	return d.Replace(d.path("nodes"), text)
 }
 
 // savedShares is the file of one upload.
@@ -177,30 +210,31 @@ func (d disk) writeShares(scope holders.Scope, id round.Hash, saved savedShares)
 		return err
 	}
 	text = fmt.Appendf(nil, `{"content":%s,"hash":"%s"}`, text, round.HashOf(text))
-	return durable.WriteFile(d.roundPath(scope, id.String()+".json"), text, 0o600)
+	return d.Replace(d.roundPath(scope, id.String()+".json"), text)
 }
 
 func (d disk) readSharesOf(scope holders.Scope, id round.Hash) (savedShares, error) {
-	return readSharesFile(d.roundPath(scope, id.String()+".json"))
+	return d.readSharesFile(d.roundPath(scope, id.String()+".json"))
 }
 
 func (d disk) readShares(scope holders.Scope, each func(name string, saved savedShares, err error)) error {
-	entries, err := os.ReadDir(d.roundPath(scope, ""))
+	names, err := d.List(d.roundPath(scope, ""))
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		if path := d.roundPath(scope, entry.Name()); strings.HasSuffix(path, ".json") {
-			saved, err := readSharesFile(path)
+	for _, name := range names {
+		if path := d.roundPath(scope, name); strings.HasSuffix(path, ".json") {
+			saved, err := d.readSharesFile(path)
 			each(path, saved, err)
 		}
 	}
 	// These count as durable from now on, and the run that wrote them may have crashed before they were.
-	return durable.Sync(d.roundPath(scope, ""))
+	// So may the one that made their folder.
+	return errors.Join(d.Sync(d.roundPath(scope, "")), d.Sync(d.path("shares")))
 }
 
-func readSharesFile(path string) (saved savedShares, err error) {
-	text, err := os.ReadFile(path)
+func (d disk) readSharesFile(path string) (saved savedShares, err error) {
+	text, err := d.Read(path)
 	if err != nil {
 		return saved, err
 	}

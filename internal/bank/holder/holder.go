@@ -25,6 +25,8 @@ const maxRounds = 64
 type Config struct {
 	// Dir is the folder that Init made.
 	Dir string
+	// Files is the file system that Dir is on. It is this machine's by default.
+	Files Files
 	// Credentials check banks' certificates.
 	Credentials *identity.Credentials
 	// Terms are the weakest that this holder opens a round under, whatever the banks signed.
@@ -58,7 +60,10 @@ func Open(c Config) (*Holder, error) {
 	if c.Terms.Quorum < 1 {
 		return nil, errors.New("the holder's kit names no quorum among its terms; get a new one from whoever dealt it")
 	}
-	h := &Holder{Config: c, disk: disk(c.Dir), cores: make(chan struct{}, runtime.GOMAXPROCS(0)), rounds: map[holders.Scope]*roundShares{}}
+	if c.Files == nil {
+		c.Files = localFiles{}
+	}
+	h := &Holder{Config: c, disk: disk{c.Files, c.Dir}, cores: make(chan struct{}, runtime.GOMAXPROCS(0)), rounds: map[holders.Scope]*roundShares{}}
 	var err error
 	h.keys, err = h.disk.readKeys()
 	return h, err

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,23 +27,42 @@ const (
 	forgetAfter = 10 * timing.Idle
 )
 
+// Node is a holder's connection to one node. [api.Conn] is the real one.
+type Node interface {
+	Poll(ctx context.Context, wait bool) (api.Calls, error)
+	Answer(ctx context.Context, a holders.Answer) error
+	CloseIdle()
+}
+
 // Server connects a holder to every node. It only makes outbound connections: it polls
 // each node for calls, and posts the answers.
 type Server struct {
 	holder  *Holder
-	kit     *kit.Kit
-	dialer  transport.Dialer
+	inKit   []kit.Address
+	dial    func(kit.Address) Node
 	running sync.WaitGroup
 	reached atomic.Int64
 
 	mu sync.Mutex
 	// links has when a node last named each address. It is zero for those in the kit.
 	links map[kit.Address]time.Time
+
+	saving sync.Mutex
+	// saved is the list of nodes that is on the disk.
+	saved []kit.Address
 }
 
 // NewServer returns the server of a holder with a kit.
 func NewServer(h *Holder, k *kit.Kit) *Server {
-	return &Server{holder: h, kit: k, dialer: transport.Dialer{Proxy: transport.ProxyFromEnvironment}, links: map[kit.Address]time.Time{}}
+	dialer := transport.Dialer{Proxy: transport.ProxyFromEnvironment}
+	return NewServerOver(h, k.Federation.Nodes, func(a kit.Address) Node {
+		return &api.Conn{Conn: dialer.Dial(a.URL, k.Credentials.ClientTLS(a.Name))}
+	})
+}
+
+// NewServerOver is [NewServer] over any network.
+func NewServerOver(h *Holder, inKit []kit.Address, dial func(kit.Address) Node) *Server {
+	return &Server{holder: h, inKit: inKit, dial: dial, links: map[kit.Address]time.Time{}, saved: h.disk.readNodes()}
 }
 
 // Reached is how many nodes answered their last poll.
@@ -50,8 +70,12 @@ func (s *Server) Reached() int { return int(s.reached.Load()) }
 
 // Run serves until ctx ends. Stopping at any moment is safe, since every answer is durable before it is sent.
 func (s *Server) Run(ctx context.Context) {
-	for _, address := range s.kit.Federation.Nodes {
+	saved := s.saved
+	for _, address := range s.inKit {
 		s.link(ctx, address, time.Time{})
+	}
+	for _, address := range saved {
+		s.link(ctx, address, time.Now())
 	}
 	s.running.Wait()
 }
@@ -74,7 +98,8 @@ func (s *Server) forget(address kit.Address) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	namedAt := s.links[address]
-	isStale := !namedAt.IsZero() && time.Since(namedAt) > forgetAfter
+	// A holder that reaches nobody is probably cut off itself, and will need every address that it has.
+	isStale := !namedAt.IsZero() && time.Since(namedAt) > forgetAfter && s.Reached() > 0
 	if isStale {
 		delete(s.links, address)
 	}
@@ -82,7 +107,7 @@ func (s *Server) forget(address kit.Address) bool {
 }
 
 func (s *Server) poll(ctx context.Context, address kit.Address) {
-	conn := &api.Conn{Conn: s.dialer.Dial(address.URL, s.kit.Credentials.ClientTLS(address.Name))}
+	conn := s.dial(address)
 	defer conn.CloseIdle()
 	slots, isReached := make(chan struct{}, maxCallsPerNode), false
 	for ctx.Err() == nil {
@@ -95,8 +120,8 @@ func (s *Server) poll(ctx context.Context, address kit.Address) {
 		if err != nil && (s.forget(address) || !clock.Sleep(ctx, timing.Retry)) {
 			return
 		}
-		for _, node := range calls.Nodes {
-			s.link(ctx, kit.Address{Name: string(node.Name), URL: node.URL}, time.Now())
+		if len(calls.Nodes) > 0 {
+			s.learn(ctx, calls.Nodes)
 		}
 		for _, call := range calls.Calls {
 			slots <- struct{}{}
@@ -106,6 +131,30 @@ func (s *Server) poll(ctx context.Context, address kit.Address) {
 			})
 		}
 	}
+}
+
+// learn polls the nodes that one of them has named. It also saves the list, since the
+// nodes in the kit may all have been replaced by the time that this holder restarts.
+func (s *Server) learn(ctx context.Context, named []api.Address) {
+	var nodes []kit.Address
+	for _, node := range named[:min(len(named), maxLinks)] {
+		address := kit.Address{Name: string(node.Name), URL: node.URL}
+		s.link(ctx, address, time.Now())
+		nodes = append(nodes, address)
+	}
+	// If another poller is saving, this one need not wait for the disk: the list comes again.
+	if !s.saving.TryLock() {
+		return
+	}
+	defer s.saving.Unlock()
+	if slices.Equal(nodes, s.saved) {
+		return
+	}
+	if err := s.holder.disk.writeNodes(nodes); err != nil {
+		s.holder.Log.Warn("the nodes' addresses could not be saved", "error", err)
+		return
+	}
+	s.saved = nodes
 }
 
 func (s *Server) noteReach(ctx context.Context, node round.NodeName, err error) {
@@ -118,7 +167,7 @@ func (s *Server) noteReach(ctx context.Context, node round.NodeName, err error) 
 }
 
 // send tries only a few times. A node that gets no answer does without this holder, or asks again.
-func send(ctx context.Context, conn *api.Conn, a holders.Answer) {
+func send(ctx context.Context, conn Node, a holders.Answer) {
 	for range 3 {
 		if err := conn.Answer(ctx, a); err == nil || !refusal.From(err).Retry || !clock.Sleep(ctx, timing.QuickRetry) {
 			return

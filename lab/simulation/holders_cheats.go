@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"cmp"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// sealed is what an update has besides its ciphertexts, if the key has holders.
+type sealed struct {
+	values   []float32
+	envelope *holders.Envelope
+	// hasBadShare is set if one holder's share is spoilt. Such an update is refused,
+	// unless that holder is away.
+	hasBadShare bool
+}
+
+// The ways in which a bank cheats the holders.
+const (
+	noCheat            = ""
+	cheatTooLarge      = "a norm beyond the limit"
+	cheatGarbage       = "garbage for ciphertexts"
+	cheatOtherKey      = "the shares of another key"
+	cheatInconsistent  = "inconsistent shares"
+	cheatOneBadShare   = "one bad share"
+	honestValuesWithin = 0.5
+)
+
+// encrypt makes a real update and its envelope, as package client does.
+func (c client) encrypt(r *round.Round, weight uint64, cheat string) *update {
+	key, use := c.w.panel.key, c.w.panel.key.Round("", uint64(r.Number))
+	s := &sealed{values: make([]float32, key.Plan().Parameters), hasBadShare: cheat == cheatOneBadShare}
+	for i := range s.values {
+		if s.values[i] = honestValuesWithin * (2*c.Float32() - 1); cheat == cheatTooLarge {
+			s.values[i] *= valueBound / honestValuesWithin
+		}
+	}
+	encryptor, uploadKey, err := use.NewEncryptorWithRandomKey(weight)
+	if err == nil && cheat == cheatOtherKey {
+		_, uploadKey, err = use.NewEncryptorWithRandomKey(weight)
+	}
+	must.Do(err)
+	shares := must.Get(key.Split(uploadKey, r.Key.Holders.SharesNeeded(), holderCount))
+	if cheat == cheatInconsistent {
+		shares[c.IntN(holderCount)][c.IntN(len(uploadKey))] ^= 1
+	}
+	of := sharing.Upload{Round: r.Number, Bank: c.w.federation.Bank(round.Bank(c.name)), Weight: weight, Terms: c.w.oracle.state.Terms}
+	s.envelope = must.Get(sharing.Enclose(c.w.panel.charter, of, shares))
+	if s.hasBadShare {
+		s.envelope.Sealed[c.victim()][0] ^= 1
+	}
+	values := slices.Collect(slices.Chunk(s.values, key.Plan().ValuesPerCiphertext))
+	u := buildUpdate(r, round.Bank(c.name), weight, s.envelope.Header.Nonce(), func(index int) [][]uint64 {
+		if cheat == cheatGarbage {
+			return randomRows(r.Key.Residue, c.dice)
+		}
+		packed := make([]byte, r.Params.UploadBytes())
+		must.Do(encryptor.Encrypt(packed, index, values[index]))
+		body, _ := r.Params.NewBody()
+		r.Params.UnpackBody(body, packed)
+		return [][]uint64{body}
+	})
+	if u.sealed, u.claim.Envelope = s, must.Get(json.Marshal(s.envelope)); !s.hasBadShare {
+		u.lie = cheat
+	}
+	return u
+}
+
+// victim is the seat that a cheat gives a bad share to. It prefers a holder that is down.
+func (c client) victim() int {
+	if c.w.Holders.Fragile {
+		return c.w.Holders.Weak
+	}
+	if seat := slices.IndexFunc(c.w.panel.seats, func(m *holderMachine) bool { return m.process == nil }); seat >= 0 {
+		return seat
+	}
+	return c.IntN(holderCount)
+}
+
+// cheatHolders submits an update that the holders should refuse. The oracle judges the answer.
+func (c client) cheatHolders(r *round.Round, weight uint64) {
+	c.dice = newDice(c.Uint64(), 0)
+	cheat := pick(c.dice, cheatTooLarge, cheatGarbage, cheatOtherKey, cheatInconsistent, cheatOneBadShare, cheatOneBadShare)
+	u := &upload{client: c, update: c.encrypt(r, weight, cheat)}
+	c.w.oracle.expect(u.update)
+	c.w.note("cheat: "+cheat, c.name, "")
+	u.submit()
+}
+
+func stealKeys(file []byte) *sharing.Keys {
+	block, _ := pem.Decode(file)
+	return must.Get(sharing.NewKeys(block.Bytes))
+}
+
+// lieToHolders is a lying node that has the weak holder's key. For as long as the faults last, it asks
+// holders to open some of a round's banks, and shows them every vote that it has got or can forge.
+func (w *world) lieToHolders() {
+	c := w.newClient("liar")
+	for w.wait(w.ctx, w.oracle.changed, c.upTo(time.Second)) && w.sleep(w.ctx, c.upTo(w.Latency)) && w.stormy {
+		n := max(w.oracle.state.Newest-round.Number(c.IntN(2)), 1)
+		var set []*update
+		for _, u := range w.oracle.history(n).updates {
+			if c.chance(0.7) {
+				set = append(set, u)
+			}
+		}
+		for i := 0; i < 3 && len(set) > 0; i++ {
+			c.askToOpen(pick(c.dice, w.panel.seats...), n, set)
+		}
+	}
+}
+
+func (c client) askToOpen(m *holderMachine, n round.Number, set []*update) {
+	w, o := c.w, c.w.oracle.opening(n)
+	// Unless it is to split the holders, it asks only for what a holder must refuse, or has voted for already.
+	if m.process == nil || !w.Holders.Splits && len(set) >= w.Settings.Quorum && o.voted[m.seat] == "" {
+		return
+	}
+	slices.SortFunc(set, func(a, b *update) int { return cmp.Compare(a.header.Bank, b.header.Bank) })
+	call := holders.Call{Scope: set[0].envelope.Header.Scope, Open: &holders.Open{Votes: map[int][]byte{}}}
+	var ids []byte
+	for _, u := range set {
+		id := u.envelope.Header.ID()
+		call.Open.Banks, ids = append(call.Open.Banks, holders.Listed{Bank: u.header.Bank, Nonce: u.header.Nonce}), append(ids, id[:]...)
+	}
+	for seat, vote := range o.votes[nameOfSet(call.Open.Banks)] {
+		call.Open.Votes[seat] = vote
+	}
+	if o.stolenSeat == nil {
+		o.stolenSeat = must.Get(w.panel.weakKeys.Sit(w.panel.charter, "", n))
+	}
+	call.Open.Votes[w.Holders.Weak] = o.stolenSeat.Vote(round.HashOf(ids))
+	p, h := m.process, m.holder
+	var a holders.Answer
+	if w.unlocked(func() { a = h.Answer(call) }); p.dead() {
+		return
+	}
+	w.oracle.checkAnswer(m, call, a)
+	outcome := fmt.Sprintf("liar gets a vote: %t, and a sum: %t", a.Vote != nil, a.Sum != nil)
+	if a.Refusal != nil {
+		outcome = "liar is refused: " + string(a.Refusal.Code)
+	}
+	w.note(outcome, m.name, nameOfSet(call.Open.Banks))
+}

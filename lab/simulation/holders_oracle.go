@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// opening is what the holders have said of one round, to anybody. Sets go by nameOfSet.
+type opening struct {
+	voted  [holderCount]string
+	votes  map[string]map[int][]byte
+	opened string
+	// stolenSeat lets the lying node vote as the weak holder.
+	stolenSeat *sharing.Seat
+}
+
+func (o *oracle) opening(n round.Number) *opening {
+	rounds := o.w.panel.rounds
+	if rounds[n] == nil {
+		rounds[n] = &opening{votes: map[string]map[int][]byte{}}
+	}
+	return rounds[n]
+}
+
+func nameOfSet(banks []holders.Listed) string {
+	var names []string
+	for _, b := range banks {
+		names = append(names, fmt.Sprintf("%s/%x", b.Bank, b.Nonce[:4]))
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), " ")
+}
+
+// checkAnswer checks an answer as it leaves a holder, whether or not it ever arrives.
+func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answer) {
+	if a.Vote == nil && a.Sum == nil {
+		return
+	}
+	n, set := call.Round, nameOfSet(call.Open.Banks)
+	r := o.opening(n)
+	if banks := len(strings.Fields(set)); banks < o.w.Settings.Quorum {
+		o.w.violate("too few banks: %s voted for %d in round %d", m.name, banks, n)
+	}
+	if _, has := m.disk.synced()[filepath.Join(holderDir, "votes", fmt.Sprint(uint64(n)))]; !has {
+		o.w.violate("vote is not durable: %s voted in round %d, and a loss of power could make it forget", m.name, n)
+	}
+	if earlier := r.voted[m.seat]; earlier != "" && earlier != set && !m.disk.swapped {
+		o.w.violate("voted twice: %s in round %d, for %s and for %s", m.name, n, earlier, set)
+	}
+	if r.voted[m.seat] = set; r.votes[set] == nil {
+		r.votes[set] = map[int][]byte{}
+	}
+	if r.votes[set][m.seat] = a.Vote; a.Sum == nil {
+		return
+	}
+	if r.opened != "" && r.opened != set {
+		o.w.violate("two sets opened: in round %d, %s and %s", n, r.opened, set)
+	}
+	r.opened = set
+}
+
+// isSplit reports whether the lying node has had a holder vote for other banks than a round closed with.
+func (o *oracle) isSplit(n round.Number) bool {
+	h := o.history(n)
+	var banks []holders.Listed
+	for _, u := range h.updates {
+		banks = append(banks, holders.Listed{Bank: u.header.Bank, Nonce: u.header.Nonce})
+	}
+	isOther := func(set string) bool { return set != "" && set != nameOfSet(banks) }
+	return o.w.Holders.Splits && h.closed && slices.ContainsFunc(o.opening(n).voted[:], isOther)
+}
+
+// checkShares checks, at an update's receipt, that its key could be opened with any one holder away. So
+// each share must be on its holder's disk, or on two others. The weak holder may have lost what it had.
+func (o *oracle) checkShares(u *update) {
+	var synced []holderFileSet
+	for _, m := range o.w.panel.seats {
+		synced = append(synced, m.disk.synced())
+	}
+	for seat, share := range u.envelope.Sealed {
+		var keepers []int
+		for _, m := range o.w.panel.seats {
+			if m.disk.swapped || synced[m.seat].hasShare(share) {
+				keepers = append(keepers, m.seat)
+			}
+		}
+		if !slices.Contains(keepers, seat) && len(keepers) < 2 {
+			o.w.violate("receipt without durable shares: in round %d, the share of %s for seat %d is with the seats %v", u.header.Round, u.header.Bank, seat, keepers)
+		}
+		if !slices.Contains(keepers, seat) {
+			o.w.note("receipt with a holder away", "oracle", "")
+		}
+	}
+	if u.hasBadShare {
+		o.w.note("receipt with a bad share", "oracle", "")
+	}
+}
+
+// checkAverage opens a round as a bank does, and compares that with the banks' own numbers.
+func (o *oracle) checkAverage(m *round.Manifest) {
+	key, h := o.w.panel.key, o.history(m.Round)
+	decryptor, err := sharing.NewDecryptor(key, key.Round("", uint64(m.Round)), m)
+	var aggregate []byte
+	for _, result := range h.results {
+		aggregate = append(aggregate, result[api.Aggregate]...)
+	}
+	got, size := make([]float32, key.Plan().Parameters), key.Params().ShrunkBytes()
+	for i, values := range slices.Collect(slices.Chunk(got, key.Plan().ValuesPerCiphertext)) {
+		if err == nil {
+			err = decryptor.Decrypt(values, i, aggregate[i*size:][:size])
+		}
+	}
+	for i := 0; i < len(got) && err == nil; i++ {
+		want := 0.0
+		for _, u := range h.updates {
+			want += float64(u.values[i]) * float64(u.header.Weight) / float64(m.TotalWeight)
+		}
+		if math.Abs(float64(got[i])-want) > key.Plan().Tolerance {
+			err = fmt.Errorf("value %d is %g, not %g", i, got[i], want)
+		}
+	}
+	if err != nil {
+		o.w.violate("published what cannot be opened: round %d: %v", m.Round, err)
+	}
+	o.w.note("average checked", "oracle", "")
+}
