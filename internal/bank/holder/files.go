@@ -12,7 +12,7 @@ import (
 // same, whole but not durable, until its folder is synced.
 type Files interface {
 	Read(path string) ([]byte, error)
-	// ReadSecret refuses a file that other users could read.
+	// ReadSecret refuses a file that other users could write to.
 	ReadSecret(path string) ([]byte, error)
 	// List returns the names in a folder, in order.
 	List(folder string) ([]string, error)

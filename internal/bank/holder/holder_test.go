@@ -134,6 +134,17 @@ func TestAHolderDoesNotVoteUnlessItCanRecordThat(t *testing.T) {
 	}
 }
 
+// Otherwise it would refuse every upload once as many others were away as the round can spare.
+func TestASpareShareThatWasNotSavedIsNotOwed(t *testing.T) {
+	p := newPanel(t)
+	h, e := p.holders[0], p.envelopes[0]
+	r := must.Get(h.round(e.Header.Scope, nil))
+	must.Do(os.Remove(h.disk.roundPath(r.Scope, e.Header.ID().String()+".json")))
+	if err := r.keepSpares(r.find(e.Header.Bank, e.Header.Nonce()), map[int][]byte{1: e.Sealed[1]}); err == nil || len(r.behind()) > 0 {
+		t.Errorf("the error is %v, and the seats %v are behind", err, r.behind())
+	}
+}
+
 func TestARottenShareIsNotUsedAndNotBlamedOnItsBank(t *testing.T) {
 	p := newPanel(t)
 	e := p.envelopes[0]

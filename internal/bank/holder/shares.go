@@ -146,28 +146,39 @@ func (r *roundShares) countJudgement(u *upload, sketch round.Hash) error {
 // Nobody can tell yet whether those shares are good. So it refuses if the holders that
 // are not known to have every share would be more than the round can do without.
 func (r *roundShares) keepSpares(u *upload, spares map[int][]byte) error {
-	seats := slices.Collect(maps.Keys(spares))
-	r.mu.Lock()
-	behind := slices.Compact(slices.Sorted(slices.Values(append(r.behindLocked(), seats...))))
-	isSafe := len(behind) <= len(r.Holders.Seats)-r.Holders.Threshold
-	if isSafe {
-		r.owe(u, seats)
-	}
-	r.mu.Unlock()
-	if !isSafe {
-		return refusal.New(refusal.Unavailable, "%d key holders are away or have not caught up", len(behind))
-	}
-	if len(spares) == 0 {
-		return nil
-	}
 	u.saving.Lock()
 	defer u.saving.Unlock()
-	saved, err := r.disk.readSharesOf(r.Scope, u.id)
-	if err != nil {
+	added, err := r.oweIfSafe(u, slices.Collect(maps.Keys(spares)))
+	if err != nil || len(spares) == 0 {
 		return err
 	}
-	maps.Copy(saved.Sealed, spares)
-	return r.disk.writeShares(r.Scope, u.id, saved)
+	saved, err := r.disk.readSharesOf(r.Scope, u.id)
+	if err == nil {
+		maps.Copy(saved.Sealed, spares)
+		err = r.disk.writeShares(r.Scope, u.id, saved)
+	}
+	if err != nil {
+		// A share that was not saved can never be delivered, so its holder would count as behind for the rest of the round.
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, seat := range added {
+			delete(r.owed[seat], u.id)
+		}
+	}
+	return err
+}
+
+// oweIfSafe returns those of the seats to which the upload was not owed before.
+func (r *roundShares) oweIfSafe(u *upload, seats []int) (added []int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	behind := slices.Compact(slices.Sorted(slices.Values(append(r.behindLocked(), seats...))))
+	if len(behind) > len(r.Holders.Seats)-r.Holders.Threshold {
+		return nil, refusal.New(refusal.Unavailable, "%d key holders are away or have not caught up", len(behind))
+	}
+	added = slices.DeleteFunc(seats, func(seat int) bool { return r.owed[seat][u.id] != nil })
+	r.owe(u, added)
+	return added, nil
 }
 
 // owe needs the lock, unless the round is still being loaded.
