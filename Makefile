@@ -64,6 +64,7 @@ PROCESSES  ?= $(CORES)
 
 simulate:
 	$(GO) test -trimpath ./lab/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
+	$(GO) test -trimpath ./lab/simulation -run TestCampaign -v -timeout 0 -first $$((1000000000 + $(FIRST_SEED))) -seeds $$(($(SEEDS) / 4)) -processes $(PROCESSES) # with key holders
 	$(GO) test -trimpath ./lab/simulation/voters -run TestSeeds -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS)
 
 $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:

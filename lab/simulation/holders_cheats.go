@@ -36,7 +36,7 @@ const (
 
 // encrypt makes a real update and its envelope, as package client does.
 func (c client) encrypt(r *round.Round, weight uint64, cheat string) *update {
-	key, use := c.w.panel.key, c.w.panel.key.Round("", uint64(r.Number))
+	key, use := c.w.panel.key, c.w.panel.key.Round(uint64(r.Number))
 	s := &sealed{values: make([]float32, key.Plan().Parameters), hasBadShare: cheat == cheatOneBadShare}
 	for i := range s.values {
 		if s.values[i] = honestValuesWithin * (2*c.Float32() - 1); cheat == cheatTooLarge {

@@ -107,7 +107,7 @@ func (o *oracle) checkShares(u *update) {
 // checkAverage opens a round as a bank does, and compares that with the banks' own numbers.
 func (o *oracle) checkAverage(m *round.Manifest) {
 	key, h := o.w.panel.key, o.history(m.Round)
-	decryptor, err := sharing.NewDecryptor(key, key.Round("", uint64(m.Round)), m)
+	decryptor, err := sharing.NewDecryptor(key, key.Round(uint64(m.Round)), m)
 	var aggregate []byte
 	for _, result := range h.results {
 		aggregate = append(aggregate, result[api.Aggregate]...)

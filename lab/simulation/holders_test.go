@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// withHolderFaults is a scenario with key holders in which only these faults strike, and often.
+func withHolderFaults(seed uint64, names ...string) Scenario {
+	s := calm(FirstHolderSeed + seed)
+	s.Faults = slices.DeleteFunc(slices.Concat(HolderFaults, holderDiskFaults), func(f Fault) bool { return !slices.Contains(names, f.Name) })
+	s.FaultGap, s.StormRounds, s.Mischief = 300*time.Millisecond, 2, 0.5
+	// With a low quorum there are other sets of banks that a holder must refuse only because it has voted.
+	s.Weights, s.Settings.Quorum = []uint64{1, 2, 3, 4}, 2
+	s.Holders.Fragile, s.Holders.WeakLeaves, s.Holders.Splits = false, false, false
+	return s
+}
+
+func TestSeedsWithHolders(t *testing.T) {
+	playAll(t, func(seed uint64) Scenario { return NewScenario(FirstHolderSeed + seed) },
+		"average checked", "answer: rejected_update", "receipt with a holder away", "liar is refused: terms")
+}
+
+func TestSeedsWithHoldersReplay(t *testing.T) {
+	t.Parallel()
+	for i, among := range tracesOf(t, os.Args[0], FirstHolderSeed, 4) {
+		if alone := tracesOf(t, os.Args[0], FirstHolderSeed+uint64(i), 1); !slices.Equal(alone, []string{among}) {
+			t.Errorf("%q among others, but %q alone", among, alone)
+		}
+	}
+}
+
+func TestHoldersKeepTheirVotesAndSharesThroughLossesOfPower(t *testing.T) {
+	playAll(t, func(seed uint64) Scenario {
+		return withHolderFaults(seed, "holder loses power", "all holders lose power")
+	},
+		"holder struck while writing", "liar is refused: forbidden", "average checked")
+}
+
+// TestPlantedHolderBugsAreCaught is TestPlantedBugsAreCaught for the seeds that have key holders.
+func TestPlantedHolderBugsAreCaught(t *testing.T) {
+	const maxSeeds = 300
+	anySeed := func(Scenario) bool { return true }
+	unreliable := func(s Scenario) bool { return s.MishapRate >= 0.03 }
+	for _, c := range []struct {
+		bugs, verdict string
+		mayShow       func(Scenario) bool
+	}{
+		{"votes again", "voted twice", anySeed},
+		{"a minority elects", "two sets opened", func(s Scenario) bool { return s.Holders.Splits }},
+		{"holders miscount the banks", "too few banks", anySeed},
+		{"verdict is ignored", "has a receipt", anySeed},
+		{"spares are not saved", "receipt without durable shares", anySeed},
+		{"found folder counts as synced", "receipt without durable shares", unreliable},
+		{"found vote counts as synced", "vote is not durable", unreliable},
+		{"no catching up", "no progress", anySeed},
+	} {
+		t.Run(c.bugs, func(t *testing.T) {
+			plant(t, c.bugs)
+			for seed := uint64(FirstHolderSeed); seed < FirstHolderSeed+maxSeeds; seed++ {
+				if s := NewScenario(seed); c.mayShow(s) {
+					if o := play(t, s, nil); strings.Contains(o.Violation, c.verdict) {
+						t.Logf("seed %d: %s", seed, o.Violation)
+						checkReplay(t, seed, o)
+						return
+					}
+				}
+			}
+			t.Errorf("none of %d seeds ended in %q", maxSeeds, c.verdict)
+		})
+	}
+}
