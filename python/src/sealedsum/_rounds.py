@@ -7,7 +7,15 @@ from sealedsum._bank import Bank
 from sealedsum._records import Aggregate, Receipt, Status
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import Deadline, log
-from sealedsum.errors import Abandoned, Duplicate, Expired, NotPublished, RoundClosed, Unavailable
+from sealedsum.errors import (
+    Abandoned,
+    Duplicate,
+    Expired,
+    NotPublished,
+    RejectedUpdate,
+    RoundClosed,
+    Unavailable,
+)
 
 
 @dataclass(frozen=True)
@@ -15,6 +23,7 @@ class LeftOut:
     """An update that is in no round."""
 
     why: str
+    rejected: bool = False  # by the key holders
 
 
 class Rounds:
@@ -124,11 +133,19 @@ class Rounds:
         *,
         stale_after: int,
         ready: Callable[[Status], bool] = lambda _: True,
+        sit_out_if_rejected: bool = False,
     ) -> tuple[Receipt | LeftOut, Aggregate]:
         """Submits, and returns the outcome with the aggregate to go on from."""
         while True:
-            outcome = self.submit(update, weight, deadline, stale_after=stale_after, ready=ready)
-            round = outcome.round if isinstance(outcome, Receipt) else None
+            try:
+                outcome = self.submit(update, weight, deadline, stale_after=stale_after, ready=ready)
+                round = outcome.round if isinstance(outcome, Receipt) else None
+            except RejectedUpdate as error:
+                if not sit_out_if_rejected:
+                    raise
+                # It waits for this very round, or it would train from the same base and send much the same.
+                outcome, round = LeftOut(str(error), rejected=True), self._sent_to
+                log.warning("%s sits out round %d: %s", self.bank.name, round, error)
             try:
                 aggregate = self._fetch(round, deadline)
             except Abandoned:

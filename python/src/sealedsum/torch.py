@@ -182,8 +182,9 @@ class SharedBase:
     ) -> None:
         """Trains and exchanges, round after round. If the process ends, start it again with the same call.
 
-        It waits for as long as the cluster is away or the bank is locked out, and logs why. It stops for
-        what waiting cannot mend: a refused update, a failed verification, or an error in your functions.
+        It waits for as long as the cluster is away or the bank is locked out, and logs why. If key holders
+        reject an update, it logs that and goes on from the base that the other banks make. It stops for
+        what waiting cannot mend: a malformed update, a failed verification, or an error in your functions.
 
         Args:
             train: trains the model for one round, and returns the update's weight.
@@ -222,6 +223,9 @@ class SharedBase:
 
         Raises `NotPublished` or `Unavailable` if there is no new base after wait seconds.
         """
+        return self._exchange(weight, wait, sit_out_if_rejected=False)
+
+    def _exchange(self, weight: int, wait: float, *, sit_out_if_rejected: bool) -> Exchange:
         member, deadline, training_s = self._member, Deadline(wait), time.monotonic() - self._loaded_at
         if not self.round and (latest := member.catch_up(deadline, None)) and not member.rounds.has_sent:
             # The model never had the federation's base, so no lag is small enough to submit it.
@@ -229,9 +233,12 @@ class SharedBase:
             return Exchange(self._load(latest), None)
         update = member.prepare(_state(self._model))
         stale_after = self.round + self._max_lag if self.round else 0
-        outcome, aggregate = member.rounds.exchange(update, weight, deadline, stale_after=stale_after)
+        outcome, aggregate = member.rounds.exchange(
+            update, weight, deadline, stale_after=stale_after, sit_out_if_rejected=sit_out_if_rejected
+        )
         if isinstance(outcome, LeftOut):
-            member.report(outcome, training_s)
+            if not outcome.rejected:  # A rejection has been logged, and does not call for advice on timing.
+                member.report(outcome, training_s)
             return Exchange(self._load(aggregate), None)
         if not self.round:
             self._check_common_start(update, aggregate)
@@ -243,7 +250,7 @@ class SharedBase:
         self._member.save(_state(self._model))
 
     def _exchange_patiently(self, weight: int) -> Exchange:
-        return self._despite_lockouts(lambda: self.exchange(weight=weight, wait=math.inf))
+        return self._despite_lockouts(lambda: self._exchange(weight, math.inf, sit_out_if_rejected=True))
 
     def _despite_lockouts(self, call: Callable[[], T]) -> T:
         """Each call reads the kit again, so a renewed certificate or a new key takes effect by itself."""

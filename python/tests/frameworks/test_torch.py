@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 import sealedsum
-from sealedsum.torch import SharedBase, shared_tensors
+from sealedsum.torch import Exchange, SharedBase, shared_tensors
 from support import PATIENCE_S, assert_close, average, command, eventually
 
 
@@ -145,3 +145,31 @@ def test_forked_data_loaders() -> None:
             model(batch)
             base.exchange(weight=len(batch))
     assert base.round == 4
+
+
+def test_run_sits_out_a_round_whose_update_the_holders_reject(caplog: pytest.LogCaptureFixture) -> None:
+    models = [make_model(0) for _ in range(2)]
+    with sealedsum.local_cluster(
+        copy_of(models[0]), banks=2, quorum=1, deadline=0.1, holders=4, norm_limit=20
+    ) as cluster:
+        rejected, other = (
+            SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)
+        )
+        results: list[Exchange] = []
+
+        def train() -> int:
+            if not results:
+                models[0].state_dict()["base.0.weight"].fill_(7)  # Its norm is 79.
+            return 1
+
+        with ThreadPoolExecutor(1) as pool:
+            running = pool.submit(rejected.run, train, after_round=results.append, until_round=2)
+            eventually(lambda: "sits out round 1" in caplog.text or running.done())
+            other.exchange(weight=1)
+            running.result(PATIENCE_S)
+
+    assert [(result.manifest.round, result.receipt is not None) for result in results] == [
+        (1, False),
+        (2, True),
+    ]
+    assert_close(copy_of(models[0]), copy_of(models[1]))
