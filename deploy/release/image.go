@@ -17,21 +17,32 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/types"
 )
 
-// writeImage writes the image that deploy/Containerfile describes, as an OCI archive.
-// It needs no container engine.
-func (r *release) writeImage(node string, p platform) error {
-	image, err := r.image(node, p)
+// service is a program that gets an image.
+type service struct {
+	name, kit string
+	ports     map[string]struct{}
+}
+
+// services are as deploy/Containerfile and deploy/Containerfile.holder describe them.
+var services = []service{
+	{"sealedsumd", "/etc/sealedsum", map[string]struct{}{"7400/tcp": {}, "7401/tcp": {}, "7402/tcp": {}, "7403/tcp": {}}},
+	{"sealedsum-holder", "/etc/sealedsum-holder", nil},
+}
+
+// writeImage writes a service's image as an OCI archive. It needs no container engine.
+func (r *release) writeImage(s service, path string, p platform) error {
+	image, err := r.image(s, path, p)
 	if err != nil {
 		return err
 	}
-	dir := filepath.Join(r.source, "image-"+p.arch)
+	dir := filepath.Join(r.source, "image-"+s.name+"-"+p.arch)
 	folder, err := layout.Write(dir, empty.Index)
 	if err != nil {
 		return err
 	}
 	name := map[string]string{
-		"org.opencontainers.image.ref.name": "localhost/sealedsumd:" + r.version, // Podman reads this one
-		"io.containerd.image.name":          "localhost/sealedsumd:" + r.version, // and Docker this one
+		"org.opencontainers.image.ref.name": "localhost/" + s.name + ":" + r.version, // Podman reads this one
+		"io.containerd.image.name":          "localhost/" + s.name + ":" + r.version, // and Docker this one
 	}
 	if err := folder.AppendImage(image, layout.WithAnnotations(name), layout.WithPlatform(v1.Platform{OS: p.os, Architecture: p.arch})); err != nil {
 		return err
@@ -40,14 +51,14 @@ func (r *release) writeImage(node string, p platform) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(node+".oci.tar", archive, 0o644)
+	return os.WriteFile(path+".oci.tar", archive, 0o644)
 }
 
-func (r *release) image(node string, p platform) (v1.Image, error) {
-	root := filepath.Join(r.source, "root-"+p.arch)
+func (r *release) image(s service, path string, p platform) (v1.Image, error) {
+	root := filepath.Join(r.source, "root-"+s.name+"-"+p.arch)
 	bin := filepath.Join(root, "usr", "local", "bin")
-	executable, err := os.ReadFile(node)
-	if err := errors.Join(err, os.MkdirAll(bin, 0o755), os.WriteFile(filepath.Join(bin, "sealedsumd"), executable, 0o755)); err != nil {
+	executable, err := os.ReadFile(path)
+	if err := errors.Join(err, os.MkdirAll(bin, 0o755), os.WriteFile(filepath.Join(bin, s.name), executable, 0o755)); err != nil {
 		return nil, err
 	}
 	files, err := r.archive(root, 0o755)
@@ -63,9 +74,9 @@ func (r *release) image(node string, p platform) (v1.Image, error) {
 		OS: p.os, Architecture: p.arch, Created: v1.Time{Time: r.date}, RootFS: v1.RootFS{Type: "layers"},
 		Config: v1.Config{
 			User:         "65532:65532",
-			Entrypoint:   []string{"/usr/local/bin/sealedsumd"},
-			Cmd:          []string{"run", "--kit", "/etc/sealedsum"},
-			ExposedPorts: map[string]struct{}{"7400/tcp": {}, "7401/tcp": {}, "7402/tcp": {}, "7403/tcp": {}},
+			Entrypoint:   []string{"/usr/local/bin/" + s.name},
+			Cmd:          []string{"run", "--kit", s.kit},
+			ExposedPorts: s.ports,
 			Labels:       map[string]string{"org.opencontainers.image.version": r.version},
 		},
 	})

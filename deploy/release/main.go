@@ -102,15 +102,14 @@ func (r *release) buildFor(p platform) error {
 		return err
 	}
 	if p.os == "linux" {
-		node, err := r.buildProgram("sealedsumd", p, env)
-		if err != nil {
-			return err
-		}
-		if err := r.writeImage(node, p); err != nil {
-			return err
-		}
-		if _, err := r.buildProgram("sealedsum-holder", p, env); err != nil {
-			return err
+		for _, s := range services {
+			executable, err := r.buildProgram(s.name, p, env)
+			if err != nil {
+				return err
+			}
+			if err := r.writeImage(s, executable, p); err != nil {
+				return err
+			}
 		}
 	}
 	// The Python package passes updates through /dev/fd, which Windows lacks.
