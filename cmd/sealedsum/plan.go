@@ -11,8 +11,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/sizing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 const toleranceUsage = "largest error allowed in any averaged value (default 1e-5, or the bound over 800,000 if that is more)"
@@ -25,6 +27,7 @@ type planFlags struct {
 	load        sizing.Load
 	weights     residue.WeightRange
 	quorum      int
+	holders     int
 	clusterFile string
 }
 
@@ -50,6 +53,7 @@ func newPlanCommand() *cobra.Command {
 	flags.Float64Var(&req.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
 	flags.Float64Var(&req.NormLimit, "norm-limit", 0, "with key holders, the largest L2 norm of an update")
+	flags.IntVar(&f.holders, "holders", 10, "with a norm limit, the number of key holders")
 	flags.IntVar(&f.load.Banks, "banks", 0, "number of banks")
 	flags.IntVar(&f.quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
 	flags.Uint64Var(&f.weights.Least, "min-weight", 1, "each bank's least weight")
@@ -58,18 +62,21 @@ func newPlanCommand() *cobra.Command {
 	flags.DurationVar(&f.load.DownloadWindow, "download-window", sizing.DefaultDownloadWindow, "time in which all banks download")
 	cmd.MarkFlagsOneRequired("cluster", "parameters")
 	cmd.MarkFlagsOneRequired("cluster", "total-weight", "max-weight")
-	for _, name := range []string{"profile", "parameters", "bound", "tolerance", "total-weight", "banks", "quorum", "min-weight", "max-weight"} {
+	for _, name := range []string{"profile", "parameters", "bound", "tolerance", "total-weight", "banks", "quorum", "min-weight", "max-weight", "holders"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	return cmd
 }
 
 // requestAndRoster returns what the flags ask of a key, and the roster behind it if the flags give one.
-func (f planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.Roster, error) {
+func (f *planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.Roster, error) {
 	switch given := cmd.Flags().Changed; {
 	case f.clusterFile != "":
 		spec, err := dealer.ReadClusterFile(f.clusterFile)
+		f.holders = len(spec.Holders)
 		return spec.Request(), spec.Roster(), err
+	case given("holders") && (f.request.NormLimit <= 0 || f.holders < 1 || f.holders > round.MaxHolders):
+		return f.request, nil, fmt.Errorf("--holders needs a --norm-limit, and may be at most %d", round.MaxHolders)
 	case !given("max-weight") && !given("min-weight") && !given("quorum"):
 		return f.request, nil, nil
 	case f.load.Banks < 1 || f.load.Banks > maxPlannedBanks || f.weights.Least < 1 || f.weights.Cap < f.weights.Least:
@@ -86,11 +93,14 @@ func (f planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.R
 type planReport struct {
 	Plan plan.Plan `json:"plan"`
 	planSizes
-	MaxWeight   uint64  `json:"max_total_weight"`
-	Headroom    float64 `json:"headroom"`
-	ErrorBound  float64 `json:"error_bound"`
-	ModulusBits int     `json:"modulus_bits"`
-	SecureBits  int     `json:"secure_modulus_bits"`
+	// Holders and EnvelopeBytes are set with key holders. The sizes include what they add.
+	Holders       int     `json:"holders,omitempty"`
+	EnvelopeBytes int64   `json:"envelope_bytes,omitempty"`
+	MaxWeight     uint64  `json:"max_total_weight"`
+	Headroom      float64 `json:"headroom"`
+	ErrorBound    float64 `json:"error_bound"`
+	ModulusBits   int     `json:"modulus_bits"`
+	SecureBits    int     `json:"secure_modulus_bits"`
 
 	Alternatives []planAlternative `json:"alternatives"`
 	Cluster      *sizing.Cluster   `json:"cluster,omitempty"`
@@ -107,7 +117,7 @@ type planAlternative struct {
 	planSizes
 }
 
-func makePlan(req plan.Request) (plan.Plan, *residue.Params, planSizes, error) {
+func makePlan(req plan.Request, seats int) (plan.Plan, *residue.Params, planSizes, error) {
 	p, err := plan.New(req)
 	if err != nil {
 		return p, nil, planSizes{}, err
@@ -116,7 +126,7 @@ func makePlan(req plan.Request) (plan.Plan, *residue.Params, planSizes, error) {
 	if err != nil {
 		return p, nil, planSizes{}, err
 	}
-	return p, params, planSizes{params.WholeUpdateBytes(), params.WholeAggregateBytes()}, nil
+	return p, params, planSizes{params.WholeUpdateBytes() + holders.EnvelopeBytes(seats), params.WholeAggregateBytes() + holders.KeySumsBytes(seats)}, nil
 }
 
 func (f planFlags) run(cmd *cobra.Command) error {
@@ -124,12 +134,16 @@ func (f planFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	p, params, sizes, err := makePlan(req)
+	if req.NormLimit <= 0 {
+		f.holders = 0
+	}
+	p, params, sizes, err := makePlan(req, f.holders)
 	if err != nil {
 		return err
 	}
 	report := planReport{
-		Plan: p, planSizes: sizes, ErrorBound: p.ErrorBound, Alternatives: alternativesTo(p.Request, roster),
+		Plan: p, planSizes: sizes, ErrorBound: p.ErrorBound, Alternatives: alternativesTo(p.Request, roster, f.holders),
+		Holders: f.holders, EnvelopeBytes: holders.EnvelopeBytes(f.holders),
 		MaxWeight: params.MaxWeight(), Headroom: float64(params.MaxWeight()) / float64(p.TotalWeight),
 	}
 	report.ModulusBits, report.SecureBits = p.ModulusBits()
@@ -146,9 +160,9 @@ func (f planFlags) run(cmd *cobra.Command) error {
 
 // alternativesTo prices other tolerances and tighter ranges of weights. It leaves
 // out whatever cannot be planned.
-func alternativesTo(req plan.Request, roster residue.Roster) (list []planAlternative) {
+func alternativesTo(req plan.Request, roster residue.Roster, seats int) (list []planAlternative) {
 	try := func(req plan.Request, format string, args ...any) {
-		if _, _, sizes, err := makePlan(req); err == nil {
+		if _, _, sizes, err := makePlan(req, seats); err == nil {
 			list = append(list, planAlternative{fmt.Sprintf(format, args...), sizes})
 		}
 	}
@@ -179,6 +193,10 @@ func (r planReport) write(w io.Writer) {
 	fmt.Fprintf(w, "ciphertexts   %d of up to %d values\n", p.Residue.Ciphertexts, p.ValuesPerCiphertext)
 	fmt.Fprintf(w, "upload        %s\n", size(r.UpdateBytes))
 	fmt.Fprintf(w, "download      %s\n", size(r.AggregateBytes))
+	if r.Holders > 0 {
+		fmt.Fprintf(w, "key holders   %d, whose shares are %.2f MB of the upload, and their sums %.2f MB of the download\n",
+			r.Holders, float64(r.EnvelopeBytes)/1e6, float64(holders.KeySumsBytes(r.Holders))/1e6)
+	}
 	fmt.Fprintf(w, "total weight  up to %d, %.2f times the %d asked for\n", r.MaxWeight, r.Headroom, p.TotalWeight)
 	if least := p.Residue.LeastTotal(p.Quorum); least > 1 {
 		fmt.Fprintf(w, "quorum        %d banks must weigh at least %d, and the lightest weigh %d\n", p.Quorum, least, p.QuorumWeight)

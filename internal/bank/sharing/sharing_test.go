@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
@@ -328,6 +329,21 @@ func TestAnyFourSharesMakeTheKeyAndThreeDoNot(t *testing.T) {
 		seats := slices.Collect(maps.Keys(shares))
 		if !slices.Equal(evaluate(shares, seats[:4], 0), key) || evaluate(shares, seats[:3], 0)[0] == key[0] {
 			t.Fatalf("with the shares of %v", seats[:4])
+		}
+	}
+}
+
+// 'sealedsum plan' shows these sizes.
+func TestTheEstimatedSizesAreWithinAHundredth(t *testing.T) {
+	f := newFederation(100)
+	u := f.encrypt("a", light, light, f.withNorm(1, 100))
+	_, sums := f.sums([]*upload{u}, func(int, ckks.UploadKey) {})
+	for got, estimate := range map[int]int64{
+		len(must.Get(json.Marshal(u.Envelope))):             holders.EnvelopeBytes(10),
+		10 * (len(sums[0].Sealed) + len(sums[0].Signature)): holders.KeySumsBytes(10),
+	} {
+		if math.Abs(float64(estimate)/float64(got)-1) > 0.01 {
+			t.Errorf("%d bytes are estimated as %d", got, estimate)
 		}
 	}
 }

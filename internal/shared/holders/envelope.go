@@ -53,6 +53,18 @@ type Envelope struct {
 	Sealed [][]byte `json:"sealed"`
 }
 
+// EnvelopeBytes is about how long an envelope for so many holders is, as JSON.
+func EnvelopeBytes(seats int) int64 {
+	const perSeat, fixed = 48_650, 3_500
+	if seats == 0 {
+		return 0
+	}
+	return fixed + perSeat*int64(seats)
+}
+
+// KeySumsBytes is about how much the sums of so many holders add to a manifest.
+func KeySumsBytes(seats int) int64 { return 34_000 * int64(seats) }
+
 // Share is one holder's part of an envelope.
 type Share struct {
 	Header SignedHeader `json:"header"`
