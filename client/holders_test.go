@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"math"
 	"os"
@@ -177,5 +178,28 @@ func TestOneOperatorCannotReshapeTheHoldersAway(t *testing.T) {
 	bank := clustertest.Bank(t, c, 0)
 	if _, err := bank.Submit(ctx, 2, 1, constant(bank, 0)); !errors.Is(err, client.ErrTerms) {
 		t.Errorf("a round without the holders: %v", err)
+	}
+}
+
+// The holders' files are named after the upload's header, so they show whether a retry drew a new key.
+func TestARetryWithHoldersSendsTheSameSharesOrStartsAfresh(t *testing.T) {
+	c := withHolders(t, 4)
+	shares := filepath.Join(must.Get(c.Node("holder-1")).DataDir, "shares", "*")
+	must.Do(c.Kill("holder-4")) // so that no receipt can do without the first
+	for i, again := range []float32{0.5, 0.25} {
+		ctx, interrupt := context.WithCancel(clustertest.Context(t))
+		bank := must.Get(client.Open(c.BankKit(i), client.Options{Progress: func(int64, int64) { interrupt() }}))
+		if _, err := bank.Submit(ctx, 1, 10, constant(bank, 0.5)); err == nil {
+			t.Fatal("the upload was not interrupted")
+		}
+		spool := must.Get(filepath.Glob(filepath.Join(c.BankKit(i), "state/outbox/*.bin")))[0]
+		nonce := strings.TrimSuffix(strings.TrimPrefix(filepath.Base(spool), "1-"), ".bin")
+		submitConstant(t, c, 1, i, again)
+		if isSame := len(must.Get(filepath.Glob(filepath.Join(shares, nonce+"*.json")))) == 1; isSame != (again == 0.5) {
+			t.Errorf("a retry of 0.5 as %v used the first key: %t", again, isSame)
+		}
+	}
+	if files := must.Get(filepath.Glob(filepath.Join(shares, "*.json"))); len(files) != 2 {
+		t.Errorf("two uploads left the shares %q", files)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -32,8 +33,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
 
 // needles are byte strings to look for, by name.
@@ -209,21 +212,65 @@ func TestNodesHoldNoKeyAndNoPlaintext(t *testing.T) {
 	}
 }
 
+// addResidues adds the start of a vector, as it would lie in memory or be sent.
+func (n needles) addResidues(name string, residues []uint64) {
+	n[name], _ = binary.Append(nil, binary.LittleEndian, residues[:6])
+	n[name+" in base64"] = base64.StdEncoding.AppendEncode(nil, n[name])
+	n[name+" in JSON"] = fmt.Appendf(nil, "%d,%d", residues[0], residues[1])
+}
+
+// addSketches adds an upload's key, the sketch of the masks times that key, and the opened
+// sketch of its plaintext, as the holders work it out.
+func (n needles) addSketches(t *testing.T, key *ckks.Key, bank round.Bank, challenge sketch.Challenge, shares []ckks.UploadKey, ciphertexts []byte) {
+	// With two shares to a key, the key is twice the first less the second.
+	uploadKey := slices.Clone(shares[0])
+	uploadKey.Add(shares[0])
+	for i, x := range shares[1] {
+		uploadKey[i] = (uploadKey[i] + plan.CompactPrime - x) % plan.CompactPrime
+	}
+	ofKey := sketchOfMasks(key, challenge, uploadKey)
+	n.addResidues(fmt.Sprint("the key of ", bank), uploadKey)
+	n.addResidues(fmt.Sprint("the sketch of the key of ", bank), ofKey)
+	var opened []uint64
+	name := fmt.Sprint("the opened sketch of ", bank)
+	for i, y := range sketch.OfUpload(challenge, key.Params(), 0, ciphertexts)[:6] {
+		high, low := bits.Mul64(y, plan.CompactPrime)
+		raised, _ := bits.Div64(high, low, key.Plan().Residue.Primes[0])
+		opened = append(opened, (raised+ofKey[i])%plan.CompactPrime)
+		centred := int64((opened[i]+plan.CompactPrime/2)%plan.CompactPrime) - plan.CompactPrime/2
+		if max(centred, -centred) > plan.CompactPrime>>10 {
+			t.Fatalf("%s is not small, so this test looks for the wrong thing", name)
+		}
+		n[name+" as int64"], _ = binary.Append(n[name+" as int64"], binary.LittleEndian, centred)
+		n[name+" as float64"], _ = binary.Append(n[name+" as float64"], binary.LittleEndian, float64(centred))
+	}
+	n.addResidues(name, opened)
+}
+
+func sketchOfMasks(key *ckks.Key, challenge sketch.Challenge, times ckks.UploadKey) []uint64 {
+	sketcher := sketch.New(challenge, plan.CompactPrime)
+	must.Get(ckks.NewMasks(key.ID(), key.Plan(), 1)).Times(times, sketcher.Add)
+	return sketcher.Sum()
+}
+
 // The test plays the holders' part with their own keys, to learn the secrets that nodes must never have seen.
-func TestNodesHoldNoShareAndNoSumOfKeys(t *testing.T) {
+func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 	spec := clustertest.Small()
 	spec.Holders, spec.Federation.NormLimit = 4, 100
 	ctx, c, secrets := clustertest.Context(t), clustertest.Up(t, spec), needles{}
+	// With one holder away, each of the others has every share, and nodes have carried spare ones too.
+	must.Do(c.Kill("holder-4"))
 	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
-	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
-	add := func(name string, residues []uint64) {
-		secrets[name], _ = binary.Append(nil, binary.LittleEndian, residues[:6])
-		secrets[name+" in base64"] = base64.StdEncoding.AppendEncode(nil, secrets[name])
-		secrets[name+" in JSON"] = fmt.Appendf(nil, "%d,%d", residues[0], residues[1])
+	ciphertexts := map[round.Bank][]byte{}
+	for i := range 4 {
+		spool := must.Get(filepath.Glob(filepath.Join(c.BankKit(i), "state/outbox/*.bin")))[0]
+		ciphertexts[round.Bank(clustertest.Bank(t, c, i).Name())] = must.Get(os.ReadFile(spool))
 	}
+	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
 	m := must.Get(round.ParseManifest(must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 1, clustertest.Patience)).Manifest.Encoded))
-	add("the sum of the keys", must.Get(sharing.OpenSums(key, 1, m.Banks, m.KeySums)))
-	for _, holder := range c.Holders() {
+	secrets.addResidues("the sum of the keys", must.Get(sharing.OpenSums(key, 1, m.Banks, m.KeySums)))
+	shares := map[round.Bank][]ckks.UploadKey{}
+	for _, holder := range c.Holders()[:3] {
 		block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(holder.DataDir + "/keys/*.pem"))[0])))
 		seat := must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(must.Get(sharing.CharterOf(key)), "", 1))
 		sum := make(ckks.UploadKey, key.Plan().Residue.Degree)
@@ -235,11 +282,19 @@ func TestNodesHoldNoShareAndNoSumOfKeys(t *testing.T) {
 				}
 			}
 			must.Do(json.Unmarshal(must.Get(os.ReadFile(file)), &saved))
-			share := must.Get(seat.OpenShare(saved.Content.Header, saved.Content.Sealed[seat.Index]))
+			header := saved.Content.Header
+			share, challenge := must.Get(seat.OpenShare(header, saved.Content.Sealed[seat.Index])), seat.Challenge(header.ID())
 			sum.Add(share)
-			add(fmt.Sprint(holder.Name, "'s share for ", saved.Content.Header.Bank), share)
-			add(holder.Name+"'s sum", sum)
+			secrets.addResidues(fmt.Sprint(holder.Name, "'s share for ", header.Bank), share)
+			secrets.addResidues(fmt.Sprint(holder.Name, "'s part for ", header.Bank), sketchOfMasks(key, challenge, share))
+			if shares[header.Bank] = append(shares[header.Bank], share); len(shares[header.Bank]) == 2 {
+				secrets.addSketches(t, key, header.Bank, challenge, shares[header.Bank], ciphertexts[header.Bank])
+			}
 		}
+		secrets.addResidues(holder.Name+"'s sum", sum)
+	}
+	if len(shares) != 4 {
+		t.Fatalf("the holders have the shares of %d banks", len(shares))
 	}
 	for _, node := range c.Nodes() {
 		secrets.expectIn(t, node, "after a round", nil)
