@@ -94,7 +94,7 @@ type planReport struct {
 	Plan plan.Plan `json:"plan"`
 	planSizes
 	// Holders and EnvelopeBytes are set with key holders. The sizes include what they add.
-	Holders       int     `json:"holders,omitempty"`
+	Holders       int     `json:"holder_count,omitempty"`
 	EnvelopeBytes int64   `json:"envelope_bytes,omitempty"`
 	MaxWeight     uint64  `json:"max_total_weight"`
 	Headroom      float64 `json:"headroom"`
