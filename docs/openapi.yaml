@@ -50,6 +50,7 @@ paths:
       x-roles: [bank, operator]
       parameters:
         - $ref: '#/components/parameters/round'
+        - {name: stale, in: query, description: With 1 the answer may be a few seconds old and may leave out `lacking`. It then does not wait for an election., schema: {type: integer, enum: [0, 1], default: 0}}
       responses:
         '200': {$ref: '#/components/responses/RoundInfo'}
         default: {$ref: '#/components/responses/Refusal'}
@@ -69,6 +70,7 @@ paths:
           headers:
             Sealedsum-Next-Ms: {description: When the next pulse or the answer will follow., schema: {type: integer}}
             Sealedsum-Connect: {description: 1 if the round is about to publish and the caller may open its connections now., schema: {type: integer}}
+            Sealedsum-Overdue: {description: 1 if the caller may connect and the round should have published by now. A node may have stopped., schema: {type: integer}}
             Sealedsum-Avoid: {description: A node that is slow or down. It may be repeated., schema: {type: string}}
         '200': {$ref: '#/components/responses/Manifest'}
         default: {$ref: '#/components/responses/Refusal'}

@@ -102,6 +102,12 @@ func (r remoteNode) Round(ctx context.Context, number round.Number) (*api.RoundI
 	})
 }
 
+func (r remoteNode) Placement(ctx context.Context, number round.Number) (*api.RoundInfo, error) {
+	return askRemote(ctx, r, fmt.Sprint("placement ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
+		return n.Download.Placement(ctx, number, round.Bank(r.name))
+	})
+}
+
 func (r remoteNode) Begin(ctx context.Context, number round.Number, b api.Begin) (*api.RoundInfo, error) {
 	return askRemote(ctx, r, fmt.Sprint("begin ", number, b.Weight), func(ctx context.Context, _ *aggregator.Node) (*api.RoundInfo, error) {
 		return serving(ctx).begin(ctx, number, round.Bank(r.name), b)

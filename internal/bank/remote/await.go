@@ -20,6 +20,8 @@ const (
 	pulseGrace = 2 * timing.RoundTrip
 	// connectEvery keeps the connections for a download from being closed as idle.
 	connectEvery = timing.Stall / 3
+	// connectWithin is how long a working node takes to accept one, apart from the network's delay.
+	connectWithin = timing.RoundTrip
 )
 
 // Publication is a published round whose manifest has been verified.
@@ -91,6 +93,7 @@ type waiter struct {
 
 	mu          sync.Mutex
 	connectedAt time.Time
+	wasOverdue  bool
 	avoid       []round.NodeName // as the last pulse had it
 	// placedAround is what avoid was when the placement was last asked for.
 	placedAround []round.NodeName
@@ -108,8 +111,10 @@ func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (
 		n = w.info.Round
 	} else if w.info == nil || w.shardsHaveMoved() {
 		// Learning the placement now saves a round trip after the publication. If the
-		// round has none, the request for its manifest will say why.
-		if w.info, err = w.Round(ctx, n); refusal.Is(err, refusal.Unavailable) {
+		// round has none, the request for its manifest will say why. An old placement costs
+		// only time, because a download asks again once a shard's replicas have all failed.
+		placement := func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Placement(ctx, n) }
+		if w.info, err = w.roundInfo(ctx, impatientOnce(ctx, w.Cluster, answerWithin, placement)); refusal.Is(err, refusal.Unavailable) {
 			return err
 		}
 	}
@@ -162,22 +167,46 @@ func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.avoid = p.Avoid
-	// A bank that is near saves too little to be worth the nodes' memory.
-	if p.Connect && info != nil && w.isFar() && w.env.Now().Sub(w.connectedAt) > connectEvery {
-		w.connectedAt = w.env.Now()
-		w.connectFor(context.WithoutCancel(ctx), info)
+	if !p.Connect || info == nil {
+		return
+	}
+	// A bank that is near usually saves too little to be worth the nodes' memory. But if the
+	// round is overdue, any bank should use the wait to find out whether a node has stopped.
+	if p.Overdue && !w.wasOverdue || w.isFar() && w.env.Now().Sub(w.connectedAt) > connectEvery {
+		w.connectedAt, w.wasOverdue = w.env.Now(), w.wasOverdue || p.Overdue
+		go w.connectFor(context.WithoutCancel(ctx), info)
 	}
 }
 
 func (c *Cluster) isFar() bool { return c.nodes.roundTrip() > nearRoundTrip }
 
-// connectFor opens the connections with which a download will start.
+// connectFor opens the connections with which a download will start, and one to each other
+// node that it will use. If only a few of those nodes stay silent, they are tried last. If
+// many do, the cause is load or the bank's own link, and other replicas would be no quicker.
 func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 	t := c.newTransfer(info, nil)
 	s := t.schedule(t.allShards(), c.downloadWindow())
-	for _, r := range s.waiting[:min(len(s.waiting), s.size)] {
-		if _, healthy := c.nodes.health(r.node); healthy {
-			go c.nodes.conn(r.node).Connect(ctx)
+	var asked []round.NodeName
+	var answered sync.Map
+	for i, r := range s.waiting {
+		isNew := !slices.Contains(asked, r.node)
+		if _, healthy := c.nodes.health(r.node); !healthy || i >= s.size && (!isNew || len(asked) >= api.MaxDownloadsAtOnce) {
+			continue
 		}
+		if isNew {
+			asked = append(asked, r.node)
+		}
+		go func() {
+			c.nodes.conn(r.node).Connect(ctx)
+			answered.Store(r.node, true)
+		}()
+	}
+	c.env.Sleep(ctx, connectWithin+callRoundTrips*c.nodes.roundTrip())
+	silent := slices.DeleteFunc(slices.Clone(asked), func(name round.NodeName) bool {
+		_, ok := answered.Load(name)
+		return ok
+	})
+	if len(silent) < len(asked) && len(silent) <= max(len(asked)/4, 1) {
+		c.nodes.avoid(avoidFor, silent...)
 	}
 }

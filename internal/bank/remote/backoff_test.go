@@ -108,3 +108,12 @@ func TestPatience(t *testing.T) {
 		})
 	}
 }
+
+func TestACancelledCallBlamesNoNode(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cluster := scripted(map[string]*reply{"https://a": {}}, api.Address{Name: "a", URL: "https://a"})
+	err := cluster.onAnyNode(ctx, func(Node) error { cancel(); return ctx.Err() })
+	if _, healthy := cluster.nodes.health("a"); err == nil || !healthy {
+		t.Errorf("the node is healthy: %t; the call returned %v", healthy, err)
+	}
+}

@@ -75,7 +75,7 @@ func (c *Cluster) closeIdleButOne() {
 }
 
 // try calls one node. The answer is final unless another node might do better.
-func (c *Cluster) try(name round.NodeName, retry *backoff, call func(Node) error) (final bool, err error) {
+func (c *Cluster) try(ctx context.Context, name round.NodeName, retry *backoff, call func(Node) error) (final bool, err error) {
 	conn, began := c.nodes.conn(name), c.env.Now()
 	err = call(conn)
 	_, refused := errors.AsType[*refusal.Error](err)
@@ -92,7 +92,11 @@ func (c *Cluster) try(name round.NodeName, retry *backoff, call func(Node) error
 	if refusal.Is(err, refusal.Overloaded) {
 		retry.discount(c.env.Now().Sub(began))
 	}
-	c.nodes.failed(name, conn, refused)
+	// A call that its caller has cancelled says nothing about the node. A bank whose upload is
+	// cut short by the close would otherwise shun sound replicas just when it needs them.
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		c.nodes.failed(name, conn, refused)
+	}
 	return false, err
 }
 
@@ -104,7 +108,7 @@ func (c *Cluster) onAnyNode(ctx context.Context, call func(Node) error) error {
 			return refusal.New(refusal.BadRequest, "the kit lists no node with an https address; get a new one from the operator")
 		}
 		for name := range c.nodes.healthyFirst(names) {
-			final, err := c.try(name, retry, call)
+			final, err := c.try(ctx, name, retry, call)
 			if final {
 				return err
 			}

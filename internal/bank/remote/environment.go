@@ -33,6 +33,7 @@ type Environment interface {
 // Node is the part of [api.Conn] that uploads and downloads use.
 type Node interface {
 	Round(context.Context, round.Number) (*api.RoundInfo, error)
+	Placement(context.Context, round.Number) (*api.RoundInfo, error)
 	Begin(context.Context, round.Number, api.Begin) (*api.RoundInfo, error)
 	Probe(ctx context.Context, n round.Number, padding []byte) (api.Probed, error)
 	PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]round.Ack, error)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -70,12 +71,15 @@ func impatientOnce[T any](ctx context.Context, c *Cluster, limit time.Duration, 
 type lateness struct {
 	least  time.Duration
 	factor time.Duration // of the time that the others took
+	// byNode counts a request's time from when its node fell silent, if that was before it
+	// began. Otherwise each request to a stopped node would have to find that out anew.
+	byNode bool
 }
 
 var (
 	// A replica itself sends a third copy when one is a second late, and should get that chance.
 	lateUpload   = lateness{least: 2 * timing.DiskSync, factor: 4}
-	lateDownload = lateness{least: timing.RoundTrip * 3 / 2, factor: 2}
+	lateDownload = lateness{least: timing.RoundTrip * 3 / 2, factor: 2, byNode: true}
 )
 
 // pace compares the requests of one transfer, which all have about the same size.
@@ -86,6 +90,14 @@ type pace struct {
 	running, finished int
 	began, finishedAt time.Time
 	recent            []time.Duration // how long the last few requests took
+	nodes             map[round.NodeName]nodePace
+}
+
+// nodePace is what one node owes a transfer.
+type nodePace struct {
+	running int
+	// silentSince is when it last finished a request, or was given one while it had none.
+	silentSince time.Time
 }
 
 // bePatient is for a transfer whose delays say nothing about any one node.
@@ -101,21 +113,30 @@ func (p *pace) isPatient() bool {
 	return p.lateness == lateness{}
 }
 
-func (p *pace) start(now time.Time) {
+func (p *pace) start(name round.NodeName, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.running++; p.began.IsZero() {
-		p.began = now
+		p.began, p.nodes = now, map[round.NodeName]nodePace{}
 	}
+	node := p.nodes[name]
+	if node.running++; node.running == 1 {
+		node.silentSince = now
+	}
+	p.nodes[name] = node
 }
 
-func (p *pace) end(started, now time.Time, succeeded bool) {
+func (p *pace) end(name round.NodeName, started, now time.Time, succeeded bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	node := p.nodes[name]
+	node.running--
 	if p.running--; succeeded {
+		node.silentSince = now
 		p.finished, p.finishedAt = p.finished+1, now
 		p.recent = append(p.recent[max(len(p.recent)+1-usualWindow, 0):], now.Sub(started))
 	}
+	p.nodes[name] = node
 }
 
 // usual is the median time of the last few requests.
@@ -130,14 +151,18 @@ func (p *pace) usual() time.Duration {
 
 // timeLeft returns how long a request may go on before it should be looked at again.
 // It is not positive if the request is late.
-func (p *pace) timeLeft(started, now time.Time, roundTrip time.Duration) time.Duration {
+func (p *pace) timeLeft(name round.NodeName, started, now time.Time, roundTrip time.Duration) time.Duration {
 	usual := p.usual()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.lateness == (lateness{}) {
 		return timing.Idle
 	}
-	left := max(p.lateness.least, p.lateness.factor*usual) + lossRoundTrips*roundTrip - now.Sub(started)
+	waited := now.Sub(started)
+	if p.lateness.byNode {
+		waited = max(waited, now.Sub(p.nodes[name].silentSince))
+	}
+	left := max(p.lateness.least, p.lateness.factor*usual) + lossRoundTrips*roundTrip - waited
 	if p.finished < max(p.running, 1) {
 		return max(left, lookAgain) // most are slow, so no one node is to blame
 	}

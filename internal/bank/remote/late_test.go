@@ -132,3 +132,59 @@ func TestAWaitingBankLeavesANodeOnlyWhenItsPulsesStop(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsToASilentNodeAreLateTogether(t *testing.T) {
+	p, began := pace{lateness: lateDownload}, time.Now()
+	at := func(ms time.Duration) time.Time { return began.Add(ms * time.Millisecond) }
+	p.start("silent", began)
+	for i := range time.Duration(50) {
+		p.start("sound", at(10*i))
+		p.end("sound", at(10*i), at(10*i+10), true)
+	}
+	p.start("silent", at(500))
+	p.start("sound", at(500))
+	if silent, sound := p.timeLeft("silent", at(500), at(600), 0), p.timeLeft("sound", at(500), at(600), 0); silent > 0 || sound <= 0 {
+		t.Errorf("a new request has %s left at the silent node, and %s at the sound one", silent, sound)
+	}
+}
+
+// greeter is a node that takes some time to accept a connection.
+type greeter struct {
+	reply
+	takes time.Duration
+}
+
+func (g *greeter) Connect(context.Context) { time.Sleep(g.takes) }
+
+func TestABankFindsAStoppedNodeWhileItsRoundIsOverdue(t *testing.T) {
+	for name, c := range map[string]struct {
+		pulse           api.Pulse
+		silent, avoided int
+	}{
+		"one has stopped":      {api.Pulse{Connect: true, Overdue: true}, 1, 1},
+		"half are busy":        {api.Pulse{Connect: true, Overdue: true}, 3, 0},
+		"the round is on time": {api.Pulse{Connect: true}, 1, 0},
+		"there is no room":     {api.Pulse{Overdue: true}, 1, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w, info, avoided := &waiter{Cluster: scripted(nil)}, infoFor(6, 1, 611), 0
+			for i, replicas := range info.Placement[:6] {
+				node := &greeter{}
+				if i < c.silent {
+					node.takes = time.Second
+				}
+				w.nodes.byName[replicas[0]] = &knownNode{conn: node}
+			}
+			w.heed(t.Context(), c.pulse, info)
+			time.Sleep(2 * time.Second)
+			for node := range w.nodes.byName {
+				if _, healthy := w.nodes.health(node); !healthy {
+					avoided++
+				}
+			}
+			if avoided != c.avoided {
+				t.Errorf("%s: %d nodes are avoided", name, avoided)
+			}
+		})
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// usualWindow is also how many nodes a transfer uses at a time.
+	// usualWindow is also the least number of nodes that a transfer uses at a time, if it has so many.
 	minWindow, usualWindow = 2, 12
 	veryQuickRequest       = timing.DiskSync
 	// Both of these are longer than a request to a saturated node takes. If that
@@ -76,8 +76,11 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 		}
 		byNode[node] = append(byNode[node], shardRequest{shard, node, node})
 	}
-	// Use a few nodes at a time, and let them take turns.
-	for group := range slices.Chunk(nodes, usualWindow) {
+	// Use a few nodes at a time, and let them take turns. The nodes that are left over join
+	// the others, or a stopped one among them would be found out only at the very end.
+	groups := max(len(nodes)/usualWindow, 1)
+	for i := range groups {
+		group := nodes[i*len(nodes)/groups : (i+1)*len(nodes)/groups]
 		for turn, before := 0, -1; len(s.waiting) > before; turn++ {
 			before = len(s.waiting)
 			for _, node := range group {

@@ -106,7 +106,7 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(cont
 		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", r.shard))
 		for name := range t.nodes.healthyFirst(replicas[:]) {
 			var final bool
-			if final, failure = t.try(name, retry, func(node Node) error { return t.paced(ctx, name, node, replicas, atLeast, call) }); final {
+			if final, failure = t.try(ctx, name, retry, func(node Node) error { return t.paced(ctx, name, node, replicas, atLeast, call) }); final {
 				return failure
 			}
 			if failure == errLate {
@@ -132,15 +132,15 @@ func (t *transfer) paced(ctx context.Context, name round.NodeName, node Node, re
 	}
 	timeLeft := func() time.Duration {
 		now := t.env.Now()
-		left := max(t.pace.timeLeft(started, now, node.RoundTrip()), atLeast-now.Sub(started))
+		left := max(t.pace.timeLeft(name, started, now, node.RoundTrip()), atLeast-now.Sub(started))
 		if left <= 0 && !slices.ContainsFunc(replicas[:], isBetter) {
 			return timing.Retry
 		}
 		return left
 	}
-	t.pace.start(started)
+	t.pace.start(name, started)
 	err := t.unlessLate(ctx, timeLeft, func(ctx context.Context) error { return call(ctx, node) })
-	t.pace.end(started, t.env.Now(), err == nil)
+	t.pace.end(name, started, t.env.Now(), err == nil)
 	switch {
 	case err == nil:
 		t.delivered.Store(name, true)

@@ -54,6 +54,16 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 	return info, nil
 }
 
+// Placement is Round for a reader who can do with an answer that is a little old. It does
+// not wait for the ledger if the node knows the round, so an election does not hold it up.
+func (d *Service) Placement(ctx context.Context, number round.Number, bank round.Bank) (*api.RoundInfo, error) {
+	state, err := d.View.Current()
+	if _, outOfTouch := d.View.OutOfTouch(); err != nil || outOfTouch || state.Rounds[number] == nil {
+		return d.Round(ctx, number, bank)
+	}
+	return view.RoundInfo(state, state.Rounds[number], bank), nil
+}
+
 // retained returns a round whose results may be read.
 func retained(s *round.State, number round.Number) (*round.Round, error) {
 	if err := s.Readable(number); err != nil {

@@ -22,6 +22,9 @@ func (s *Server) latest(c *call) error {
 	return c.sendJSON(s.Node.Download.Latest(c.Context(), c.bankIfAny()))
 }
 func (s *Server) round(c *call) error {
+	if c.URL.Query().Get("stale") == "1" {
+		return c.sendJSON(s.Node.Download.Placement(c.Context(), c.round, c.bankIfAny()))
+	}
 	return c.sendJSON(s.Node.Download.Round(c.Context(), c.round, c.bankIfAny()))
 }
 func (s *Server) health(c *call) error { return c.sendJSON(s.Health(), nil) }

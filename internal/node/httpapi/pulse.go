@@ -14,6 +14,8 @@ const (
 	quickPulse, slowPulse = timing.RoundTrip * 3 / 2, 12 * timing.RoundTrip
 	// A round is near its end shortly before its deadline, or once only one bank in so many is missing.
 	nearDeadline, lastBanks = slowPulse + 4*timing.RoundTrip, 20
+	// overdueAfter is longer than a healthy round takes from its close to its publication.
+	overdueAfter = timing.RoundTrip
 	// maxEarlyConnections bounds the connections that waiting banks are invited to open at a node.
 	maxEarlyConnections = 2048
 )
@@ -27,6 +29,12 @@ func (s *Server) pulse(c *call, state *round.State) time.Duration {
 	p := api.Pulse{Next: slowPulse}
 	if r := state.Rounds[c.round]; r != nil && s.isNearEnd(state, r) {
 		p.Next, p.Connect = quickPulse, r.Banks*min(len(r.Placement), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
+		// Only banks that may connect can act on the news, so the others get no extra pulse.
+		if ago, ends := s.sinceClose(state, r); ends && p.Connect {
+			if p.Overdue = ago >= overdueAfter; !p.Overdue {
+				p.Next = min(p.Next, overdueAfter-ago)
+			}
+		}
 	}
 	for _, node := range state.Nodes {
 		if node.Down || node.Slow {
@@ -42,4 +50,14 @@ func (s *Server) isNearEnd(state *round.State, r *round.Round) bool {
 	in := state.ReceiptCount(r)
 	return r.Phase != round.Open || (r.Banks-in)*lastBanks <= max(r.Banks, lastBanks) ||
 		in >= r.Quorum && r.Deadline-s.Node.Control.RoundAge(state) < nearDeadline
+}
+
+// sinceClose returns how long ago a round closed or should have, which is negative before its
+// deadline. The deadline counts too, because no round can close while the ledger has no leader.
+func (s *Server) sinceClose(state *round.State, r *round.Round) (ago time.Duration, ends bool) {
+	ago = s.Node.Control.RoundAge(state) - r.Deadline
+	if r.Phase != round.Open {
+		return max(time.Since(r.ClosedAt), ago), true
+	}
+	return ago, state.ReceiptCount(r) >= r.Quorum
 }

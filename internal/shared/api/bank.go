@@ -28,6 +28,11 @@ func (c *Conn) Round(ctx context.Context, n round.Number) (*RoundInfo, error) {
 	return callFor[RoundInfo](ctx, c, http.MethodGet, path, nil)
 }
 
+// Placement is Round with an answer that may be a few seconds old, and that does not wait for an election.
+func (c *Conn) Placement(ctx context.Context, n round.Number) (*RoundInfo, error) {
+	return callFor[RoundInfo](ctx, c, http.MethodGet, fmt.Sprintf("/v1/rounds/%d?stale=1", n), nil)
+}
+
 // Begin asks to start an upload, so that a refusal comes before the bytes.
 func (c *Conn) Begin(ctx context.Context, n round.Number, b Begin) (*RoundInfo, error) {
 	return callFor[RoundInfo](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/begin", n), b)

@@ -12,6 +12,7 @@ import (
 const (
 	headerNextMs  = "Sealedsum-Next-Ms"
 	headerConnect = "Sealedsum-Connect"
+	headerOverdue = "Sealedsum-Overdue"
 	headerAvoid   = "Sealedsum-Avoid"
 )
 
@@ -23,6 +24,8 @@ type Pulse struct {
 	// Connect says that the round is about to publish, and that the nodes have room for
 	// the connections of a bank that wants to open them early.
 	Connect bool
+	// Overdue says that the round should have published by now, so a node may have stopped.
+	Overdue bool
 	// Avoid names the nodes that are slow or down.
 	Avoid []round.NodeName
 }
@@ -34,18 +37,22 @@ func (p Pulse) Send(w http.ResponseWriter) {
 	if p.Connect {
 		h.Set(headerConnect, "1")
 	}
+	if p.Overdue {
+		h.Set(headerOverdue, "1")
+	}
 	for _, name := range p.Avoid {
 		h.Add(headerAvoid, string(name))
 	}
 	w.WriteHeader(http.StatusProcessing)
-	for _, name := range []string{headerNextMs, headerConnect, headerAvoid} {
+	for _, name := range []string{headerNextMs, headerConnect, headerOverdue, headerAvoid} {
 		h.Del(name)
 	}
 }
 
 func parsePulse(h http.Header) Pulse {
 	nextMs, _ := strconv.ParseUint(h.Get(headerNextMs), 10, 32) // 0 only makes the node late sooner
-	p := Pulse{Next: min(time.Duration(nextMs)*time.Millisecond, MaxWait), Connect: h.Get(headerConnect) == "1"}
+	p := Pulse{Next: min(time.Duration(nextMs)*time.Millisecond, MaxWait)}
+	p.Connect, p.Overdue = h.Get(headerConnect) == "1", h.Get(headerOverdue) == "1"
 	for _, name := range h.Values(headerAvoid) {
 		p.Avoid = append(p.Avoid, round.NodeName(name))
 	}
