@@ -18,6 +18,8 @@ const (
 	pollFor = api.MaxWait * 3 / 5
 	// pulseGrace is how late a pulse may be, apart from the network's delay.
 	pulseGrace = 2 * timing.RoundTrip
+	// placementWithin is as long as a node gets for its first pulse, which needs no disk either.
+	placementWithin = 2 * pulseGrace
 	// connectEvery keeps the connections for a download from being closed as idle.
 	connectEvery = timing.Stall / 3
 	// connectWithin is how long a working node takes to accept one, apart from the network's delay.
@@ -114,7 +116,7 @@ func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (
 		// round has none, the request for its manifest will say why. An old placement costs
 		// only time, because a download asks again once a shard's replicas have all failed.
 		placement := func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Placement(ctx, n) }
-		if w.info, err = w.roundInfo(ctx, impatientOnce(ctx, w.Cluster, answerWithin, placement)); refusal.Is(err, refusal.Unavailable) {
+		if w.info, err = w.roundInfo(ctx, impatientOnce(ctx, w.Cluster, placementWithin, placement)); refusal.Is(err, refusal.Unavailable) {
 			return err
 		}
 	}
