@@ -58,6 +58,23 @@ On 6 nodes,
 a leader whose link was slow for a whole round gave an added wait of 1.4 s, and one at 1 MB/s from the close 5.4 s. With all six disks at 5 MB/s under a rush of 50 banks, no node was marked, and
 the added wait was 77.8 s. Run side by side, it was 72.4 s, and 76.8 s before the change.
 
+## A leader too slow to be marked
+
+An independent check held the ledger's leader to 0.1 MB/s for good, and six nodes stood still for the six minutes until the run gave up. Heartbeats still
+trickled out, so nobody stood for election. But the mark is a write to the ledger, and the hand-over began with one, and both timed out.
+
+The first attempt had a marked leader step down by itself. That did not help when the mark could not be committed. Now the followers decide: when a majority
+answer each other promptly, and each has had four more probes of the leader time out than not, one of them forces an election. A busy cluster does not set that
+off unless its followers are quick, and nor does one bad link. Seconds until the round of six banks published, one run each:
+
+| nodes | the leader's link, MB/s | before | a marked leader steps down | the followers decide |
+| --- | --- | --- | --- | --- |
+| 5 | 0.5 | 2.6 | 2.4 | 2.4 |
+| 3 | 0.1 | 16.2 | 14.7 | 10.8 |
+| 6 | 0.1 | 87.4 | 16.7, and the run was not over after 100 | 7.4 |
+| 6 | 0.02 | 37.6 | 15.5 | 5.6 |
+| 9 | 0.05 | over 100 | over 100 | 6.6 |
+
 ## Smaller decisions
 
 - **`replace_after` is 10 s, and was 20.** Replacing a replica of an open round now costs one partial sum and a few seconds of pieces. The results of

@@ -332,3 +332,17 @@ func TestEveryCopyOfAPieceIsGone(t *testing.T) {
 		})
 	}
 }
+
+// The leader's heartbeats still arrive, but it can commit nothing, not even the mark that says it is slow.
+func TestLeaderWithAVerySlowLinkIsReplaced(t *testing.T) {
+	w := newWorld(t, 9, workload.SlowLink)
+	leader := w.leader()
+	w.submit(1, 0)
+	_, err := w.rig.SlowLink(0.05, leader)
+	w.must(err)
+	w.submit(1, 1, 2, 3)
+	w.check(1)
+	w.until("another node leads", func(s *api.Status) bool {
+		return slices.ContainsFunc(s.WithLedgerRole("leader"), func(name string) bool { return name != leader })
+	})
+}

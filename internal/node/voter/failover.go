@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	leaderProbeEvery   = timing.RoundTrip / 2
 	leaderProbeTimeout = 2 * timing.RoundTrip
+	// A leader is late once so many more of its recent probes have timed out than not.
+	lateProbes = 4
 )
 
 // watchLeader starts an election as soon as the leader's process stops answering.
@@ -26,14 +29,17 @@ const (
 // again, and Raft's pre-vote lets it win only if a majority has lost the leader too.
 func (v *Voter) watchLeader(ctx context.Context, s *server) {
 	var answered uint64 // the leader that answered the previous probe
+	var late lateness
 	every(ctx, leaderProbeEvery, func() {
 		leader, before := s.leader(), answered
 		if answered = 0; leader.ID == 0 || s.leads() || !s.votes() {
 			return
 		}
-		if _, err := v.ask(ctx, leader.Peer, false, leaderProbeTimeout); err == nil {
+		_, err := v.ask(ctx, leader.Peer, false, leaderProbeTimeout)
+		if err == nil {
 			answered = leader.ID
 		}
+		s.lateLeader.Store(late.note(leader.ID, errors.Is(err, context.DeadlineExceeded)))
 		// A leader that was never reachable this way may still be sending heartbeats.
 		if answered != 0 || before != leader.ID || s.etcd.Lead() != leader.ID {
 			return
@@ -43,6 +49,58 @@ func (v *Voter) watchLeader(ctx context.Context, s *server) {
 		followers := slices.DeleteFunc(s.db.Members().Voters(), func(m recovery.Member) bool { return m.ID == leader.ID })
 		if clock.Sleep(ctx, time.Duration(1+followers.Index(s.id()))*leaderProbeEvery) && s.etcd.Lead() == 0 {
 			s.tellRaft(ctx, raftpb.MsgHup)
+		}
+	})
+}
+
+// lateness counts how many more of one leader's recent probes have timed out than not.
+type lateness struct {
+	leader   uint64
+	timeouts int
+}
+
+// note returns the leader's id if it is late, and otherwise 0.
+func (l *lateness) note(leader uint64, timedOut bool) uint64 {
+	if l.leader != leader {
+		*l = lateness{leader: leader}
+	}
+	if !timedOut {
+		l.timeouts = max(l.timeouts-1, 0)
+	} else if l.timeouts = min(l.timeouts+1, 2*lateProbes); l.timeouts >= lateProbes {
+		return leader
+	}
+	return 0
+}
+
+// replaceLateLeader takes over from a leader whose link has become very slow. Its heartbeats still trickle
+// out, so Raft holds no election, but it can commit next to nothing. In particular it cannot commit
+// the mark that says it is slow, or hand over. This member acts only if a majority answer it promptly and
+// find the same, so neither one bad link nor a busy cluster changes the leader. Any election is safe.
+func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
+	every(ctx, timing.Retry, func() {
+		leader, voters := s.leader(), s.db.Members().Voters()
+		if leader.ID == 0 || s.lateLeader.Load() != leader.ID {
+			return
+		}
+		var others []Peer
+		for _, m := range voters {
+			if m.ID != leader.ID && m.ID != s.id() {
+				others = append(others, m.Peer)
+			}
+		}
+		agreeing := []string{v.cfg.Self.Name}
+		for _, r := range v.survey(ctx, others, false, timing.RoundTrip) {
+			if r.LeaderIsLate && r.Leader == leader.Name {
+				agreeing = append(agreeing, r.Name)
+			}
+		}
+		// They stand one after another, so that they do not split the vote.
+		slices.Sort(agreeing)
+		turn := time.Duration(slices.Index(agreeing, v.cfg.Self.Name)) * timing.ProbeEvery
+		if len(agreeing) > len(voters)/2 && clock.Sleep(ctx, turn) && s.etcd.Lead() == leader.ID && s.lateLeader.Load() == leader.ID {
+			v.log.Warn("standing for election, because the ledger's leader is too slow to answer", "leader", leader.Name)
+			s.tellRaft(ctx, raftpb.MsgTimeoutNow)
+			clock.Sleep(ctx, timing.Election)
 		}
 	})
 }

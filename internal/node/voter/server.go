@@ -38,15 +38,16 @@ const (
 
 // server is etcd while it runs in this process.
 type server struct {
-	etcd      *etcdserver.EtcdServer
-	db        *etcdfiles.Backend
-	raft      http.Handler
-	start     *etcdfiles.Copy // what it started from
-	clients   chan net.Conn
-	snapshots chan *etcdfiles.Copy // those that a leader has sent
-	serving   atomic.Bool          // it has caught up with a leader, and answers clients
-	dbBytes   atomic.Int64
-	syncs     syncTimer
+	etcd       *etcdserver.EtcdServer
+	db         *etcdfiles.Backend
+	raft       http.Handler
+	start      *etcdfiles.Copy // what it started from
+	clients    chan net.Conn
+	snapshots  chan *etcdfiles.Copy // those that a leader has sent
+	serving    atomic.Bool          // it has caught up with a leader, and answers clients
+	dbBytes    atomic.Int64
+	syncs      syncTimer
+	lateLeader atomic.Uint64 // the id of a leader that has for some seconds been slow to answer, or 0
 
 	// inUse is held for reading while the database is sent to a peer, and for
 	// writing while it is defragmented or about to be closed.
@@ -97,7 +98,7 @@ func (v *Voter) runServer(ctx context.Context, s *server) *etcdfiles.Copy {
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context, *server){v.serveClients, v.watchLeader, v.placeVotes, v.tidy, v.scrub, v.timeSyncs, allocateAhead} {
+	for _, loop := range []func(context.Context, *server){v.serveClients, v.watchLeader, v.replaceLateLeader, v.placeVotes, v.tidy, v.scrub, v.timeSyncs, allocateAhead} {
 		loops.Go(func() { loop(ctx, s) })
 	}
 	release := sync.OnceFunc(func() {
@@ -175,7 +176,8 @@ func (s *server) describe(r *recovery.Report, withLog bool) error {
 		r.MemberID = s.id()
 	}
 	r.FastestSync, r.SlowestSync = s.syncs.recent()
-	r.Leader, r.Log = s.leader().Name, nil
+	leader := s.leader()
+	r.Leader, r.LeaderIsLate, r.Log = leader.Name, leader.ID != 0 && s.lateLeader.Load() == leader.ID, nil
 	if !withLog || s.leads() || s.etcd.Lead() != 0 && s.votes() {
 		return nil
 	}

@@ -16,6 +16,9 @@ type Report struct {
 	Leader     string // whom its running member follows, perhaps itself
 	Override   bool   // an operator has told it to go on without missing voters
 
+	// LeaderIsLate says that its leader has for some seconds been slow to answer it.
+	LeaderIsLate bool
+
 	// Its disk has lately taken from FastestSync to SlowestSync to sync.
 	FastestSync, SlowestSync time.Duration
 
