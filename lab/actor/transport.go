@@ -86,7 +86,9 @@ func (tr transport) send(req *http.Request) (*http.Response, history.Outcome, er
 	if resp.TLS == nil || resp.TLS.Version < tls.VersionTLS13 {
 		t.Add(history.Event{Op: history.Plaintext, Bank: t.Name, Note: req.URL.String()})
 	}
-	resp.Body = &linkReader{resp.Body, req.Context(), &t.down, func(n int) { t.countDown(n, isAggregate(req)) }}
+	// A refusal's bytes are no progress. If they counted, a run whose aggregate was lost would never give up.
+	isShard := isAggregate(req) && resp.StatusCode < http.StatusMultipleChoices
+	resp.Body = &linkReader{resp.Body, req.Context(), &t.down, func(n int) { t.countDown(n, isShard) }}
 	outcome := t.outcomeOf(resp)
 	if hash := new(round.Hash); outcome == history.OK && isPiece(req) && hash.UnmarshalText([]byte(path.Base(req.URL.Path))) == nil {
 		t.overheard.Store(hash)
