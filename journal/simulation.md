@@ -172,7 +172,7 @@ Seeds 48,001 to 100,000 were then run on the same code, and **all passed** too, 
 A second independent check found the rules for rotten bundles still too wide. A deletion was excused for as long as the process that wrote the bundle lived,
 and rot was withheld from a last bundle even when its parts had survived a crash. Both now apply only while a merge is under way (`ce29078`): from the write
 of the bundle, through removals of its parts that each begin in the very instant that the step before succeeded. A failure, a restart or a nanosecond's rest ends it,
-and `merge_test.go` checks each. Rot also aims at bundles half of the time.
+and `merge_test.go` checked each, until bundles were deleted. Rot also aims at bundles half of the time.
 
 The system passed. In 3,000 seeds altered so that all merge, amid rot, crashes and failing disks, rot hit 89 merges, and 332 bundles that had a part beside them.
 We did not make the node read a bundle back before it removes the parts: rot just after that read would leave the same state as rot just before it does now.
