@@ -24,8 +24,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// sketchesAtOnce is how many of an upload's pieces are sketched at the same time.
-const sketchesAtOnce = 16
+const (
+	// sketchesAtOnce is how many of an upload's pieces are sketched at the same time.
+	sketchesAtOnce = 16
+	// A replica that has not sketched a piece by sketchLateAfter is no longer the only one asked.
+	// By sketchTimeout even a busy one would have answered, and the bank is told to get new acks.
+	sketchLateAfter, sketchTimeout = timing.DiskSync, timing.QueueWait + 2*timing.DiskSync
+)
 
 // screening is one upload on its way through the screen.
 type screening struct {
@@ -199,7 +204,7 @@ func (s *screening) sketch(ctx context.Context, challenge sketch.Challenge) ([]u
 	return total, nil
 }
 
-func (s *screening) sketchPiece(ctx context.Context, shard int, challenge sketch.Challenge) (part []uint64, failures error) {
+func (s *screening) sketchPiece(ctx context.Context, shard int, challenge sketch.Challenge) ([]uint64, error) {
 	state, _ := s.View.State()
 	piece, prime := s.claim.Pieces[shard], s.record.Key.Residue.Primes[0]
 	var acked []round.Node
@@ -209,13 +214,52 @@ func (s *screening) sketchPiece(ctx context.Context, shard int, challenge sketch
 		}
 	}
 	// The challenge is random, so starting by it spreads the work over the replicas.
-	for i := range acked {
-		node := acked[(i+int(challenge[0]))%len(acked)]
-		part, err := s.Peers.Sketch(ctx, node, s.scope.Round, shard, piece.Hash, api.SketchRequest{Challenge: challenge})
-		if err == nil && len(part) == sketch.Length && slices.Max(part) < prime {
-			return part, nil
-		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %v", node.Name, err))
+	if len(acked) > 0 {
+		first := int(challenge[0]) % len(acked)
+		acked = slices.Concat(acked[first:], acked[:first])
 	}
-	return nil, errors.Join(errors.New("no replica gave a sketch"), failures)
+	return firstSketch(ctx, acked, func(ctx context.Context, node round.Node) ([]uint64, error) {
+		part, err := s.Peers.Sketch(ctx, node, s.scope.Round, shard, piece.Hash, api.SketchRequest{Challenge: challenge})
+		if err == nil && (len(part) != sketch.Length || slices.Max(part) >= prime) {
+			err = errors.New("its sketch is malformed")
+		}
+		return part, err
+	})
+}
+
+// firstSketch asks one replica, and the next as soon as that one has failed or is late. An upload always
+// starts with the same replica, so without this one whose disk hangs would block every retry too.
+func firstSketch(ctx context.Context, replicas []round.Node, ask func(context.Context, round.Node) ([]uint64, error)) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, sketchTimeout)
+	defer cancel()
+	type answer struct {
+		part []uint64
+		err  error
+	}
+	answers, failures := make(chan answer, len(replicas)), errors.New("no replica gave a sketch")
+	for asked, failed := 0, 0; failed < len(replicas); {
+		var late <-chan time.Time
+		if asked < len(replicas) {
+			node := replicas[asked]
+			asked, late = asked+1, time.After(sketchLateAfter)
+			go func() {
+				part, err := ask(ctx, node)
+				if err != nil {
+					err = fmt.Errorf("%s: %v", node.Name, err)
+				}
+				answers <- answer{part, err}
+			}()
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				return a.part, nil
+			}
+			failed, failures = failed+1, errors.Join(failures, a.err)
+		case <-late:
+		case <-ctx.Done():
+			return nil, errors.Join(failures, ctx.Err())
+		}
+	}
+	return nil, failures
 }
