@@ -1,5 +1,7 @@
 # Three copies at once, or two and a hedge
 
+**Superseded** by [partial sums](partial-sums.md), with which the third replica never needs the pieces. "Main" below means 6ec6afc.
+
 ## The problem
 
 A receipt needs two durable copies of each piece, and every piece should end up with three. Moving bytes is nearly all of

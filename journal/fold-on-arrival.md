@@ -1,5 +1,8 @@
 # Folding on arrival, or on receipt
 
+**Superseded** by [partial sums](partial-sums.md). A checkpoint needs the sum of exactly the receipted pieces, and subtracting all guesses
+every 5 s would read back as much as it saved. "Main" below means 6ec6afc.
+
 ## The problem
 
 A piece may count only once it has a receipt, and that comes seconds after the piece: 4 s at 50 MB/s, and two minutes for
