@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,8 +11,8 @@ import (
 )
 
 // crowd keeps many banks of one model sending pieces, each of which holds its memory for a while.
-func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (served *int) {
-	served = new(int)
+func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (served *atomic.Int64) {
+	served = new(atomic.Int64)
 	r := large
 	r.UploadShare = 1e12 // so that no meter slows the crowd
 	for i := range banks {
@@ -22,9 +23,7 @@ func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (
 				request.Round, request.Piece = r, round.Hash{byte(n), byte(n >> 8)}
 				if lease, err := a.Acquire(ctx, request); err == nil {
 					_ = lease.Receive(ctx, func() error { time.Sleep(holds); return nil })
-					a.mu.Lock()
-					*served++
-					a.mu.Unlock()
+					served.Add(1)
 					lease.Done(nil)
 					lease.Release()
 				}
@@ -66,16 +65,17 @@ func TestBusyModelsShareEqually(t *testing.T) {
 		big := newNode()
 		small := big.ForModel(hashSigner{}, big.Log)
 		ctx, stop := context.WithCancel(t.Context())
-		ofBig, ofSmall := crowd(ctx, big, 2000, time.Second), crowd(ctx, small, 100, time.Second)
+		servedBig, servedSmall := crowd(ctx, big, 2000, time.Second), crowd(ctx, small, 100, time.Second)
 		time.Sleep(30 * time.Second)
 		stop()
 		time.Sleep(time.Minute)
-		t.Logf("2,000 banks were served %d pieces, and 100 banks of another model %d", *ofBig, *ofSmall)
-		if *ofSmall < *ofBig*8/10 || *ofBig < *ofSmall*8/10 {
+		ofBig, ofSmall := servedBig.Load(), servedSmall.Load()
+		t.Logf("2,000 banks were served %d pieces, and 100 banks of another model %d", ofBig, ofSmall)
+		if ofSmall < ofBig*8/10 || ofBig < ofSmall*8/10 {
 			t.Error("the shares are not equal")
 		}
 		// The memory holds 80 pieces, and each takes a second.
-		if *ofBig+*ofSmall < 30*80*9/10 {
+		if ofBig+ofSmall < 30*80*9/10 {
 			t.Error("memory stood idle while pieces waited")
 		}
 	})
