@@ -26,11 +26,11 @@ var plantedBugs = []struct{ file, after, insert string }{
 			size := s.p.uploadBytes
 			switch os.Getenv("PLANTED_BUG") {
 			case "dropped":
-				last.fold(upload[len(upload)-size:], size, 1, true)
+				upload = append(append([]byte{}, upload[:len(upload)-size]...), make([]byte, size)...)
 			case "doubled":
-				last.fold(upload[len(upload)-size:], size, 1, false)
+				last.fold(upload[len(upload)-size:], size, 1)
 			case "invented":
-				last.fold(upload[:size], size, 1, false)
+				last.fold(upload[:size], size, 1)
 			}
 		}`},
 	{"sum.go", "package residue", "\nimport \"os\""},
