@@ -37,7 +37,7 @@ This argument was written before the code.
 
 - **Let a bank choose or change its group.** That balances load at every instant, and lets a bank leave a slow group. But a
   bank could then hold acks from two groups, a duplicate could be anywhere, and its pieces would have to be sent again. We move the
-  group's *nodes* instead, which partial sums make cheap. Fixed groups of 200 banks or more are balanced under
+  group's *nodes* instead, which [partial sums](partial-sums.md) make cheap. Fixed groups of 200 banks or more are balanced under
   any pattern of arrivals that is not correlated with the roster's order modulo the number of groups.
 - **A hash of the bank's name** in place of its place on the roster. With 33 groups of 303 banks, the largest would be expected to
   have about 12% more than its share (derived), and the slowest 1% of banks are in the largest group.

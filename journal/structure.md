@@ -35,7 +35,9 @@ lines, but without tests and the packages that only tests use.
 | **all** | **38,485** | **60,267** |
 | tests, which are not counted above | 13,852 | 23,825 |
 
-The next table gives each commit's net lines to its main purpose. Some commits had two, so the split is rough. In particular the rewrite of admission counts as a feature.
+By d59514c later fixes and the simulation of key holders had brought the total to 61,558, which is 60% more than at 6ec6afc.
+
+The next table, up to 9c51763, gives each commit's net lines to its main purpose. Some commits had two, so the split is rough. In particular the rewrite of admission counts as a feature.
 
 | purpose | net lines |
 | --- | --- |
