@@ -132,6 +132,19 @@ func (t *turn) cheat(ctx context.Context) {
 			u.Weight, u.Factor = t.bank.Cap, cheatFactor
 		}
 	})
-	t.bank.Behave(ctx)
+	if t.awaitOpening() {
+		t.bank.Behave(ctx)
+	}
 	t.bank.Part = workload.Part{}
+}
+
+// awaitOpening reports whether the round was seen to open before it was over. Banks play a round as
+// soon as the one before has ended, and an upload that is too early is rightly refused without a screen.
+func (t *turn) awaitOpening() bool {
+	for more := true; more; more = clock.Sleep(t.Over, actor.RetryPause) {
+		if _, err := t.Operator.Round(t.Over, t.Number); err == nil {
+			return true
+		}
+	}
+	return false
 }
