@@ -347,3 +347,63 @@ Two flaws turned up. Neither breaks a promise, and neither is mended here.
   expired, which is when the sweep deletes a round's folder. The node calls itself unfit until its next write succeeds. Neither was marked down.
 - **The recorder keeps every ciphertext**, and had grown to 6 GB of its machine's 8. In a heap profile of a short local run, 96% was updates: each recorded upload points into
   its own. A longer campaign with a model of this size would run out of memory. Nodes and the banks' client do not use that code.
+
+## After groups, partial sums, models and key holders
+
+Someone who had written none of that listed the 13 promises and the smaller ones from the documents, and compared them with the checks.
+All runs were on one machine, at a load average of 10 to 160.
+
+**Three things were never tried by a campaign**, and `--harsh` now does them: promise 11 on real processes with a real clock, banks that cheat the key holders
+while nodes and holders fail, and slow links. The first can fail: with the wait of 10 s cut to nothing, `saved` reported receipts whose round never published.
+`bench` also excused a round from several checks whenever the faults *could* have doomed it. It now does so only if the round did not publish or could not be read.
+
+### Unusual workloads
+
+About 400 workloads were drawn at random from every key, behaviour, fault and target: 2 to 33 banks, 1 to 777,777 parameters, 3 to 12 nodes, with and without groups and holders.
+392 ran to their end, with 1,157 published rounds and 1,904 faults. Another 41 were written by hand, with up to 400 banks and 52 nodes. **None gave a wrong answer.** They found:
+
+| what | mended by |
+| --- | --- |
+| A ledger leader with a link of 0.1 MB/s stopped the cluster for as long as the fault lasted; see [slow-nodes](slow-nodes.md#a-leader-too-slow-to-be-marked) | `385ddb0` |
+| With ten holders, a bank on a link below about 22 kB/s got neither a receipt nor `round_closed`. Its claim carries the shares, and had 30 s to arrive | `41c8780` |
+| The planner refused a tolerance of 1e-6 at a bound of 8, which it can meet | `e23e6fd` |
+| `bench` could not play a very oversize update from a heavy bank, and never gave up on an aggregate whose every copy was lost | `1214cee`, `d531b84` |
+
+Judging a change to the simulation's oracle showed one more. It excused deleting an earlier partial sum whenever the later one had rotted, even if the node knew that.
+The node could indeed do so. Both are mended in `f8d62a2`; a unit test shows it, and no seed did.
+
+**Not mended: five workloads stopped in [the case that needs an operator](../docs/guarantees.md#the-limits).** In each, a voter was killed or cut off for good, and before it had lost its
+vote, other faults restarted so many of the rest that no majority was left running. The nodes said whom they were waiting for. That is the price of not trusting a restarted disk, but `bench`
+counts it as a failure of progress. Two more runs failed after their faults had taken a majority of the ledger, and six because a fault's moment never came.
+
+A bit was also flipped by hand in the leader's database, with the cluster down: in a round's quorum, in the head, in a revocation and in a receipt. None was acted on.
+
+### The campaigns
+
+Nine campaigns of 4 or 5 minutes ran while those fixes were made, with 863 rounds, 1,115 faults and no violation. These ten, of 8 minutes each, ran at once on `6771721`, after the last change to the node.
+
+| seed | nodes | with | published | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 501 | 3 | | 76 | 731 | 215 | 20,979 | none |
+| 502 | 5 | `standard` | 83 | 792 | 239 | 21,914 | none |
+| 503 | 7 | groups | 91 | 880 | 250 | 23,199 | none |
+| 504 | 3 | harsh | 76 | 762 | 182 | 21,196 | none |
+| 505 | 9 | harsh, groups | 116 | 1,110 | 171 | 25,067 | none |
+| 506 | 5 | harsh, two models | 212 | 1,986 | 137 | 45,576 | none |
+| 507 | 4 | harsh, 10 holders | 74 | 650 | 228 | 21,686 | none |
+| 508 | 6 | harsh, groups, two models, 4 holders | 299 | 2,717 | 142 | 52,403 | **4, by a mistake in the check** |
+| 509 | 3 | orders | 136 | 1,221 | 166 | 23,481 | none |
+| 510 | 7 | orders, harsh, groups, two models, 4 holders | 314 | 2,755 | 188 | 52,583 | none |
+
+In all, 1,477 rounds published and 85 were abandoned on purpose. The largest error was 3.6e-6, and 1,036 cheats were rejected. Among the 1,918 faults were 23 losses of two disks,
+110 slow links, 28 rotten ledgers and 30 drains. On the same code, the 14 workloads in `workloads/faults`, `every-behaviour.toml` and 39 of the hand-written ones passed, with 213 rounds and 184 faults.
+
+In seed 508, four cheats reached a round before it had opened, and rightly got `round_not_open`, as an honest bank did at that moment. The new check had not allowed for that. A cheat now waits for the
+opening, and must still be rejected. Someone else checked that change. The same seed then passed on the same node code, with 323 rounds, 170 faults and 502 cheats rejected.
+
+### What no record shows
+
+- That no node holds the secret key (9), that one lying node or operator can forge nothing (12), and that holders keep an update secret (13). Their own tests cover those; no campaign mixes liars with faults.
+- Promise 11 with updates of a real size, whose partial sums take longer to copy.
+- A holder's power loss or old disk, wrong clocks, and backup and restore, under random faults.
+- A campaign seldom destroys a disk, since it waits for each repair: about one fault in 17 did.
