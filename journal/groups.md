@@ -49,3 +49,14 @@ This argument was written before the code.
 
 A round has at most 50 groups, because the transaction that retires it makes two changes for each, and etcd allows 128 by default. Beyond
 150 nodes the groups grow instead.
+
+## What it gave
+
+On 100 virtual machines with 10,000 compact banks, at 71ee04a, a bank cost 0.27 core-seconds where it had cost 0.73, and the receipt wait fell from 10.6 s to 0.7 s.
+Smaller uploads and partial sums came in the same period, so groups do not earn all of that. What they do earn is that the cost no longer grows: with the same load
+on a node, a bank cost 0.31 s on 10 machines.
+
+We had aimed at 0.18 s, and guessed that a bank would cost the same on a lightly loaded node as on a busy one. It does not: on 40 machines it cost 0.20 s.
+A node of the 100 is about 90% idle, and in its profile system calls took 25% and Go's scheduler 14%, against 12% for the cipher, 6% for hashing and 6% for adding.
+Handshakes and signatures were about 1% each. Each group also stores a partial sum every 5 s however few banks it has, so more groups mean more of those.
+[cost-of-a-bank.md](cost-of-a-bank.md) has what else we found.

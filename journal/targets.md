@@ -1,73 +1,76 @@
 # Every target, and what is weak
 
-The figures and their runs are in [docs/performance.md](../docs/performance.md). Waits are p99, in the worst round.
+The figures and their runs are in [docs/performance.md](../docs/performance.md). Waits are p99, in the worst round. Each figure from separate machines is
+from one run. `git show 6ec6afc:journal/targets.md` has the first version's targets. **No release has been made**, and the checks that must come before one are listed last.
 
-## Correctness
-
-| target | result |
-| --- | --- |
-| both one-machine workloads pass at full size, under 2 GB a node | met; [baseline.md](baseline.md) |
-| 300 rounds and 1,000 random faults on real processes, with no violation | met at `19af11c`: 815 rounds and 2,089 faults, and 1,552 rounds more with drains, rotations and revocations |
-| a campaign on separate machines, with real power loss | met, six times; the last at `19af11c`, with 133 rounds and a replaced machine |
-| 100,000 simulated seeds | met: all pass on the final node, at 19af11c. One failed at 39c0d0a, through a fault that no system could survive, and the test was changed. Checking that change found two real bugs in draining, both fixed; [simulation.md](simulation.md). On earlier code 14 failed, 9 of them through bugs since fixed |
-| a failing seed replays | met: 2,000 of 2,000 seeds had the same trace in two processes, and every planted bug replays |
-| an operator is needed only when the ledger loses its quorum while a voter stays missing | met. A restarted voter does not count towards the quorum, so restarts just after a voter is lost are that case; [guarantees](../docs/guarantees.md#the-limits) |
-| planted bugs are caught | met: all 20 in the simulation, and all 7 in the campaign on real processes |
-
-## Speed
+## Fewer machines
 
 | target | result |
 | --- | --- |
-| Harrowgate: added and receipt wait at most 5 s, with kills | met: 1.2 s and 1.9 s on the final code, 19af11c. In five earlier runs, at worst 2.8 s and 4.9 s |
-| close to publish at most 1 s; at most 1 GB a node; flat | met: under 0.1 s, 286 MB. Memory rose by 64 MB at the first kill, and then stayed within 22 MB; in two earlier runs it rose by 110 and 150 MB |
-| a fault at the close or publication: added wait at most 10 s | met: 4.8 s, at 6bbdc60 |
-| stampede at 75% of the floor | met: 91% on the final code. Earlier commits had 74, 83 and 101% |
-| 1,000 stalled connections cost at most 10% | met: no loss on 30 nodes, with 810 to 880 open at a time. On 6 nodes they cost 6%, and 7 and 10% earlier |
-| overload keeps 90% of the best rate | met: on the final code, 93 and 100% at 3.3 times the capacity, and 96 to 111% in six rounds at 2.2 times; [overload.md](overload.md) |
-| overload starves no straggler, and holds no election | met in those rounds, **for stragglers that give their link's speed**. When none did, 3 of 5 were left out |
-| the fewest nodes | compact: 5. Standard: 20; 18 failed, and 19 was not tried |
-| one machine at 80% of the floor | met: 101, 92 and 88% on the final code. Against single passes that caught the disk in a long burst it is 37 to 46%; [floor.md](floor.md). With the data in memory, where processors are the limit, it is 45 to 50% |
-| faster than the baseline | medians of three runs. Steady: added wait 1.4 s against 1.8 s. Stampede: **no faster on a disk that both fill**, 33.8 s against 32.1 s with ranges that overlap; 6.2 s against 7.9 s with the data in memory |
-| 10 times FLARE with compact; faster with standard | met in all six runs on an idle machine: 15 to 23 and 1.5 to 2.2 times. Compact needs a fast disk for that, and had 7.0, 14.2 and 12.3 on a busy machine |
-| encrypt in 0.5 and 3 core-seconds | met: 0.2 and 1.5 |
-| a 20 MB upload | **missed**: 25.2 MB; [upload-size.md](upload-size.md) |
+| Harrowgate on 12 nodes, and its compact form on 4: both waits at most 5 s, with kills | met: 3.8 and 2.5 s, and 3.8 and 4.1 s |
+| the fewest nodes | compact: 4, since 3 had 6.4 s. Standard: 10, in a run of two rounds; the run on 9 had too few generators to tell |
+| the large model on 40 nodes: added wait at most 10 s | met: 6.1 s |
+| a stampede costs the nodes half the processor time | **missed**: 0.53. What remains is in [node-cpu.md](node-cpu.md) |
+| ingest at 90% of the floor on a fast disk | **missed in one run of three**: 88, 128 and 110%. With the data in memory it is 71 to 76% |
+| at most 1 GB a node | met in the workloads of these targets: at most 802 MB. With key holders and 10,000 banks on only 30 nodes it was 1.27 GB |
+| compact 30 times as fast as FLARE | **missed in two runs of three**: 30.1, 27.6 and 24.4 |
+| standard 5 times as fast as FLARE, with less server CPU | **missed**: 2.5 to 2.9 times, because the disk is full of work. The CPU is equal |
+| three copies against partial sums | both were built; [partial-sums.md](partial-sums.md) |
+
+## Bad days
+
+| target | result |
+| --- | --- |
+| slow machines: all banks in, added wait at most 10 s | met: 5.0 s. **Two replicas of one shard that slow down at the close** still cost up to 15 s on one busy machine |
+| a fault at the close or publication: added wait at most 3 s | **missed**: 3.7, 3.2, 2.6 and 3.1 s. Publication takes under 0.9 s of that, and the download the rest; [paused-at-the-close.md](paused-at-the-close.md) |
+| 150 ms and 1% loss: added wait at most 4 s, receipt wait at most 3 s | **missed**: 5.9 s. The receipt wait was met, at 2.3 s; [round-trips.md](round-trips.md) |
+| overload keeps 90% of the best rate, and starves no straggler, with no link declared | met at twice the capacity. Three times was not run again |
 
 ## Scale
 
 | target | result |
 | --- | --- |
-| 10,000 banks and the large model on 100 nodes: round time at most 240 s, 2 GB a node | met: 167 s and 434 MB on the final code, with 99 nodes; the large model took 136 s on an earlier commit. **Missed in one run on busy hosts**, 263 s at 7cfb998, where earlier code did worse |
-| a bank needs at most 1 GB beyond its model | met: 0.53 GB |
-| the ratio to the floor stays at 80% of what it is on 6 nodes | met: 73 or 87% on 6, then 91, 83 and 113% |
-| one node down costs at most 5 s, the leader 10 s | met: 1.0 s and 4.9 s, from one round each |
-| a zone lost; nodes added and drained under load | met, on one machine with small models only |
-| bounded over 2,000 rounds | met: 3,000 rounds; [docs/sizing.md](../docs/sizing.md) |
+| 10,000 banks on 100 nodes: receipt wait at most 3 s | met: 0.7 s |
+| the same: added wait at most 8 s, or 1.25 times the floor | **missed**: 11.1 s. The floor could not be measured at this size |
+| the same: a quarter of the first version's CPU for each bank | **missed**: 0.27 s against 0.73, which is 0.37. On 40 nodes, which are busier, it is 0.20 s |
+| a bank costs at most 1.3 times as much on 10 nodes as on 100 | met: 0.31 and 0.27 s |
+| 10,000 banks on 40 nodes: all in, added wait at most 20 s | met, barely: 19.6 s. Two earlier commits with half the generators had 20.6 and 20.9 s |
+| a rush with a lost disk: both waits at most 10 s | met: 4.4 and 0.7 s, at d6f2b4a |
+| 30,000 banks on 60 nodes: added wait at most 20 s, and the list of banks at most a quarter of the download | met: 17.3 s and 21%, in two rounds at 86957b8 |
+| 300 node processes on one machine | ran once, and passed; [cost-of-a-bank.md](cost-of-a-bank.md) |
 
-## Use
+## Encryption, trust and structure
 
 | target | result |
 | --- | --- |
-| Python package, personalization, Flower, FLARE | met. On synthetic fraud, 0.783 through SealedSum against 0.782 in plaintext |
-| deployment, status page, alerts, membership, rotation, backup | met. The systemd unit, the Kubernetes manifests and the Grafana dashboard were validated and **never run** |
-| `make test` near 10 minutes on 32 cores, and passing on 2 | met: 4 minutes at 89c288e with the build cache warm, and 10 for the whole of CI on the final code. On 2 cores, without root and from empty caches, it passed in 27 minutes at 776d89e, 30 at ddd1da5 and 27 at e76a5c8, and as root with warm caches in 15 on the final code; there it leaves out the race detector |
+| a smaller compact format | 13 to 16 MB up and 10 MB down, for 300 banks; [one-time-keys.md](one-time-keys.md) |
+| signatures cost the nodes at most 5% | met: 41.5 against 41.7 s, on a third of the steady workload |
+| with key holders, an upload of at most 16.5 MB | met: 16.1 MB |
+| with key holders, each wait at most 1 s longer, or 3 s with faults | met on separate machines: the added wait was 0.7 s longer, and the receipt wait 0.4 s. On one busy machine the added wait was up to 2.8 s longer without faults; [key-holders.md](key-holders.md) |
+| 10,000 banks with key holders | met: all that could finish were in, on 30 nodes |
+| the restructuring is no slower | met, but the commit that was timed also has the smaller upload |
+| 15% fewer lines | **missed**: the code grew; [structure.md](structure.md) |
+
+## Before a release
+
+These have not been done on the present code:
+
+- 10,000 faults on real processes, and a million simulated seeds. [fault-campaigns.md](fault-campaigns.md) and [simulation.md](simulation.md) say what has run.
+- A campaign on separate machines with real power loss. The last one was on the first version, and storage has changed since.
+- All the measurements on one commit, and Harrowgate on 30 nodes without faults at the close.
+- Running the container images, the Compose file, the Kubernetes manifests and the systemd units, or anything on macOS or Windows.
+- A rolling upgrade across a real change of format.
 
 ## Known to be weak
 
-- **The ledger barely advances when fsync takes a second**, as on a badly overloaded machine. One recovery took 115 s.
-  There is no single cause; see [ledger-under-load.md](ledger-under-load.md#when-every-fsync-takes-a-second).
-- **Under overload**, publication takes up to 2.6 s. On disks of 5 MB/s the gate lets everybody in, and stragglers are left out; see [admission.md](admission.md).
-- **Hundreds of very slow banks on a few nodes** can use up the buffers; see [docs/sizing.md](../docs/sizing.md).
-- **Admission can slow a stampede on fast hardware if many banks are absent**, since the gate opens only when all that the round lacks is little work;
-  [overload.md](overload.md#when-the-gate-is-not-needed). A node without shards cannot judge the load, and admits nearly everyone.
-- **A drain's re-read is not paced.** In one run a drain in mid-round raised the receipt wait from 0.8 to 2.2 s. Reading one old manifest hashes its whole bundle.
-- **Two slow replicas of one shard** set the pace of a whole round. Shards move off a node that is down, not off one that is slow.
-- **A drain can lose an old manifest or a sum if all three of its other copies rot during the drain**, or if the page cache hides older rot in a small file. Keep the disk until an audit has passed.
-- **A manifest with no sound copy anywhere blocks the removal of nodes**, and so does such a sum until its round expires. The operator is told which, and cannot override it.
-- A disk that hangs only on reads is not noticed. A write that races the deletion of its round can make a node report, briefly and falsely, that it cannot write.
-- `sealedsum campaign` keeps every ciphertext that it has sent, about 6 GB after eight minutes with 300,000 parameters.
-- **At 10,000 banks the download takes 13 to 18 s**, and we did not find out why it is slower for each byte than at 300.
-- **Every node reads every receipt's hashes.** That is the first thing to break beyond this size; see [scale.md](scale.md).
-- **The error bound is nearly used up on purpose**: up to 9.5e-4 of 1e-3, to make downloads small. A smaller bound or tolerance buys it back.
-- **The defence against key recovery ends in judgement**, and no lattice estimator was run. One key file must never serve two clusters.
-- The certificate authorities cannot be rotated. Banks do not learn of a revoked node.
-- No campaign mixes a restore, or the revocation of a node, with random faults. Nothing was run on macOS.
+[The limits](../docs/guarantees.md#the-limits) and [SECURITY.md](../SECURITY.md) list what is not promised. Beyond those:
+
+- **The download is now most of the added wait**, and it has not been tuned. On one machine, the steady workload's added wait was longer than the first
+  version's in two pairs of three. We suspect the 36 requests in which an aggregate now comes.
+- **The ledger barely advances when fsync takes a second**; see [ledger-under-load.md](ledger-under-load.md#when-every-fsync-takes-a-second).
+- **A disk must hold its share of a whole round.** Partial sums would let pieces be deleted early, but that is not built.
+- **A receipt in the ledger has its pieces' hashes and the bank's signature**, and so far more than 100 bytes. Only its group's nodes read it.
+- **The nodes' CPU rose by 9% over six rounds** of Harrowgate on 12 nodes. We do not know whether that was the hosts or the nodes.
+- **A drain's re-read is not paced**, and a manifest with no sound copy anywhere blocks the removal of nodes.
+- **A model cannot be removed**, and a federation has at most eight.
+- **With key holders, a training loop stops after an abandoned round**, because a bank may not send the same values again.

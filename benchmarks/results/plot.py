@@ -20,7 +20,7 @@ def waits() -> None:
         "harrowgate-endgame": "Faults at close or publication",
     }
     figure, axes = plt.subplots(1, 2, figsize=(9, 3.2), sharey=True, layout="constrained")
-    for axis, (name, title), target in zip(axes, runs.items(), (5, 10), strict=True):
+    for axis, (name, title), target in zip(axes, runs.items(), (5, 3), strict=True):
         rounds = report(name)["rounds"]
         for offset, key, label in (
             (-0.2, "added_wait_s", "added wait"),
@@ -32,22 +32,6 @@ def waits() -> None:
     axes[0].set_ylabel("p99, seconds")
     axes[0].legend(loc="upper left")
     figure.savefig(IMAGES / "harrowgate.png", dpi=110)
-
-
-def scaling() -> None:
-    sizes = (6, 12, 30, 100)
-    reports = [report(f"stampede-{nodes}") for nodes in sizes]
-    figure, axis = plt.subplots(figsize=(5.5, 3.4), layout="constrained")
-    axis.loglog(sizes, [r["floor"]["ingest_mb_s"] for r in reports], "o--", color="grey", label="floor")
-    worst = [min(one["ingest_mb_s"] for one in r["rounds"]) for r in reports]
-    axis.loglog(sizes, worst, "o-", label="SealedSum, worst round")
-    axis.set(xlabel="nodes, with 10 banks each", ylabel="ingest, MB/s")
-    axis.minorticks_off()
-    axis.set_xticks(sizes, [str(nodes) for nodes in sizes])
-    ticks = (300, 1000, 3000, 10000)
-    axis.set_yticks(ticks, [f"{tick:,}" for tick in ticks])
-    axis.legend()
-    figure.savefig(IMAGES / "scaling.png", dpi=110)
 
 
 def cost_of_a_bank() -> None:
@@ -69,5 +53,4 @@ def cost_of_a_bank() -> None:
 
 if __name__ == "__main__":
     waits()
-    scaling()
     cost_of_a_bank()
