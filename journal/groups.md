@@ -60,3 +60,16 @@ We had aimed at 0.18 s, and guessed that a bank would cost the same on a lightly
 A node of the 100 is about 90% idle, and in its profile system calls took 25% and Go's scheduler 14%, against 12% for the cipher, 6% for hashing and 6% for adding.
 Handshakes and signatures were about 1% each. Each group also stores a partial sum every 5 s however few banks it has, so more groups mean more of those.
 [cost-of-a-bank.md](cost-of-a-bank.md) has what else we found.
+
+## Why the download is slower with 10,000 banks
+
+All banks download at the same moment, so the wait is set by the bytes that each machine must move, and not by the bytes of one bank.
+With 300 compact banks on 6 nodes a node sends 0.5 GB, and the added wait was 2.3 s. With 10,000 on 100 it sends 1.1 GB, and on 40 it sends 2.6 GB: the waits were 9 to 11 s and 17 to 20 s.
+
+That does not explain all of it, so we moved the same bytes over plain TCP, once, on the same 95 nodes and 88 generators. Each of 10,000 readers
+took 3.4 MB from each of three nodes, on connections that were already open. The median reader needed 3.9 s, the 99th percentile 5.9 s, and the slowest 9.6 s.
+So even without TLS these machines gave the slowest readers only 180 MB/s a node when all were busy at once.
+
+Of our 11.1 s, then, about 5.9 s is the network, and 1.2 s is adding the groups' sums and publishing. The other 2 to 4 s, depending on the round, are ours.
+TLS, hashing, the manifest and 36 requests for each bank are the candidates, and we have not measured them apart. An operator who needs a shorter wait can add
+nodes, or put [a cache](../docs/download-cache.md) in front of them.

@@ -31,12 +31,12 @@ from one run. `git show 6ec6afc:journal/targets.md` has the first version's targ
 | target | result |
 | --- | --- |
 | 10,000 banks on 100 nodes: receipt wait at most 3 s | met: 0.7 s |
-| the same: added wait at most 8 s, or 1.25 times the floor | **missed**: 11.1 s. The floor could not be measured at this size |
+| the same: added wait at most 8 s, or 1.25 times the floor | **missed**: 11.1 s. `bench --floor` failed at this size, and plain TCP needed 5.9 s; [groups.md](groups.md#why-the-download-is-slower-with-10000-banks) |
 | the same: a quarter of the first version's CPU for each bank | **missed**: 0.27 s against 0.73, which is 0.37. On 40 nodes, which are busier, it is 0.20 s |
 | a bank costs at most 1.3 times as much on 10 nodes as on 100 | met: 0.31 and 0.27 s |
 | 10,000 banks on 40 nodes: all in, added wait at most 20 s | met, barely: 19.6 s. Two earlier commits with half the generators had 20.6 and 20.9 s |
 | a rush with a lost disk: both waits at most 10 s | met: 4.4 and 0.7 s, at d6f2b4a |
-| 30,000 banks on 60 nodes: added wait at most 20 s, and the list of banks at most a quarter of the download | met: 17.3 s and 21%, in two rounds at 86957b8 |
+| 30,000 banks on 60 nodes: added wait at most 20 s, and the list of banks at most a quarter of the download | met: 12.1 s and 21% |
 | 300 node processes on one machine | ran once, and passed; [cost-of-a-bank.md](cost-of-a-bank.md) |
 
 ## Encryption, trust and structure
@@ -67,6 +67,8 @@ These have not been done on the present code:
 
 - **The download is now most of the added wait**, and it has not been tuned. On one machine, the steady workload's added wait was longer than the first
   version's in two pairs of three. We suspect the 36 requests in which an aggregate now comes.
+- **Losing a voter for good, and then a majority before its vote has moved, stops the cluster until an operator overrides.** Five of 392 random workloads did that.
+- **`bench --floor` ignores groups**, and failed with 10,000 banks on 100 nodes.
 - **The ledger barely advances when fsync takes a second**; see [ledger-under-load.md](ledger-under-load.md#when-every-fsync-takes-a-second).
 - **A disk must hold its share of a whole round.** Partial sums would let pieces be deleted early, but that is not built.
 - **A receipt in the ledger has its pieces' hashes and the bank's signature**, and so far more than 100 bytes. Only its group's nodes read it.
