@@ -201,6 +201,11 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 	}
 	receipt.Digest = Digest(receipt.Pieces)
 	receipt.Consent = c.Consent
+	// Judge the receipt as every node will read it back. A number that does not survive
+	// the encoding would otherwise pass here, and look like a forgery in the ledger.
+	if receipt, err = ParseReceipt(receipt.Bytes()); err != nil {
+		return nil, refusal.New(refusal.BadUpdate, "the claim cannot be stored (%v); check the client's version", err)
+	}
 	if err := s.CheckReceipt(r, receipt); err != nil {
 		return nil, err
 	}
