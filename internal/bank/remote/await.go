@@ -45,12 +45,17 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 func (c *Cluster) AwaitAndMend(ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, shards []int)) (*Publication, error) {
 	w, wasClosed := &waiter{Cluster: c}, false
 	for until := c.env.Now().Add(wait); ; {
-		err := w.poll(ctx, n, min(max(until.Sub(c.env.Now()), 0), pollFor))
+		began := c.env.Now()
+		err := w.poll(ctx, n, min(max(until.Sub(began), 0), pollFor))
 		if err == nil {
 			return &w.Publication, nil
 		}
 		if !refusal.Is(err, refusal.NotPublished) || !c.env.Now().Before(until) {
 			return nil, err
+		}
+		// A question about the latest round is answered at once, and so is any by a node that lies.
+		if pause := min(timing.Retry-c.env.Now().Sub(began), until.Sub(c.env.Now())); pause > 0 {
+			c.env.Sleep(ctx, pause)
 		}
 		// Nearly every round publishes within one poll of its close, and then this costs nothing.
 		if wasClosed && resend != nil {
@@ -105,9 +110,6 @@ type waiter struct {
 func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (err error) {
 	if n == 0 {
 		if w.info, err = w.Round(ctx, 0); err != nil {
-			if refusal.Is(err, refusal.NotPublished) {
-				w.env.Sleep(ctx, min(wait, timing.Retry))
-			}
 			return err
 		}
 		n = w.info.Round
@@ -116,7 +118,7 @@ func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (
 		// round has none, the request for its manifest will say why. An old placement costs
 		// only time, because a download asks again once a shard's replicas have all failed.
 		placement := func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Placement(ctx, n) }
-		if w.info, err = w.roundInfo(ctx, impatientOnce(ctx, w.Cluster, placementWithin, placement)); refusal.Is(err, refusal.Unavailable) {
+		if w.info, err = w.roundInfo(ctx, n, impatientOnce(ctx, w.Cluster, placementWithin, placement)); refusal.Is(err, refusal.Unavailable) {
 			return err
 		}
 	}
@@ -138,9 +140,13 @@ func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, 
 	var mu sync.Mutex
 	info, grace := w.info, pulseGrace<<min(w.moves, 6)
 	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)
+	// An honest node answers when the wait is over, so pulses cannot hold a bank for much longer than that.
+	lastPulse := w.env.Now().Add(wait + timing.Stall)
 	heard := func(p api.Pulse) {
 		mu.Lock()
-		due, roundTrips = w.env.Now().Add(p.Next), lossRoundTrips
+		if now := w.env.Now(); now.Before(lastPulse) {
+			due, roundTrips = now.Add(p.Next), lossRoundTrips
+		}
 		mu.Unlock()
 		w.heed(ctx, p, info)
 	}

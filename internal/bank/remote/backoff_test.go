@@ -27,9 +27,9 @@ func (r *reply) Suspect() bool            { return false }
 func (r *reply) CloseIdle()               {}
 func (r *reply) RoundTrip() time.Duration { return 0 }
 
-func (r *reply) Round(context.Context, round.Number) (*api.RoundInfo, error) {
+func (r *reply) Round(_ context.Context, n round.Number) (*api.RoundInfo, error) {
 	time.Sleep(r.after)
-	info := &api.RoundInfo{Placement: make([]round.ReplicaSet, 1), Nodes: r.nodes}
+	info := &api.RoundInfo{Round: n, Placement: make([]round.ReplicaSet, 1), Nodes: append([]api.Address{{}}, r.nodes...)}
 	info.Key.Residue.Ciphertexts = 1
 	return info, r.err
 }

@@ -15,7 +15,7 @@ import (
 // probe, or 0 if the bank's link has been measured meanwhile, and whether the bank had to wait.
 func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (info *api.RoundInfo, probeBytes int, waited bool, err error) {
 	firstCall := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
-	info, err = c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) {
+	info, err = c.roundInfo(ctx, n, func(node Node) (*api.RoundInfo, error) {
 		if b.Ticket == "" {
 			info, err := firstCall(node)
 			if err != nil {

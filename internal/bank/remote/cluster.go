@@ -132,17 +132,17 @@ func ask[N, T any](ctx context.Context, onAny func(context.Context, func(N) erro
 
 // Round tells where round n's shards are. Round 0 is the latest published.
 func (c *Cluster) Round(ctx context.Context, n round.Number) (*api.RoundInfo, error) {
-	return c.roundInfo(ctx, impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Round(ctx, n) }))
+	return c.roundInfo(ctx, n, impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Round(ctx, n) }))
 }
 
-func (c *Cluster) roundInfo(ctx context.Context, call func(Node) (*api.RoundInfo, error)) (*api.RoundInfo, error) {
+func (c *Cluster) roundInfo(ctx context.Context, n round.Number, call func(Node) (*api.RoundInfo, error)) (*api.RoundInfo, error) {
 	return ask(ctx, c.onAnyNode, func(node Node) (*api.RoundInfo, error) {
 		info, err := call(node)
 		if err != nil {
 			return nil, err
 		}
-		if len(info.Placement) == 0 || len(info.Placement) > info.Key.Residue.Ciphertexts {
-			return nil, errors.New("the node sent an impossible placement")
+		if err := info.Check(n); err != nil {
+			return nil, err
 		}
 		c.learnFrom(node, info.Nodes)
 		c.nodes.prefer(info.Uses)

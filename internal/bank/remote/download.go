@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -16,9 +17,18 @@ var shardBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // Download reads one part of every shard, and gives each to use once its hash
 // matches the manifest. use is called concurrently and must not keep data.
 func (c *Cluster) Download(ctx context.Context, p *Publication, part api.Part, use func(shard int, data []byte) error) error {
+	params, err := residue.New(p.Manifest.Key.Residue)
+	if err != nil {
+		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
+	}
+	ciphertextBytes := params.ShrunkBytes()
+	if part == api.Sum {
+		ciphertextBytes = params.SumBytes()
+	}
 	return c.onShards(ctx, p, func(ctx context.Context, t *transfer, r shardRequest) error {
 		buf := shardBuffers.Get().(*[]byte)
 		defer shardBuffers.Put(buf)
+		*buf = slices.Grow((*buf)[:0], p.Manifest.Span(r.shard).Count*ciphertextBytes)
 		data, err := t.read(ctx, p.Manifest, r, part, *buf)
 		if err != nil {
 			return err

@@ -13,14 +13,31 @@ import (
 // Federation returns what the kit says of the federation.
 func (c *Cluster) Federation() kit.Federation { return c.env.(*network).federation }
 
-// Orders returns the chain of operators' orders, as the nodes give it.
+// Orders returns the chain of operators' orders. It checks each page before it asks for the
+// next, so a node can make it hold nothing that an operator has not signed.
 func (c *Cluster) Orders(ctx context.Context) (orders []*round.SignedOrder, err error) {
-	for {
-		page, err := ask(ctx, c.Any, func(conn *api.Conn) ([]*round.SignedOrder, error) { return conn.Orders(ctx, len(orders)) })
-		if orders = append(orders, page...); err != nil || len(page) < api.OrdersPerPage {
-			return orders, err
+	log, forged := round.NewLog(c.Genesis), 0
+	err = c.Any(ctx, func(conn *api.Conn) error {
+		for {
+			page, err := conn.Orders(ctx, len(orders))
+			if err != nil {
+				return err
+			}
+			for _, signed := range page {
+				if err := log.Add(c.env, signed); err != nil {
+					if forged++; forged < maxDamaged {
+						return refusal.New(refusal.Unavailable, "a node sent a bad log: %v", err)
+					}
+					return err
+				}
+				orders = append(orders, signed)
+			}
+			if len(page) < api.OrdersPerPage {
+				return nil
+			}
 		}
-	}
+	})
+	return orders, err
 }
 
 // CheckAbandoned returns a node's refusal of round n as it is, unless it says Abandoned

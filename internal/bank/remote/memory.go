@@ -69,7 +69,7 @@ func (c *Cluster) learnFrom(node Node, addresses []api.Address) {
 		return
 	}
 	from := c.nodes.nameOf(node)
-	up := slices.DeleteFunc(slices.Clone(addresses), func(a api.Address) bool { return a.Down })
+	up := slices.DeleteFunc(slices.Clone(addresses), func(a api.Address) bool { return a.Down || !isPlausible(a) })
 	if from == "" || len(up) == 0 {
 		return
 	}

@@ -26,7 +26,7 @@ func (c *Cluster) Shapes(ctx context.Context) ([]round.OrderedShape, error) {
 	if err != nil {
 		return nil, err
 	}
-	return round.ReadShapes(c.Credentials(), c.Genesis, orders)
+	return round.ShapesIn(orders)
 }
 
 // Origin reads how a model began from the signed orders. c must be the first model's.

@@ -42,7 +42,7 @@ func (l *nodeList) learn(addresses []api.Address) {
 	defer l.mu.Unlock()
 	for _, a := range addresses {
 		switch known := l.byName[a.Name]; {
-		case !strings.HasPrefix(a.URL, "https://"):
+		case !isPlausible(a):
 		case known == nil:
 			l.add(a)
 		case known.URL == a.URL:
@@ -61,7 +61,7 @@ func (l *nodeList) addFallbacks(addresses []api.Address) {
 	defer l.mu.Unlock()
 	for _, a := range addresses {
 		switch known := l.byName[a.Name]; {
-		case !strings.HasPrefix(a.URL, "https://"):
+		case !isPlausible(a):
 		case known == nil:
 			a.Down = true // until a node says that it is up
 			l.add(a)
@@ -71,7 +71,16 @@ func (l *nodeList) addFallbacks(addresses []api.Address) {
 	}
 }
 
+func isPlausible(a api.Address) bool {
+	const maxURLBytes = 1024
+	return strings.HasPrefix(a.URL, "https://") && len(a.URL) <= maxURLBytes && len(a.Name) <= round.MaxNameBytes
+}
+
+// add does nothing once the list is full, since a node could invent new names in every answer.
 func (l *nodeList) add(a api.Address) {
+	if len(l.order) >= api.MaxNodes {
+		return
+	}
 	l.order = slices.Insert(l.order, l.env.IntN(len(l.order)+1), a.Name)
 	l.byName[a.Name] = &knownNode{Address: a, firstURL: a.URL}
 }

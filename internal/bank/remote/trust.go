@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// maxNoticePages keeps a node that lies from feeding a bank notices for ever.
-const maxNoticePages = 100
+// maxBareManifestBytes is several times what a thousand shards and a thousand vouchers take.
+const maxBareManifestBytes = 4 << 20
 
 // Pinned is what a kit holds the cluster to.
 type Pinned struct {
@@ -65,12 +64,17 @@ type forgery struct{ error }
 // verify believes new notices only once the manifest that names them has passed
 // with those very notices. Otherwise one node could make a bank distrust the others.
 func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round.Number, detail round.Detail) (*round.Manifest, error) {
-	m, err := round.ParseManifest(encoded)
+	// The list of banks may be long, and grows when it is parsed. So it is read only once two nodes vouch for it.
+	bare := round.Shorten(encoded, round.Bare)
+	if len(bare) > maxBareManifestBytes {
+		return nil, forgery{fmt.Errorf("the manifest of round %d is impossibly long", n)}
+	}
+	m, err := round.ParseManifest(bare)
 	if err != nil {
 		return nil, forgery{err}
 	}
-	if m.Federation != c.Genesis || m.Round != n || m.Detail > detail {
-		return nil, forgery{fmt.Errorf("asked for round %d, and got part of its manifest or another's", n)}
+	if m.Federation != c.Genesis || m.Round != n {
+		return nil, forgery{fmt.Errorf("asked for round %d, and got another's manifest", n)}
 	}
 	known, learnt := c.Notices(), []round.Notice(nil)
 	if m.Notices != c.Genesis && !known.Has(m.Notices) {
@@ -85,6 +89,12 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 	if _, err := m.CheckVouchers(c.env, known.Revoked, m.OpenedAt); err != nil {
 		return nil, forgery{err}
 	}
+	if m, err = round.ParseManifest(encoded); err != nil {
+		return nil, forgery{err}
+	}
+	if m.Detail > detail {
+		return nil, forgery{fmt.Errorf("asked for round %d, and got only part of its manifest", n)}
+	}
 	if learnt != nil {
 		c.Remember(learnt...)
 	}
@@ -92,17 +102,16 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 }
 
 func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) ([]round.Notice, error) {
-	var orders []*round.SignedOrder
-	for range maxNoticePages {
-		page, err := node.Notices(ctx, len(orders))
-		if err != nil {
-			return nil, err
+	var failure error
+	notices, err := round.ReadNotices(c.env, c.Genesis, until, func(after int) (page []*round.SignedOrder) {
+		if page, failure = node.Notices(ctx, after); failure != nil {
+			return nil
 		}
-		if orders = append(orders, page...); len(page) < api.OrdersPerPage {
-			break
-		}
+		return page
+	})
+	if failure != nil {
+		return nil, failure
 	}
-	notices, err := round.ReadNotices(c.env, c.Genesis, orders, until)
 	if err != nil {
 		return nil, forgery{err}
 	}

@@ -92,7 +92,7 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 
 // Begin asks whether the bank may upload to round n with this key and weight.
 func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
-	return c.roundInfo(ctx, func(node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
+	return c.roundInfo(ctx, n, func(node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
 }
 
 // Resend gives the replicas of an unpublished round whichever pieces of a
@@ -127,7 +127,7 @@ func ReceiptIn(err error) (*api.Receipt, bool) {
 // holds a node's buffer meanwhile, and many slow banks would otherwise take them all.
 func (s *uploader) window() window {
 	info := s.info.Load()
-	largest := min(uploadWindowPerNode*len(info.Nodes), maxUploadWindow)
+	largest := min(uploadWindowPerNode*max(len(info.Nodes), 1), maxUploadWindow)
 	size := float64(min(forDistance(firstUploadWindow, s.nodes.roundTrip()), max(largest/2, firstUploadWindow)))
 	if s.UplinkMBS > 0 && info.UpdateBytes > 0 {
 		pieceMB := float64(info.UpdateBytes) / 1e6 / float64(len(info.Placement))

@@ -48,7 +48,8 @@ func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ti
 func (c *Conn) put(ctx context.Context, path string, header http.Header, piece [][]byte) (Acks, error) {
 	var answer Acks
 	header.Set("Content-Type", "application/octet-stream")
-	err := c.Do(ctx, transport.Request{Method: http.MethodPut, Path: path, Body: piece, Header: header}, readJSON(&answer))
+	request := transport.Request{Method: http.MethodPut, Path: path, Body: piece, Header: header}
+	err := c.Do(ctx, request, readJSONUpTo(maxAcksBytes, &answer))
 	return answer, err
 }
 
@@ -63,7 +64,7 @@ func (c *Conn) Probe(ctx context.Context, n round.Number, padding []byte) (answe
 func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error) {
 	var answer Acks
 	path := fmt.Sprintf("/v1/rounds/%d/shards/%d/acks/%s", n, shard, hash)
-	err := c.Do(ctx, transport.Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}, readJSON(&answer))
+	err := c.Do(ctx, transport.Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}, readJSONUpTo(maxAcksBytes, &answer))
 	return answer.Acks, err
 }
 
@@ -102,8 +103,7 @@ func (c *Conn) AwaitManifest(ctx context.Context, n round.Number, detail round.D
 
 // Notices asks for a page of the orders that banks need, skipping the first after of them.
 func (c *Conn) Notices(ctx context.Context, after int) ([]*round.SignedOrder, error) {
-	page, err := callFor[[]*round.SignedOrder](ctx, c, http.MethodGet, fmt.Sprintf("/v1/notices?after=%d", after), nil)
-	return *page, err
+	return c.getOrders(ctx, fmt.Sprintf("/v1/notices?after=%d", after))
 }
 
 // Complain files a bank's complaint about a round.
@@ -120,7 +120,15 @@ const (
 	Sum       Part = "sum"
 )
 
-// Shard reads a published file, into buf if it fits.
-func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) ([]byte, error) {
-	return c.get(ctx, fmt.Sprintf("/v1/rounds/%d/shards/%d/%s", n, shard, part), buf)
+// Shard reads a published file. If buf is not nil it reads into that, and refuses a file that does not fit.
+func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) (data []byte, err error) {
+	request := transport.Request{Method: http.MethodGet, Path: fmt.Sprintf("/v1/rounds/%d/shards/%d/%s", n, shard, part)}
+	err = c.Do(ctx, request, func(resp *http.Response) error {
+		if buf != nil && resp.ContentLength > int64(cap(buf)) {
+			return fmt.Errorf("a shard of %d bytes is longer than the manifest allows", resp.ContentLength)
+		}
+		data, err = readAll(resp, buf)
+		return err
+	})
+	return data, err
 }

@@ -4,20 +4,20 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
-const (
-	maxProblemBytes = 1 << 20
-	maxMessageBytes = 64 << 20
-)
+var errTrickle = errors.New("the answer came too slowly")
 
 // Conn makes the protocol's calls on one node. A call ends in an answer, a
 // *refusal.Error, or any other error, which means that the outcome is unknown.
@@ -47,7 +47,10 @@ func (c *Conn) Do(ctx context.Context, r transport.Request, read func(*http.Resp
 	if c.Model != "" {
 		r.Path = ModelsPath + c.Model + strings.TrimPrefix(r.Path, "/v1")
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	return c.Conn.Do(ctx, r, func(resp *http.Response) error {
+		defer time.AfterFunc(answerTime(resp.ContentLength), func() { cancel(errTrickle) }).Stop()
 		if resp.StatusCode >= http.StatusMultipleChoices {
 			return readProblem(resp)
 		}
@@ -77,14 +80,34 @@ func (c *Conn) Call(ctx context.Context, method, path string, in, out any) error
 	return c.Do(ctx, r, readJSON(out))
 }
 
-func readJSON(out any) func(*http.Response) error {
+func readJSON(out any) func(*http.Response) error { return readJSONUpTo(maxAnswerBytes, out) }
+
+func readJSONUpTo(limit int64, out any) func(*http.Response) error {
 	return func(resp *http.Response) error {
-		body, err := io.ReadAll(io.LimitReader(resp.Body, maxMessageBytes))
+		body, err := io.ReadAll(io.LimitReader(resp.Body, limit))
 		if err != nil || out == nil {
 			return err
 		}
 		return json.Unmarshal(body, out)
 	}
+}
+
+// getLarge asks for an answer that grows with the federation.
+func getLarge[T any](ctx context.Context, c *Conn, path string) (*T, error) {
+	answer := new(T)
+	request := transport.Request{Method: http.MethodGet, Path: path}
+	return answer, c.Do(ctx, request, readJSONUpTo(maxMessageBytes, answer))
+}
+
+// getOrders asks for one page of orders. Decoding into an array drops whatever is beyond a page.
+func (c *Conn) getOrders(ctx context.Context, path string) ([]*round.SignedOrder, error) {
+	page, err := getLarge[[OrdersPerPage]json.RawMessage](ctx, c, path)
+	orders := []*round.SignedOrder{}
+	for i := 0; err == nil && i < len(page) && page[i] != nil; i++ {
+		orders = append(orders, new(round.SignedOrder))
+		err = json.Unmarshal(page[i], orders[i])
+	}
+	return orders, err
 }
 
 // callFor is Call for an answer of type T, which is never nil.

@@ -45,7 +45,7 @@ type Rejection struct {
 // Poll asks a node for its calls to this key holder. It may wait up to PollWait for some.
 func (c *Conn) Poll(ctx context.Context, wait bool) (calls Calls, err error) {
 	path := fmt.Sprint("/v1/holder/calls?wait=", wait)
-	if err = c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path, Quiet: PollWait}, readJSON(&calls)); err != nil {
+	if err = c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path, Quiet: PollWait}, readJSONUpTo(maxMessageBytes, &calls)); err != nil {
 		return Calls{}, err
 	}
 	return calls, nil

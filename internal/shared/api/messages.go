@@ -4,11 +4,14 @@
 package api
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
@@ -97,6 +100,20 @@ type RoundInfo struct {
 	Wait bool `json:"wait,omitempty"`
 	// ProbeBytes is the size of a probe, by which a busy cluster measures the bank's link.
 	ProbeBytes int `json:"probe_bytes,omitempty"`
+}
+
+// Check refuses an answer about round n that no honest node would give. Round 0 is the latest.
+func (r *RoundInfo) Check(n round.Number) error {
+	ciphertexts := r.Key.Residue.Ciphertexts
+	switch {
+	case r.Round == 0 || n != 0 && r.Round != n:
+		return fmt.Errorf("asked about round %d, and was told of round %d", n, r.Round)
+	case len(r.Placement) == 0 || len(r.Placement) > min(ciphertexts, round.MaxShards) || ciphertexts > residue.MaxCiphertexts:
+		return errors.New("the node sent an impossible placement")
+	case len(r.Nodes) == 0 || len(r.Nodes) > MaxNodes:
+		return errors.New("the node sent an impossible list of nodes")
+	}
+	return nil
 }
 
 // Span returns the ciphertexts of a shard.

@@ -30,7 +30,7 @@ type Outcome struct {
 
 // Overview asks for the node's overview of the cluster.
 func (c *Conn) Overview(ctx context.Context) (*Overview, error) {
-	return callFor[Overview](ctx, c, http.MethodGet, "/v1/overview", nil)
+	return getLarge[Overview](ctx, c, "/v1/overview")
 }
 
 // Order asks where the chain of orders ends, signs the next order and gives it. If
@@ -49,13 +49,12 @@ func (c *Conn) Order(ctx context.Context, operator round.Signer, what round.Inst
 
 // Orders asks for a page of the chain, skipping the first after orders.
 func (c *Conn) Orders(ctx context.Context, after int) ([]*round.SignedOrder, error) {
-	page, err := callFor[[]*round.SignedOrder](ctx, c, http.MethodGet, fmt.Sprintf("/v1/orders?after=%d", after), nil)
-	return *page, err
+	return c.getOrders(ctx, fmt.Sprintf("/v1/orders?after=%d", after))
 }
 
 // Snapshot asks for the settings, the roster, the revocations and the retained rounds.
 func (c *Conn) Snapshot(ctx context.Context) (*round.Snapshot, error) {
-	return callFor[round.Snapshot](ctx, c, http.MethodGet, "/v1/ledger", nil)
+	return getLarge[round.Snapshot](ctx, c, "/v1/ledger")
 }
 
 // Consents asks for the banks' signatures that the node has kept of round n.

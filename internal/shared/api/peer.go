@@ -47,10 +47,10 @@ func (c *Conn) Trial(ctx context.Context, padding []byte) error {
 
 // Activity asks another node what it has seen of the banks.
 func (c *Conn) Activity(ctx context.Context) (*Activity, error) {
-	return callFor[Activity](ctx, c, http.MethodGet, "/v1/peer/activity", nil)
+	return getLarge[Activity](ctx, c, "/v1/peer/activity")
 }
 
 // Holding asks another node what it has whole.
 func (c *Conn) Holding(ctx context.Context) (*round.Holding, error) {
-	return callFor[round.Holding](ctx, c, http.MethodGet, "/v1/peer/holding", nil)
+	return getLarge[round.Holding](ctx, c, "/v1/peer/holding")
 }

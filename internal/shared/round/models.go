@@ -248,12 +248,8 @@ func ReadOrigin(v Verifier, genesis Hash, orders []*SignedOrder, name string) (*
 	return nil, NoSuchModel(name)
 }
 
-// ReadShapes checks a model's chain as ReadLog does, and returns the shapes that it
-// gives the model, the oldest first.
-func ReadShapes(v Verifier, genesis Hash, orders []*SignedOrder) (shapes []OrderedShape, err error) {
-	if _, _, err := ReadLog(v, genesis, orders); err != nil {
-		return nil, err
-	}
+// ShapesIn returns the shapes that a model's chain gives it, the oldest first. The chain must have passed a [Log].
+func ShapesIn(orders []*SignedOrder) (shapes []OrderedShape, err error) {
 	for _, signed := range orders {
 		if o := signed.Peek(); o.Reshape != nil {
 			if err := o.Reshape.verify(); err != nil {

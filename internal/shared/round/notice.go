@@ -13,6 +13,9 @@ import (
 // manifest has a running hash of them, so a bank can tell that it has them all
 // without reading the roster's changes.
 
+// maxNotices keeps a node that lies from feeding a bank the same real notice for ever.
+const maxNotices = 20_000
+
 // Notice is what a bank keeps of such an order.
 type Notice struct {
 	// Hash is the running hash of the notices up to this one.
@@ -45,14 +48,20 @@ func (n Notice) Before(round Number) Notice {
 
 // ReadNotices checks orders, from the first notice on, until their running hash is
 // the one that a manifest names. It ignores those after that, for which no node has vouched.
-func ReadNotices(v Verifier, genesis Hash, orders []*SignedOrder, until Hash) ([]Notice, error) {
+// It asks for a page, by the number of notices before it, only when all of those have passed.
+func ReadNotices(v Verifier, genesis, until Hash, page func(after int) []*SignedOrder) ([]Notice, error) {
 	var notices []Notice
+	var unread []*SignedOrder
 	revoked := Revocations{}
 	for at := genesis; at != until; {
-		if len(notices) == len(orders) {
-			return nil, fmt.Errorf("the %d notices are not those that the manifest names", len(orders))
+		if len(unread) == 0 {
+			unread = page(len(notices))
 		}
-		signed := orders[len(notices)]
+		if len(unread) == 0 || len(notices) == maxNotices {
+			return nil, fmt.Errorf("the %d notices are not those that the manifest names", len(notices))
+		}
+		signed := unread[0]
+		unread = unread[1:]
 		o, _, err := signed.open(v, revoked)
 		if err != nil {
 			return nil, fmt.Errorf("a notice is forged: %w", err)

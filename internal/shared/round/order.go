@@ -116,6 +116,9 @@ func (s *SignedOrder) open(v Verifier, revoked Revocations) (*Order, identity.Id
 	bad := func(format string, args ...any) (*Order, identity.Identity, error) {
 		return nil, identity.Identity{}, refusal.New(refusal.BadRequest, format, args...)
 	}
+	if s == nil {
+		return bad("the order is empty")
+	}
 	if len(s.Text) > maxShapeOrderBytes {
 		return bad("an order may have at most %d bytes; share fewer tensors, or give them shorter names", maxShapeOrderBytes)
 	}
@@ -205,23 +208,44 @@ type Action struct {
 	Hash     Hash      `json:"hash"`
 }
 
-// ReadLog checks that orders form one chain from the genesis, and that each was
-// signed by an operator who had not been revoked. It needs no roster, so a bank can do it.
-func ReadLog(v Verifier, genesis Hash, orders []*SignedOrder) ([]Action, Revocations, error) {
-	log, at, revoked := []Action{}, Position{Hash: genesis}, Revocations{}
-	for _, signed := range orders {
-		o, _, err := signed.open(v, revoked)
-		if err == nil && o.After != at {
-			err = fmt.Errorf("it does not follow order %d", at.Count)
-		}
-		if err != nil {
-			return nil, nil, refusal.New(refusal.VerificationFailed, "order %d of the log is forged (%v); tell the other banks and operators", at.Count+1, err)
-		}
-		if r, ok := o.revocation(); ok && !revoked.covers(r, o.At) {
-			revoked[r] = o.At
-		}
-		at = Position{o.Sequence(), signed.Hash()}
-		log = append(log, Action{at.Count, o.Time, o.Operator, o.String(), at.Hash})
+// Log is a chain of orders that has been checked as far as it goes.
+type Log struct {
+	Actions []Action
+	Revoked Revocations
+	end     Position
+}
+
+// NewLog returns the log of a federation before its first order.
+func NewLog(genesis Hash) *Log {
+	return &Log{Actions: []Action{}, Revoked: Revocations{}, end: Position{Hash: genesis}}
+}
+
+// Add checks that an order comes next in the chain, and that it was signed by an operator
+// who had not been revoked. It needs no roster, so a bank can do it.
+func (l *Log) Add(v Verifier, signed *SignedOrder) error {
+	o, _, err := signed.open(v, l.Revoked)
+	if err == nil && o.After != l.end {
+		err = fmt.Errorf("it does not follow order %d", l.end.Count)
 	}
-	return log, revoked, nil
+	if err != nil {
+		return refusal.New(refusal.VerificationFailed,
+			"order %d of the log is forged (%v); tell the other banks and operators", l.end.Count+1, err)
+	}
+	if r, ok := o.revocation(); ok && !l.Revoked.covers(r, o.At) {
+		l.Revoked[r] = o.At
+	}
+	l.end = Position{o.Sequence(), signed.Hash()}
+	l.Actions = append(l.Actions, Action{l.end.Count, o.Time, o.Operator, o.String(), l.end.Hash})
+	return nil
+}
+
+// ReadLog adds all the orders to a new [Log].
+func ReadLog(v Verifier, genesis Hash, orders []*SignedOrder) ([]Action, Revocations, error) {
+	log := NewLog(genesis)
+	for _, signed := range orders {
+		if err := log.Add(v, signed); err != nil {
+			return nil, nil, err
+		}
+	}
+	return log.Actions, log.Revoked, nil
 }

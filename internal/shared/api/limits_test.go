@@ -1,0 +1,67 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// trickle answers every request with spaces, ten a second and without end.
+type trickle struct{ request *http.Request }
+
+func (trickle) RoundTrip(r *http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: 1 << 20, Body: trickle{r}}, nil
+}
+
+func (t trickle) Read(p []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return copy(p, " "), t.request.Context().Err()
+}
+
+func (trickle) Close() error { return nil }
+
+func dialTrickle() *Conn {
+	return Dial("https://node", &tls.Config{}, func(http.RoundTripper) http.RoundTripper { return trickle{} })
+}
+
+func TestANodeCannotHoldACallWithAByteNowAndThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := dialTrickle().Status(t.Context()); !errors.Is(err, errTrickle) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAShardMustFitItsBuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := dialTrickle().Shard(t.Context(), 1, 0, Aggregate, make([]byte, 1000)); err == nil || errors.Is(err, errTrickle) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestImpossibleAnswersAboutARoundAreRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*RoundInfo){
+		"":                     func(*RoundInfo) {},
+		"another round":        func(r *RoundInfo) { r.Round++ },
+		"no nodes":             func(r *RoundInfo) { r.Nodes = nil },
+		"too many nodes":       func(r *RoundInfo) { r.Nodes = make([]Address, MaxNodes+1) },
+		"no shards":            func(r *RoundInfo) { r.Placement = nil },
+		"too many shards":      func(r *RoundInfo) { r.Placement = make([]round.ReplicaSet, round.MaxShards+1) },
+		"too few ciphertexts":  func(r *RoundInfo) { r.Key.Residue.Ciphertexts = 1 },
+		"too many ciphertexts": func(r *RoundInfo) { r.Key.Residue.Ciphertexts = residue.MaxCiphertexts + 1 },
+	} {
+		info := RoundInfo{Round: 7, Nodes: make([]Address, 3), Placement: make([]round.ReplicaSet, 2)}
+		info.Key.Residue.Ciphertexts = 5000
+		spoil(&info)
+		if err := info.Check(7); (err == nil) != (name == "") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
