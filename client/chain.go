@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
@@ -17,11 +15,12 @@ import (
 )
 
 const (
-	// linksAtOnce is how many manifests are fetched side by side when a bank has missed rounds.
-	linksAtOnce = 16
 	// keptWitnesses is how many manifests a bank keeps with their vouchers, to prove a
 	// fork with. Of older ones it keeps only the hash.
 	keptWitnesses = 16
+	// keptRounds is how many of those hashes it keeps, and how many receipts. An older
+	// round is still held to what the bank saw, because the chain leads back to it.
+	keptRounds = 256
 )
 
 // checkChain makes sure that m lies on one chain with the rounds that this bank has
@@ -66,18 +65,23 @@ func (b *Bank) witness(ctx context.Context, n round.Number) (*round.Manifest, er
 // followBack follows the chain from later back to round n, whose manifest is earlier
 // or, if that is nil, the one on record.
 func (b *Bank) followBack(ctx context.Context, later *round.Manifest, n round.Number, earlier *round.Manifest) error {
-	for fetched := map[round.Number]*round.Manifest{}; later.Previous > n; {
-		if fetched[later.Previous] == nil {
-			var err error
-			if fetched, err = b.fetchLinks(ctx, later.Previous, n); err != nil {
-				return err
-			}
+	for {
+		link, ok := later.LinkTowards(n)
+		if !ok || link.Round == n {
+			break
 		}
-		link := fetched[later.Previous]
-		if err := b.compare(later, link.Round, link.Hash(), link); err != nil {
+		linked, err := b.cluster.Manifest(ctx, link.Round, round.Bare, 0)
+		if refusal.Is(err, refusal.Abandoned, refusal.NotPublished) {
+			return refusal.New(refusal.VerificationFailed,
+				"the chain of manifests leads to round %d, which the cluster denies (%v); tell the operator", link.Round, err)
+		}
+		if err == nil {
+			err = b.compare(later, linked.Round, linked.Hash(), linked)
+		}
+		if err != nil {
 			return err
 		}
-		later = link
+		later = linked
 	}
 	if earlier != nil {
 		return b.compare(later, n, earlier.Hash(), earlier)
@@ -89,36 +93,17 @@ func (b *Bank) followBack(ctx context.Context, later *round.Manifest, n round.Nu
 	return b.compare(later, n, *hash, nil)
 }
 
-// fetchLinks fetches the manifest of round last, and on the chance that they will be
-// needed some before it, down to but not including round after.
-func (b *Bank) fetchLinks(ctx context.Context, last, after round.Number) (map[round.Number]*round.Manifest, error) {
-	links := make([]*round.Manifest, min(linksAtOnce, last-after))
-	errs := make([]error, len(links))
-	var wg sync.WaitGroup
-	for i := range links {
-		wg.Go(func() { links[i], errs[i] = b.cluster.Manifest(ctx, last-round.Number(i), round.Bare, 0) })
-	}
-	wg.Wait()
-	fetched := map[round.Number]*round.Manifest{}
-	for i, link := range links {
-		if errs[i] == nil {
-			fetched[link.Round] = link
-		}
-	}
-	if refusal.Is(errs[0], refusal.Abandoned, refusal.NotPublished) {
-		return nil, refusal.New(refusal.VerificationFailed, "the chain of manifests leads to round %d, which the cluster denies (%v); tell the operator", last, errs[0])
-	}
-	return fetched, errs[0]
-}
-
 // compare refuses a manifest that contradicts an earlier round, and keeps the proof.
 func (b *Bank) compare(later *round.Manifest, n round.Number, hash round.Hash, earlier *round.Manifest) (err error) {
-	contradiction := later.Contradicts(n, hash)
-	if contradiction == "" {
-		return nil
-	}
 	if earlier == nil {
 		earlier, err = b.state.witness(n)
+	}
+	contradiction := later.Contradicts(n, hash)
+	if contradiction == "" && earlier != nil {
+		contradiction = later.ContradictsManifest(earlier)
+	}
+	if contradiction == "" {
+		return err
 	}
 	proof := "This bank no longer has the earlier manifest to prove it"
 	if earlier != nil {
@@ -161,12 +146,7 @@ func (d stateDir) keepManifest(m *round.Manifest) error {
 	if _, err := writeOnce(d.recordPath(witnessesDir, m.Round), new(bare(m))); err != nil {
 		return err
 	}
-	files, err := d.files(witnessesDir, ".json")
-	rounds := slices.Sorted(maps.Values(files))
-	for _, n := range rounds[:max(len(rounds)-keptWitnesses, 0)] {
-		_ = os.Remove(d.recordPath(witnessesDir, n)) // if it stays, the next fetch tries again
-	}
-	return err
+	return errors.Join(d.keepNewest(witnessesDir, keptWitnesses), d.keepNewest(resultsDir, keptRounds))
 }
 
 // notices returns every notice that this bank has ever accepted.

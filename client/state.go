@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,8 +22,8 @@ import (
 // to what it said before:
 //
 //	outbox/ROUND-UPLOAD.bin, .json   ciphertext, until its round is over
-//	receipts/ROUND.json              every receipt
-//	results/ROUND.json               the hash of every manifest that it has accepted
+//	receipts/ROUND.json              its last 256 receipts
+//	results/ROUND.json               the hashes of the last 256 manifests that it has accepted
 //	witnesses/ROUND.json             the last few of those manifests, with their vouchers
 //	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
@@ -109,6 +111,16 @@ func (d stateDir) files(folder, suffix string) (map[string]round.Number, error) 
 	return rounds, nil
 }
 
+// keepNewest deletes the records in a folder but those of its highest rounds.
+func (d stateDir) keepNewest(folder string, count int) error {
+	files, err := d.files(folder, ".json")
+	rounds := slices.Sorted(maps.Values(files))
+	for _, n := range rounds[:max(len(rounds)-count, 0)] {
+		_ = os.Remove(d.recordPath(folder, n)) // if it stays, the next call tries again
+	}
+	return err
+}
+
 // highestRound returns the highest round that has a record in a folder, or 0.
 func (d stateDir) highestRound(folder string) (highest round.Number, err error) {
 	files, err := d.files(folder, ".json")
@@ -148,7 +160,7 @@ func (d stateDir) keepReceipt(r *api.Receipt, sentAt time.Time) error {
 	if first.Entry != r.Entry {
 		return refusal.New(refusal.VerificationFailed, "the cluster has given this bank two different receipts for round %d; tell the operator", r.Round)
 	}
-	return nil
+	return d.keepNewest(receiptsDir, keptRounds)
 }
 
 // checkResult refuses a manifest hash that is not the one accepted for round n.

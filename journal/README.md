@@ -17,6 +17,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |
 | [paused-at-the-close](paused-at-the-close.md) | why the slowest banks lost two seconds more than the election took |
+| [catching-up](catching-up.md) | shortcuts in the chain of manifests, and limits on what a node may send a bank |
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [structure](structure.md) | the restructuring as a whole, and why the code did not shrink |
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |

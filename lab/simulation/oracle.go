@@ -270,6 +270,7 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers, KeySums: r.KeySums,
 		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results,
+		Shortcuts: round.ShortcutsOf(r.Number, before.Latest, before.LatestLinks),
 	}
 	for _, bank := range slices.Sorted(maps.Keys(h.entries)) {
 		m.Banks, m.TotalWeight = append(m.Banks, h.entries[bank]), m.TotalWeight+h.entries[bank].Weight

@@ -15,10 +15,20 @@ func (m *Manifest) Contradicts(earlier Number, hash Hash) string {
 		return fmt.Sprintf("round %d has two different results", m.Round)
 	case m.Round > earlier && m.Previous < earlier:
 		return fmt.Sprintf("round %d leaves out round %d, which was published", m.Round, earlier)
-	case m.Previous == earlier && m.PreviousManifest != hash:
+	case slices.ContainsFunc(m.Links(), func(l Link) bool { return l.Round == earlier && l.Manifest != hash }):
 		return fmt.Sprintf("round %d follows another result for round %d", m.Round, earlier)
 	}
 	return ""
+}
+
+// ContradictsManifest is Contradicts for a caller who has the earlier manifest itself. It also
+// checks the shortcuts, so the banks that fetch every round vouch for them to those that were away.
+func (m *Manifest) ContradictsManifest(earlier *Manifest) string {
+	contradiction := m.Contradicts(earlier.Round, earlier.Hash())
+	if contradiction == "" && m.Previous == earlier.Round && !slices.Equal(m.Shortcuts, ShortcutsOf(m.Round, m.Previous, earlier.Links())) {
+		return fmt.Sprintf("round %d follows round %d, but names other rounds before it", m.Round, earlier.Round)
+	}
+	return contradiction
 }
 
 // Fork is proof that nodes have vouched for two histories. Any kit can check it.
@@ -56,7 +66,7 @@ func (f Fork) Check(v Verifier, federation Hash) (Verdict, error) {
 	if err := errors.Join(earlierErr, laterErr); err != nil {
 		return verdict, err
 	}
-	if verdict.Contradiction = later.Contradicts(earlier.Round, earlier.Hash()); verdict.Contradiction == "" {
+	if verdict.Contradiction = later.ContradictsManifest(earlier); verdict.Contradiction == "" {
 		return verdict, errors.New("the two manifests do not contradict each other")
 	}
 	verdict.Both = slices.DeleteFunc(slices.Clone(verdict.Earlier), func(n NodeName) bool { return !slices.Contains(verdict.Later, n) })

@@ -20,6 +20,7 @@ type Manifest struct {
 	Round            Number    `json:"round"`
 	Previous         Number    `json:"previous"`
 	PreviousManifest Hash      `json:"previous_manifest"`
+	Shortcuts        []Link    `json:"shortcuts,omitempty"`
 	Key              Key       `json:"key"`
 	OpenedAt         time.Time `json:"opened_at"`
 	ClosedAt         time.Time `json:"closed_at"`
@@ -53,6 +54,7 @@ func (s *State) ManifestOf(r *Round) *Manifest {
 		Federation: s.Genesis, Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, LargestShare: r.LargestShare,
 		Orders: s.positionAt(orders), Notices: s.noticesAt(orders), Shards: make([]Result, len(r.Placement)),
+		Shortcuts: r.Shortcuts,
 	}
 	copy(m.Shards, r.Results)
 	m.Vouchers, _ = decodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
@@ -119,6 +121,8 @@ func (m *Manifest) check() error {
 		return errors.New("manifest: impossible number of shards")
 	case m.Previous >= m.Round:
 		return errors.New("manifest: the previous round is not an earlier one")
+	case !m.shortcutsLeadBack():
+		return errors.New("manifest: the shortcuts do not lead further and further back")
 	}
 	if err := m.Key.Residue.CheckSum(m.BankCount, m.TotalWeight); err != nil {
 		return fmt.Errorf("manifest: %w", err)

@@ -24,7 +24,7 @@ import (
 // The manifest's hash covers the first two. So a copy may lack the last sections
 // and still be checked, and copies with different vouchers have one hash.
 const (
-	manifestMagic = "SSM3"
+	manifestMagic = "SSM4"
 	resultBytes   = 32 + 32 + 16
 	minEntryBytes = 1 + 8 + 12 + 32 + 16
 	minBankBytes  = 2 + 1 + 12
@@ -96,6 +96,10 @@ func (m *Manifest) statement() []byte {
 	for _, h := range []Hash{m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details} {
 		b = append(b, h[:]...)
 	}
+	b = append(b, byte(len(m.Shortcuts)))
+	for _, link := range m.Shortcuts {
+		b = append(binary.BigEndian.AppendUint64(b, uint64(link.Round)), link.Manifest[:]...)
+	}
 	// These are plain values, which always encode.
 	literal, _ := json.Marshal(keyFormat{&m.Key.Residue, m.Key.Holders})
 	return append(append(b, m.Key.ID[:]...), literal...)
@@ -109,6 +113,9 @@ func (m *Manifest) decodeStatement(b []byte) (shards int, err error) {
 	terms := d.terms()
 	m.Quorum, m.LargestShare, m.BankCount, shards = terms.Quorum, terms.LargestShare, d.uint32(), d.uint32()
 	m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details = d.hash(), d.hash(), d.hash(), d.hash(), d.hash()
+	for range d.take(1)[0] {
+		m.Shortcuts = append(m.Shortcuts, Link{Number(d.uint64()), d.hash()})
+	}
 	m.Key.ID = KeyID(d.take(len(KeyID{})))
 	format := keyFormat{Literal: &m.Key.Residue}
 	err = json.Unmarshal(d.rest, &format)
@@ -202,7 +209,7 @@ func ParseManifest(b []byte) (m *Manifest, err error) {
 	m = &Manifest{Detail: Bare}
 	shards, err := m.decodeStatement(d.section())
 	results := &decoder{rest: d.section()}
-	if err != nil || len(results.rest) != shards*resultBytes {
+	if err != nil || shards > MaxShards || len(results.rest) != shards*resultBytes {
 		return nil, fmt.Errorf("manifest: the statement is damaged, or has another number of shards: %v", err)
 	}
 	for range shards {

@@ -73,7 +73,7 @@ func (s *State) open(c *Change, now time.Time) error {
 		Number: c.Head.Newest, Phase: Open, Key: set.Key, Quorum: set.Quorum, LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
 		Previous: c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
-	r.Banks = s.banksIn(r.Number)
+	r.Banks, r.Shortcuts = s.banksIn(r.Number), ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
 	r.Groups, r.Placement = PlaceGroups(c.Head.Nodes, r.Banks, set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
 	r.GroupBanks = make([]int, len(r.Groups))
 	for _, m := range s.Members {
@@ -111,7 +111,7 @@ func (s *State) publish(r *Round, clock Clock) (*Change, error) {
 	}
 	published.Vouchers = encodeVouchers(vouchers, results)
 	published.Manifest, published.BanksIn, published.TotalWeight = m.Hash(), len(m.Banks), m.TotalWeight
-	c.Head.Latest, c.Head.LatestManifest = r.Number, published.Manifest
+	c.Head.Latest, c.Head.LatestManifest, c.Head.LatestLinks = r.Number, published.Manifest, m.Links()
 	if s.isOpeningDue(clock) {
 		// In the same step, so that whoever has read round r finds r+1 open.
 		if err := s.open(c, clock.Now); err != nil {

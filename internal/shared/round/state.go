@@ -47,6 +47,8 @@ type Head struct {
 	// Latest is the highest round ever published, and LatestManifest its hash.
 	Latest         Number `json:"latest"`
 	LatestManifest Hash   `json:"latest_manifest"`
+	// LatestLinks are the links of that manifest. Their number grows only with the logarithm of the round.
+	LatestLinks []Link `json:"latest_links,omitempty"`
 	// RestoredAt is the first round after the last restore from a backup.
 	RestoredAt Number `json:"restored_at,omitempty"`
 }
@@ -151,6 +153,8 @@ type Round struct {
 	// Previous and PreviousManifest chain this round to the last one published.
 	Previous         Number `json:"previous"`
 	PreviousManifest Hash   `json:"previous_manifest"`
+	// Shortcuts lead further back along that chain.
+	Shortcuts []Link `json:"shortcuts,omitempty"`
 	// Heaviest is the largest weight that may have been too large a share when it was receipted.
 	Heaviest uint64 `json:"heaviest,omitempty"`
 	// Orders is how many orders there were at the close.

@@ -67,6 +67,7 @@ func signedVectors(h round.Header, entry round.Entry, pieces []round.Hash) []str
 		Key: round.Key{ID: h.Key, Residue: residue.Literal{Ciphertexts: 2}}, Quorum: 2, LargestShare: 60, TotalWeight: 2000,
 		Orders: round.Position{Hash: federation}, Notices: federation, Shards: []round.Result{result, result}, Banks: []round.Entry{entry, second},
 	}
+	m.Shortcuts = []round.Link{{Round: 4, Manifest: previous}}
 	m.Seal()
 	voucher := must.Get(round.Vouch(echo{}, m.Statement(), map[int]round.Result{1: result}))
 	return []string{

@@ -301,8 +301,10 @@ class SecondBank:
         """Follow the chain back to the last round that was fetched. This bank fetches rounds in order."""
         link, last = manifest, self.last_fetched
         while last and link.round > last.round:
-            earlier = self._manifest(link.previous_round, "detail=bare")
-            require(earlier.hash == link.previous_hash, "the chain of manifests is broken")
+            links = [(link.previous_round, link.previous_hash), *link.shortcuts]
+            number, wanted = min((each for each in links if each[0] >= last.round), default=links[0])
+            earlier = self._manifest(number, "detail=bare")
+            require(earlier.hash == wanted, "the chain of manifests is broken")
             link = earlier
         require(last is None or link.hash == last.hash, "the cluster has changed a round that was fetched")
         self.last_fetched = manifest

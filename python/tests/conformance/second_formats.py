@@ -93,7 +93,7 @@ class Manifest:
 
     def __init__(self, data: bytes):
         whole = Reader(data)
-        require(whole.take(4) == b"SSM3", "this is not a manifest")
+        require(whole.take(4) == b"SSM4", "this is not a manifest")
         self.statement, results = whole.after_length(), whole.after_length()
         self.hash = hash_of(data[: len(data) - whole.left])
         self._read_statement(Reader(self.statement))
@@ -109,6 +109,7 @@ class Manifest:
         self.terms, self.bank_count, self.shards = Terms(r.number(4), r.number(1)), r.number(4), r.number(4)
         self.previous_hash, self.orders_hash, self.notices_hash = r.take(32), r.take(32), r.take(32)
         self.banks_hash, self.details_hash = r.take(32), r.take(32)
+        self.shortcuts = [(r.number(8), r.take(32)) for _ in range(r.number(1))]
         self.key_id, self.format_json = r.take(16), r.take(r.left)
 
     def _read_vouchers(self, r: Reader) -> list[Voucher]:

@@ -1,0 +1,32 @@
+# A bank that was away, and what a bank believes of a node's answer
+
+## The problem
+
+An independent check played 3,000 rounds, and then let a bank fetch that had seen only the first. It took 137 s, and the status named
+the bank as a flooder. The bank followed the chain with a call for each manifest, and so met the limit of 20 calls a second. Its state
+folder also grew by two files a round, to 25 MB.
+
+The same check made a bank panic with one null order, hang with an empty list of nodes, and hold a gigabyte of unsigned orders.
+
+## Catching up
+
+| option | cost for 3,000 rounds | verdict |
+| --- | --- | --- |
+| a call for a page of manifests | the nodes read and parse 3,000 archived manifests: 90 MB with 300 banks and 2 GB with 10,000, by their sizes | not built: any bank could order that work again and again |
+| stop following the chain after some distance | nothing | not built: two histories could then be hidden from a bank by keeping it away |
+| shortcuts in each manifest, as in a skip list | at most 13 calls, and at most 12 links of 40 bytes in a manifest | chosen |
+
+The shortcuts of a round follow from the previous manifest alone. So every bank that fetches two rounds in a row checks them, and keeps proof
+if they are false, and the bank that was away can rely on them. They need no new call and no new file, and the code that fetched sixteen
+manifests at once on the chance of needing them is gone.
+
+A bank now keeps its last 256 receipts and hashes. It loses no check on results by that, because the chain leads from any hash that it keeps to every older one.
+
+## Bounding answers
+
+Each answer now has a limit on its size and on its time. Orders and notices are checked one by one before the next page is asked for,
+and a manifest's list of banks is parsed only after its vouchers have passed. Looking for the same cause found four more: a node could
+send pulses or a trickle of bytes for ever, invent new nodes in every answer, send 64 MB for any shard, and answer "not yet" at once so that the bank spun.
+
+The earlier reviews missed these because they asked what a lying node could make a bank *accept*. None asked what it could make a bank *spend*,
+and no test ran long enough for a bank to be 256 rounds behind.
