@@ -52,6 +52,9 @@ func (w *Workload) check() error {
 	p.need(within(math.Abs(w.Values.Scale), 0, math.MaxFloat32), "values.scale must be a finite number")
 	p.need(w.Values.Kind != Constant || math.Abs(w.Values.Scale) <= f.Bound,
 		"values.scale must be within federation.bound when every value is the scale")
+	p.need(within(w.Values.Step, 0, math.MaxFloat32), "values.step must not be negative")
+	p.need(w.Values.Step > 0 || len(w.Values.Jumps) == 0, "values.jumps needs values.step")
+	RoundList(w.Values.Jumps).check(&p, "values.jumps: ")
 	oneOf(&p, "arrival.kind", w.Arrival.Kind, Uniform, Front, Back)
 	p.need(within(w.Arrival.Window, 0, maxSeconds), "arrival.window_s must not be negative")
 	p.need(within(w.Arrival.LinkMBs, 0, math.MaxFloat32), "arrival.link_mb_s must not be negative")

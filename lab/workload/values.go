@@ -11,19 +11,29 @@ type Update struct {
 	kind         ValueKind
 	scale, bound float32
 	key          uint64
+	// model is what the values are added to, if the workload has a step.
+	model *commonModel
 }
 
 // Update returns what a bank sends in round n. Version 0 is the ordinary
 // update. A bank that equivocates also sends version 1.
 func (w *Workload) Update(n, bank, version int) Update {
-	u := Update{kind: w.Values.Kind, scale: float32(w.Values.Scale), bound: float32(w.Federation.Bound)}
+	if w.Values.Step > 0 {
+		u := w.draw(Gaussian, w.Values.Step, "own step", n, bank, version)
+		u.model = w.commonModel(n)
+		return u
+	}
+	if w.Values.Kind == AtBound {
+		bank = 0
+	}
+	return w.draw(w.Values.Kind, w.Values.Scale, "values", n, bank, version)
+}
+
+func (w *Workload) draw(kind ValueKind, scale float64, purpose string, index ...int) Update {
+	u := Update{kind: kind, scale: float32(scale), bound: float32(w.Federation.Bound), key: w.Rand(purpose, index...).Uint64()}
 	if float64(u.bound) > w.Federation.Bound {
 		u.bound = math.Nextafter32(u.bound, 0)
 	}
-	if u.kind == AtBound {
-		bank = 0
-	}
-	u.key = w.Rand("values", n, bank, version).Uint64()
 	return u
 }
 
@@ -61,6 +71,11 @@ func (u Update) Fill(dst []float32, first int) {
 	case Constant:
 		for i := range dst {
 			dst[i] = u.clip(u.scale)
+		}
+	}
+	if u.model != nil {
+		for i, common := range u.model.values()[first:][:len(dst)] {
+			dst[i] = u.clip(dst[i] + common)
 		}
 	}
 }

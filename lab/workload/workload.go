@@ -87,6 +87,10 @@ const (
 type Values struct {
 	Kind  ValueKind `toml:"kind"`
 	Scale float64   `toml:"scale"`
+	// Step, if not 0, makes the rounds follow one another as in training.
+	Step float64 `toml:"step"`
+	// Jumps are the rounds in which the common model is drawn afresh.
+	Jumps []int `toml:"jumps"`
 }
 
 // A ValueKind says what the banks' updates hold.
