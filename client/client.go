@@ -148,9 +148,10 @@ func (b *Bank) LayoutIn(number uint64) (tensors []Tensor) {
 func (b *Bank) Parameters() int { return b.layoutIn(newest).Parameters() }
 
 // Bound is the largest magnitude that a value may have, under every key that the
-// bank may still encrypt with.
+// bank may still encrypt with. It is never a bound that the bank has not agreed to,
+// so it is safe to clip to.
 func (b *Bank) Bound() float64 {
-	if shape := b.shapes.in(newest); shape != nil {
+	if shape := b.newestAgreedShape(); shape != nil {
 		return shape.Plan.Bound
 	}
 	bound := math.Inf(1)

@@ -151,8 +151,7 @@ func (b *Bank) baseKeyID(n round.Number, key round.KeyID) round.KeyID {
 }
 
 // keyFor returns the key of round n, given the key in the kit that the bank would use
-// for it. The plan is one operator's word, so it must be at least as good as that
-// key's own, or as the limits that the bank has accepted for this model.
+// for it. The plan is one operator's word, so it needs the bank's consent.
 func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
 	shape, name := b.shapes.in(n), cmp.Or(b.cluster.Model(), round.FirstModel)
 	if shape == nil {
@@ -163,12 +162,8 @@ func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
 		return nil, refusal.New(refusal.WrongKey, "round %d of model %s is under a key derived from %s, and this bank's key is %x; "+
 			"install the federation's current key, or ask the operator to rotate to it", n, name, shape.BaseKey, base.ID())
 	}
-	limits, accepted := b.kit.Federation.Accepted[name]
-	if !accepted {
-		limits = base.Plan().Limits()
-	}
-	if err := limits.Admit(shape.Plan); err != nil {
-		return nil, refusal.New(refusal.Terms, "the plan of model %s is weaker than this bank has agreed to: %v; "+
+	if err := b.checkConsent(shape); err != nil {
+		return nil, refusal.New(refusal.Terms, "the plan of model %s is not what this bank has agreed to: %v; "+
 			"if the banks have agreed to that, run 'sealedsum model accept', and otherwise tell them", name, err)
 	}
 	b.shapes.mu.Lock()

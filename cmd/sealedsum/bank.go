@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -24,11 +26,21 @@ func newBankEnrolCommand() *cobra.Command {
 		Short: "Enrol a bank, change its cap or its least weight, or end its suspension",
 	}
 	limit := cmd.Flags().Uint64("cap", 0, "the highest weight that the bank may declare")
-	least := cmd.Flags().Uint64("min-weight", 0, "the lowest weight that it may declare (default: as it is, or 1 for a new bank)")
+	least := cmd.Flags().Uint64("min-weight", 0, "the lowest weight that it may declare "+
+		"(default: as it is; for a new bank, a quarter of its cap if the others have least weights)")
 	require(cmd, "cap")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		if *limit == 0 {
 			return errors.New("--cap must be at least 1; to keep a bank out, use 'sealedsum bank suspend'")
+		}
+		ledger, err := c.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		// The key has little room for a bank that is lighter than those that it was planned for.
+		isNew := !slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Bank == round.Bank(args[0]) })
+		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Least > 1 }) {
+			*least = dealer.DefaultLeastWeight(*limit)
 		}
 		outcome, err := c.SetWeights(ctx, round.Bank(args[0]), *least, *limit)
 		if err != nil {

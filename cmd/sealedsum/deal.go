@@ -72,8 +72,8 @@ func deal(cmd *cobra.Command, spec dealer.Spec, out string) error {
 	if spec.Federation.Key == nil {
 		cmd.PrintErrln(dealer.Notice)
 	}
-	if spec.Federation.LargestShare == 0 {
-		cmd.PrintErrln("Warning: with no largest_share in the terms, one node or operator can arrange a round in which one bank has nearly all the weight. See SECURITY.md.")
+	if advice := spec.ShareAdvice(); advice != "" {
+		cmd.PrintErrln(advice)
 	}
 	result := struct {
 		Dir       string `json:"dir"`

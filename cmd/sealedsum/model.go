@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -52,17 +53,22 @@ func printModels(w io.Writer, models []api.ModelSummary) {
 	}
 }
 
-// limitFlags are the parts of a plan that an operator may choose. Zero keeps a value.
+// limitFlags are the parts of a plan that an operator may choose.
 func limitFlags(cmd *cobra.Command) *plan.Limits {
 	l := new(plan.Limits)
 	cmd.Flags().Float64Var(&l.Bound, "bound", 0, "the largest magnitude of any value")
 	cmd.Flags().Float64Var(&l.Tolerance, "tolerance", 0, "the largest error in any averaged value")
-	cmd.Flags().Float64Var(&l.NormLimit, "norm-limit", 0, "the largest L2 norm of an update, if uploads are screened")
+	cmd.Flags().Float64Var(&l.NormLimit, "norm-limit", 0, "the largest L2 norm of an update, if uploads are screened; 0 is no screen")
 	return l
 }
 
-func withDefaults(l, defaults plan.Limits) plan.Limits {
-	return plan.Limits{Bound: cmp.Or(l.Bound, defaults.Bound), Tolerance: cmp.Or(l.Tolerance, defaults.Tolerance), NormLimit: cmp.Or(l.NormLimit, defaults.NormLimit)}
+// withDefaults fills in the limits that cmd was not given.
+func withDefaults(cmd *cobra.Command, l, defaults plan.Limits) plan.Limits {
+	l.Bound, l.Tolerance = cmp.Or(l.Bound, defaults.Bound), cmp.Or(l.Tolerance, defaults.Tolerance)
+	if !cmd.Flags().Changed("norm-limit") {
+		l.NormLimit = defaults.NormLimit
+	}
+	return l
 }
 
 // planShape plans for the tensors of a file. What the limits leave out is as in the
@@ -88,13 +94,15 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, pa
 			roster = append(roster, residue.WeightRange{Least: m.Least, Cap: m.Cap})
 		}
 	}
-	limits = withDefaults(limits, request.Limits())
+	limits = withDefaults(cmd, limits, request.Limits())
 	request.Parameters, request.Bound, request.Tolerance, request.NormLimit = shape.Layout.Parameters(), limits.Bound, limits.Tolerance, limits.NormLimit
 	if shape.Plan, err = plan.New(request.ForRoster(roster, quorum)); err != nil {
 		return shape, err
 	}
-	if weaker := dealt.Admit(shape.Plan); weaker != nil {
-		cmd.PrintErrf("Warning: this plan is weaker than the one that the banks were dealt: %v. No bank uses it until it has run 'sealedsum model accept'.\n", weaker)
+	if changed := dealt.Admit(shape.Plan); changed != nil {
+		cmd.PrintErrf("Warning: this plan is not the one that the banks were dealt: %v. No bank uses it until it has run\n"+
+			"  sealedsum model accept --kit KIT NAME --bound %g --tolerance %g --norm-limit %g\n",
+			changed, limits.Bound, limits.Tolerance, limits.NormLimit)
 	}
 	return shape, nil
 }
@@ -220,9 +228,9 @@ func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key) (*api.O
 
 func newModelAcceptCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "accept --kit KIT NAME [--bound B] [--tolerance T]", Args: cobra.ExactArgs(1),
-		Short: "As a bank, take part in a model whose bound or tolerance is larger than the kit's",
-		Long: "As a bank, set the largest bound, tolerance and norm limit that it accepts for one model.\n" +
+		Use: "accept --kit KIT NAME [--bound B] [--tolerance T] [--norm-limit L]", Args: cobra.ExactArgs(1),
+		Short: "As a bank, consent to a model's new bound, tolerance or norm limit",
+		Long: "As a bank, consent to one model having this bound and norm limit, and at most this tolerance.\n" +
 			"Each that is left out is that of the key that the bank was dealt.",
 	}
 	limits, dir := limitFlags(cmd), cmd.Flags().String("kit", "", "your kit")
@@ -232,19 +240,22 @@ func newModelAcceptCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		accepted := withDefaults(*limits, federation.Plan.Limits())
+		accepted := withDefaults(cmd, *limits, federation.Plan.Limits())
 		if !(accepted.Bound > 0 && accepted.Tolerance > 0 && accepted.NormLimit >= 0) {
 			return refusal.New(refusal.BadRequest, "the bound, the tolerance and the norm limit must be positive")
 		}
 		if federation.Accepted == nil {
-			federation.Accepted = map[string]plan.Limits{}
+			federation.Accepted = map[string][]plan.Limits{}
 		}
-		federation.Accepted[args[0]] = accepted
+		federation.Accepted[args[0]] = slices.Compact(append(federation.Accepted[args[0]], accepted))
 		if err := federation.Write(*dir); err != nil {
 			return err
 		}
 		return printResult(cmd, map[string]any{"model": args[0], "accepted": accepted}, func(w io.Writer) {
-			fmt.Fprintf(w, "For model %s, this kit now accepts a bound of up to %g and a tolerance of up to %g.\n", args[0], accepted.Bound, accepted.Tolerance)
+			fmt.Fprintf(w, "For model %s, this kit now accepts a bound of %g and a tolerance of up to %g.\n", args[0], accepted.Bound, accepted.Tolerance)
+			if accepted.NormLimit > 0 {
+				fmt.Fprintf(w, "It accepts a norm limit of %g.\n", accepted.NormLimit)
+			}
 		})
 	}
 	return cmd

@@ -88,6 +88,10 @@ func newTermsAcceptCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if terms.LargestShare == 0 || terms.LargestShare > round.SafeShare {
+			cmd.PrintErrf("Warning: without a largest share of at most %d%%, another bank may be able to read "+
+				"this bank's update.\n", round.SafeShare)
+		}
 		federation.Terms = *terms
 		if err := federation.Write(*dir); err != nil {
 			return err

@@ -98,3 +98,31 @@ func TestNothingSignedForOneModelCountsInAnother(t *testing.T) {
 		t.Errorf("both models have key %s", keys[0])
 	}
 }
+
+func TestOneOperatorCannotMakeBanksClipTheirModelAway(t *testing.T) {
+	v := newVictim(t, nil)
+	dealt := v.operator.Federation().Plan.Bound
+	reshape := func(bound float64) {
+		shape := v.newModel("", func(r *plan.Request) { r.Bound = bound }).Shape
+		must.Get(v.operator.Order(v.ctx, round.Instruction{Reshape: &shape}))
+	}
+	wantBound := func(want float64) {
+		t.Helper()
+		bank := v.bank(0)
+		if must.Get(bank.Refresh(v.ctx)); bank.Bound() != want {
+			t.Errorf("the bank would clip to %g, want %g", bank.Bound(), want)
+		}
+	}
+	reshape(1e-6)
+	wantBound(dealt)
+	v.play(1)
+	v.want("a tiny bound", v.submitTo("", 0, 2), refusal.Terms, "bound")
+
+	// A consent counts once. After it, the operator cannot go back to the bound before.
+	v.wantOutput("model accept default --bound 16", v.BankKit(0), "accepted")
+	reshape(16)
+	wantBound(16)
+	reshape(dealt)
+	wantBound(16)
+	must.Get(v.bank(0).Fetch(v.ctx, 1, clustertest.Patience))
+}

@@ -73,6 +73,8 @@ type federationTable struct {
 	RetainRounds int          `toml:"retain_rounds"`
 	ReplaceAfter string       `toml:"replace_after"`
 	CacheURL     string       `toml:"cache_url"`
+
+	ExposeHeavyBanks bool `toml:"allow_exposing_heavy_banks"`
 }
 
 type nodeSettings struct {
@@ -104,6 +106,10 @@ func ReadClusterFile(path string) (Spec, error) {
 	}
 	spec := Spec{Federation: file.federation()}
 	for _, bank := range file.Banks {
+		// Only the compact profile gains from least weights.
+		if bank.Least == 0 && spec.Federation.Profile == plan.Compact {
+			bank.Least = DefaultLeastWeight(bank.Cap)
+		}
 		spec.Banks = append(spec.Banks, Bank{bank.Name, bank.Least, bank.Cap, file.read(bank.Request)})
 	}
 	for _, operator := range file.Operators {
@@ -120,6 +126,7 @@ func ReadClusterFile(path string) (Spec, error) {
 		spec.Holders = append(spec.Holders, Holder{Name: h.Name, Card: card, Request: file.read(h.Request)})
 	}
 	file.checkTopology()
+	file.checkShare(spec)
 	if err := errors.Join(file.errs...); err != nil {
 		return Spec{}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -152,6 +159,9 @@ func (c *clusterFile) duration(setting, text string) time.Duration {
 
 func (c *clusterFile) federation() Federation {
 	t := c.Federation
+	if t.LargestShare == 0 && !t.ExposeHeavyBanks {
+		t.LargestShare = round.SafeShare
+	}
 	f := Federation{
 		Name: t.Name, Model: model.Flat(t.Parameters), CacheURL: t.CacheURL,
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,

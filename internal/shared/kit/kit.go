@@ -45,9 +45,8 @@ type Federation struct {
 	CacheURL string `json:"cache_url,omitempty"`
 	// Plan is what the dealt key was planned for. An operator plans further models like it.
 	Plan plan.Request `json:"plan,omitzero"`
-	// Accepted has the limits that a bank has set on the plans of some models. The
-	// other models may be no weaker than the bank's key.
-	Accepted map[string]plan.Limits `json:"accepted_plans,omitempty"`
+	// Accepted has, by model, each change of limits that a bank has consented to, oldest first.
+	Accepted map[string][]plan.Limits `json:"accepted_plans,omitempty"`
 }
 
 // Terms are what the bank has agreed to. It holds the cluster to them, whatever

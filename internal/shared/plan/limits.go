@@ -2,7 +2,7 @@ package plan
 
 import "fmt"
 
-// Limits are the weakest plan that a bank accepts for a model. A single operator can
+// Limits are what a bank agrees to in the plan of a model. A single operator can
 // add a model or reshape one, so a bank must not take that plan on trust.
 type Limits struct {
 	// Bound limits how far one bank can move the average.
@@ -15,15 +15,16 @@ type Limits struct {
 // Limits returns the limits that the request just meets.
 func (req Request) Limits() Limits { return Limits{req.Bound, req.Tolerance, req.NormLimit} }
 
-// Admit refuses a plan that is weaker than the limits in any respect.
+// Admit refuses a plan with a coarser tolerance, or with any other bound or norm limit.
+// A smaller one is not stricter: a bank that clips its updates to it erases its model.
 func (l Limits) Admit(p Plan) error {
 	switch {
-	case p.Bound > l.Bound:
-		return fmt.Errorf("its bound of %g is above %g", p.Bound, l.Bound)
+	case p.Bound != l.Bound:
+		return fmt.Errorf("its bound is %g, not %g", p.Bound, l.Bound)
 	case p.Tolerance > l.Tolerance:
 		return fmt.Errorf("its tolerance of %g is coarser than %g", p.Tolerance, l.Tolerance)
-	case l.NormLimit > 0 && (p.NormLimit == 0 || p.NormLimit > l.NormLimit):
-		return fmt.Errorf("it does not limit an update's norm to %g", l.NormLimit)
+	case p.NormLimit != l.NormLimit:
+		return fmt.Errorf("its norm limit is %g, not %g", p.NormLimit, l.NormLimit)
 	}
 	return nil
 }

@@ -14,6 +14,11 @@ import (
 // work out the other's update from the average.
 const MinQuorum = 3
 
+// SafeShare is the highest largest share that hides a bank from every other. A bank can
+// take its own update out of the average, so what hides the heaviest is the weight
+// outside the two heaviest. Up to a third, that is always more than the heaviest's own.
+const SafeShare = 33
+
 // Terms say how well a bank's update must be hidden among others. Each bank's kit
 // has the terms that it agreed to, and each round has terms of its own.
 type Terms struct {

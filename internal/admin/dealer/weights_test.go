@@ -1,0 +1,76 @@
+package dealer
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// readRoster reads a cluster file for 5 million parameters, with these further settings and caps.
+func readRoster(t *testing.T, settings string, caps ...uint64) (Spec, error) {
+	text := "[federation]\nname = 'test'\nprofile = 'compact'\nparameters = 5_000_000\nbound = 8.0\ndeadline = '1m'\n"
+	text += fmt.Sprintf("quorum = %d\n%s\n", max(3, len(caps)*4/5), settings)
+	for i, limit := range caps {
+		text += fmt.Sprintf("[[bank]]\nname = 'bank-%d'\ncap = %d\n", i+1, limit)
+	}
+	return ReadClusterFile(save(t, []byte(text)))
+}
+
+func TestDefaultShareHidesABankFromTheSecondHeaviest(t *testing.T) {
+	terms := must.Get(readRoster(t, "", 1000, 1000, 1000, 1000)).Federation.terms()
+	// Whatever two banks weigh, the rest must outweigh the heavier of them.
+	for second := uint64(1); second <= 1000; second += 37 {
+		for rest := uint64(2); rest <= 1000; rest++ {
+			if terms.MetBy(round.Weights{Banks: 4, Heaviest: 1000, Total: 1000 + second + rest}) {
+				t.Fatalf("with %v, weights of 1000 and %d publish beside others of %d in all", terms, second, rest)
+			}
+		}
+	}
+}
+
+func TestARosterThatExposesABankNeedsTheClusterFileToSaySo(t *testing.T) {
+	for want, c := range map[string]struct {
+		settings string
+		caps     []uint64
+	}{
+		"largest_share to at most 33":    {"largest_share = 50", []uint64{1, 1, 1, 1}},
+		"that takes at least 4":          {"", []uint64{1, 1, 1}},
+		"lower every cap to at most 147": {"", []uint64{1000, 100, 100, 100}},
+		"lower every cap to at most 194": {"", []uint64{1000, 1000, 100, 100}},
+	} {
+		_, err := readRoster(t, c.settings, c.caps...)
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+		spec, err := readRoster(t, c.settings+"\nallow_exposing_heavy_banks = true", c.caps...)
+		if err != nil {
+			t.Errorf("%s: opting out: %v", want, err)
+		} else if share := spec.Federation.LargestShare; share != 0 && share != 50 {
+			t.Errorf("%s: opting out left a share of %d", want, share)
+		}
+	}
+	must.Get(readRoster(t, "", 147, 100, 100, 100))
+	must.Get(readRoster(t, "", 194, 194, 100, 100))
+}
+
+func TestThreeHundredBanksWithZipfCapsUploadAtMost21MBByDefault(t *testing.T) {
+	caps := make([]uint64, 300)
+	for i := range caps {
+		caps[i] = uint64(1e7 / math.Pow(float64(i+1), 1.2))
+	}
+	spec := must.Get(readRoster(t, "", caps...))
+	bytes := must.Get(residue.New(must.Get(plan.New(spec.Request())).Residue)).WholeUpdateBytes()
+	if bytes > 21e6 {
+		t.Errorf("an upload has %d bytes", bytes)
+	}
+	if advice := spec.ShareAdvice(); !strings.Contains(advice, "bank-1 ") || !strings.Contains(advice, "68%") {
+		t.Errorf("the dealer says %q", advice)
+	}
+	t.Log(bytes)
+}
