@@ -47,7 +47,7 @@ const (
 	ErrVerificationFailed = Code(refusal.VerificationFailed)
 	// ErrTerms means that the round is weaker than the terms in the bank's kit.
 	ErrTerms = Code(refusal.Terms)
-	// ErrRejectedUpdate means that the key holders' screen refused the update. It is not in the round.
+	// ErrRejectedUpdate means that the key holders refused the update, or its shares. It is not in the round.
 	ErrRejectedUpdate = Code(refusal.RejectedUpdate)
 	// ErrIncompatible means that this program is too old or too new for the cluster or for the kit.
 	ErrIncompatible = Code(refusal.Incompatible)
@@ -63,6 +63,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Receipt is the bank's receipt, verified, if Code is [ErrDuplicate].
 	Receipt *Receipt
+	// SentTo is not 0 if Code is [ErrTerms] because that round may already have the same values.
+	SentTo uint64
 
 	causes []error
 }
@@ -83,7 +85,7 @@ func publicError(err, interruption error) error {
 	if !ok {
 		return err
 	}
-	public := &Error{Code: Code(refused.Code), RetryAfter: refused.RetryAfter(), causes: []error{err}}
+	public := &Error{Code: Code(refused.Code), RetryAfter: refused.RetryAfter(), SentTo: refused.SentTo, causes: []error{err}}
 	if interruption != nil {
 		public.causes = append(public.causes, interruption)
 	}

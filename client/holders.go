@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -10,8 +11,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// NormLimit is the largest L2 norm that the key holders let an update to a round have.
-// It is 0 if the federation has no key holders.
+// Holders is the number of key holders in a round. It is 0 if the banks share a secret.
+func (b *Bank) Holders(number uint64) int {
+	panel := b.keys.forUpload(round.Number(number)).Holders()
+	if panel == nil {
+		return 0
+	}
+	return len(panel.Seats)
+}
+
+// NormLimit is the largest L2 norm that the key holders' screen lets an update to a round have.
+// It is 0 if there is no screen. With one, the holders learn a sketch of each update.
 func (b *Bank) NormLimit(number uint64) float64 {
 	n := round.Number(number)
 	if key, err := b.keyFor(n, b.keys.forUpload(n)); err == nil && key.Holders() != nil {
@@ -32,6 +42,21 @@ func Clip(values []float32, limit float64) (norm float64) {
 		}
 	}
 	return norm
+}
+
+// explainRejection adds the update's own norm to the screen's refusal. Holders never
+// say what they measured, since nodes see their answer.
+func (b *Bank) explainRejection(number uint64, values []float32, rejection error) error {
+	norm, limit := Clip(values, 0), b.NormLimit(number)
+	switch {
+	case limit == 0:
+		return rejection
+	case norm <= limit:
+		return fmt.Errorf("%w. Its own L2 norm is %.6g, which is within the limit of %g: submit it again, "+
+			"and tell the other banks if this goes on", rejection, norm, limit)
+	}
+	return fmt.Errorf("%w. Its own L2 norm is %.6g. Clipping would multiply every value by %.3g, "+
+		"so if the update is right, ask the federation for a higher limit", rejection, norm, limit/norm)
 }
 
 // newEncryptor starts a new encryption, and gives the label its nonce and any shares.

@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -62,8 +63,12 @@ func TestHoldersRejectAnOversizeUpdateByNameAndOpenTheRest(t *testing.T) {
 	c := withHolders(t, 4)
 	ctx, cheat := clustertest.Context(t), clustertest.Bank(t, c, 0)
 	values := constant(cheat, 2) // Its norm is 200.
-	if _, err := cheat.Submit(ctx, 1, 10, values); !errors.Is(err, client.ErrRejectedUpdate) || !strings.Contains(err.Error(), "bank-0001") {
+	_, err := cheat.Submit(ctx, 1, 10, values)
+	if !errors.Is(err, client.ErrRejectedUpdate) || !strings.Contains(err.Error(), "bank-0001") {
 		t.Fatalf("an update of twice the limit: %v", err)
+	}
+	if !strings.Contains(err.Error(), "own L2 norm is 200.") {
+		t.Errorf("the rejection does not give the update's norm: %v", err)
 	}
 	awaitStatus(t, c, func(s *api.Status) bool {
 		return s.Receipts == 0 && len(s.Rejected) == 1 && s.Rejected[0].Bank == "bank-0001"
@@ -77,6 +82,24 @@ func TestHoldersRejectAnOversizeUpdateByNameAndOpenTheRest(t *testing.T) {
 		submitConstant(t, c, 1, i, -0.5)
 	}
 	wantAverage(t, c, 1, (1-3*0.5)/4)
+}
+
+func TestHoldersWithoutAScreenServeASmallModelOfAnyNorm(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Holders, spec.Federation.Model = 4, model.Flat(16)
+	c := clustertest.Up(t, spec)
+	if bank := clustertest.Bank(t, c, 0); bank.Holders(1) != 4 || bank.NormLimit(1) != 0 {
+		t.Errorf("%d holders, and a limit of %g", bank.Holders(1), bank.NormLimit(1))
+	}
+	// The second holder must catch up on the first upload, since the round opens without the first holder.
+	must.Do(c.Kill("holder-2"))
+	submitConstant(t, c, 1, 0, 8)
+	must.Do(c.Start(clustertest.Context(t), "holder-2"))
+	must.Do(c.Kill("holder-1"))
+	for i := 1; i < 4; i++ {
+		submitConstant(t, c, 1, i, 4)
+	}
+	wantAverage(t, c, 1, 5)
 }
 
 // No holder but the last is there for the whole round, and even that one restarts.

@@ -66,8 +66,11 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 			return err
 		}
 	}
-	return refusal.New(refusal.Terms, "these same values were sent to round %d, which the key holders may have opened, and two sums of the same updates "+
-		"would expose any bank that is in only one. Train again with other random choices. Only if this bank accepts that risk, delete %s", n, path)
+	refused := refusal.New(refusal.Terms, "these same values were sent to round %d, which the key holders may have "+
+		"opened, and two sums of the same updates would expose any bank that is in only one. Train on from these "+
+		"values, and submit the result. Only if this bank accepts that risk, delete %s", n, path)
+	refused.SentTo = uint64(n)
+	return refused
 }
 
 // dropOffers forgets what was sent up to a round that the bank has decrypted, and so moved on from.

@@ -31,12 +31,16 @@ type Submission struct {
 // same. So before sending the same values to another round, see with [Bank.Fetch] that this
 // one was abandoned or published without them. Two sums that share updates reveal the rest.
 // With key holders Submit sees to that itself, and does not believe even an operator that a
-// round was abandoned: values that were sent to such a round get [ErrTerms] in any other.
+// round was abandoned: values that were sent to such a round get [ErrTerms] in any other,
+// with [Error.SentTo]. Train on from them, and submit the result.
 func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values []float32) (*Submission, error) {
 	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
 		submission, err := b.submitInShape(ctx, round.Number(number), weight, values)
 		if refusal.Is(err, refusal.Duplicate) {
 			return nil, b.acceptDuplicate(ctx, round.Number(number), err)
+		}
+		if refusal.Is(err, refusal.RejectedUpdate) {
+			return nil, b.explainRejection(number, values, err)
 		}
 		return submission, b.state.noteLeftOut(round.Number(number), err)
 	})

@@ -31,13 +31,21 @@ func newDescribeCommand() *cobra.Command {
 			}
 			layout := layoutOf(bank, cmp.Or(number, newestRound))
 			precision := bank.Precision()
+			holders, normLimit := bank.Holders(cmp.Or(number, newestRound)), bank.NormLimit(cmp.Or(number, newestRound))
 			result := map[string]any{
 				"bank": bank.Name(), "name": cmp.Or(options.Model, round.FirstModel), "bound": bank.Bound(), "model": layout,
 				"error_bound": precision.ErrorBound, "noise": precision.Noise,
+				"holders": holders, "norm_limit": normLimit,
 			}
 			return printResult(cmd, result, func(w io.Writer) {
 				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bank.Bound())
 				fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n", precision.ErrorBound, precision.Noise)
+				if normLimit > 0 {
+					fmt.Fprintf(w, "%d key holders screen each update, and learn a sketch of it. Its L2 norm limit is %g.\n",
+						holders, normLimit)
+				} else if holders > 0 {
+					fmt.Fprintf(w, "%d key holders guard each update. There is no screen, and no norm limit.\n", holders)
+				}
 				for _, tensor := range layout {
 					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)
 				}

@@ -58,7 +58,7 @@ func newDevUpCommand() *cobra.Command {
 	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.IntVar(&f.spec.Holders, "holders", 0, "number of key holders, of whom 70% are needed (default: the banks share a secret)")
-	flags.Float64Var(&federation.NormLimit, "norm-limit", 0, "with key holders, the largest L2 norm of an update (default 250)")
+	flags.Float64Var(&federation.NormLimit, "norm-limit", 0, normLimitUsage)
 	flags.Uint64Var(&f.minWeight, "min-weight", 1, "each bank's least weight; the nearer to the cap, the smaller a compact upload")
 	flags.Uint64Var(&f.maxWeight, "max-weight", 1_000_000, "each bank's weight cap")
 	flags.Uint64Var(&federation.TotalWeight, "total-weight", 0, "plan the key for this sum of caps, to leave room for more banks")
@@ -85,9 +85,6 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	spec.LeastWeights = slices.Repeat([]uint64{f.minWeight}, max(0, f.banks))
 	if !cmd.Flags().Changed("quorum") {
 		spec.Federation.Quorum = (3*f.banks + 3) / 4
-	}
-	if spec.Holders > 0 && !cmd.Flags().Changed("norm-limit") {
-		spec.Federation.NormLimit = 250
 	}
 	spec.Federation.Model = model.Flat(f.parameters)
 	if f.model != "" {

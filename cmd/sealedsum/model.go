@@ -203,9 +203,6 @@ func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key) (*api.O
 	if err != nil {
 		return nil, err
 	}
-	if key.Holders != nil && ledger.Shape != nil && ledger.Shape.Plan.NormLimit == 0 {
-		return nil, refusal.New(refusal.BadRequest, "key holders need a norm limit: give the model one with 'sealedsum model reshape --norm-limit'")
-	}
 	order := round.Instruction{Amend: &round.Amendment{Key: &key}}
 	if ledger.Shape != nil {
 		order = round.Instruction{Reshape: &round.Shape{Layout: ledger.Shape.Layout, Plan: ledger.Shape.Plan, BaseKey: key.ID, Holders: key.Holders.For(round.KeyID{}, plan.Plan{})}}

@@ -52,8 +52,8 @@ func newPlanCommand() *cobra.Command {
 	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&req.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
-	flags.Float64Var(&req.NormLimit, "norm-limit", 0, "with key holders, the largest L2 norm of an update")
-	flags.IntVar(&f.holders, "holders", 10, "with a norm limit, the number of key holders")
+	flags.Float64Var(&req.NormLimit, "norm-limit", 0, normLimitUsage)
+	flags.IntVar(&f.holders, "holders", 0, "the number of key holders (default: none, or 10 with a norm limit)")
 	flags.IntVar(&f.load.Banks, "banks", 0, "number of banks")
 	flags.IntVar(&f.quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
 	flags.Uint64Var(&f.weights.Least, "min-weight", 1, "each bank's least weight")
@@ -75,8 +75,8 @@ func (f *planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.
 		spec, err := dealer.ReadClusterFile(f.clusterFile)
 		f.holders = len(spec.Holders)
 		return spec.Request(), spec.Roster(), err
-	case given("holders") && (f.request.NormLimit <= 0 || f.holders < 1 || f.holders > round.MaxHolders):
-		return f.request, nil, fmt.Errorf("--holders needs a --norm-limit, and may be at most %d", round.MaxHolders)
+	case given("holders") && (f.request.Profile != plan.Compact || f.holders < 1 || f.holders > round.MaxHolders):
+		return f.request, nil, fmt.Errorf("--holders needs the compact profile, and may be at most %d", round.MaxHolders)
 	case !given("max-weight") && !given("min-weight") && !given("quorum"):
 		return f.request, nil, nil
 	case f.load.Banks < 1 || f.load.Banks > maxPlannedBanks || f.weights.Least < 1 || f.weights.Cap < f.weights.Least:
@@ -89,6 +89,9 @@ func (f *planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.
 	roster := slices.Repeat(residue.Roster{f.weights}, f.load.Banks)
 	return f.request.ForRoster(roster, f.quorum), roster, nil
 }
+
+const normLimitUsage = "have the key holders screen out garbage and any update with a larger L2 norm; " +
+	"they then learn a sketch of each update (default: no screen)"
 
 type planReport struct {
 	Plan plan.Plan `json:"plan"`
@@ -134,8 +137,8 @@ func (f planFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if req.NormLimit <= 0 {
-		f.holders = 0
+	if req.IsScreened() && f.holders == 0 {
+		f.holders = 10
 	}
 	p, params, sizes, err := makePlan(req, f.holders)
 	if err != nil {

@@ -185,8 +185,8 @@ func (m *mergedRound) checkCompared() {
 	for _, g := range m.generators {
 		compared += g.Compared
 	}
-	if compared != m.w.Federation.Parameters {
-		m.fail("accurate", "%d of %d parameters were compared", compared, m.w.Federation.Parameters)
+	if compared != m.w.Federation.ModelParameters() {
+		m.fail("accurate", "%d of %d parameters were compared", compared, m.w.Federation.ModelParameters())
 	}
 }
 

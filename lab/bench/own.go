@@ -26,7 +26,7 @@ func FederationOf(w *workload.Workload) dealer.Federation {
 		f.NormLimit = 0
 	}
 	return dealer.Federation{
-		Name: "bench", Model: model.Flat(f.Parameters), Profile: plan.Profile(f.Profile), Bound: f.Bound, Tolerance: f.Tolerance, NormLimit: f.NormLimit,
+		Name: "bench", Model: model.Flat(f.ModelParameters()), Profile: plan.Profile(f.Profile), Bound: f.Bound, Tolerance: f.Tolerance, NormLimit: f.NormLimit,
 		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true, RetainRounds: retainRounds, GroupBanks: w.Cluster.GroupBanks,
 	}
 }

@@ -121,7 +121,7 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 	for _, record := range records {
 		for _, r := range record.Rounds {
 			report.EncryptCoreS, encrypted = report.EncryptCoreS+r.EncryptCoreS, encrypted+float64(r.Encrypted)
-			report.DecryptCoreS, decrypted = report.DecryptCoreS+r.DecryptCoreS, decrypted+float64(r.Compared)/float64(w.Federation.Parameters)
+			report.DecryptCoreS, decrypted = report.DecryptCoreS+r.DecryptCoreS, decrypted+float64(r.Compared)/float64(w.Federation.ModelParameters())
 		}
 	}
 	report.EncryptCoreS /= max(encrypted, 1)

@@ -260,3 +260,31 @@ func TestDownloadFaultsMeetReaders(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallWorkloadsWithHolders(t *testing.T) {
+	t.Parallel()
+	// The values have a norm of 80, which any padding but zeros would take far beyond the limit.
+	const small = "[federation]\nbanks = 5\nquorum = 3\nparameters = 100\ndeadline_s = 1\nholders = 4\n%s\n" +
+		"[weights]\nmax = 1000\n[values]\nkind = 'at-bound'\n"
+	cheats := group(workload.Garbage, "") + group(workload.Oversize, "times = 3")
+	for name, c := range map[string]struct {
+		text      string
+		normLimit float64
+	}{
+		"no screen":               {fmt.Sprintf(small, ""), 0},
+		"a screen":                {fmt.Sprintf(small, "norm_limit = 100.0") + cheats, 100},
+		"cheats that call for it": {fmt.Sprintf(small, "") + cheats, 250},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, err := workload.Parse([]byte(c.text))
+			if err != nil || FederationOf(w).NormLimit != c.normLimit {
+				t.Fatalf("%+v, %v", w, err)
+			}
+			if testing.Short() && len(w.Groups) > 0 {
+				t.Skip("long: starts a cluster with holders")
+			}
+			w.Federation.Quorum = w.Federation.Banks - len(w.Groups)
+			pass(t, w, play(t, w, ownOptions(t)))
+		})
+	}
+}

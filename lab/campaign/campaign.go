@@ -90,7 +90,9 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 			Deadline: 1500 * time.Millisecond, RetainRounds: 5, ReplaceAfter: 5 * time.Second, GroupBanks: c.GroupBanks,
 		},
 	}
-	if spec.Holders = c.Holders; c.Holders > 0 {
+	// The holders screen uploads, unless the model, or the second one at two thirds of its size, is too small for that.
+	spec.Holders = c.Holders
+	if c.Holders > 0 && c.Parameters*2/3 >= plan.LeastScreened {
 		// The banks' values are spread evenly over the bound, so their norm is 0.58 of the largest possible.
 		spec.Federation.NormLimit = 0.6 * spec.Federation.Bound * math.Sqrt(float64(c.Parameters))
 	}

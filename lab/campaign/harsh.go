@@ -121,7 +121,7 @@ func (n *nemesis) twoReplicas(ctx context.Context) (nodes []string, err error) {
 // it whatever fails meanwhile, and check same-banks finds it in the manifest if they did not.
 func (t *turn) cheat(ctx context.Context) {
 	draw := t.draws(t.Number, "cheat "+string(t.bank.Name))
-	if !t.Harsh || t.key.Holders() == nil || draw.IntN(cheatOneIn) != 0 || !slices.Contains(t.trusted(), t.bank.Bank) {
+	if !t.Harsh || !t.key.Plan().IsScreened() || draw.IntN(cheatOneIn) != 0 || !slices.Contains(t.trusted(), t.bank.Bank) {
 		return
 	}
 	behaviour := []workload.Behaviour{workload.Garbage, workload.Oversize}[draw.IntN(2)]

@@ -36,7 +36,8 @@ func TestABankDoesNotSendTheSameValuesToTwoSums(t *testing.T) {
 	must.Do(e.Start(ctx))
 	must.Do(e.submit(0, 1, 0.5))
 	must.Do(clustertest.Operator(t, e.Cluster).Abandon(ctx, 1, "a pretext"))
-	if err := e.submit(0, 2, 0.5); !errors.Is(err, client.ErrTerms) {
+	err := e.submit(0, 2, 0.5)
+	if refused, ok := errors.AsType[*client.Error](err); !ok || refused.Code != client.ErrTerms || refused.SentTo != 1 {
 		t.Fatalf("the values of an abandoned round: %v", err)
 	}
 	for bank := range 4 {

@@ -45,6 +45,10 @@ type HolderScenario struct {
 	Fragile bool
 	// Splits lets the lying node ask for votes before the honest nodes have, which can stop a round.
 	Splits bool
+	// NoScreen gives the key no norm limit. Cheats then cheat only with their shares.
+	NoScreen bool
+	// Pries has the lying node replay uploads to the holders, and ask for sketches and verdicts.
+	Pries bool
 }
 
 // addHolders gives a scenario key holders and their faults.
@@ -113,6 +117,9 @@ func (w *world) seatHolders() {
 		Profile: plan.Compact, Parameters: 4000 * w.Holders.Ciphertexts, Bound: valueBound, Tolerance: 1e-3,
 		NormLimit: normLimit, LargestCap: slices.Max(w.Weights),
 	}
+	if w.Holders.NoScreen {
+		request.NormLimit = 0
+	}
 	for _, weight := range w.Weights {
 		request.TotalWeight += weight
 	}
@@ -130,6 +137,9 @@ func (w *world) startHolders() {
 	}
 	w.spawn(w.lieToHolders)
 	w.spawn(w.tendHolders)
+	if w.Holders.Pries {
+		w.spawn(w.pryAtHolders)
+	}
 }
 
 func kitAddresses(machines []*machine) (addresses []kit.Address) {

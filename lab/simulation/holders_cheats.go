@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
 
 // sealed is what an update has besides its ciphertexts, if the key has holders.
@@ -89,6 +90,9 @@ func (c client) victim() int {
 func (c client) cheatHolders(r *round.Round, weight uint64) {
 	c.dice = newDice(c.Uint64(), 0)
 	cheat := pick(c.dice, cheatTooLarge, cheatGarbage, cheatOtherKey, cheatInconsistent, cheatOneBadShare, cheatOneBadShare)
+	if c.w.Holders.NoScreen {
+		cheat = pick(c.dice, cheatInconsistent, cheatOneBadShare)
+	}
 	u := &upload{client: c, update: c.encrypt(r, weight, cheat)}
 	c.w.oracle.expect(u.update)
 	c.w.note("cheat: "+cheat, c.name, "")
@@ -149,4 +153,48 @@ func (c client) askToOpen(m *holderMachine, n round.Number, set []*update) {
 		outcome = "liar is refused: " + string(a.Refusal.Code)
 	}
 	w.note(outcome, m.name, nameOfSet(call.Open.Banks))
+}
+
+// pryAtHolders is a lying node that wants the sketch of an upload in a recent round. It hands the
+// holders their shares again, asks for their parts, and has sketches of its own making judged.
+func (w *world) pryAtHolders() {
+	c := w.newClient("prier")
+	for w.sleep(w.ctx, c.upTo(time.Second)) && w.stormy {
+		n := max(w.oracle.state.Newest, 3) - round.Number(c.IntN(3))
+		if updates := w.oracle.history(n).updates; len(updates) > 0 {
+			c.pry(updates[0].envelope)
+		}
+	}
+}
+
+func (c client) pry(e *holders.Envelope) {
+	ask := func(m *holderMachine, call holders.Call) (a holders.Answer) {
+		p, h := m.process, m.holder
+		if p == nil {
+			return a
+		}
+		call.Scope = e.Header.Scope
+		c.w.unlocked(func() { a = h.Answer(call) })
+		if p.dead() {
+			return holders.Answer{}
+		}
+		c.w.oracle.checkAnswer(m, call, a)
+		if a.Refusal != nil {
+			c.w.note("prier is refused: "+string(a.Refusal.Code), m.name, "")
+		}
+		return a
+	}
+	upload, parts := holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}, map[int][]byte{}
+	for _, m := range c.w.panel.seats {
+		share := holders.Share{Header: e.Header, Sealed: e.Sealed[m.seat]}
+		ask(m, holders.Call{Check: &holders.Check{Charter: &e.Charter, Share: share}})
+		parts[m.seat] = ask(m, holders.Call{Part: &upload}).Part
+	}
+	for _, m := range c.w.panel.seats {
+		for range 5 {
+			madeUp := make([]uint64, sketch.Length)
+			madeUp[0] = c.Uint64N(1 << 20)
+			ask(m, holders.Call{Judge: &holders.Judge{Upload: upload, Sketch: madeUp, Parts: parts}})
+		}
+	}
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
 
 // opening is what the holders have said of one round, to anybody. Sets go by nameOfSet.
@@ -18,6 +20,8 @@ type opening struct {
 	voted  [holderCount]string
 	votes  map[string]map[int][]byte
 	opened string
+	// judged has the sketches on which each holder has given a verdict, by seat and bank.
+	judged [holderCount]map[round.Bank][]string
 	// stolenSeat lets the lying node vote as the weak holder.
 	stolenSeat *sharing.Seat
 }
@@ -41,6 +45,7 @@ func nameOfSet(banks []holders.Listed) string {
 
 // checkAnswer checks an answer as it leaves a holder, whether or not it ever arrives.
 func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answer) {
+	o.checkWhatIsRevealed(m, call, a)
 	if a.Vote == nil && a.Sum == nil {
 		return
 	}
@@ -65,6 +70,32 @@ func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answ
 		o.w.violate("two sets opened: in round %d, %s and %s", n, r.opened, set)
 	}
 	r.opened = set
+}
+
+// checkWhatIsRevealed checks that nothing is sketched without a screen, and that with one a holder judges
+// at most eight sketches for a bank in a round, whatever happens to it short of losing its disk.
+func (o *oracle) checkWhatIsRevealed(m *holderMachine, call holders.Call, a holders.Answer) {
+	isRejected := a.Refusal != nil && a.Refusal.Code == refusal.RejectedUpdate
+	if o.w.Holders.NoScreen {
+		if a.Part != nil || a.Challenge != (sketch.Challenge{}) || call.Judge != nil && isRejected {
+			o.w.violate("sketched without a screen: %s in round %d", m.name, call.Round)
+		}
+		return
+	}
+	if call.Judge == nil || a.Refusal != nil && !isRejected || m.disk.swapped {
+		return
+	}
+	r, bank := o.opening(call.Round), call.Judge.Bank
+	if r.judged[m.seat] == nil {
+		r.judged[m.seat] = map[round.Bank][]string{}
+	}
+	judged, asked := r.judged[m.seat], fmt.Sprint(call.Judge.ID, call.Judge.Sketch)
+	if !slices.Contains(judged[bank], asked) {
+		judged[bank] = append(judged[bank], asked)
+	}
+	if len(judged[bank]) > 8 {
+		o.w.violate("too many verdicts: %s gave %d on %s in round %d", m.name, len(judged[bank]), bank, call.Round)
+	}
 }
 
 // isSplit reports whether the lying node has had a holder vote for other banks than a round closed with.

@@ -24,6 +24,36 @@ func TestSeedsWithHolders(t *testing.T) {
 		"average checked", "answer: rejected_update", "receipt with a holder away", "liar is refused: terms")
 }
 
+func TestSeedsWithHoldersAndNoScreen(t *testing.T) {
+	playAll(t, func(seed uint64) Scenario {
+		s := NewScenario(FirstHolderSeed + seed)
+		s.Holders.NoScreen, s.Holders.Pries = true, true
+		return s
+	},
+		"average checked", "receipt with a holder away", "prier is refused: bad_request")
+}
+
+func withPrying(seed uint64) Scenario {
+	s := withHolderFaults(seed, "holder killed", "holder loses power", "all holders lose power", "holder's disk fails")
+	// The faults leave time for several rounds, so that there are old ones to replay.
+	s.UsedRounds, s.StormRounds, s.FaultGap, s.Holders.Pries = 0, 3, 4*time.Second, true
+	return s
+}
+
+func TestNoFaultOrReplayResetsTheCountOfVerdicts(t *testing.T) {
+	playAll(t, withPrying, "prier is refused: forbidden", "prier is refused: expired", "average checked")
+}
+
+func TestPlantedReplayAtHoldersIsCaught(t *testing.T) {
+	plant(t, "an ended round starts again")
+	for seed := range uint64(30) {
+		if strings.Contains(play(t, withPrying(seed), nil).Violation, "too many verdicts") {
+			return
+		}
+	}
+	t.Error("no seed showed too many verdicts")
+}
+
 func TestSeedsWithHoldersReplay(t *testing.T) {
 	t.Parallel()
 	for i, among := range tracesOf(t, os.Args[0], FirstHolderSeed, 4) {

@@ -41,7 +41,7 @@ func (w *Workload) check() error {
 	p.need(f.Deadline > 0 && f.Deadline <= maxSeconds, "federation.deadline_s must be above 0")
 	p.need(f.Tolerance > 0 && f.Tolerance <= math.MaxFloat32, "federation.tolerance must be above 0")
 	p.need(f.Holders == 0 || f.Holders >= 4 && f.Profile == "compact", "federation.holders must be 0, or at least 4 with the compact profile")
-	p.need(f.Holders == 0 || f.NormLimit > 0 && f.NormLimit <= math.MaxFloat32, "federation.norm_limit must be above 0")
+	p.need(f.Holders == 0 || within(f.NormLimit, 0, math.MaxFloat32), "federation.norm_limit must not be negative")
 	p.need(within(w.Weights.Vary, 1, math.MaxFloat64), "weights.vary must be at least 1")
 	p.need(w.Cluster.GroupBanks >= 0, "cluster.group_banks must not be negative")
 	p.need(w.Cluster.Nodes >= replicas, "cluster.nodes must be at least %d", replicas)

@@ -13,6 +13,8 @@ type Update struct {
 	key          uint64
 	// model is what the values are added to, if the workload has a step.
 	model *commonModel
+	// zerosFrom is where the padding starts, or 0 if there is none. See [Federation.ModelParameters].
+	zerosFrom int
 }
 
 // Update returns what a bank sends in round n. Version 0 is the ordinary
@@ -34,13 +36,14 @@ func (w *Workload) draw(kind ValueKind, scale float64, purpose string, index ...
 	if float64(u.bound) > w.Federation.Bound {
 		u.bound = math.Nextafter32(u.bound, 0)
 	}
+	u.zerosFrom = w.Federation.zerosFrom()
 	return u
 }
 
 // Oversize returns an update whose L2 norm is so many times the limit. If that is more than
 // values within the bound can have, it must also be multiplied by a whole factor.
 func (w *Workload) Oversize(n, bank int, times float64) (_ Update, factor uint64) {
-	each := times * w.Federation.NormLimit / math.Sqrt(float64(w.Federation.Parameters))
+	each := times * w.Federation.NormLimit / math.Sqrt(float64(w.Federation.ModelParameters()))
 	factor = uint64(each/w.Federation.Bound) + 1
 	return Update{kind: AtBound, bound: float32(each / float64(factor)), key: w.Rand("values", n, bank, 0).Uint64()}, factor
 }
@@ -55,6 +58,11 @@ func SpanningUpdate(seed uint64, bound float64) Update {
 
 // Fill sets dst to the update's values from index first on.
 func (u Update) Fill(dst []float32, first int) {
+	if u.zerosFrom > 0 {
+		clear(dst)
+		first = min(first, u.zerosFrom)
+		dst = dst[:min(len(dst), u.zerosFrom-first)]
+	}
 	switch u.kind {
 	case Gaussian:
 		u.sample(dst, first, gaussian())

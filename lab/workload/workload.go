@@ -8,6 +8,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -17,6 +18,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
 // MB is the unit of sizes and link speeds, in bytes.
@@ -52,9 +55,29 @@ type Federation struct {
 	Bound      float64 `toml:"bound"`
 	Deadline   Seconds `toml:"deadline_s"`
 	Tolerance  float64 `toml:"tolerance"`
-	// Holders is the number of key holders, and NormLimit is ignored without any.
+	// Holders is the number of key holders, and NormLimit is ignored without any. A limit of 0 means no screen.
 	Holders   int     `toml:"holders"`
 	NormLimit float64 `toml:"norm_limit"`
+}
+
+// cheatsNormLimit is the limit of a workload that names none, and has banks that only the screen can refuse.
+const cheatsNormLimit = 250
+
+// ModelParameters is the size of the model that the run deals. The screen is refused for a small model, so the
+// run pads such a one with zeros. That changes no norm, and no upload's size, since it stays one ciphertext.
+// Padding hides nothing from the holders, and will do only because a workload's values are not secret.
+func (f Federation) ModelParameters() int {
+	if f.Holders > 0 && f.NormLimit > 0 {
+		return max(f.Parameters, plan.LeastScreened)
+	}
+	return f.Parameters
+}
+
+func (f Federation) zerosFrom() int {
+	if f.ModelParameters() == f.Parameters {
+		return 0
+	}
+	return f.Parameters
 }
 
 // Cluster is the [cluster] table.
@@ -304,7 +327,7 @@ func Load(path string) (*Workload, error) {
 func Parse(text []byte) (*Workload, error) {
 	w := &Workload{
 		Rounds:     1,
-		Federation: Federation{Profile: "compact", Bound: 8, Tolerance: 1e-3, NormLimit: 250},
+		Federation: Federation{Profile: "compact", Bound: 8, Tolerance: 1e-3},
 		Cluster:    Cluster{Nodes: 3},
 		Weights:    Weights{Kind: Equal, Max: 1, Skew: 1, Vary: 1},
 		Values:     Values{Kind: Gaussian, Scale: 0.05},
@@ -315,6 +338,9 @@ func Parse(text []byte) (*Workload, error) {
 	}
 	for i := range w.Groups {
 		w.Groups[i].setDefaults()
+		if behaviour := w.Groups[i].Behaviour; behaviour == Garbage || behaviour == Oversize {
+			w.Federation.NormLimit = cmp.Or(w.Federation.NormLimit, cheatsNormLimit)
+		}
 	}
 	for i := range w.Faults {
 		w.Faults[i].setDefaults()

@@ -117,8 +117,8 @@ func (s Spec) check() error {
 	for _, h := range s.Holders {
 		names = append(names, h.Name)
 	}
-	if len(s.Holders) > 0 && (s.Federation.Profile != plan.Compact || s.Federation.NormLimit <= 0) {
-		return errors.New("key holders need the compact profile and a norm limit")
+	if len(s.Holders) > 0 && s.Federation.Profile != plan.Compact {
+		return errors.New("key holders need the compact profile")
 	}
 	slices.Sort(names)
 	for i, name := range names {

@@ -32,7 +32,7 @@ type Spec struct {
 	// LeastWeights has the least weight of each bank. If it is nil, they are all 1.
 	LeastWeights []uint64
 	Nodes        int
-	Holders      int                // key holders, which need Federation.NormLimit
+	Holders      int                // key holders, which screen uploads if there is a Federation.NormLimit
 	Zones        []string           // dealt to the nodes in turn; may be empty
 	External     kit.ExternalLedger // an existing etcd cluster; by default the ledger is embedded
 	Options

@@ -45,11 +45,11 @@ func (k *Key) SumsSeed() []byte {
 	return k.expand(slices.Concat([]byte(sumsLabel), k.id[:]))
 }
 
-// checkSlotLimit is wider with holders. Each bank can hide a little in a check slot from their
-// screen, and must not be able to make every bank refuse the round with that.
+// checkSlotLimit is wider with the screen. Each bank can hide a little in a check slot from
+// it, and must not be able to make every bank refuse the round with that.
 func (k *Key) checkSlotLimit(banks int, totalWeight uint64) float64 {
 	p := k.plan
-	if k.panel == nil {
+	if k.panel == nil || !p.IsScreened() {
 		return p.ErrorBound
 	}
 	// A slot of more than twice the screen's limit fails each of its check sums at least half the time.

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"encoding/pem"
@@ -25,8 +26,10 @@ import (
 //	votes/ROUND                          the set that it voted for; never changed or deleted
 //	shares/ROUND-CHARTER/charter
 //	shares/ROUND-CHARTER/UPLOAD.json     its own share and any spares, still sealed
+//	shares/ROUND-CHARTER/BANK.verdict-N  the hash of a sketch that it has judged
+//	ended/ROUND-CHARTER                  says that those shares have been deleted; never deleted
 //
-// For an added model, a dot and the model's name follow the names in votes and shares.
+// For an added model, a dot and the model's name follow the names in votes, shares and ended.
 //
 // The keys are beside the votes so that the two can only be lost together. A holder that
 // kept its keys and forgot its votes could vote twice.
@@ -61,7 +64,7 @@ func InitOn(files Files, dir, name string) (card holders.Card, file string, err 
 	if len(d.keyFiles()) > 0 {
 		_, err = d.readKeys()
 	}
-	for _, folder := range []string{"votes", "shares", "keys"} {
+	for _, folder := range []string{"votes", "shares", "ended", "keys"} {
 		if err == nil {
 			err = d.MkdirAll(d.path(folder))
 		}
@@ -113,26 +116,52 @@ func (d disk) readKeys() (all []*sharing.Keys, err error) {
 // recordVote returns nil only if the disk durably says that this is the set of a round, under whatever charter.
 // A record that has rotted matches no set, so it makes the holder abstain.
 func (d disk) recordVote(scope holders.Scope, set round.Hash) error {
-	path, text := d.path("votes", fmt.Sprint(uint64(scope.Round))+extension(scope)), fmt.Appendln(nil, set)
+	isSame, err := d.recordOnce(d.path("votes", fmt.Sprint(uint64(scope.Round))+extension(scope)), fmt.Appendln(nil, set))
+	if err == nil && !isSame {
+		return refusal.New(refusal.Forbidden, "this holder has voted for another set of banks in round %d", scope.Round)
+	}
+	return err
+}
+
+// countVerdict returns nil only if the disk durably says that a sketch is one of the few that a bank has in a round.
+func (d disk) countVerdict(h holders.Header, sketch round.Hash) error {
+	for i := range maxAttempts {
+		path := d.roundPath(h.Scope, fmt.Sprintf("%s.verdict-%d", h.Bank, i+1))
+		isSame, err := d.recordOnce(path, fmt.Appendln(nil, sketch))
+		if err != nil {
+			return err
+		}
+		if isSame {
+			// This place may have been free only because the round is being deleted.
+			return d.checkNotEnded(h.Scope)
+		}
+	}
+	return tooManyAttempts(h)
+}
+
+// recordOnce writes a file unless there is one. It reports whether the file has this text, which is then durable.
+func (d disk) recordOnce(path string, text []byte) (isSame bool, err error) {
 	earlier, err := d.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = d.Create(path, text); !errors.Is(err, fs.ErrExist) {
-			return err
+			return err == nil, err
 		}
 		earlier, err = d.Read(path)
 	}
-	if err != nil {
-		return err
-	}
-	if !bytes.Equal(earlier, text) {
-		return refusal.New(refusal.Forbidden, "this holder has voted for another set of banks in round %d", scope.Round)
+	if err != nil || !bytes.Equal(earlier, text) {
+		return false, err
 	}
 	// Whoever wrote the record may have crashed before its name was durable.
-	return d.Sync(d.path("votes"))
+	err = d.Sync(filepath.Dir(path))
+	return err == nil, err
+}
+
+func roundName(scope holders.Scope) string {
+	return fmt.Sprintf("%d-%s", scope.Round, scope.Charter) + extension(scope)
 }
 
 func (d disk) roundPath(scope holders.Scope, file string) string {
-	return d.path("shares", fmt.Sprintf("%d-%s", scope.Round, scope.Charter)+extension(scope), file)
+	return d.path("shares", roundName(scope), file)
 }
 
 func extension(scope holders.Scope) string {
@@ -170,10 +199,27 @@ func (d disk) deleteRoundsBefore(opened holders.Scope) error {
 	for _, name := range rounds {
 		var number round.Number
 		if _, scanErr := fmt.Sscanf(name, "%d-", &number); scanErr == nil && number < opened.Round && filepath.Ext(name) == extension(opened) {
-			err = errors.Join(err, d.RemoveAll(d.path("shares", name)))
+			err = errors.Join(err, d.endRound(name))
 		}
 	}
 	return err
+}
+
+// endRound deletes a round's shares, and with them the count of its verdicts. Nodes have the sealed shares,
+// and could hand them in again to get more verdicts. So it first records that the round has ended.
+func (d disk) endRound(name string) error {
+	if err := d.Replace(d.path("ended", name), []byte("ended\n")); err != nil {
+		return err
+	}
+	return d.RemoveAll(d.path("shares", name))
+}
+
+func (d disk) checkNotEnded(scope holders.Scope) error {
+	_, err := d.Read(d.path("ended", roundName(scope)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or[error](err, refusal.New(refusal.Expired, "this holder has opened a later round than %d", scope.Round))
 }
 
 // readNodes returns nothing if the list is missing or damaged, which leaves the addresses in the kit.

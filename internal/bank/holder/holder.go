@@ -1,6 +1,6 @@
-// Package holder is a key holder. It keeps one share of each upload's key, screens
-// uploads with the other holders, and gives out the sum of its shares for one set of
-// banks a round. It believes nothing that a node says.
+// Package holder is a key holder. It keeps one share of each upload's key, and gives out
+// the sum of its shares for one set of banks a round. If the banks' key has a norm limit,
+// it also screens uploads with the other holders. It believes nothing that a node says.
 package holder
 
 import (
@@ -126,6 +126,9 @@ func (h *Holder) round(scope holders.Scope, charter *holders.Charter) (*roundSha
 	if r := h.rounds[scope]; r != nil {
 		return r, nil
 	}
+	if err := h.disk.checkNotEnded(scope); err != nil {
+		return nil, err
+	}
 	saved := h.disk.readCharter(scope)
 	if saved == nil && charter == nil {
 		return nil, refusal.New(refusal.NotHeld, "this holder has no share of round %d", scope.Round)
@@ -161,7 +164,7 @@ func (h *Holder) sit(scope holders.Scope, charter *holders.Charter) (*sharing.Se
 }
 
 // forgetBefore deletes the shares of a model's earlier rounds. A quorum of banks has moved on from
-// them, and the fewer shares there are, the less a stolen key opens.
+// them, and the fewer shares there are, the less a stolen key opens. It never takes them back.
 func (h *Holder) forgetBefore(opened holders.Scope) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

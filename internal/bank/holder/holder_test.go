@@ -25,9 +25,13 @@ const testBanks, testQuorum = 4, 3
 type panel struct {
 	holders   []*Holder
 	envelopes []*holders.Envelope
+	// encrypt makes a bank's envelope for any round.
+	encrypt func(bank int, n round.Number) *holders.Envelope
 }
 
-func newPanel(t *testing.T) *panel {
+func newPanel(t *testing.T) *panel { return newPanelWithLimit(t, 5) }
+
+func newPanelWithLimit(t *testing.T, normLimit float64) *panel {
 	p, kits, terms := &panel{}, roundtest.New(), round.Terms{Quorum: testQuorum}
 	var cards []holders.Card
 	for i := range 7 {
@@ -37,13 +41,16 @@ func newPanel(t *testing.T) *panel {
 		cards = append(cards, card)
 		p.holders = append(p.holders, must.Get(Open(Config{Dir: dir, Credentials: kits.Operator("any"), Terms: terms, Log: slog.New(slog.DiscardHandler)})))
 	}
-	request := plan.Request{Profile: plan.Compact, Parameters: 10, Bound: 8, TotalWeight: 10, LargestCap: 1, NormLimit: 5}
+	request := plan.Request{Profile: plan.Compact, Parameters: 4000, Bound: 8, TotalWeight: 10, LargestCap: 1, NormLimit: normLimit}
 	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request)))).WithHolders(must.Get(sharing.NewPanel(cards, 5))))
-	for i := range testBanks {
-		upload := sharing.Upload{Round: 1, Bank: kits.Bank(round.Bank(fmt.Sprint("bank-", i))), Weight: 1, Terms: terms}
-		_, envelope, err := sharing.NewEncryptor(key, key.Round(1), upload)
+	p.encrypt = func(bank int, n round.Number) *holders.Envelope {
+		upload := sharing.Upload{Round: n, Bank: kits.Bank(round.Bank(fmt.Sprint("bank-", bank))), Weight: 1, Terms: terms}
+		_, envelope, err := sharing.NewEncryptor(key, key.Round(uint64(n)), upload)
 		must.Do(err)
-		p.envelopes = append(p.envelopes, envelope)
+		return envelope
+	}
+	for i := range testBanks {
+		p.envelopes = append(p.envelopes, p.encrypt(i, 1))
 	}
 	for seat := range p.holders {
 		for _, e := range p.envelopes {

@@ -30,13 +30,17 @@ func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader
 	return nil
 }
 
-// check starts the screen. The share is durable before the answer leaves.
+// check takes in a new upload. The share is durable before the answer leaves.
 func (h *Holder) check(r *roundShares, share holders.Share) (holders.Answer, error) {
 	u, err := r.keep(share)
 	if err != nil {
 		return holders.Answer{}, h.noteRejection(share.Header.Header, err)
 	}
-	return holders.Answer{Challenge: r.Challenge(u.id), Behind: r.behind(), Queue: float64(h.queue.Load()) / float64(cap(h.cores))}, nil
+	a := holders.Answer{Behind: r.behind(), Queue: float64(h.queue.Load()) / float64(cap(h.cores))}
+	if r.charter.Plan.IsScreened() {
+		a.Challenge = r.Challenge(u.id)
+	}
+	return a, nil
 }
 
 // part sketches this holder's share. Asking again costs nothing, and gets the same sketch.
@@ -53,7 +57,8 @@ func (h *Holder) part(r *roundShares, asked holders.Upload) (a holders.Answer, e
 	return a, err
 }
 
-// judge ends the screen. The absent holders' shares are durable before the answer leaves.
+// judge passes an upload, unless there is a screen that it fails.
+// The absent holders' shares are durable before the answer leaves.
 func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
 	u := r.find(call.Bank, round.Nonce(call.ID[:]))
 	if u == nil {
@@ -64,19 +69,29 @@ func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
 			return refusal.New(refusal.BadRequest, "seat %d is not another holder's", seat)
 		}
 	}
-	if err := r.countJudgement(u, round.HashOf(fmt.Append(u.id[:], call.Sketch))); err != nil {
-		return err
-	}
-	if err := r.Screen(u.id, u.header.Weight, call.Sketch, call.Parts); errors.Is(err, sharing.ErrTooFewParts) {
-		return err
-	} else if err != nil {
-		return h.noteRejection(u.header.Header, reject(u.header.Header, err))
+	if r.charter.Plan.IsScreened() {
+		if err := h.screen(r, u, call); err != nil {
+			return err
+		}
 	}
 	if err := r.keepSpares(u, call.Spares); err != nil {
 		return err
 	}
 	h.Counts.Passed.Add(1)
 	return nil
+}
+
+// screen gives its verdict on a sketch. A node can make the sketch up, and each verdict then tells it
+// one bit of the true one. So the sketch is counted on the disk before the holder looks at it.
+func (h *Holder) screen(r *roundShares, u *upload, call *holders.Judge) error {
+	if err := h.disk.countVerdict(u.header.Header, round.HashOf(fmt.Append(u.id[:], call.Sketch))); err != nil {
+		return err
+	}
+	err := r.Screen(u.id, u.header.Weight, call.Sketch, call.Parts)
+	if err == nil || errors.Is(err, sharing.ErrTooFewParts) {
+		return err
+	}
+	return h.noteRejection(u.header.Header, reject(u.header.Header, err))
 }
 
 func (h *Holder) noteRejection(header holders.Header, err error) error {
@@ -87,7 +102,7 @@ func (h *Holder) noteRejection(header holders.Header, err error) error {
 	return err
 }
 
-// catchUp needs no sketch, since a threshold of holders has screened these uploads.
+// catchUp needs no verdict, since a threshold of holders has passed these uploads.
 func (h *Holder) catchUp(r *roundShares, shares []holders.Share) error {
 	for _, share := range shares {
 		if _, err := r.keep(share); err != nil {

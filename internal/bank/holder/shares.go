@@ -39,7 +39,6 @@ type roundShares struct {
 
 type bankShares struct {
 	uploads []*upload
-	judged  []round.Hash // the sketches
 }
 
 // upload is one encryption whose share this holder has found good.
@@ -126,19 +125,6 @@ func (r *roundShares) find(bank round.Bank, nonce round.Nonce) *upload {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.banks[bank].find(nonce)
-}
-
-// countJudgement refuses to judge too many different sketches for one bank.
-func (r *roundShares) countJudgement(u *upload, sketch round.Hash) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if bank := r.banks[u.header.Bank]; !slices.Contains(bank.judged, sketch) {
-		if len(bank.judged) >= maxAttempts {
-			return tooManyAttempts(u.header.Header)
-		}
-		bank.judged = append(bank.judged, sketch)
-	}
-	return nil
 }
 
 // keepSpares saves the sealed shares of the holders that have not answered for an upload.
@@ -238,5 +224,5 @@ func reject(h holders.Header, why error) error {
 }
 
 func tooManyAttempts(h holders.Header) error {
-	return refusal.New(refusal.Forbidden, "%s has had %d uploads screened in round %d; wait for the next round", h.Bank, maxAttempts, h.Round)
+	return refusal.New(refusal.Forbidden, "%s has had %d uploads checked in round %d; wait for the next round", h.Bank, maxAttempts, h.Round)
 }

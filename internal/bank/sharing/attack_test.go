@@ -8,6 +8,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -42,8 +43,8 @@ func correlation(a, b []float64) float64 {
 // With holders every bank really has the sum of the keys, and so the sum of the noises of a frozen layer.
 // If that were nearly the giant's own noise, taking it from the giant's upload would leave mask*key.
 func TestTheOpenedSumDoesNotSingleOutAGiantsNoise(t *testing.T) {
-	f := newFederation(100)
-	zeros := make([]float32, 100)
+	f := newFederation(plan.LeastScreened)
+	zeros := make([]float32, plan.LeastScreened)
 	uploads := []*upload{f.encrypt("a", heavy, heavy, zeros), f.encrypt("b", light, light, zeros), f.encrypt("c", light, light, zeros)}
 	banks, sums := f.sums(uploads, func(int, ckks.UploadKey) {})
 	opened := f.residual(must.Get(OpenSums(f.key, testRound, banks, sums)), uploads...)
@@ -57,8 +58,8 @@ func TestTheOpenedSumDoesNotSingleOutAGiantsNoise(t *testing.T) {
 
 // Two uploads under one key would show the difference of their values, since they have the same masks.
 func TestASharedKeyEncryptsOnlyOnce(t *testing.T) {
-	f := newFederation(100)
-	zeros, ciphertext := make([]float32, 100), make([]byte, f.key.Params().UploadBytes())
+	f := newFederation(plan.LeastScreened)
+	zeros, ciphertext := make([]float32, plan.LeastScreened), make([]byte, f.key.Params().UploadBytes())
 	var uploads []*upload
 	for range 2 {
 		encryptor, envelope, err := NewEncryptor(f.key, f.use, f.of("a", light))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
@@ -21,6 +22,10 @@ const normSlack = 2
 
 // ErrTooFewParts means that the screen could not be run, which says nothing of the upload.
 var ErrTooFewParts = errors.New("too few holders' sketches agree")
+
+// errNoScreen keeps a node from having an upload sketched whose bank has not agreed to that.
+// The bank's header names the charter, and the charter has the plan.
+var errNoScreen = refusal.New(refusal.BadRequest, "this key has no norm limit, so its uploads are never sketched")
 
 // Challenge returns the one challenge that an upload ever gets. No node has a say in
 // it, because eleven different sketches of one key would give that key away.
@@ -38,6 +43,9 @@ func (s *Seat) partCipher(upload round.Hash, seat int) cipher.AEAD {
 
 // Part sketches the masks times this holder's share, and encrypts that for the other holders.
 func (s *Seat) Part(upload round.Hash, share ckks.UploadKey) ([]byte, error) {
+	if !s.charter.Plan.IsScreened() {
+		return nil, errNoScreen
+	}
 	masks, err := s.masks()
 	if err != nil {
 		return nil, err
@@ -87,7 +95,7 @@ func judge(p plan.Plan, weight uint64, plain []float64) error {
 		squares += bucket * bucket / sketch.Repeats
 	}
 	if squares > normSlack*(limit*limit+noise*noise*ciphertexts*float64(p.ValuesPerCiphertext)) {
-		return fmt.Errorf("its L2 norm is beyond the limit of %g; clip it to that", p.NormLimit)
+		return fmt.Errorf("its L2 norm is beyond the limit of %g", p.NormLimit)
 	}
 	return nil
 }

@@ -158,7 +158,7 @@ func TestTheScreen(t *testing.T) {
 }
 
 func TestAHolderChecksItsShareAlone(t *testing.T) {
-	f := newFederation(100)
+	f := newFederation(plan.LeastScreened)
 	u, charter, seat := f.encrypt("a", light, light, f.withNorm(1, 100)), must.Get(CharterOf(f.key)), f.seats[0]
 	shares := must.Get(f.key.Split(u.key, 4, 10))
 	shares[9][4095] ^= 1
@@ -184,7 +184,7 @@ func TestAHolderChecksItsShareAlone(t *testing.T) {
 }
 
 func TestAWrongPartGivesNoVerdict(t *testing.T) {
-	f := newFederation(100)
+	f := newFederation(plan.LeastScreened)
 	u := f.encrypt("a", light, light, f.withNorm(1, 100))
 	parts := must.Get(f.parts(u))
 	parts[6] = must.Get(f.seats[6].Part(u.Header.ID(), u.key))
@@ -242,7 +242,7 @@ func (f *federation) ones() (uploads []*upload) {
 }
 
 func TestTheKeySumOpensTheSumAndNothingElse(t *testing.T) {
-	f := newFederation(100)
+	f := newFederation(plan.LeastScreened)
 	uploads := f.ones()
 	banks, sums := f.sums(uploads, func(int, ckks.UploadKey) {})
 	key := must.Get(OpenSums(f.key, testRound, banks, sums[2:9]))
@@ -260,7 +260,7 @@ func TestTheKeySumOpensTheSumAndNothingElse(t *testing.T) {
 		"other banks":   second(OpenSums(f.key, testRound, banks[1:], sums)),
 		"another round": second(OpenSums(f.key, testRound+1, banks, sums)),
 		// With holders, no upload's key may come from the secret that all banks have.
-		"the banks' secret": f.use.NewEncryptor("a", 1).Encrypt(make([]byte, f.key.Params().UploadBytes()), 0, make([]float32, 100)),
+		"the banks' secret": f.use.NewEncryptor("a", 1).Encrypt(make([]byte, f.key.Params().UploadBytes()), 0, make([]float32, plan.LeastScreened)),
 	} {
 		if err == nil {
 			t.Errorf("%s: no error", name)
@@ -272,7 +272,7 @@ func second[T any](_ T, err error) error { return err }
 
 // A holder finds a change to the key that leaves the four check slots alone, by solving four linear equations.
 func TestCheckSlotsAloneDoNotExposeAWrongKeySum(t *testing.T) {
-	f := newFederation(100)
+	f := newFederation(plan.LeastScreened)
 	masks, slots := must.Get(ckks.NewMasks(f.key.ID(), f.key.Plan(), testRound)), 4096-plan.CheckSlots
 	type candidate struct{ change, slots []uint64 }
 	var left []candidate
@@ -319,7 +319,7 @@ func TestCheckSlotsAloneDoNotExposeAWrongKeySum(t *testing.T) {
 }
 
 func TestAnyFourSharesMakeTheKeyAndThreeDoNot(t *testing.T) {
-	f := newFederation(100)
+	f := newFederation(plan.LeastScreened)
 	key := f.encrypt("a", light, light, f.withNorm(0, 100)).key
 	shares := map[int][]uint64{}
 	for seat, share := range must.Get(f.key.Split(key, 4, 10)) {
@@ -335,7 +335,7 @@ func TestAnyFourSharesMakeTheKeyAndThreeDoNot(t *testing.T) {
 
 // 'sealedsum plan' shows these sizes.
 func TestTheEstimatedSizesAreWithinAHundredth(t *testing.T) {
-	f := newFederation(100)
+	f := newFederation(plan.LeastScreened)
 	u := f.encrypt("a", light, light, f.withNorm(1, 100))
 	_, sums := f.sums([]*upload{u}, func(int, ckks.UploadKey) {})
 	for got, estimate := range map[int]int64{

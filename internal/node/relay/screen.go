@@ -45,7 +45,8 @@ type screening struct {
 
 // Screen returns nil only if a threshold of the holders have passed an upload, and have
 // its shares on their disks. The caller has checked the claim's signature and its acks,
-// so the bank can change nothing once the challenge is drawn.
+// so the bank can change nothing once the challenge is drawn. If the plan has no norm limit,
+// the holders check only the shares, and nothing is sketched.
 func (r *Relay) Screen(ctx context.Context, record *round.Round, bank round.Bank, claim round.Claim) error {
 	s := &screening{panel: r.panelOf(record), record: record, bank: bank, claim: claim}
 	if err := s.readEnvelope(); err != nil {
@@ -113,11 +114,13 @@ func (s *screening) run(ctx context.Context) error {
 			judge.Spares[seat] = sealed
 		}
 	}
-	var g errgroup.Group
-	g.Go(func() (err error) { judge.Sketch, err = s.sketch(ctx, commonChallenge(checked)); return err })
-	g.Go(func() (err error) { judge.Parts, err = s.parts(ctx, checked, judge.Upload); return err })
-	if err := g.Wait(); err != nil {
-		return err
+	if s.envelope.Charter.Plan.IsScreened() {
+		var g errgroup.Group
+		g.Go(func() (err error) { judge.Sketch, err = s.sketch(ctx, commonChallenge(checked)); return err })
+		g.Go(func() (err error) { judge.Parts, err = s.parts(ctx, checked, judge.Upload); return err })
+		if err := g.Wait(); err != nil {
+			return err
+		}
 	}
 	judged := s.askAll(ctx, checked.seats(), s.Threshold, false, func(int) holders.Call { return holders.Call{Judge: judge} })
 	// Honest holders all come to the same verdict, so it takes more than the corrupt ones to reject.

@@ -21,7 +21,7 @@ type Call struct {
 }
 
 // Check asks a holder to verify and save its share of a new upload. The answer has
-// Challenge, Behind and Queue.
+// Behind and Queue, and Challenge if the plan is screened.
 type Check struct {
 	Charter *Charter `json:"charter"`
 	Share   Share    `json:"share"`
@@ -33,13 +33,14 @@ type Upload struct {
 	ID   round.Hash `json:"id"`
 }
 
-// Judge asks for the screen's verdict. An answer without a refusal passes the upload.
+// Judge asks a holder to pass an upload, which an answer without a refusal does.
+// It has a sketch and parts only if the plan is screened.
 type Judge struct {
 	Upload
 	// Sketch is that of the ciphertexts.
-	Sketch []uint64 `json:"sketch"`
+	Sketch []uint64 `json:"sketch,omitempty"`
 	// Parts are by seat. Spares has the sealed share of every holder that did not answer Check.
-	Parts  map[int][]byte `json:"parts"`
+	Parts  map[int][]byte `json:"parts,omitempty"`
 	Spares map[int][]byte `json:"spares,omitempty"`
 }
 

@@ -49,8 +49,8 @@ func DefaultThreshold(holders int) int { return (7*holders + 9) / 10 }
 
 // Check refuses a panel that cannot serve a plan.
 func (p Panel) Check(served plan.Plan) error {
-	if served.Profile != plan.Compact || served.NormLimit <= 0 {
-		return errors.New("key holders need the compact profile and a norm limit")
+	if served.Profile != plan.Compact {
+		return errors.New("key holders need the compact profile")
 	}
 	for i, seat := range p.Seats {
 		if err := identity.CheckName(seat.Name); err != nil {

@@ -42,6 +42,11 @@ const (
 	minBodyBits        = 12 // fewer cannot reach the coarsest error
 )
 
+// LeastScreened is the fewest parameters for which a plan may have a norm limit. The screen shows key holders
+// 384 linear equations in each upload, and a bank may upload eight times in a round. Those 3,072 equations
+// would determine a smaller model. A larger one is not hidden entirely, as SECURITY.md explains.
+const LeastScreened = 4000
+
 // DefaultTolerance stands in for a Tolerance of zero. It is fine enough that
 // training steps of 1e-4 add up as they do in plaintext (journal/precision.md).
 // Above a bound of 8 it grows with the bound, as float32's own rounding does.
@@ -79,6 +84,9 @@ func (req Request) ForRoster(roster residue.Roster, quorum int) Request {
 	req.QuorumWeight = roster.Lightest(req.Quorum)
 	return req
 }
+
+// IsScreened reports whether key holders screen each upload, and so learn a sketch of it.
+func (req Request) IsScreened() bool { return req.NormLimit > 0 }
 
 // Plan is a set of parameters that meets a Request.
 type Plan struct {
@@ -136,6 +144,10 @@ func (req Request) check() error {
 		return fmt.Errorf("the norm limit must be a positive number, not %g", req.NormLimit)
 	case req.NormLimit > 0 && (req.Profile != Compact || req.LargestCap < 1):
 		return errors.New("a norm limit needs the compact profile, and the largest cap of any bank")
+	case req.NormLimit > 0 && req.Parameters < LeastScreened:
+		return fmt.Errorf("a model of %d parameters is too small for a norm limit, because the screen's sketch would "+
+			"give its updates away to the key holders: use them with no norm limit, or have at least %d parameters",
+			req.Parameters, LeastScreened)
 	}
 	return nil
 }

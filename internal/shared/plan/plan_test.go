@@ -119,18 +119,19 @@ func TestRefusalsExplain(t *testing.T) {
 		return Request{Profile: profile, Parameters: parameters, Bound: bound, Tolerance: tolerance, TotalWeight: weight}
 	}
 	for want, req := range map[string]Request{
-		"unknown profile":         request("tiny", 1, 8, 0, 1),
-		"at least one parameter":  request(Compact, 0, 8, 0, 1),
-		"the bound must":          request(Compact, 1, math.NaN(), 0, 1),
-		"the tolerance must":      request(Compact, 1, 8, -1, 1),
-		"the total weight must":   request(Compact, 1, 8, 0, 0),
-		"float32 cannot":          request(Compact, 1, 1e6, 1e-3, 1),
-		"compact profile takes":   request(Compact, 1, 8, 0, 1<<50),
-		"standard profile takes":  request(Standard, 1, 8, 0, math.MaxUint64),
-		"check the least weights": request(Compact, 1, 8, 0, 1).ForRoster(alike(3, 5, 1), 3),
-		"at most 709":             {Profile: Compact, Parameters: 50_000, Bound: 100, Tolerance: 1e-5, TotalWeight: 1e7, LargestCap: 1e7, NormLimit: 22363.14},
-		"a norm limit needs":      {Profile: Standard, Parameters: 1, Bound: 8, TotalWeight: 1, NormLimit: 1},
-		"ciphertexts, want 1 to":  request(Compact, math.MaxInt, 8, 0, 1),
+		"unknown profile":            request("tiny", 1, 8, 0, 1),
+		"at least one parameter":     request(Compact, 0, 8, 0, 1),
+		"the bound must":             request(Compact, 1, math.NaN(), 0, 1),
+		"the tolerance must":         request(Compact, 1, 8, -1, 1),
+		"the total weight must":      request(Compact, 1, 8, 0, 0),
+		"float32 cannot":             request(Compact, 1, 1e6, 1e-3, 1),
+		"compact profile takes":      request(Compact, 1, 8, 0, 1<<50),
+		"standard profile takes":     request(Standard, 1, 8, 0, math.MaxUint64),
+		"check the least weights":    request(Compact, 1, 8, 0, 1).ForRoster(alike(3, 5, 1), 3),
+		"at most 709":                {Profile: Compact, Parameters: 50_000, Bound: 100, Tolerance: 1e-5, TotalWeight: 1e7, LargestCap: 1e7, NormLimit: 22363.14},
+		"too small for a norm limit": {Profile: Compact, Parameters: 3999, Bound: 8, TotalWeight: 1, LargestCap: 1, NormLimit: 1},
+		"a norm limit needs":         {Profile: Standard, Parameters: 1, Bound: 8, TotalWeight: 1, NormLimit: 1},
+		"ciphertexts, want 1 to":     request(Compact, math.MaxInt, 8, 0, 1),
 	} {
 		if _, err := New(req); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", req, err, want)
