@@ -4,16 +4,53 @@ import numpy as np
 import pytest
 
 import sealedsum
+from sealedsum._site import Options, Task
+from support import PATIENCE_S, command
 
 
 def test_key_holders_refuse_an_oversize_update_unless_it_is_clipped(caplog: pytest.LogCaptureFixture) -> None:
-    ones = {"base": np.ones(400, np.float32)}  # Its norm is 20.
-    with sealedsum.local_cluster(ones, banks=3, holders=4, norm_limit=10) as cluster:
+    update = {"base": np.full(10_000, 0.2, np.float32)}  # Its norm is 20.
+    with sealedsum.local_cluster(update, banks=3, holders=4, norm_limit=10) as cluster:
         banks = cluster.banks()
-        with pytest.raises(sealedsum.RejectedUpdate, match="bank-0001"):
-            banks[0].submit(ones, round=1, weight=5)
+        assert (banks[0].holders, banks[0].norm_limit) == (4, 10)
+        with pytest.raises(sealedsum.RejectedUpdate, match=r"bank-0001.*own L2 norm is 20"):
+            banks[0].submit(update, round=1, weight=5)
         with caplog.at_level(logging.WARNING):
             for bank in banks:
-                bank.submit(ones, round=1, weight=5, clip=True)
+                bank.submit(update, round=1, weight=5, clip=True)
         assert "clipped to the limit of 10" in caplog.text
-        np.testing.assert_allclose(banks[1].fetch(1, wait=60).tensors["base"], 0.5, atol=1e-5)
+        np.testing.assert_allclose(banks[1].fetch(1, wait=60).tensors["base"], 0.1, atol=1e-5)
+
+
+def test_a_small_model_cannot_be_screened() -> None:
+    with pytest.raises(sealedsum.BadRequest, match="too small for a norm limit"):
+        sealedsum.local_cluster({"base": np.zeros(27, np.float32)}, holders=4, norm_limit=10)
+
+
+def test_a_site_trains_on_from_the_update_of_an_abandoned_round() -> None:
+    """Flower and FLARE start each task afresh, as a program that has been restarted does."""
+    initial = {"base": np.zeros(27, np.float32)}
+    options = Options(
+        shared=None,
+        clip=False,
+        max_lag=0,
+        wait=PATIENCE_S,
+        initial_from=None,
+        initial_weight=1,
+        optimizer=None,
+    )
+
+    def train(bank: sealedsum.Bank, after: int) -> None:
+        task = Task(bank, initial, after, options, restore=True)
+        assert task.submit({"base": task.model["base"] + 1}, 1)
+
+    with sealedsum.local_cluster(initial, banks=3, holders=4) as cluster:
+        banks = cluster.banks()
+        assert banks[0].norm_limit is None
+        for bank in banks[:2]:
+            train(bank, after=0)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a pretext")
+        for bank in banks:
+            train(bank, after=1)
+        base = Task(banks[0], initial, 2, options, restore=True).model["base"]
+    np.testing.assert_allclose(base, (2 + 2 + 1) / 3, atol=1e-5)

@@ -14,6 +14,7 @@ from sealedsum._records import Aggregate, Manifest, Receipt, Status
 from sealedsum._start import agree_on_start
 from sealedsum.errors import (
     Abandoned,
+    AlreadySent,
     BadRequest,
     BadUpdate,
     CheckpointError,
@@ -38,6 +39,7 @@ from sealedsum.errors import (
 __all__ = [
     "Abandoned",
     "Aggregate",
+    "AlreadySent",
     "BadRequest",
     "BadUpdate",
     "Bank",

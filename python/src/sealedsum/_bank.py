@@ -52,6 +52,10 @@ class Bank:
         """The largest error in any averaged value."""
         self.noise: float = about["noise"]
         """The standard deviation of the error in an averaged value, at most."""
+        self.holders: int = about["holders"]
+        """The number of key holders, or 0 if the banks share a secret."""
+        self.norm_limit: float | None = about["norm_limit"] or None
+        """The largest L2 norm that the key holders' screen passes, or None if there is no screen."""
         self.layout = _layout(about)
         """The shape of each tensor of the shared base, as the bank last heard. See `refresh`."""
         self._progress = progress
@@ -77,7 +81,7 @@ class Bank:
             tensors: exactly the tensors of `layout`, in any floating-point type.
             round: the open round.
             weight: a whole number from 1 to the bank's cap, such as its number of transactions.
-            clip: clip values to the bound, and the L2 norm to any key holders' limit, and log what
+            clip: clip values to the bound, and the L2 norm to any `norm_limit`, and log what
                 changed, instead of raising `BadUpdate` or `RejectedUpdate`.
             wait: seconds to wait for the round to open, or for an outage to end.
         """
@@ -126,6 +130,7 @@ class Bank:
         about = run(*self._describe, "--refresh")
         self.layout, self.bound = _layout(about), about["bound"]
         self.error_bound, self.noise = about["error_bound"], about["noise"]
+        self.holders, self.norm_limit = about["holders"], about["norm_limit"] or None
 
     def _to_layout_of(self, round: int, tensors: Tensors) -> Arrays:
         try:

@@ -88,7 +88,8 @@ def local_cluster(
         deadline: seconds from a round's opening to its close.
         retain_rounds: how many published aggregates to keep.
         holders: how many key holders to start, from 4 to 16; by default the banks share a secret.
-        norm_limit: with holders, the largest L2 norm of an update; by default 250.
+        norm_limit: have the holders screen out garbage, and any update with a larger L2 norm. They then
+            learn a sketch of each update, so the base needs 4,000 values. By default there is no screen.
     """
     blank = {name: np.zeros(_tensors.shape(tensor), np.float16) for name, tensor in base.items()}
     folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))

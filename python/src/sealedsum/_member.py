@@ -4,6 +4,8 @@ A model is the latest published base and the private tensors of the bank's check
 process or in a framework's server, so a job that is started again continues where the last one stopped.
 """
 
+import math
+
 import numpy as np
 
 from sealedsum import _checkpoint, _fedadam, _start, _tensors
@@ -19,6 +21,8 @@ from sealedsum.errors import BadRequest, BadUpdate, CheckpointError
 
 NEAR_THE_NOISE = 10
 """A round's typical change draws a warning if it is less than this many times the noise."""
+SURE_REJECTION = 2
+"""The screen may pass an update that is somewhat above its limit, but not one of this many times that."""
 
 
 class Member:
@@ -39,6 +43,7 @@ class Member:
         self._clip, self._optimizer = clip, optimizer
         self._optimizer_state = {} if optimizer is None else _fedadam.initial_state(self.base)
         self._saved: Checkpoint | None = None
+        self._last_update = bank.checkpoint.with_suffix(".last-update.safetensors")
         self._head_is_in_doubt = False
         self._warned_of_noise = False
 
@@ -120,7 +125,31 @@ class Member:
         if self._clip:
             base = _tensors.clip(base, self.bank.bound, self.bank.name)
         self.save(model)
+        if self.bank.holders and self._is_within_limits(base):
+            _checkpoint.write(self._last_update, Checkpoint(self.round, base))
         return base | self.sharing.placeholders(self.bank.bound) | self._optimizer_state
+
+    def resume(self) -> Model:
+        """Returns the last update, to train on from, if no round has published since it was prepared.
+
+        Key holders may have opened a round that was then abandoned. If banks trained from the same base
+        again, two sums would have nearly the same updates, and would expose any bank that is in only one.
+        """
+        try:
+            last = _checkpoint.read(self._last_update)
+        except CheckpointError:  # The other banks' further training still hides the one that is left out.
+            log.warning("%s cannot read %s, and does without it", self.bank.name, self._last_update)
+            return {}
+        if last is None or last.round != self.round:
+            return {}
+        log.warning("%s trains on from its last update, which no round has published", self.bank.name)
+        return self.sharing.spread(_carry_over(self.base, last.tensors))
+
+    def _is_within_limits(self, base: Arrays) -> bool:
+        """An update that is sure to be refused is in no sum, and training must not go on from it."""
+        norm = _tensors.root_mean_square(base) * math.sqrt(sum(array.size for array in base.values()))
+        is_bounded = all((np.abs(array) <= self.bank.bound).all() for array in base.values())
+        return is_bounded and (self._clip or norm <= SURE_REJECTION * (self.bank.norm_limit or math.inf))
 
     def report(self, outcome: LeftOut, training_s: float) -> None:
         log.warning(

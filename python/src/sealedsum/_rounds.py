@@ -9,6 +9,7 @@ from sealedsum._tensors import Tensors
 from sealedsum._waiting import Deadline, log
 from sealedsum.errors import (
     Abandoned,
+    AlreadySent,
     Duplicate,
     Expired,
     NotPublished,
@@ -107,6 +108,9 @@ class Rounds:
                     *(self.bank.name, self._sent_to),
                 )
                 return duplicate.receipt
+            except AlreadySent:
+                self._sent_to = None
+                raise
             except (RoundClosed, Abandoned, Expired) as error:
                 log.warning("%s is left out of round %d: %s", self.bank.name, self._sent_to, error)
                 self._sent_to, self._refused_by = None, self._sent_to
@@ -149,7 +153,7 @@ class Rounds:
             try:
                 aggregate = self._fetch(round, deadline)
             except Abandoned:
-                log.warning("%s: round %d was abandoned; the update goes to the next", self.bank.name, round)
+                log.warning("%s: round %d was abandoned, so it tries the next", self.bank.name, round)
                 self._sent_to = None
                 deadline.pause()
                 continue

@@ -21,7 +21,7 @@ from sealedsum._records import Aggregate, Model, Receipt
 from sealedsum._rounds import LeftOut
 from sealedsum._tensors import Patterns, Tensors
 from sealedsum._waiting import Deadline, log
-from sealedsum.errors import Abandoned, BadUpdate, Terms
+from sealedsum.errors import Abandoned, AlreadySent, BadUpdate, Terms
 
 FIRST_MODEL = "default"
 
@@ -56,6 +56,7 @@ class Task:
             member.replace_head(self.model)
         if aggregate := self._await_base(after, deadline):
             self._replace(member.adopt(aggregate))
+        self._replace(member.resume())
         self._started = time.monotonic()
 
     def submit(self, trained: Tensors, weight: Any) -> Receipt | None:
@@ -77,7 +78,12 @@ class Task:
         self._check_for_unknown_ties(trained)
         update = member.prepare({name: self.model[name] for name in member.sharing.private} | trained)
         stale_after = member.round + self._options.max_lag if member.round else 0
-        outcome = member.rounds.submit(update, weight, Deadline(self._options.wait), stale_after=stale_after)
+        deadline = Deadline(self._options.wait)
+        try:
+            outcome = member.rounds.submit(update, weight, deadline, stale_after=stale_after)
+        except AlreadySent:
+            log.warning("%s cannot send this update twice; its next task trains on from it", member.bank.name)
+            return None
         if isinstance(outcome, LeftOut):
             member.report(outcome, training_s)
             return None
@@ -89,7 +95,7 @@ class Task:
             try:
                 return member.bank.fetch(after, wait=deadline.left())
             except Abandoned:
-                log.warning("%s: round %d was abandoned, and its updates are lost", member.bank.name, after)
+                log.warning("%s: round %d was abandoned", member.bank.name, after)
         else:
             member.rounds.expect(after)
         return member.catch_up(deadline, self._options.initial_from, self._options.initial_weight)

@@ -117,8 +117,12 @@ class Terms(SealedSumError):
     code = "terms"
 
 
+class AlreadySent(Terms):
+    """These values went to a round that the key holders may have opened. Train on from them, and submit."""
+
+
 class RejectedUpdate(SealedSumError):
-    """The key holders' screen refused the update, most likely because its norm is above the limit."""
+    """The key holders refused the update, most likely because its norm is above the screen's limit."""
 
     code = "rejected_update"
 
@@ -132,7 +136,8 @@ BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__() if kind.c
 
 def from_json(fields: dict[str, Any]) -> SealedSumError:
     """Returns the exception for the "error" object that the executable prints."""
-    error = BY_CODE.get(fields["code"], SealedSumError)(fields["message"])
+    kind = AlreadySent if fields.get("sent_to") else BY_CODE.get(fields["code"], SealedSumError)
+    error = kind(fields["message"])
     if not error.code:  # It has no class of its own.
         error.code, error.retry = fields["code"], bool(fields.get("retry"))
     if isinstance(error, Duplicate):

@@ -19,7 +19,7 @@ from sealedsum._records import Aggregate, Arrays, Manifest, Model, Receipt
 from sealedsum._rounds import LeftOut
 from sealedsum._tensors import Patterns
 from sealedsum._waiting import Deadline, T, log
-from sealedsum.errors import BadUpdate, Forbidden, Terms, WrongKey
+from sealedsum.errors import AlreadySent, BadUpdate, Forbidden, Terms, WrongKey
 
 __all__ = ["Exchange", "SharedBase", "proximal_term", "shared_tensors"]
 
@@ -108,9 +108,9 @@ class Exchange:
     """The outcome of a round."""
 
     manifest: Manifest
-    """The round whose base the model now has."""
+    """The round whose base the model loaded last. Before any has published, its number is 0."""
     receipt: Receipt | None
-    """None if the bank was too late, so that its update was left out."""
+    """None if the bank was too late, so that its update was left out, or if it must train on."""
 
 
 class SharedBase:
@@ -154,6 +154,7 @@ class SharedBase:
             bank.refresh()
             member = _join(bank, state, marked, clip, optimizer)
         self._member = member
+        self._manifest: Manifest | None = None
         if member.sharing.statistics:
             log.warning("%s keeps its batch normalization statistics, and sends placeholders", bank.name)
         if round and optimizer is not None:
@@ -183,8 +184,9 @@ class SharedBase:
         """Trains and exchanges, round after round. If the process ends, start it again with the same call.
 
         It waits for as long as the cluster is away or the bank is locked out, and logs why. If key holders
-        reject an update, it logs that and goes on from the base that the other banks make. It stops for
-        what waiting cannot mend: a malformed update, a failed verification, or an error in your functions.
+        reject an update, it logs that and goes on from the base that the other banks make. If their
+        round is abandoned, it trains on, as `exchange` explains. It stops for what waiting cannot mend:
+        a malformed update, a failed verification, or an error in your functions.
 
         Args:
             train: trains the model for one round, and returns the update's weight.
@@ -196,8 +198,9 @@ class SharedBase:
             lambda: self.catch_up(initial_from=initial_from, initial_weight=initial_weight, wait=math.inf)
         )
         while self.round < until_round:
+            last = self.round
             result = self._exchange_patiently(train())
-            if after_round is not None:
+            if after_round is not None and self.round > last:
                 after_round(result)
                 self.save()
 
@@ -206,6 +209,8 @@ class SharedBase:
     ) -> Manifest | None:
         """Loads the latest base, and returns its manifest. Before the first round, it does nothing.
 
+        With key holders, if no round has published since this bank's last update, it loads that update.
+
         Args:
             initial_from: the bank from whose base a new federation starts, as in `agree_on_start`.
                 Without it, every bank must make the same initial base by itself.
@@ -213,13 +218,18 @@ class SharedBase:
             wait: seconds to wait through an outage, or for the other banks to start.
         """
         aggregate = self._member.catch_up(Deadline(wait), initial_from, initial_weight)
-        return None if aggregate is None else self._load(aggregate)
+        manifest = None if aggregate is None else self._load(aggregate)
+        self._copy_in(self._member.resume())
+        return manifest
 
     def exchange(self, *, weight: int, wait: float = 3600) -> Exchange:
         """Saves the head, submits the base to the open round, waits for the average and loads it.
 
         A bank that has fallen behind submits nothing, since its base would pull the others back. It logs
         that and loads the latest base. After any exception the model is unchanged, and calling again is safe.
+
+        With key holders, the update of an abandoned round can go to no other. This then returns with no
+        receipt and leaves the model as it is, so that your loop trains on from there and calls again.
 
         Raises `NotPublished` or `Unavailable` if there is no new base after wait seconds.
         """
@@ -233,9 +243,14 @@ class SharedBase:
             return Exchange(self._load(latest), None)
         update = member.prepare(_state(self._model))
         stale_after = self.round + self._max_lag if self.round else 0
-        outcome, aggregate = member.rounds.exchange(
-            update, weight, deadline, stale_after=stale_after, sit_out_if_rejected=sit_out_if_rejected
-        )
+        try:
+            outcome, aggregate = member.rounds.exchange(
+                update, weight, deadline, stale_after=stale_after, sit_out_if_rejected=sit_out_if_rejected
+            )
+        except AlreadySent:
+            log.warning("%s cannot send this update twice, so it trains on from it", self.bank.name)
+            deadline.pause()  # Training may return at once and change nothing.
+            return Exchange(self._last_manifest(deadline), None)
         if isinstance(outcome, LeftOut):
             if not outcome.rejected:  # A rejection has been logged, and does not call for advice on timing.
                 member.report(outcome, training_s)
@@ -248,6 +263,11 @@ class SharedBase:
     def save(self) -> None:
         """Writes the private tensors to the checkpoint now. `exchange` and `run` do so by themselves."""
         self._member.save(_state(self._model))
+
+    def _last_manifest(self, deadline: Deadline) -> Manifest:
+        if self._manifest is None and self.round:  # The caller restored the model, and named its round.
+            self._manifest = self.bank.fetch(self.round, wait=deadline.left()).manifest
+        return self._manifest or Manifest(round=0, total_weight=0, banks={}, previous=0)
 
     def _exchange_patiently(self, weight: int) -> Exchange:
         return self._despite_lockouts(lambda: self._exchange(weight, math.inf, sit_out_if_rejected=True))
@@ -275,7 +295,7 @@ class SharedBase:
 
     def _load(self, aggregate: Aggregate) -> Manifest:
         self._copy_in(self._member.adopt(aggregate))
-        self._loaded_at = time.monotonic()
+        self._manifest, self._loaded_at = aggregate.manifest, time.monotonic()
         return aggregate.manifest
 
     def _copy_in(self, tensors: Model) -> None:

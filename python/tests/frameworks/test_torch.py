@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from concurrent.futures import ThreadPoolExecutor
+from threading import Thread
 
 import numpy as np
 import pytest
@@ -148,7 +149,9 @@ def test_forked_data_loaders() -> None:
 
 
 def test_run_sits_out_a_round_whose_update_the_holders_reject(caplog: pytest.LogCaptureFixture) -> None:
-    models = [make_model(0) for _ in range(2)]
+    torch.manual_seed(0)
+    models = [nn.Sequential(OrderedDict(base=nn.Sequential(nn.Linear(64, 64)))) for _ in range(2)]
+    models[1].load_state_dict(models[0].state_dict())
     with sealedsum.local_cluster(
         copy_of(models[0]), banks=2, quorum=1, deadline=0.1, holders=4, norm_limit=20
     ) as cluster:
@@ -159,7 +162,7 @@ def test_run_sits_out_a_round_whose_update_the_holders_reject(caplog: pytest.Log
 
         def train() -> int:
             if not results:
-                models[0].state_dict()["base.0.weight"].fill_(7)  # Its norm is 79.
+                models[0].state_dict()["base.0.weight"].fill_(7)  # Its norm is 448.
             return 1
 
         with ThreadPoolExecutor(1) as pool:
@@ -173,3 +176,30 @@ def test_run_sits_out_a_round_whose_update_the_holders_reject(caplog: pytest.Log
         (2, True),
     ]
     assert_close(copy_of(models[0]), copy_of(models[1]))
+
+
+def test_with_key_holders_run_trains_on_after_an_abandoned_round(caplog: pytest.LogCaptureFixture) -> None:
+    models = [nn.Linear(4, 4, bias=False) for _ in range(3)]
+    results: list[Exchange] = []
+
+    def run(bank: sealedsum.Bank, model: nn.Linear) -> None:
+        def train() -> int:
+            model.weight.data += 1  # From the same base, this would give the same update again.
+            return 1
+
+        nn.init.zeros_(model.weight)
+        SharedBase(bank, model, shared="*").run(train, after_round=results.append, until_round=3)
+
+    with sealedsum.local_cluster(shared_tensors(models[0], "*"), banks=3, holders=4) as cluster:
+        banks = cluster.banks()
+        threads = [Thread(target=run, args=pair, daemon=True) for pair in zip(banks, models, strict=True)]
+        for thread in threads[:2]:
+            thread.start()
+        eventually(lambda: banks[2].status().receipts == 2)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a pretext")
+        threads[2].start()
+        eventually(lambda: len(results) == 6 or "until somebody mends this" in caplog.text)
+
+    assert sorted(result.manifest.round for result in results) == [2, 2, 2, 3, 3, 3]
+    for model in models:
+        np.testing.assert_allclose(model.weight.data, (2 + 2 + 1) / 3 + 1, atol=1e-4)
