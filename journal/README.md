@@ -30,6 +30,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [worst-case-values](worst-case-values.md) | a bound that held only for values chosen blindly |
 | [one-time-keys](one-time-keys.md) | a compact upload that is smaller than the plaintext |
 | [key-holders](key-holders.md) | no bank reads another's update; the screen; where the shares live |
+| [optional-screen](optional-screen.md) | holders without the screen; a limit on verdicts that nodes cannot reset; training on after an abandoned round |
 | [key-holders-review](key-holders-review.md) | an independent attack on the key holders: what got through, and what is not promised |
 | [precision](precision.md) | small training steps, and the default tolerance |
 | [key-recovery](key-recovery.md) | two attacks on decrypted output, and a key for each ciphertext |

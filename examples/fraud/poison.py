@@ -1,4 +1,4 @@
-"""Shows one bank ruining everybody's model, and key holders refusing its updates by name."""
+"""Shows one bank ruining everybody's model, with garbage, and the key holders' screen refusing it by name."""
 
 import argparse
 import logging
