@@ -1,8 +1,10 @@
 package round_test
 
 import (
+	"encoding/json"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -27,6 +29,46 @@ func FuzzSignedTerms(f *testing.F) {
 		stored := must.Get(round.ParseReceipt(change.Receipt.Bytes()))
 		if err := fed.CheckReceipt(fed.Rounds[2], stored); err != nil || !reflect.DeepEqual(stored, change.Receipt) {
 			t.Fatalf("a receipt with %+v was read back with %+v: %v", change.Receipt.Terms, stored.Terms, err)
+		}
+	})
+}
+
+// throughLedger returns a record as other nodes read it.
+func throughLedger[T any](record *T) *T {
+	stored := new(T)
+	must.Do(json.Unmarshal(must.Get(json.Marshal(record)), stored))
+	return stored
+}
+
+// FuzzSignedOrder has an operator really sign any instruction. If one node takes the order, the
+// others must too, and the record of a round that follows it must not look forged to them.
+func FuzzSignedOrder(f *testing.F) {
+	key := testKey
+	key.ID[0]++
+	f.Add(must.Get(json.Marshal(round.Instruction{Amend: &round.Amendment{Key: &key, Quorum: new(3)}})))
+	f.Add([]byte(`{"amend":{"quorum":4294967298,"deadline_ns":1}}`))
+	f.Add([]byte(`{"terms":{"quorum":3,"largest_share":257}}`))
+	f.Add([]byte(`{"cap":{"bank":"z\ud800","cap":1}}`))
+	f.Add([]byte(`{"abandon":{"round":2,"reason":"<\u2028\ud800"}}`))
+	fed := published(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var what round.Instruction
+		if json.Unmarshal(data, &what) != nil {
+			return
+		}
+		change, err := fed.kits.Order("operator", what, round.Handover{})(fed.State)
+		if err != nil || change == nil {
+			return
+		}
+		next := round.State{Head: *throughLedger(change.Head)}
+		if next.Policy, err = fed.kits.Policy(testGenesis()).With(throughLedger(change.Orders[0])); err != nil {
+			t.Fatalf("the stored order is refused: %v", err)
+		}
+		if opening, _ := next.Next(round.Clock{SinceOpening: time.Hour}); opening != nil {
+			r := throughLedger(opening.Rounds[0])
+			if err := next.CheckRound(r); err != nil || r.Terms().Check() != nil {
+				t.Fatalf("the next round is read back with %+v: %v", r.Terms(), err)
+			}
 		}
 	})
 }
