@@ -47,8 +47,8 @@ func (a *Controller) Probe(ctx context.Context, bank round.Bank, r Round, receiv
 		return Ticket{}, false, err
 	}
 	defer endTurn()
-	probe := a.countProbe(bank, r.Number)
-	if probe > probesNeeded {
+	probe, isCurrent := a.countProbe(bank, r.Number)
+	if !isCurrent || probe > probesNeeded {
 		return Ticket{}, false, nil
 	}
 	// A probe that has proved slow need not keep the next one waiting.
@@ -60,7 +60,7 @@ func (a *Controller) Probe(ctx context.Context, bank round.Bank, r Round, receiv
 		return Ticket{}, false, err
 	case probe < probesNeeded:
 		return Ticket{}, true, nil
-	case !a.countStraggler():
+	case !a.countStraggler(r.Number):
 		return Ticket{}, false, nil
 	}
 	a.Log.Info("a bank on a slow link starts first", "bank", bank, "round", r.Number, "needs", time.Duration(needs).Round(time.Second))
@@ -68,25 +68,29 @@ func (a *Controller) Probe(ctx context.Context, bank round.Bank, r Round, receiv
 	return ticket, false, err
 }
 
-// countProbe returns how many probes the bank has begun in the round, this one included.
-func (a *Controller) countProbe(bank round.Bank, n round.Number) int {
+// countProbe returns how many probes the bank has begun in the round, this one included. The
+// census only moves forward, or a probe for an old round would wipe out the count of stragglers.
+func (a *Controller) countProbe(bank round.Bank, n round.Number) (probes int, isCurrent bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if n != a.measured.round {
+	if n < a.measured.round {
+		return 0, false
+	}
+	if n > a.measured.round {
 		a.measured = census{round: n}
 	}
 	u := a.upload(bank, n)
 	if u.probes++; u.probes == 1 {
 		a.measured.banks++
 	}
-	return u.probes
+	return u.probes, true
 }
 
 // countStraggler reports whether the gate may let one more straggler by.
-func (a *Controller) countStraggler() bool {
+func (a *Controller) countStraggler(n round.Number) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.measured.stragglers >= fewStragglers+a.measured.banks/banksPerStraggler {
+	if n != a.measured.round || a.measured.stragglers >= fewStragglers+a.measured.banks/banksPerStraggler {
 		return false
 	}
 	a.measured.stragglers++
