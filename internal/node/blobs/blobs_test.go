@@ -13,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -178,7 +179,8 @@ func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *tes
 		{"a receipt that no sum covers", func() {}, false},
 		{"storing the sum", put, false},
 		{"reporting it", func() {
-			x.ledger.AddPartialReport(&round.PartialReport{Round: 1, Node: "self", Sums: []round.PartialSum{sum}})
+			report := &round.PartialReport{Round: 1, Node: "self", Sums: []round.PartialSum{sum}}
+			x.ledger.AddPartialReport(report, identity.Signer{NotAfter: time.Now().Add(time.Hour)})
 		}, true},
 		{"an order to drain", x.drain, false},
 		{"a pass", x.pass, true},

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -155,8 +154,8 @@ func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
 // can write to the ledger, so otherwise one could pass for two that agree.
 func (b *builder) applyPartialReports() {
 	for _, report := range b.partials {
-		if b.CheckPartialReport(report, time.Now()) == nil {
-			b.AddPartialReport(report)
+		if by, err := b.SignerOf(report); err == nil {
+			b.AddPartialReport(report, by)
 		}
 	}
 }

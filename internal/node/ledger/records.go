@@ -63,7 +63,7 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 type builder struct {
 	*round.State
 	orders      []orderRecord
-	partials    []*round.PartialReport // checked once the orders, and so the revocations, are known
+	partials    []*round.PartialReport // checked last, once the records of their rounds are known
 	ownsReports map[round.Number]bool
 }
 

@@ -71,5 +71,8 @@ func (s *State) FileComplaint(c *Complaint) (*Change, error) {
 	if s.Rounds[c.Round] == nil || len(filed) >= MaxComplaints || slices.ContainsFunc(filed, func(other *Complaint) bool { return other.Bank == c.Bank }) {
 		return nil, nil
 	}
-	return &Change{Complaint: c}, nil
+	// Rewriting the head makes complaints take turns, so that each has counted those before it.
+	change := s.edit()
+	change.Complaint = c
+	return change, nil
 }

@@ -73,10 +73,16 @@ func (s *State) partialMessage(report PartialReport) []byte {
 	return encoded
 }
 
-// CheckPartialReport refuses a report unless the node that it names has signed it, and may still vouch.
-func (s *State) CheckPartialReport(report *PartialReport, now time.Time) error {
-	return s.CheckSignedByNode(report.Node, purposePartialSums, s.partialMessage(*report), report.Signature, now)
+// SignerOf refuses a report unless the node that it names has signed it. The answer never changes.
+func (s *State) SignerOf(report *PartialReport) (identity.Signer, error) {
+	return s.signingNode(report.Node, purposePartialSums, s.partialMessage(*report), report.Signature)
 }
+
+// counts reports whether the certificate that signed a report may still vouch. That is judged
+// at each use, and not when the report is read, so that a node which has watched the ledger all
+// along agrees with one that has just started. It reads the clock because a node could backdate
+// any time in the ledger.
+func (s *State) counts(h PartialHolder) bool { return s.checkMayVouch(h.Signer, time.Now()) == nil }
 
 // ReportPartials signs and records those of a node's sums that the ledger still needs to hear of.
 func (s *State) ReportPartials(id GroupID, node NodeName, sums []PartialSum, signer Signer, now time.Time) (change *Change, err error) {
@@ -87,9 +93,9 @@ func (s *State) ReportPartials(id GroupID, node NodeName, sums []PartialSum, sig
 	if report.Signature, err = signer.Sign(purposePartialSums, s.partialMessage(*report)); err != nil {
 		return nil, err
 	}
-	// Views leave out a report whose certificate has expired or been revoked. The node
-	// would never see its own, and would write a new one again and again.
-	if err := s.CheckPartialReport(report, now); err != nil {
+	// A report does not count if its certificate has expired or been revoked, so the
+	// node would write a new one again and again.
+	if err := s.CheckSignedByNode(node, purposePartialSums, s.partialMessage(*report), report.Signature, now); err != nil {
 		return nil, err
 	}
 	return &Change{Partial: report}, nil
@@ -99,16 +105,17 @@ func (s *State) ReportPartials(id GroupID, node NodeName, sums []PartialSum, sig
 type PartialHolder struct {
 	PartialSum
 	Report *PartialReport
+	Signer identity.Signer
 }
 
 // AddPartialReport extends a snapshot that nobody else has seen yet.
-func (s *State) AddPartialReport(report *PartialReport) {
+func (s *State) AddPartialReport(report *PartialReport, by identity.Signer) {
 	id := GroupID{report.Round, report.Group}
 	g := s.Groups[id]
 	g.Holders = clone(g.Holders)
 	for _, sum := range report.Sums {
 		// Older snapshots share this memory, and never look past their own length.
-		g.Holders[sum.Shard] = append(g.Holders[sum.Shard], PartialHolder{sum, report})
+		g.Holders[sum.Shard] = append(g.Holders[sum.Shard], PartialHolder{sum, report, by})
 	}
 	s.Groups[id] = g
 }
@@ -128,7 +135,7 @@ func (s *State) partialHolders(id GroupShard) []PartialHolder {
 func (s *State) HoldersOf(id GroupShard, sum PartialSum) []NodeName {
 	var nodes []NodeName
 	for _, h := range s.partialHolders(id) {
-		if h.PartialSum == sum && !slices.Contains(nodes, h.Report.Node) {
+		if h.PartialSum == sum && !slices.Contains(nodes, h.Report.Node) && s.counts(h) {
 			nodes = append(nodes, h.Report.Node)
 		}
 	}
@@ -152,7 +159,9 @@ func (s *State) AgreedSums(id GroupShard, leastReceipts int) []PartialSum {
 
 // IsReported reports whether any node has a sum of a shard that covers this many receipts.
 func (s *State) IsReported(id GroupShard, receipts int) bool {
-	return slices.ContainsFunc(s.partialHolders(id), func(h PartialHolder) bool { return h.Receipts >= receipts })
+	return slices.ContainsFunc(s.partialHolders(id), func(h PartialHolder) bool {
+		return h.Receipts >= receipts && s.counts(h)
+	})
 }
 
 // DueSum is how many of a group's receipts its replicas should now have a partial
@@ -198,7 +207,7 @@ func (s *State) NewPartialReport(id GroupID, node NodeName, sums []PartialSum) *
 	report.Final = len(r.Groups) > 1 && r.Phase != Open && sums[0].Receipts == s.DueSum(id)
 	for _, sum := range sums {
 		if !slices.ContainsFunc(s.partialHolders(GroupShard{id, sum.Shard}), func(h PartialHolder) bool {
-			return h.PartialSum == sum && h.Report.Node == node && (h.Report.Final || !report.Final)
+			return h.PartialSum == sum && h.Report.Node == node && (h.Report.Final || !report.Final) && s.counts(h)
 		}) {
 			report.Sums = append(report.Sums, sum)
 		}

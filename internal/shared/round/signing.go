@@ -80,15 +80,24 @@ func (p *Policy) CheckRevoked(role, name, serial string) error {
 // certificate that has not been revoked and has not expired by now. A node signs
 // with its Signer. The message must name its round, or it could be used in another.
 func (p *Policy) CheckSignedByNode(name NodeName, purpose string, message []byte, s identity.Signature, now time.Time) error {
-	by, err := p.verifier.Verify(identity.Node, purpose, message, s)
+	by, err := p.signingNode(name, purpose, message, s)
 	if err != nil {
 		return err
 	}
-	if by.Name != string(name) {
-		return fmt.Errorf("the %s of %s was signed by %s", purpose, name, by.Name)
+	return p.checkMayVouch(by, now)
+}
+
+func (p *Policy) signingNode(name NodeName, purpose string, message []byte, s identity.Signature) (identity.Signer, error) {
+	by, err := p.verifier.Verify(identity.Node, purpose, message, s)
+	if err == nil && by.Name != string(name) {
+		err = fmt.Errorf("the %s of %s was signed by %s", purpose, name, by.Name)
 	}
-	if now.After(by.NotAfter) {
-		return fmt.Errorf("the certificate with which %s signed its %s has expired", name, purpose)
+	return by, err
+}
+
+func (p *Policy) checkMayVouch(node identity.Signer, now time.Time) error {
+	if now.After(node.NotAfter) {
+		return fmt.Errorf("the certificate with which %s signed has expired", node.Name)
 	}
-	return p.Revoked.check(by.Identity, always)
+	return p.Revoked.check(node.Identity, always)
 }

@@ -1,0 +1,72 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// In a spoilt round every bank complains, and each node judges by a view that has none of the other complaints.
+func TestComplaintsThatRaceStayWithinTheirLimit(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, healthy node) {
+		var decided, filed sync.WaitGroup
+		genesis := healthy.sync().Genesis
+		decided.Add(3 * round.MaxComplaints)
+		for i := range 3 * round.MaxComplaints {
+			complaint := must.Get(round.Complain(kits.Bank(round.Bank(fmt.Sprint("bank-", i))), genesis, 1, round.Undecryptable))
+			awaitOthers := sync.OnceFunc(func() { decided.Done(); decided.Wait() })
+			filed.Go(func() {
+				must.Get(healthy.Update(t.Context(), func(s *round.State) (*round.Change, error) {
+					defer awaitOthers()
+					return s.FileComplaint(&complaint)
+				}))
+			})
+		}
+		filed.Wait()
+		if kept := len(healthy.sync().Complaints[1]); kept != round.MaxComplaints {
+			t.Errorf("the ledger has %d complaints, and not %d", kept, round.MaxComplaints)
+		}
+	})
+}
+
+func TestWatchersAndNewcomersAgreeOnPartialReports(t *testing.T) {
+	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1}
+	reportBy := func(signer *identity.Credentials) ledger.Rule {
+		return func(s *round.State) (*round.Change, error) {
+			return s.ReportPartials(id.GroupID, round.NodeName(signer.Self().Name), []round.PartialSum{sum}, signer, time.Now())
+		}
+	}
+	for name, withdraw := range map[string]func(node, *identity.Credentials){
+		"expired": func(node, *identity.Credentials) { time.Sleep(2 * time.Minute) },
+		"revoked": func(n node, old *identity.Credentials) {
+			n.commit(order(round.Instruction{Revoke: &round.Revocation{Serial: old.Self().Serial}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
+				want := func(when string, holders ...round.NodeName) {
+					t.Helper()
+					watched, listed := watcher.sync().HoldersOf(id, sum), start(t, store).sync().HoldersOf(id, sum)
+					if !slices.Equal(watched, holders) || !slices.Equal(listed, holders) {
+						t.Fatalf("%s, a watcher counts %v and a newcomer %v; want %v", when, watched, listed, holders)
+					}
+				}
+				old := kits.Issue(identity.Subject{Role: identity.Node, Name: "a", NotAfter: time.Now().Add(time.Minute)})
+				watcher.commit(reportBy(old), reportBy(kits.Node("b")))
+				want("at first", "a", "b")
+				withdraw(watcher, old)
+				want("with the certificate "+name, "b")
+				watcher.commit(reportBy(kits.Node("a")))
+				want("after a report under the new certificate", "b", "a")
+			})
+		})
+	}
+}
