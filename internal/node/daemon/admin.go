@@ -57,7 +57,11 @@ func (d timedDisk) Put(name string, data []byte) error {
 
 func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 	state, _ := d.ledger.State()
-	switch problem := d.health().Problem; {
+	problem, expired := d.health().Problem, d.kit.Credentials.CheckExpiry()
+	switch {
+	case expired != nil:
+		// The connections that it has may last, but nobody can open another.
+		http.Error(w, "not ready: "+expired.Error(), http.StatusServiceUnavailable)
 	case problem != "":
 		http.Error(w, "not ready: "+problem, http.StatusServiceUnavailable)
 	case d.voter != nil && d.voter.AwaitsVote():

@@ -1,10 +1,14 @@
 package daemon_test
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
@@ -18,5 +22,29 @@ func TestProfilesAreServedOnlyOnRequest(t *testing.T) {
 		if response.Body.Close(); (response.StatusCode == http.StatusOK) != node.Profiling {
 			t.Errorf("%s, with profiling %v: %s", node.Name, node.Profiling, response.Status)
 		}
+	}
+}
+
+func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
+	node, authority := c.Nodes()[0], must.Get(identity.LoadAuthority(c.AuthorityDir()))
+	readiness := func() string {
+		response := must.Get(http.Get(node.AdminURL() + "/readyz"))
+		defer response.Body.Close()
+		return string(must.Get(io.ReadAll(response.Body)))
+	}
+	subject := identity.Subject{Role: identity.Node, Name: node.Name, Hosts: []string{"127.0.0.1"}, NotAfter: time.Now().Add(5 * time.Second)}
+	must.Do(authority.Issue(node.Dir, subject))
+	readiness() // The node takes up a certificate only while it is valid.
+	time.Sleep(time.Until(subject.NotAfter.Add(time.Second)))
+	if answer := readiness(); !strings.Contains(answer, "not ready: the certificate of") {
+		t.Errorf("with an expired certificate: %s", answer)
+	}
+	subject.NotAfter = time.Time{}
+	must.Do(authority.Issue(node.Dir, subject))
+	for readiness() != "ready\n" {
+		must.Do(ctx.Err())
+		time.Sleep(50 * time.Millisecond)
 	}
 }

@@ -2,7 +2,7 @@ package daemon
 
 import (
 	"math"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
@@ -12,6 +12,9 @@ import (
 
 // A model may take any free space but that which the others need for their next
 // rounds. No model can claim more than an equal part of the disk in that way.
+
+// measurementLife bounds how long files that have been deleted can count against a model.
+const measurementLife = 10 * time.Second
 
 // diskUse is one model's claim on the disk, in bytes.
 type diskUse struct{ holds, needs int64 }
@@ -51,7 +54,7 @@ func (d *daemon) mayStore(bytes, free int64) bool {
 	if bytes <= free-othersNeed {
 		return true
 	}
-	for i, holds := range d.diskUse.measure(all) {
+	for i, holds := range d.diskUse.recent(len(all), func() []int64 { return measure(all) }) {
 		uses[i].holds = holds
 	}
 	return bytes <= allowance(free, uses, self)
@@ -69,24 +72,42 @@ func roundBytes(s *round.State, node round.NodeName) int64 {
 	return int64(min(float64(share)*float64(r.Banks/len(r.Groups)+sumsAsBanks), math.MaxInt64/(round.MaxAddedModels+2)))
 }
 
-// diskMeter remembers for a moment how much each model holds.
+// diskMeter remembers how much each model holds. Finding that out walks the whole
+// store, so it is done in the background, and no upload waits for it.
 type diskMeter struct {
-	mu    sync.Mutex
+	last      atomic.Pointer[measurement]
+	measuring atomic.Bool
+}
+
+type measurement struct {
 	holds []int64
 	at    time.Time
 }
 
-func (m *diskMeter) measure(all []*daemon) []int64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if len(m.holds) != len(all) || time.Since(m.at) > timing.Retry {
-		m.holds = []int64{all[0].disk.Bytes(".")}
-		for _, added := range all[1:] {
-			holds := added.disk.Bytes(blobs.ModelFolder(added.model()))
-			m.holds[0] -= holds
-			m.holds = append(m.holds, holds)
-		}
-		m.at = time.Now()
+// recent returns the last measurement of so many models, and starts another if one is due. It
+// returns nil if there is none that it can trust. Each model then counts as empty for a moment.
+func (m *diskMeter) recent(models int, measure func() []int64) []int64 {
+	last := m.last.Load()
+	isTrusted := last != nil && len(last.holds) == models && time.Since(last.at) < measurementLife
+	if (!isTrusted || time.Since(last.at) > timing.Retry) && m.measuring.CompareAndSwap(false, true) {
+		go func() {
+			defer m.measuring.Store(false)
+			holds := measure()
+			m.last.Store(&measurement{holds, time.Now()})
+		}()
 	}
-	return m.holds
+	if !isTrusted {
+		return nil
+	}
+	return last.holds
+}
+
+func measure(all []*daemon) []int64 {
+	holds := []int64{all[0].disk.Bytes(".")}
+	for _, added := range all[1:] {
+		its := added.disk.Bytes(blobs.ModelFolder(added.model()))
+		holds[0] -= its
+		holds = append(holds, its)
+	}
+	return holds
 }

@@ -1,6 +1,11 @@
 package daemon
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestEachModelKeepsRoomForItsNextRound(t *testing.T) {
 	const greedy = 1 << 50
@@ -21,4 +26,31 @@ func TestEachModelKeepsRoomForItsNextRound(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNoUploadWaitsForTheStoreToBeMeasured(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter diskMeter
+		walks := make(chan []int64)
+		expect := func(when string, models int, want ...int64) {
+			t.Helper()
+			if got := meter.recent(models, func() []int64 { return <-walks }); !slices.Equal(got, want) {
+				t.Errorf("%s: got %v, want %v", when, got, want)
+			}
+		}
+		// A second walk at the same time would be left waiting, and so fail the test.
+		finishWalk := func(holds ...int64) { walks <- holds; synctest.Wait() }
+		expect("at first", 2)
+		expect("while the first walk hangs", 2)
+		finishWalk(1, 2)
+		expect("after it", 2, 1, 2)
+		time.Sleep(measurementLife / 2)
+		expect("while the next hangs", 2, 1, 2)
+		time.Sleep(measurementLife)
+		expect("once the last is too old", 2)
+		finishWalk(3, 4)
+		expect("with a model more", 3)
+		finishWalk(3, 4, 5)
+		expect("once that is measured", 3, 3, 4, 5)
+	})
 }
