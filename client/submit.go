@@ -49,7 +49,7 @@ func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values 
 func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values []float32) (*Submission, error) {
 	key, err := b.keyFor(n, b.keys.forUpload(n))
 	if err != nil {
-		return nil, err
+		return nil, b.refuseWithoutKey(ctx, n, err)
 	}
 	if err := b.checkValues(n, key, values); err != nil {
 		return nil, err
@@ -97,6 +97,16 @@ func (b *Bank) checkValues(n round.Number, key *ckks.Key, values []float32) erro
 		return refusal.New(refusal.WrongKey, "the key is for a model of %d parameters, not %d; get the federation's current key", key.Plan().Parameters, len(values))
 	}
 	return nil
+}
+
+// refuseWithoutKey says why a bank that has no key for round n cannot submit to it. If the bank has
+// its receipt or the round has closed, the key no longer matters, and may have been rotated out.
+func (b *Bank) refuseWithoutKey(ctx context.Context, n round.Number, noKey error) error {
+	_, err := b.cluster.Begin(ctx, n, api.Begin{})
+	if refusal.Is(err, refusal.Duplicate, refusal.RoundClosed, refusal.Unavailable) {
+		return err
+	}
+	return noKey
 }
 
 // refusePastRound says why the bank will not submit to a round that it has moved

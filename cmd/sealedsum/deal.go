@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +11,8 @@ import (
 )
 
 func newDealCommand() *cobra.Command {
-	var out, add string
+	var out string
+	var add []string
 	var refound bool
 	cmd := &cobra.Command{
 		Use:   "deal CLUSTER.toml --out DIR",
@@ -25,8 +27,8 @@ func newDealCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if add != "" {
-				return dealOne(cmd, spec, out, add)
+			if len(add) > 0 {
+				return dealMore(cmd, spec, out, add)
 			}
 			if refound {
 				return dealFounders(cmd, spec, out)
@@ -35,20 +37,28 @@ func newDealCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "folder for the kits")
-	cmd.Flags().StringVar(&add, "add", "", "deal only this new bank, node, operator or key holder, under the authority already in --out")
+	cmd.Flags().StringArrayVar(&add, "add", nil,
+		"deal only this new bank, node, operator or key holder, under the authority already in --out; may be repeated")
 	cmd.Flags().BoolVar(&refound, "refound", false, "deal only the nodes, under the authority already in --out, to restore a backup on")
 	cmd.MarkFlagsMutuallyExclusive("add", "refound")
 	require(cmd, "out")
 	return cmd
 }
 
-func dealOne(cmd *cobra.Command, spec dealer.Spec, out, name string) error {
-	dir, err := dealer.Add(spec, out, name)
-	if err != nil {
-		return err
+func dealMore(cmd *cobra.Command, spec dealer.Spec, out string, names []string) error {
+	var dirs []string
+	for i, name := range names {
+		dir, err := dealer.Add(spec, out, name)
+		if err != nil && i > 0 {
+			return fmt.Errorf("dealt %s, and then stopped: %w", strings.Join(names[:i], ", "), err)
+		}
+		if err != nil {
+			return err
+		}
+		dirs = append(dirs, dir)
 	}
-	return printResult(cmd, map[string]string{"dir": dir}, func(w io.Writer) {
-		fmt.Fprintf(w, "Dealt %s. A new node joins when it is run; do not init it.\n", dir)
+	return printResult(cmd, map[string]any{"dir": dirs[0], "dirs": dirs}, func(w io.Writer) {
+		fmt.Fprintf(w, "Dealt %s. A new node joins when it is run; do not init it.\n", strings.Join(dirs, ", "))
 		fmt.Fprintln(w, "A new bank has yet to get the secret key ('sealedsum key install') and be enrolled ('sealedsum bank enrol').")
 	})
 }

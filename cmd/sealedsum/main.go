@@ -18,7 +18,9 @@ func main() {
 	// The first signal lets the command clean up. A second one ends it at once.
 	context.AfterFunc(ctx, stop)
 
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	root := newRootCommand()
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return checkRepeatedFlags(cmd, os.Args[1:]) }
+	if err := root.ExecuteContext(ctx); err != nil {
 		printFailure(os.Stdout, os.Stderr, hasJSONFlag(os.Args[1:]), err)
 		os.Exit(1)
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -112,6 +113,24 @@ func asRefusal(err error) *refusal.Error {
 
 func usageError(cmd *cobra.Command, err error) error {
 	return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+}
+
+// checkRepeatedFlags refuses two values for a flag that takes one. The parser would silently
+// keep the last, so that 'revoke --serial A --serial B' would leave A in service.
+func checkRepeatedFlags(cmd *cobra.Command, args []string) error {
+	if cmd.DisableFlagParsing {
+		return nil
+	}
+	flags, given := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError), map[string]string{}
+	flags.AddFlagSet(cmd.Flags())
+	return flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
+		_, isList := flag.Value.(pflag.SliceValue)
+		if first, repeated := given[flag.Name]; repeated && !isList && first != value {
+			return usageError(cmd, fmt.Errorf("--%s takes one value, and was given both %q and %q", flag.Name, first, value))
+		}
+		given[flag.Name] = value
+		return nil
+	})
 }
 
 // newGroup returns a command that only holds others. Left to itself, cobra would

@@ -59,11 +59,14 @@ func (s *Server) order(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendJSON(outcomeOf(o, after, handover), nil)
+	return c.sendJSON(outcomeOf(signed, after, handover), nil)
 }
 
-func outcomeOf(o *round.Order, after *round.State, handover round.Handover) *api.Outcome {
-	outcome := &api.Outcome{Revision: after.Revision, NextRound: o.At.Newest + 1, Warning: after.Shortfall(), Models: after.ModelNames()}
+func outcomeOf(signed *round.SignedOrder, after *round.State, handover round.Handover) *api.Outcome {
+	o := signed.Peek()
+	outcome := &api.Outcome{
+		Revision: after.Revision, NextRound: after.AppliesFrom(signed), Warning: after.Shortfall(), Models: after.ModelNames(),
+	}
 	if _, present := after.Node(o.Remove); present {
 		outcome.Waiting = cmp.Or(after.StillNeeded(o.Remove, handover), "the cluster has changed meanwhile")
 	}

@@ -18,7 +18,7 @@ const OrdersPerPage = 200
 type Outcome struct {
 	// Revision is one at which the ledger has the change.
 	Revision int64 `json:"revision"`
-	// NextRound is the first round that had not opened.
+	// NextRound is the first round that the order applies to. Repeating an order does not change it.
 	NextRound round.Number `json:"next_round"`
 	// Warning is set while rounds cannot go on without another order.
 	Warning string `json:"warning,omitempty"`

@@ -34,6 +34,29 @@ func (s *State) CarryOut(signed *SignedOrder, now time.Time, h Handover) (*Chang
 	return c, nil
 }
 
+// AppliesFrom returns the first round that an order applies to, once CarryOut has taken it. An
+// order that only repeats an earlier one is not in the chain, and gets that one's answer.
+func (p *Policy) AppliesFrom(signed *SignedOrder) Number {
+	o := signed.Peek()
+	switch {
+	case p.Has(o.Sequence(), signed):
+	case o.Cap != nil:
+		return max(p.Members[o.Cap.Bank].From, 1)
+	case o.Reshape != nil && p.Shape != nil:
+		return max(p.Shape.From, 1)
+	case o.Amend != nil && o.Amend.Key != nil:
+		// No key is used again once it has been rotated out.
+		if i := slices.IndexFunc(p.eras, func(e era) bool { return e.key.ID == o.Amend.Key.ID }); i >= 0 {
+			return max(p.eras[i].from, 1)
+		}
+	case o.Amend != nil || o.Terms != nil:
+		return max(p.eras[len(p.eras)-1].from, 1)
+	case o.Resume && p.ResumedAt != 0:
+		return p.ResumedAt
+	}
+	return o.from()
+}
+
 // Peek reads an order without checking who signed it. It is for logs and hints.
 func (s *SignedOrder) Peek() *Order {
 	o := new(Order)
