@@ -62,7 +62,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/round'
         - $ref: '#/components/parameters/wait'
-        - {name: detail, in: query, description: How many of its sections to send., schema: {type: string, enum: [full, short, bare], default: short}}
+        - {name: detail, in: query, description: How many of its sections to send. Only operators may ask for full., schema: {type: string, enum: [full, short, bare], default: short}}
         - {name: pulse, in: query, description: With 1 the node sends interim answers while it waits., schema: {type: integer, enum: [0, 1], default: 0}}
       responses:
         '102':
@@ -498,7 +498,7 @@ components:
       required: [revision, next_round]
       properties:
         revision: {type: integer, description: A node whose health shows this revision knows of the change.}
-        next_round: {type: integer, description: The first round that had not opened.}
+        next_round: {type: integer, description: The first round that the order applies to. A repeated order gets the first answer.}
         warning: {type: string, description: Set while a quorum is out of reach.}
         waiting: {type: string, description: Why a node has not been removed yet or new terms do not apply yet.}
         models: {type: array, items: {type: string}, description: The added models.}

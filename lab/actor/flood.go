@@ -78,7 +78,7 @@ func (t *Turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundI
 		func(int) error { return errorOf(conn.Begin(ctx, t.Number, begin)) },
 		func(int) error { return errorOf(conn.Commit(ctx, t.Number, claim)) },
 		func(int) error { return errorOf(conn.Status(ctx)) },
-		func(int) error { return errorOf(conn.Manifest(ctx, max(t.Number-1, 1), round.Full, 0)) },
+		func(int) error { return errorOf(conn.Manifest(ctx, max(t.Number-1, 1), round.Short, 0)) },
 		func(i int) error { return errorOf(conn.Shard(ctx, max(t.Number-1, 1), shard(i), api.Aggregate, nil)) },
 		func(i int) error {
 			return errorOf(conn.PutPiece(ctx, t.Number, claim.Pieces[shard(i)].Hash, ticket, pieces[shard(i)]...))

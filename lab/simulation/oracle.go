@@ -269,7 +269,7 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 	m := &round.Manifest{
 		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers, KeySums: r.KeySums,
 		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
-		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results,
+		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results, Salt: r.Salt,
 		Shortcuts: round.ShortcutsOf(r.Number, before.Latest, before.LatestLinks),
 	}
 	for _, bank := range slices.Sorted(maps.Keys(h.entries)) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ import (
 
 // watchers is how many other nodes watch each node.
 const watchers = 3
+
+var hashPattern = regexp.MustCompile(`[0-9a-f]{64}`)
 
 // Problem says why this node is unfit to hold shards, or returns "".
 func (c *Controller) Problem() string {
@@ -30,7 +33,8 @@ func (c *Controller) Problem() string {
 	case outOfTouch:
 		return "it cannot reach a majority of the ledger"
 	case failure != nil:
-		return fmt.Sprintf("it cannot write: %v", failure)
+		// Anybody may ask /readyz, and a piece's hash would let a bank test a guess at that piece.
+		return "it cannot write: " + hashPattern.ReplaceAllString(failure.Error(), "HASH")
 	}
 	return ""
 }

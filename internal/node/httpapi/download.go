@@ -29,11 +29,14 @@ func (s *Server) round(c *call) error {
 }
 func (s *Server) health(c *call) error { return c.sendJSON(s.Health(), nil) }
 
-// manifest gives a bank the short list of banks, unless it asks for more or less.
+// manifest sends the short list of banks, unless the caller asks for more or less.
 func (s *Server) manifest(c *call) error {
 	detail, known := api.Details[cmp.Or(c.URL.Query().Get("detail"), "short")]
 	if !known {
 		return refusal.New(refusal.BadRequest, "the detail must be full, short or bare")
+	}
+	if detail == round.Full && c.caller.Role != identity.Operator {
+		return refusal.New(refusal.Forbidden, "a full manifest has each upload's fingerprint, which no bank may see; ask for the short one")
 	}
 	if err := s.holdDownload(c, s.manifestBytes()); err != nil {
 		return err

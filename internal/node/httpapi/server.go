@@ -75,8 +75,8 @@ const (
 	copyPiecePattern = "PUT /v1/peer/rounds/{round}/pieces/{hash}"
 )
 
-// Routes is the whole API. Every bank holds the key, so no route open to banks
-// gives out any ciphertext but a published aggregate.
+// Routes is the whole API. Every bank holds the key, and so could test a guess against any hash
+// or fingerprint. No route open to banks gives out anything computed from one other bank's upload.
 var Routes = []Route{
 	{pingPattern, anyone, (*Server).ping},
 	{"GET /v1/status", members, (*Server).status},

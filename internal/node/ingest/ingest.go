@@ -5,6 +5,7 @@ package ingest
 import (
 	"context"
 	"crypto/ed25519"
+	"io/fs"
 	"sync/atomic"
 	"time"
 
@@ -201,10 +202,15 @@ func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Nu
 // findPiece reads a piece from the disk, or else from another replica. A bank
 // should not have to send again what one lost disk had, while another still has it.
 func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard, hash round.Hash, buf []byte) ([]byte, error) {
-	data, err := s.Blobs.Load(id.Piece(hash), buf)
 	state, _ := s.View.State()
 	r := state.Rounds[id.Round]
-	if err == nil || r == nil || r.IsPublished() || id.Index >= len(r.Placement) {
+	// A published round needs no acks. Its nonces are known, so a bank could work out the hash of
+	// a piece that it guesses another sent, and tell by the time that this takes whether it exists.
+	if r != nil && r.IsPublished() {
+		return nil, fs.ErrNotExist
+	}
+	data, err := s.Blobs.Load(id.Piece(hash), buf)
+	if err == nil || r == nil || id.Index >= len(r.Placement) {
 		return data, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)

@@ -3,6 +3,7 @@ package round
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,6 +39,8 @@ type Manifest struct {
 	Shards   []Result  `json:"shards"`
 	Vouchers []Voucher `json:"-"`
 	Banks    []Entry   `json:"banks"` // sorted by name
+	// Salt is the round's. Only a full manifest has it.
+	Salt Hash `json:"-"`
 	// KeySums come with the list of banks, if the key has holders.
 	KeySums []KeySum `json:"-"`
 	Detail  Detail   `json:"-"`
@@ -58,13 +61,23 @@ func (s *State) ManifestOf(r *Round) *Manifest {
 	}
 	copy(m.Shards, r.Results)
 	m.Vouchers, _ = decodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
-	m.Banks, m.KeySums = s.Entries(r), r.KeySums
+	m.Banks, m.KeySums, m.Salt = s.Entries(r), r.KeySums, r.Salt
 	for _, e := range m.Banks {
 		m.TotalWeight += e.Weight
 	}
 	slices.SortFunc(m.Banks, func(a, b Entry) int { return cmp.Compare(a.Bank, b.Bank) })
 	m.Seal()
 	return m
+}
+
+// newSalt makes the salt of round n from the nodes' ack keys, which are random and which
+// no bank is told. A rule is a pure function, so it cannot draw a number of its own.
+func (h *Head) newSalt(n Number) Hash {
+	b := binary.BigEndian.AppendUint64([]byte("sealedsum salt\n"), uint64(n))
+	for _, node := range h.Nodes {
+		b = append(b, node.AckKey...)
+	}
+	return HashOf(b)
 }
 
 // Span returns the ciphertexts of a shard.

@@ -19,7 +19,7 @@ import (
 //	results     the hashes of each shard's files
 //	vouchers    the nodes' signatures
 //	banks       each bank's name, weight and nonce, and then any key holders' sums
-//	details     each bank's digest and fingerprint
+//	details     a salt, and each bank's digest and fingerprint
 //
 // The manifest's hash covers the first two. So a copy may lack the last sections
 // and still be checked, and copies with different vouchers have one hash.
@@ -34,7 +34,7 @@ const (
 type Detail int
 
 const (
-	// Full is for archives and audits.
+	// Full is for archives and audits. No bank may see it.
 	Full Detail = iota
 	// Short is all that a bank needs to decrypt. Its entries have no digests or fingerprints.
 	Short
@@ -56,7 +56,7 @@ func Shorten(encoded []byte, detail Detail) []byte {
 
 // Seal works out the statement's summary of the banks, from Banks.
 func (m *Manifest) Seal() {
-	m.BankCount, m.List, m.Details = len(m.Banks), HashOf(m.listBytes()), HashOf(encodeDetails(m.Banks))
+	m.BankCount, m.List, m.Details = len(m.Banks), HashOf(m.listBytes()), HashOf(m.detailBytes())
 }
 
 // Hash names a sealed manifest.
@@ -77,7 +77,7 @@ func (m *Manifest) Bytes() []byte {
 		b = appendSection(b, m.listBytes())
 	}
 	if m.Detail == Full {
-		b = appendSection(b, encodeDetails(m.Banks))
+		b = appendSection(b, m.detailBytes())
 	}
 	return b
 }
@@ -180,8 +180,9 @@ func (m *Manifest) decodeBanks(b []byte) error {
 	return d.finish("manifest: banks")
 }
 
-func encodeDetails(banks []Entry) (b []byte) {
-	for _, e := range banks {
+func (m *Manifest) detailBytes() []byte {
+	b := append([]byte{}, m.Salt[:]...)
+	for _, e := range m.Banks {
 		b = appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint)
 	}
 	return b
@@ -192,6 +193,7 @@ func (m *Manifest) decodeDetails(b []byte) error {
 		return errors.New("manifest: the banks' digests are not those that the statement names")
 	}
 	d := &decoder{rest: b}
+	m.Salt = d.hash()
 	for i := range m.Banks {
 		m.Banks[i].Digest, m.Banks[i].Fingerprint = d.hash(), d.fingerprint()
 	}

@@ -36,6 +36,7 @@ func (s *State) Next(clock Clock) (*Change, error) {
 		c := s.edit()
 		closed := c.editRound(r)
 		closed.Phase, closed.ClosedAt, closed.Orders = Closed, clock.Now, uint64(len(s.Orders))
+		closed.Salt = s.newSalt(r.Number)
 		return c, nil
 	case r != nil && r.Phase == Closed:
 		var c *Change

@@ -159,6 +159,9 @@ type Round struct {
 	Heaviest uint64 `json:"heaviest,omitempty"`
 	// Orders is how many orders there were at the close.
 	Orders uint64 `json:"orders,omitempty"`
+	// Salt is set at the close, and kept from banks. They see a hash of all the uploads' digests
+	// and fingerprints, and could otherwise test guesses at the others' updates against it.
+	Salt Hash `json:"salt,omitzero"`
 
 	// KeySums are set between the close and publication if the key has holders, and go at retirement.
 	KeySums []KeySum `json:"key_sums,omitempty"`

@@ -48,7 +48,7 @@ def test_manifest() -> None:
     assert (manifest.opened_ms, manifest.closed_ms, manifest.terms) == (1000, 2000, Terms(2, 60))
     assert manifest.federation == manifest.orders_hash == manifest.notices_hash == FEDERATION
     assert manifest.banks == [SENDER, Contributor("bank-0002", SENDER.weight, SENDER.nonce)]
-    assert manifest.details_hash == hash_of(2 * (PROTOCOL["digest"] + FINGERPRINT))
+    assert manifest.details_hash == hash_of(bytes(32), 2 * (PROTOCOL["digest"] + FINGERPRINT))
 
 
 def shrink(format: Format, rows: list[list[int]], gain: int, width: int) -> bytes:
