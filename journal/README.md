@@ -57,6 +57,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [admission](admission.md) | signed tickets, measured links, and a meter for each bank |
 | [trust](trust.md) | signed orders, updates and results, so that no single node or operator is trusted |
 | [security-review](security-review.md) | an independent attack on that design: what got through, and what did not |
+| [what-is-judged-and-shown](what-is-judged-and-shown.md) | judging the stored bytes, keeping fingerprints from banks, and why earlier reviews missed both |
 | **Scale** | |
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
 | [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |

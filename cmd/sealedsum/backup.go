@@ -17,7 +17,7 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy the ledger, every manifest and the retained rounds into a folder",
 		Long: "Copy the ledger, every manifest and the retained rounds into a folder, while rounds go on.\n" +
 			"Run again on the same folder, it fetches only what is new. 'sealedsumd restore' reads it.\n" +
-			"It holds exact sums, which no bank may see.",
+			"It holds exact sums and each upload's fingerprint, which no bank may see.",
 	}
 	out := cmd.Flags().String("out", "", "the folder")
 	require(cmd, "out")

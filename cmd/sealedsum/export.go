@@ -14,7 +14,7 @@ func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "export --kit KIT [--from R] [--to R] --out DIR", Args: cobra.NoArgs,
 		Short: "Copy a range of published rounds into a folder, for 'audit --export'",
-		Long:  "Copy a range of published rounds into a folder, for 'sealedsum audit --export'.\nIt holds exact sums, which no bank may see.",
+		Long:  "Copy a range of published rounds into a folder, for 'sealedsum audit --export'.\nIt holds exact sums and each upload's fingerprint, which no bank may see.",
 	}
 	out := cmd.Flags().String("out", "", "the folder")
 	first := cmd.Flags().Uint64("from", 1, "the first round")
