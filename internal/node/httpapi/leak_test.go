@@ -227,7 +227,7 @@ func TestABankGetsNothingThatIsComputedFromAnothersUpload(t *testing.T) {
 	}
 
 	// A node that cannot store a piece says why it is not ready.
-	must.Do(os.WriteFile(filepath.Join(c.Nodes()[0].DataDir, "store", "rounds", "2"), nil, 0o600))
+	must.Do(os.Symlink("nowhere", filepath.Join(c.Nodes()[0].DataDir, "store", "rounds", "2")))
 	upload, _ = s.upload(must.Get(operator.Round(ctx, 2)))
 	must.Get(victim.Send(ctx, upload))
 	s.askAdminPort()
