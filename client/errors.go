@@ -49,6 +49,8 @@ const (
 	ErrTerms = Code(refusal.Terms)
 	// ErrRejectedUpdate means that the key holders refused the update, or its shares. It is not in the round.
 	ErrRejectedUpdate = Code(refusal.RejectedUpdate)
+	// ErrStale means that a round has published which the bank believed not to have. Fetch the latest round.
+	ErrStale = Code(refusal.Stale)
 	// ErrIncompatible means that this program is too old or too new for the cluster or for the kit.
 	ErrIncompatible = Code(refusal.Incompatible)
 )

@@ -39,11 +39,13 @@ type Aggregate struct {
 // keeps to the kit's terms, it lies on one chain with the rounds that this bank has
 // fetched before, the bank's own receipt is in it, every shard has the manifest's
 // hash, and every ciphertext decrypts. If one of these checks fails, the bank
-// reports that to the cluster. It returns [ErrAbandoned] only if an operator has signed for that.
+// reports that to the cluster. It returns [ErrAbandoned] only if an operator has signed for that,
+// and two nodes say that the order was carried out.
 func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*Aggregate, error) {
 	return call(ctx, b, func(ctx context.Context) (*Aggregate, error) {
 		aggregate, err := b.fetch(ctx, round.Number(number), wait)
-		return aggregate, b.state.noteLeftOut(round.Number(number), b.cluster.CheckAbandoned(ctx, round.Number(number), err))
+		err = b.state.noteAbandoned(round.Number(number), b.cluster.CheckAbandoned(ctx, round.Number(number), err))
+		return aggregate, b.state.noteLeftOut(round.Number(number), err)
 	})
 }
 
@@ -92,6 +94,7 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	}
 	b.state.dropSpools(m.Round)
 	b.state.dropOffers(m.Round)
+	b.state.dropAbandoned(m.Round)
 	return a, nil
 }
 
@@ -108,6 +111,10 @@ func (b *Bank) await(ctx context.Context, number round.Number, wait time.Duratio
 	publication, err := b.cluster.AwaitAndMend(ctx, number, wait, func(ctx context.Context, shards []int) {
 		_ = b.resend(ctx, number, shards...) // the replicas will ask again, and the status names the loss meanwhile
 	})
+	if refusal.Is(err, refusal.NotPublished) && seen > 0 && number == Latest {
+		return nil, refusal.New(refusal.VerificationFailed, "the cluster says that no round has published, "+
+			"but this bank has seen round %d; tell the operator", seen)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -192,9 +192,9 @@ func (b *Bank) spoolKeys(n round.Number) keyring {
 }
 
 // submitInShape is submit for a bank that may not have heard of the round's shape yet.
-func (b *Bank) submitInShape(ctx context.Context, n round.Number, weight uint64, values []float32) (*Submission, error) {
+func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight uint64, values []float32) (*Submission, error) {
 	before := b.layoutIn(n)
-	submission, err := b.submit(ctx, n, weight, values)
+	submission, err := b.submit(ctx, n, latest, weight, values)
 	if !refusal.Is(err, refusal.WrongKey, refusal.Terms) {
 		return submission, err
 	}
@@ -206,7 +206,7 @@ func (b *Bank) submitInShape(ctx context.Context, n round.Number, weight uint64,
 		return nil, refusal.New(refusal.BadUpdate, "the model has a new shape in round %d, with %d parameters; 'sealedsum describe' lists its tensors",
 			n, after.Parameters())
 	}
-	return b.submit(ctx, n, weight, values)
+	return b.submit(ctx, n, latest, weight, values)
 }
 
 // keyOfRound is keyOf for a bank that may not have heard of the round's shape yet.

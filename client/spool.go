@@ -36,6 +36,8 @@ type label struct {
 	Checksums []uint32 `json:"checksums"`
 	// Envelope has the shares of the upload's key, which only the key holders can open.
 	Envelope []byte `json:"envelope,omitempty"`
+	// Unopened is what the envelope's header says.
+	Unopened round.Number `json:"unopened,omitempty"`
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

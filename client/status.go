@@ -12,7 +12,7 @@ import (
 type Status struct {
 	// OpenRound is the round that takes updates, or 0.
 	OpenRound uint64
-	// LatestPublished is 0 until a round has published.
+	// LatestPublished is 0 until a round has published. It is never below a round that this bank has fetched.
 	LatestPublished uint64
 	// Receipts and Quorum are those of the newest round.
 	Receipts, Quorum int
@@ -27,7 +27,11 @@ func (b *Bank) Status(ctx context.Context) (*Status, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &Status{uint64(s.OpenRound), uint64(s.LatestPublished), s.Receipts, s.Quorum, s.Why}, nil
+		seen, err := b.state.highestRound(resultsDir)
+		if err != nil {
+			return nil, err
+		}
+		return &Status{uint64(s.OpenRound), uint64(max(s.LatestPublished, seen)), s.Receipts, s.Quorum, s.Why}, nil
 	})
 }
 

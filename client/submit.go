@@ -30,12 +30,22 @@ type Submission struct {
 // Any other refusal is one node's word, and that node may have filed the update all the
 // same. So before sending the same values to another round, see with [Bank.Fetch] that this
 // one was abandoned or published without them. Two sums that share updates reveal the rest.
+// Once Fetch has said that a round was abandoned, the bank signs that belief into its claims. They get
+// [ErrStale] if that round or a later one has published, until the bank has fetched a later one.
 // With key holders Submit sees to that itself, and does not believe even an operator that a
 // round was abandoned: values that were sent to such a round get [ErrTerms] in any other,
 // with [Error.SentTo]. Train on from them, and submit the result.
 func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values []float32) (*Submission, error) {
+	return b.SubmitAfter(ctx, number, uint64(newest), weight, values)
+}
+
+// SubmitAfter is Submit for values that were trained from round base, or from the initial weights if
+// that is 0. The bank signs that no later round has published, and gets [ErrStale] if one has. So no
+// node can have it train from an old base again, and send much the same update to two sums.
+// To allow an update to be some rounds late, add that many to base. With math.MaxUint64 it is Submit.
+func (b *Bank) SubmitAfter(ctx context.Context, number, base, weight uint64, values []float32) (*Submission, error) {
 	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
-		submission, err := b.submitInShape(ctx, round.Number(number), weight, values)
+		submission, err := b.submitInShape(ctx, round.Number(number), round.Number(base), weight, values)
 		if refusal.Is(err, refusal.Duplicate) {
 			return nil, b.acceptDuplicate(ctx, round.Number(number), err)
 		}
@@ -46,7 +56,7 @@ func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values 
 	})
 }
 
-func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values []float32) (*Submission, error) {
+func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64, values []float32) (*Submission, error) {
 	key, err := b.keyFor(n, b.keys.forUpload(n))
 	if err != nil {
 		return nil, b.refuseWithoutKey(ctx, n, err)
@@ -60,6 +70,12 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 		return nil, b.refusePastRound(ctx, n, api.Begin{Key: key.ID(), Weight: weight})
 	}
 	wanted := label{Round: n, Key: key.ID(), Weight: weight, Values: plaintextTag(key, values)}
+	if latest, err = b.state.believedLatest(n, latest); err != nil {
+		return nil, err
+	}
+	if wanted.Unopened, err = b.unopened(ctx, key, n, latest); err != nil {
+		return nil, err
+	}
 	recordOffer, err := b.prepareOffer(ctx, key, wanted, values)
 	if err != nil {
 		return nil, err
@@ -70,9 +86,9 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 	}
 	defer closeAll(kept)
 	for _, spool := range kept {
-		if spool.Key == wanted.Key && spool.Weight == weight && spool.Values == wanted.Values {
+		if spool.Key == wanted.Key && spool.Weight == weight && spool.Values == wanted.Values && spool.Unopened == wanted.Unopened {
 			// Ciphertext that has rotted on the disk can simply be made again.
-			if submission, err := b.upload(ctx, spool, recordOffer); !errors.Is(err, errDamaged) {
+			if submission, err := b.upload(ctx, spool, latest, recordOffer); !errors.Is(err, errDamaged) {
 				return submission, err
 			}
 		}
@@ -86,7 +102,7 @@ func (b *Bank) submit(ctx context.Context, n round.Number, weight uint64, values
 		return nil, err
 	}
 	defer spool.close()
-	return b.upload(ctx, spool, recordOffer)
+	return b.upload(ctx, spool, latest, recordOffer)
 }
 
 func (b *Bank) checkValues(n round.Number, key *ckks.Key, values []float32) error {
@@ -121,9 +137,10 @@ func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Be
 		"for that round, or a later result. Nothing was uploaded; tell the operator", n)
 }
 
-func (b *Bank) upload(ctx context.Context, spool *spool, recordOffer func() error) (*Submission, error) {
+func (b *Bank) upload(ctx context.Context, spool *spool, latest round.Number, recordOffer func() error) (*Submission, error) {
 	m := &progressMeter{total: spool.size(), report: b.progress}
 	upload := spool.upload()
+	upload.Unpublished = max(spool.Round, 1) - 1 - latest
 	// The spool is synced before the receipt is asked for. If the cluster later loses a
 	// piece of a receipted update, only these same bytes can replace it.
 	upload.Progress, upload.BeforeCommit = m.add, func() error { return errors.Join(spool.awaitSealed(), recordOffer()) }

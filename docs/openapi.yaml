@@ -433,7 +433,7 @@ components:
           type: string
           enum: [duplicate, round_closed, round_not_open, not_published, abandoned, expired, bad_update, bad_request,
             wrong_key, forbidden, not_held, missing_acks, overloaded, unavailable, verification_failed, terms, incompatible,
-            rejected_update]
+            rejected_update, stale]
         message: {type: string}
         retry: {type: boolean}
         retry_after_s: {type: number}
@@ -592,6 +592,7 @@ components:
       type: object
       required: [key, nonce, weight, pieces, terms, signature]
       properties:
+        unpublished: {type: integer, description: How many of the rounds just before this one the bank believes not to have published.}
         terms: {$ref: '#/components/schemas/Terms'}
         signature: {$ref: '#/components/schemas/Signature'}
         key: {$ref: '#/components/schemas/Hex16'}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ import (
 
 func newSubmitCommand() *cobra.Command {
 	var flags bankFlags
-	var number, weight uint64
+	var number, base, weight uint64
 	var previous string
 	var clip bool
 	cmd := &cobra.Command{
@@ -44,7 +45,10 @@ func newSubmitCommand() *cobra.Command {
 					cmd.PrintErrf("warning: the update's L2 norm was %.6g, and has been clipped to the limit of %g\n", norm, limit)
 				}
 			}
-			s, err := bank.Submit(cmd.Context(), number, weight, values)
+			if !cmd.Flags().Changed("after") {
+				base = math.MaxUint64
+			}
+			s, err := bank.SubmitAfter(cmd.Context(), number, base, weight, values)
 			if err != nil {
 				return err
 			}
@@ -56,6 +60,8 @@ func newSubmitCommand() *cobra.Command {
 	}
 	flags.add(cmd)
 	cmd.Flags().Uint64Var(&number, "round", 0, "the open round")
+	cmd.Flags().Uint64Var(&base, "after", 0,
+		"the `round` that training started from, or 0 for the initial weights; the update is refused if a later one has published")
 	cmd.Flags().Uint64Var(&weight, "weight", 0, "the update's weight, from the bank's least weight to its cap")
 	cmd.Flags().Float64Var(&flags.uplinkMBS, "uplink-mb-s", 0, "the speed of this bank's link; a very slow link then starts with one piece at a time")
 	cmd.Flags().StringVar(&previous, "previous", "", "the model `file` that training started from, to be warned if the step is near the noise")

@@ -121,11 +121,14 @@ func (h *Holder) catchUp(r *roundShares, shares []holders.Share) error {
 func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err error) {
 	uploads, set, err := h.checkSet(r, call.Banks)
 	if voted := r.voted.Load(); err == nil && (voted == nil || *voted != set) {
-		if err = h.disk.recordVote(r.Scope, set); err == nil {
+		if err = h.keepUnopened(r.Scope, uploads); err == nil {
+			err = h.disk.recordVote(r.Scope, set)
+		}
+		if err == nil {
 			r.voted.Store(&set)
 		}
 	}
-	if refusal.Is(err, refusal.Terms, refusal.Forbidden, refusal.BadRequest) {
+	if refusal.Is(err, refusal.Terms, refusal.Stale, refusal.Forbidden, refusal.BadRequest) {
 		h.Counts.RefusedSets.Add(1)
 		h.Log.Error("refused to open a set of banks; if the terms have not changed, a node is lying", "round", r.Round, "reason", err)
 	}
@@ -148,6 +151,30 @@ func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err
 		go h.forgetBefore(r.Scope)
 	}
 	return a, err
+}
+
+// keepUnopened makes sure that this holder has voted, and will vote, for no set in a round that one
+// of these banks believes not to have published. It uses up its one vote there on a set that cannot exist.
+func (h *Holder) keepUnopened(scope holders.Scope, uploads []*upload) error {
+	earlier := scope
+	for _, u := range uploads {
+		if n := u.header.Unopened; n != 0 {
+			earlier.Round = min(earlier.Round, n)
+		}
+	}
+	if scope.Round-earlier.Round > maxRounds {
+		return refusal.New(refusal.Stale, "a bank believes that no round has published since round %d", earlier.Round-1)
+	}
+	for ; earlier.Round < scope.Round; earlier.Round++ {
+		err := h.disk.recordVote(earlier, round.Hash{})
+		if refusal.Is(err, refusal.Forbidden) {
+			return refusal.New(refusal.Stale, "a bank believes that round %d did not publish, and this holder voted to open it", earlier.Round)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkSet returns the uploads of a set that may be opened, and its hash. Every header

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -13,8 +12,8 @@ import (
 // Federation returns what the kit says of the federation.
 func (c *Cluster) Federation() kit.Federation { return c.env.(*network).federation }
 
-// Orders returns the chain of operators' orders. It checks each page before it asks for the
-// next, so a node can make it hold nothing that an operator has not signed.
+// Orders returns the chain of operators' orders, once two nodes say that they were carried out. It checks
+// each page before it asks for the next, so a node can make it hold nothing that an operator has not signed.
 func (c *Cluster) Orders(ctx context.Context) (orders []*round.SignedOrder, err error) {
 	log, forged := round.NewLog(c.Genesis), 0
 	err = c.Any(ctx, func(conn *api.Conn) error {
@@ -37,24 +36,24 @@ func (c *Cluster) Orders(ctx context.Context) (orders []*round.SignedOrder, err 
 			}
 		}
 	})
-	return orders, err
+	if err != nil {
+		return nil, err
+	}
+	return orders, c.confirmOrders(ctx, orders)
 }
 
 // CheckAbandoned returns a node's refusal of round n as it is, unless it says Abandoned
-// and no operator has signed for that. Banks send an abandoned round's updates to the
-// next. If both rounds then published, their difference could be one bank's update.
+// and two nodes do not show an operator's order for that. Banks send an abandoned round's updates
+// to the next. If both rounds then published, their difference could be one bank's update.
 func (c *Cluster) CheckAbandoned(ctx context.Context, n round.Number, refused error) error {
 	if !refusal.Is(refused, refusal.Abandoned) || c.Notices().IsLost(n) {
 		return refused
 	}
-	orders, err := c.Orders(ctx)
-	if err == nil {
-		_, _, err = round.ReadLog(c.Credentials(), c.Genesis, orders)
-	}
+	first, err := c.FirstNotGivenUp(ctx, n)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(orders, func(o *round.SignedOrder) bool { return o.Peek().GivesUp(n) }) {
+	if first > n {
 		return refused
 	}
 	return refusal.New(refusal.Unavailable, "no operator has signed for what a node says of round %d (%v); "+

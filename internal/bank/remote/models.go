@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -65,7 +64,6 @@ func (c *Cluster) ForOrigin(origin *round.Origin) *Cluster {
 // revokeInModels repeats a revocation in the chain of each added model. Nodes refuse
 // the holder's calls without that, but would still count its signatures there.
 func (c *Cluster) revokeInModels(ctx context.Context, r round.Revocation, first *api.Outcome) error {
-	first.Models = slices.Compact(slices.Sorted(slices.Values(first.Models)))
 	for _, name := range first.Models {
 		model, err := c.ForModel(ctx, name)
 		if err != nil {

@@ -1,9 +1,9 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -38,8 +38,29 @@ func (c *Cluster) Overview(ctx context.Context) (overview *api.Overview, err err
 }
 
 // Order signs an order and gives it. Giving the same order again does nothing.
+//
+// It succeeds only once two nodes have said that the order is carried out. The first may only
+// pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
 func (c *Cluster) Order(ctx context.Context, what round.Instruction) (*api.Outcome, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) { return conn.Order(ctx, c.Credentials(), what) })
+	var outcome *api.Outcome
+	err := c.onTwoNodes(ctx, func(conn *api.Conn) error {
+		answer, err := conn.Order(ctx, c.Credentials(), what)
+		if err != nil {
+			return err
+		}
+		if outcome == nil {
+			outcome = answer
+			return nil
+		}
+		outcome.Revision, outcome.Models = answer.Revision, slices.Concat(outcome.Models, answer.Models)
+		outcome.Waiting, outcome.Warning = cmp.Or(outcome.Waiting, answer.Waiting), cmp.Or(outcome.Warning, answer.Warning)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	outcome.Models = slices.Compact(slices.Sorted(slices.Values(outcome.Models)))
+	return outcome, nil
 }
 
 // OpenRound opens round n now.
@@ -48,10 +69,9 @@ func (c *Cluster) OpenRound(ctx context.Context, n round.Number) error {
 	return err
 }
 
-// Abandon gives up round n for good. It tells two nodes, because one that lies could
-// show the order to banks and keep it from the other nodes.
+// Abandon gives up round n for good.
 func (c *Cluster) Abandon(ctx context.Context, n round.Number, reason string) error {
-	_, err := c.orderTwice(ctx, round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: reason}})
+	_, err := c.Order(ctx, round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: reason}})
 	return err
 }
 
@@ -81,31 +101,7 @@ func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome,
 }
 
 func (c *Cluster) revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
-	return c.orderTwice(ctx, round.Instruction{Revoke: new(r.Canonical())})
-}
-
-// orderTwice gives an order to two nodes.
-func (c *Cluster) orderTwice(ctx context.Context, what round.Instruction) (*api.Outcome, error) {
-	var first *api.Conn
-	outcome, err := ask(ctx, c.Any, func(conn *api.Conn) (*api.Outcome, error) {
-		first = conn
-		return conn.Order(ctx, c.Credentials(), what)
-	})
-	if err != nil {
-		return nil, err
-	}
-	// The node that answered may be the very one whose key was stolen, and may only
-	// have pretended. If it was honest, giving the order to a second does nothing.
-	for name := range c.nodes.healthyFirst(c.nodes.names()) {
-		if conn := c.Conn(name); conn != first {
-			if again, err := conn.Order(ctx, c.Credentials(), what); err == nil {
-				outcome.Revision, outcome.Models = again.Revision, slices.Concat(outcome.Models, again.Models)
-				return outcome, nil
-			}
-		}
-	}
-	outcome.Warning = strings.TrimSpace("Only one node has confirmed this; repeat it when another answers. " + outcome.Warning)
-	return outcome, nil
+	return c.Order(ctx, round.Instruction{Revoke: new(r.Canonical())})
 }
 
 // Spread waits until every node that is not marked down has followed the

@@ -22,6 +22,8 @@ type Upload struct {
 	Bank   round.Signer
 	Weight uint64
 	Terms  round.Terms
+	// Unopened is as in [holders.Header].
+	Unopened round.Number
 }
 
 // NewEncryptor starts an encryption under a random key, and shares that key among the
@@ -53,7 +55,7 @@ func Share(key *ckks.Key, uploadKey ckks.UploadKey, u Upload) (*holders.Envelope
 func Enclose(charter *holders.Charter, u Upload, shares []ckks.UploadKey) (*holders.Envelope, error) {
 	h := holders.Header{
 		Scope: holders.Scope{Model: u.Model, Charter: charter.Hash(), Round: u.Round},
-		Bank:  round.Bank(u.Bank.Self().Name), Weight: u.Weight, Terms: u.Terms,
+		Bank:  round.Bank(u.Bank.Self().Name), Weight: u.Weight, Terms: u.Terms, Unopened: u.Unopened,
 	}
 	for _, share := range shares {
 		h.Shares = append(h.Shares, round.HashOf(encode(share)))

@@ -22,6 +22,8 @@ type commitment struct {
 	// between two sums of one round would be some banks' updates.
 	Round     round.Number `json:"round"`
 	Statement round.Hash   `json:"statement"`
+	// Published is the last round that it committed to and then saw published.
+	Published round.Number `json:"published,omitempty"`
 	// Orders is the furthest that it has seen the chain of orders go.
 	Orders round.Position `json:"orders"`
 }
@@ -82,6 +84,9 @@ func (v *vouching) examine(state *round.State) error {
 		return fmt.Errorf("order %d, which this node has seen, is gone from the ledger", v.wanted.Orders.Count)
 	}
 	v.wanted.Orders = state.Position()
+	if state.Latest == v.wanted.Round {
+		v.wanted.Published = state.Latest
+	}
 	r := state.Current()
 	if r == v.checked {
 		return nil
@@ -99,10 +104,28 @@ func (v *vouching) examine(state *round.State) error {
 	if r.Number < v.wanted.Round || r.Number == v.wanted.Round && statement != v.wanted.Statement {
 		return fmt.Errorf("the ledger has changed round %d since it closed", r.Number)
 	}
+	if err := v.checkBeliefs(state, r.Number); err != nil {
+		return err
+	}
 	if r.Number > v.wanted.Round {
 		v.voucher = round.Voucher{}
 	}
 	v.wanted.Round, v.wanted.Statement, v.checked, v.basis = r.Number, statement, r, state.Basis(r)
+	return nil
+}
+
+// checkBeliefs holds round n's claims against this node's own memory, since a node that forges
+// the ledger can take a published round out of the chain. Only a restore may do that.
+func (v *vouching) checkBeliefs(state *round.State, n round.Number) error {
+	published := v.wanted.Published
+	if published >= n || published < state.ResumedAt {
+		return nil
+	}
+	for _, receipt := range state.Receipts[n].All() {
+		if receipt.CheckFollows(n, published) != nil {
+			return fmt.Errorf("%s believes that round %d did not publish, and this node saw that it did", receipt.Bank, published)
+		}
+	}
 	return nil
 }
 

@@ -70,6 +70,11 @@ func (s *screening) readEnvelope() error {
 	if err := json.Unmarshal(s.claim.Envelope, e); err != nil {
 		return refusal.New(refusal.BadUpdate, "round %d has key holders, and the claim has no shares for them; check the client's version", s.scope.Round)
 	}
+	// Every earlier round has either published or been given up, unless a node lies.
+	if n := e.Header.Unopened; n != 0 {
+		return refusal.New(refusal.Stale, "the update was signed in the belief that round %d had not published, "+
+			"and it has; fetch the latest round, and train from that", n)
+	}
 	h := e.Header
 	// An operator tells the nodes who the holders are, and could name a lower threshold than the banks' key has.
 	if !reflect.DeepEqual(e.Charter.Holders(), s.Holders) {

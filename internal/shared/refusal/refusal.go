@@ -36,6 +36,7 @@ const (
 	Terms              Code = "terms"
 	Incompatible       Code = "incompatible"
 	RejectedUpdate     Code = "rejected_update"
+	Stale              Code = "stale"
 )
 
 // Kind describes a code.
@@ -65,6 +66,7 @@ var Kinds = []Kind{
 	{Terms, http.StatusConflict, false},
 	{Incompatible, http.StatusBadRequest, false},
 	{RejectedUpdate, http.StatusUnprocessableEntity, false},
+	{Stale, http.StatusConflict, false},
 }
 
 // Kind returns the description of c. An unknown code is treated as Unavailable.

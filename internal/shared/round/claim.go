@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -10,18 +11,22 @@ import (
 
 const purposeClaim = "claim"
 
-// Consent is a bank's signed word that an update is its own, and the weakest
-// terms under which the update may be published.
+// Consent is a bank's signed word that an update is its own, and says
+// which sums the update may enter.
 type Consent struct {
-	Terms     Terms              `json:"terms"`
-	Signature identity.Signature `json:"signature"`
+	// Terms are the weakest under which the update may be published.
+	Terms Terms `json:"terms"`
+	// Unpublished is how many of the rounds just before this one the bank believes not to have
+	// published. It would not have sent these values had it known otherwise.
+	Unpublished Number             `json:"unpublished,omitempty"`
+	Signature   identity.Signature `json:"signature"`
 }
 
 // claimMessage is what a bank signs. The digest covers the hash of every piece,
 // and through their headers the fingerprints and the way the update was cut.
-func claimMessage(federation Hash, key KeyID, n Number, agreed Terms, e Entry) []byte {
+func claimMessage(federation Hash, key KeyID, n Number, agreed Consent, e Entry) []byte {
 	b := append(append([]byte{}, federation[:]...), key[:]...)
-	b = agreed.appendTo(binary.BigEndian.AppendUint64(b, uint64(n)))
+	b = agreed.appendConditions(binary.BigEndian.AppendUint64(b, uint64(n)))
 	b = append(append(b, byte(len(e.Bank))), e.Bank...)
 	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
 	return append(b, e.Digest[:]...)
@@ -37,20 +42,42 @@ func (c *Claim) Digest() Hash {
 }
 
 // Sign adds the bank's consent to a claim for round n whose pieces are all there.
+// The caller sets Unpublished first.
 func (c *Claim) Sign(bank Signer, federation Hash, n Number, agreed Terms) (err error) {
 	e := Entry{Bank: Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest()}
 	c.Terms = agreed
-	c.Signature, err = bank.Sign(purposeClaim, claimMessage(federation, c.Key, n, agreed, e))
+	c.Signature, err = bank.Sign(purposeClaim, claimMessage(federation, c.Key, n, c.Consent, e))
 	return err
 }
 
-// verify checks that the bank of an entry signed it for round n, and agreed to that round's terms.
-func (c Consent) verify(v Verifier, federation Hash, key KeyID, n Number, terms Terms, e Entry) (identity.Signer, error) {
-	by, err := v.Verify(identity.Bank, purposeClaim, claimMessage(federation, key, n, c.Terms, e), c.Signature)
+// signedFor is all that a consent is checked against, of a round's record or of its manifest.
+type signedFor struct {
+	federation      Hash
+	key             KeyID
+	round, previous Number
+	terms           Terms
+}
+
+// verify checks that the bank of an entry signed it for a round, and agreed to that
+// round's terms and to its place in the chain.
+func (c Consent) verify(v Verifier, r signedFor, e Entry) (identity.Signer, error) {
+	n := r.round
+	by, err := v.Verify(identity.Bank, purposeClaim, claimMessage(r.federation, r.key, n, c, e), c.Signature)
 	if err != nil || by.Name != string(e.Bank) {
 		return by, refusal.New(refusal.BadUpdate, "%s did not sign this update for round %d; check the client's version and its kit", e.Bank, n)
 	}
-	return by, terms.CheckAgreed(n, c.Terms)
+	return by, cmp.Or(r.terms.CheckAgreed(n, c.Terms), c.CheckFollows(n, r.previous))
+}
+
+// CheckFollows refuses an update to round n if its bank believed that round published, which
+// is an earlier one or 0, had not published. The same values may be in that round's sum, or
+// the other banks may know them, and either would expose a bank that was not deceived.
+func (c Consent) CheckFollows(n, published Number) error {
+	if published == 0 || published < n && n-published > c.Unpublished {
+		return nil
+	}
+	return refusal.New(refusal.Stale, "the update for round %d was signed in the belief that round %d had not "+
+		"published, and it has; fetch the latest round, and train from that", n, published)
 }
 
 // CheckReceipt returns nil only if a receipt may be folded into round r. A node
@@ -66,7 +93,7 @@ func (p *Policy) CheckReceipt(r *Round, receipt *Receipt) error {
 	if receipt.Round != r.Number || len(receipt.Pieces) != len(r.Placement) || receipt.Digest != Digest(receipt.Pieces) {
 		return fmt.Errorf("the receipt of %s does not fit round %d", receipt.Bank, r.Number)
 	}
-	by, err := receipt.verify(p.verifier, p.Genesis, r.Key.ID, r.Number, r.Terms(), receipt.Entry)
+	by, err := receipt.verify(p.verifier, signedFor{p.Genesis, r.Key.ID, r.Number, r.Previous, r.Terms()}, receipt.Entry)
 	if err != nil {
 		return err
 	}
@@ -102,9 +129,15 @@ func (t Terms) appendTo(b []byte) []byte {
 
 func (d *decoder) terms() Terms { return Terms{Quorum: d.uint32(), LargestShare: int(d.take(1)[0])} }
 
-func (c Consent) appendTo(b []byte) []byte { return appendSignature(c.Terms.appendTo(b), c.Signature) }
+func (c Consent) appendConditions(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(c.Terms.appendTo(b), uint64(c.Unpublished))
+}
 
-func (d *decoder) consent() Consent { return Consent{d.terms(), d.signature()} }
+func (c Consent) appendTo(b []byte) []byte {
+	return appendSignature(c.appendConditions(b), c.Signature)
+}
+
+func (d *decoder) consent() Consent { return Consent{d.terms(), Number(d.uint64()), d.signature()} }
 
 func appendSignature(b []byte, s identity.Signature) []byte {
 	return appendSection(appendSection(b, s.Certificate), s.Value)

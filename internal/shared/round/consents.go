@@ -29,11 +29,12 @@ func (all Consents) Bytes() (b []byte) {
 // Add takes from encoded consents those that are right for a full manifest. It passes
 // over any other, since they come from a node that may lie.
 func (all Consents) Add(v Verifier, m *Manifest, encoded []byte) {
+	published := signedFor{m.Federation, m.Key.ID, m.Round, m.Previous, m.Terms()}
 	for d := (&decoder{rest: encoded}); len(d.rest) > 0; {
 		bank, consent := Bank(d.section()), d.consent()
 		_, known := all[bank]
 		if entry, listed := m.Entry(bank); listed && !known {
-			if _, err := consent.verify(v, m.Federation, m.Key.ID, m.Round, m.Terms(), entry); err == nil {
+			if _, err := consent.verify(v, published, entry); err == nil {
 				all[bank] = consent
 			}
 		}

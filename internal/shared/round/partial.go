@@ -26,9 +26,10 @@ type PartialSum struct {
 }
 
 // Rules names all that a replica checks a receipt against, of a round's record: the
-// key, the terms and the number of shards. It never changes unless a node lies.
+// key, the terms, the previous round and the number of shards. It never changes unless a node lies.
 func (r *Round) Rules() Hash {
-	return HashOf(r.Key.ID[:], binary.BigEndian.AppendUint32(r.Terms().appendTo(nil), uint32(len(r.Placement))))
+	b := binary.BigEndian.AppendUint64(r.Terms().appendTo(nil), uint64(r.Previous))
+	return HashOf(r.Key.ID[:], binary.BigEndian.AppendUint32(b, uint32(len(r.Placement))))
 }
 
 // HashEntries names a list of receipts that passed under some Rules. A node in another

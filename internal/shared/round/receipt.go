@@ -62,7 +62,7 @@ func Digest(pieces []Hash) Hash {
 	return HashOf(buf)
 }
 
-const receiptMagic = "SSR3"
+const receiptMagic = "SSR4"
 
 // Bytes encodes the receipt for the ledger.
 func (r *Receipt) Bytes() []byte {

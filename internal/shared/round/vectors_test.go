@@ -59,6 +59,7 @@ func (echo) Sign(_ string, message []byte) (identity.Signature, error) {
 func signedVectors(h round.Header, entry round.Entry, pieces []round.Hash) []string {
 	federation, previous := round.Hash(bytes.Repeat([]byte{5}, 32)), round.Hash(bytes.Repeat([]byte{6}, 32))
 	claim := round.Claim{Key: h.Key, Nonce: h.Nonce, Weight: h.Weight, Pieces: []round.PieceClaim{{Hash: pieces[0]}, {Hash: pieces[1]}}}
+	claim.Unpublished = 3
 	must.Do(claim.Sign(echo{}, federation, 7, round.Terms{Quorum: 2, LargestShare: 60}))
 	result, second := round.Result{Sum: pieces[0], Aggregate: pieces[1], Fingerprint: h.Fingerprint}, entry
 	second.Bank = "bank-0002"

@@ -70,7 +70,14 @@ class Bank:
         return f"Bank({str(self.kit)!r}, model={self.model!r})"
 
     def submit(
-        self, tensors: Tensors, *, round: int, weight: int, clip: bool = False, wait: float = 0
+        self,
+        tensors: Tensors,
+        *,
+        round: int,
+        weight: int,
+        after: int | None = None,
+        clip: bool = False,
+        wait: float = 0,
     ) -> Receipt:
         """Encrypts an update and uploads it. It is saved once, and only once, this returns.
 
@@ -81,6 +88,8 @@ class Bank:
             tensors: exactly the tensors of `layout`, in any floating-point type.
             round: the open round.
             weight: a whole number from 1 to the bank's cap, such as its number of transactions.
+            after: the round that training started from, or 0 for the initial weights. The bank signs that
+                no later round has published, and `Stale` is raised if one has.
             clip: clip values to the bound, and the L2 norm to any `norm_limit`, and log what
                 changed, instead of raising `BadUpdate` or `RejectedUpdate`.
             wait: seconds to wait for the round to open, or for an outage to end.
@@ -91,7 +100,7 @@ class Bank:
         if clip:
             arrays = _tensors.clip(arrays, self.bound, self.name)
         update = safetensors.numpy.save(arrays)
-        terms = flags(round=_checked(round), weight=operator.index(weight))
+        terms = flags(round=_checked(round), weight=operator.index(weight), after=after)
         args = ["submit", "-", *self._transfer, *self._uplink, *terms, *(["--clip"] if clip else [])]
 
         def attempt() -> Receipt:

@@ -15,6 +15,7 @@ from sealedsum.errors import (
     NotPublished,
     RejectedUpdate,
     RoundClosed,
+    Stale,
     Unavailable,
 )
 
@@ -101,7 +102,9 @@ class Rounds:
                     return LeftOut(f"round {refused_by} refused the update, and yet may have it")
                 self._sent_to, self._refused_by = status.open_round, None
             try:
-                return self.bank.submit(update, round=self._sent_to, weight=weight, wait=deadline.left())
+                return self.bank.submit(
+                    update, round=self._sent_to, weight=weight, after=stale_after, wait=deadline.left()
+                )
             except Duplicate as duplicate:
                 log.warning(
                     "%s already has an update in round %d, from an earlier call or run; that one counts",
@@ -111,7 +114,7 @@ class Rounds:
             except AlreadySent:
                 self._sent_to = None
                 raise
-            except (RoundClosed, Abandoned, Expired) as error:
+            except (RoundClosed, Abandoned, Expired, Stale) as error:
                 log.warning("%s is left out of round %d: %s", self.bank.name, self._sent_to, error)
                 self._sent_to, self._refused_by = None, self._sent_to
                 deadline.pause()

@@ -127,6 +127,12 @@ class RejectedUpdate(SealedSumError):
     code = "rejected_update"
 
 
+class Stale(SealedSumError):
+    """A round has published that the bank believed not to have. Fetch the latest, and train from that."""
+
+    code = "stale"
+
+
 class CheckpointError(SealedSumError):
     """Going on would lose training: the private head, or the federation's base, is missing or damaged."""
 

@@ -209,7 +209,7 @@ class SecondBank:
             "pieces": pieces,
             "terms": vars(kit.terms),
             "signature": kit.sign(
-                "claim", claim_message(kit.federation, key.id, round, kit.terms, sender, digest)
+                "claim", claim_message(kit.federation, key.id, round, kit.terms, 0, sender, digest)
             ),
         }
         receipt = json.loads(

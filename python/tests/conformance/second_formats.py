@@ -56,9 +56,15 @@ def receipt_statement(round: int, sender: Contributor, digest: bytes, fingerprin
 
 
 def claim_message(
-    federation: bytes, key_id: bytes, round: int, terms: Terms, sender: Contributor, digest: bytes
+    federation: bytes,
+    key_id: bytes,
+    round: int,
+    terms: Terms,
+    unpublished: int,
+    sender: Contributor,
+    digest: bytes,
 ) -> bytes:
-    return federation + key_id + u64(round) + terms.encode() + _update(sender, digest)
+    return federation + key_id + u64(round) + terms.encode() + u64(unpublished) + _update(sender, digest)
 
 
 class Reader:

@@ -37,7 +37,7 @@ def test_piece_receipt_and_claim() -> None:
     assert digest == PROTOCOL["digest"]
     assert Ed25519PrivateKey.from_private_bytes(bytes(32)).sign(ack) == PROTOCOL["ack"]
     assert receipt_statement(7, SENDER, digest, FINGERPRINT) == PROTOCOL["statement"]
-    assert claim_message(FEDERATION, KEY_ID, 7, Terms(2, 60), SENDER, digest) == PROTOCOL["claim"]
+    assert claim_message(FEDERATION, KEY_ID, 7, Terms(2, 60), 3, SENDER, digest) == PROTOCOL["claim"]
 
 
 def test_manifest() -> None:

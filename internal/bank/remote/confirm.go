@@ -1,0 +1,95 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// onTwoNodes makes a call on one node after another, until it has succeeded on two different
+// ones, or two have refused it. If none says yes, one refusal is enough.
+func (c *Cluster) onTwoNodes(ctx context.Context, call func(*api.Conn) error) error {
+	var agreed round.NodeName
+	for retry, hasListed := c.backoff(), false; ; {
+		var refused, failure error
+		names := c.nodes.names()
+		for name := range c.nodes.healthyFirst(slices.DeleteFunc(slices.Clone(names), func(n round.NodeName) bool { return n == agreed })) {
+			final, err := c.try(ctx, name, retry, func(node Node) error { return call(node.(*api.Conn)) })
+			switch {
+			case err == nil && agreed != "":
+				return nil
+			case err == nil:
+				agreed = name
+			case final && refused != nil:
+				return refused
+			case final:
+				refused = err
+			default:
+				failure = err
+			}
+			if ctx.Err() != nil {
+				break
+			}
+		}
+		if agreed == "" && refused != nil {
+			return refused
+		}
+		// The kit may name only one node that still runs. The status names the others.
+		if !hasListed && (agreed != "" || len(names) == 0) {
+			if _, err := c.Status(ctx); err != nil && agreed == "" {
+				return err
+			}
+			hasListed = true
+			continue
+		}
+		if agreed != "" {
+			retry.refused = refusal.New(refusal.Unavailable, "only %s says that the order was carried out, and that takes two nodes (%v)",
+				agreed, cmp.Or[any](refused, failure, "no other is known"))
+		}
+		if err := retry.wait(ctx, cmp.Or(failure, retry.refused)); err != nil {
+			return err
+		}
+	}
+}
+
+// confirmOrders returns nil only if two nodes have the last of some orders at its place in the
+// chain. An operator's signature shows that an order was given, but not that it was carried out.
+func (c *Cluster) confirmOrders(ctx context.Context, orders []*round.SignedOrder) error {
+	if len(orders) == 0 {
+		return nil
+	}
+	last := len(orders) - 1
+	err := c.onTwoNodes(ctx, func(conn *api.Conn) error {
+		page, err := conn.Orders(ctx, last)
+		if err == nil && (len(page) == 0 || page[0] == nil || page[0].Text != orders[last].Text) {
+			return refusal.New(refusal.NotHeld, "no such order")
+		}
+		return err
+	})
+	if refusal.Is(err, refusal.NotHeld) {
+		return refusal.New(refusal.Unavailable, "a node shows order %d, which other nodes have not carried out; "+
+			"try again, and tell the operator if this goes on", len(orders))
+	}
+	return err
+}
+
+// FirstNotGivenUp returns the first round from n on that no operator has abandoned or declared lost.
+func (c *Cluster) FirstNotGivenUp(ctx context.Context, n round.Number) (round.Number, error) {
+	orders, err := c.Orders(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, signed := range orders {
+		o := signed.Peek()
+		if o.GivesUp(n) && o.Resume {
+			n = o.At.Newest + 1
+		} else if o.GivesUp(n) {
+			n++
+		}
+	}
+	return n, nil
+}
