@@ -203,3 +203,17 @@ def test_with_key_holders_run_trains_on_after_an_abandoned_round(caplog: pytest.
     assert sorted(result.manifest.round for result in results) == [2, 2, 2, 3, 3, 3]
     for model in models:
         np.testing.assert_allclose(model.weight.data, (2 + 2 + 1) / 3 + 1, atol=1e-4)
+
+
+def test_with_key_holders_a_restarted_bank_trains_on_from_its_last_update() -> None:
+    first, restarted = nn.Linear(4, 4, bias=False), nn.Linear(4, 4, bias=False)
+    with sealedsum.local_cluster(shared_tensors(first, "*"), banks=3, holders=4) as cluster:
+        bank = cluster.banks()[0]
+        with pytest.raises(sealedsum.NotPublished):
+            SharedBase(bank, first, shared="*").exchange(weight=1, wait=0)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a pretext")
+        base = SharedBase(bank, restarted, shared="*")
+        assert base.catch_up() is None
+        assert torch.equal(restarted.weight, first.weight)
+        result = base.exchange(weight=1, wait=PATIENCE_S)  # It has not trained, so this is the same update.
+        assert (result.manifest.round, result.receipt, bank.status().receipts) == (0, None, 0)
