@@ -14,11 +14,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -201,6 +203,27 @@ func TestOneOperatorCannotReshapeTheHoldersAway(t *testing.T) {
 	bank := clustertest.Bank(t, c, 0)
 	if _, err := bank.Submit(ctx, 2, 1, constant(bank, 0)); !errors.Is(err, client.ErrTerms) {
 		t.Errorf("a round without the holders: %v", err)
+	}
+}
+
+// The screen would show the holders a sketch of each update.
+func TestOneOperatorCannotTurnTheScreenOn(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Holders = 4
+	c := clustertest.Up(t, spec)
+	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
+	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
+	request := key.Plan().Request
+	request.NormLimit = 100
+	must.Get(operator.Order(ctx, round.Instruction{Reshape: &round.Shape{
+		Layout: operator.Federation().Model, Plan: must.Get(plan.New(request)), BaseKey: key.ID(),
+		Holders: sharing.ForNodes(key).Holders,
+	}}))
+	must.Do(operator.Abandon(ctx, 1, "so that the new shape takes effect"))
+	bank := clustertest.Bank(t, c, 0)
+	_, err := bank.Submit(ctx, 2, 1, constant(bank, 0))
+	if !errors.Is(err, client.ErrTerms) || !strings.Contains(err.Error(), "norm limit") {
+		t.Errorf("a round with a screen that the bank never agreed to: %v", err)
 	}
 }
 
