@@ -18,7 +18,8 @@ func TestAProbeForAnOldRoundDoesNotResetTheCountOfStragglers(t *testing.T) {
 	const banks = 50
 	a := New(Config{BufferBytes: 1 << 20, Signer: anySigner{}, Log: slog.New(slog.DiscardHandler)})
 	dawdle := func(bank int, n round.Number) bool {
-		ticket, _, _ := a.Probe(t.Context(), round.Bank(fmt.Sprint("bank-", bank)), Round{Number: n, Deadline: time.Minute, UpdateBytes: 1e8},
+		r := Round{Number: n, Deadline: time.Minute, UpdateBytes: 1e8}
+		ticket, _, _ := a.Probe(t.Context(), round.Bank(fmt.Sprint("bank-", bank)), r,
 			func() (time.Duration, error) { return time.Hour, nil })
 		return ticket.Admitted
 	}

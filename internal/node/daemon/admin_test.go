@@ -34,7 +34,8 @@ func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
 		defer response.Body.Close()
 		return string(must.Get(io.ReadAll(response.Body)))
 	}
-	subject := identity.Subject{Role: identity.Node, Name: node.Name, Hosts: []string{"127.0.0.1"}, NotAfter: time.Now().Add(5 * time.Second)}
+	subject := identity.Subject{Role: identity.Node, Name: node.Name, Hosts: []string{"127.0.0.1"}}
+	subject.NotAfter = time.Now().Add(5 * time.Second)
 	must.Do(authority.Issue(node.Dir, subject))
 	readiness() // The node takes up a certificate only while it is valid.
 	time.Sleep(time.Until(subject.NotAfter.Add(time.Second)))

@@ -32,18 +32,21 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // queries has the values to try for each parameter that a handler reads.
 var queries = map[string][]string{
-	"detail": slices.Sorted(maps.Keys(api.Details)), "stale": {"1"}, "after": {"0"}, "wait_ms": {"1"}, "pulse": {"1"}, "wait": {"false"},
+	"detail": slices.Sorted(maps.Keys(api.Details)),
+	"stale":  {"1"}, "after": {"0"}, "wait_ms": {"1"}, "pulse": {"1"}, "wait": {"false"},
 }
 
 func TestEveryQueryIsSearchedForLeaks(t *testing.T) {
+	reading := regexp.MustCompile(`(?i)(?:query(?:\(\))?\.(?:Get|Has)|FormValue)\("(\w+)"`)
 	for _, file := range must.Get(filepath.Glob("*.go")) {
-		for _, match := range regexp.MustCompile(`(?i)(?:query(?:\(\))?\.(?:Get|Has)|FormValue)\("(\w+)"`).FindAllSubmatch(must.Get(os.ReadFile(file)), -1) {
+		for _, match := range reading.FindAllSubmatch(must.Get(os.ReadFile(file)), -1) {
 			if queries[string(match[1])] == nil {
 				t.Errorf("%s reads the parameter %s: add it to queries", file, match[1])
 			}
@@ -73,7 +76,8 @@ func TestEveryOpaqueFieldThatBanksGetIsAccountedFor(t *testing.T) {
 	var visit func(path string, of reflect.Type)
 	visit = func(path string, of reflect.Type) {
 		switch kind := of.Kind(); {
-		case kind == reflect.Array && of.Elem().Kind() != reflect.String, kind == reflect.Slice && of.Elem().Kind() == reflect.Uint8:
+		case kind == reflect.Array && of.Elem().Kind() != reflect.String,
+			kind == reflect.Slice && of.Elem().Kind() == reflect.Uint8:
 			if opaqueFields[path] == "" {
 				t.Errorf("if %s is not computed from another bank's upload, say so in opaqueFields", path)
 			}
@@ -87,7 +91,9 @@ func TestEveryOpaqueFieldThatBanksGetIsAccountedFor(t *testing.T) {
 			}
 		}
 	}
-	for _, answer := range []any{api.Status{}, api.RoundInfo{}, api.Acks{}, api.Receipt{}, api.Probed{}, api.Problem{}, api.Pulse{}} {
+	for _, answer := range []any{
+		api.Status{}, api.RoundInfo{}, api.Acks{}, api.Receipt{}, api.Probed{}, api.Problem{}, api.Pulse{},
+	} {
 		visit(reflect.TypeOf(answer).Name(), reflect.TypeOf(answer))
 	}
 }
@@ -132,7 +138,10 @@ func (s *snoop) upload(info *api.RoundInfo) (remote.Upload, round.Hash) {
 	for shard := range info.Placement {
 		data, fingerprint, err := source.Ciphertexts(s.ctx, info.Span(shard))
 		must.Do(err)
-		h := round.Header{Key: u.Key, Round: u.Round, Bank: "bank-0002", Weight: 1, Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint}
+		h := round.Header{
+			Key: u.Key, Round: u.Round, Bank: "bank-0002", Weight: 1,
+			Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint,
+		}
 		pieces, whole = append(pieces, round.HashOf(h.Bytes(), data)), source.AddScaled(whole, fingerprint, 1)
 		s.noteBytes(fmt.Sprint("piece ", shard), data[:32])
 		s.noteBytes(fmt.Sprint("the hash of piece ", shard), pieces[shard][:])
@@ -167,7 +176,8 @@ func (s *snoop) askForEverything() {
 	for _, route := range httpapi.Routes {
 		method, pattern, _ := strings.Cut(route.Pattern, " ")
 		urlWith := func(hash round.Hash) string {
-			return node.URL + strings.NewReplacer("{round}", "1", "{shard}", "0", "{hash}", hash.String()).Replace(pattern)
+			values := strings.NewReplacer("{round}", "1", "{shard}", "0", "{hash}", hash.String())
+			return node.URL + values.Replace(pattern)
 		}
 		answer := s.ask(bank, method, urlWith(s.piece))
 		if strings.Contains(pattern, "{hash}") && !bytes.Equal(answer, s.ask(bank, method, urlWith(round.Hash{1}))) {
@@ -181,7 +191,8 @@ func (s *snoop) askForEverything() {
 			}
 		}
 	}
-	if !bytes.Equal(s.ask(http.DefaultTransport, http.MethodGet, "http://"+node.CacheListen+api.CachePath+s.piece.String()), []byte("Not Found\n")) {
+	feed := "http://" + node.CacheListen + api.CachePath + s.piece.String()
+	if string(s.ask(http.DefaultTransport, http.MethodGet, feed)) != "Not Found\n" {
 		s.t.Error("the feed of the download cache knows a piece")
 	}
 	s.askAdminPort()
@@ -231,4 +242,22 @@ func TestABankGetsNothingThatIsComputedFromAnothersUpload(t *testing.T) {
 	upload, _ = s.upload(must.Get(operator.Round(ctx, 2)))
 	must.Get(victim.Send(ctx, upload))
 	s.askAdminPort()
+}
+
+// Tests cannot time an answer, so this shows that the node does not look: it denies even the caller's own piece.
+func TestANodeLooksForNoPieceOnceTheNoncesArePublished(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
+	operator, bank := clustertest.Operator(t, c), remote.New(must.Get(kit.Open(c.BankKit(1))), nil)
+	// Without a third copy of its result the round cannot retire, so its pieces stay.
+	must.Do(c.Kill("node-3"))
+	s := &snoop{ctx: ctx, secrets: map[string][]byte{}}
+	upload, _ := s.upload(must.Get(operator.Round(ctx, 1)))
+	must.Get(bank.Send(ctx, upload))
+	clustertest.Submit(t, c, 1, 0, 2, 3)
+	must.Get(operator.Await(ctx, 1, clustertest.Patience))
+	must.Get(operator.Conn("node-1").Manifest(ctx, 1, round.Bare, api.MaxWait))
+	if _, err := bank.Conn("node-1").AckAgain(ctx, 1, 0, s.piece, ""); !refusal.Is(err, refusal.NotHeld) {
+		t.Errorf("asking for acks in a published round: %v", err)
+	}
 }

@@ -21,7 +21,8 @@ func TestComplaintsThatRaceStayWithinTheirLimit(t *testing.T) {
 		genesis := healthy.sync().Genesis
 		decided.Add(3 * round.MaxComplaints)
 		for i := range 3 * round.MaxComplaints {
-			complaint := must.Get(round.Complain(kits.Bank(round.Bank(fmt.Sprint("bank-", i))), genesis, 1, round.Undecryptable))
+			bank := kits.Bank(round.Bank(fmt.Sprint("bank-", i)))
+			complaint := must.Get(round.Complain(bank, genesis, 1, round.Undecryptable))
 			awaitOthers := sync.OnceFunc(func() { decided.Done(); decided.Wait() })
 			filed.Go(func() {
 				must.Get(healthy.Update(t.Context(), func(s *round.State) (*round.Change, error) {
@@ -41,7 +42,8 @@ func TestWatchersAndNewcomersAgreeOnPartialReports(t *testing.T) {
 	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1}
 	reportBy := func(signer *identity.Credentials) ledger.Rule {
 		return func(s *round.State) (*round.Change, error) {
-			return s.ReportPartials(id.GroupID, round.NodeName(signer.Self().Name), []round.PartialSum{sum}, signer, time.Now())
+			name := round.NodeName(signer.Self().Name)
+			return s.ReportPartials(id.GroupID, name, []round.PartialSum{sum}, signer, time.Now())
 		}
 	}
 	for name, withdraw := range map[string]func(node, *identity.Credentials){
@@ -59,7 +61,8 @@ func TestWatchersAndNewcomersAgreeOnPartialReports(t *testing.T) {
 						t.Fatalf("%s, a watcher counts %v and a newcomer %v; want %v", when, watched, listed, holders)
 					}
 				}
-				old := kits.Issue(identity.Subject{Role: identity.Node, Name: "a", NotAfter: time.Now().Add(time.Minute)})
+				soon := time.Now().Add(time.Minute)
+				old := kits.Issue(identity.Subject{Role: identity.Node, Name: "a", NotAfter: soon})
 				watcher.commit(reportBy(old), reportBy(kits.Node("b")))
 				want("at first", "a", "b")
 				withdraw(watcher, old)

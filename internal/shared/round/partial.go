@@ -91,12 +91,13 @@ func (s *State) ReportPartials(id GroupID, node NodeName, sums []PartialSum, sig
 	if report == nil {
 		return nil, nil
 	}
-	if report.Signature, err = signer.Sign(purposePartialSums, s.partialMessage(*report)); err != nil {
+	message := s.partialMessage(*report)
+	if report.Signature, err = signer.Sign(purposePartialSums, message); err != nil {
 		return nil, err
 	}
 	// A report does not count if its certificate has expired or been revoked, so the
 	// node would write a new one again and again.
-	if err := s.CheckSignedByNode(node, purposePartialSums, s.partialMessage(*report), report.Signature, now); err != nil {
+	if err := s.CheckSignedByNode(node, purposePartialSums, message, report.Signature, now); err != nil {
 		return nil, err
 	}
 	return &Change{Partial: report}, nil
