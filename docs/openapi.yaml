@@ -526,12 +526,10 @@ components:
         rounds: {type: array, items: {type: object, required: [number, key, results, manifest]}}
     Holding:
       type: object
-      required: [incarnation, shards, summed, revisions, archived_among, reread_for]
+      required: [incarnation, finished, archived_among, reread_for]
       properties:
         incarnation: {type: integer}
-        shards: {type: object, additionalProperties: {type: array, items: {type: integer}}}
-        summed: {type: array, nullable: true, items: {type: object}}
-        revisions: {type: object, additionalProperties: {type: integer}}
+        finished: {type: object, additionalProperties: {type: integer}, description: "The rounds of which it has all its files, each with the revision of its record."}
         archived_among: {type: array, nullable: true, items: {type: string}}
         reread_for: {type: integer}
         unreadable: {type: integer}
@@ -631,6 +629,11 @@ components:
         why: {type: string}
         largest_share: {type: integer}
         blocked: {type: boolean}
+        disks:
+          type: object
+          description: Whether it is safe to take one disk away. It is in an operator's status of the first model, and covers all.
+          required: [safe_to_remove_one]
+          properties: {safe_to_remove_one: {type: boolean}, why: {type: string}}
         model: {type: string, description: Missing for the federation's first model.}
         models: {type: array, items: {type: object, required: [name, open_round, latest_published, why]}, description: The added models.}
         shape_order: {$ref: '#/components/schemas/Hash'}
@@ -696,7 +699,7 @@ components:
         round_age_ns: {type: integer, description: 'How long ago it saw that round open, by its own clock.'}
         receipts: {type: object, additionalProperties: {type: integer}, description: 'That round’s receipts in each group of banks that the node follows.'}
         finds_slow: {type: array, items: {type: string}, description: The nodes that have just failed its trials of their speed.}
-        unfinished: {type: integer}
+        unfinished: {type: integer, description: 0 only when the node has verified all that it must hold.}
         lacking: {type: array, nullable: true, items: {$ref: '#/components/schemas/Lack'}}
         expiring:
           type: array

@@ -48,6 +48,11 @@ func printStatus(w io.Writer, s *api.Status) {
 		fmt.Fprintln(w)
 	}
 	printNodes(w, s.Nodes, hasHealth(s))
+	if s.Disks != nil && s.Disks.SafeToRemoveOne {
+		fmt.Fprintln(w, "\nEvery node holds all that it should, so it is safe to take one disk away.")
+	} else if s.Disks != nil {
+		fmt.Fprintf(w, "\nTake no disk away now: %s.\n", s.Disks.Why)
+	}
 }
 
 func printWarnings(w io.Writer, s *api.Status) {

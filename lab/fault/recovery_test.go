@@ -137,11 +137,13 @@ func TestRotIsRepaired(t *testing.T) {
 					}
 				}
 			}
+			// A read does not wait for the repair, but the node is unfinished from the read until then.
+			w.settled()
 		},
 		"by the scrub": func(w *world, shards int) {
-			// Two files for each shard, of two rounds.
+			// Two files for each shard and one of signatures, of two rounds.
 			before := repairs(w.settled(), "node-1")
-			w.until("the scrub has been round", func(s *api.Status) bool { return repairs(s, "node-1") >= before+int64(4*shards) })
+			w.until("the scrub has been round", func(s *api.Status) bool { return repairs(s, "node-1") >= before+int64(4*shards+2) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

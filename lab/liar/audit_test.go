@@ -28,7 +28,7 @@ func (v *victim) awaitAudit(n int) {
 func (v *victim) consentsOf(node devcluster.Node) string {
 	v.t.Helper()
 	for ; v.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if found := must.Get(filepath.Glob(filepath.Join(node.DataDir, "*", "rounds", "1", "consents"))); found != nil {
+		if found := must.Get(filepath.Glob(filepath.Join(node.DataDir, "*", "rounds", "1", "consents-0"))); found != nil {
 			return found[0]
 		}
 	}

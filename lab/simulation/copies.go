@@ -28,7 +28,10 @@ const (
 	aPartial  = "partial"
 	aResult   = "result"
 	aManifest = "manifest"
+	aConsent  = "consent" // the signatures of one group's banks
 )
+
+func (it *item) hasChecksum() bool { return it.kind == aManifest || it.kind == aConsent }
 
 func (o *oracle) register(it item) { o.items[it.hash] = &it }
 
@@ -41,7 +44,7 @@ func (o *oracle) expect(u *update) {
 }
 
 // identify finds the item in a file. A piece or a result is stored as it is, and a
-// manifest after its hash.
+// manifest or signatures after their hash.
 func (o *oracle) identify(name string, data []byte) *content {
 	c := &content{data: data}
 	const size = len(round.Hash{})
@@ -52,7 +55,7 @@ func (o *oracle) identify(name string, data []byte) *content {
 	if it := o.items[hash]; it != nil {
 		c.items = []*item{it}
 	} else if len(data) > size {
-		if it := o.items[round.Hash(data)]; it != nil && it.kind == aManifest && it.hash == round.HashOf(data[size:]) {
+		if it := o.items[round.Hash(data)]; it != nil && it.hasChecksum() && it.hash == round.HashOf(data[size:]) {
 			c.items = []*item{it}
 		}
 	}
@@ -108,6 +111,33 @@ func (o *oracle) checkManifestCopies(r *round.Round, event string, want int) {
 	}
 }
 
+// expectConsents works out each group's file of signatures, when a round publishes.
+func (o *oracle) expectConsents(r *round.Round) {
+	for group := range r.Groups {
+		if receipts := o.state.Groups[round.GroupID{Round: r.Number, Group: group}].Receipts; len(receipts) > 0 {
+			hash := round.HashOf(round.ConsentsOf(receipts).Bytes())
+			o.register(item{hash: hash, kind: aConsent, round: r.Number})
+			o.history(r.Number).consents[group] = hash
+		}
+	}
+}
+
+func replicasOf(group []round.ReplicaSet) (nodes []round.NodeName) {
+	for _, replicas := range group {
+		nodes = append(nodes, replicas[:]...)
+	}
+	return nodes
+}
+
+func (o *oracle) checkConsentCopies(r *round.Round) {
+	for group, placement := range r.Groups {
+		hash, hasBanks := o.history(r.Number).consents[group]
+		if copies := o.promised(hash, replicasOf(placement)); hasBanks && copies < 3 {
+			o.w.violate("retired with too few copies: round %d has %d of group %d's signatures", r.Number, copies, group)
+		}
+	}
+}
+
 // isNeeded says whether the design forbids a node to delete something.
 func (o *oracle) isNeeded(it *item) bool {
 	h, r := o.history(it.round), o.state.Rounds[it.round]
@@ -116,7 +146,7 @@ func (o *oracle) isNeeded(it *item) bool {
 		return true
 	case h.dropped:
 		return false
-	case it.kind == aResult:
+	case it.kind == aResult || it.kind == aConsent:
 		return true
 	case it.kind == aPartial || slices.Contains(h.updates, it.update):
 		return r.Phase != round.Retired
@@ -191,6 +221,14 @@ func (o *oracle) unrepaired() string {
 			for _, name := range r.Placement[shard] {
 				if f := o.w.machine(name).drive.durable; !f.holds(result.Sum) || !f.holds(result.Aggregate) {
 					return fmt.Sprintf("%s lacks shard %d of round %d", name, shard, r.Number)
+				}
+			}
+		}
+		for group, placement := range r.Groups {
+			hash, hasBanks := o.history(r.Number).consents[group]
+			for _, name := range replicasOf(placement) {
+				if hasBanks && !o.w.machine(name).drive.durable.holds(hash) {
+					return fmt.Sprintf("%s lacks group %d's signatures of round %d", name, group, r.Number)
 				}
 			}
 		}

@@ -48,7 +48,7 @@ func rotThenDrain(seed uint64, kind string) Scenario {
 const drainSeeds = 8
 
 func TestRotBeforeADrainLosesNothing(t *testing.T) {
-	for _, kind := range []string{aPiece, aPartial, aResult, aManifest} {
+	for _, kind := range []string{aPiece, aPartial, aResult, aManifest, aConsent} {
 		removals := 0
 		for seed := range uint64(drainSeeds) {
 			o := play(t, rotThenDrain(seed, kind), nil)
@@ -63,7 +63,7 @@ func TestRotBeforeADrainLosesNothing(t *testing.T) {
 }
 
 func TestPlantedSkipOfARereadIsCaught(t *testing.T) {
-	for _, kind := range []string{aPartial, aResult, aManifest} {
+	for _, kind := range []string{aPartial, aResult, aManifest, aConsent} {
 		t.Run(kind, func(t *testing.T) {
 			plant(t, "no reread of "+kind+"s")
 			for seed := range uint64(drainSeeds) {

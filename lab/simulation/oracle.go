@@ -42,13 +42,18 @@ type history struct {
 	// results has the right answer for each shard, from the close on.
 	results  []map[api.Part][]byte
 	manifest []byte // from publication on
+	// consents has, from then on too, the hash of the signatures of each group that has banks in the round.
+	consents map[int]round.Hash
 }
 
 func (h *history) abandoned() bool { return h.dropped && h.manifest == nil }
 
 func (o *oracle) history(n round.Number) *history {
 	if o.rounds[n] == nil {
-		o.rounds[n] = &history{entries: map[round.Bank]round.Entry{}, groups: map[int][]*update{}, sums: map[round.GroupShard][]*item{}, dropped: 0 < n && n <= o.w.UsedRounds}
+		o.rounds[n] = &history{
+			entries: map[round.Bank]round.Entry{}, groups: map[int][]*update{}, sums: map[round.GroupShard][]*item{},
+			consents: map[int]round.Hash{}, dropped: 0 < n && n <= o.w.UsedRounds,
+		}
 	}
 	return o.rounds[n]
 }
@@ -199,6 +204,7 @@ func (o *oracle) checkStep(before *round.State, was, is *round.Round) {
 	case was.Phase == round.Published && is.Phase == round.Retired:
 		o.checkCopies(is, "retired", 3)
 		o.checkManifestCopies(is, "retired", 3)
+		o.checkConsentCopies(is)
 	default:
 		o.w.violate("round %d went from %s to %s", is.Number, was.Phase, is.Phase)
 	}
@@ -287,6 +293,7 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 		o.w.violate("round %d published a manifest that is not that of its receipts", r.Number)
 	}
 	o.register(item{hash: round.HashOf(h.manifest), kind: aManifest, round: r.Number})
+	o.expectConsents(r)
 }
 
 func (o *oracle) checkDrop(r *round.Round) {

@@ -95,6 +95,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"one result is enough, no vouchers", "published with too few copies"},
 		{"report outlives restart", "with too few copies"},
 		{"retire on two copies", "retired with too few copies"},
+		{"retire without signatures", "signatures"},
 		{"early sweep", "deleted what is needed"},
 		{"manifest expires", "deleted what is needed"},
 		{"read counts as synced", "receipt without two durable copies"},

@@ -117,7 +117,7 @@ func (n *Node) Run(ctx context.Context) {
 	if n.View.First == nil {
 		wg.Go(func() { n.Speed.Run(ctx) })
 	}
-	for _, loop := range []func(context.Context){n.Blobs.Run, n.Blobs.RepairConsents, n.Fold.Run, n.Control.Run, n.Relay.Run} {
+	for _, loop := range []func(context.Context){n.Blobs.Run, n.Fold.Run, n.Control.Run, n.Relay.Run} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

@@ -1,5 +1,6 @@
-// Package blobs owns a node's files: pieces, partial sums, results and manifests. It checks every
-// file that it reads, and remembers when each was last known to be sound.
+// Package blobs owns a node's files: pieces, partial sums, results, manifests and the banks'
+// signatures. It checks every file that it reads, and remembers when each was last
+// known to be sound.
 //
 // One loop, Run, compares that memory with the files that the ledger says this node
 // must hold. It verifies them, replaces from other nodes those that are missing or
@@ -57,7 +58,7 @@ type Config struct {
 
 // Store is a node's files.
 type Store struct {
-	// Stored is raised when a result or a manifest has become durable here.
+	// Stored is raised when a result, a manifest or a file of signatures has become durable here.
 	Stored clock.Signal
 
 	self round.NodeName
@@ -74,7 +75,6 @@ type Store struct {
 
 	damageFound clock.Signal
 	repairs     atomic.Int64
-	missing     atomic.Int64
 }
 
 // New returns a store that knows nothing of its disk yet.
@@ -91,9 +91,6 @@ func New(c Config) *Store {
 
 // Repairs counts the files that were fetched from other nodes or rebuilt, since the start.
 func (s *Store) Repairs() int64 { return s.repairs.Load() }
-
-// Missing counts the files that Run has yet to verify or replace.
-func (s *Store) Missing() int { return int(s.missing.Load()) }
 
 func (s *Store) state() *round.State {
 	state, _ := s.view.Head()

@@ -63,7 +63,7 @@ func (c fakeCluster) ArchivedManifest(_ context.Context, _ round.Node, n round.N
 }
 
 func (c fakeCluster) Consents(context.Context, round.Node, round.Number) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+	return c.remote[consentsFile(round.GroupID{Round: 1})], nil
 }
 
 var (
@@ -75,7 +75,7 @@ var (
 			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1,
 		}},
 	}}
-	manifestContent = roundtest.Vouch(&round.Manifest{Federation: genesis.Hash(), Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []round.Entry{{Bank: "bank", Weight: 1}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}, kits.Node("a"), kits.Node("b")).Bytes()
+	manifestContent = roundtest.Vouch(&round.Manifest{Federation: genesis.Hash(), Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []round.Entry{{Bank: "bank", Weight: 1, Digest: round.Digest(nil)}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}, kits.Node("a"), kits.Node("b")).Bytes()
 
 	// In each case one file is needed by a retired round.
 	cases = []struct {
@@ -85,8 +85,15 @@ var (
 	}{
 		{round.Retired, Shard{1, 0}.Result(hash), content},
 		{round.Retired, manifestFile(1), manifestContent},
+		{round.Retired, consentsFile(round.GroupID{Round: 1}), consentsContent()},
 	}
 )
+
+func consentsContent() []byte {
+	claim := round.Claim{Weight: 1}
+	must.Do(claim.Sign(kits.Bank("bank"), genesis.Hash(), 1, round.Terms{Quorum: 1}))
+	return round.Consents{"bank": claim.Consent}.Bytes()
+}
 
 // newFixture holds every file of a round with one shard, of which "leaving" was once a replica.
 func newFixture(t *testing.T, phase round.Phase) *fixture {
@@ -106,7 +113,8 @@ func newFixture(t *testing.T, phase round.Phase) *fixture {
 	}
 	x.ledger.Rounds[1].Groups = [][]round.ReplicaSet{x.ledger.Rounds[1].Placement}
 	x.restart()
-	must.Do(x.Put(Shard{1, 0}.Piece(hash), content))
+	must.Do(x.real.Put(Shard{1, 0}.Piece(hash).name(), content))
+	must.Get(x.Load(Shard{1, 0}.Piece(hash), nil))
 	for _, c := range cases {
 		must.Do(x.Put(c.file, c.data))
 	}
@@ -137,7 +145,7 @@ func (x *fixture) pass() {
 
 func (x *fixture) vouches() bool {
 	h := must.Get(x.Holding())
-	return len(h.Shards[1]) == 1 && h.ArchivedAmong != nil && h.Unreadable == 0
+	return len(h.Finished) == 1 && h.ArchivedAmong != nil && h.Unreadable == 0
 }
 
 func TestNodeVouchesOnlyForWhatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
@@ -193,7 +201,7 @@ func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *tes
 		{"a restart", x.restart, false},
 		{"finding it on the disk", func() { x.RecoverPartial(id, sum) }, true},
 	} {
-		if step.do(); (len(must.Get(x.Holding()).Summed) == 1) != step.vouches {
+		if step.do(); (len(must.Get(x.Holding()).Finished) == 1) != step.vouches {
 			t.Errorf("after %s, it vouches: %t", step.what, !step.vouches)
 		}
 	}
@@ -223,9 +231,55 @@ func TestRestartedNodeBelievesOnlyFilesThatItHasRead(t *testing.T) {
 			if x.restart(); rotten {
 				x.rot(c.file)
 			}
-			if x.pass(); x.vouches() == rotten || (x.Missing() > 0) != rotten {
-				t.Errorf("%s is rotten: %t; the node vouches: %t, and misses %d files", c.file.name(), rotten, x.vouches(), x.Missing())
+			if x.pass(); x.vouches() == rotten || (x.Unfinished(x.ledger) > 0) != rotten {
+				t.Errorf("%s is rotten: %t; the node vouches: %t, and misses %d files", c.file.name(), rotten, x.vouches(), x.Unfinished(x.ledger))
 			}
+		}
+	}
+}
+
+func TestNodeIsUnfinishedUntilItHasReadEachFile(t *testing.T) {
+	x := newFixture(t, round.Retired)
+	x.restart()
+	for _, c := range cases {
+		if x.Unfinished(x.ledger) == 0 {
+			t.Errorf("it has finished, and has not read %s", c.file.name())
+		}
+		must.Get(x.Load(c.file, nil))
+	}
+	if left := x.Unfinished(x.ledger); left != 0 {
+		t.Errorf("it has read every file, and has %d unfinished", left)
+	}
+}
+
+// interruptedDisk loses a file whose folder is removed during the write, as a real one does.
+type interruptedDisk struct {
+	Disk
+	meanwhile func()
+}
+
+func (d interruptedDisk) Put(name string, data []byte) error {
+	err := d.Disk.Put(name, data)
+	d.meanwhile()
+	_, gone := d.Get(name, nil)
+	return errors.Join(err, gone)
+}
+
+func TestRetirementDuringAWriteIsNoFailureOfTheDisk(t *testing.T) {
+	x := newFixture(t, round.Published)
+	x.disk.Disk = interruptedDisk{x.real, func() {
+		x.ledger.Rounds[1].Phase = round.Retired
+		x.deleteUnneeded(x.ledger)
+	}}
+	f := Shard{1, 0}.Partial(hash)
+	for _, when := range []string{"during", "before"} {
+		_ = x.Put(f, content) // nobody needs it any more
+		if err := x.WriteError(); err != nil {
+			t.Errorf("the round retired %s the write, and the disk is blamed: %v", when, err)
+		}
+		x.deleteUnneeded(x.ledger)
+		if _, err := x.real.Get(f.name(), nil); err == nil {
+			t.Errorf("the round retired %s the write, and the file stays", when)
 		}
 	}
 }

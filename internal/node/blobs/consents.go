@@ -2,80 +2,79 @@ package blobs
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// A round's receipts leave the ledger when it retires. The nodes of each group keep the
-// banks' signatures from them until the round expires, because an audit fails without.
+// A round's receipts leave the ledger when it retires, and an audit fails without the
+// banks' signatures in them. So each group's signatures are a file, which every replica
+// of that group must hold from the round's publication until it expires.
 
-func consentsFile(n round.Number) string { return roundFolder(n) + "/consents" }
-
-// KeepConsents stores banks' signatures that the caller has checked.
-func (s *Store) KeepConsents(n round.Number, consents round.Consents) error {
-	return s.WriteNote(consentsFile(n), consents.Bytes())
+func consentsFile(id round.GroupID) File {
+	return File{Shard: Shard{id.Round, id.Group}, kind: consents}
 }
 
-// Consents returns what KeepConsents stored.
+// HeldConsents lists the groups of a round whose signatures this node must hold, and does.
+func (s *Store) HeldConsents(r *round.Round) []int {
+	return slices.DeleteFunc(r.GroupsOf(s.self), func(group int) bool {
+		return !s.Holds(consentsFile(round.GroupID{Round: r.Number, Group: group}))
+	})
+}
+
+// Consents gives an auditor or another node all the banks' signatures of a published round
+// that this node has, in its files or still in its view of the ledger. The caller checks them.
 func (s *Store) Consents(n round.Number) ([]byte, error) {
-	data, err := s.ReadNote(consentsFile(n))
-	if err != nil {
+	state := s.state()
+	var all []byte
+	if r := state.Rounds[n]; r != nil && r.IsPublished() {
+		for group := range r.Groups {
+			id := round.GroupID{Round: n, Group: group}
+			data, err := s.Load(consentsFile(id), nil)
+			if err != nil {
+				data = round.ConsentsOf(state.Groups[id].Receipts).Bytes()
+			}
+			all = append(all, data...)
+		}
+	}
+	if len(all) == 0 {
 		return nil, refusal.New(refusal.NotHeld, "%s holds no signatures of round %d; ask another node", s.self, n)
 	}
-	return data, nil
+	return all, nil
 }
 
-// RepairConsents replaces this node's copy of the signatures whenever it is lost or
-// damaged, or the node has taken another's place. It runs until ctx ends.
-func (s *Store) RepairConsents(ctx context.Context) {
-	for ctx.Err() == nil {
-		state, headChanged := s.view.Head()
-		pause := timing.Idle
-		for _, r := range state.SortedRounds() {
-			if r.Phase != round.Retired || len(r.GroupShardsOf(s.self)) == 0 {
-				continue
-			}
-			if _, err := s.Consents(r.Number); err != nil && !s.copyConsents(ctx, state, r) {
-				pause = passLength
-			}
-		}
-		clock.Sleep(ctx, timing.SlowRetry) // the head can change many times a second
-		clock.Await(ctx, headChanged, nil, pause)
+// replaceConsents returns the content for a file of signatures that could not be loaded. It takes
+// them from the ledger while that has the receipts, and otherwise from a replica, present or former.
+func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
+	state, id := s.state(), round.GroupID{Round: f.Round, Group: f.Index}
+	r := state.Rounds[f.Round]
+	if r == nil {
+		return nil, fmt.Errorf("round %d has expired", f.Round)
 	}
-}
-
-// copyConsents reports whether it found and stored the signatures of all the banks in this node's groups.
-func (s *Store) copyConsents(ctx context.Context, state *round.State, r *round.Round) bool {
-	m, err := s.Manifest(ctx, state, r.Number)
+	m, err := s.Manifest(ctx, state, f.Round)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	consents, asked := round.Consents{}, []round.NodeName{s.self}
-	isOwn := func(bank round.Bank) bool {
-		return slices.ContainsFunc(state.ReplicasFor(r, bank), func(replicas round.ReplicaSet) bool { return replicas.Has(s.self) })
+	pick := func(encoded []byte) ([]byte, error) { return state.ConsentsOfGroup(r, id, m.Manifest, encoded) }
+	if data, err := pick(round.ConsentsOf(state.Groups[id].Receipts).Bytes()); err == nil {
+		return data, nil
 	}
 	var sources []round.NodeName
-	for _, id := range r.GroupShardsOf(s.self) {
-		replicas := r.ReplicasOf(id)
+	for _, replicas := range r.Groups[id.Group] {
 		sources = append(sources, replicas[:]...)
 	}
-	for _, name := range append(sources, r.Former...) {
-		node, known := state.Node(name)
-		if !known || slices.Contains(asked, name) {
-			continue
+	ask := func(ctx context.Context, peer round.Node) ([]byte, error) {
+		encoded, err := s.fetcher.peers.Consents(ctx, peer, f.Round)
+		if err != nil {
+			return nil, err
 		}
-		asked = append(asked, name)
-		fetching, cancel := context.WithTimeout(ctx, timing.Transfer)
-		encoded, _ := s.fetcher.peers.Consents(fetching, node, r.Number) // the next node may have them
-		cancel()
-		consents.Add(state.Verifier(), m.Manifest, encoded)
-		if !slices.ContainsFunc(consents.Lacking(m.Manifest), isOwn) {
-			return s.KeepConsents(r.Number, consents) == nil
-		}
+		return pick(encoded)
 	}
-	return false
+	data, err := s.fetcher.askInTurn(ctx, state, append(sources, r.Former...), f, ask)
+	if err == nil {
+		s.repairs.Add(1)
+	}
+	return data, err
 }

@@ -44,9 +44,29 @@ func (x *fetcher) fetch(ctx context.Context, latest func() *round.State, f File,
 	return x.fetchFromAny(ctx, latest(), names, f)
 }
 
-// fetchFromAny asks some nodes in turn, until one sends the right content. It asks
-// a second beside one that is late, so that a slow or stopped node holds nothing up.
+// fetchFromAny gets a file from the first of some nodes that sends the right content.
 func (x *fetcher) fetchFromAny(ctx context.Context, state *round.State, names []round.NodeName, f File) ([]byte, error) {
+	return x.askInTurn(ctx, state, names, f, func(ctx context.Context, peer round.Node) (data []byte, err error) {
+		if f.kind == manifest {
+			data, err = x.peers.ArchivedManifest(ctx, peer, f.Round)
+		} else {
+			data, err = x.peers.File(ctx, peer, f.Round, f.Index, f.hash)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return data, f.check(state, data)
+	})
+}
+
+// request asks one node for a file, and checks what it sends.
+type request func(ctx context.Context, peer round.Node) ([]byte, error)
+
+// askInTurn asks some nodes in turn, until one sends the right content. It asks
+// a second beside one that is late, so that a slow or stopped node holds nothing up.
+func (x *fetcher) askInTurn(
+	ctx context.Context, state *round.State, names []round.NodeName, f File, ask request,
+) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -64,7 +84,7 @@ func (x *fetcher) fetchFromAny(ctx context.Context, state *round.State, names []
 			peer := untried[0]
 			untried, asked, late = untried[1:], append(asked, peer.Name), time.After(lateAfter)
 			go func() {
-				data, err := x.fetchFrom(ctx, state, peer, f)
+				data, err := x.fetchFrom(ctx, peer, ask)
 				answers <- answer{peer.Name, data, err}
 			}()
 		}
@@ -86,21 +106,14 @@ func (x *fetcher) fetchFromAny(ctx context.Context, state *round.State, names []
 	return nil, fmt.Errorf("no node that answers holds %s (%s)", f.name(), strings.Join(failures[:min(len(failures), maxShown)], "; "))
 }
 
-func (x *fetcher) fetchFrom(ctx context.Context, state *round.State, peer round.Node, f File) (data []byte, err error) {
+func (x *fetcher) fetchFrom(ctx context.Context, peer round.Node, ask request) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
 	defer cancel()
-	if f.kind == manifest {
-		data, err = x.peers.ArchivedManifest(ctx, peer, f.Round)
-	} else {
-		data, err = x.peers.File(ctx, peer, f.Round, f.Index, f.hash)
-	}
+	data, err := ask(ctx, peer)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		x.noteOvertaken([]round.NodeName{peer.Name})
 	}
-	if err != nil {
-		return nil, err
-	}
-	return data, f.check(state, data)
+	return data, err
 }
 
 func (x *fetcher) noteOvertaken(names []round.NodeName) {

@@ -16,7 +16,8 @@ type Shard struct {
 	Index int
 }
 
-// File names a piece, a partial sum, a result or a manifest. A manifest has only a round.
+// File names a piece, a partial sum, a result, a manifest or one group's signatures.
+// A manifest has only a round, and the Index of signatures is that of their group.
 type File struct {
 	Shard
 	kind string
@@ -32,6 +33,7 @@ const (
 	partial  = "partials"
 	result   = "results"
 	manifest = "manifests"
+	consents = "consents"
 )
 
 const roundsFolder = "rounds"
@@ -54,16 +56,22 @@ func manifestFile(n round.Number) File { return File{Shard: Shard{Round: n}, kin
 func roundFolder(n round.Number) string { return fmt.Sprintf("%s/%d", roundsFolder, n) }
 
 func (f File) name() string {
-	if f.kind == manifest {
+	switch f.kind {
+	case manifest:
 		return fmt.Sprintf("%s/%d/%d", manifest, f.Round/round.ArchiveRun, f.Round)
+	case consents:
+		return fmt.Sprintf("%s/%s-%d", roundFolder(f.Round), consents, f.Index)
 	}
 	return fmt.Sprintf("%s/%s/%d/%s", roundFolder(f.Round), f.kind, f.Index, f.hash)
 }
 
-// encode returns the bytes to store. A manifest needs a checksum of its own,
-// because it is kept long after the ledger has forgotten its hash.
+// hasChecksum reports whether a file needs a checksum of its own. The ledger never has
+// the hash of signatures, and forgets that of a manifest.
+func (f File) hasChecksum() bool { return f.kind == manifest || f.kind == consents }
+
+// encode returns the bytes to store.
 func (f File) encode(data []byte) []byte {
-	if f.kind == manifest {
+	if f.hasChecksum() {
 		return withChecksum(data)
 	}
 	return data
@@ -71,10 +79,14 @@ func (f File) encode(data []byte) []byte {
 
 // decode returns the content of stored bytes, unless they are damaged.
 func (f File) decode(state *round.State, stored []byte) (data []byte, err error) {
-	if data = stored; f.kind == manifest {
+	data = stored
+	if f.hasChecksum() {
 		if data, err = stripChecksum(stored); err != nil {
 			return nil, err
 		}
+	}
+	if f.kind == consents {
+		return data, nil // each signature was checked before the file was written
 	}
 	return data, f.check(state, data)
 }
@@ -95,6 +107,13 @@ func (f File) check(state *round.State, data []byte) error {
 func (s *Store) Put(f File, data []byte) error {
 	began := now(s.state())
 	s.inventory.beginWrite(f)
+	// deleteUnneeded spares a folder while a write that has begun is under way, and a write
+	// that begins later ends here. Otherwise the write would fail, as if the disk had.
+	if isUnneeded(s.state(), f) {
+		err := refusal.New(refusal.Unavailable, "round %d has no more use for this file; ask again how it stands", f.Round)
+		s.inventory.endWrite(f, began, err)
+		return err
+	}
 	err := s.disk.write(f.name(), f.encode(data))
 	s.inventory.endWrite(f, began, err)
 	if err != nil {
@@ -171,6 +190,8 @@ func (s *Store) ensure(ctx context.Context, f File, buf []byte) ([]byte, error) 
 		// It can be read but its write failed or is unfinished, so a power cut could take it.
 	case f.kind == manifest:
 		data, err = s.replaceManifest(ctx, f.Round, err)
+	case f.kind == consents:
+		data, err = s.replaceConsents(ctx, f)
 	default:
 		if data, err = s.fetchResult(ctx, f); err == nil {
 			s.repairs.Add(1)

@@ -1,7 +1,6 @@
 package blobs
 
 import (
-	"maps"
 	"sync"
 	"time"
 
@@ -101,8 +100,19 @@ func (v *inventory) noteFailedRead(f File) (wasSound bool) {
 	return wasSound
 }
 
-func (v *inventory) forget(match func(File) bool) {
+// forget drops the entries that match, except for the files that are being written. It returns their rounds.
+func (v *inventory) forget(match func(File) bool) (beingWritten map[round.Number]bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	maps.DeleteFunc(v.entries, func(f File, e entry) bool { return e.writers == 0 && match(f) })
+	beingWritten = map[round.Number]bool{}
+	for f, e := range v.entries {
+		switch {
+		case !match(f):
+		case e.writers > 0:
+			beingWritten[f.Round] = true
+		default:
+			delete(v.entries, f)
+		}
+	}
+	return beingWritten
 }

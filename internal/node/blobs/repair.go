@@ -62,6 +62,11 @@ func (s *Store) filesOf(r *round.Round) (files []File) {
 			files = append(files, partialFile(id, sum))
 		}
 	}
+	if r.IsPublished() {
+		for _, group := range r.GroupsOf(s.self) {
+			files = append(files, consentsFile(round.GroupID{Round: r.Number, Group: group}))
+		}
+	}
 	return files
 }
 
@@ -78,10 +83,11 @@ func (s *Store) survey(state *round.State) (unverified, sound []File) {
 	for _, r := range slices.Backward(state.SortedRounds()) {
 		since := drainOf(state, r)
 		for _, f := range s.filesOf(r) {
-			// Until a round retires, package fold gets the first copy of each
-			// file, since it needs the bytes. Fetching here would do that twice.
-			// So only files that this node has had before are repaired until then.
-			if e := s.inventory.get(f); e.writers == 0 && (r.Phase == round.Retired || e != entry{}) {
+			// Until a round retires, package fold gets the first copy of each sum
+			// and result, since it needs the bytes. Fetching here would do that twice.
+			// So only those that this node has had before are repaired until then.
+			e := s.inventory.get(f)
+			if e.writers == 0 && (r.Phase == round.Retired || f.kind == consents || e != entry{}) {
 				add(f, since)
 			}
 		}
@@ -89,7 +95,6 @@ func (s *Store) survey(state *round.State) (unverified, sound []File) {
 	for _, f := range manifestsToKeep(state, s.self) {
 		add(f, state.LastDrain())
 	}
-	s.missing.Store(int64(len(unverified)))
 	return unverified, sound
 }
 
@@ -108,26 +113,23 @@ func (s *Store) repair(ctx context.Context, files []File, headChanged <-chan str
 		}
 		g.Go(func() error {
 			_, err := s.verify(ctx, f, nil)
-			if err == nil {
-				s.missing.Add(-1)
-			}
 			return err
 		})
 	}
 	err := g.Wait()
 	if err != nil && ctx.Err() == nil {
-		s.log.Warn("cannot repair a file", "error", err, "files_left", s.Missing())
+		s.log.Warn("cannot repair a file", "error", err, "files_left", s.countUnverified(files, 0))
 	}
 	return err == nil
 }
 
 // verify reads a file, and fetches it if it is missing or damaged. It records a failure,
-// and wakes the loop that reports when a manifest has been stored.
+// and wakes the loop that reports when a manifest or signatures have been stored.
 func (s *Store) verify(ctx context.Context, f File, buf []byte) ([]byte, error) {
 	data, err := s.ensure(ctx, f, buf)
 	if err != nil {
 		s.inventory.update(f, (*entry).markFailed)
-	} else if f.kind == manifest && s.state().Rounds[f.Round] != nil {
+	} else if (f.kind == manifest || f.kind == consents) && s.state().Rounds[f.Round] != nil {
 		s.Stored.Raise()
 	}
 	return data, err
@@ -157,14 +159,14 @@ func isUnneeded(state *round.State, f File) bool {
 }
 
 func (s *Store) deleteUnneeded(state *round.State) {
-	s.inventory.forget(func(f File) bool { return isUnneeded(state, f) })
+	beingWritten := s.inventory.forget(func(f File) bool { return isUnneeded(state, f) })
 	s.results.forgetOld(state)
 	s.partials.forget(func(n round.Number) bool { return isUnneeded(state, Shard{Round: n}.Partial(round.Hash{})) })
 	names, err := s.disk.List(roundsFolder)
 	for _, name := range names {
 		number, notANumber := strconv.ParseUint(name, 10, 64)
 		switch id := (Shard{Round: round.Number(number)}); {
-		case notANumber != nil:
+		case notANumber != nil || beingWritten[id.Round]:
 		case isGone(state, id.Round):
 			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)))
 		case isUnneeded(state, File{Shard: id, kind: piece}):

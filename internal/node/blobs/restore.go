@@ -21,9 +21,9 @@ type Backup interface {
 func Restore(disk Disk, name round.NodeName, g round.Genesis, backup Backup) error {
 	put := func(f File, data []byte) error { return disk.Put(f.name(), f.encode(data)) }
 	for _, r := range g.Past.Rounds {
-		consents, err := backup.Consents(r.Number)
+		signatures, err := backup.Consents(r.Number)
 		if err == nil {
-			err = disk.Put(consentsFile(r.Number), withChecksum(consents.Bytes()))
+			err = put(consentsFile(round.GroupID{Round: r.Number}), signatures.Bytes()) // a restored round has one group
 		}
 		if err != nil {
 			return err

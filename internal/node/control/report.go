@@ -15,7 +15,7 @@ import (
 // report usually covers them all.
 const reportDelay = timing.RoundTrip * 3 / 5
 
-// report tells the ledger which results and manifests are durable here.
+// report tells the ledger which results, manifests and signatures are durable here.
 func (c *Controller) report(ctx context.Context) {
 	c.loadCommitment()
 	var waitingSince time.Time
@@ -58,7 +58,7 @@ func (c *Controller) report(ctx context.Context) {
 func (c *Controller) reportOf(r *round.Round) (report round.Report, complete bool) {
 	report = round.Report{
 		Round: r.Number, Node: c.self, Incarnation: c.View.Incarnation(),
-		Results: map[int]round.Result{}, HasManifest: c.Blobs.HoldsManifest(r.Number),
+		Results: map[int]round.Result{}, HasManifest: c.Blobs.HoldsManifest(r.Number), Consents: c.Blobs.HeldConsents(r),
 	}
 	shards := r.ShardsOf(c.self)
 	for _, index := range shards {

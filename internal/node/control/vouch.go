@@ -58,11 +58,7 @@ func (c *Controller) loadCommitment() {
 // newest order and the closed round. It fails only if the disk does.
 func (c *Controller) extendCommitment(state *round.State) error {
 	v := &c.vouching
-	committed := v.wanted.Round
 	objection := v.examine(state)
-	if n, receipts := v.wanted.Round, state.Receipts[v.wanted.Round].All(); n != committed && len(receipts) > 0 {
-		go c.Blobs.KeepConsents(n, round.ConsentsOf(receipts)) // no bank should wait for this, and a failure shows in the node's health
-	}
 	if before := v.objection.Swap(&objection); objection != nil && (before == nil || *before == nil) {
 		c.Log.Error("refusing to vouch", "error", objection)
 	}

@@ -49,8 +49,8 @@ type Service struct {
 	cache   *pieceCache
 	prober  *prober
 
-	mu       sync.Mutex
-	backlogs map[task]backlog
+	mu    sync.Mutex
+	lacks map[task][]api.Lack // the pieces that no node could send
 }
 
 // task is the work of one goroutine: a replica's, or with isResult a result replica's.
@@ -59,16 +59,11 @@ type task struct {
 	isResult bool
 }
 
-type backlog struct {
-	done    bool       // it holds all that it should, for now
-	lacking []api.Lack // the pieces that no node could send
-}
-
 // New returns a service, which keeps what it is given until Run is called.
 func New(c Config) *Service {
 	s := &Service{
 		Config: c, self: c.View.Self.Name, workers: make(chan []byte, c.Workers), fetched: make(chan struct{}, maxFetched),
-		cache: newPieceCache(c.CacheBytes), prober: newProber(c.Peers), backlogs: map[task]backlog{},
+		cache: newPieceCache(c.CacheBytes), prober: newProber(c.Peers), lacks: map[task][]api.Lack{},
 	}
 	for range c.Workers {
 		s.workers <- nil
@@ -82,39 +77,29 @@ func (s *Service) CachePiece(n round.Number, hash round.Hash, piece []byte, rele
 	s.cache.put(n, hash, piece, release)
 }
 
-// Backlog counts the shards for which this node has yet to fetch or fold something,
-// and names some receipted pieces that it could get from nowhere.
-func (s *Service) Backlog(state *round.State) (unfinished int, lacking []api.Lack) {
+// Lacks names some receipted pieces that this node could get from nowhere.
+func (s *Service) Lacks(state *round.State) (lacking []api.Lack) {
 	tasks := s.tasks(state)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range tasks {
-		if !s.backlogs[t].done {
-			unfinished++
-		}
-		lacks := s.backlogs[t].lacking
+		lacks := s.lacks[t]
 		lacking = append(lacking, lacks[:min(len(lacks), maxLacksShown)]...)
 	}
-	return unfinished, lacking
+	return lacking
 }
 
 // Lacking returns the shards of a bank's receipted update that this node could get from nowhere.
 func (s *Service) Lacking(n round.Number, bank round.Bank) (shards []int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for t, b := range s.backlogs {
-		if slices.Contains(b.lacking, api.Lack{Round: n, Shard: t.Shard, Bank: bank}) {
+	for t, lacks := range s.lacks {
+		if slices.Contains(lacks, api.Lack{Round: n, Shard: t.Shard, Bank: bank}) {
 			shards = append(shards, t.Shard)
 		}
 	}
 	slices.Sort(shards)
 	return shards
-}
-
-func (s *Service) setBacklog(t task, b backlog) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.backlogs[t] = b
 }
 
 // tasks lists this node's work in the rounds that have not retired. The results of
@@ -167,7 +152,7 @@ func (s *Service) runTask(ctx context.Context, t task) {
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.backlogs, t)
+		delete(s.lacks, t)
 	}()
 	step := (&replica{Service: s, id: t.GroupShard}).step
 	if t.isResult {

@@ -75,7 +75,7 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 		return 0, err
 	}
 	r.deleteSuperseded(state, held)
-	defer func() { r.showBacklog(held.Receipts >= len(state.Groups[r.id.GroupID].Receipts)) }()
+	defer r.showLacks()
 
 	folds, pause := r.shouldFold(ctx, state, record)
 	if !r.copyAfter.IsZero() {
@@ -284,16 +284,17 @@ func (r *replica) storeRunningSum(ctx context.Context, record *round.Round) erro
 	return r.Files.PutPartial(r.id, partial, data)
 }
 
-// showBacklog counts a shard as unfinished until its partial sum covers every receipt.
-// Before that an update is on two disks only, and an operator should not take one away.
-func (r *replica) showBacklog(coversAll bool) {
-	b := backlog{done: coversAll && (r.running == nil || len(r.running.missing) == 0)}
+// showLacks tells the status and the banks of the pieces that no node could send.
+func (r *replica) showLacks() {
+	var lacks []api.Lack
 	if r.running != nil {
 		for _, m := range r.running.missing {
 			if !m.failedAt.IsZero() {
-				b.lacking = append(b.lacking, api.Lack{Round: r.id.Round, Shard: r.id.Shard, Bank: m.Bank})
+				lacks = append(lacks, api.Lack{Round: r.id.Round, Shard: r.id.Shard, Bank: m.Bank})
 			}
 		}
 	}
-	r.setBacklog(task{GroupShard: r.id}, b)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lacks[task{GroupShard: r.id}] = lacks
 }

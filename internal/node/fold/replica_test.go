@@ -97,7 +97,7 @@ func TestLostPieceHoldsUpTheSumUntilItIsSentAgain(t *testing.T) {
 		x.checkpoint()
 		x.work(x.a)
 		x.expectSums(0, x.a)
-		if _, lacking := x.a.Backlog(x.state()); len(lacking) != 1 || lacking[0].Bank != bankName(0) {
+		if lacking := x.a.Lacks(x.state()); len(lacking) != 1 || lacking[0].Bank != bankName(0) {
 			t.Errorf("the node says that it lacks %v", lacking)
 		}
 		hash := x.state().Receipts[1].All()[0].Pieces[0]

@@ -53,7 +53,6 @@ func (r *resultReplica) files() blobs.Shard { return blobs.Shard{Round: r.Round,
 func (r *resultReplica) step(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
 	if own, ok := r.Files.Result(r.files()); ok && (!record.IsPublished() || own == record.Results[r.Shard]) {
 		r.total = total{}
-		r.setBacklog(r.task, backlog{done: true})
 		return timing.Idle, nil
 	}
 	if record.IsPublished() && time.Now().After(r.copyAfter) {

@@ -55,6 +55,7 @@ func New(c Config) *Service {
 
 // Health is the node's account of itself. Package daemon adds the voter and the process.
 func (s *Service) Health() *api.Health {
+	wasJoined := s.View.Joined() // before the view is read, or that could be one from before the node joined
 	state, _ := s.View.State()
 	h := &api.Health{
 		Problem: s.Control.Problem(), Revision: state.Revision, FreeBytes: s.Blobs.FreeBytes(),
@@ -68,8 +69,11 @@ func (s *Service) Health() *api.Health {
 			h.Receipts[id.Group] = len(group.Receipts)
 		}
 	}
-	h.Unfinished, h.Lacking = s.Fold.Backlog(state)
-	h.Unfinished += s.Blobs.Missing()
+	h.Unfinished, h.Lacking = s.Blobs.Unfinished(state), s.Fold.Lacks(state)
+	// A node that has not read the ledger, or has lost touch with it, cannot know what it must hold.
+	if !wasJoined || h.Problem != "" {
+		h.Unfinished++
+	}
 	return h
 }
 
@@ -119,6 +123,9 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes, Warnings: warnings(nodes)}
 	isSurveyed := slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Health != nil })
 	status.Warnings = slices.Concat(complaints(state, isSurveyed), status.Warnings, s.unrevokedAuthorities(state))
+	if isSurveyed && state.Model == "" {
+		status.Disks = judgeDisks(state, nodes) // only the first model's survey covers all the models
+	}
 	if tampering := s.Tampering(state); tampering != "" {
 		status.Warnings = slices.Insert(status.Warnings, 0, tampering)
 	}

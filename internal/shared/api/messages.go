@@ -190,6 +190,8 @@ type Status struct {
 	Warnings []string       `json:"warnings,omitempty"`
 	Nodes    []NodeStatus   `json:"nodes"`
 	Rounds   []RoundSummary `json:"rounds"`
+	// Disks is in an operator's status of the first model, and speaks for every model.
+	Disks *Disks `json:"disks,omitempty"`
 	// Holders are the newest round's key holders, if it has any. Only operators are told whom they Rejected.
 	Holders  []HolderStatus `json:"holders,omitempty"`
 	Rejected []Rejection    `json:"rejected,omitempty"`
@@ -199,6 +201,12 @@ type Status struct {
 	// ShapeOrder is the hash of the order that last gave the model a shape. A bank
 	// that does not know it reads the orders again.
 	ShapeOrder round.Hash `json:"shape_order,omitzero"`
+}
+
+// Disks says whether it is safe to take one node's disk away now, and if not, Why.
+type Disks struct {
+	SafeToRemoveOne bool   `json:"safe_to_remove_one"`
+	Why             string `json:"why,omitempty"`
 }
 
 // ModelSummary is an added model at a glance, by a view that may be a little old.
@@ -267,7 +275,8 @@ type Health struct {
 	Receipts map[int]int `json:"receipts,omitempty"`
 	// FindsSlow names the nodes that have just failed its trials of their speed.
 	FindsSlow []round.NodeName `json:"finds_slow,omitempty"`
-	// Unfinished counts the shards for which it has yet to fetch or fold something.
+	// Unfinished is 0 only when the node has verified all that it must hold, in every model: partial sums
+	// of every receipt, results, manifests, the banks' signatures and, if it is due a vote, the ledger.
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.
 	Lacking []Lack `json:"lacking,omitempty"`

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -51,5 +52,20 @@ func (all Consents) Lacking(m *Manifest) (banks []Bank) {
 	return banks
 }
 
-// Verifier returns what checks the signatures of this policy's model.
-func (p *Policy) Verifier() Verifier { return p.verifier }
+// ConsentsOfGroup picks one group's consents out of some that are encoded, and encodes
+// them again. It fails unless each of the group's banks in the manifest has a right one.
+func (s *State) ConsentsOfGroup(r *Round, id GroupID, m *Manifest, encoded []byte) ([]byte, error) {
+	found, picked := Consents{}, Consents{}
+	found.Add(s.verifier, m, encoded)
+	for _, e := range m.Banks {
+		if s.GroupOf(r, e.Bank) != id {
+			continue
+		}
+		consent, known := found[e.Bank]
+		if !known {
+			return nil, fmt.Errorf("the signature of %s is lacking", e.Bank)
+		}
+		picked[e.Bank] = consent
+	}
+	return picked.Bytes(), nil
+}

@@ -54,17 +54,13 @@ func (h *Head) LastDrain() (order uint64) {
 // what it has, not what it lacks, so an old one can only delay a removal.
 type Holding struct {
 	Incarnation uint64 `json:"incarnation"`
-	// Shards lists, by round, the shards whose results it has, if they have any yet.
-	Shards map[Number][]int `json:"shards"`
-	// Summed lists the shards of groups for which it has a partial sum of every
-	// receipt from before the last change to the round's record.
-	Summed []GroupShard `json:"summed"`
-	// Revisions has the revision of that change, for each round.
-	Revisions map[Number]int64 `json:"revisions"`
+	// Finished lists the rounds of which it has every file that it should, each with the revision of
+	// the round's record that it went by. Its partial sums cover every receipt up to that revision.
+	Finished map[Number]int64 `json:"finished"`
 	// ArchivedAmong is the usable nodes as they were when it last had every
 	// manifest that it should. They alone decide who keeps which.
 	ArchivedAmong []NodeName `json:"archived_among"`
-	// RereadFor is an order to drain. It has since read its manifests, and the files of Shards.
+	// RereadFor is an order to drain. It has since read its manifests, and the files of Finished.
 	RereadFor uint64 `json:"reread_for"`
 	// Unreadable, if not 0, explains an empty ArchivedAmong: this round's manifest has rotted.
 	Unreadable Number `json:"unreadable,omitempty"`
@@ -118,20 +114,12 @@ func (s *State) StillNeeded(name NodeName, h Handover) string {
 // A node that was replaced acked nothing that was receipted after the round's record
 // changed, so partial sums up to that change cover all its pieces.
 func (h Handover) lacking(r *Round, usable []NodeName) string {
-	isCurrent := func(name NodeName) bool {
-		return slices.Contains(usable, name) && h.Holdings[name].Revisions[r.Number] >= r.Revision
-	}
-	for shard, replicas := range r.Placement {
-		for _, name := range replicas {
-			if !isCurrent(name) || !slices.Contains(h.Holdings[name].Shards[r.Number], shard) {
-				return fmt.Sprintf("%s does not have all of shard %d of round %d", name, shard, r.Number)
-			}
-		}
-		for group := 0; group < len(r.Groups) && !r.IsPublished(); group++ {
-			id := GroupShard{GroupID{r.Number, group}, shard}
-			for _, name := range r.ReplicasOf(id) {
-				if !isCurrent(name) || !slices.Contains(h.Holdings[name].Summed, id) {
-					return fmt.Sprintf("%s does not have all of shard %d of round %d", name, shard, r.Number)
+	for _, placement := range append([][]ReplicaSet{r.Placement}, r.Groups...) {
+		for _, replicas := range placement {
+			for _, name := range replicas {
+				revision, finished := h.Holdings[name].Finished[r.Number]
+				if !slices.Contains(usable, name) || !finished || revision < r.Revision {
+					return fmt.Sprintf("%s does not have all its files of round %d", name, r.Number)
 				}
 			}
 		}

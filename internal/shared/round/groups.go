@@ -78,6 +78,17 @@ func (r *Round) GroupShardsOf(node NodeName) []GroupShard {
 	return ids
 }
 
+// GroupsOf returns the groups in which a node is a replica of some shard.
+func (r *Round) GroupsOf(node NodeName) []int {
+	var groups []int
+	for group, placement := range r.Groups {
+		if slices.ContainsFunc(placement, func(replicas ReplicaSet) bool { return replicas.Has(node) }) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
 // Serves reports whether readers may ask a node for a shard's result. Banks ask
 // their own group's replicas, which fetch it once from the nodes that keep it.
 func (r *Round) Serves(node NodeName, shard int) bool {

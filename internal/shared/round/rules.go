@@ -176,7 +176,7 @@ func (s *State) replace() *Change {
 }
 
 // retire lets a round's pieces and receipts go, once three replicas hold each
-// published result and three nodes hold the manifest.
+// published result and each group's signatures, and three nodes hold the manifest.
 func (s *State) retire() *Change {
 	for _, r := range s.SortedRounds() {
 		if r.Phase != Published || s.manifestCopies(r) < Replicas {
@@ -187,7 +187,7 @@ func (s *State) retire() *Change {
 			result, holders := s.Agreement(r, shard)
 			whole = holders == Replicas && result == r.Results[shard]
 		}
-		if whole {
+		if whole && s.areConsentsKept(r) {
 			c := s.edit()
 			retired := c.editRound(r)
 			retired.Phase, retired.KeySums = Retired, nil
@@ -206,6 +206,19 @@ func (s *State) manifestCopies(r *Round) int {
 		}
 	}
 	return copies
+}
+
+// areConsentsKept reports whether three replicas of every group hold its banks' signatures.
+func (s *State) areConsentsKept(r *Round) bool {
+	copies := make([]int, len(r.Groups))
+	for name := range s.Reports[r.Number] {
+		for _, group := range r.GroupsOf(name) {
+			if slices.Contains(s.CurrentReport(r.Number, name).Consents, group) {
+				copies[group]++
+			}
+		}
+	}
+	return !slices.ContainsFunc(copies, func(n int) bool { return n < Replicas })
 }
 
 // expire drops the oldest round beyond retention. Its manifest stays.
@@ -234,6 +247,7 @@ func (s *State) Report(report Report) *Change {
 		return nil
 	}
 	if known.HasManifest == report.HasManifest && maps.Equal(known.Results, report.Results) &&
+		slices.Equal(known.Consents, report.Consents) &&
 		(report.Signature.Value == nil || bytes.Equal(known.Signature.Value, report.Signature.Value)) {
 		return nil
 	}

@@ -198,9 +198,9 @@ func (f *federation) order(what round.Instruction) string {
 
 func (f *federation) holding(name round.NodeName) round.Holding {
 	node, _ := f.Node(name)
-	h := round.Holding{Incarnation: node.Incarnation, Shards: map[round.Number][]int{}, Revisions: map[round.Number]int64{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
+	h := round.Holding{Incarnation: node.Incarnation, Finished: map[round.Number]int64{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
 	for n, r := range f.Rounds {
-		h.Shards[n], h.Revisions[n], h.Summed = r.ShardsOf(name), r.Revision, append(h.Summed, r.GroupShardsOf(name)...)
+		h.Finished[n] = r.Revision
 	}
 	return h
 }
@@ -245,6 +245,9 @@ func (f *federation) report(name round.NodeName, n round.Number, flags []string)
 	node, _ := f.Node(name)
 	report := round.Report{Round: n, Node: name, Incarnation: node.Incarnation, Results: map[int]round.Result{}, HasManifest: slices.Contains(flags, "manifest")}
 	r := f.Rounds[n]
+	if r.IsPublished() && !slices.Contains(flags, "no-signatures") {
+		report.Consents = r.GroupsOf(name)
+	}
 	for _, shard := range r.ShardsOf(name) {
 		result := round.Result{Sum: round.Hash{1, byte(shard)}, Aggregate: round.Hash{2, byte(shard)}}
 		for _, receipt := range f.Receipts[n].All() {

@@ -220,6 +220,8 @@ type Report struct {
 	Incarnation uint64         `json:"incarnation"`
 	Results     map[int]Result `json:"results"`
 	HasManifest bool           `json:"has_manifest,omitempty"`
+	// Consents lists the groups whose banks' signatures the node holds.
+	Consents []int `json:"consents,omitempty"`
 	// Signature makes the results a Voucher. It is empty if the node does not vouch for them.
 	Signature identity.Signature `json:"signature,omitzero"`
 	// Revision is that of the report in the ledger, or of the one to replace.

@@ -75,7 +75,7 @@ func (s sink) node(h *api.Health) {
 		s.labelled("format_version", "The version of the protocol, and of each stored format.", "format", format, float64(version))
 	}
 	s.gauge("fit", "1 if the node is fit to hold shards.", oneIf(h.Problem == ""))
-	s.gauge("unfinished_shards", "Shards for which it has yet to fetch or fold something.", float64(h.Unfinished))
+	s.gauge("unfinished_shards", "0 only when it has verified all that it must hold, in every model.", float64(h.Unfinished))
 	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))
 	s.gauge("disk_free_bytes", "Room for pieces, above the reserve.", float64(h.FreeBytes))
 	s.gauge("buffer_bytes", "Memory that requests under way hold.", float64(h.BufferBytes))

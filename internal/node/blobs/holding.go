@@ -1,0 +1,97 @@
+package blobs
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// This file answers one question, for the operator who is about to take a disk away and
+// for a drain alike: what must this node hold, that it has not found sound on its disk?
+// The answer is worked out from the ledger at each call. A count that a loop kept would
+// be 0 until that loop had first run, and out of date after each change of the ledger.
+
+// Unfinished counts what this node must hold by some state, and has not verified since it started.
+func (s *Store) Unfinished(state *round.State) int {
+	count := s.countUnverified(manifestsToKeep(state, s.self), 0)
+	for _, r := range state.Rounds {
+		count += s.unfinishedIn(state, r, math.MaxInt64, 0)
+	}
+	return count
+}
+
+// unfinishedIn counts what this node lacks of one round. Its partial sums must cover the receipts
+// up to a revision of the ledger, and its files must have been verified since an order.
+func (s *Store) unfinishedIn(state *round.State, r *round.Round, revision int64, since uint64) int {
+	if r.IsPublished() {
+		return s.countUnverified(s.filesOf(r), since)
+	}
+	// Until publication, filesOf can name only the files that this node has already made or copied.
+	count := 0
+	for _, id := range r.GroupShardsOf(s.self) {
+		sum, receipts := s.Partial(id), state.Groups[id.GroupID].Receipts
+		isBehind := sum.Receipts < len(receipts) && receipts[sum.Receipts].Revision <= revision
+		// A leaving node's reports lapse with its name, so a sum counts only once this node's own is in the ledger.
+		isUnreported := sum.Receipts > 0 && !slices.Contains(state.HoldersOf(id, sum), s.self)
+		if !state.Follows(id.Group) || isBehind || isUnreported {
+			count++
+		}
+	}
+	for _, index := range r.ShardsOf(s.self) {
+		if _, hasResult := s.Result(Shard{r.Number, index}); r.Phase == round.Closed && !hasResult {
+			count++
+		}
+	}
+	return count + s.countUnverified(s.filesOf(r), since)
+}
+
+func (s *Store) countUnverified(files []File, since uint64) (count int) {
+	for _, f := range files {
+		if !s.inventory.isVerifiedSince(f, since) {
+			count++
+		}
+	}
+	return count
+}
+
+// drainOf returns the order since which a round's files must have been verified, or
+// 0. A draining node may have the last sound copy of a file that has rotted here, but
+// only if it was once a replica in that round.
+func drainOf(state *round.State, r *round.Round) uint64 {
+	for _, name := range r.Former {
+		if node, _ := state.Node(name); node.Draining {
+			return state.LastDrain()
+		}
+	}
+	return 0
+}
+
+// Holding lists what this node has read or written since the last order to drain.
+// An operator removes the draining node on the strength of this answer, so it is not
+// enough that a file was sound at some earlier time.
+func (s *Store) Holding() (round.Holding, error) {
+	h := round.Holding{Incarnation: s.view.Incarnation(), Finished: map[round.Number]int64{}}
+	if h.Incarnation == 0 {
+		return h, refusal.New(refusal.Unavailable, "%s is starting; try again", s.self)
+	}
+	state := s.state()
+	h.RereadFor = state.LastDrain()
+	for _, r := range state.Rounds {
+		// The leaving node has no piece of a later receipt, and under load there always is a later one.
+		if s.unfinishedIn(state, r, r.Revision, h.RereadFor) == 0 {
+			h.Finished[r.Number] = r.Revision
+		}
+	}
+	manifests := manifestsToKeep(state, s.self)
+	if s.countUnverified(manifests, h.RereadFor) == 0 {
+		h.ArchivedAmong = state.UsableNodes()
+	}
+	for _, f := range manifests {
+		if e := s.inventory.get(f); !e.sound && !e.failedAt.IsZero() {
+			h.Unreadable = f.Round
+		}
+	}
+	return h, nil
+}
