@@ -1,0 +1,156 @@
+package fault_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+// procedure is a script that does what the runbook says for some alerts, and waits for
+// nothing but the signal that the runbook names. It starts with rounds 1 and 2 published, and
+// two receipts in round 3. It must cost none of that, unless it abandons round 3.
+type procedure struct {
+	alerts   string
+	nodes    int
+	abandons bool
+	follow   func(w *world)
+}
+
+var procedures = map[string]procedure{
+	"replace each disk, by the metric": {alerts: "DiskFailing", nodes: 3, follow: func(w *world) {
+		w.addModel()
+		for _, node := range w.cluster.Nodes() {
+			w.destroy(node.Name)
+			w.must(w.cluster.Launch(node.Name))
+			w.poll("the metric is 0", func() bool { return w.unfinished(node.Name) == "0" })
+		}
+		w.operate("audit", "--model=cards", "--round=1")
+	}},
+	"replace each disk, by the status": {alerts: "DiskFailing NodeDown", nodes: 6, follow: func(w *world) {
+		w.addModel()
+		for i, node := range w.cluster.Nodes() {
+			w.destroy(node.Name)
+			if i%2 == 0 { // its shards move to others, so it comes back with little to fetch
+				w.until("it is marked down", func(s *api.Status) bool { return s.Nodes[i].Down })
+			}
+			w.must(w.cluster.Launch(node.Name))
+			w.untilSafeToRemoveADisk()
+		}
+		w.operate("audit", "--model=cards", "--round=1")
+	}},
+	"replace each machine": {alerts: "NodeDown ShardsDegraded DiskLow Overloaded", nodes: 3, follow: func(w *world) {
+		for _, node := range w.cluster.Nodes() {
+			w.untilSafeToRemoveADisk()
+			w.destroy(node.Name)
+			w.must(w.cluster.Start(w.ctx, must.Get(w.cluster.AddNode("")).Name))
+			w.operate("node", "drain", node.Name)
+		}
+	}},
+	"restart each node": {alerts: "RoundMiscounted NodeSlow BadUploads", nodes: 3, follow: func(w *world) {
+		for _, node := range w.cluster.Nodes() {
+			w.must(w.cluster.Stop(w.ctx, node.Name))
+			w.must(w.cluster.Start(w.ctx, node.Name))
+		}
+	}},
+	"start all": {alerts: "NoMetrics LedgerUnavailable RoundNotPublishing PiecesLacking LedgerLarge", nodes: 3, follow: func(w *world) {
+		w.must(w.cluster.Kill())
+		w.must(w.cluster.Launch())
+	}},
+	"override": {alerts: "LedgerUnavailable", nodes: 3, follow: func(w *world) {
+		w.untilSafeToRemoveADisk() // so that node-3 is not the only one to have something
+		w.must(w.cluster.Kill())
+		w.destroy("node-3")
+		for _, node := range w.cluster.Nodes()[:2] {
+			w.command("sealedsumd", "override", "--kit", node.Dir)
+		}
+		w.must(w.cluster.Launch("node-1", "node-2"))
+	}},
+	"move each ledger to another disk": {alerts: "CommitsSlow", nodes: 3, follow: func(w *world) {
+		for _, node := range w.cluster.Nodes() {
+			w.must(w.cluster.Stop(w.ctx, node.Name))
+			ledger, other := filepath.Join(node.DataDir, "ledger"), filepath.Join(node.Dir, "other-disk")
+			w.must(os.Rename(ledger, other))
+			w.must(os.Symlink(other, ledger))
+			w.must(w.cluster.Start(w.ctx, node.Name))
+		}
+	}},
+	"renew each certificate": {alerts: "CertificateExpiring MemberCertificateExpiring", nodes: 3, follow: func(w *world) {
+		kits := []string{w.cluster.OperatorKit(), w.cluster.BankKit(0), w.cluster.BankKit(3)}
+		for _, node := range w.cluster.Nodes() {
+			kits = append(kits, node.Dir)
+		}
+		for _, kit := range kits {
+			dir := w.TempDir()
+			request, renewed := filepath.Join(dir, "request"), filepath.Join(dir, "renewed")
+			w.command("sealedsum", "cert", "request", "--kit", kit, "--out", request)
+			w.command("sealedsum", "cert", "sign", "--authority", w.cluster.AuthorityDir(),
+				"--renews", filepath.Join(kit, "cert.pem"), "--out", renewed, request)
+			w.command("sealedsum", "cert", "install", "--kit", kit, renewed)
+		}
+	}},
+	"abandon the round": {alerts: "RoundDelayed RoundMiscounted PiecesLacking", nodes: 3, abandons: true, follow: func(w *world) {
+		w.operate("round", "abandon", "--round=3", "--reason=the runbook says so")
+	}},
+	"revoke a node": {alerts: "LedgerTampered", nodes: 4, abandons: true, follow: func(w *world) {
+		w.operate("revoke", "--node=node-2")
+		w.destroy("node-2")
+		w.operate("round", "abandon", "--round=3", "--reason=the runbook says so")
+	}},
+}
+
+// otherEntries are the runbook's entries that have no script here. Most only say where to look.
+// TestOperatorsOrdersUnderFaults revokes a bank, which is all that BankThrottled does to the cluster.
+const otherEntries = "RoundAtRisk NodeUnfit DiskSlow LedgerUnstable RoundRefused BankThrottled"
+
+func (w *world) untilSafeToRemoveADisk() {
+	w.Helper()
+	w.poll("a disk may be removed", func() bool {
+		return strings.Contains(w.operate("status", "--json", "--retry-for=1m"), `"safe_to_remove_one":true`)
+	})
+}
+
+func TestRunbookCanBeFollowedImpatiently(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	for name, p := range procedures {
+		t.Run(name, func(t *testing.T) {
+			w := newWorldOfGroups(t, p.nodes, workload.Kill)
+			w.wholeRound(1)
+			w.wholeRound(2)
+			w.submit(3, 0, 1)
+			p.follow(w)
+			if p.abandons {
+				w.wholeRound(4)
+			} else {
+				w.submit(3, 2, 3)
+				// Bank 0 would send a lost update again while it waits, and so hide the loss.
+				must.Get(w.operator.Await(w.ctx, 3, clustertest.Patience))
+				w.check(3)
+			}
+			w.operate("audit", "--round=1")
+			w.operate("audit", "--round=2")
+		})
+	}
+}
+
+func TestEveryEntryOfTheRunbookIsAccountedFor(t *testing.T) {
+	known := strings.Fields(otherEntries)
+	for _, p := range procedures {
+		known = append(known, strings.Fields(p.alerts)...)
+	}
+	runbook := string(must.Get(os.ReadFile("../../docs/runbook.md")))
+	for _, heading := range regexp.MustCompile(`(?m)^### SealedSum(\w+)$`).FindAllStringSubmatch(runbook, -1) {
+		if !slices.Contains(known, heading[1]) {
+			t.Errorf("no script follows the runbook's entry for %s", heading[1])
+		}
+	}
+}
