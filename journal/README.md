@@ -68,6 +68,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |
 | [administration](administration.md) | membership, rotation, backup |
+| [next-disk](next-disk.md) | when it is safe to take a disk away, and the banks' signatures as an ordinary file |
 | [default-terms](default-terms.md) | a largest share of a third, least weights, and consent to a new bound |
 | [models](models.md) | several models with the same kits, and new shapes |
 | [newcomer-reading](newcomer-reading.md) | one update and two recoveries, followed through the code by someone new to it |

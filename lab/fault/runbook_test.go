@@ -53,6 +53,11 @@ var procedures = map[string]procedure{
 			w.must(w.cluster.Start(w.ctx, must.Get(w.cluster.AddNode("")).Name))
 			w.operate("node", "drain", node.Name)
 		}
+		// No founder is left, so everybody needs the kits that name the new nodes.
+		w.operator = clustertest.Operator(w.T, w.cluster)
+		for i := range w.banks {
+			w.banks[i] = clustertest.Bank(w.T, w.cluster, i)
+		}
 	}},
 	"restart each node": {alerts: "RoundMiscounted NodeSlow BadUploads", nodes: 3, follow: func(w *world) {
 		for _, node := range w.cluster.Nodes() {

@@ -89,8 +89,8 @@ func (d *daemon) health() *api.Health {
 		status := d.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes
 		h.LedgerVoters, h.Repairs = status.Voters, h.Repairs+status.Repairs
-		if d.voter.AwaitsVote() {
-			h.Unfinished++ // its disk does not count as a copy of the ledger yet
+		if d.voter.LacksCopies() {
+			h.Unfinished++
 		}
 		if h.Problem != "" && status.Reason != "" {
 			h.Problem += " (" + status.Reason + ")"

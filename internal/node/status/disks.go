@@ -20,7 +20,7 @@ func judgeDisks(state *round.State, nodes []api.NodeStatus) *api.Disks {
 		case node.Down || h.Revision < state.HeadRevision:
 			return &api.Disks{Why: fmt.Sprintf("%s is catching up with the ledger", node.Name)}
 		case h.Unfinished > 0:
-			return &api.Disks{Why: fmt.Sprintf("%s has yet to verify or store %s", node.Name, count(h.Unfinished, "item"))}
+			return &api.Disks{Why: fmt.Sprintf("%s is not finished (%d to go)", node.Name, h.Unfinished)}
 		}
 	}
 	return &api.Disks{SafeToRemoveOne: true}

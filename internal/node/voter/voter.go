@@ -203,6 +203,14 @@ func (v *Voter) Status() Status {
 // that, the ledger can lose fewer nodes than it seems to.
 func (v *Voter) AwaitsVote() bool { return awaitsVote(v.cfg.Self.Name, v.Status(), v.known.nodes()) }
 
+// LacksCopies reports whether the ledger is on fewer disks than it should be, as far as this node can
+// tell. A node that is due a vote may not know it yet, but the members always know how many they are.
+func (v *Voter) LacksCopies() bool { return lacksCopies(v.cfg.Self.Name, v.Status(), v.known.nodes()) }
+
+func lacksCopies(name string, s Status, nodes []Node) bool {
+	return awaitsVote(name, s, nodes) || s.Role != RoleNone && placement.IsShort(s.Voters, nodes)
+}
+
 func awaitsVote(name string, s Status, nodes []Node) bool {
 	return s.Role == RoleWaiting || s.Role == RoleLearner || s.Role == RoleNone && placement.VoteIsDue(name, s.Voters, nodes)
 }

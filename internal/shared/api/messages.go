@@ -276,7 +276,7 @@ type Health struct {
 	// FindsSlow names the nodes that have just failed its trials of their speed.
 	FindsSlow []round.NodeName `json:"finds_slow,omitempty"`
 	// Unfinished is 0 only when the node has verified all that it must hold, in every model: partial sums
-	// of every receipt, results, manifests, the banks' signatures and, if it is due a vote, the ledger.
+	// of every receipt, results, manifests and banks' signatures. It is not 0 while the ledger lacks a voter.
 	Unfinished int `json:"unfinished"`
 	// Lacking lists some receipted pieces that it could get from nowhere.
 	Lacking []Lack `json:"lacking,omitempty"`

@@ -39,6 +39,13 @@ func VoteIsDue(name string, voters []string, nodes []Node) bool {
 	return !listed || !self.Draining && (len(voters) < wanted || slices.Contains(voters, name))
 }
 
+// IsShort reports whether the ledger has fewer voters than it is about to have.
+func IsShort(voters []string, nodes []Node) bool {
+	_, wanted := State{Nodes: nodes}.spares()
+	working := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Down || n.Draining })
+	return len(voters) < min(wanted, len(working))
+}
+
 // Founders chooses a new ledger's voters: three, or five from five nodes up,
 // spread over zones. The order of nodes does not matter.
 func Founders(nodes []recovery.Peer) []recovery.Peer {
