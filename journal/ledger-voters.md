@@ -34,6 +34,7 @@ It goes on only when all voters named by the newest log have answered, and none 
 could still be counting the node's old acknowledgements. It copies the newest log, asks again to check
 that no voter restarted in between, takes the highest term with its vote already spent, and starts.
 Each node does this alone. All then hold the newest log, and etcd elects one of them as usual.
+Later, [four of five](ledger-four-of-five.md) became enough.
 
 A new ledger is the same case: `Init` leaves a log of one entry, and the founders compare it. So a disk
 that goes back to before its first start cannot found a second ledger, and a first start needs every
@@ -45,7 +46,7 @@ from bringing their old ledger back. A node that loses its seat deletes its log 
 
 **The override** is for a voter that stays missing when there is no quorum. The node takes the newest
 log among those that answer, commits all of it, becomes the only voter and hands out votes again. Terms
-leap by 2^20 and revisions by 2^32, so the missing log is for ever the older and no revision is reused.
+and revisions leap by 2^32, so the missing log is for ever the older and no revision is reused.
 
 ## Moving votes
 
@@ -109,11 +110,11 @@ growing waits (both below) and the early removal of dead voters were added.
 
 ## Limits
 
-- A write survives as long as one voter that acknowledged it keeps its disk. If all of them lose theirs
+- A write survives as long as one voter that acknowledged it keeps its disk (and, of five, is not the one left out). If all of them lose theirs
   before any has caught up, it is gone, and only a running node that saw it can object.
 - If every voter of some earlier membership has an old or empty disk, and they can reach no node that
   knows better, they will start the old ledger.
-- With no quorum, one missing voter blocks the rest, even two that restarted with perfect disks.
+- With no quorum, one missing voter of three blocks the rest, even two that restarted with perfect disks.
 - A restart beside a quorum copies the whole database file, free pages included. At 5 MB/s that would be
   about 35 s for the 177 MB above. The ledger works meanwhile.
 - A restarted node learns of revocations from the ledger, so until it has rejoined it believes any node of

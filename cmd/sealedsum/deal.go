@@ -10,6 +10,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 )
 
+const threeVotersNotice = `Note: with fewer than five nodes, the ledger has three voters. If a power cut leaves one of them dead, or
+one restarts just after another has died, no round goes on until the dead one is back or an operator overrides.
+Five nodes go on by themselves. See "What three nodes cost" in docs/operations.md.`
+
 func newDealCommand() *cobra.Command {
 	var out string
 	var add []string
@@ -84,6 +88,9 @@ func deal(cmd *cobra.Command, spec dealer.Spec, out string) error {
 	}
 	if advice := spec.ShareAdvice(); advice != "" {
 		cmd.PrintErrln(advice)
+	}
+	if len(spec.Nodes) < 5 && len(spec.Nodes[0].Config.Ledger.External.Endpoints) == 0 {
+		cmd.PrintErrln(threeVotersNotice)
 	}
 	result := struct {
 		Dir       string `json:"dir"`

@@ -67,7 +67,8 @@ func newRootCommand() *cobra.Command {
 	}, &cobra.Command{
 		Use: "override", Short: "Let this stopped voter restart the ledger without voters that are gone for good", Args: cobra.NoArgs,
 		Long: "Let this stopped voter restart the ledger without voters that are gone for good.\n\n" +
-			"Whatever only the missing voters held is lost, receipts included. They must\nreally be down, not just cut off.",
+			"Whatever only the missing voters held is lost, receipts included. They must\nreally be down, not just cut off. Four of five voters with sound disks\n" +
+			"go on by themselves, and need no override.",
 		RunE: func(*cobra.Command, []string) error { return daemon.Override(kitDir) },
 	})
 	return root

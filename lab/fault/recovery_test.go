@@ -86,6 +86,28 @@ func TestPowerLossOnAllNodes(t *testing.T) {
 	w.wholeRound(2)
 }
 
+func TestPowerLossAfterWhichAVoterStaysDead(t *testing.T) {
+	for _, nodes := range []int{5, 6} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			w := newWorld(t, nodes, fault.PowerLoss)
+			w.submit(1, 0, 1)
+			dead := w.leader()
+			var others []string
+			for _, n := range w.settled().Nodes {
+				if string(n.Name) != dead {
+					others = append(others, string(n.Name))
+				}
+			}
+			restart := w.apply(fault.PowerLoss, others...)
+			w.apply(fault.PowerLoss, dead)
+			restart()
+			w.submit(1, 2, 3)
+			w.check(1)
+			w.wholeRound(2)
+		})
+	}
+}
+
 // A receipt is on two voters of three. One of those forgets it, and meets the
 // voter that never knew, while the other is cut off.
 func TestReceiptOnABareMajoritySurvivesALostDisk(t *testing.T) {

@@ -96,13 +96,13 @@ func TestRevokedNodeIsNotBelieved(t *testing.T) {
 	v, err := startOnFreePorts(&cfg)
 	must(t, err)
 	defer v.Close()
-	_, err = v.ask(t.Context(), revoked.cfg.Self, false, patience)
+	_, err = v.ask(t.Context(), revoked.cfg.Self, withoutLog, patience)
 	must(t, err)
 
 	refusal := errors.New("revoked")
 	v.SetPeerCheck(func(*x509.Certificate) error { return refusal })
 	for _, connection := range []string{"an open", "a new"} {
-		if _, err := v.ask(t.Context(), revoked.cfg.Self, false, patience); !errors.Is(err, refusal) {
+		if _, err := v.ask(t.Context(), revoked.cfg.Self, withoutLog, patience); !errors.Is(err, refusal) {
 			t.Errorf("on %s connection: %v", connection, err)
 		}
 		v.peerClient.CloseIdleConnections()

@@ -171,7 +171,7 @@ func (v *Voter) followMembership(ctx context.Context) {
 			rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 			ask = append(v.known.likelyVoters(membership), others[:min(otherNodes, len(others))]...)
 		}
-		reports, leader := v.survey(ctx, ask, false, timing.ProbeTimeout), ""
+		reports, leader := v.survey(ctx, ask, withoutLog, timing.ProbeTimeout), ""
 		ask = nil
 		for _, r := range reports {
 			if r.Leader != "" && r.Membership.Members.Voters().Has(r.Name) {

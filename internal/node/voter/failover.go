@@ -35,7 +35,7 @@ func (v *Voter) watchLeader(ctx context.Context, s *server) {
 		if answered = 0; leader.ID == 0 || s.leads() || !s.votes() {
 			return
 		}
-		_, err := v.ask(ctx, leader.Peer, false, leaderProbeTimeout)
+		_, err := v.ask(ctx, leader.Peer, withoutLog, leaderProbeTimeout)
 		if err == nil {
 			answered = leader.ID
 		}
@@ -89,7 +89,7 @@ func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
 			}
 		}
 		agreeing := []string{v.cfg.Self.Name}
-		for _, r := range v.survey(ctx, others, false, timing.RoundTrip) {
+		for _, r := range v.survey(ctx, others, withoutLog, timing.RoundTrip) {
 			if r.LeaderIsLate && r.Leader == leader.Name {
 				agreeing = append(agreeing, r.Name)
 			}
@@ -103,6 +103,11 @@ func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
 			clock.Sleep(ctx, timing.Election)
 		}
 	})
+}
+
+// raiseTerm makes the member a follower of nobody in the term, unless it has reached that already.
+func (s *server) raiseTerm(ctx context.Context, term uint64) {
+	_ = s.etcd.Process(ctx, recovery.RaiseTerm(s.id(), term))
 }
 
 // tellRaft steps a local message, for which etcd has no call of its own. Raft

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,10 +27,17 @@ import (
 
 // What a node serves on its peer port besides Raft, whether or not etcd runs.
 const (
-	reportPath    = "/sealedsum/v1/report"    // a report; with ?log, its log's summary too
+	reportPath    = "/sealedsum/v1/report"    // a report; see withLog for the query
 	committedPath = "/sealedsum/v1/committed" // the database, after a fresh commit
 	logPath       = "/sealedsum/v1/log"       // the database and all entries after it
 )
+
+// withLog is the query that adds the summary of its log to a node's report. It also
+// tells a running member that has no leader to move up to the term, as any message of Raft would.
+func withLog(term uint64) string { return fmt.Sprint("?log&term=", term) }
+
+// withoutLog asks for a report that needs no disk.
+const withoutLog = ""
 
 // stallTimeout ends a transfer that moves nothing, as when its sender's disk hangs.
 const stallTimeout = timing.DiskHung
@@ -123,16 +131,21 @@ func (v *Voter) receiveSnapshot(w http.ResponseWriter, req *http.Request) error 
 }
 
 func (v *Voter) serveReport(w http.ResponseWriter, req *http.Request) error {
-	r, withLog := v.idleReport(), req.URL.Query().Has("log")
+	r, wantsLog := v.idleReport(), req.URL.Query().Has("log")
 	switch s := v.running(); {
-	case s == nil && withLog && r.Log == nil:
+	case s == nil && wantsLog && r.Log == nil:
 		return errors.New("it has not been able to read its disk yet")
 	case s != nil && s.syncs.hung():
 		// Its vote is of no use, and it may believe for ever that it leads.
 		return errors.New("its disk hangs")
 	case s != nil:
-		if err := s.describe(&r, withLog); err != nil {
+		if err := s.describe(&r, wantsLog); err != nil {
 			return err
+		}
+		// The next report will show the new term, once it is on disk.
+		term, err := strconv.ParseUint(req.URL.Query().Get("term"), 10, 64)
+		if err == nil && r.Log != nil && r.Log.Term < term {
+			s.raiseTerm(req.Context(), term)
 		}
 	}
 	return json.NewEncoder(w).Encode(r)
@@ -205,13 +218,10 @@ func (v *Voter) get(ctx context.Context, url string, read func(io.Reader) error)
 }
 
 // ask returns a peer's report, and learns the membership from it.
-func (v *Voter) ask(ctx context.Context, p Peer, withLog bool, timeout time.Duration) (recovery.Report, error) {
+func (v *Voter) ask(ctx context.Context, p Peer, query string, timeout time.Duration) (recovery.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	url, r := p.PeerURL+reportPath, recovery.Report{From: p}
-	if withLog {
-		url += "?log"
-	}
+	url, r := p.PeerURL+reportPath+query, recovery.Report{From: p}
 	err := v.get(ctx, url, func(body io.Reader) error {
 		data, err := io.ReadAll(io.LimitReader(body, 1<<20))
 		return cmp.Or(err, json.Unmarshal(data, &r))
@@ -226,11 +236,11 @@ func (v *Voter) ask(ctx context.Context, p Peer, withLog bool, timeout time.Dura
 
 // survey asks peers at once, and returns the reports of those that answer in
 // time. It waits for no more once one has answered as the leader.
-func (v *Voter) survey(ctx context.Context, peers []Peer, withLog bool, timeout time.Duration) (reports []recovery.Report) {
+func (v *Voter) survey(ctx context.Context, peers []Peer, query string, timeout time.Duration) (reports []recovery.Report) {
 	answers := make(chan answer, len(peers))
 	for _, p := range peers {
 		go func() {
-			r, err := v.ask(ctx, p, withLog, timeout)
+			r, err := v.ask(ctx, p, query, timeout)
 			answers <- answer{r, err}
 		}()
 	}

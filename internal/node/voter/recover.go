@@ -17,7 +17,6 @@ import (
 // driver carries out the actions of the recovery machine.
 type driver struct {
 	*Voter
-	damaged bool            // the copy on disk has yet to be replaced
 	readAt  time.Time       // when the copy on disk was last checked
 	fetched *etcdfiles.Copy // the outcome of the latest fetch
 }
@@ -41,9 +40,9 @@ func (d *driver) do(ctx context.Context, a recovery.Action) (in recovery.Input) 
 			in.Err = d.readDisk()
 		}
 	case recovery.SurveyAll:
-		in.Reports = d.survey(ctx, d.known.others(a.Peers), true, a.Duration)
+		in.Reports = d.survey(ctx, d.known.others(a.Peers), withLog(0), a.Duration)
 	case recovery.Survey:
-		in.Reports = d.survey(ctx, a.Peers, true, a.Duration)
+		in.Reports = d.survey(ctx, a.Peers, withLog(a.Term), a.Duration)
 	case recovery.FetchCommitted, recovery.FetchLog:
 		d.setReason(a.Reason)
 		if d.fetched, in.Err = d.fetch(ctx, a); in.Err == nil {
@@ -103,7 +102,7 @@ func (d *driver) readDisk() error {
 
 func (d *driver) noteDamage(err error) {
 	if err != nil && !d.damaged {
-		d.damaged = true
+		d.update(func() { d.damaged = true })
 		d.log.Error("this node's copy of the ledger will be replaced by another voter's", "error", err)
 	}
 }
@@ -194,7 +193,7 @@ func (v *Voter) idleReport() recovery.Report {
 	membership, _ := v.known.membership()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	r := recovery.Report{Name: v.cfg.Self.Name, Run: v.run, Membership: membership, Override: v.override}
+	r := recovery.Report{Name: v.cfg.Self.Name, Run: v.run, Membership: membership, Override: v.override, Damaged: v.damaged}
 	if v.copy != nil {
 		r.Log = v.copy.Summary()
 	}

@@ -72,6 +72,57 @@ func TestOnlyTheNewestLogLeads(t *testing.T) {
 	c.verify(wiped, ignorant)
 }
 
+// The last write is on three disks. One stays missing and one is old, so the four
+// that answer hold a single copy. The missing voter comes back when they have gone on.
+func TestFourOfFiveGoOnWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	for _, event := range []string{"power cut", "paused leader"} {
+		t.Run(event, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 5)
+			forgetful := c.without(c.leader())[0]
+			kill(forgetful)
+			old := forgetful.copyDisk()
+			start(forgetful)
+			c.awaitVoters(c.nodes...)
+			missing := c.leader()
+			four, rest := c.without(missing), c.without(missing, forgetful)
+			c.isolate(rest[1:]...)
+			c.write(missing)
+
+			if event == "power cut" {
+				kill(c.nodes...)
+			} else { // Two voters keep running, and must be told of the later term.
+				missing.signal(syscall.SIGSTOP)
+				kill(forgetful, rest[0])
+			}
+			forgetful.restoreDisk(old)
+			c.heal()
+			start(four...)
+			c.verify(four...)
+
+			missing.signal(syscall.SIGCONT)
+			start(missing)
+			c.awaitVoters(c.nodes...)
+			c.verify(c.nodes...)
+		})
+	}
+}
+
+// With one voter missing and one disk plainly empty, an old disk would be one too many.
+func TestFourOfFiveWaitIfADiskIsEmpty(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.verify(c.nodes...)
+	kill(c.nodes...)
+	c.nodes[1].restoreDisk("")
+	start(c.nodes[1:]...)
+	c.awaitReason(c.nodes[2], "four of five with sound disks")
+	c.refuses(c.nodes[2])
+	start(c.nodes[0])
+	c.verify(c.nodes...)
+}
+
 func TestRestarts(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)

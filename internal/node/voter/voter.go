@@ -95,6 +95,7 @@ type Voter struct {
 	server   *server         // etcd, while it runs
 	copy     *etcdfiles.Copy // the log on disk while etcd does not run; nil if not read
 	run      string          // see recovery.Report
+	damaged  bool            // the copy on disk has yet to be replaced
 	reason   string
 	override bool
 	repairs  int64

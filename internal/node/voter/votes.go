@@ -16,9 +16,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// While a voter is missing, the ledger cannot recover from a loss of its quorum
-// by restarts, for that takes every voter's log. So a missing voter loses its
-// vote long before its node is marked down. A vote is far cheaper to move than shards are.
+// To recover from a loss of its quorum by restarts, the ledger needs every voter's
+// log, or four of five. So a missing voter loses its vote long before its
+// node is marked down. A vote is far cheaper to move than shards are.
 const (
 	// refusedGrace is for a voter whose host refuses calls. It must copy the log
 	// when it restarts in any case.
@@ -127,7 +127,7 @@ func (p *placer) sendProbes(ctx context.Context, state *placement.State) {
 		if _, underWay := p.probing[name]; !underWay && name != state.Leader {
 			p.probing[name] = time.Now()
 			go func() {
-				r, err := p.ask(ctx, peer, false, 2*silentGrace)
+				r, err := p.ask(ctx, peer, withoutLog, 2*silentGrace)
 				select {
 				case p.answers <- answer{r, err}:
 				case <-ctx.Done():

@@ -38,6 +38,8 @@ type node struct {
 	oldDisks        []disk // the first is empty
 	unreadableUntil time.Duration
 	draining        bool
+	paused          bool     // its Raft's clock stands still
+	dead            bool     // it does not start
 	process         *process // nil while it is down
 }
 
@@ -70,7 +72,7 @@ func (n *node) diskNow() disk {
 }
 
 func (n *node) start() {
-	if n.process == nil {
+	if n.process == nil && !n.dead {
 		p := &process{node: n, run: fmt.Sprint(n.w.newID()), membership: n.disk.membership}
 		n.process = p
 		p.next(recovery.Input{})
@@ -93,13 +95,13 @@ func (p *process) next(in recovery.Input) {
 	in.Now, in.Own = p.w.now, p.report()
 	switch a := p.machine.Next(in); a.Kind {
 	case recovery.SurveyAll:
-		p.survey(slices.DeleteFunc(slices.Clone(p.w.nodes), func(n *node) bool { return n == p.node }), a.Duration)
+		p.survey(slices.DeleteFunc(slices.Clone(p.w.nodes), func(n *node) bool { return n == p.node }), a)
 	case recovery.Survey:
 		var nodes []*node
 		for _, peer := range a.Peers {
 			nodes = append(nodes, p.w.node(peer.Name))
 		}
-		p.survey(nodes, a.Duration)
+		p.survey(nodes, a)
 	case recovery.FetchCommitted, recovery.FetchLog:
 		p.fetch(a)
 	case recovery.Vote:
@@ -217,7 +219,8 @@ func (p *process) once() func(recovery.Input, func()) {
 	}
 }
 
-func (p *process) survey(nodes []*node, timeout time.Duration) {
+func (p *process) survey(nodes []*node, a recovery.Action) {
+	timeout := a.Duration
 	var reports []recovery.Report
 	finish, answers := p.once(), 0
 	end := func() { finish(recovery.Input{Reports: slices.Clone(reports)}, func() {}) }
@@ -228,6 +231,9 @@ func (p *process) survey(nodes []*node, timeout time.Duration) {
 	for _, n := range nodes {
 		p.call(n, func(q *process, reply func(func())) {
 			r, ok := q.report(), q.server != nil || q.idle != nil
+			if q.server != nil && r.Log != nil && r.Log.Term < a.Term {
+				q.server.step(recovery.RaiseTerm(q.server.id, a.Term))
+			}
 			reply(func() {
 				if answers++; ok {
 					p.learn(r.Membership)

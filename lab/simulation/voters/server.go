@@ -114,6 +114,9 @@ func (s *server) tick() {
 		return
 	}
 	w.after(heartbeat, s.tick)
+	if p.paused {
+		return
+	}
 	switch silence := w.now - s.heardAt; {
 	case s.leads():
 		s.heardAt = w.now
@@ -134,6 +137,12 @@ func (s *server) tick() {
 	if w.forgetful == p.node && p.votes() && !p.disk.db.rotten {
 		w.forgetful = nil
 	}
+	s.flush()
+}
+
+// step hands Raft a message from its own process.
+func (s *server) step(m *raftpb.Message) {
+	check(s.raft.Step(m))
 	s.flush()
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,6 +20,17 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
+	playSeeds(t, Run, "copy from a quorum", "copy the newest log", "send a damaged copy", "snapshot", "drop the log", "promote")
+}
+
+func TestOutages(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	playSeeds(t, RunOutages, "power cut", "lost copies", "forgotten acknowledgement", "forgotten vote", "moving votes", "storm")
+}
+
+func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
 	t.Parallel()
 	var logf func(string, ...any)
 	if *seeds == 1 {
@@ -26,9 +38,10 @@ func TestSeeds(t *testing.T) {
 	}
 	counts := map[string]int{}
 	for seed := *first; seed < *first+*seeds; seed++ {
-		outcome := Run(seed, logf)
+		outcome := run(seed, logf)
 		if outcome.Violation != "" {
-			t.Fatalf("seed %d, %s\nreplay: go test ./lab/simulation/voters -run TestSeeds -first %d -seeds 1", seed, outcome.Violation, seed)
+			t.Fatalf("seed %d, %s\nreplay: go test ./lab/simulation/voters -run %s -first %d -seeds 1",
+				seed, outcome.Violation, t.Name(), seed)
 		}
 		for what, n := range outcome.Counts {
 			counts[what] += n
@@ -36,7 +49,7 @@ func TestSeeds(t *testing.T) {
 		counts["write"] += outcome.Writes
 	}
 	t.Log(counts)
-	for _, what := range []string{"copy from a quorum", "copy the newest log", "send a damaged copy", "snapshot", "drop the log", "promote"} {
+	for _, what := range mustHappen {
 		if *seeds >= 100 && counts[what] == 0 {
 			t.Errorf("no seed came to %q", what)
 		}
@@ -49,11 +62,17 @@ func TestSeedsReplay(t *testing.T) {
 		if a, b := Run(seed, nil), Run(seed, nil); a.Trace != b.Trace || a.Writes != b.Writes {
 			t.Errorf("seed %d ran in two ways", seed)
 		}
+		if a, b := RunOutages(seed, nil), RunOutages(seed, nil); a.Trace != b.Trace || a.Writes != b.Writes {
+			t.Errorf("the outages of seed %d ran in two ways", seed)
+		}
 	}
 }
 
-// Each bug replaces one piece of package recovery. $ stands for whether it is switched on.
-var plantedBugs = []struct{ name, file, old, new string }{
+// A plantedBug replaces one piece of package recovery. $ stands for whether it is switched on.
+type plantedBug struct{ name, file, old, new string }
+
+// TestSeeds must catch these.
+var plantedBugs = []plantedBug{
 	{"a voter trusts its own log", "machine.go", "\t// A log can name voters",
 		"if $ && own.Log != nil && own.Log.Members.Has(own.Name) { return m.vote(Input{}) }\n//"},
 	{"a majority of logs is enough", "compare.go", "case len(silent) > 0:", "case len(silent) > 0 && !($ && 2*len(silent) < len(voters)):"},
@@ -65,12 +84,22 @@ var plantedBugs = []struct{ name, file, old, new string }{
 		"case in.Err != nil && !$:\nreturn m.retry(in, \"catching up"},
 }
 
+// TestOutages must catch these, which all concern going on without a voter.
+var outageBugs = []plantedBug{
+	{"all five must answer", "compare.go", "&& voters.Has(own.Name) {", "&& voters.Has(own.Name) && !$ {"},
+	{"three of five are enough", "compare.go", "len(silent) == 1 &&", "(len(silent) == 1 || $ && len(silent) == 2) &&"},
+	{"an empty disk is sound", "compare.go", "\t\tif !answered {", "if !answered || $ && r.Log != nil && r.Log.Last.Index == 0 {"},
+	{"the terms are not raised", "machine.go", "if c.lowestTerm < m.safeTerm {", "if !$ && c.lowestTerm < m.safeTerm {"},
+	{"one leap is enough", "machine.go", "\t\tm.safeTerm = cmp.Or(", "if $ && m.safeTerm == 0 { m.safeTerm = c.term + TermLeap }\nm.safeTerm = cmp.Or("},
+}
+
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
 	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}
-	for _, bug := range plantedBugs {
+	bugs := slices.Concat(plantedBugs, outageBugs)
+	for _, bug := range bugs {
 		if files[bug.file] == "" {
 			files[bug.file] = string(must.Get(os.ReadFile(filepath.Join(source, bug.file))))
 		}
@@ -89,8 +118,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if out, err := exec.Command("go", "test", "-trimpath", "-vet=off", "-c", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for _, bug := range plantedBugs {
-		cmd := exec.Command(binary, "-test.run=^TestSeeds$", "-seeds=3000")
+	for _, bug := range bugs {
+		test := "^TestSeeds$"
+		if slices.Contains(outageBugs, bug) {
+			test = "^TestOutages$"
+		}
+		cmd := exec.Command(binary, "-test.run="+test, "-seeds=3000")
 		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug.name)
 		out, _ := cmd.CombinedOutput()
 		if _, finding, caught := strings.Cut(string(out), ": seed "); caught {

@@ -45,8 +45,9 @@ type world struct {
 	now    time.Duration
 	events []event // sorted by time
 	nodes  []*node
-	cut    map[[2]*node]bool // from, to
-	calm   bool              // all faults have been healed
+	cut    map[[2]*node]bool     // from, to
+	held   map[[2]*node][]func() // links that deliver nothing for now, and what is waiting on them
+	calm   bool                  // all faults have been healed
 	nextID uint64
 	// longestGap bounds the time between faults. Some seeds are stormy, and others make progress.
 	longestGap time.Duration
@@ -60,7 +61,17 @@ type world struct {
 }
 
 // Run plays one seed. logf may be nil.
-func Run(seed uint64, logf func(format string, args ...any)) (outcome Outcome) {
+func Run(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(pick(w, 3, 3, 4, 5, 6))
+		w.after(2*time.Second, w.strike)
+		w.runUntil(faultsFor, func() bool { return false })
+		w.healAll()
+		w.mustRecover(faultsFor)
+	})
+}
+
+func play(seed uint64, logf func(format string, args ...any), script func(*world)) (outcome Outcome) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, cut: map[[2]*node]bool{}, nextID: 100}
 	w.Counts, w.longestGap = map[string]int{}, pick(w, 4*time.Second, 8*time.Second, 12*time.Second)
 	defer func() {
@@ -70,15 +81,15 @@ func Run(seed uint64, logf func(format string, args ...any)) (outcome Outcome) {
 		w.Writes = len(w.history)
 		outcome = w.Outcome
 	}()
-	w.found(pick(w, 3, 3, 4, 5, 6))
-	w.after(2*time.Second, w.strike)
-	w.runUntil(faultsFor, func() bool { return false })
-	w.healAll()
+	script(w)
+	return outcome
+}
+
+func (w *world) mustRecover(since time.Duration) {
 	before := len(w.history)
-	if !w.runUntil(faultsFor+recoverWithin, func() bool { return w.recovered(before) }) {
+	if !w.runUntil(since+recoverWithin, func() bool { return w.recovered(before) }) {
 		w.violate("the ledger did not recover once all faults were healed: %v", w.nodes)
 	}
-	return outcome
 }
 
 func (w *world) found(size int) {
@@ -133,7 +144,10 @@ func (w *world) send(from, to *node, deliver func()) {
 	if !w.calm && w.oneIn(50) {
 		delay = w.upTo(pick(w, 300*time.Millisecond, 3*time.Second))
 	}
-	if !w.cut[[2]*node{from, to}] {
+	link := [2]*node{from, to}
+	if waiting, held := w.held[link]; held {
+		w.held[link] = append(waiting, deliver)
+	} else if !w.cut[link] {
 		w.after(delay, deliver)
 	}
 }

@@ -45,7 +45,8 @@ func fill(o *api.Overview, s *round.State, activities []api.Activity) {
 func markUnknown(o *api.Overview, s *round.State, age time.Duration) {
 	o.Outlook, o.Why = api.Unknown, fmt.Sprintf("%s is not in touch with the ledger.", o.Node)
 	if s.HeadRevision == 0 {
-		o.Forecast = "It has heard nothing since it started. After a full stop every voter must be running before the ledger resumes."
+		o.Forecast = "It has heard nothing since it started. " +
+			"After a full stop every voter, or four of five, must be running before the ledger resumes."
 		return
 	}
 	answering := 0

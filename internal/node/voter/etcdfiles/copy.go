@@ -120,7 +120,7 @@ func (d Folder) ReceiveDB(r io.Reader, log recovery.Log) (*Copy, error) {
 // After an override, terms and revisions leap past any that a missing voter
 // could hold, so that its log is the older and no revision is used twice.
 const (
-	termLeap     = 1 << 20
+	termLeap     = 1 << 16 * recovery.TermLeap
 	RevisionLeap = 1 << 32
 )
 

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ type Report struct {
 	MemberID   uint64 // set once its running member has caught up
 	Leader     string // whom its running member follows, perhaps itself
 	Override   bool   // an operator has told it to go on without missing voters
+	Damaged    bool   // it has found damage on its disk, so its log may lack what it acknowledged
 
 	// LeaderIsLate says that its leader has for some seconds been slow to answer it.
 	LeaderIsLate bool
@@ -37,15 +39,26 @@ type comparison struct {
 	newest   Report // holds the newest log; the node itself on a tie
 	term     uint64 // the highest that anyone has seen
 	obstacle string // why that log cannot be trusted yet, or empty
+
+	// missing names the one voter that does not answer, if the others can do without it.
+	// They must first raise their terms, the lowest of which is lowestTerm.
+	missing    string
+	lowestTerm uint64
 }
+
+// votersWithOneToSpare is the fewest voters that can do without one. Every committed
+// entry is then on three of their disks, even while a vote is being added or removed.
+const votersWithOneToSpare = 5
 
 // compare decides what a restarted node may conclude from its own report and
 // those that it has collected since it started.
 //
 // A committed entry was on a majority of voters. If it survives on even one, it
 // is in the newest of all their logs, by Raft's own ordering. So every voter
-// must be heard. The newest log itself says who the voters are, and any node
-// that remembers a later commit than that log holds can object.
+// must be heard, except that one of five may be missing if the other disks look
+// sound: one of those can be old without knowing it, and a third copy is still left.
+// The newest log itself says who the voters are, and any node that remembers
+// a later commit than that log holds can object.
 func compare(own Report, others []Report) comparison {
 	// The witness is the node, voter or not, that remembers the latest committed entry.
 	c, witness, heard := comparison{newest: own}, own, map[string]Report{}
@@ -77,12 +90,17 @@ func compare(own Report, others []Report) comparison {
 			otherFounders = append(otherFounders, m.Name)
 		}
 	}
+	if len(silent) == 1 && len(voters) >= votersWithOneToSpare && voters.Has(own.Name) {
+		if lowest, ok := allSound(voters, heard); ok {
+			c.missing, c.lowestTerm, silent = silent[0], lowest, nil
+		}
+	}
 	switch {
 	case leaderRuns:
 		c.obstacle = "waiting for the running voters to commit without it, or to give up their leader"
 	case len(silent) > 0:
-		c.obstacle = fmt.Sprintf("the ledger has no quorum, so all voters must compare logs, and there is no answer from %s: "+
-			"start what is missing or, if it is lost for good, override", strings.Join(silent, ", "))
+		c.obstacle = fmt.Sprintf("the ledger has no quorum, so all voters, or four of five with sound disks, must compare logs, "+
+			"and there is no answer from %s: start what is missing or, if it is lost for good, override", strings.Join(silent, ", "))
 	case outdated:
 		c.obstacle = fmt.Sprintf("%s saw entry %d committed, but no voter's log goes beyond %d: "+
 			"bring back a newer disk or, accepting the loss, override", witness.Name, witness.Membership.At.Index, log.Last.Index)
@@ -92,6 +110,24 @@ func compare(own Report, others []Report) comparison {
 		c.obstacle = NoLedger
 	}
 	return c
+}
+
+// allSound reports whether none of the voters that answered is known to have lost anything, and
+// the lowest of their terms. A first log counts as empty, since anybody can write one. A node that
+// was told to override does not count either, because it may be starting a ledger of its own.
+func allSound(voters Members, heard map[string]Report) (lowestTerm uint64, ok bool) {
+	lowestTerm = math.MaxUint64
+	for _, m := range voters {
+		r, answered := heard[m.Name]
+		if !answered {
+			continue
+		}
+		if r.Log == nil || r.Log.Members.Index(m.ID) < 0 || r.Log.Last == Genesis || r.Damaged || r.Override {
+			return 0, false
+		}
+		lowestTerm = min(lowestTerm, r.Log.Term)
+	}
+	return lowestTerm, true
 }
 
 // sameRuns reports whether everyone in before is in after, and has forgotten

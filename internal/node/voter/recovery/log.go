@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -66,6 +67,12 @@ func (l Log) Summarize(applied Membership) *Summary {
 		}
 	}
 	return &Summary{l.Last(), l.Term, members.Sorted()}
+}
+
+// RaiseTerm is the message that moves a running member up to a term. Raft does that for any
+// message from a later term, and this one asks only that it forget a leader, which it does not have.
+func RaiseTerm(member, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(raft.LocalAppendThread), To: &member, Term: &term}
 }
 
 // ConfState returns the members as Raft describes them.
