@@ -195,7 +195,9 @@ func (s *server) send(m *raftpb.Message) {
 
 func (s *server) receive(m *raftpb.Message, sendersDB database) {
 	if m.GetType() != raftpb.MsgSnap {
-		if _ = s.raft.Step(m); m.GetFrom() == s.lead() {
+		_ = s.raft.Step(m)
+		// As in Raft, a request for a vote from a leader that has stepped down does not put off an election.
+		if m.GetFrom() == s.lead() && (m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat) {
 			s.heardAt = s.w.now
 		}
 		s.flush()
