@@ -144,6 +144,16 @@ func (b *Bank) LayoutIn(number uint64) (tensors []Tensor) {
 	return tensors
 }
 
+// InitialDigest is the SHA-256, in hexadecimal, that is pinned for the model's initial weights: that of the
+// tensors that are trained, in order, as little-endian float32. It is "" if none is pinned for the present layout.
+func (b *Bank) InitialDigest() string {
+	pinned := b.kit.Federation
+	if pinned.InitialDigest == (round.Hash{}) || !b.layoutIn(newest).Equal(pinned.Model) {
+		return ""
+	}
+	return pinned.InitialDigest.String()
+}
+
 // Parameters is the number of values in an update.
 func (b *Bank) Parameters() int { return b.layoutIn(newest).Parameters() }
 

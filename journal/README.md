@@ -57,6 +57,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [overload](overload.md) | ordering pieces, and then admitting uploads |
 | [admission](admission.md) | signed tickets, measured links, and a meter for each bank |
 | [trust](trust.md) | signed orders, updates and results, so that no single node or operator is trusted |
+| [beliefs](beliefs.md) | an update enters only a sum that its bank signed it for; orders take two nodes; initial weights by digest |
 | [security-review](security-review.md) | an independent attack on that design: what got through, and what did not |
 | [what-is-judged-and-shown](what-is-judged-and-shown.md) | judging the stored bytes, keeping fingerprints from banks, and why earlier reviews missed both |
 | **Scale** | |

@@ -4,6 +4,8 @@ The first two need something that plain federated learning gets from a server th
 
 ## Initial weights
 
+*These two rounds have since been deleted, because one node could use them to expose a bank. See [beliefs](beliefs.md).*
+
 **Problem.** Each bank made its own initial base, and nothing checked that they agreed. One test run had already been off by 0.16
 for that reason ([python-package.md](python-package.md)). A pretrained model also has to reach the other banks somehow, and not in the clear.
 

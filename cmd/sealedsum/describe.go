@@ -37,6 +37,9 @@ func newDescribeCommand() *cobra.Command {
 				"error_bound": precision.ErrorBound, "noise": precision.Noise,
 				"holders": holders, "norm_limit": normLimit,
 			}
+			if digest := bank.InitialDigest(); digest != "" {
+				result["initial_digest"] = digest
+			}
 			return printResult(cmd, result, func(w io.Writer) {
 				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bank.Bound())
 				fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n", precision.ErrorBound, precision.Noise)
@@ -45,6 +48,9 @@ func newDescribeCommand() *cobra.Command {
 						holders, normLimit)
 				} else if holders > 0 {
 					fmt.Fprintf(w, "%d key holders guard each update. There is no screen, and no norm limit.\n", holders)
+				}
+				if digest := bank.InitialDigest(); digest != "" {
+					fmt.Fprintf(w, "The initial weights must have the digest %s.\n", digest)
 				}
 				for _, tensor := range layout {
 					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)

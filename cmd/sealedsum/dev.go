@@ -57,6 +57,7 @@ func newDevUpCommand() *cobra.Command {
 	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)
+	addInitialDigestFlag(cmd, &federation.InitialDigest)
 	flags.IntVar(&f.spec.Holders, "holders", 0, "number of key holders, of whom 70% are needed (default: the banks share a secret)")
 	flags.Float64Var(&federation.NormLimit, "norm-limit", 0, normLimitUsage)
 	flags.Uint64Var(&f.minWeight, "min-weight", 1, "each bank's least weight; the nearer to the cap, the smaller a compact upload")

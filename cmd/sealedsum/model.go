@@ -107,6 +107,11 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, pa
 	return shape, nil
 }
 
+func addInitialDigestFlag(cmd *cobra.Command, digest *round.Hash) {
+	cmd.Flags().Func("initial-digest", "pin the `SHA-256` of the initial weights, from sealedsum.digest_of in Python",
+		func(text string) error { return digest.UnmarshalText([]byte(text)) })
+}
+
 func newModelAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "add --kit KIT NAME FILE.safetensors", Args: cobra.ExactArgs(2),
@@ -121,6 +126,8 @@ func newModelAddCommand() *cobra.Command {
 	deadline := flags.Duration("deadline", 0, "from a round's opening to its planned close")
 	cadence := flags.Duration("cadence", 0, "from one opening to the next; 0 is as soon as the last publishes")
 	manual := flags.Bool("manual", false, "an operator opens each round")
+	var initialDigest round.Hash
+	addInitialDigestFlag(cmd, &initialDigest)
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		ledger, err := c.Snapshot(ctx)
 		if err != nil {
@@ -132,6 +139,7 @@ func newModelAddCommand() *cobra.Command {
 				Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline),
 				Cadence: valueIfSet(cmd, "cadence", cadence), Manual: valueIfSet(cmd, "manual", manual),
 			},
+			InitialDigest: initialDigest,
 		}
 		if m.Shape, err = planShape(cmd, c, ledger, args[1], *limits, m.Terms.Quorum); err != nil {
 			return err

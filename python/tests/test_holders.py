@@ -35,8 +35,6 @@ def test_a_site_trains_on_from_the_update_of_an_abandoned_round() -> None:
         clip=False,
         max_lag=0,
         wait=PATIENCE_S,
-        initial_from=None,
-        initial_weight=1,
         optimizer=None,
     )
 

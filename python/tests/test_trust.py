@@ -1,12 +1,13 @@
 """What a bank does about a node that lies, and about its own certificate."""
 
+import shutil
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from sealedsum import Bank, LocalCluster, Receipt, RoundClosed, Status, Unavailable
+from sealedsum import Aggregate, Bank, LocalCluster, NotPublished, Receipt, RoundClosed, Status, Unavailable
 from sealedsum._rounds import LeftOut, Rounds
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, command, make_base
@@ -30,6 +31,33 @@ def test_a_false_refusal_does_not_put_an_update_into_two_rounds(cluster: LocalCl
     second.submit(make_base(2), round=1, weight=1, wait=PATIENCE_S)
     outcome = Rounds(Deceived(first.kit)).submit(make_base(1), 1, Deadline(PATIENCE_S), stale_after=0)
     assert isinstance(outcome, LeftOut)
+
+
+class ToldOfNoRound(Bank):
+    """A bank whose node says that no round has published. lab/liar shows that one forged field does that."""
+
+    def fetch(self, round: int | None = None, *, wait: float = 0) -> Aggregate:
+        if round is None:
+            raise NotPublished("no round is published yet; wait for the first")
+        return super().fetch(round, wait=wait)
+
+    def status(self) -> Status:
+        return replace(super().status(), latest_published=0)
+
+
+def test_an_update_from_the_initial_weights_enters_no_later_round(cluster: LocalCluster) -> None:
+    victim, restarted = cluster.banks()
+    for bank in (victim, restarted):
+        bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
+    victim.fetch(1, wait=PATIENCE_S)
+    victim.submit(make_base(2), round=2, weight=1, after=1, wait=PATIENCE_S)
+    shutil.rmtree(restarted.kit / "state")
+    rounds = Rounds(ToldOfNoRound(restarted.kit))
+    assert rounds.latest(Deadline(0)) is None
+    with pytest.raises(NotPublished):
+        rounds.submit(make_base(1), 1, Deadline(0), stale_after=0)
+    status = victim.status()
+    assert (status.open_round, status.receipts) == (2, 1)
 
 
 def test_a_bank_does_not_go_on_from_an_older_round_than_it_was_told_of(cluster: LocalCluster) -> None:

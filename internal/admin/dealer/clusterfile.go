@@ -74,6 +74,8 @@ type federationTable struct {
 	ReplaceAfter string       `toml:"replace_after"`
 	CacheURL     string       `toml:"cache_url"`
 
+	InitialDigest round.Hash `toml:"initial_digest"`
+
 	ExposeHeavyBanks bool `toml:"allow_exposing_heavy_banks"`
 }
 
@@ -163,7 +165,7 @@ func (c *clusterFile) federation() Federation {
 		t.LargestShare = round.SafeShare
 	}
 	f := Federation{
-		Name: t.Name, Model: model.Flat(t.Parameters), CacheURL: t.CacheURL,
+		Name: t.Name, Model: model.Flat(t.Parameters), CacheURL: t.CacheURL, InitialDigest: t.InitialDigest,
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
 		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare, Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),

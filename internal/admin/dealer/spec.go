@@ -32,6 +32,8 @@ type Federation struct {
 	Model model.Layout
 	// CacheURL is the one in kit.Federation.
 	CacheURL string
+	// InitialDigest is the one in kit.Federation.
+	InitialDigest round.Hash
 
 	Profile   plan.Profile
 	Bound     float64
@@ -205,6 +207,7 @@ func (s Spec) founders() (nodes []round.Node) {
 
 func (s Spec) public() kit.Federation {
 	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms(), CacheURL: s.Federation.CacheURL}
+	f.InitialDigest = s.Federation.InitialDigest
 	for _, node := range s.Nodes {
 		f.Nodes = append(f.Nodes, node.Config.Address())
 	}

@@ -41,6 +41,8 @@ type Federation struct {
 	Model   model.Layout `json:"model"`
 	Terms   Terms        `json:"terms"`
 	Nodes   []Address    `json:"nodes"`
+	// InitialDigest, if set, is the SHA-256 of the weights from which every bank must start.
+	InitialDigest round.Hash `json:"initial_digest,omitzero"`
 	// CacheURL, if set, is an HTTP cache or object store that banks ask for aggregates before the nodes.
 	CacheURL string `json:"cache_url,omitempty"`
 	// Plan is what the dealt key was planned for. An operator plans further models like it.
@@ -121,5 +123,6 @@ func (k *Kit) ForModel(origin *round.Origin) *Kit {
 	scoped := *k
 	scoped.Credentials = k.Credentials.ForModel(origin.Name)
 	scoped.Federation.Genesis, scoped.Federation.Model = origin.Shape.Order, origin.Shape.Layout
+	scoped.Federation.InitialDigest = origin.InitialDigest
 	return &scoped
 }

@@ -74,6 +74,8 @@ type NewModel struct {
 	Shape    Shape     `json:"shape"`
 	Terms    Terms     `json:"terms"`
 	Settings Amendment `json:"settings"`
+	// InitialDigest, if set, is the SHA-256 of the weights from which every bank must start.
+	InitialDigest Hash `json:"initial_digest,omitzero"`
 }
 
 // AddedModel is how a model starts. A node has the whole list of revocations, and leaves Origin.Revoked empty.
@@ -129,12 +131,14 @@ func (p *Policy) checkScope(o *Order) error {
 func (p *Policy) decideNewModel(o *Order) (effect, error) {
 	asked := o.AddModel
 	if existing := p.AddedModel(asked.Name); existing != nil {
-		if reflect.DeepEqual(existing.Shape.Shape, asked.Shape) && existing.genesis.Terms == asked.Terms {
+		if reflect.DeepEqual(existing.Shape.Shape, asked.Shape) && existing.genesis.Terms == asked.Terms &&
+			existing.InitialDigest == asked.InitialDigest {
 			return nil, nil
 		}
 		return nil, refusal.New(refusal.BadRequest, "there is a model %q already; use 'sealedsum model reshape' to change it", asked.Name)
 	}
 	m := &AddedModel{Origin: Origin{Name: asked.Name, Shape: OrderedShape{asked.Shape, 1, o.hash}}, genesis: Genesis{Settings: p.Settings, Terms: asked.Terms}}
+	m.InitialDigest = asked.InitialDigest
 	asked.Settings.applyTo(&m.genesis.Settings)
 	m.genesis.Settings.Key = m.Shape.Key()
 	// A single operator gives this order, so it must not be a way round the terms, which take two.
@@ -225,6 +229,8 @@ type Origin struct {
 	Name string `json:"name"`
 	// Shape is the model's first. The hash of that order is where its own chain of orders starts.
 	Shape OrderedShape `json:"shape"`
+	// InitialDigest is as in [NewModel].
+	InitialDigest Hash `json:"initial_digest,omitzero"`
 	// Revoked has what was revoked before the model was added, as notices from before its first round.
 	Revoked []Notice `json:"revoked,omitempty"`
 }
@@ -242,6 +248,7 @@ func ReadOrigin(v Verifier, genesis Hash, orders []*SignedOrder, name string) (*
 		}
 		if o.AddModel != nil && o.AddModel.Name == name {
 			origin.Shape = OrderedShape{o.AddModel.Shape, 1, signed.Hash()}
+			origin.InitialDigest = o.AddModel.InitialDigest
 			return origin, origin.Shape.verify()
 		}
 	}

@@ -10,8 +10,8 @@ The modules `sealedsum.torch`, `sealedsum.flower` and `sealedsum.flare` each nee
 from sealedsum._bank import Bank
 from sealedsum._cluster import LocalCluster, local_cluster
 from sealedsum._fedadam import FedAdam
+from sealedsum._initial import digest_of
 from sealedsum._records import Aggregate, Manifest, Receipt, Status
-from sealedsum._start import agree_on_start
 from sealedsum.errors import (
     Abandoned,
     AlreadySent,
@@ -67,6 +67,6 @@ __all__ = [
     "Unavailable",
     "VerificationFailed",
     "WrongKey",
-    "agree_on_start",
+    "digest_of",
     "local_cluster",
 ]

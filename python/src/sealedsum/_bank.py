@@ -7,7 +7,7 @@ from typing import Any
 
 import safetensors.numpy
 
-from sealedsum import _tensors
+from sealedsum import _initial, _tensors
 from sealedsum._command import Command, duration, flags, run
 from sealedsum._progress import Progress, reporter
 from sealedsum._records import Aggregate, Arrays, Manifest, Receipt, Status
@@ -58,6 +58,8 @@ class Bank:
         """The largest L2 norm that the key holders' screen passes, or None if there is no screen."""
         self.layout = _layout(about)
         """The shape of each tensor of the shared base, as the bank last heard. See `refresh`."""
+        self.initial_digest: str | None = about.get("initial_digest")
+        """The `digest_of` the initial weights, if the federation has pinned it."""
         self._progress = progress
         self._uplink = flags(uplink_mb_s=uplink_mb_s)
         self._access = flags(kit=self.kit, model=model, retry_for=duration(retry_for))
@@ -130,6 +132,17 @@ class Bank:
         tensors = safetensors.numpy.load(bytes(command.output))
         return Aggregate(manifest, dict(sorted(tensors.items())))
 
+    def check_initial(self, base: Tensors) -> None:
+        """Raises `BadUpdate` if the federation has pinned its initial weights, and these are others."""
+        if self.initial_digest is None:
+            return
+        digest = _initial.digest_of(_tensors.to_layout(_initial.trained(base), _initial.trained(self.layout)))
+        if digest != self.initial_digest:
+            raise BadUpdate(
+                f"the initial weights have the digest {digest}, and model {self.model} must start from "
+                f"{self.initial_digest}: load the federation's file, or use its seed"
+            )
+
     def status(self) -> Status:
         """Asks the cluster which round is open and which was published last."""
         return Status.from_json(run("status", *self._access))
@@ -138,6 +151,7 @@ class Bank:
         """Asks the cluster whether the model has a new shape, and updates `layout` and the limits."""
         about = run(*self._describe, "--refresh")
         self.layout, self.bound = _layout(about), about["bound"]
+        self.initial_digest = about.get("initial_digest")
         self.error_bound, self.noise = about["error_bound"], about["noise"]
         self.holders, self.norm_limit = about["holders"], about["norm_limit"] or None
 

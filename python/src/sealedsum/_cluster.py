@@ -70,6 +70,7 @@ def local_cluster(
     retain_rounds: int | None = None,
     holders: int | None = None,
     norm_limit: float | None = None,
+    initial_digest: str | None = None,
 ) -> LocalCluster:
     """Starts a cluster for notebooks and tests, and returns once round 1 is open.
 
@@ -90,6 +91,7 @@ def local_cluster(
         holders: how many key holders to start, from 4 to 16; by default the banks share a secret.
         norm_limit: have the holders screen out garbage, and any update with a larger L2 norm. They then
             learn a sketch of each update, so the base needs 4,000 values. By default there is no screen.
+        initial_digest: `digest_of` the weights from which every bank must start.
     """
     blank = {name: np.zeros(_tensors.shape(tensor), np.float16) for name, tensor in base.items()}
     folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
@@ -107,6 +109,7 @@ def local_cluster(
         deadline=duration(deadline),
         retain_rounds=retain_rounds,
         holders=holders,
+        initial_digest=initial_digest,
         norm_limit=norm_limit,
     )
     return LocalCluster(folder, options)

@@ -5,10 +5,11 @@ process or in a framework's server, so a job that is started again continues whe
 """
 
 import math
+import os
 
 import numpy as np
 
-from sealedsum import _checkpoint, _fedadam, _start, _tensors
+from sealedsum import _checkpoint, _fedadam, _initial, _tensors
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import REMEDY, Checkpoint
 from sealedsum._fedadam import FedAdam
@@ -52,7 +53,7 @@ class Member:
         self._saved = _checkpoint.read(self.bank.checkpoint)
         head = {name for name in self.sharing.private if _tensors.is_learned(name, model[name])}
         if self._saved is None:
-            self._head_is_in_doubt = bool(head) and not _start.marker(self.bank).exists()
+            self._head_is_in_doubt = bool(head)
             return {}
         saved, found = self._saved.tensors, {}
         for name in self.sharing.private:
@@ -89,7 +90,16 @@ class Member:
         _checkpoint.write(self.bank.checkpoint, Checkpoint(self.round, private))
         self._head_is_in_doubt = False
 
-    def catch_up(self, deadline: Deadline, initial_from: str | None, weight: int = 1) -> Aggregate | None:
+    def start_from(self, path: str | os.PathLike[str]) -> Model:
+        """Returns the initial base in a file, under the model's names."""
+        base = _initial.read(path, self._layout)
+        self.bank.check_initial(base)
+        self.base = base
+        if self._optimizer is not None:
+            self._optimizer_state = _fedadam.initial_state(base)
+        return self.sharing.spread(base)
+
+    def catch_up(self, deadline: Deadline) -> Aggregate | None:
         """Returns the aggregate to train from, or None if the federation has yet to publish one."""
         latest = self.rounds.latest(deadline)
         seen = max(self.round, self._saved.round if self._saved else 0)
@@ -98,14 +108,7 @@ class Member:
                 f"{self.bank.name} has trained from round {seen}, but the cluster has published no round, "
                 "so the model would start again untrained. Ask the operator to restore the cluster."
             )
-        if initial_from is None or (latest is not None and latest.manifest.previous):
-            return latest
-        initial = self.base | self.sharing.placeholders(self.bank.bound) | self._optimizer_state
-        agreed = _start.agree_on_start(
-            self.bank, initial, source=initial_from, weight=weight, wait=deadline.left()
-        )
-        self._head_is_in_doubt = False
-        return agreed
+        return latest
 
     def adopt(self, aggregate: Aggregate) -> Model:
         """Returns the base that follows from an aggregate, under the model's names."""
@@ -120,6 +123,8 @@ class Member:
 
     def prepare(self, model: Tensors) -> Arrays:
         """Returns the update to submit, and saves the head first, so that none with a receipt is lost."""
+        if not self.round:
+            self.bank.check_initial(self.base)
         base = self.sharing.base_of(model)
         self._check_size_of_change(base)
         if self._clip:

@@ -1,6 +1,5 @@
 """Gets one update into whichever round is open, without ever sending it to two."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from sealedsum._bank import Bank
@@ -79,9 +78,8 @@ class Rounds:
         deadline: Deadline,
         *,
         stale_after: int,
-        ready: Callable[[Status], bool] = lambda _: True,
     ) -> Receipt | LeftOut:
-        """Submits to the open round once it is ready, unless a round beyond stale_after has published."""
+        """Submits to the open round, unless a round beyond stale_after has published."""
         while True:
             if self._sent_to is None:
                 status = self.status(deadline)
@@ -89,7 +87,7 @@ class Rounds:
                     self._refused_by = None
                     self.expect(stale_after + 1)
                     return LeftOut(f"round {status.latest_published} published before the update was ready")
-                if status.open_round is None or not ready(status):
+                if status.open_round is None:
                     if not deadline.left():
                         raise NotPublished(
                             f"no round took the update in {deadline.seconds:g} s: {status.why}"
@@ -139,13 +137,12 @@ class Rounds:
         deadline: Deadline,
         *,
         stale_after: int,
-        ready: Callable[[Status], bool] = lambda _: True,
         sit_out_if_rejected: bool = False,
     ) -> tuple[Receipt | LeftOut, Aggregate]:
         """Submits, and returns the outcome with the aggregate to go on from."""
         while True:
             try:
-                outcome = self.submit(update, weight, deadline, stale_after=stale_after, ready=ready)
+                outcome = self.submit(update, weight, deadline, stale_after=stale_after)
                 round = outcome.round if isinstance(outcome, Receipt) else None
             except RejectedUpdate as error:
                 if not sit_out_if_rejected:

@@ -34,8 +34,6 @@ class Options:
     clip: bool
     max_lag: int
     wait: float
-    initial_from: str | None
-    initial_weight: int
     optimizer: FedAdam | None
 
 
@@ -56,6 +54,8 @@ class Task:
             member.replace_head(self.model)
         if aggregate := self._await_base(after, deadline):
             self._replace(member.adopt(aggregate))
+        else:
+            bank.check_initial(member.base)
         self._replace(member.resume())
         self._started = time.monotonic()
 
@@ -98,7 +98,7 @@ class Task:
                 log.warning("%s: round %d was abandoned", member.bank.name, after)
         else:
             member.rounds.expect(after)
-        return member.catch_up(deadline, self._options.initial_from, self._options.initial_weight)
+        return member.catch_up(deadline)
 
     def _replace(self, tensors: Model) -> None:
         self.model |= {name: array.astype(self.model[name].dtype) for name, array in tensors.items()}

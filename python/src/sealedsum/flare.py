@@ -57,12 +57,10 @@ class LoadBase(Filter):
 
     Args:
         kit: the path of the bank's kit at the site, where {site} stands for the site's name.
-        initial: "module:function" that returns the untrained model's tensors.
+        initial: "module:function" that returns the untrained model's tensors. It must give the same base at
+            every bank, from a file or a seed. That is checked if the federation has pinned its digest.
         model: which of the federation's models to train; by default its first.
         shared: the modules or tensors that may be shared; by default those that the kit was dealt for.
-        initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
-            Without it, initial must return the same base at every bank.
-        initial_weight: the weight for such a start, if the banks may not use 1.
         state_dir: the folder for receipts and the checkpoint, with {site} as in kit; by default in the kit.
         fedadam: the arguments of `FedAdam`, to take its step with each average.
         restore_head: False starts each job with the untrained head, instead of the checkpoint's.
@@ -77,8 +75,6 @@ class LoadBase(Filter):
         initial: str,
         model: str | None = None,
         shared: str | list[str] | None = None,
-        initial_from: str | None = None,
-        initial_weight: int = 1,
         state_dir: str | None = None,
         fedadam: dict[str, Any] | None = None,
         restore_head: bool = True,
@@ -88,8 +84,8 @@ class LoadBase(Filter):
     ) -> None:
         super().__init__()
         # FLARE writes a job's configuration from the attributes that are named like these arguments.
-        self.kit, self.initial, self.initial_from, self.state_dir = kit, initial, initial_from, state_dir
-        self.initial_weight, self.fedadam, self.restore_head = initial_weight, fedadam, restore_head
+        self.kit, self.initial, self.state_dir = kit, initial, state_dir
+        self.fedadam, self.restore_head = fedadam, restore_head
         self.model, self.shared, self.clip, self.max_lag, self.wait = model, shared, clip, max_lag, wait
 
     def process(self, shareable: Shareable, fl_ctx: FLContext) -> Shareable:
@@ -100,9 +96,7 @@ class LoadBase(Filter):
         state_dir = self.state_dir and self.state_dir.format(site=site)
         bank = Bank(self.kit.format(site=site), model=self.model, state_dir=state_dir)
         optimizer = None if self.fedadam is None else FedAdam(**self.fedadam)
-        options = Options(
-            self.shared, self.clip, self.max_lag, self.wait, self.initial_from, self.initial_weight, optimizer
-        )
+        options = Options(self.shared, self.clip, self.max_lag, self.wait, optimizer)
         # A site that restarts in the middle of a job has lost its properties, but is past the first round.
         restore = self.restore_head or dxo.data[ROUND] > 0 or fl_ctx.get_prop(TASK) is not None
         task = Task(bank, pkgutil.resolve_name(self.initial)(), dxo.data[ROUND], options, restore=restore)
@@ -184,7 +178,7 @@ class SealedSumRecipe(Recipe):
     A job continues from the federation's latest round. Banks get the final model with `Bank.fetch`.
 
     Args:
-        initial, initial_from, initial_weight, kit, state_dir: as for `LoadBase`.
+        initial, kit, state_dir: as for `LoadBase`.
         model, shared, restore_head, clip, max_lag, wait: as for `LoadBase`.
         optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
         min_clients: the sites in each round; at least the federation's quorum.
@@ -206,8 +200,6 @@ class SealedSumRecipe(Recipe):
         patience: int | None = None,
         model: str | None = None,
         shared: str | list[str] | None = None,
-        initial_from: str | None = None,
-        initial_weight: int = 1,
         state_dir: str | None = None,
         optimizer: FedAdam | None = None,
         restore_head: bool = True,
@@ -230,10 +222,7 @@ class SealedSumRecipe(Recipe):
         job.to_server(workflow)
         job.to_clients(ScriptRunner(script=train_script, script_args=train_args, **script_options))
         fedadam = None if optimizer is None else asdict(optimizer) | {"betas": list(optimizer.betas)}
-        load = LoadBase(
-            *(kit, initial, model, shared, initial_from, initial_weight, state_dir),
-            *(fedadam, restore_head, clip, max_lag, wait),
-        )
+        load = LoadBase(kit, initial, model, shared, state_dir, fedadam, restore_head, clip, max_lag, wait)
         job.to_clients(load, tasks=["train"], filter_type=FilterType.TASK_DATA)
         job.to_clients(SubmitBase(), tasks=["train"], filter_type=FilterType.TASK_RESULT)
         super().__init__(job)

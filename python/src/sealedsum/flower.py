@@ -41,11 +41,10 @@ class SealedSumMod:
 
     Args:
         initial: returns the untrained model's tensors, by name. A `NumPyClient` gets them in that order.
+            It must give the same base at every bank, from a file or a seed. That is checked if the
+            federation has pinned its digest.
         model: which of the federation's models to train; by default its first.
         shared: the modules or tensors that may be shared; by default those that the kit was dealt for.
-        initial_from: the bank whose initial base a new federation starts from, as in `agree_on_start`.
-            Without it, initial must return the same base at every bank.
-        initial_weight: the weight for such a start, if the banks may not use 1.
         kits: for Flower's simulator, a folder of kits, of which each node takes the one at its partition's
             position. The run's setting "sealedsum-kits" does the same.
         optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
@@ -61,8 +60,6 @@ class SealedSumMod:
         *,
         model: str | None = None,
         shared: Patterns | None = None,
-        initial_from: str | None = None,
-        initial_weight: int = 1,
         kits: str | os.PathLike[str] | None = None,
         optimizer: FedAdam | None = None,
         restore_head: bool = True,
@@ -72,7 +69,7 @@ class SealedSumMod:
     ) -> None:
         self._initial, self._kits, self._restore_head = initial, kits, restore_head
         self._model = model
-        self._options = Options(shared, clip, max_lag, wait, initial_from, initial_weight, optimizer)
+        self._options = Options(shared, clip, max_lag, wait, optimizer)
 
     def __call__(
         self, message: Message, context: Context, call_next: Callable[[Message, Context], Message]
@@ -146,8 +143,8 @@ class SealedSumFedAvg(FedAvg):
     def start(self, grid: Grid, initial_arrays: ArrayRecord, *args: Any, **options: Any) -> Result:
         if initial_arrays:
             raise BadRequest(
-                "the server's initial arrays would be ignored: pass ArrayRecord(), and give the initial "
-                "weights to one bank's SealedSumMod, with initial_from"
+                "the server's initial arrays would be ignored: pass ArrayRecord(), and have the "
+                "function `initial` of each bank's SealedSumMod return the initial weights"
             )
         result = super().start(grid, initial_arrays, *args, **options)
         if result.train_metrics_clientapp and not self.receipts:

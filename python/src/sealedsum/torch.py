@@ -5,6 +5,7 @@ SharedBase(bank, model, shared="base").run(train)  # train() trains for a round,
 """
 
 import math
+import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -178,8 +179,7 @@ class SharedBase:
         *,
         after_round: Callable[[Exchange], object] | None = None,
         until_round: float = math.inf,
-        initial_from: str | None = None,
-        initial_weight: int = 1,
+        initial: str | os.PathLike[str] | None = None,
     ) -> None:
         """Trains and exchanges, round after round. If the process ends, start it again with the same call.
 
@@ -192,11 +192,9 @@ class SharedBase:
             train: trains the model for one round, and returns the update's weight.
             after_round: is called once each new base is loaded, to refit the head or to evaluate.
             until_round: return once this round, or a later one, is loaded.
-            initial_from, initial_weight: as for `catch_up`.
+            initial: as for `catch_up`.
         """
-        self._despite_lockouts(
-            lambda: self.catch_up(initial_from=initial_from, initial_weight=initial_weight, wait=math.inf)
-        )
+        self._despite_lockouts(lambda: self.catch_up(initial=initial, wait=math.inf))
         while self.round < until_round:
             last = self.round
             result = self._exchange_patiently(train())
@@ -205,20 +203,27 @@ class SharedBase:
                 self.save()
 
     def catch_up(
-        self, *, initial_from: str | None = None, initial_weight: int = 1, wait: float = 3600
+        self, *, initial: str | os.PathLike[str] | None = None, wait: float = 3600
     ) -> Manifest | None:
-        """Loads the latest base, and returns its manifest. Before the first round, it does nothing.
+        """Loads the latest base, and returns its manifest.
+
+        Before the first round it returns None. It then raises `BadUpdate` if the federation has pinned the
+        digest of its initial weights, and this bank has others.
 
         With key holders, if no round has published since this bank's last update, it loads that update.
 
         Args:
-            initial_from: the bank from whose base a new federation starts, as in `agree_on_start`.
-                Without it, every bank must make the same initial base by itself.
-            initial_weight: the weight for such a start, if this bank may not use 1.
-            wait: seconds to wait through an outage, or for the other banks to start.
+            initial: a safetensors file with the base to load before the first round. Without it, the model
+                must have had the same base at every bank when this object was made, as from a seed.
+            wait: seconds to wait through an outage.
         """
-        aggregate = self._member.catch_up(Deadline(wait), initial_from, initial_weight)
-        manifest = None if aggregate is None else self._load(aggregate)
+        manifest = None
+        if aggregate := self._member.catch_up(Deadline(wait)):
+            manifest = self._load(aggregate)
+        elif initial is None:
+            self.bank.check_initial(self._member.base)
+        else:
+            self._copy_in(self._member.start_from(initial))
         self._copy_in(self._member.resume())
         return manifest
 
@@ -237,7 +242,7 @@ class SharedBase:
 
     def _exchange(self, weight: int, wait: float, *, sit_out_if_rejected: bool) -> Exchange:
         member, deadline, training_s = self._member, Deadline(wait), time.monotonic() - self._loaded_at
-        if not self.round and (latest := member.catch_up(deadline, None)) and not member.rounds.has_sent:
+        if not self.round and (latest := member.catch_up(deadline)) and not member.rounds.has_sent:
             # The model never had the federation's base, so no lag is small enough to submit it.
             member.report(LeftOut("it did not call catch_up() before it trained"), training_s)
             return Exchange(self._load(latest), None)
@@ -255,7 +260,7 @@ class SharedBase:
             if not outcome.rejected:  # A rejection has been logged, and does not call for advice on timing.
                 member.report(outcome, training_s)
             return Exchange(self._load(aggregate), None)
-        if not self.round:
+        if not self.round and self.bank.initial_digest is None:
             self._check_common_start(update, aggregate)
         log.info("%s is in round %d, with weight %d", self.bank.name, outcome.round, outcome.weight)
         return Exchange(self._load(aggregate), outcome)
@@ -289,7 +294,7 @@ class SharedBase:
         if averaged > max(5 * trained, 0.3 * size(start), self.bank.error_bound):
             log.warning(
                 "%s: the first average is far from this bank's initial base, so the banks probably did not "
-                "start from the same one. Use initial_from to start from one bank's weights.",
+                "start from the same one. Have the federation pin the digest of its initial weights.",
                 self.bank.name,
             )
 

@@ -49,11 +49,14 @@ def test_a_second_job_continues_the_base_and_the_heads(
             assert_close(cluster.banks()[0].fetch(round, wait=60).tensors, expected[round - 1])
 
 
-def test_a_job_with_fedadam_from_one_banks_weights(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_job_with_fedadam_from_pinned_weights(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     example, adam = load("flare/job.py", monkeypatch), sealedsum.FedAdam(lr=0.02, betas=(0.5, 0.9))
     base = {name: t for name, t in example.task.initial_state().items() if name.startswith("base.")}
-    with sealedsum.local_cluster(adam.layout(base), banks=example.BANKS, tolerance=1e-5) as cluster:
-        recipe = example.make_recipe(cluster, optimizer=adam, initial_from="bank-0002")
+    layout, digest = adam.layout(base), sealedsum.digest_of(base)
+    with sealedsum.local_cluster(
+        layout, banks=example.BANKS, tolerance=1e-5, initial_digest=digest
+    ) as cluster:
+        recipe = example.make_recipe(cluster, optimizer=adam)
         recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=str(tmp_path)))
-        before, last = (cluster.banks()[0].fetch(example.ROUNDS + n, wait=60).tensors for n in (1, 2))
+        before, last = (cluster.banks()[0].fetch(example.ROUNDS + n, wait=60).tensors for n in (-1, 0))
     assert_close({name: last[f"fedadam/start/{name}"] for name in base}, adam.step(before)[0])

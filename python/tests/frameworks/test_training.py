@@ -1,4 +1,4 @@
-"""Whole trainings: unattended, from one bank's weights, with FedAdam and with FedProx."""
+"""Whole trainings: unattended, from pinned weights, with FedAdam and with FedProx."""
 
 import subprocess
 import sys
@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.numpy
 import torch
 from torch import nn
 
@@ -98,16 +99,28 @@ def test_a_slow_bank_is_told_that_it_is_left_out(caplog: pytest.LogCaptureFixtur
     assert "round 3 published before the update was ready" in caplog.text
 
 
-def test_banks_start_from_one_banks_weights_or_are_warned(caplog: pytest.LogCaptureFixture) -> None:
-    models = [make_model(seed) for seed in range(3)]
-    source = base_of(models[1])
-    with sealedsum.local_cluster(source, banks=3) as cluster, ThreadPoolExecutor(3) as pool:
+def test_banks_start_from_a_file_or_a_seed_that_has_the_pinned_digest(tmp_path: Path) -> None:
+    models, source = [make_model(seed) for seed in range(3)], base_of(make_model(1))
+    safetensors.numpy.save_file(source, file := tmp_path / "initial.safetensors")
+    safetensors.numpy.save_file(base_of(models[0]), other := tmp_path / "other.safetensors")
+    digest = sealedsum.digest_of(source)
+    with sealedsum.local_cluster(source, initial_digest=digest) as cluster, ThreadPoolExecutor(3) as pool:
         bases = [SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)]
-        list(pool.map(lambda base: base.run(lambda: 1, until_round=3, initial_from="bank-0002"), bases))
+        for initial in (None, other):
+            with pytest.raises(sealedsum.BadUpdate, match=f"must start from {digest}"):
+                bases[0].catch_up(initial=initial)
+        with pytest.raises(sealedsum.BadUpdate, match=f"must start from {digest}"):
+            bases[0].exchange(weight=1)
+        files = [file, None, file]
+        list(pool.map(lambda base, file: base.run(lambda: 1, until_round=1, initial=file), bases, files))
+        # Once a round has published, the initial weights no longer matter.
+        assert bases[0].catch_up(initial=other)
     assert_close(base_of(models[0]), source)
     np.testing.assert_equal(base_of(models[0]), base_of(models[2]))
-    assert "did not start from the same" not in caplog.text
 
+
+def test_banks_that_start_apart_are_warned_if_no_digest_is_pinned(caplog: pytest.LogCaptureFixture) -> None:
+    source = base_of(make_model(1))
     models = [make_model(seed) for seed in range(3)]
     with sealedsum.local_cluster(source, banks=3) as cluster, ThreadPoolExecutor(3) as pool:
         bases = [SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)]
