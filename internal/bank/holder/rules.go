@@ -120,11 +120,11 @@ func (h *Holder) catchUp(r *roundShares, shares []holders.Share) error {
 // thresholds of holders share an honest one, so only one set can be elected.
 func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err error) {
 	uploads, set, err := h.checkSet(r, call.Banks)
+	if err == nil {
+		err = h.keepUnopened(r.Scope, uploads)
+	}
 	if voted := r.voted.Load(); err == nil && (voted == nil || *voted != set) {
-		if err = h.keepUnopened(r.Scope, uploads); err == nil {
-			err = h.disk.recordVote(r.Scope, set)
-		}
-		if err == nil {
+		if err = h.disk.recordVote(r.Scope, set); err == nil {
 			r.voted.Store(&set)
 		}
 	}
