@@ -139,7 +139,7 @@ func (b *Bank) Layout() []Tensor { return b.LayoutIn(uint64(newest)) }
 // LayoutIn is Layout for one round, since the rounds before a new shape keep the old one.
 func (b *Bank) LayoutIn(number uint64) (tensors []Tensor) {
 	for _, t := range b.layoutIn(round.Number(number)) {
-		tensors = append(tensors, Tensor{t.Name, slices.Clone(t.Shape)})
+		tensors = append(tensors, Tensor{t.Name, slices.Clone(t.Shape), t.Dtype})
 	}
 	return tensors
 }
@@ -153,6 +153,10 @@ func (b *Bank) InitialDigest() string {
 	}
 	return pinned.InitialDigest.String()
 }
+
+// Summed reports whether the model's tensors are int64. Such a model is summed exactly
+// instead of being averaged: use [Bank.SubmitIntegers] and [Aggregate.Totals].
+func (b *Bank) Summed() bool { return b.layoutIn(newest).Summed() }
 
 // Parameters is the number of values in an update.
 func (b *Bank) Parameters() int { return b.layoutIn(newest).Parameters() }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +27,8 @@ type Aggregate struct {
 	Manifest *Manifest `json:"manifest"`
 	// Values is the weighted average of the manifest's banks, in the order of [Bank.LayoutIn] for its round.
 	Values []float32 `json:"-"`
+	// Totals takes the place of Values in a model that is [Bank.Summed]. It is the exact sum of the manifest's banks.
+	Totals []int64 `json:"-"`
 	// Bytes is the size of the encrypted aggregate.
 	Bytes int64 `json:"bytes"`
 }
@@ -64,13 +65,13 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 		return nil, b.complain(ctx, m.Round, round.Undecryptable, err)
 	}
 	a := &Aggregate{
-		Manifest: manifestOf(m, publication.Encoded), Values: make([]float32, key.Plan().Parameters),
-		Bytes: int64(key.Params().Ciphertexts()) * int64(key.Params().ShrunkBytes()),
+		Manifest: manifestOf(m, publication.Encoded),
+		Bytes:    int64(key.Params().Ciphertexts()) * int64(key.Params().ShrunkBytes()),
 	}
 	// A node sees when a bank reads and when it hangs up. So the download never waits
 	// for decryption and never stops for it, or the node would learn about the values.
 	var decryptions errgroup.Group
-	progress, decrypt := &progressMeter{total: a.Bytes, report: b.progress}, shardDecrypter(key, decryptor, m, a.Values)
+	progress, decrypt := &progressMeter{total: a.Bytes, report: b.progress}, shardDecrypter(key, decryptor, m, a.allocate(key.Plan()))
 	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
 	err = b.cluster.Download(ctx, publication, api.Aggregate, func(shard int, data []byte) error {
 		progress.add(len(data))
@@ -182,15 +183,15 @@ func (b *Bank) complain(ctx context.Context, n round.Number, fault round.Fault, 
 }
 
 // shardDecrypter returns a function that decrypts one shard into its part of values.
-func shardDecrypter(key *ckks.Key, decryptor *ckks.Decryptor, m *round.Manifest, values []float32) func(shard int, data []byte) error {
-	size, chunks := key.Params().ShrunkBytes(), slices.Collect(slices.Chunk(values, key.Plan().ValuesPerCiphertext))
+func shardDecrypter(key *ckks.Key, decryptor *ckks.Decryptor, m *round.Manifest, values plaintext) func(shard int, data []byte) error {
+	size, each := key.Params().ShrunkBytes(), key.Plan().ValuesPerCiphertext
 	return func(shard int, data []byte) error {
 		span := m.Span(shard)
 		if len(data) != span.Count*size {
 			return refusal.New(refusal.VerificationFailed, "shard %d has the wrong length; tell the operator", shard)
 		}
 		for i := range span.Count {
-			if err := decryptor.Decrypt(chunks[span.First+i], span.First+i, data[i*size:][:size]); err != nil {
+			if err := values.decrypt(decryptor, data[i*size:][:size], span.First+i, each); err != nil {
 				return refusal.New(refusal.VerificationFailed, "ciphertext %d of round %d: %v; do not use this round", span.First+i, m.Round, err)
 			}
 		}

@@ -21,7 +21,7 @@ const offersDir, leftOutDir = "offers", "left-out"
 
 // prepareOffer refuses values that may be in a sum of which this bank's caller knows nothing.
 // It returns a function that must succeed before the shares of the upload's key leave the bank.
-func (b *Bank) prepareOffer(ctx context.Context, key *ckks.Key, l label, values []float32) (record func() error, err error) {
+func (b *Bank) prepareOffer(ctx context.Context, key *ckks.Key, l label, values plaintext) (record func() error, err error) {
 	if key.Holders() == nil {
 		return func() error { return nil }, nil
 	}

@@ -15,7 +15,11 @@ type Precision struct {
 }
 
 // Precision is that of the coarsest key in the kit, or that of the model's newest shape.
+// It is zero for a summed model, which is exact.
 func (b *Bank) Precision() (p Precision) {
+	if b.Summed() {
+		return p
+	}
 	if shape := b.shapes.in(newest); shape != nil {
 		return Precision{shape.Plan.ErrorBound, shape.Plan.Noise()}
 	}

@@ -192,7 +192,7 @@ func (b *Bank) spoolKeys(n round.Number) keyring {
 }
 
 // submitInShape is submit for a bank that may not have heard of the round's shape yet.
-func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight uint64, values []float32) (*Submission, error) {
+func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight uint64, values plaintext) (*Submission, error) {
 	before := b.layoutIn(n)
 	submission, err := b.submit(ctx, n, latest, weight, values)
 	if !refusal.Is(err, refusal.WrongKey, refusal.Terms) {

@@ -4,15 +4,12 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"math"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -65,21 +62,14 @@ type spool struct {
 
 // plaintextTag lets a second Submit tell whether it has the same values as a kept spool.
 // It is a keyed hash, so that someone who reads the label cannot test guesses of the values.
-func plaintextTag(key *ckks.Key, values []float32) round.Hash {
+func plaintextTag(key *ckks.Key, values plaintext) round.Hash {
 	mac := hmac.New(sha256.New, key.Marshal())
-	var buf []byte
-	for chunk := range slices.Chunk(values, 4096) {
-		buf = buf[:0]
-		for _, v := range chunk {
-			buf = binary.LittleEndian.AppendUint32(buf, math.Float32bits(v))
-		}
-		mac.Write(buf)
-	}
+	values.writeTo(mac)
 	return round.Hash(mac.Sum(nil))
 }
 
 // newSpool starts a new encryption of values.
-func (d stateDir) newSpool(l label, key *ckks.Key, encryptor *ckks.Encryptor, values []float32) (*spool, error) {
+func (d stateDir) newSpool(l label, key *ckks.Key, encryptor *ckks.Encryptor, values plaintext) (*spool, error) {
 	l.Fingerprints = make([]residue.Fingerprint, key.Params().Ciphertexts())
 	l.Checksums = make([]uint32, len(l.Fingerprints))
 	path := d.path(outboxDir, l.name()+".bin")
@@ -96,21 +86,21 @@ func (d stateDir) newSpool(l label, key *ckks.Key, encryptor *ckks.Encryptor, va
 }
 
 // prepare sets up the functions that encrypt and seal. It encrypts nothing yet.
-func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values []float32) {
+func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values plaintext) {
 	ctx, stop := context.WithCancel(context.Background())
 	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
 	for range cap(buffers) {
 		buffers <- make([]byte, s.params.UploadBytes())
 	}
-	for chunk := range slices.Chunk(values, key.Plan().ValuesPerCiphertext) {
-		index := len(s.encrypt)
+	each := key.Plan().ValuesPerCiphertext
+	for index := range s.params.Ciphertexts() {
 		s.encrypt = append(s.encrypt, sync.OnceValue(func() (err error) {
 			buf := <-buffers
 			defer func() { buffers <- buf }()
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if err = encryptor.Encrypt(buf, index, chunk); err == nil {
+			if err = values.encrypt(encryptor, buf, index, each); err == nil {
 				s.Checksums[index] = crc32.Checksum(buf, castagnoli)
 				s.Fingerprints[index], err = s.params.Check(index, buf)
 			}

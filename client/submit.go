@@ -44,19 +44,29 @@ func (b *Bank) Submit(ctx context.Context, number uint64, weight uint64, values 
 // node can have it train from an old base again, and send much the same update to two sums.
 // To allow an update to be some rounds late, add that many to base. With math.MaxUint64 it is Submit.
 func (b *Bank) SubmitAfter(ctx context.Context, number, base, weight uint64, values []float32) (*Submission, error) {
+	return b.submitPlaintext(ctx, number, base, weight, floats(values))
+}
+
+// SubmitIntegers is [Bank.Submit] for a model that is [Bank.Summed]. Its weight is 1.
+func (b *Bank) SubmitIntegers(ctx context.Context, number uint64, values []int64) (*Submission, error) {
+	return b.submitPlaintext(ctx, number, uint64(newest), 1, integers(values))
+}
+
+func (b *Bank) submitPlaintext(ctx context.Context, number, base, weight uint64, values plaintext) (*Submission, error) {
 	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
 		submission, err := b.submitInShape(ctx, round.Number(number), round.Number(base), weight, values)
 		if refusal.Is(err, refusal.Duplicate) {
 			return nil, b.acceptDuplicate(ctx, round.Number(number), err)
 		}
-		if refusal.Is(err, refusal.RejectedUpdate) {
-			return nil, b.explainRejection(number, values, err)
+		averaged, hasNorm := values.(floats)
+		if refusal.Is(err, refusal.RejectedUpdate) && hasNorm {
+			return nil, b.explainRejection(number, averaged, err)
 		}
 		return submission, b.state.noteLeftOut(round.Number(number), err)
 	})
 }
 
-func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64, values []float32) (*Submission, error) {
+func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64, values plaintext) (*Submission, error) {
 	key, err := b.keyFor(n, b.keys.forUpload(n))
 	if err != nil {
 		return nil, b.refuseWithoutKey(ctx, n, err)
@@ -105,12 +115,13 @@ func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64
 	return b.upload(ctx, spool, latest, recordOffer)
 }
 
-func (b *Bank) checkValues(n round.Number, key *ckks.Key, values []float32) error {
-	if err := b.layoutIn(n).CheckValues(values, key.Plan().Bound); err != nil {
+func (b *Bank) checkValues(n round.Number, key *ckks.Key, values plaintext) error {
+	layout := b.layoutIn(n)
+	if err := values.check(layout, key.Plan().Bound); err != nil {
 		return refusal.New(refusal.BadUpdate, "%v", err)
 	}
-	if len(values) != key.Plan().Parameters {
-		return refusal.New(refusal.WrongKey, "the key is for a model of %d parameters, not %d; get the federation's current key", key.Plan().Parameters, len(values))
+	if layout.Parameters() != key.Plan().Parameters {
+		return refusal.New(refusal.WrongKey, "the key is for a model of %d parameters, not %d; get the federation's current key", key.Plan().Parameters, layout.Parameters())
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 type Tensor struct {
 	Name  string `json:"name"`
 	Shape []int  `json:"shape"`
+	// Dtype is "int64" in a summed model, and "" in one that is averaged.
+	Dtype string `json:"dtype,omitempty"`
 }
 
 // Receipt says that a bank's update is saved, and will be in its round's average.

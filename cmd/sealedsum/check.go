@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -39,14 +40,20 @@ func newCheckCommand() *cobra.Command {
 }
 
 func checkUpdate(ctx context.Context, bank *client.Bank, path string) client.Finding {
-	values, err := readUpdate(ctx, path, bank, newestRound)
-	if err == nil {
-		if bad := layoutOf(bank, newestRound).CheckValues(values, bank.Bound()); bad != nil {
-			err = refusal.New(refusal.BadUpdate, "%s: %v", path, bad)
-		}
-	}
+	_, err := readUpdate(ctx, path, bank, newestRound, func(r io.Reader, layout model.Layout) ([]struct{}, error) {
+		return nil, checkFile(r, layout, bank.Bound())
+	})
 	if err != nil {
 		return client.Finding{Check: "update", Verdict: client.Failed, Detail: asRefusal(err).Message, Err: err}
 	}
 	return client.Finding{Check: "update", Verdict: client.Passed, Detail: path + " fits the model"}
+}
+
+func checkFile(r io.Reader, layout model.Layout, bound float64) error {
+	if layout.Summed() {
+		values, err := model.DecodeIntegers(r, layout)
+		return cmp.Or(err, layout.CheckIntegers(values, bound))
+	}
+	values, err := model.Decode(r, layout)
+	return cmp.Or(err, layout.CheckValues(values, bound))
 }

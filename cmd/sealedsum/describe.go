@@ -34,15 +34,20 @@ func newDescribeCommand() *cobra.Command {
 			holders, normLimit := bank.Holders(cmp.Or(number, newestRound)), bank.NormLimit(cmp.Or(number, newestRound))
 			result := map[string]any{
 				"bank": bank.Name(), "name": cmp.Or(options.Model, round.FirstModel), "bound": bank.Bound(), "model": layout,
-				"error_bound": precision.ErrorBound, "noise": precision.Noise,
+				"error_bound": precision.ErrorBound, "noise": precision.Noise, "summed": bank.Summed(),
 				"holders": holders, "norm_limit": normLimit,
 			}
 			if digest := bank.InitialDigest(); digest != "" {
 				result["initial_digest"] = digest
 			}
 			return printResult(cmd, result, func(w io.Writer) {
-				fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bank.Bound())
-				fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n", precision.ErrorBound, precision.Noise)
+				if bank.Summed() {
+					fmt.Fprintf(w, "%s: %d int64 values, each within ±%.0f\n", bank.Name(), layout.Parameters(), bank.Bound())
+					fmt.Fprintln(w, "They are summed exactly, and every bank's weight is 1.")
+				} else {
+					fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bank.Bound())
+					fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n", precision.ErrorBound, precision.Noise)
+				}
 				if normLimit > 0 {
 					fmt.Fprintf(w, "%d key holders screen each update, and learn a sketch of it. Its L2 norm limit is %g.\n",
 						holders, normLimit)

@@ -53,7 +53,7 @@ func newDevUpCommand() *cobra.Command {
 	flags.IntVar(&federation.LargestShare, "largest-share", 0, "the most of a round's weight that one bank may have, in percent (default: no limit)")
 	flags.IntVar(&federation.Quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
 	flags.IntVar(&f.parameters, "parameters", 100_000, "the model is one float32 tensor, 'base', of this many values")
-	flags.StringVar(&f.model, "model", "", "take the model's layout from this safetensors `file`")
+	flags.StringVar(&f.model, "model", "", "take the model's layout from this safetensors `file`; int64 tensors are summed, with weights of 1 and the planner's bound")
 	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)

@@ -33,12 +33,17 @@ func newFetchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := writeAtomically(out, func(w io.Writer) error { return model.Encode(w, layoutOf(bank, a.Manifest.Round), a.Values) }); err != nil {
+			layout := layoutOf(bank, a.Manifest.Round)
+			kind, write := "average", func(w io.Writer) error { return model.Encode(w, layout, a.Values) }
+			if layout.Summed() {
+				kind, write = "sum", func(w io.Writer) error { return model.EncodeIntegers(w, layout, a.Totals) }
+			}
+			if err := writeAtomically(out, write); err != nil {
 				return err
 			}
 			return printResult(cmd, a, func(w io.Writer) {
-				fmt.Fprintf(w, "round %d: the average of %d banks, total weight %d, %.1f MB, verified and written to %s\n",
-					a.Manifest.Round, len(a.Manifest.Banks), a.Manifest.TotalWeight, float64(a.Bytes)/1e6, out)
+				fmt.Fprintf(w, "round %d: the %s of %d banks, total weight %d, %.1f MB, verified and written to %s\n",
+					a.Manifest.Round, kind, len(a.Manifest.Banks), a.Manifest.TotalWeight, float64(a.Bytes)/1e6, out)
 			})
 		},
 	}

@@ -94,7 +94,12 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, pa
 			roster = append(roster, residue.WeightRange{Least: m.Least, Cap: m.Cap})
 		}
 	}
-	limits = withDefaults(cmd, limits, request.Limits())
+	usual := request.Limits()
+	if request.Summed != shape.Layout.Summed() {
+		// The weights and the screen of an average mean nothing for a sum, and the other way round.
+		request, usual.NormLimit = plan.Request{Profile: request.Profile, Summed: shape.Layout.Summed()}, 0
+	}
+	limits = withDefaults(cmd, limits, usual)
 	request.Parameters, request.Bound, request.Tolerance, request.NormLimit = shape.Layout.Parameters(), limits.Bound, limits.Tolerance, limits.NormLimit
 	if shape.Plan, err = plan.New(request.ForRoster(roster, quorum)); err != nil {
 		return shape, err
@@ -116,7 +121,9 @@ func newModelAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "add --kit KIT NAME FILE.safetensors", Args: cobra.ExactArgs(2),
 		Short: "As an operator, start another model with the tensors of a file",
-		Long: "As an operator, start another model. Only the names and shapes of the file's tensors are used.\n\n" +
+		Long: "As an operator, start another model. Only the names, shapes and types of the file's tensors\n" +
+			"are used. If they are all int64, the model is summed exactly: every bank weighs 1, and the\n" +
+			"planner chooses the bound. Otherwise it is averaged.\n\n" +
 			"The model starts with the first model's roster, and with its plan, terms and settings unless\n" +
 			"flags say otherwise. The terms may only be stricter. Banks need no new kit.",
 	}
@@ -195,6 +202,9 @@ func newModelReshapeCommand() *cobra.Command {
 		shape, err := planShape(cmd, c, ledger, args[1], *limits, ledger.Terms.Quorum)
 		if err != nil {
 			return err
+		}
+		if shape.Layout.Summed() != c.Federation().Model.Summed() {
+			return refusal.New(refusal.BadRequest, "a model cannot change between a sum of int64 tensors and an average: add another model")
 		}
 		outcome, err := c.Order(ctx, round.Instruction{Reshape: &shape})
 		if err != nil {

@@ -49,6 +49,7 @@ func newPlanCommand() *cobra.Command {
 	flags.StringVar(&f.clusterFile, "cluster", "", "take the model, the banks and the quorum from this cluster `file`")
 	flags.StringVar((*string)(&req.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.IntVar(&req.Parameters, "parameters", 0, "number of values in an update")
+	flags.BoolVar(&req.Summed, "summed", false, "plan the exact sum of int64 values, and show the largest that a bank may send")
 	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&req.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
@@ -61,8 +62,8 @@ func newPlanCommand() *cobra.Command {
 	flags.DurationVar(&f.load.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time in which all banks upload")
 	flags.DurationVar(&f.load.DownloadWindow, "download-window", sizing.DefaultDownloadWindow, "time in which all banks download")
 	cmd.MarkFlagsOneRequired("cluster", "parameters")
-	cmd.MarkFlagsOneRequired("cluster", "total-weight", "max-weight")
-	for _, name := range []string{"profile", "parameters", "bound", "tolerance", "total-weight", "banks", "quorum", "min-weight", "max-weight", "holders"} {
+	cmd.MarkFlagsOneRequired("cluster", "total-weight", "max-weight", "summed")
+	for _, name := range []string{"profile", "parameters", "summed", "bound", "tolerance", "total-weight", "banks", "quorum", "min-weight", "max-weight", "holders"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	return cmd
@@ -70,6 +71,9 @@ func newPlanCommand() *cobra.Command {
 
 // requestAndRoster returns what the flags ask of a key, and the roster behind it if the flags give one.
 func (f *planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.Roster, error) {
+	if f.request.Summed {
+		f.weights = residue.WeightRange{Least: 1, Cap: 1}
+	}
 	switch given := cmd.Flags().Changed; {
 	case f.clusterFile != "":
 		spec, err := dealer.ReadClusterFile(f.clusterFile)
@@ -77,7 +81,7 @@ func (f *planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.
 		return spec.Request(), spec.Roster(), err
 	case given("holders") && (f.request.Profile != plan.Compact || f.holders < 1 || f.holders > round.MaxHolders):
 		return f.request, nil, fmt.Errorf("--holders needs the compact profile, and may be at most %d", round.MaxHolders)
-	case !given("max-weight") && !given("min-weight") && !given("quorum"):
+	case !f.request.Summed && !given("max-weight") && !given("min-weight") && !given("quorum"):
 		return f.request, nil, nil
 	case f.load.Banks < 1 || f.load.Banks > maxPlannedBanks || f.weights.Least < 1 || f.weights.Cap < f.weights.Least:
 		return f.request, nil, errors.New("give --banks, and a --max-weight that is at least the --min-weight; or give a cluster file")
@@ -164,6 +168,9 @@ func (f planFlags) run(cmd *cobra.Command) error {
 // alternativesTo prices other tolerances and tighter ranges of weights. It leaves
 // out whatever cannot be planned.
 func alternativesTo(req plan.Request, roster residue.Roster, seats int) (list []planAlternative) {
+	if req.Summed {
+		return nil
+	}
 	try := func(req plan.Request, format string, args ...any) {
 		if _, _, sizes, err := makePlan(req, seats); err == nil {
 			list = append(list, planAlternative{fmt.Sprintf(format, args...), sizes})
@@ -204,7 +211,11 @@ func (r planReport) write(w io.Writer) {
 	if least := p.Residue.LeastTotal(p.Quorum); least > 1 {
 		fmt.Fprintf(w, "quorum        %d banks must weigh at least %d, and the lightest weigh %d\n", p.Quorum, least, p.QuorumWeight)
 	}
-	fmt.Fprintf(w, "error         at most %.2e, against a tolerance of %.2e\n", p.ErrorBound, p.Tolerance)
+	if p.Summed {
+		fmt.Fprintf(w, "error         none: each bank may send whole numbers within ±%.0f, and their sum is exact\n", p.Bound)
+	} else {
+		fmt.Fprintf(w, "error         at most %.2e, against a tolerance of %.2e\n", p.ErrorBound, p.Tolerance)
+	}
 	fmt.Fprintf(w, "security      a %d-bit modulus at degree %d, where 128-bit security allows %d\n", r.ModulusBits, p.Residue.Degree, r.SecureBits)
 	if c := r.Cluster; c != nil {
 		fmt.Fprintf(w, "nodes         %d, of 2 cores and 4 GB, for %d shards\n", c.Nodes, c.Shards)
@@ -216,6 +227,9 @@ func (r planReport) write(w io.Writer) {
 		if !c.Enough {
 			fmt.Fprintln(w, "warning       these are too few, and more would hold no shard; use larger machines or longer windows")
 		}
+	}
+	if p.Summed {
+		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nIF\tUPLOAD\tDOWNLOAD")

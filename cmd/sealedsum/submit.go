@@ -17,11 +17,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
+type updateFlags struct {
+	round, base, weight uint64
+	previous            string
+	clip                bool
+}
+
 func newSubmitCommand() *cobra.Command {
 	var flags bankFlags
-	var number, base, weight uint64
-	var previous string
-	var clip bool
+	var update updateFlags
 	cmd := &cobra.Command{
 		Use:   "submit --kit KIT --round R --weight W UPDATE.safetensors",
 		Short: "Encrypt an update, upload it and get its receipt",
@@ -33,22 +37,14 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			values, err := readUpdate(cmd.Context(), args[0], bank, number)
-			if err != nil {
-				return err
-			}
-			if err := warnOfNoise(cmd, bank, number, previous, values); err != nil {
-				return err
-			}
-			if limit := bank.NormLimit(number); clip && limit > 0 {
-				if norm := client.Clip(values, limit); norm > limit {
-					cmd.PrintErrf("warning: the update's L2 norm was %.6g, and has been clipped to the limit of %g\n", norm, limit)
-				}
+			submit := update.submitValues
+			if bank.Summed() {
+				submit = update.submitIntegers
 			}
 			if !cmd.Flags().Changed("after") {
-				base = math.MaxUint64
+				update.base = math.MaxUint64
 			}
-			s, err := bank.SubmitAfter(cmd.Context(), number, base, weight, values)
+			s, err := submit(cmd, bank, args[0])
 			if err != nil {
 				return err
 			}
@@ -59,21 +55,48 @@ func newSubmitCommand() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
-	cmd.Flags().Uint64Var(&number, "round", 0, "the open round")
-	cmd.Flags().Uint64Var(&base, "after", 0,
+	cmd.Flags().Uint64Var(&update.round, "round", 0, "the open round")
+	cmd.Flags().Uint64Var(&update.base, "after", 0,
 		"the `round` that training started from, or 0 for the initial weights; the update is refused if a later one has published")
-	cmd.Flags().Uint64Var(&weight, "weight", 0, "the update's weight, from the bank's least weight to its cap")
+	cmd.Flags().Uint64Var(&update.weight, "weight", 0, "the update's weight, from the bank's least weight to its cap; 1 in a summed model")
 	cmd.Flags().Float64Var(&flags.uplinkMBS, "uplink-mb-s", 0, "the speed of this bank's link; a very slow link then starts with one piece at a time")
-	cmd.Flags().StringVar(&previous, "previous", "", "the model `file` that training started from, to be warned if the step is near the noise")
-	cmd.Flags().BoolVar(&clip, "clip", false, "scale the update down if its L2 norm is above the key holders' limit")
+	cmd.Flags().StringVar(&update.previous, "previous", "", "the model `file` that training started from, to be warned if the step is near the noise")
+	cmd.Flags().BoolVar(&update.clip, "clip", false, "scale the update down if its L2 norm is above the key holders' limit")
 	require(cmd, "round", "weight")
 	return cmd
+}
+
+func (f *updateFlags) submitValues(cmd *cobra.Command, bank *client.Bank, path string) (*client.Submission, error) {
+	values, err := readUpdate(cmd.Context(), path, bank, f.round, model.Decode)
+	if err != nil {
+		return nil, err
+	}
+	if err := warnOfNoise(cmd, bank, f.round, f.previous, values); err != nil {
+		return nil, err
+	}
+	if limit := bank.NormLimit(f.round); f.clip && limit > 0 {
+		if norm := client.Clip(values, limit); norm > limit {
+			cmd.PrintErrf("warning: the update's L2 norm was %.6g, and has been clipped to the limit of %g\n", norm, limit)
+		}
+	}
+	return bank.SubmitAfter(cmd.Context(), f.round, f.base, f.weight, values)
+}
+
+func (f *updateFlags) submitIntegers(cmd *cobra.Command, bank *client.Bank, path string) (*client.Submission, error) {
+	if f.weight != 1 || f.clip || cmd.Flags().Changed("after") {
+		return nil, refusal.New(refusal.BadUpdate, "this model is summed exactly, so give a weight of 1, and neither --clip nor --after")
+	}
+	values, err := readUpdate(cmd.Context(), path, bank, f.round, model.DecodeIntegers)
+	if err != nil {
+		return nil, err
+	}
+	return bank.SubmitIntegers(cmd.Context(), f.round, values)
 }
 
 func warnOfNoise(cmd *cobra.Command, bank *client.Bank, round uint64, previousFile string, values []float32) (err error) {
 	var previous []float32
 	if previousFile != "" {
-		if previous, err = readUpdate(cmd.Context(), previousFile, bank, round); err != nil {
+		if previous, err = readUpdate(cmd.Context(), previousFile, bank, round, model.Decode); err != nil {
 			return err
 		}
 	}
@@ -83,7 +106,9 @@ func warnOfNoise(cmd *cobra.Command, bank *client.Bank, round uint64, previousFi
 	return nil
 }
 
-func readUpdate(ctx context.Context, path string, bank *client.Bank, round uint64) (values []float32, err error) {
+func readUpdate[T any](
+	ctx context.Context, path string, bank *client.Bank, round uint64, decode func(io.Reader, model.Layout) ([]T, error),
+) (values []T, err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
@@ -98,7 +123,7 @@ func readUpdate(ctx context.Context, path string, bank *client.Bank, round uint6
 		defer cancel()
 		_, _ = bank.Refresh(ctx)
 	}
-	if values, err = model.Decode(bufio.NewReader(io.MultiReader(&header, file)), layoutOf(bank, round)); err != nil {
+	if values, err = decode(bufio.NewReader(io.MultiReader(&header, file)), layoutOf(bank, round)); err != nil {
 		return nil, refusal.New(refusal.BadUpdate, "%s: %v", path, err)
 	}
 	return values, nil

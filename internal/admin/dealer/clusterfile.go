@@ -127,6 +127,7 @@ func ReadClusterFile(path string) (Spec, error) {
 		}
 		spec.Holders = append(spec.Holders, Holder{Name: h.Name, Card: card, Request: file.read(h.Request)})
 	}
+	spec = spec.withSummedWeights()
 	file.checkTopology()
 	file.checkShare(spec)
 	if err := errors.Join(file.errs...); err != nil {

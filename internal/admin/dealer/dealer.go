@@ -58,6 +58,7 @@ func OperatorDir(out, name string) string {
 // Deal checks spec and writes every kit under out. If it fails, it leaves no kit
 // behind. It returns the banks' key.
 func Deal(spec Spec, out string) (*ckks.Key, error) {
+	spec = spec.withSummedWeights()
 	if err := spec.check(); err != nil {
 		return nil, err
 	}

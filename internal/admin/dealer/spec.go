@@ -134,6 +134,18 @@ func (s Spec) check() error {
 	return nil
 }
 
+// withSummedWeights gives every bank a cap and a least weight of 1, if the model is summed.
+func (s Spec) withSummedWeights() Spec {
+	if !s.Federation.Model.Summed() {
+		return s
+	}
+	s.Banks = slices.Clone(s.Banks)
+	for i := range s.Banks {
+		s.Banks[i].Least, s.Banks[i].Cap = 1, 1
+	}
+	return s
+}
+
 // Roster returns the weights that the banks may declare.
 func (s Spec) Roster() (roster residue.Roster) {
 	for _, bank := range s.Banks {
@@ -149,6 +161,7 @@ func (s Spec) Request() plan.Request {
 	return plan.Request{
 		Profile:     f.Profile,
 		Parameters:  f.Model.Parameters(),
+		Summed:      f.Model.Summed(),
 		Bound:       f.Bound,
 		Tolerance:   cmp.Or(f.Tolerance, plan.DefaultTolerance(f.Bound)),
 		TotalWeight: f.TotalWeight,
@@ -167,7 +180,10 @@ func (s Spec) key() (*ckks.Key, error) {
 		return ckks.GenerateKey(p)
 	}
 	p := f.Key.Plan()
-	if p.Profile != request.Profile || p.Parameters != request.Parameters || p.Bound != request.Bound || p.NormLimit != request.NormLimit ||
+	if request.Summed {
+		request.Bound, request.Tolerance = p.Bound, p.Tolerance
+	}
+	if p.Profile != request.Profile || p.Summed != request.Summed || p.Parameters != request.Parameters || p.Bound != request.Bound || p.NormLimit != request.NormLimit ||
 		p.ErrorBound > request.Tolerance || p.Residue.MaxWeight < request.TotalWeight {
 		return nil, fmt.Errorf("the key is for profile %s, %d parameters, bound %g, a norm limit of %g, an error of %g and a total weight of %d: "+
 			"make the federation's settings agree with it, or have a key made for them",

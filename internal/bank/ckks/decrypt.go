@@ -66,6 +66,9 @@ func (r *Round) newDecryptor(banks []Contributor) *Decryptor {
 		d.total = residue.AddWeights(d.total, b.Weight)
 	}
 	err := k.plan.Residue.CheckSum(len(banks), d.total)
+	if err == nil && k.plan.Summed && d.total != uint64(len(banks)) {
+		err = errors.New("in a sum every bank weighs 1")
+	}
 	if err == nil {
 		d.gain, err = k.params.Gain(d.total)
 	}
@@ -81,11 +84,26 @@ func (r *Round) newDecryptor(banks []Contributor) *Decryptor {
 // length is that ciphertext's share of the update. It leaves dst alone unless
 // the check slots or the marker are right.
 func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
+	if d.round.key.plan.Summed {
+		return errSummed
+	}
+	bound := d.round.key.plan.Bound
+	return d.decrypt(index, len(dst), shrunk, func(averages []float64) {
+		// The true average is within the bound, so clamping only reduces the error. It
+		// also makes the result a legal update for the next round.
+		for i := range dst {
+			dst[i] = float32(max(-bound, min(averages[i], bound)))
+		}
+	})
+}
+
+// decrypt hands use the averages of one ciphertext, if they pass its check.
+func (d *Decryptor) decrypt(index, count int, shrunk []byte, use func(averages []float64)) error {
 	k := d.round.key
 	if d.err != nil {
 		return d.err
 	}
-	if err := k.checkShare(index, len(dst)); err != nil {
+	if err := k.checkShare(index, count); err != nil {
 		return err
 	}
 	w := k.workspace()
@@ -97,10 +115,6 @@ func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
 	if err := decrypt(w, index, shrunk); err != nil {
 		return fmt.Errorf("ciphertext %d: %w", index, err)
 	}
-	// The true average is within the bound, so clamping only reduces the error. It
-	// also makes the result a legal update for the next round.
-	for i := range dst {
-		dst[i] = float32(max(-k.plan.Bound, min(w.values[i], k.plan.Bound)))
-	}
+	use(w.values)
 	return nil
 }

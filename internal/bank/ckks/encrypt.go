@@ -73,6 +73,13 @@ func (e *Encryptor) Nonce() [NonceBytes]byte { return e.nonce }
 // exactly UploadBytes. values is that ciphertext's share of the update:
 // ValuesPerCiphertext of them, or what remains for the last.
 func (e *Encryptor) Encrypt(dst []byte, index int, values []float32) error {
+	if e.round.key.plan.Summed {
+		return errSummed
+	}
+	return encrypt(e, dst, index, values)
+}
+
+func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T) error {
 	k := e.round.key
 	if e.err != nil {
 		return e.err

@@ -49,6 +49,9 @@ func (k *Key) SumsSeed() []byte {
 // it, and must not be able to make every bank refuse the round with that.
 func (k *Key) checkSlotLimit(banks int, totalWeight uint64) float64 {
 	p := k.plan
+	if p.Summed {
+		return p.ErrorBound / float64(totalWeight) // That bound is on a total, and a slot is read as an average.
+	}
 	if k.panel == nil || !p.IsScreened() {
 		return p.ErrorBound
 	}

@@ -17,6 +17,8 @@ const MaxParameters = math.MaxInt32
 type Tensor struct {
 	Name  string `json:"name"`
 	Shape []int  `json:"shape"`
+	// Dtype is Int64, or "" for a tensor of any floating-point type.
+	Dtype string `json:"dtype,omitempty"`
 }
 
 // Layout lists a model's tensors, sorted by name. The flat vector is their
@@ -46,7 +48,9 @@ func (l Layout) Parameters() int {
 
 // Equal reports whether two layouts have the same tensors.
 func (l Layout) Equal(other Layout) bool {
-	return slices.EqualFunc(l, other, func(a, b Tensor) bool { return a.Name == b.Name && slices.Equal(a.Shape, b.Shape) })
+	return slices.EqualFunc(l, other, func(a, b Tensor) bool {
+		return a.Name == b.Name && a.Dtype == b.Dtype && slices.Equal(a.Shape, b.Shape)
+	})
 }
 
 // Check reports whether a layout from outside is well formed.
@@ -58,6 +62,13 @@ func (l Layout) Check() error {
 		}
 		if i > 0 && l[i-1].Name >= t.Name {
 			return fmt.Errorf("tensor %q is repeated or out of order: sort tensors by name", t.Name)
+		}
+		if t.Dtype != "" && t.Dtype != Int64 {
+			return fmt.Errorf("tensor %q has the unknown type %q", t.Name, t.Dtype)
+		}
+		if t.Dtype != l[0].Dtype {
+			return fmt.Errorf("tensors %q and %q mix int64, which is summed, with floating point, which is averaged: "+
+				"leave one kind out, or make a model of each", l[0].Name, t.Name)
 		}
 		n := 1
 		for _, extent := range t.Shape {
@@ -77,9 +88,14 @@ func (l Layout) Check() error {
 	return nil
 }
 
-func (l Layout) checkLength(values []float32) error {
-	if want := l.Parameters(); len(values) != want {
-		return fmt.Errorf("got %d values, but the federation's model has %d", len(values), want)
+func (l Layout) checkVector(length int, isIntegers bool) error {
+	switch {
+	case l.Summed() && !isIntegers:
+		return errors.New("the federation's model is summed exactly, so it takes int64 and not floating-point values")
+	case !l.Summed() && isIntegers:
+		return errors.New("the federation's model is averaged, so it takes floating-point values and not int64")
+	case length != l.Parameters():
+		return fmt.Errorf("got %d values, but the federation's model has %d", length, l.Parameters())
 	}
 	return nil
 }
@@ -88,7 +104,7 @@ func (l Layout) checkLength(values []float32) error {
 // NaN, infinite or beyond ±bound. Such a value would spoil the whole round's
 // sum, and once encrypted nobody could see it.
 func (l Layout) CheckValues(values []float32, bound float64) error {
-	if err := l.checkLength(values); err != nil {
+	if err := l.checkVector(len(values), false); err != nil {
 		return err
 	}
 	// A value clipped to a bound such as 0.1 in float32 lies a hair above it.

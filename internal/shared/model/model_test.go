@@ -26,7 +26,10 @@ var mixed = file(`{"__metadata__":{"format":"pt"},
 
 func TestDecodeEveryType(t *testing.T) {
 	l, err := LayoutOf(mixed)
-	want := Layout{{"a", []int{2}}, {"b", []int{1}}, {"c", []int{1, 1}}, {"d", []int{}}, {"e", []int{0, 3}}}
+	want := Layout{
+		{Name: "a", Shape: []int{2}}, {Name: "b", Shape: []int{1}}, {Name: "c", Shape: []int{1, 1}},
+		{Name: "d", Shape: []int{}}, {Name: "e", Shape: []int{0, 3}},
+	}
 	if err != nil || !reflect.DeepEqual(l, want) {
 		t.Fatal(l, err)
 	}
@@ -58,7 +61,7 @@ func TestEveryHalf(t *testing.T) {
 }
 
 func TestRoundTripAcrossChunks(t *testing.T) {
-	l := Layout{{"bias", nil}, {"weight", []int{3, chunkValues + 1}}}
+	l := Layout{{Name: "bias", Shape: nil}, {Name: "weight", Shape: []int{3, chunkValues + 1}}}
 	values := make([]float32, l.Parameters())
 	for i := range values {
 		values[i] = float32(i)
@@ -93,7 +96,7 @@ func TestRefusalsNameTheTensor(t *testing.T) {
 }
 
 func TestCheckValues(t *testing.T) {
-	l := Layout{{"a", []int{1}}, {"b", []int{2, 2}}}
+	l := Layout{{Name: "a", Shape: []int{1}}, {Name: "b", Shape: []int{2, 2}}}
 	if err := l.CheckValues([]float32{0.1, -0.1, 0, 0, 0}, 0.1); err != nil {
 		t.Error(err)
 	}
@@ -110,8 +113,8 @@ func TestCheckValues(t *testing.T) {
 
 func TestMalformedLayouts(t *testing.T) {
 	for _, l := range []Layout{
-		nil, Flat(0), Flat(-1), {{"b", nil}, {"a", nil}}, {{"a", nil}, {"a", nil}},
-		{{"a", []int{1 << 30, 1 << 30, 16}}}, {{"a", []int{1 << 30}}, {"b", []int{1 << 30}}}, {{metadataKey, nil}},
+		nil, Flat(0), Flat(-1), {{Name: "b", Shape: nil}, {Name: "a", Shape: nil}}, {{Name: "a", Shape: nil}, {Name: "a", Shape: nil}},
+		{{Name: "a", Shape: []int{1 << 30, 1 << 30, 16}}}, {{Name: "a", Shape: []int{1 << 30}}, {Name: "b", Shape: []int{1 << 30}}}, {{Name: metadataKey, Shape: nil}},
 	} {
 		if l.Check() == nil {
 			t.Errorf("accepted %v", l)

@@ -19,6 +19,7 @@ const (
 	metadataKey    = "__metadata__"
 	maxHeaderBytes = 100_000_000 // the format's own limit
 	chunkValues    = 1 << 15
+	integerDtype   = "I64"
 )
 
 type entry struct {
@@ -29,7 +30,7 @@ type entry struct {
 
 type header map[string]entry
 
-var dtypeBytes = map[string]int{"F16": 2, "BF16": 2, "F32": 4, "F64": 8}
+var dtypeBytes = map[string]int{"F16": 2, "BF16": 2, "F32": 4, "F64": 8, integerDtype: 8}
 
 // LayoutOf returns the layout of a safetensors file. Its header is enough.
 func LayoutOf(safetensors []byte) (Layout, error) { return ReadLayout(bytes.NewReader(safetensors)) }
@@ -42,7 +43,11 @@ func ReadLayout(r io.Reader) (Layout, error) {
 	}
 	l := make(Layout, 0, len(h))
 	for _, name := range slices.Sorted(maps.Keys(h)) {
-		l = append(l, Tensor{Name: name, Shape: append([]int{}, h[name].Shape...)})
+		t := Tensor{Name: name, Shape: append([]int{}, h[name].Shape...)}
+		if h[name].Dtype == integerDtype {
+			t.Dtype = Int64
+		}
+		l = append(l, t)
 	}
 	if err := l.Check(); err != nil {
 		return nil, err
@@ -75,8 +80,8 @@ func readHeader(r io.Reader) (header, error) {
 			return nil, fmt.Errorf("the header of tensor %q is damaged: %w", name, err)
 		}
 		if dtypeBytes[e.Dtype] == 0 {
-			return nil, fmt.Errorf("tensor %q has type %q, which cannot be averaged: "+
-				"leave it out, or convert it to F32, F16, BF16 or F64", name, e.Dtype)
+			return nil, fmt.Errorf("tensor %q has type %q, which can be neither averaged nor summed: "+
+				"leave it out, or convert it to F32, F16, BF16 or F64 for an average, or to I64 for a sum", name, e.Dtype)
 		}
 		h[name] = e
 	}
@@ -103,6 +108,13 @@ func (h header) spans(l Layout) ([]span, error) {
 		if !slices.Equal(e.Shape, t.Shape) {
 			return nil, fmt.Errorf("tensor %q has shape %v, but the federation's model needs %v", t.Name, e.Shape, t.Shape)
 		}
+		if t.Dtype == Int64 && e.Dtype != integerDtype {
+			return nil, fmt.Errorf("tensor %q has type %s, but the federation's model is summed exactly: save it as int64", t.Name, e.Dtype)
+		}
+		if t.Dtype != Int64 && e.Dtype == integerDtype {
+			return nil, fmt.Errorf("tensor %q is int64, but the federation's model is averaged: "+
+				"convert it to F32, or have an operator add a model of int64 tensors, which is summed", t.Name)
+		}
 		delete(unexpected, t.Name)
 		spans = append(spans, span{e, t.Name, start, t.Parameters()})
 		start += t.Parameters()
@@ -128,7 +140,12 @@ func (h header) spans(l Layout) ([]span, error) {
 
 // Decode reads a safetensors file that has exactly the tensors of l, in any
 // order and any floating-point type, into one flat vector.
-func Decode(r io.Reader, l Layout) ([]float32, error) {
+func Decode(r io.Reader, l Layout) ([]float32, error) { return decode(r, l, false, convert) }
+
+func decode[T any](r io.Reader, l Layout, isIntegers bool, convert func([]T, []byte, string)) ([]T, error) {
+	if err := l.checkVector(l.Parameters(), isIntegers); err != nil {
+		return nil, err
+	}
 	h, err := readHeader(r)
 	if err != nil {
 		return nil, err
@@ -137,7 +154,7 @@ func Decode(r io.Reader, l Layout) ([]float32, error) {
 	if err != nil {
 		return nil, err
 	}
-	values := make([]float32, l.Parameters())
+	values := make([]T, l.Parameters())
 	buf := make([]byte, 8*min(len(values), chunkValues))
 	for _, s := range spans {
 		for chunk := range slices.Chunk(values[s.start:s.start+s.count], chunkValues) {
@@ -189,15 +206,17 @@ func fromHalf(h uint16) float32 {
 }
 
 // Encode writes a flat vector as a safetensors file of F32 tensors.
-func Encode(w io.Writer, l Layout, values []float32) error {
-	if err := l.checkLength(values); err != nil {
+func Encode(w io.Writer, l Layout, values []float32) error { return encode(w, l, values, "F32") }
+
+func encode[T float32 | int64](w io.Writer, l Layout, values []T, dtype string) error {
+	if err := l.checkVector(len(values), dtype == integerDtype); err != nil {
 		return err
 	}
 	h := make(header, len(l))
 	var offset int64
 	for _, t := range l {
-		end := offset + 4*int64(t.Parameters())
-		h[t.Name] = entry{Dtype: "F32", Shape: append([]int{}, t.Shape...), Offsets: [2]int64{offset, end}}
+		end := offset + int64(dtypeBytes[dtype])*int64(t.Parameters())
+		h[t.Name] = entry{Dtype: dtype, Shape: append([]int{}, t.Shape...), Offsets: [2]int64{offset, end}}
 		offset = end
 	}
 	text, err := json.Marshal(h)
@@ -209,9 +228,7 @@ func Encode(w io.Writer, l Layout, values []float32) error {
 	}
 	buf := append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)
 	for chunk := range slices.Chunk(values, chunkValues) {
-		for _, v := range chunk {
-			buf = binary.LittleEndian.AppendUint32(buf, math.Float32bits(v))
-		}
+		buf, _ = binary.Append(buf, binary.LittleEndian, chunk) // It fails only for a type of no fixed size.
 		if _, err := w.Write(buf); err != nil {
 			return err
 		}

@@ -37,6 +37,11 @@ func (p Plan) Check() error {
 	if _, err := residue.New(p.Residue); err != nil {
 		return err
 	}
+	if p.Summed {
+		if err := p.checkSummed(); err != nil {
+			return err
+		}
+	}
 	lit := p.Residue
 	if used, limit := p.ModulusBits(); used > limit {
 		return fmt.Errorf("a modulus of %d bits at degree %d is not known to have 128-bit security", used, lit.Degree)
@@ -69,5 +74,5 @@ func (p Plan) hasProfilesFormat() bool {
 		return lit.Paired && p.ValuesPerCiphertext == lit.Degree-1
 	}
 	return lit.CommonMask && lit.Degree == compactDegree && p.ValuesPerCiphertext == lit.Degree-CheckSlots &&
-		bits.Len64(lit.Primes[0]) >= minUploadBits && lit.BodyBits <= maxDownloadBits
+		bits.Len64(lit.Primes[0]) >= minUploadBits && (p.Summed || lit.BodyBits <= maxDownloadBits)
 }

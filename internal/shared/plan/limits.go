@@ -12,13 +12,22 @@ type Limits struct {
 	NormLimit float64 `json:"norm_limit,omitempty"`
 }
 
-// Limits returns the limits that the request just meets.
-func (req Request) Limits() Limits { return Limits{req.Bound, req.Tolerance, req.NormLimit} }
+// Limits returns the limits that the request just meets. The bound of a sum says
+// nothing of what an average may be like, so it gives the usual limits instead.
+func (req Request) Limits() Limits {
+	if req.Summed {
+		return Limits{Bound: 8, Tolerance: DefaultTolerance(8)}
+	}
+	return Limits{req.Bound, req.Tolerance, req.NormLimit}
+}
 
 // Admit refuses a plan with a coarser tolerance, or with any other bound or norm limit.
 // A smaller one is not stricter: a bank that clips its updates to it erases its model.
 func (l Limits) Admit(p Plan) error {
 	switch {
+	case p.Summed:
+		// A sum is exact whatever its plan, and a bank sends to one only what its caller gives as whole numbers.
+		return nil
 	case p.Bound != l.Bound:
 		return fmt.Errorf("its bound is %g, not %g", p.Bound, l.Bound)
 	case p.Tolerance > l.Tolerance:

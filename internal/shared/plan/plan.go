@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -63,6 +64,10 @@ type Request struct {
 	// TotalWeight is the sum of the roster's weight caps.
 	TotalWeight uint64 `json:"total_weight"`
 
+	// Summed asks for the exact sum of whole numbers, instead of an average. Every
+	// bank then weighs 1, and it is the planner that sets Bound and Tolerance.
+	Summed bool `json:"summed,omitempty"`
+
 	// The other fields matter only to the compact profile, and may be zero.
 
 	// Quorum is the fewest banks that a round may have, and QuorumWeight the
@@ -79,6 +84,9 @@ type Request struct {
 // ForRoster returns req with the weights that a roster and a quorum call for. It
 // keeps a larger TotalWeight, which leaves room to enrol more banks.
 func (req Request) ForRoster(roster residue.Roster, quorum int) Request {
+	if req.Summed {
+		roster = slices.Repeat(residue.Roster{{Cap: 1}}, len(roster))
+	}
 	req.TotalWeight, req.LargestCap = max(req.TotalWeight, roster.Heaviest()), roster.LargestCap()
 	req.Quorum = max(0, min(quorum, len(roster)))
 	req.QuorumWeight = roster.Lightest(req.Quorum)
@@ -100,12 +108,16 @@ type Plan struct {
 	// a power of two. The compact profile has none.
 	Grid float64 `json:"grid,omitempty"`
 	// ErrorBound holds for every decrypted value of every sum that
-	// Residue.CheckSum accepts, except in fewer than 2^-40 of rounds.
+	// Residue.CheckSum accepts, except in fewer than 2^-40 of rounds. In a summed
+	// plan it holds for a total, before that is rounded to a whole number.
 	ErrorBound float64 `json:"error_bound"`
 }
 
 // New returns the smallest plan that meets req, or explains why there is none.
 func New(req Request) (Plan, error) {
+	if req.Summed {
+		return newSummed(req)
+	}
 	if req.Tolerance == 0 {
 		req.Tolerance = DefaultTolerance(req.Bound)
 	}
@@ -130,6 +142,10 @@ func (req Request) check() error {
 	switch {
 	case req.Profile != Standard && req.Profile != Compact:
 		return fmt.Errorf("unknown profile %q: choose %q or %q", req.Profile, Standard, Compact)
+	case req.Summed && req.Profile != Compact:
+		return errors.New("int64 tensors can be summed exactly only in the compact profile")
+	case req.Summed && req.NormLimit != 0:
+		return errors.New("a summed model takes no norm limit, since a screen would show the key holders each bank's counts")
 	case req.Parameters < 1:
 		return fmt.Errorf("a model needs at least one parameter, not %d", req.Parameters)
 	case !(req.Bound >= minBound && req.Bound <= maxBound):
@@ -174,6 +190,9 @@ func (req Request) float32Error() float64 {
 // errorBound is the largest error of a decrypted value. journal/parameters.md
 // and journal/one-time-keys.md derive the terms.
 func (p Plan) errorBound() float64 {
+	if p.Summed {
+		return p.sumError()
+	}
 	if p.Profile == Standard {
 		return p.standardError()
 	}

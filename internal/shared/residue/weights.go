@@ -88,6 +88,9 @@ func (lit Literal) LeastTotal(banks int) uint64 {
 // lightest quorum: each further bank weighs at least as much as those before it,
 // so it raises the total by more than it raises LeastTotal.
 func (lit Literal) CheckRoster(r Roster, quorum int) error {
+	if lit.MaxCap == 1 && r.LargestCap() > 1 {
+		return fmt.Errorf("every bank weighs 1 in this model, so give a cap of 1 and not %d", r.LargestCap())
+	}
 	if r.Heaviest() > lit.MaxWeight {
 		return fmt.Errorf("the banks' caps add up to more than %d, which could overflow this key's modulus; "+
 			"lower the caps or rotate to a key planned for more", lit.MaxWeight)

@@ -45,10 +45,17 @@ func (s *Shape) check() error {
 	if s.Layout.Parameters() != s.Plan.Parameters {
 		return fmt.Errorf("the plan is for %d parameters, and the layout has %d", s.Plan.Parameters, s.Layout.Parameters())
 	}
+	if s.Layout.Summed() != s.Plan.Summed {
+		return errors.New("int64 tensors need a summed plan, and a summed plan needs int64 tensors")
+	}
 	return nil
 }
 
 func (s *Shape) String() string {
+	if s.Plan.Summed {
+		return fmt.Sprintf("%d whole numbers within ±%.0f, summed exactly, under a key derived from %s",
+			s.Plan.Parameters, s.Plan.Bound, s.BaseKey)
+	}
 	return fmt.Sprintf("%d parameters within ±%g, averaged to within %g, under a key derived from %s", s.Plan.Parameters, s.Plan.Bound, s.Plan.Tolerance, s.BaseKey)
 }
 
@@ -68,7 +75,7 @@ func (s *OrderedShape) Key() Key {
 }
 
 // NewModel asks for another model. It starts with the first model's roster, and
-// with those of its settings that Settings does not change.
+// with those of its settings that Settings does not change. If it is summed, every bank weighs 1.
 type NewModel struct {
 	Name     string    `json:"name"`
 	Shape    Shape     `json:"shape"`
@@ -148,6 +155,9 @@ func (p *Policy) decideNewModel(o *Order) (effect, error) {
 	m.genesis.Members = make([]Member, len(p.Members))
 	for _, member := range p.Members {
 		member.From, member.former = 0, nil
+		if asked.Shape.Plan.Summed {
+			member.Least, member.Cap = 0, min(member.Cap, 1)
+		}
 		m.genesis.Members[member.Index] = member
 	}
 	for r := range p.Revoked {

@@ -10,7 +10,7 @@ import safetensors.numpy
 from sealedsum import _initial, _tensors
 from sealedsum._command import Command, duration, flags, run
 from sealedsum._progress import Progress, reporter
-from sealedsum._records import Aggregate, Arrays, Manifest, Receipt, Status
+from sealedsum._records import Aggregate, Manifest, Receipt, Status
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import Deadline
 from sealedsum.errors import BadRequest, BadUpdate, NotPublished, RoundNotOpen
@@ -46,6 +46,8 @@ class Bank:
         about = run(*self._describe)
         self.name: str = about["bank"]
         self.model: str = about["name"]
+        self.summed: bool = about["summed"]
+        """Whether the model's tensors are int64. Such a model is summed exactly, and not averaged."""
         self.bound: float = about["bound"]
         """The largest magnitude that a value may have."""
         self.error_bound: float = about["error_bound"]
@@ -76,7 +78,7 @@ class Bank:
         tensors: Tensors,
         *,
         round: int,
-        weight: int,
+        weight: int | None = None,
         after: int | None = None,
         clip: bool = False,
         wait: float = 0,
@@ -87,19 +89,25 @@ class Bank:
         raised with the receipt that was missed.
 
         Args:
-            tensors: exactly the tensors of `layout`, in any floating-point type.
+            tensors: exactly the tensors of `layout`, in any floating-point type, or in any integer type
+                if the model is summed.
             round: the open round.
             weight: a whole number from 1 to the bank's cap, such as its number of transactions.
+                In a summed model it is 1, and may be left out.
             after: the round that training started from, or 0 for the initial weights. The bank signs that
                 no later round has published, and `Stale` is raised if one has.
             clip: clip values to the bound, and the L2 norm to any `norm_limit`, and log what
                 changed, instead of raising `BadUpdate` or `RejectedUpdate`.
             wait: seconds to wait for the round to open, or for an outage to end.
         """
+        if weight is None and not self.summed:
+            raise BadUpdate("an average needs the update's weight, such as its number of transactions")
+        weight = 1 if weight is None else weight
         if operator.index(weight) < 1:
             raise BadUpdate(f"the weight must be at least 1, not {weight}")
-        arrays = self._to_layout_of(_checked(round), tensors)
-        if clip:
+        convert = _tensors.to_int64 if self.summed else _tensors.to_float32
+        arrays = convert(self._to_layout_of(_checked(round), tensors))
+        if clip and not self.summed:
             arrays = _tensors.clip(arrays, self.bound, self.name)
         update = safetensors.numpy.save(arrays)
         terms = flags(round=_checked(round), weight=operator.index(weight), after=after)
@@ -155,7 +163,7 @@ class Bank:
         self.error_bound, self.noise = about["error_bound"], about["noise"]
         self.holders, self.norm_limit = about["holders"], about["norm_limit"] or None
 
-    def _to_layout_of(self, round: int, tensors: Tensors) -> Arrays:
+    def _to_layout_of(self, round: int, tensors: Tensors) -> Tensors:
         try:
             return _tensors.to_layout(tensors, self.layout)
         except BadUpdate:  # The round may be one before or after a change of shape.

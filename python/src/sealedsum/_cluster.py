@@ -12,7 +12,7 @@ import safetensors.numpy
 
 from sealedsum import _tensors
 from sealedsum._bank import Bank
-from sealedsum._command import Command, duration, flags
+from sealedsum._command import Command, duration, flags, run
 from sealedsum._tensors import Tensors
 
 
@@ -39,6 +39,12 @@ class LocalCluster:
         """Opens every kit, for one model; by default the first."""
         return [Bank(kit, model=model) for kit in self.kits]
 
+    def add_model(self, name: str, tensors: Tensors) -> None:
+        """Starts another model, as `sealedsum model add` does. Integer tensors are summed exactly."""
+        path = self.dir.parent / "added.safetensors"
+        _save_layout(tensors, path)
+        run("model", "add", *flags(kit=self.operator_kit), name, str(path))
+
     def close(self) -> None:
         self._finalizer()
 
@@ -47,6 +53,14 @@ class LocalCluster:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _save_layout(tensors: Tensors, path: Path) -> None:
+    blank = {
+        name: np.zeros(_tensors.shape(tensor), np.float16 if _tensors.is_floating(tensor) else np.int64)
+        for name, tensor in tensors.items()
+    }
+    safetensors.numpy.save_file(blank, path)
 
 
 def _tear_down(command: Command, folder: Path, owner: int) -> None:
@@ -77,7 +91,8 @@ def local_cluster(
     A round closes when every bank is in, or when its deadline has passed and a quorum is.
 
     Args:
-        base: the shared base. Only its names and shapes are used.
+        base: the shared base. Only its names, shapes and types are used. Integer tensors are summed
+            exactly, with weights of 1 and the planner's bound, whatever the other arguments say.
         banks: how many kits to deal.
         quorum: banks needed to publish a round; by default all of them.
         nodes: how many server processes to start.
@@ -93,9 +108,8 @@ def local_cluster(
             learn a sketch of each update, so the base needs 4,000 values. By default there is no screen.
         initial_digest: `digest_of` the weights from which every bank must start.
     """
-    blank = {name: np.zeros(_tensors.shape(tensor), np.float16) for name, tensor in base.items()}
     folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
-    safetensors.numpy.save_file(blank, folder / "layout.safetensors")
+    _save_layout(base, folder / "layout.safetensors")
     options = flags(
         model=folder / "layout.safetensors",
         banks=banks,

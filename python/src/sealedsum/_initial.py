@@ -44,4 +44,6 @@ def read(path: str | os.PathLike[str], layout: Mapping[str, tuple[int, ...]]) ->
         ) from error
     wanted = trained(layout)
     found = _tensors.find(wanted, tensors, missing=f"is not in {path}")
-    return _tensors.to_layout({name: tensors[own] for name, own in found.items()}, wanted)
+    return _tensors.to_float32(
+        _tensors.to_layout({name: tensors[own] for name, own in found.items()}, wanted)
+    )

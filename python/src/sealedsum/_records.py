@@ -44,17 +44,18 @@ class Manifest:
 
 @dataclass(frozen=True, eq=False)
 class Aggregate:
-    """A round's weighted average, verified and decrypted."""
+    """A round's weighted average in float32, or a summed model's totals in int64, verified and decrypted."""
 
     manifest: Manifest
-    tensors: Arrays = field(repr=False)
+    tensors: Model = field(repr=False)
 
     @property
     def digest(self) -> str:
         """The SHA-256 of the values, by which banks can see that they hold the same bytes."""
         digest = hashlib.sha256()
         for name in sorted(self.tensors):
-            digest.update(self.tensors[name].astype("<f4").tobytes())
+            array = self.tensors[name]
+            digest.update(array.astype(array.dtype.newbyteorder("<")).tobytes())
         return digest.hexdigest()
 
 

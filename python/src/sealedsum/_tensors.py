@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum._records import Arrays
+from sealedsum._records import Arrays, Model
 from sealedsum._waiting import log
 from sealedsum.errors import BadRequest, BadUpdate
 
@@ -47,19 +47,34 @@ def to_float32(tensors: Tensors) -> Arrays:
     arrays = {}
     for name, tensor in tensors.items():
         if not is_floating(tensor):
-            raise BadUpdate(f'tensor "{name}" is not floating-point, so it cannot be averaged: leave it out')
+            raise BadUpdate(
+                f'tensor "{name}" is not floating-point, so it cannot be averaged: leave it out, '
+                "convert it to float32, or send it to a model of int64 tensors, which is summed"
+            )
         arrays[name] = np.asarray(to_numpy(tensor), dtype=np.float32, order="C")
     return arrays
 
 
-def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Arrays:
-    """Returns tensors as float32, or raises `BadUpdate` unless they are exactly those of the layout."""
+def to_int64(tensors: Tensors) -> Model:
+    arrays = {}
+    for name, tensor in tensors.items():
+        array = to_numpy(tensor)
+        if array.dtype.kind not in "biu":
+            raise BadUpdate(f'tensor "{name}" is {array.dtype}, but the model is summed exactly: send int64')
+        if array.dtype == np.uint64 and (array > np.iinfo(np.int64).max).any():
+            raise BadUpdate(f'tensor "{name}" has {array.max()}, which is too large for int64')
+        arrays[name] = np.asarray(array, dtype=np.int64, order="C")
+    return arrays
+
+
+def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Tensors:
+    """Returns tensors under the layout's names, or raises `BadUpdate` unless they are exactly its own."""
     found = find(layout, tensors, missing="of the federation's base is missing: add it")
     if extra := tensors.keys() - set(found.values()):
         raise BadUpdate(f'tensor "{min(extra)}" is not in the federation\'s base: leave it out')
     for name, own in found.items():
         check_shape(own, tensors[own], layout[name])
-    return to_float32({name: tensors[own] for name, own in found.items()})
+    return {name: tensors[own] for name, own in found.items()}
 
 
 def is_learned(name: str, tensor: Any) -> bool:

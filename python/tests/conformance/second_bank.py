@@ -37,7 +37,7 @@ from second_formats import (
 )
 
 Json = Any
-Tensors = Mapping[str, NDArray[np.float32]]
+Tensors = Mapping[str, NDArray[Any]]
 
 KIT_VERSION = 2
 PROTOCOL = "2"
@@ -98,7 +98,7 @@ class Kit:
     def flatten(self, tensors: Tensors) -> NDArray[np.float64]:
         return np.concatenate([tensors[tensor["name"]].ravel() for tensor in self.model]).astype(np.float64)
 
-    def unflatten(self, vector: NDArray[np.float32]) -> Tensors:
+    def unflatten(self, vector: NDArray[Any]) -> Tensors:
         parts = np.split(vector, np.cumsum([math.prod(tensor["shape"]) for tensor in self.model])[:-1])
         return {t["name"]: part.reshape(t["shape"]) for t, part in zip(self.model, parts, strict=True)}
 

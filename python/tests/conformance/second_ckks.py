@@ -174,6 +174,7 @@ class Profile:
         self.key, self.format, self.degree = key, key.format, key.format.degree
         self.bound: float = key.plan["bound"]
         self.scale: float = key.plan["scale"]
+        self.is_summed: bool = key.plan.get("summed", False)
         self.context = key.id + u64(0) + u64(round)
 
     def derive(self, label: bytes, subject: bytes, length: int) -> bytes:
@@ -187,7 +188,7 @@ class Profile:
         parts = padded.reshape(self.format.ciphertexts, -1)
         return [self.format.pack_rows(self.encrypt_one(i, part, sender)) for i, part in enumerate(parts)]
 
-    def decrypt(self, download: bytes, banks: Sequence[Contributor]) -> NDArray[np.float32]:
+    def decrypt(self, download: bytes, banks: Sequence[Contributor]) -> NDArray[np.float32 | np.int64]:
         size = self.format.download_size
         require(self.format.is_within_plan(len(banks), total_weight(banks)), "the sum is outside the plan")
         require(len(download) == size * self.format.ciphertexts, "the download has the wrong length")
@@ -196,6 +197,9 @@ class Profile:
             for i in range(self.format.ciphertexts)
         ]
         values = np.concatenate(parts)[: self.key.plan["parameters"]]
+        if self.is_summed:
+            require(all(bank.weight == 1 for bank in banks), "a bank of a sum does not weigh 1")
+            return np.rint(values * len(banks)).astype(np.int64)
         return np.clip(values, -self.bound, self.bound).astype(np.float32)
 
     def encrypt_one(self, index: int, values: Values, sender: Contributor) -> list[Polynomial]:
@@ -246,7 +250,8 @@ class Compact(Profile):
         return np.array(t, np.float64) * (q / (gain * weight * self.scale * (1 << width)))
 
     def check(self, index: int, values: Values, banks: Sequence[Contributor]) -> Values:
-        require(np.abs(values[-CHECK_SLOTS:]).max() <= self.key.plan["error_bound"], "a check slot is off")
+        limit = self.key.plan["error_bound"] / (total_weight(banks) if self.is_summed else 1)
+        require(np.abs(values[-CHECK_SLOTS:]).max() <= limit, "a check slot is off")
         return values[:-CHECK_SLOTS]
 
 

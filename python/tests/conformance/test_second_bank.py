@@ -44,9 +44,9 @@ class Federation:
         assert done.returncode == 0, done.stdout + done.stderr
         return json.loads(done.stdout)
 
-    def submit(self, update: Tensors, round: int) -> None:
+    def submit(self, update: Tensors, round: int, weight: int = OFFICIAL_WEIGHT) -> None:
         save_file(dict(update), self.folder / "update")
-        self.run(f"submit --kit dev/banks/bank-0001 --round {round} --weight {OFFICIAL_WEIGHT} update")
+        self.run(f"submit --kit dev/banks/bank-0001 --round {round} --weight {weight} update")
 
     def fetch(self, round: int) -> Tensors:
         self.run(f"fetch --kit dev/banks/bank-0001 --round {round} --wait 5m --out average")
@@ -99,6 +99,27 @@ def test_both_clients_get_the_same_average(federation: Federation) -> None:
     assert [notice["revoke"] for notice in bank.notices] == [{"serial": "abc123"}]
 
     check_that_lies_are_noticed(bank, second)
+
+
+def test_both_clients_get_the_same_exact_sum(tmp_path: Path) -> None:
+    federation, random = Federation(tmp_path), np.random.default_rng(0)
+    save_file({name: np.zeros(shape, np.int64) for name, shape in SHAPES.items()}, tmp_path / "model")
+    try:
+        federation.run("dev up --dir dev --banks 2 --quorum 2 --model model")
+        bank = SecondBank(tmp_path / "dev/banks/bank-0002")
+        bound = int(bank.kit.key_to_encrypt(1).plan["bound"])
+        ours, theirs = (
+            {name: random.integers(-bound, bound, shape) for name, shape in SHAPES.items()} for _ in range(2)
+        )
+        bank.submit(ours, 1, 1)
+        federation.submit(theirs, 1, weight=1)
+        totals, manifest = bank.fetch(1)
+        for result in totals, federation.fetch(1):
+            for name in SHAPES:
+                np.testing.assert_array_equal(result[name], ours[name] + theirs[name], strict=True)
+        check_that_lies_are_noticed(bank, manifest)
+    finally:
+        federation.run("dev down --dir dev")
 
 
 def check_that_lies_are_noticed(bank: SecondBank, manifest: Manifest) -> None:
