@@ -3,6 +3,7 @@ package round_test
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -21,7 +22,8 @@ import (
 )
 
 // TestScenarios plays testdata/scenarios. A line is a command of federation.do
-// and, after "->", the answer that it must get; without one, that is "ok".
+// and, after "->", the answer that it must get; without one, that is "ok". The answer
+// "refused: WORDS" is any error with those words. Each script starts by naming its promise.
 func TestScenarios(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/scenarios/*.txt")
 	if len(paths) == 0 {
@@ -33,22 +35,37 @@ func TestScenarios(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			if !strings.HasPrefix(string(script), "# Promise") {
+				t.Error("the script does not start with the promise that it is about")
+			}
 			play(t, string(script))
 		})
 	}
 }
 
 func play(t testing.TB, script string) *federation {
-	f := newFederation(t)
-	for i, line := range strings.Split(script, "\n") {
+	f := newFederation(testGenesis())
+	var promise, paragraph string
+	lines := strings.Split(script, "\n")
+	for i, line := range lines {
+		switch {
+		case strings.HasPrefix(line, "# Promise"):
+			promise = line
+		case strings.HasPrefix(line, "#") && i > 0 && strings.HasPrefix(lines[i-1], "#"):
+			paragraph += "\n" + line
+		case strings.HasPrefix(line, "#"):
+			paragraph = line
+		}
 		line, _, _ = strings.Cut(line, "#")
 		command, want, given := strings.Cut(line, "->")
 		if want = strings.TrimSpace(want); !given {
 			want = "ok"
 		}
 		if words := strings.Fields(command); len(words) > 0 {
-			if got := f.do(words[0], words[1:]); got != want {
-				t.Fatalf("line %d: %s-> %s, want %s", i+1, command, got, want)
+			got := f.do(words[0], words[1:])
+			reason, isRefusal := strings.CutPrefix(want, "refused: ")
+			if got != want && !(isRefusal && strings.HasPrefix(got, "refused: ") && strings.Contains(got, reason)) {
+				t.Fatalf("line %d: %s-> %s, want %s\n%s\n%s", i+1, command, got, want, promise, paragraph)
 			}
 		}
 	}
@@ -80,21 +97,27 @@ type federation struct {
 	claims   map[round.Bank]*round.Claim
 
 	holdings map[round.NodeName]round.Holding
+	spans    []round.Span // of the last upload
+	// following, if not nil, has the only groups whose receipts the node that runs a rule has read.
+	following []int
+	// models has every model's state, of which State is one, and oldView an earlier state of the first.
+	models  map[string]*round.State
+	oldView round.State
 }
 
-func newFederation(t testing.TB) *federation {
-	g := testGenesis()
-	head, err := g.Head()
-	if err != nil {
-		t.Fatal(err)
+func newState(head round.Head, policy round.Policy) *round.State {
+	return &round.State{
+		Head: head, Policy: policy, Rounds: map[round.Number]*round.Round{}, Groups: map[round.GroupID]round.Group{},
+		Receipts: map[round.Number]round.Receipts{}, Reports: map[round.Number]map[round.NodeName]*round.Report{},
+		Complaints: map[round.Number][]*round.Complaint{},
 	}
+}
+
+func newFederation(g round.Genesis) *federation {
 	kits := roundtest.New()
+	first := newState(*must.Get(g.Head()), kits.Policy(g))
 	f := &federation{
-		kits: kits, operator: "olga",
-		State: &round.State{
-			Head: *head, Rounds: map[round.Number]*round.Round{}, Policy: kits.Policy(g),
-			Groups: map[round.GroupID]round.Group{}, Receipts: map[round.Number]round.Receipts{}, Reports: map[round.Number]map[round.NodeName]*round.Report{},
-		},
+		kits: kits, operator: "olga", State: first, models: map[string]*round.State{round.FirstModel: first},
 		keys: map[round.NodeName]ed25519.PrivateKey{}, claims: map[round.Bank]*round.Claim{},
 		holdings: map[round.NodeName]round.Holding{},
 	}
@@ -105,7 +128,7 @@ func newFederation(t testing.TB) *federation {
 }
 
 func (f *federation) do(command string, args []string) string {
-	args = append(args, "", "")
+	args = append(args, "", "", "")
 	bank, node := round.Bank(args[0]), round.NodeName(args[0])
 	number := func(i int) uint64 { n, _ := strconv.ParseUint(args[i], 10, 64); return n }
 	n, duration := round.Number(number(0)), time.Duration(number(0))*time.Second
@@ -117,7 +140,7 @@ func (f *federation) do(command string, args []string) string {
 	case "at": // SECONDS since the newest round opened
 		f.since = duration
 	case "next":
-		return f.apply(f.Next(round.Clock{SinceOpening: f.since}))
+		return f.apply(f.view().Next(round.Clock{Now: time.Now().UTC().Truncate(time.Millisecond), SinceOpening: f.since}))
 	case "open": // ROUND
 		return f.order(round.Instruction{Open: n})
 	case "abandon": // ROUND
@@ -132,18 +155,27 @@ func (f *federation) do(command string, args []string) string {
 		return fmt.Sprint(f.Rounds[n].Placement, " former ", f.Rounds[n].Former)
 	case "upload": // BANK WEIGHT, and then the nodes that ack, if not all
 		f.upload(bank, number(1), strings.Fields(strings.Join(args[2:], " ")))
+	case "first-key": // BANK: its claim names the key that the federation started with
+		f.claims[bank].Key = testKey.ID
 	case "commit": // BANK ROUND
-		return f.apply(f.Commit(round.Number(number(1)), bank, *f.claims[bank]))
+		return f.apply(f.view().Commit(round.Number(number(1)), bank, *f.claims[bank]))
 	case "resend": // BANK ROUND
 		_, err := f.Wants(round.Number(number(1)), f.header(bank, 0), f.claims[bank].Pieces[0].Hash)
 		return answer(err)
-	case "report": // NODE ROUND, and any of: manifest, miscounted, different, unsigned
+	case "report": // NODE ROUND, and any of: manifest, no-signatures, miscounted, different, unsigned, again, or a signer such as a:expired
 		return f.apply(f.Report(f.report(node, round.Number(number(1)), args[2:])), nil)
 	default:
-		return f.administer(command, args)
+		for _, more := range []func(string, []string) string{f.administer, f.sumInGroups, f.checkSignatures, f.holdKeys, f.manageModels} {
+			if answer := more(command, args); answer != noSuchCommand {
+				return answer
+			}
+		}
+		return noSuchCommand
 	}
 	return "ok"
 }
+
+const noSuchCommand = "no such command"
 
 func (f *federation) administer(command string, args []string) string {
 	name, node := args[0], round.NodeName(args[0])
@@ -178,16 +210,14 @@ func (f *federation) administer(command string, args []string) string {
 		return f.order(round.Instruction{Drain: node})
 	case "keep": // NODE
 		return f.order(round.Instruction{Keep: node})
-	case "holds": // NODE: it says that it has all that it should
-		f.holdings[node] = f.holding(node)
+	case "holds": // NODE says that it has all that it should, but for any of: manifests, rotten, unread, files
+		f.holdings[node] = f.holding(node, args[1:])
+	case "needed": // NODE
+		return cmp.Or(f.StillNeeded(node, f.handover(node, nil)), "no")
 	case "remove": // NODE, and then the voters
-		h := round.Handover{Holdings: f.holdings}
-		for _, voter := range args[1:] {
-			h.Voters = append(h.Voters, round.NodeName(voter))
-		}
-		return f.apply(f.kits.Order(f.operator, round.Instruction{Remove: node}, h)(f.State))
+		return f.apply(f.kits.Order(f.operator, round.Instruction{Remove: node}, f.handover(node, args[1:]))(f.State))
 	default:
-		return "no such command"
+		return noSuchCommand
 	}
 	return "ok"
 }
@@ -196,11 +226,36 @@ func (f *federation) order(what round.Instruction) string {
 	return f.apply(f.kits.Order(f.operator, what, round.Handover{})(f.State))
 }
 
-func (f *federation) holding(name round.NodeName) round.Holding {
+func (f *federation) handover(leaving round.NodeName, voters []string) round.Handover {
+	h := round.Handover{Holdings: f.holdings}
+	for _, voter := range voters {
+		h.Voters = append(h.Voters, round.NodeName(voter))
+	}
+	for name, other := range f.models {
+		if r := other.Current(); other != f.State && r != nil && r.Involves(leaving) {
+			h.OtherModels = "it has shards of " + name
+		}
+	}
+	return h
+}
+
+func (f *federation) holding(name round.NodeName, lacks []string) round.Holding {
 	node, _ := f.Node(name)
 	h := round.Holding{Incarnation: node.Incarnation, Finished: map[round.Number]int64{}, ArchivedAmong: f.UsableNodes(), RereadFor: f.LastDrain()}
 	for n, r := range f.Rounds {
 		h.Finished[n] = r.Revision
+	}
+	for _, lack := range lacks {
+		switch lack {
+		case "manifests":
+			h.ArchivedAmong = nil
+		case "rotten":
+			h.Unreadable = 1
+		case "unread":
+			h.RereadFor--
+		case "files":
+			h.Finished = nil
+		}
 	}
 	return h
 }
@@ -215,7 +270,7 @@ func (f *federation) header(bank round.Bank, shard int) round.Header {
 	c := f.claims[bank]
 	return round.Header{
 		Key: c.Key, Round: round.Number(c.Nonce[0]), Bank: bank, Nonce: c.Nonce, Weight: c.Weight,
-		Shard: shard, Span: round.Span{First: shard, Count: 1}, Fingerprint: fingerprintOf(bank, shard),
+		Shard: shard, Span: f.spans[shard], Fingerprint: fingerprintOf(bank, shard),
 	}
 }
 
@@ -225,11 +280,16 @@ func fingerprintOf(bank round.Bank, shard int) residue.Fingerprint {
 
 // upload makes a claim for the newest round. Its nonce remembers which.
 func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
-	claim := &round.Claim{Key: testKey.ID, Nonce: round.Nonce{byte(f.Newest)}, Weight: weight}
+	r := cmp.Or(f.Rounds[f.Newest], &round.Round{Key: testKey, Placement: make([]round.ReplicaSet, 2)})
+	claim := &round.Claim{Key: r.Key.ID, Nonce: round.Nonce{byte(f.Newest)}, Weight: weight}
 	if f.claims[bank] = claim; len(ackers) == 0 {
-		ackers = []string{"a", "b", "c", "d"}
+		for _, node := range f.Nodes {
+			ackers = append(ackers, string(node.Name))
+		}
 	}
-	for shard := range testKey.Residue.Ciphertexts {
+	f.spans = nil
+	for shard := range r.Placement {
+		f.spans = append(f.spans, r.Span(shard))
 		h := f.header(bank, shard)
 		p := round.PieceClaim{Hash: round.HashOf(h.Bytes()), Fingerprint: h.Fingerprint}
 		for _, name := range ackers {
@@ -261,10 +321,14 @@ func (f *federation) report(name round.NodeName, n round.Number, flags []string)
 		}
 		report.Results[shard] = result
 	}
-	if known := f.CurrentReport(n, name); maps.Equal(known.Results, report.Results) {
+	signer := string(name)
+	if strings.Contains(flags[0], ":") {
+		signer = flags[0]
+	}
+	if known := f.CurrentReport(n, name); maps.Equal(known.Results, report.Results) && known.Signature.Value != nil && !slices.Contains(flags, "again") {
 		report.Signature = known.Signature
 	} else if statement, err := f.CheckedStatement(r); err == nil && !slices.Contains(flags, "unsigned") {
-		report.Signature = must.Get(round.Vouch(f.kits.Node(name), statement, report.Results)).Signature
+		report.Signature = must.Get(round.Vouch(f.signer(signer), statement, report.Results)).Signature
 	}
 	return report
 }
@@ -282,6 +346,7 @@ func (f *federation) apply(c *round.Change, err error) string {
 			f.since = 0
 		}
 		f.Head = *c.Head
+		f.HeadRevision++
 	}
 	if f.Policy, err = f.With(c.Orders...); err != nil {
 		return err.Error()
@@ -292,6 +357,8 @@ func (f *federation) apply(c *round.Change, err error) string {
 			what = fmt.Sprint("without ", r.Barred)
 		} else if was != nil && was.Heaviest < r.Heaviest {
 			what = fmt.Sprint("knows of weight ", r.Heaviest)
+		} else if was != nil && len(was.KeySums) < len(r.KeySums) {
+			what = "has its key sums"
 		} else if was != nil && was.Phase == r.Phase {
 			what = "moved"
 		} else if r.Phase == round.Published {
@@ -303,6 +370,10 @@ func (f *federation) apply(c *round.Change, err error) string {
 	}
 	if r := c.Receipt; r != nil {
 		f.AddReceipt(r)
+	}
+	did = append(did, f.applyToGroups(c)...)
+	if c.Complaint != nil {
+		f.Complaints[c.Complaint.Round] = append(f.Complaints[c.Complaint.Round], c.Complaint)
 	}
 	if r := c.Report; r != nil {
 		if f.Reports[r.Round] == nil {
@@ -332,6 +403,8 @@ func answer(err error) string {
 		return fmt.Sprint(refusal.MissingAcks, " ", refusal.From(err).Shards)
 	case strings.Contains(err.Error(), "fingerprint"):
 		return "miscount"
+	case !errors.As(err, new(*refusal.Error)):
+		return "refused: " + strings.ReplaceAll(err.Error(), "\n", "; ")
 	}
 	return string(refusal.From(err).Code)
 }
