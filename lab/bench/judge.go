@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -47,12 +48,15 @@ func Judge(w *workload.Workload, records []*Record) (*Report, error) {
 			return nil, err
 		}
 		m.check()
+		events[0].Terms.Due = append(events[0].Terms.Due, m.due()...)
 		events, report.Rounds = append(events, m.events...), append(report.Rounds, m.measure())
 	}
+	events[0].Terms.Due = slices.Compact(slices.Sorted(slices.Values(events[0].Terms.Due)))
 	promises, err := history.Check(events)
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(report.Applied, promises.Applied)
 	for _, v := range promises.Violations {
 		report.Violations = append(report.Violations, v.Check+": "+v.Detail)
 	}
@@ -139,7 +143,11 @@ func (m *mergedRound) note(format string, args ...any) {
 }
 
 func (m *mergedRound) check() {
-	if excuse := m.excuse(); excuse != "" {
+	excuse := m.excuse()
+	if excuse == "" {
+		m.report.Applied["progress"]++
+	}
+	if excuse != "" {
 		m.note("it did not have to publish or be read: %s", excuse)
 		m.events = append(m.events, history.Event{Op: history.Excuse, Round: m.Number, Note: excuse})
 	} else if m.Opened == 0 {
@@ -154,6 +162,25 @@ func (m *mergedRound) check() {
 		m.checkClose()
 		m.checkSafeguards()
 	}
+}
+
+// due names the checks that must have had something to judge, given how the round went.
+func (m *mergedRound) due() []string {
+	if m.manifest == nil || m.excuse() != "" {
+		return nil
+	}
+	due := append(history.DueOfAnyRound(), "answered")
+	for bank, part := range m.ideal.parts {
+		// A bank that is in the round has played its part, and these end in a refusal.
+		_, in := m.manifest.Digests[m.traffic[bank].Bank]
+		if in && slices.Contains([]workload.Behaviour{workload.Equivocate, workload.Malformed, workload.Impersonate}, part.Behaviour) {
+			due = append(due, "refused")
+		}
+		if in && part.Behaviour == workload.Impersonate {
+			due = append(due, "sealed")
+		}
+	}
+	return due
 }
 
 func (m *mergedRound) excuse() string {
@@ -205,6 +232,7 @@ func (m *mergedRound) checkFairness() {
 	if len(m.w.Faults) > 0 || slices.ContainsFunc(m.ideal.parts, func(p workload.Part) bool { return p.Up == 0 }) {
 		return
 	}
+	m.report.Applied["fairness"]++
 	for bank, t := range m.traffic {
 		if m.isLeftOut(bank) {
 			m.fail("fairness", "%s could have finished after %.1f s and was left out; left_out lists all such banks", t.Bank, m.ideal.finish[bank])
@@ -226,6 +254,7 @@ func (m *mergedRound) checkClose() {
 }
 
 func (m *mergedRound) checkSafeguards() {
+	m.report.Applied["safeguards"]++
 	// A killed node takes its count with it, so this holds only until the first fault.
 	if m.Usage.Fsyncs <= 0 && !slices.ContainsFunc(m.report.Faults, func(s fault.Strike) bool { return s.Round <= m.n }) {
 		m.fail("safeguards", "the nodes report no fsync of a stored file")

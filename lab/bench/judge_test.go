@@ -92,6 +92,11 @@ var forgeries = []struct {
 	{"refused: .* second receipt", func(f forgery) {
 		f.add(history.Submit, func(e *history.Event) { e.Sent = &history.Update{Bank: e.Bank}; e.Receipt = e.Sent })
 	}},
+	{"saved: it checked nothing", func(f forgery) {
+		for i := range f.Events {
+			f.Events[i].Receipt = nil
+		}
+	}},
 	{"sealed: .* without TLS", func(f forgery) { f.add(history.Submit, func(e *history.Event) { e.Op = history.Plaintext }) }},
 	{"safeguards: .* no fsync", func(f forgery) { f.cluster.Usage.Fsyncs = 0 }},
 	{"safeguards: .* shard 0 is on", func(f forgery) { f.cluster.Placement[0][0] = f.cluster.Placement[0][2] }},

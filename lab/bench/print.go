@@ -30,6 +30,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "Nodes: %.1f s of CPU in all, and at most %.0f MB resident in any one.\n", r.NodeCPUS, r.PeakNodeRSSMB)
 	fmt.Fprintf(w, "One bank: %.3f core-seconds to encrypt, %.3f to decrypt.\n", r.EncryptCoreS, r.DecryptCoreS)
+	fmt.Fprintf(w, "Times that each check applied: %v.\n", r.Applied)
 	for _, note := range r.Notes {
 		fmt.Fprintf(w, "Note: %s.\n", note)
 	}

@@ -27,6 +27,8 @@ type Report struct {
 	OK         bool     `json:"ok"`
 	Violations []string `json:"violations"`
 	Notes      []string `json:"notes"`
+	// Applied says, for each check, how often it had something to judge.
+	Applied history.Applied `json:"applied"`
 	// Throttled names the banks that the cluster's status ever named for asking too much.
 	Throttled  []round.Bank `json:"throttled,omitempty"`
 	Generators int          `json:"generators"`
@@ -111,6 +113,7 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 	cluster := records[0].Cluster
 	report := &Report{
 		Name: w.Name, Violations: []string{}, Generators: len(records), Faults: cluster.Faults, Throttled: cluster.Throttled,
+		Applied:       history.Applied{"progress": 0, "fairness": 0, "safeguards": 0},
 		PeakNodeRSSMB: float64(cluster.PeakRSSBytes) / workload.MB, NodeCPUS: cluster.NodeCPUS,
 		Notes: append([]string{"the banks encrypted before the clock started, and each generator decrypted after it stopped"}, cluster.Notes...),
 	}

@@ -26,6 +26,7 @@ func requireSound(t *testing.T, report *history.Report, err error) {
 		t.Fatal(err)
 	}
 	t.Logf("%d rounds, %d abandoned, calls %v, faults %v", report.Rounds, report.Abandoned, report.Calls, report.Faults)
+	t.Log("the checks applied so often:", report.Applied)
 	for _, v := range report.Violations {
 		t.Errorf("%s: %s", v.Check, v.Detail)
 	}

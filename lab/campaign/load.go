@@ -42,7 +42,6 @@ type load struct {
 	scratch  string // a folder for the banks' ciphertexts and records
 	terms    history.Terms
 	deadline time.Duration
-	shards   int
 	second   *load       // plays the second model, if this plays the first and there is one
 	added    *addedModel // set if this plays the second
 
@@ -52,6 +51,7 @@ type load struct {
 	uploadTook atomic.Int64               // the latest upload, in nanoseconds
 	status     atomic.Pointer[api.Status] // the latest answer from any node
 	plaintexts sync.Map                   // the values of each history.Update
+	shards     sync.Map                   // how many each round has, which changes with the nodes that are up
 	newKeys    sync.Map                   // each *ckks.Key that an operator ordered, by its id
 	rotating   sync.Mutex
 	holdUp     atomic.Pointer[holdUp] // set if the next round is to be held up
@@ -116,16 +116,35 @@ func (l *load) findRound(ctx context.Context) error {
 	if status.OpenRound == 0 || status.Receipts > 0 {
 		return fmt.Errorf("a campaign needs rounds that open by themselves, and one open with no receipts yet; the cluster says: %s", status.Why)
 	}
-	info, err := l.Operator.Round(ctx, status.OpenRound)
-	if err != nil {
-		return err
-	}
-	l.terms.First, l.shards = status.OpenRound, len(info.Placement)
+	l.terms.First = status.OpenRound
+	l.terms.Due = l.due()
 	l.status.Store(status)
 	l.current.Store(uint64(l.terms.First))
 	l.uploadTook.Store(int64(l.deadline / 10))
 	l.Add(history.Event{Op: history.Setup, Terms: &l.terms})
 	return nil
+}
+
+// due names the checks that this campaign must come to apply. Some need an upload or an
+// order that the seed draws only now and then, and a very short campaign is let off those.
+func (l *load) due() []string {
+	due := append(history.DueOfAnyRound(), "one-history", "recovers")
+	if l.Duration < 10*l.deadline {
+		return due
+	}
+	due = append(due, "refused", "sealed", "deadline")
+	if l.abandons(l.terms.First) || l.abandons(l.terms.First+1) || l.AbandonOneIn > 0 && l.Duration >= time.Duration(100*l.AbandonOneIn)*l.deadline {
+		due = append(due, "abandoned")
+	}
+	if l.Administer {
+		due = append(due, "revoked", "rotated")
+	}
+	return due
+}
+
+// abandons reports whether the seed has an operator give up round n.
+func (l *load) abandons(n round.Number) bool {
+	return l.AbandonOneIn > 0 && l.draws(n, "abandon").IntN(l.AbandonOneIn) == 0
 }
 
 // draws returns the random numbers for one purpose in one round.
@@ -215,7 +234,15 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 	if random := l.draws(n, "abandon"); held == nil && l.AbandonOneIn > 0 && random.IntN(l.AbandonOneIn) == 0 {
 		turns.Go(func() { (&turn{play: p, random: random}).abandon(ctx) })
 	}
-	_, outcome := l.AwaitManifest(ctx, n)
+	turns.Go(func() {
+		if info, err := l.Operator.Round(over, n); err == nil {
+			l.shards.Store(n, len(info.Placement))
+		}
+	})
+	publication, outcome := l.AwaitManifest(ctx, n)
+	if publication != nil {
+		l.shards.Store(n, len(publication.Manifest.Shards))
+	}
 	return outcome
 }
 

@@ -182,6 +182,9 @@ func (l *load) check() (*history.Report, error) {
 	for outcome, calls := range second.Calls {
 		report.Calls[outcome] += calls
 	}
+	for check, times := range second.Applied {
+		report.Applied[check] += times
+	}
 	for _, v := range second.Violations {
 		v.Detail = "in the second model: " + v.Detail
 		report.Violations = append(report.Violations, v)

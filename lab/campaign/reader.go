@@ -33,11 +33,14 @@ func (l *load) probeNodes(ctx context.Context) {
 	probes.SetLimit(maxProbes)
 	for random := l.draws(0, "probes"); clock.Sleep(ctx, probeEvery); {
 		nodes, current := l.nodeNames(), round.Number(l.current.Load())
-		node, shard, n := nodes[random.IntN(len(nodes))], random.IntN(l.shards), max(l.terms.First, current-round.Number(random.IntN(2)))
+		node, place, n := nodes[random.IntN(len(nodes))], random.Float64(), max(l.terms.First, current-round.Number(random.IntN(2)))
 		if random.IntN(4) == 0 {
 			n = l.terms.First + round.Number(random.Uint64N(uint64(current-l.terms.First+1)))
 		}
-		draw := random.IntN(40)
+		draw, shard := random.IntN(40), 0
+		if shards, known := l.shards.Load(n); known {
+			shard = int(place * float64(shards.(int)))
+		}
 		probes.TryGo(func() error { l.probe(ctx, draw, node, n, shard); return nil })
 	}
 }

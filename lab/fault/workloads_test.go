@@ -74,6 +74,7 @@ func TestAFaultThatDoesNotFireFailsTheRun(t *testing.T) {
 type benchReport struct {
 	OK         bool
 	Violations []string
+	Applied    map[string]int
 	Error      struct{ Message string }
 	Rounds     []struct{ Published bool }
 	Faults     []fault.Strike

@@ -5,16 +5,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// checks has one check for each promise, in the order of docs/guarantees.md.
+// checks has one check for each promise, in the order of docs/guarantees.md. Each returns how
+// often it applied: the number of answers, banks or rounds that could have shown the promise broken.
 var checks = []struct {
 	name string
-	run  func(*record, complain)
+	run  func(*record, complain) (applied int)
 }{
 	{"saved", checkSaved},
 	{"exactly-once", checkExactlyOnce},
@@ -54,6 +56,8 @@ type Report struct {
 	Abandoned  int         `json:"abandoned"`
 	Receipts   int         `json:"receipts"`
 	MaxError   float64     `json:"max_error"`
+	// Applied says, for each check, how often it had something to judge.
+	Applied Applied `json:"applied"`
 	// Calls counts by outcome, and Faults by action.
 	Calls  map[Outcome]int `json:"calls"`
 	Faults map[string]int  `json:"faults"`
@@ -69,7 +73,7 @@ func Check(events []Event) (*Report, error) {
 	report := r.tally()
 	for _, check := range checks {
 		count := 0
-		check.run(r, func(format string, args ...any) {
+		report.Applied[check.name] = check.run(r, func(format string, args ...any) {
 			if count++; count <= maxViolations {
 				report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf(format, args...)})
 			}
@@ -78,8 +82,29 @@ func Check(events []Event) (*Report, error) {
 			report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf("and %d more", count-maxViolations)})
 		}
 	}
+	for _, name := range r.Due {
+		if report.Applied[name] == 0 {
+			report.Violations = append(report.Violations, Violation{name, "it checked nothing, in a run that was meant to show it"})
+		}
+	}
 	report.OK = len(report.Violations) == 0
 	return report, nil
+}
+
+// Applied counts by the names of checks.
+type Applied map[string]int
+
+func (a Applied) String() string {
+	var counts []string
+	for _, name := range slices.Sorted(maps.Keys(a)) {
+		counts = append(counts, fmt.Sprint(name, " ", a[name]))
+	}
+	return strings.Join(counts, ", ")
+}
+
+// DueOfAnyRound returns the checks that apply in every run that publishes a round and reads it.
+func DueOfAnyRound() []string {
+	return []string{"saved", "exactly-once", "same-banks", "immutable", "reads-in-order", "accurate", "quorum", "readable"}
 }
 
 // record is a record's events, indexed.
@@ -162,7 +187,7 @@ func (r *record) isBefore(a *Event, b Event) bool {
 }
 
 func (r *record) tally() *Report {
-	report := &Report{Violations: []Violation{}, Calls: map[Outcome]int{}, Faults: map[string]int{}}
+	report := &Report{Violations: []Violation{}, Applied: Applied{}, Calls: map[Outcome]int{}, Faults: map[string]int{}}
 	for _, n := range r.published() {
 		report.Rounds++
 		report.Receipts += len(n.manifest.Banks)

@@ -65,7 +65,8 @@ func (s story) brokenChecks(t *testing.T) (names []string) {
 	var file bytes.Buffer
 	out := json.NewEncoder(&file)
 	_, loadTest := s["load test"]
-	out.Encode(Event{Op: Setup, Terms: &Terms{LoadTest: loadTest, Quorum: 2, Banks: 3, Deadline: clockSlack + 30, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
+	due := append(DueOfAnyRound(), "refused", "sealed")
+	out.Encode(Event{Op: Setup, Terms: &Terms{Due: due, LoadTest: loadTest, Quorum: 2, Banks: 3, Deadline: clockSlack + 30, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
 	for _, e := range s {
 		out.Encode(e)
 	}
@@ -109,9 +110,8 @@ func TestSoundRecordsPass(t *testing.T) {
 			s["birch 2"].Outcome, s["birch 2"].Receipt = refusal.Forbidden, nil
 			s.revoke("birch", 63)
 		},
-		"a reader asks for one shard too many": func(s story) { s["shard"].Outcome, s["shard"].Shard = refusal.BadRequest, 2 },
-		"the key changes between two rounds":   func(s story) { s.rotate(30, 2); s["fetch 2"].Contents.Key = newKey },
-		"an old aggregate expires":             func(s story) { s["shard"].Outcome = refusal.Expired; s.move("shard", 80, 81) },
+		"the key changes between two rounds": func(s story) { s.rotate(30, 2); s["fetch 2"].Contents.Key = newKey },
+		"an old aggregate expires":           func(s story) { s["shard"].Outcome = refusal.Expired; s.move("shard", 80, 81) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := soundStory()
@@ -192,6 +192,9 @@ var badRecords = []struct {
 	{"rotated", "an open round changes its key", func(s story) { s.rotate(67, 3); s["fetch 2"].Contents.Key = newKey }},
 	{"recovers", "nothing publishes in the calm", func(s story) { s.move("calm", 76, 100) }},
 	{"recovers", "a node stays away", func(s story) { s["latest 2"].Outcome = Unknown }},
+	{"readable", "a reader asks for one shard too many", func(s story) { s["shard"].Outcome, s["shard"].Shard = refusal.BadRequest, 2 }},
+	{"sealed", "no bank that pried was ever answered", func(s story) { s["pry"].Outcome = Unknown }},
+	{"refused", "no upload was late or repeated", func(s story) { delete(s, "again"); delete(s, "late"); delete(s, "again 3") }},
 	{"recovers", "there is no calm", func(s story) { delete(s, "calm") }},
 	{"recovers", "a node crashes", func(s story) { s["fault"].Op = Exit }},
 	{"recovers", "a vote never moves", func(s story) { s["fault"].Op = Stall }},

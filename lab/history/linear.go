@@ -48,10 +48,13 @@ type bounds struct{ atLeast, atMost round.Number }
 
 // checkReadsInOrder requires that all readers together saw one number, the
 // latest published round, which never went down.
-func checkReadsInOrder(r *record, complain complain) {
+func checkReadsInOrder(r *record, complain complain) (applied int) {
 	byClock := map[int][]Event{}
 	for _, e := range r.events {
 		byClock[e.Clock] = append(byClock[e.Clock], e)
+		if e.showsPublished() || e.Outcome == refusal.NotPublished {
+			applied++
+		}
 	}
 	for _, events := range byClock {
 		orderReads(events, 0, complain)
@@ -59,6 +62,7 @@ func checkReadsInOrder(r *record, complain complain) {
 	if len(byClock) > 1 {
 		orderReads(r.events, r.Skew, complain)
 	}
+	return applied
 }
 
 func orderReads(events []Event, skew time.Duration, complain complain) {
@@ -123,12 +127,14 @@ type answer struct {
 // checkOneHistory requires that each round's answers, from whichever nodes, could
 // have come from one machine that never failed: a receipt only while the round
 // is open and the bank has none, and a manifest of exactly those receipts.
-func checkOneHistory(r *record, complain complain) {
+func checkOneHistory(r *record, complain complain) (applied int) {
 	if r.LoadTest {
-		return // the search would never end among hundreds of concurrent uploads
+		return 0 // the search would never end among hundreds of concurrent uploads
 	}
 	for _, n := range r.rounds {
-		result := n.answers().check(porcupine.Model{
+		answers := n.answers()
+		applied += len(answers)
+		result := answers.check(porcupine.Model{
 			Init: func() any { return roundState{receipts: map[round.Bank]Update{}} },
 			Step: func(state, a, _ any) (bool, any) { return n.step(state.(roundState), a.(answer)) },
 			Equal: func(a, b any) bool {
@@ -139,6 +145,7 @@ func checkOneHistory(r *record, complain complain) {
 			complain("no order of the answers about round %d obeys the rules: the search ended in %q", n.number, result)
 		}
 	}
+	return applied
 }
 
 func (n *roundRecord) answers() timeline[answer] {

@@ -23,7 +23,7 @@ func withRevocations(events []Event) []Event {
 
 // checkRevoked requires that no update counts which a bank first sent after its
 // revocation. That an earlier receipt stands is the concern of checkSaved.
-func checkRevoked(r *record, complain complain) {
+func checkRevoked(r *record, complain complain) (applied int) {
 	for _, order := range only(r.events, Revoke) {
 		if order.Outcome != OK && order.Outcome != Unknown {
 			complain("%s: %s", order, order.Note)
@@ -34,17 +34,22 @@ func checkRevoked(r *record, complain complain) {
 			submits := only(n.events, Submit)
 			for _, e := range submits {
 				inTime := func(try Event) bool { return *try.Sent == *e.Sent && try.Start < order.End }
-				if e.Sent.Bank == order.Bank && n.tookEffect(*e.Sent) && !slices.ContainsFunc(submits, inTime) {
+				if e.Sent.Bank != order.Bank || slices.ContainsFunc(submits, inTime) {
+					continue
+				}
+				applied++
+				if n.tookEffect(*e.Sent) {
 					complain("the %s counted after the %s", e, order)
 				}
 			}
 		}
 	}
+	return applied
 }
 
 // checkRotated requires that an order names the next round, and that its key is
 // used from then until a later order, and in no round that was open before.
-func checkRotated(r *record, complain complain) {
+func checkRotated(r *record, complain complain) (applied int) {
 	orders := only(r.events, Rotate)
 	for _, order := range orders {
 		if order.Outcome != OK && order.Outcome != Unknown {
@@ -66,8 +71,12 @@ func checkRotated(r *record, complain complain) {
 				complain("round %d has an older key than that of the %s", n.number, order)
 			}
 		}
+		if first >= 0 {
+			applied++
+		}
 		if first >= 0 && slices.ContainsFunc(only(n.events, Submit, OK), func(e Event) bool { return e.End < orders[first].Start }) {
 			complain("round %d was open before its key was ordered", n.number)
 		}
 	}
+	return applied
 }

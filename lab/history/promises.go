@@ -12,12 +12,15 @@ import (
 // checkSaved holds the cluster to every receipt. The recorded banks never send
 // a receipted update again, so if a receipt came before enough copies were
 // durable, a lost disk or a power cut leaves its round unpublished or without it.
-func checkSaved(r *record, complain complain) {
+func checkSaved(r *record, complain complain) (applied int) {
 	for _, n := range r.rounds {
 		waived := n.isAbandoned() || (n.excused && n.manifest == nil)
 		for _, e := range only(n.events, Submit, OK, refusal.Duplicate) {
+			if e.Receipt == nil || waived {
+				continue // the concern of checkRefused, or of checkAbandoned
+			}
+			applied++
 			switch {
-			case e.Receipt == nil || waived: // the concern of checkRefused, or of checkAbandoned
 			case n.manifest == nil:
 				complain("the %s has a receipt, but the round never published", e)
 			case !n.listed[*e.Receipt] || n.manifest.Digests[e.Receipt.Bank] != e.Digest:
@@ -25,18 +28,20 @@ func checkSaved(r *record, complain complain) {
 			}
 		}
 	}
+	return applied
 }
 
 // checkExactlyOnce compares the fingerprint of each published sum with the
 // weighted sum of the fingerprints of its banks' updates. Unlike a tolerance,
 // this sees the lightest bank missing, halved or doubled in any shard.
-func checkExactlyOnce(r *record, complain complain) {
+func checkExactlyOnce(r *record, complain complain) (applied int) {
 	for _, n := range r.published() {
 		var want residue.Fingerprint
 		for _, u := range n.manifest.Banks {
 			want = r.params.AddScaled(want, u.Fingerprint, u.Weight)
 		}
 		for _, e := range only(n.events, Audit, OK, refusal.VerificationFailed) {
+			applied++
 			if e.Outcome != OK {
 				complain("%s: %s", e, e.Note)
 			} else if e.Sum != want {
@@ -47,12 +52,13 @@ func checkExactlyOnce(r *record, complain complain) {
 			complain("the sum of round %d could never be audited", n.number)
 		}
 	}
+	return applied
 }
 
 // checkSameBanks holds a manifest to what the banks really sent: each bank at
 // most once, with its own weight and ciphertext. That every shard covers just
 // these follows from checkExactlyOnce.
-func checkSameBanks(r *record, complain complain) {
+func checkSameBanks(r *record, complain complain) (applied int) {
 	for _, n := range r.published() {
 		var total uint64
 		listed, sent := map[round.Bank]bool{}, map[Update]bool{}
@@ -60,6 +66,7 @@ func checkSameBanks(r *record, complain complain) {
 			sent[*e.Sent] = true
 		}
 		for _, u := range n.manifest.Banks {
+			applied++
 			if listed[u.Bank] {
 				complain("round %d lists %s twice", n.number, u.Bank)
 			}
@@ -72,11 +79,12 @@ func checkSameBanks(r *record, complain complain) {
 			complain("the weights of round %d add up to %d, not %d", n.number, total, n.manifest.TotalWeight)
 		}
 	}
+	return applied
 }
 
 // checkImmutable requires the same bytes of every read of a round, an unbroken
 // chain of manifests, and that nothing goes away before its time.
-func checkImmutable(r *record, complain complain) {
+func checkImmutable(r *record, complain complain) (applied int) {
 	var previous *roundRecord
 	for _, n := range r.published() {
 		if m := n.manifest; previous != nil && (m.Previous != previous.number || m.PreviousManifest != previous.hash) {
@@ -84,6 +92,9 @@ func checkImmutable(r *record, complain complain) {
 		}
 		previous = n
 		for _, e := range n.events {
+			if e.Outcome == OK && e.Hash != (round.Hash{}) {
+				applied++
+			}
 			switch {
 			case e.Outcome == refusal.Expired && (e.Op == Manifest || !r.mayHaveExpired(e)):
 				complain("%s, which is too soon", e)
@@ -95,6 +106,7 @@ func checkImmutable(r *record, complain complain) {
 			}
 		}
 	}
+	return applied
 }
 
 // mayHaveExpired reports whether enough later rounds can have published before
@@ -110,26 +122,28 @@ func (r *record) mayHaveExpired(e Event) bool {
 }
 
 // checkAccurate requires that every round was decrypted, and never badly.
-func checkAccurate(r *record, complain complain) {
+func checkAccurate(r *record, complain complain) (applied int) {
 	for _, n := range r.published() {
 		if len(only(n.events, Fetch, OK)) == 0 && !n.excused {
 			complain("round %d could never be fetched", n.number)
 		}
 	}
 	for _, e := range only(r.events, Fetch, OK, refusal.VerificationFailed) {
+		applied++
 		if e.Outcome != OK {
 			complain("%s: %s", e, e.Note)
 		} else if !(e.MaxError <= r.Tolerance) {
 			complain("the %s is off by %g", e, e.MaxError)
 		}
 	}
+	return applied
 }
 
 // checkRefused requires that an upload which began after the bank had a receipt,
 // or after the round was known to be closed, was not accepted; that a sound upload
 // is refused for no other reason; and that each attack got its refusal.
 // checkOneHistory covers the races.
-func checkRefused(r *record, complain complain) {
+func checkRefused(r *record, complain complain) (applied int) {
 	for _, n := range r.rounds {
 		opened, closed := First(n.events, isOpening), First(n.events, Event.ShowsClosed)
 		receipts, abandoned := map[round.Bank]*Event{}, n.isAbandoned()
@@ -139,7 +153,11 @@ func checkRefused(r *record, complain complain) {
 			}
 		}
 		for _, e := range only(n.events, Submit) {
-			switch receipt := receipts[e.Sent.Bank]; {
+			receipt := receipts[e.Sent.Bank]
+			if e.Outcome != Unknown && (e.Outcome != OK || r.isBefore(closed, e) || r.isBefore(receipt, e)) {
+				applied++
+			}
+			switch {
 			case !slices.Contains([]Outcome{OK, Unknown, refusal.Duplicate, refusal.RoundClosed, refusal.RoundNotOpen}, e.Outcome):
 				complain("the %s was sound, but: %s", e, e.Note)
 			case e.Outcome == refusal.RoundNotOpen && r.isBefore(opened, e):
@@ -156,16 +174,21 @@ func checkRefused(r *record, complain complain) {
 			}
 		}
 		for _, e := range only(n.events, Attack) {
-			if e.Outcome != Unknown && !slices.Contains(e.Want, e.Outcome) {
+			if e.Outcome == Unknown {
+				continue
+			}
+			applied++
+			if !slices.Contains(e.Want, e.Outcome) {
 				complain("the %s was %s, which must get one of %v. %s", e, e.What, e.Want, e.Note)
 			}
 		}
 	}
+	return applied
 }
 
 // checkAnswered requires that, in a load test's published round, every bank got a
 // final answer to each of its calls, and the aggregate.
-func checkAnswered(r *record, complain complain) {
+func checkAnswered(r *record, complain complain) (applied int) {
 	for _, n := range r.published() {
 		if !r.LoadTest || n.excused {
 			continue
@@ -175,15 +198,17 @@ func checkAnswered(r *record, complain complain) {
 				complain("the %s got no answer: %s", e, e.Note)
 			}
 		}
+		applied += r.Banks
 		if readers := len(only(n.events, Download, OK)); readers != r.Banks {
 			complain("%d of %d banks got the aggregate of round %d", readers, r.Banks, n.number)
 		}
 	}
+	return applied
 }
 
 // checkQuorum requires a quorum of banks in every round that anyone saw any
 // part of.
-func checkQuorum(r *record, complain complain) {
+func checkQuorum(r *record, complain complain) (applied int) {
 	for _, n := range r.rounds {
 		if i := slices.IndexFunc(n.events, Event.showsPublished); i >= 0 && n.manifest == nil {
 			complain("the %s, but the round has no manifest", n.events[i])
@@ -191,6 +216,7 @@ func checkQuorum(r *record, complain complain) {
 			complain("round %d published with %d banks and a quorum of %d, and the quorum is %d", n.number, len(n.manifest.Banks), n.manifest.Quorum, r.Quorum)
 		}
 	}
+	return len(r.published())
 }
 
 // clockSlack allows for clocks that round their time, or run at slightly different rates.
@@ -198,7 +224,7 @@ const clockSlack = 50 * time.Millisecond
 
 // checkDeadline requires that a round which lacks a bank stayed open until its
 // deadline. It goes by the recorder's clock alone, since a node could lie about its own.
-func checkDeadline(r *record, complain complain) {
+func checkDeadline(r *record, complain complain) (applied int) {
 	for i, n := range r.rounds {
 		if n.manifest == nil || len(n.manifest.Banks) >= r.Banks-r.revokedAndAbsent(n) {
 			continue
@@ -211,10 +237,15 @@ func checkDeadline(r *record, complain complain) {
 			at, ok := r.rounds[i-1].lastAnswer(refusal.NotPublished)
 			unopenedAt, known = max(unopenedAt, at), known || ok
 		}
-		if closed := First(n.events, Event.ShowsClosed); known && closed.End+r.Skew+clockSlack < unopenedAt+r.Deadline {
+		if !known {
+			continue
+		}
+		applied++
+		if closed := First(n.events, Event.ShowsClosed); closed.End+r.Skew+clockSlack < unopenedAt+r.Deadline {
 			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s", n.number, unopenedAt.Seconds(), closed)
 		}
 	}
+	return applied
 }
 
 // lastAnswer returns when the last call began that had the outcome.
@@ -242,25 +273,33 @@ func (r *record) revokedAndAbsent(n *roundRecord) int {
 // checkSealed requires that no bank, which holds the key, got a piece or an
 // unshrunk sum, and that every answer came over TLS.
 // That no server holds the key cannot be seen from outside.
-func checkSealed(r *record, complain complain) {
+func checkSealed(r *record, complain complain) (applied int) {
 	for _, e := range only(r.events, Pry) {
-		if e.Outcome != refusal.Forbidden && e.Outcome != Unknown {
+		if e.Outcome == Unknown {
+			continue
+		}
+		applied++
+		if e.Outcome != refusal.Forbidden {
 			complain("%s, where it should be forbidden", e)
 		}
 	}
 	for _, e := range only(r.events, Plaintext) {
 		complain("%s was answered without TLS 1.3 at %s", e.Bank, e.Note)
 	}
+	return applied
 }
 
 // checkAbandoned requires that only an operator's order ends a round unpublished,
 // that such a round never publishes, and that the order is refused only for a
 // round that had published or not opened.
-func checkAbandoned(r *record, complain complain) {
+func checkAbandoned(r *record, complain complain) (applied int) {
 	for _, n := range r.rounds {
 		for _, e := range n.events {
 			ordered := func(order Event) bool { return order.Start < e.End }
 			opened := func(submit Event) bool { return submit.End < e.Start }
+			if e.showsAbandoned() || e.Op == Abandon && e.Outcome != Unknown {
+				applied++
+			}
 			switch {
 			case e.showsAbandoned() && n.manifest != nil:
 				complain("the %s, but the round published", e)
@@ -271,32 +310,32 @@ func checkAbandoned(r *record, complain complain) {
 			}
 		}
 	}
+	return applied
 }
 
 // checkReadable requires that a read is refused only for the state of its round.
 // Anything else, such as a manifest whose signature fails, is a wrong answer.
-func checkReadable(r *record, complain complain) {
+func checkReadable(r *record, complain complain) (applied int) {
 	for _, op := range []Op{Latest, Manifest, Shard, Download, Fetch, Audit} {
 		sound := []Outcome{OK, Unknown, refusal.NotPublished}
 		if op != Latest {
 			sound = append(sound, refusal.Abandoned, refusal.Expired)
 		}
 		for _, e := range only(r.events, op) {
-			if !slices.Contains(sound, e.Outcome) && !(op == Shard && e.Outcome == refusal.BadRequest && !r.hasShard(e.Round, e.Shard)) {
+			if e.Outcome != Unknown {
+				applied++
+			}
+			if !slices.Contains(sound, e.Outcome) {
 				complain("%s: %s", e, e.Note)
 			}
 		}
 	}
-}
-
-// hasShard reports whether a manifest lists the shard. Their number follows that of the nodes.
-func (r *record) hasShard(number round.Number, shard int) bool {
-	return slices.ContainsFunc(r.published(), func(n *roundRecord) bool { return n.number == number && shard < len(n.manifest.Shards) })
+	return applied
 }
 
 // checkRecovers requires that a round published in every calm, that each node
 // named by the calm then served it, and that no node gave up by itself.
-func checkRecovers(r *record, complain complain) {
+func checkRecovers(r *record, complain complain) (applied int) {
 	calms := only(r.events, Calm)
 	if len(calms) == 0 && !r.LoadTest {
 		complain("the record has no calm, so it cannot show that the cluster recovers")
@@ -332,4 +371,5 @@ func checkRecovers(r *record, complain complain) {
 	for _, e := range only(r.events, Exit) {
 		complain("%v ended by itself before %.0f s: %s", e.Nodes, e.End.Seconds(), e.Note)
 	}
+	return len(calms)
 }

@@ -111,6 +111,8 @@ type Terms struct {
 	Retained int `json:"retained"`
 	// Skew is by how much the clocks of the recording machines may disagree.
 	Skew time.Duration `json:"skew_ns,omitempty"`
+	// Due names the checks that the run is meant to show. One that never applies fails.
+	Due []string `json:"due,omitempty"`
 	// LoadTest says that the banks wait for every answer and never hang up, and
 	// that the run has no calm.
 	LoadTest bool `json:"load_test,omitempty"`

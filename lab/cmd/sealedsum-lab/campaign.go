@@ -115,7 +115,7 @@ func checkRecord(_ *cobra.Command, args []string) error {
 func printVerdict(report *history.Report) error {
 	text := func(w io.Writer) {
 		fmt.Fprintf(w, "%d rounds, %d more abandoned, %d receipts, largest error %.1e\n", report.Rounds, report.Abandoned, report.Receipts, report.MaxError)
-		fmt.Fprintf(w, "calls:  %v\nfaults: %v\n", report.Calls, report.Faults)
+		fmt.Fprintf(w, "calls:  %v\nfaults: %v\nchecks: %v\n", report.Calls, report.Faults, report.Applied)
 		for _, v := range report.Violations {
 			fmt.Fprintf(w, "%s: %s\n", v.Check, v.Detail)
 		}
