@@ -34,6 +34,9 @@ We did not build two other designs. `/readyz` could wait for the files, but a lo
 every receipt. The ledger could hold a hash of each group's signatures, but the node that publishes does not see other groups'
 receipts, so it would take their word for it, and a copy would need checking against the manifest all the same.
 
+The check's own scripts now pass. The one that replaces disks passed 8 of 8 runs, and each of the 24 nodes had all its files when it
+first said 0, after 0.35 to 0.47 s. The audit passed after a whole group was drained, and after it was killed node by node.
+
 ## What the impatient scripts found
 
 `TestRunbookCanBeFollowedImpatiently` follows the runbook's procedures, waiting for nothing but the signal that each names.

@@ -45,7 +45,8 @@ func (w *world) destroy(node string) {
 func (w *world) untilRetired(n round.Number) {
 	w.Helper()
 	w.until("the round has retired", func(s *api.Status) bool {
-		return slices.ContainsFunc(s.Rounds, func(r api.RoundSummary) bool { return r.Round == n && r.Phase == round.Retired })
+		isRetired := func(r api.RoundSummary) bool { return r.Round == n && r.Phase == round.Retired }
+		return slices.ContainsFunc(s.Rounds, isRetired)
 	})
 }
 
@@ -83,7 +84,8 @@ func (w *world) addModel() {
 	w.must(os.WriteFile(path, slices.Concat([]byte{byte(len(header)), 7: 0}, []byte(header), make([]byte, 4000)), 0o600))
 	w.operate("model", "add", "cards", path)
 	for bank := range w.banks {
-		w.command("sealedsum", "submit", "--kit", w.cluster.BankKit(bank), "--model=cards", "--round=1", "--weight=100", path)
+		kit := w.cluster.BankKit(bank)
+		w.command("sealedsum", "submit", "--kit", kit, "--model=cards", "--round=1", "--weight=100", path)
 	}
 	w.poll("the added model's round has retired", func() bool {
 		return strings.Contains(w.operate("status", "--model=cards", "--json"), `"phase":"retired"`)

@@ -65,10 +65,11 @@ var procedures = map[string]procedure{
 			w.must(w.cluster.Start(w.ctx, node.Name))
 		}
 	}},
-	"start all": {alerts: "NoMetrics LedgerUnavailable RoundNotPublishing PiecesLacking LedgerLarge", nodes: 3, follow: func(w *world) {
-		w.must(w.cluster.Kill())
-		w.must(w.cluster.Launch())
-	}},
+	"start all": {alerts: "NoMetrics LedgerUnavailable RoundNotPublishing PiecesLacking LedgerLarge",
+		nodes: 3, follow: func(w *world) {
+			w.must(w.cluster.Kill())
+			w.must(w.cluster.Launch())
+		}},
 	"override": {alerts: "LedgerUnavailable", nodes: 3, follow: func(w *world) {
 		w.untilSafeToRemoveADisk() // so that node-3 is not the only one to have something
 		w.must(w.cluster.Kill())
@@ -87,23 +88,25 @@ var procedures = map[string]procedure{
 			w.must(w.cluster.Start(w.ctx, node.Name))
 		}
 	}},
-	"renew each certificate": {alerts: "CertificateExpiring MemberCertificateExpiring", nodes: 3, follow: func(w *world) {
-		kits := []string{w.cluster.OperatorKit(), w.cluster.BankKit(0), w.cluster.BankKit(3)}
-		for _, node := range w.cluster.Nodes() {
-			kits = append(kits, node.Dir)
-		}
-		for _, kit := range kits {
-			dir := w.TempDir()
-			request, renewed := filepath.Join(dir, "request"), filepath.Join(dir, "renewed")
-			w.command("sealedsum", "cert", "request", "--kit", kit, "--out", request)
-			w.command("sealedsum", "cert", "sign", "--authority", w.cluster.AuthorityDir(),
-				"--renews", filepath.Join(kit, "cert.pem"), "--out", renewed, request)
-			w.command("sealedsum", "cert", "install", "--kit", kit, renewed)
-		}
-	}},
-	"abandon the round": {alerts: "RoundDelayed RoundMiscounted PiecesLacking", nodes: 3, abandons: true, follow: func(w *world) {
-		w.operate("round", "abandon", "--round=3", "--reason=the runbook says so")
-	}},
+	"renew each certificate": {alerts: "CertificateExpiring MemberCertificateExpiring",
+		nodes: 3, follow: func(w *world) {
+			kits := []string{w.cluster.OperatorKit(), w.cluster.BankKit(0), w.cluster.BankKit(3)}
+			for _, node := range w.cluster.Nodes() {
+				kits = append(kits, node.Dir)
+			}
+			for _, kit := range kits {
+				dir := w.TempDir()
+				request, renewed := filepath.Join(dir, "request"), filepath.Join(dir, "renewed")
+				w.command("sealedsum", "cert", "request", "--kit", kit, "--out", request)
+				w.command("sealedsum", "cert", "sign", "--authority", w.cluster.AuthorityDir(),
+					"--renews", filepath.Join(kit, "cert.pem"), "--out", renewed, request)
+				w.command("sealedsum", "cert", "install", "--kit", kit, renewed)
+			}
+		}},
+	"abandon the round": {alerts: "RoundDelayed RoundMiscounted PiecesLacking",
+		nodes: 3, abandons: true, follow: func(w *world) {
+			w.operate("round", "abandon", "--round=3", "--reason=the runbook says so")
+		}},
 	"revoke a node": {alerts: "LedgerTampered", nodes: 4, abandons: true, follow: func(w *world) {
 		w.operate("revoke", "--node=node-2")
 		w.destroy("node-2")

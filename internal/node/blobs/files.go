@@ -110,7 +110,7 @@ func (s *Store) Put(f File, data []byte) error {
 	// deleteUnneeded spares a folder while a write that has begun is under way, and a write
 	// that begins later ends here. Otherwise the write would fail, as if the disk had.
 	if isUnneeded(s.state(), f) {
-		err := refusal.New(refusal.Unavailable, "round %d has no more use for this file; ask again how it stands", f.Round)
+		err := refusal.New(refusal.Unavailable, "round %d needs this file no more; ask how it stands", f.Round)
 		s.inventory.endWrite(f, began, err)
 		return err
 	}

@@ -14,7 +14,7 @@ func judgeDisks(state *round.State, nodes []api.NodeStatus) *api.Disks {
 	for _, node := range nodes {
 		switch h := node.Health; {
 		case h == nil:
-			return &api.Disks{Why: fmt.Sprintf("%s does not answer; start it, or drain it if it has gone for good", node.Name)}
+			return &api.Disks{Why: fmt.Sprintf("%s does not answer; start it or drain it", node.Name)}
 		case h.Problem != "":
 			return &api.Disks{Why: fmt.Sprintf("%s is not fit: %s", node.Name, h.Problem)}
 		case node.Down || h.Revision < state.HeadRevision:
