@@ -20,13 +20,18 @@ BANKS, ROUNDS = 3, 3
 def start_cluster() -> sealedsum.LocalCluster:
     """The federation's layout has the base alone, so each bank keeps its head."""
     base = {name: tensor for name, tensor in task.initial_state().items() if name.startswith("base.")}
-    return sealedsum.local_cluster(base, banks=BANKS, bound=2)
+    cluster = sealedsum.local_cluster(base, banks=BANKS, bound=2)
+    cluster.add_model("statistics", sealedsum.Statistics.layout())  # for the banks' metrics
+    return cluster
 
 
-def make_recipe(cluster: sealedsum.LocalCluster, **options: Any) -> SealedSumRecipe:
+def make_recipe(
+    cluster: sealedsum.LocalCluster, statistics: str | None = "statistics", **options: Any
+) -> SealedSumRecipe:
     return SealedSumRecipe(
         initial="task:initial_state",
         kit=str(cluster.kits[0].with_name("{site}")),
+        statistics=statistics,
         min_clients=BANKS,
         num_rounds=ROUNDS,
         train_script=str(Path(__file__).with_name("client.py")),

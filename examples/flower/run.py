@@ -24,7 +24,9 @@ HOST = "127.0.0.1"
 def start_cluster() -> sealedsum.LocalCluster:
     """The federation's layout has the base alone, so each bank keeps its head."""
     base = {name: tensor for name, tensor in task.initial_state().items() if name.startswith("base.")}
-    return sealedsum.local_cluster(base, banks=BANKS, bound=2)
+    cluster = sealedsum.local_cluster(base, banks=BANKS, bound=2)
+    cluster.add_model("statistics", sealedsum.Statistics.layout())  # for the banks' metrics
+    return cluster
 
 
 class Deployment(ExitStack):

@@ -12,6 +12,7 @@ from sealedsum._cluster import LocalCluster, local_cluster
 from sealedsum._fedadam import FedAdam
 from sealedsum._initial import digest_of
 from sealedsum._records import Aggregate, Manifest, Receipt, Status
+from sealedsum._statistics import Moments, Scores, Scoring, Statistics
 from sealedsum.errors import (
     Abandoned,
     AlreadySent,
@@ -23,6 +24,7 @@ from sealedsum.errors import (
     Forbidden,
     Incompatible,
     MissingAcks,
+    MixedQuestions,
     NotHeld,
     NotPublished,
     Overloaded,
@@ -53,6 +55,8 @@ __all__ = [
     "LocalCluster",
     "Manifest",
     "MissingAcks",
+    "MixedQuestions",
+    "Moments",
     "NotHeld",
     "NotPublished",
     "Overloaded",
@@ -60,8 +64,11 @@ __all__ = [
     "RejectedUpdate",
     "RoundClosed",
     "RoundNotOpen",
+    "Scores",
+    "Scoring",
     "SealedSumError",
     "Stale",
+    "Statistics",
     "Status",
     "Terms",
     "Unavailable",

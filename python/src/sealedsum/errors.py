@@ -137,6 +137,10 @@ class CheckpointError(SealedSumError):
     """Going on would lose training: the private head, or the federation's base, is missing or damaged."""
 
 
+class MixedQuestions(SealedSumError):
+    """The banks in one round of statistics asked for different things, so its totals mean nothing."""
+
+
 BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__() if kind.code}
 
 

@@ -1,4 +1,4 @@
-"""SealedSum for NVIDIA FLARE's Client API. The FLARE server sees receipts and metrics, never parameters.
+"""SealedSum for NVIDIA FLARE's Client API. Its server sees no parameters, and no one bank's metrics.
 
     recipe = SealedSumRecipe(
         initial="task:initial_state", kit="/etc/sealedsum/{site}",
@@ -9,6 +9,7 @@ The training script stays as it is. Jobs that are not built from a recipe can us
 """
 
 import pkgutil
+from collections.abc import Callable
 from dataclasses import asdict
 from typing import Any
 
@@ -32,6 +33,7 @@ from nvflare.recipe.spec import Recipe
 from sealedsum import _tensors
 from sealedsum._bank import Bank
 from sealedsum._fedadam import FedAdam
+from sealedsum._metrics import Reporter, note_withheld
 from sealedsum._records import Receipt
 from sealedsum._site import Options, Task, next_round
 from sealedsum._waiting import log
@@ -45,8 +47,10 @@ RECEIPT = "sealedsum_receipt"
 """The one entry of a site's "update"."""
 LEFT_OUT = "left out"
 """Stands in for the receipt of a site that was too late."""
-TASK = "sealedsum_task"
-"""A private property of a site's run, which the two filters share."""
+TASK, METRICS = "sealedsum_task", "sealedsum_metrics"
+"""Private properties of a site's run, which the two filters share."""
+
+Metrics = dict[str, Any]
 
 
 class LoadBase(Filter):
@@ -67,6 +71,8 @@ class LoadBase(Filter):
         clip: clip values to the federation's bound and log it, instead of failing the task.
         max_lag: how many rounds may publish during training before an update is too stale to submit.
         wait: seconds to wait for a round to publish or to open, or for an outage to end.
+        statistics: a summed model. With one, the server gets the federation's average of each metric.
+        reveal_metrics: True sends the server this bank's own metrics instead.
     """
 
     def __init__(
@@ -81,12 +87,15 @@ class LoadBase(Filter):
         clip: bool = False,
         max_lag: int = 0,
         wait: float = 3600,
+        statistics: str | None = None,
+        reveal_metrics: bool = False,
     ) -> None:
         super().__init__()
         # FLARE writes a job's configuration from the attributes that are named like these arguments.
         self.kit, self.initial, self.state_dir = kit, initial, state_dir
         self.fedadam, self.restore_head = fedadam, restore_head
         self.model, self.shared, self.clip, self.max_lag, self.wait = model, shared, clip, max_lag, wait
+        self.statistics, self.reveal_metrics = statistics, reveal_metrics
 
     def process(self, shareable: Shareable, fl_ctx: FLContext) -> Shareable:
         dxo = from_shareable(shareable)
@@ -101,34 +110,56 @@ class LoadBase(Filter):
         restore = self.restore_head or dxo.data[ROUND] > 0 or fl_ctx.get_prop(TASK) is not None
         task = Task(bank, pkgutil.resolve_name(self.initial)(), dxo.data[ROUND], options, restore=restore)
         fl_ctx.set_prop(TASK, task, private=True, sticky=True)
+        fl_ctx.set_prop(METRICS, self._metrics_policy(bank, state_dir), private=True, sticky=True)
         dxo.data = {name: array.copy() for name, array in task.model.items()}
         return dxo.update_shareable(shareable)
 
+    def _metrics_policy(self, bank: Bank, state_dir: str | None) -> Callable[[Metrics, int], Metrics]:
+        """Returns what makes the server's metrics of the site's own, and their weight."""
+        if self.reveal_metrics:
+            return lambda metrics, _: metrics
+        if self.statistics is None:
+            return _withhold
+        reporter = Reporter(Bank(bank.kit, model=self.statistics, state_dir=state_dir), self.wait)
+        round = reporter.open_round()  # After training, a slow site could find the next one open.
+
+        def average(metrics: Metrics, weight: int) -> Metrics:
+            numbers = filter_aggregatable_metrics(metrics)
+            return reporter.averages(round, reporter.send(round, numbers, weight)) if numbers else {}
+
+        return average
+
+
+def _withhold(metrics: Metrics, _: int) -> Metrics:
+    note_withheld(metrics)
+    return {}
+
 
 class SubmitBase(Filter):
-    """A site's task-result filter: submits the trained base, and lets only its receipt and metrics pass.
+    """A site's task-result filter: submits the trained base, and lets only its receipt pass.
 
-    The weight is the result's NUM_STEPS_CURRENT_ROUND, or 1, as in FLARE's own averaging.
+    The weight is the result's NUM_STEPS_CURRENT_ROUND, or 1, as in FLARE's own averaging. The result's
+    metrics become the federation's averages, or are dropped, as `LoadBase` was told.
     """
 
     def process(self, shareable: Shareable, fl_ctx: FLContext) -> Shareable:
         if shareable.get_return_code() != ReturnCode.OK:
             return shareable
         dxo = from_shareable(shareable)
+        for_server = fl_ctx.get_prop(METRICS, _withhold)
+        weight = dxo.get_meta_prop(MetaKey.NUM_STEPS_CURRENT_ROUND, 1)
         if dxo.data_kind == DataKind.METRICS:
-            return shareable
+            return DXO(DataKind.METRICS, for_server(dxo.data, weight)).update_shareable(shareable)
         task: Task = fl_ctx.get_prop(TASK)
         trained = {name: _tensors.to_numpy(tensor) for name, tensor in dxo.data.items()}
         if dxo.data_kind == DataKind.WEIGHT_DIFF:
             trained = {name: _undo_diff(task.model[name], diff) for name, diff in trained.items()}
         if MetaKey.NUM_STEPS_CURRENT_ROUND not in dxo.meta:
             log.warning("the result has no %s, so its weight is 1", MetaKey.NUM_STEPS_CURRENT_ROUND)
-        receipt = task.submit(trained, dxo.get_meta_prop(MetaKey.NUM_STEPS_CURRENT_ROUND, 1))
-        meta = {
-            k: dxo.meta[k]
-            for k in (MetaKey.NUM_STEPS_CURRENT_ROUND, MetaKey.INITIAL_METRICS)
-            if k in dxo.meta
-        }
+        receipt = task.submit(trained, weight)
+        meta = {MetaKey.NUM_STEPS_CURRENT_ROUND: weight}
+        if metrics := for_server(dxo.get_meta_prop(MetaKey.INITIAL_METRICS) or {}, weight):
+            meta[MetaKey.INITIAL_METRICS] = metrics
         update = {RECEIPT: asdict(receipt) if receipt else LEFT_OUT}
         return DXO(DataKind.WEIGHTS, update, meta).update_shareable(shareable)
 
@@ -179,7 +210,7 @@ class SealedSumRecipe(Recipe):
 
     Args:
         initial, kit, state_dir: as for `LoadBase`.
-        model, shared, restore_head, clip, max_lag, wait: as for `LoadBase`.
+        model, shared, restore_head, clip, max_lag, wait, statistics, reveal_metrics: as for `LoadBase`.
         optimizer: `FedAdam(...)` to take that step with each average, instead of loading the average.
         min_clients: the sites in each round; at least the federation's quorum.
         name, num_rounds, train_script, train_args, stop_cond, patience: as for FLARE's FedAvgRecipe.
@@ -206,6 +237,8 @@ class SealedSumRecipe(Recipe):
         clip: bool = False,
         max_lag: int = 0,
         wait: float = 3600,
+        statistics: str | None = None,
+        reveal_metrics: bool = False,
         **script_options: Any,
     ) -> None:
         job = FedJob(name=name, min_clients=min_clients)
@@ -222,7 +255,11 @@ class SealedSumRecipe(Recipe):
         job.to_server(workflow)
         job.to_clients(ScriptRunner(script=train_script, script_args=train_args, **script_options))
         fedadam = None if optimizer is None else asdict(optimizer) | {"betas": list(optimizer.betas)}
-        load = LoadBase(kit, initial, model, shared, state_dir, fedadam, restore_head, clip, max_lag, wait)
+        load = LoadBase(
+            *(kit, initial, model, shared, state_dir, fedadam, restore_head, clip, max_lag, wait),
+            statistics=statistics,
+            reveal_metrics=reveal_metrics,
+        )
         job.to_clients(load, tasks=["train"], filter_type=FilterType.TASK_DATA)
         job.to_clients(SubmitBase(), tasks=["train"], filter_type=FilterType.TASK_RESULT)
         super().__init__(job)

@@ -1,4 +1,4 @@
-"""SealedSum for Flower. The Flower server sees receipts and metrics, never parameters.
+"""SealedSum for Flower. The Flower server sees receipts, and never parameters or one bank's metrics.
 
     client = ClientApp(mods=[SealedSumMod(initial_state)])  # or ClientApp(client_fn, mods=...)
     SealedSumFedAvg().start(grid, initial_arrays=ArrayRecord(), num_rounds=10)
@@ -6,19 +6,21 @@
 Each SuperNode names its bank's kit: `flower-supernode --node-config 'sealedsum-kit="/path"'`.
 """
 
+import json
 import os
 from collections.abc import Callable, Iterable
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any, cast
 
-from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord
+from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord, RecordDict
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg, Result
 
 from sealedsum import _flower_legacy
 from sealedsum._bank import Bank
 from sealedsum._fedadam import FedAdam
+from sealedsum._metrics import Reporter, note_withheld
 from sealedsum._records import Receipt
 from sealedsum._site import Options, Task, next_round
 from sealedsum._tensors import Patterns, Tensors
@@ -30,20 +32,24 @@ __all__ = ["SealedSumFedAvg", "SealedSumMod"]
 KIT_SETTING, STATE_SETTING, KITS_SETTING = "sealedsum-kit", "sealedsum-state", "sealedsum-kits"
 RECORD = "sealedsum"
 """Names the task's terms on the way out, the receipt on the way back, and a note in a node's state."""
+METRICS = "sealedsum-metrics"
+"""Names the round to which a bank sent its metrics, and the server's request for their averages."""
 
 
 class SealedSumMod:
     """Gives each task the current model, and replaces a trained model with its receipt.
 
     The model is the federation's latest base, whichever run trained it. Tensors that are not in the kit's
-    layout are private, and are kept in the bank's checkpoint. No array of any reply passes this mod, so
-    list it first.
+    layout are private, and are kept in the bank's checkpoint. No array or metric of any reply passes
+    this mod, so list it first.
 
     Args:
         initial: returns the untrained model's tensors, by name. A `NumPyClient` gets them in that order.
             It must give the same base at every bank, from a file or a seed. That is checked if the
             federation has pinned its digest.
         model: which of the federation's models to train; by default its first.
+        statistics: a summed model. With one, the server gets the federation's average of each metric.
+        reveal_metrics: True sends the server this bank's own metrics instead.
         shared: the modules or tensors that may be shared; by default those that the kit was dealt for.
         kits: for Flower's simulator, a folder of kits, of which each node takes the one at its partition's
             position. The run's setting "sealedsum-kits" does the same.
@@ -59,6 +65,8 @@ class SealedSumMod:
         initial: Callable[[], Tensors],
         *,
         model: str | None = None,
+        statistics: str | None = None,
+        reveal_metrics: bool = False,
         shared: Patterns | None = None,
         kits: str | os.PathLike[str] | None = None,
         optimizer: FedAdam | None = None,
@@ -68,7 +76,7 @@ class SealedSumMod:
         wait: float = 3600,
     ) -> None:
         self._initial, self._kits, self._restore_head = initial, kits, restore_head
-        self._model = model
+        self._model, self._statistics, self._reveal_metrics = model, statistics, reveal_metrics
         self._options = Options(shared, clip, max_lag, wait, optimizer)
 
     def __call__(
@@ -76,12 +84,18 @@ class SealedSumMod:
     ) -> Message:
         category = message.metadata.message_type.partition(".")[0]
         if category not in (MessageType.TRAIN, MessageType.EVALUATE):
-            return _without_arrays(call_next(message, context))
+            return self._censored(call_next(message, context), {})
+        reporter = None
+        if self._statistics is not None and not self._reveal_metrics:
+            reporter = Reporter(self._bank(context, self._statistics), self._options.wait)
+        if reporter is not None and METRICS in message.content.config_records:
+            return _answer_with_averages(message, reporter)
         if RECORD not in message.content.config_records:
             raise BadRequest("the server wants parameters in the clear: give it the strategy SealedSumFedAvg")
         terms = cast(dict[str, Any], message.content.pop(RECORD))
         restore = self._restore_head or RECORD in context.state
-        task = Task(self._bank(context), self._initial(), terms["round"], self._options, restore=restore)
+        bank = self._bank(context, self._model)
+        task = Task(bank, self._initial(), terms["round"], self._options, restore=restore)
         context.state[RECORD] = ConfigRecord({"started": True})
 
         message.content[terms["arrays"]] = ArrayRecord({name: Array(a) for name, a in task.model.items()})
@@ -94,13 +108,24 @@ class SealedSumMod:
             weight = _only(reply.content.metric_records.values(), "MetricRecord").get(terms["weight"])
             receipt = task.submit({name: array.numpy() for name, array in trained.items()}, weight)
             reply.content[RECORD] = ConfigRecord(asdict(receipt) if receipt else {})
-        return _without_arrays(reply)
+        if reply.has_content() and not self._reveal_metrics:
+            _send_metrics(reply.content, terms, reporter)
+        # FedAvg insists on a weight in each reply. The size of a bank's test set is its own business too.
+        return self._censored(reply, {terms["weight"]: 1})
 
-    def _bank(self, context: Context) -> Bank:
+    def _censored(self, reply: Message, placeholder: dict[str, Any]) -> Message:
+        if reply.has_content():
+            for key in list(reply.content.array_records):
+                reply.content[key] = ArrayRecord()
+            for key in [] if self._reveal_metrics else list(reply.content.metric_records):
+                reply.content[key] = MetricRecord(placeholder)
+        return reply
+
+    def _bank(self, context: Context, model: str | None) -> Bank:
         node, folder = context.node_config, self._kits or context.run_config.get(KITS_SETTING)
         if KIT_SETTING in node:
             state_dir = cast(str | None, node.get(STATE_SETTING))
-            return Bank(str(node[KIT_SETTING]), model=self._model, state_dir=state_dir)
+            return Bank(str(node[KIT_SETTING]), model=model, state_dir=state_dir)
         if not folder or "partition-id" not in node:
             raise BadRequest(
                 f"this node has no kit: start a SuperNode with --node-config '{KIT_SETTING}=\"PATH\"', "
@@ -109,7 +134,7 @@ class SealedSumMod:
         kits = sorted(path for path in Path(str(folder)).iterdir() if path.is_dir())
         if (partition := int(node["partition-id"])) >= len(kits):
             raise BadRequest(f"{folder} has only {len(kits)} kits: simulate no more nodes than that")
-        return Bank(kits[partition], model=self._model)
+        return Bank(kits[partition], model=model)
 
 
 def _only(records: Iterable[Any], kind: str) -> Any:
@@ -119,15 +144,31 @@ def _only(records: Iterable[Any], kind: str) -> Any:
     return found[0]
 
 
-def _without_arrays(reply: Message) -> Message:
-    if reply.has_content():
-        for key in list(reply.content.array_records):
-            reply.content[key] = ArrayRecord()
-    return reply
+def _send_metrics(content: RecordDict, terms: dict[str, Any], reporter: Reporter | None) -> None:
+    """Sends a reply's metrics to the summed model, and tells the server how to ask for their averages."""
+    metrics: dict[str, Any] = {k: v for record in content.metric_records.values() for k, v in record.items()}
+    weight = metrics.pop(terms["weight"], 1)
+    if reporter is None:
+        note_withheld(metrics)
+    elif metrics:
+        round = terms.get("metrics-round") or reporter.open_round()
+        if shapes := reporter.send(round, metrics, weight):
+            content[METRICS] = ConfigRecord({"round": round, "shapes": json.dumps(shapes)})
+
+
+def _answer_with_averages(request: Message, reporter: Reporter) -> Message:
+    """Every bank has answered its task by now, so a round without a quorum is not worth waiting for."""
+    sent = cast(dict[str, Any], request.content[METRICS])
+    if reporter.lacks_quorum(sent["round"]):
+        return Message(RecordDict(), reply_to=request)
+    averages = reporter.averages(sent["round"], json.loads(sent["shapes"]))
+    return Message(RecordDict({METRICS: MetricRecord(averages)}), reply_to=request)
 
 
 class SealedSumFedAvg(FedAvg):
-    """FedAvg whose averaging happens in SealedSum. Its options, sampling and metrics are those of FedAvg.
+    """FedAvg whose averaging happens in SealedSum. Its options and sampling are those of FedAvg.
+
+    Its metrics are the federation's weighted averages, if the banks' mods name a model for `statistics`.
 
     It must sample at least the federation's quorum. Its arrays stay empty, so evaluate on the clients, and
     get the final model with `Bank.fetch`. Unlike FedAvg, it fails the run if every client of a round fails.
@@ -139,6 +180,8 @@ class SealedSumFedAvg(FedAvg):
         """The SealedSum round to which the last training was submitted."""
         self.receipts: list[Receipt] = []
         self._asked = 0
+        self._metrics_round = 0  # of the summed model; with 0 the banks take the open one
+        self._grid: Grid | None = None
 
     def start(self, grid: Grid, initial_arrays: ArrayRecord, *args: Any, **options: Any) -> Result:
         if initial_arrays:
@@ -146,6 +189,7 @@ class SealedSumFedAvg(FedAvg):
                 "the server's initial arrays would be ignored: pass ArrayRecord(), and have the "
                 "function `initial` of each bank's SealedSumMod return the initial weights"
             )
+        self._grid = grid
         result = super().start(grid, initial_arrays, *args, **options)
         if result.train_metrics_clientapp and not self.receipts:
             raise SealedSumError("every client was too late for every round: see the banks' logs")
@@ -175,10 +219,31 @@ class SealedSumFedAvg(FedAvg):
             )
         self.receipts += receipts
         self.round = next_round(self.round, receipts)
-        return super().aggregate_train(server_round, replies)
+        arrays, metrics = super().aggregate_train(server_round, replies)
+        return arrays, self._ask_for_averages(replies, MessageType.TRAIN) or metrics
 
     def aggregate_evaluate(self, server_round: int, replies: Iterable[Message]) -> MetricRecord | None:
-        return super().aggregate_evaluate(server_round, self._require_an_answer(server_round, replies))
+        replies = self._require_an_answer(server_round, replies)
+        metrics = super().aggregate_evaluate(server_round, replies)
+        return self._ask_for_averages(replies, MessageType.EVALUATE) or metrics
+
+    def _ask_for_averages(self, replies: list[Message], kind: str) -> MetricRecord | None:
+        """Has the banks decrypt the sum of their metrics, now that all of them have sent theirs."""
+        senders = [reply for reply in replies if reply.has_content() and METRICS in reply.content]
+        if not senders or self._grid is None:
+            return None
+        sent = min((cast(dict[str, Any], r.content[METRICS]) for r in senders), key=lambda one: one["round"])
+        request = RecordDict({METRICS: ConfigRecord(dict(sent))})
+        requests = [Message(request, r.metadata.src_node_id, kind) for r in senders]
+        answers = [
+            answer.content.metric_records[METRICS]
+            for answer in self._grid.send_and_receive(requests, timeout=3600)
+            if answer.has_content() and METRICS in answer.content
+        ]
+        self._metrics_round = sent["round"] + 1 if any(answers) else 0
+        if not any(answers):
+            log.warning("the federation's metrics are missing; the banks' logs say why")
+        return next(filter(None, answers), None)
 
     def _require_an_answer(self, server_round: int, replies: Iterable[Message]) -> list[Message]:
         replies = list(replies)
@@ -190,10 +255,11 @@ class SealedSumFedAvg(FedAvg):
     def _with_terms(self, messages: Iterable[Message]) -> list[Message]:
         messages = list(messages)
         self._asked = len(messages)
-        keys = {
+        keys: dict[str, Any] = {
             "arrays": self.arrayrecord_key,
             "config": self.configrecord_key,
             "weight": self.weighted_by_key,
+            "metrics-round": self._metrics_round,
         }
         for message in messages:
             message.content[RECORD] = ConfigRecord({"round": self.round, **keys})

@@ -18,6 +18,7 @@ from sealedsum._fedadam import FedAdam
 from sealedsum._member import Member
 from sealedsum._records import Aggregate, Arrays, Manifest, Model, Receipt
 from sealedsum._rounds import LeftOut
+from sealedsum._statistics import Scoring
 from sealedsum._tensors import Patterns
 from sealedsum._waiting import Deadline, T, log
 from sealedsum.errors import AlreadySent, BadUpdate, Forbidden, Terms, WrongKey
@@ -178,6 +179,7 @@ class SharedBase:
         train: Callable[[], int],
         *,
         after_round: Callable[[Exchange], object] | None = None,
+        scoring: Scoring | None = None,
         until_round: float = math.inf,
         initial: str | os.PathLike[str] | None = None,
     ) -> None:
@@ -191,16 +193,22 @@ class SharedBase:
         Args:
             train: trains the model for one round, and returns the update's weight.
             after_round: is called once each new base is loaded, to refit the head or to evaluate.
+            scoring: scores the model on all banks' held-out rows, after each round that has this bank.
             until_round: return once this round, or a later one, is loaded.
             initial: as for `catch_up`.
         """
         self._despite_lockouts(lambda: self.catch_up(initial=initial, wait=math.inf))
         while self.round < until_round:
             last = self.round
-            result = self._exchange_patiently(train())
+            weight = train()
+            if scoring is not None:
+                scoring.prepare()
+            result = self._exchange_patiently(weight)
             if after_round is not None and self.round > last:
                 after_round(result)
                 self.save()
+            if scoring is not None and result.receipt is not None:
+                scoring.score(self.round)
 
     def catch_up(
         self, *, initial: str | os.PathLike[str] | None = None, wait: float = 3600

@@ -9,7 +9,7 @@ from nvflare.client.config import TransferType
 from nvflare.recipe import SimEnv
 
 import sealedsum
-from example_apps import load, plaintext_bases
+from example_apps import load, plaintext_bases, plaintext_rounds
 from flare_spy import Spy
 from support import assert_close
 
@@ -19,21 +19,29 @@ def test_training_matches_plaintext_and_the_server_sees_only_receipts(
     transfer: TransferType, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     example = load("flare/job.py", monkeypatch)
-    expected = plaintext_bases(example.task, example.BANKS, example.ROUNDS)
+    expected = plaintext_rounds(example.task, example.BANKS, example.ROUNDS)
+    statistics = "statistics" if transfer == TransferType.FULL else None
     (seen := tmp_path / "seen").mkdir()
     with example.start_cluster() as cluster:
-        recipe = example.make_recipe(cluster, params_transfer_type=transfer)
+        recipe = example.make_recipe(cluster, statistics=statistics, params_transfer_type=transfer)
         recipe.add_server_input_filter(Spy(str(seen)), tasks=["train"])
         recipe.add_server_output_filter(Spy(str(seen)), tasks=["train"])
         recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=str(tmp_path)))
-        for round, base in enumerate(expected, start=1):
-            assert_close(cluster.banks()[0].fetch(round, wait=60).tensors, base)
+        for number, (base, _) in enumerate(expected, start=1):
+            assert_close(cluster.banks()[0].fetch(number, wait=60).tensors, base)
 
     messages = [path.read_bytes() for path in seen.iterdir()]
     entries = [name for message in messages for name in from_shareable(pickle.loads(message)).data]
     assert entries.count("sealedsum_receipt") == example.BANKS * example.ROUNDS
     assert set(entries) == {"sealedsum_receipt", "sealedsum_round"}
     assert not any(b"numpy" in message or b"torch" in message for message in messages)
+
+    # A site reports the loss of the model that it was given. The server must see only that of all the sites.
+    metas = [from_shareable(pickle.loads(message)).meta for message in messages]
+    losses = {round(meta["initial_metrics"]["loss"], 9) for meta in metas if meta.get("initial_metrics")}
+    assert len(losses) == (example.ROUNDS if statistics else 0)
+    if statistics:
+        assert sorted(losses)[:-1] == pytest.approx(sorted(loss for _, loss in expected[:-1]), abs=1e-4)
 
 
 def test_a_second_job_continues_the_base_and_the_heads(
@@ -56,7 +64,7 @@ def test_a_job_with_fedadam_from_pinned_weights(tmp_path: Path, monkeypatch: pyt
     with sealedsum.local_cluster(
         layout, banks=example.BANKS, tolerance=1e-5, initial_digest=digest
     ) as cluster:
-        recipe = example.make_recipe(cluster, optimizer=adam)
+        recipe = example.make_recipe(cluster, statistics=None, optimizer=adam)
         recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=str(tmp_path)))
         before, last = (cluster.banks()[0].fetch(example.ROUNDS + n, wait=60).tensors for n in (-1, 0))
     assert_close({name: last[f"fedadam/start/{name}"] for name in base}, adam.step(before)[0])

@@ -17,7 +17,7 @@ import safetensors.numpy
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, MetricRecord, RecordDict
 
 import sealedsum
-from example_apps import EXAMPLES, load, plaintext_bases
+from example_apps import EXAMPLES, load, plaintext_bases, plaintext_rounds
 from sealedsum import LocalCluster
 from sealedsum.flower import SealedSumMod
 from support import assert_close, command, make_base
@@ -74,7 +74,7 @@ def test_training_matches_plaintext_and_the_server_sees_only_receipts(
 def simulate(kits: object) -> subprocess.CompletedProcess[str]:
     program = [sys.executable, str(Path(__file__).with_name("flower_simulation.py")), str(kits)]
     settings = {
-        "PYTHONPATH": str(EXAMPLES / "flower"),
+        "PYTHONPATH": os.pathsep.join([str(EXAMPLES / "flower"), os.environ.get("PYTHONPATH", "")]),
         "FLWR_TELEMETRY_ENABLED": "0",
         "RAY_USAGE_STATS_ENABLED": "0",
     }
@@ -83,12 +83,14 @@ def simulate(kits: object) -> subprocess.CompletedProcess[str]:
 
 def test_numpy_clients_in_the_simulator_continue_in_a_second_run(monkeypatch: pytest.MonkeyPatch) -> None:
     example = load("flower/run.py", monkeypatch)
-    expected = plaintext_bases(example.task, example.BANKS, 4)
+    expected = plaintext_rounds(example.task, example.BANKS, 4)
     with example.start_cluster() as cluster:
         for last_round in (2, 4):
             run = simulate(cluster.kits[0].parent)
             assert run.returncode == 0 and "loss:" in run.stdout, run.stderr
-            assert_close(cluster.banks()[0].fetch(last_round).tensors, expected[last_round - 1])
+            base, loss = expected[last_round - 1]
+            assert_close(cluster.banks()[0].fetch(last_round).tensors, base)
+            assert float(run.stdout.partition("loss:")[2].split()[0]) == pytest.approx(loss, abs=1e-4)
 
 
 def test_a_simulation_in_which_every_client_fails_does_not_exit_0() -> None:
@@ -125,7 +127,8 @@ def run_task(
         given = message.content.array_records.get("arrays", ArrayRecord())
         trained = train({name: array.numpy() for name, array in given.items()})
         arrays = ArrayRecord({name: Array(np.asarray(array)) for name, array in trained.items()})
-        return Message(RecordDict({"arrays": arrays, "metrics": MetricRecord({"n": 1})}), reply_to=message)
+        metrics = MetricRecord({"n": 7, "loss": 0.125})
+        return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
 
     content = RecordDict()
     if terms:
@@ -190,7 +193,7 @@ def test_tied_and_wrapped_weights_get_the_average() -> None:
             run_task(cluster, "train", {"embedding": weight, "output": weight.copy()}, add_one)
         tied = {"_orig_mod.embedding": weight, "_orig_mod.output": weight}
         run_task(cluster, "train", tied, add_one)
-        cluster.banks()[1].submit({"embedding": weight + 3}, round=1, weight=1)
+        cluster.banks()[1].submit({"embedding": weight + 3}, round=1, weight=7)
         cluster.banks()[1].fetch(1, wait=60)
         run_task(cluster, "train", tied, train)
     assert_close(given[0], dict.fromkeys(tied, weight + 2))
@@ -206,3 +209,14 @@ def test_the_mod_lets_no_parameter_out(cluster: LocalCluster, caplog: pytest.Log
     assert "123.5" in caplog.text
     assert "123.5" not in str(refused.value)
     assert refused.value.__context__ is None
+
+
+def test_the_mod_lets_no_metric_out_unless_it_is_told_to(cluster: LocalCluster) -> None:
+    cluster.add_model("statistics", sealedsum.Statistics.layout())
+    for kind in ("query", "evaluate", "train"):
+        for statistics in (None, "statistics"):
+            reply = run_task(cluster, kind, make_base(0), add_one, statistics=statistics)
+            assert dict(reply.content["metrics"]) == ({} if kind == "query" else {"n": 1})
+            assert "0.125" not in repr(reply.content)
+    reply = run_task(cluster, "evaluate", make_base(0), add_one, reveal_metrics=True)
+    assert dict(reply.content["metrics"]) == {"n": 7, "loss": 0.125}

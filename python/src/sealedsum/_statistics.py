@@ -1,0 +1,297 @@
+"""The federation's statistics, from exact sums. No bank shows its own numbers.
+
+    statistics = Statistics(Bank(kit, model="statistics"))
+    moments = statistics.moments(rows)
+    scaled = (rows - moments.mean) / moments.deviation
+
+Every bank makes the same calls, with the same arguments but for its data, in the same order.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from sealedsum import _metrics, _sums, _tensors
+from sealedsum._bank import Bank
+from sealedsum._records import Manifest
+from sealedsum._waiting import log
+from sealedsum.errors import BadRequest, BadUpdate, SealedSumError, VerificationFailed
+
+Floats = NDArray[np.float64]
+Counts = NDArray[np.int64]
+
+MAGNITUDES = 256.0 ** np.arange(-8, 17)
+"""The sizes among which `moments` finds one that no bank's sum of squares exceeds."""
+QUANTILE_ROUNDS, QUANTILE_BITS = 5, 4
+"""Each round finds four more bits of a quantile: in all a float32's sign, exponent and next 11 bits."""
+DROPPED_BITS = 32 - QUANTILE_ROUNDS * QUANTILE_BITS
+THRESHOLDS = 1 / (1 + np.exp(-np.linspace(-12, 12, 2001)))
+"""Evenly spaced in log odds, since the probabilities of a rare event crowd near 0."""
+
+
+@dataclass(frozen=True, eq=False)
+class Moments:
+    """Of each column, over all banks' rows."""
+
+    count: Counts
+    """How many values are not missing."""
+    mean: Floats
+    deviation: Floats
+    """The standard deviation of the pooled values, as `numpy.nanstd` gives it."""
+
+
+@dataclass(frozen=True, eq=False)
+class Scores:
+    """How well a model ranks all banks' rows. A row is flagged if its score is at least the threshold."""
+
+    thresholds: Floats = field(repr=False)
+    """From the highest down. The last is minus infinity, which flags every row."""
+    true_positives: Counts = field(repr=False)
+    false_positives: Counts = field(repr=False)
+
+    @property
+    def recall(self) -> Floats:
+        """The true-positive rate at each threshold."""
+        return _ratio(self.true_positives, self.true_positives[-1])
+
+    @property
+    def false_positive_rate(self) -> Floats:
+        return _ratio(self.false_positives, self.false_positives[-1])
+
+    @property
+    def precision(self) -> Floats:
+        """It is 1 at a threshold that flags nothing."""
+        return np.nan_to_num(_ratio(self.true_positives, self.true_positives + self.false_positives), nan=1)
+
+    @property
+    def roc_auc(self) -> float:
+        """The area under the ROC curve. Rows between the same two thresholds count as tied."""
+        heights = self.recall - np.diff(self.recall, prepend=0) / 2
+        return float(np.diff(self.false_positive_rate, prepend=0) @ heights)
+
+    @property
+    def average_precision(self) -> float:
+        """The area under the precision-recall curve, as scikit-learn defines it."""
+        return float(np.diff(self.recall, prepend=0) @ self.precision)
+
+    def __repr__(self) -> str:
+        return f"Scores(roc_auc={self.roc_auc:.4f}, average_precision={self.average_precision:.4f})"
+
+
+class Statistics:
+    """One bank's part in the federation's statistics. Each call returns once its rounds have published.
+
+    Rows are one column of values, or a table with a column for each feature. NaN is a missing value, and
+    is not counted. A bank that is too late for a round still gets the others' result.
+
+    Args:
+        bank: the bank, opened for a summed model.
+        round: the round of the first call; by default the one that is open. With an agreed round, a
+            program that is started again reads the earlier results, for as long as those are kept.
+        wait: seconds to wait for each round, or for an outage to end.
+    """
+
+    def __init__(self, bank: Bank, *, round: int | None = None, wait: float = 3600) -> None:
+        self.bank, self.wait = _sums.require_summed(bank), wait
+        self.round = round
+        """The round of the next call."""
+        self.manifest: Manifest | None = None
+        """Which banks are in the last result."""
+
+    @staticmethod
+    def layout(cells: int = 16_000) -> dict[str, Counts]:
+        """Returns the tensors of a model for statistics, to save with safetensors for `model add`."""
+        return {"cells": np.zeros(cells, np.int64)}
+
+    def sum(self, integers: ArrayLike, *, name: str = "sum") -> Counts:
+        """Returns the exact total of every bank's whole numbers. Banks must agree on the name and shape."""
+        cells = _tensors.to_int64({name: integers})[name]
+        question = _sums.describe(name, cells.shape)
+        self.round = self.round or _sums.open_round(self.bank, self.wait)
+        _sums.send(self.bank, self.round, question, cells, self.wait)
+        totals, self.manifest = _sums.totals(self.bank, self.round, question, cells.size, self.wait)
+        self.round += 1
+        return totals.reshape(cells.shape)
+
+    def moments(self, rows: ArrayLike) -> Moments:
+        """Returns each column's mean and standard deviation. It takes two rounds.
+
+        The first counts the banks whose sum of squares is above each power of 256. That gives the finest
+        unit in which the sums of the second cannot overflow, whatever the size of a feature.
+        """
+        table, shape = _table(rows)
+        counts, sums, squares = (~np.isnan(table)).sum(0), np.nansum(table, 0), np.nansum(table**2, 0)
+        if (squares > MAGNITUDES[-1]).any():
+            raise BadUpdate("a column has infinity or values of about 1e19: make those NaN, or scale it down")
+        first = self.sum(np.vstack([counts, squares > MAGNITUDES[:, None]]), name="magnitudes")
+        largest = MAGNITUDES[(first[1:] > 0).sum(0)]
+        # A sum of n values is at most the root of n times their sum of squares.
+        units = np.array([np.sqrt(np.maximum(first[0], 1) * largest), largest]) / self.bank.bound
+        own = np.vstack([counts, np.rint([sums, squares] / units)])
+        if (np.abs(own) > self.bank.bound).any():
+            raise BadUpdate("this bank missed the round that chose the units, and its sums do not fit them")
+        totals = self.sum(own.astype(np.int64), name=_sums.describe("moments", largest))
+        mean, mean_square = _ratio(totals[1:] * units, totals[0])
+        deviation = np.sqrt(np.maximum(mean_square - mean**2, 0))
+        return Moments(totals[0].reshape(shape), mean.reshape(shape), deviation.reshape(shape))
+
+    def histogram(self, rows: ArrayLike, edges: ArrayLike) -> Counts:
+        """Returns each column's exact counts, as `numpy.histogram` would for the pooled rows.
+
+        Edges are one list for all columns, or one for each. Start and end them with infinity to count
+        every value. The last axis of the result is the bin.
+        """
+        table, shape = _table(rows)
+        edges = np.asarray(edges, np.float64)
+        if edges.ndim == 0 or edges.shape[:-1] not in ((), shape) or not _is_rising(edges):
+            raise BadRequest("edges must rise, and be one list for all columns or one list for each")
+        by_column = np.broadcast_to(edges, (table.shape[1], edges.shape[-1]))
+        counts = [np.histogram(_known(c), e)[0] for c, e in zip(table.T, by_column, strict=True)]
+        return self.sum(counts, name=_sums.describe("histogram", edges)).reshape(*shape, -1)
+
+    def quantiles(self, rows: ArrayLike, q: ArrayLike) -> Floats:
+        """Returns each column's quantiles, shaped as by `numpy.nanquantile` on axis 0. It takes five rounds.
+
+        A quantile is the least value that has that share of the pooled values at or below it. It is
+        rounded towards zero, by less than 1 part in 2,048, so a small whole number is exact. The banks
+        find it by search, so they need not know a feature's range.
+        """
+        table, shape = _table(rows)
+        shares = np.asarray(q, np.float64)
+        if not ((shares >= 0) & (shares <= 1)).all():
+            raise BadRequest("quantiles must be from 0 to 1")
+        columns = [np.sort(_to_key(_known(column))) for column in table.T]
+        # For each column and quantile, the least key that the quantile may still have.
+        low = np.full((len(columns), shares.size), -(1 << QUANTILE_ROUNDS * QUANTILE_BITS - 1))
+        for remaining in reversed(range(QUANTILE_ROUNDS)):
+            step = 1 << remaining * QUANTILE_BITS
+            cuts = low[..., None] + step * np.arange(1, 1 << QUANTILE_BITS)
+            own = [[len(c), *np.searchsorted(c, at.ravel())] for c, at in zip(columns, cuts, strict=True)]
+            totals = self.sum(own, name=_sums.describe("quantiles", shares, step, low))
+            count, below = totals[:, :1], totals[:, 1:].reshape(cuts.shape)
+            needed = np.maximum(count * shares.ravel(), 1)
+            low += step * (below < needed[..., None]).sum(-1)
+        return np.where(count > 0, _from_key(low), np.nan).T.reshape(shares.shape + shape)
+
+    def scores(self, labels: ArrayLike, scores: ArrayLike, thresholds: ArrayLike | None = None) -> Scores:
+        """Returns the ROC and precision-recall curves of all banks' rows, which are exact at each threshold.
+
+        Args:
+            labels: 1 for a positive row, such as a fraud, and 0 for any other.
+            scores: the model's probability for each row. Scores of another kind need thresholds.
+            thresholds: rising; by default 2,001 probabilities. Fewer of them say less about single rows.
+        """
+        truth, values = _tensors.to_numpy(labels).ravel(), _tensors.to_numpy(scores).ravel()
+        if len(truth) != len(values) or not np.isin(truth, (0, 1)).all() or np.isnan(values).any():
+            raise BadUpdate("each row needs a label of 0 or 1, and a score that is not NaN")
+        if thresholds is None and ((values < 0) | (values > 1)).any():
+            raise BadUpdate("scores must be probabilities: apply a sigmoid, or give thresholds")
+        cuts = THRESHOLDS if thresholds is None else np.asarray(thresholds, np.float64)
+        if cuts.ndim != 1 or not _is_rising(np.append(-np.inf, cuts)):
+            raise BadRequest("thresholds must be one rising list")
+        bins = np.searchsorted(cuts, values, side="right")
+        counts = [np.bincount(bins[truth == label], minlength=len(cuts) + 1) for label in (1, 0)]
+        # The last bits of the default thresholds may differ between machines, so they are not in the name.
+        totals = self.sum(counts, name=_sums.describe("scores", [] if thresholds is None else cuts))
+        return Scores(np.append(cuts[::-1], -np.inf), *np.cumsum(totals[:, ::-1], axis=1))
+
+    def averages(self, metrics: Mapping[str, float | Sequence[float]], weight: int) -> dict[str, Any]:
+        """Returns the weighted average of the banks' metrics, such as their losses.
+
+        A metric that is NaN at some banks is averaged over the rest, if those are at least three.
+        """
+        self.round = self.round or _sums.open_round(self.bank, self.wait)
+        shapes = _metrics.send(self.bank, self.round, metrics, weight, self.wait)
+        averages, self.manifest = _metrics.averages(self.bank, self.round, shapes, self.wait)
+        self.round += 1
+        return averages
+
+
+class Scoring:
+    """Scores every round of a training loop on all banks' held-out rows. Give it to `SharedBase.run`.
+
+    Training goes on even if a round's scores cannot be had, and the log then says why.
+
+    Args:
+        bank: the bank, opened for a summed model.
+        predict: returns the labels of this bank's held-out rows, and the model's probabilities for them.
+        thresholds: as for `Statistics.scores`.
+        wait: seconds to wait for the other banks' scores.
+    """
+
+    def __init__(
+        self,
+        bank: Bank,
+        predict: Callable[[], tuple[ArrayLike, ArrayLike]],
+        *,
+        thresholds: ArrayLike | None = None,
+        wait: float = 600,
+    ) -> None:
+        self._statistics, self._predict, self._thresholds = Statistics(bank, wait=wait), predict, thresholds
+        self.history: dict[int, Scores] = {}
+        """The federation's scores, by the round of training."""
+
+    def prepare(self) -> None:
+        """Chooses the round for the next scores. Call it before the update is submitted.
+
+        Chosen after the exchange, it could be the next one already. A slow bank would then wait there for
+        the others to train again, and miss that round of training.
+        """
+        statistics = self._statistics
+        statistics.round = None
+        try:
+            statistics.round = _sums.open_round(statistics.bank, statistics.wait)
+        except SealedSumError as error:
+            log.warning("%s will not score this round: %s", statistics.bank.name, error)
+
+    def score(self, round: int) -> Scores | None:
+        """Scores the model of a round of training. Returns None if that could not be done."""
+        statistics = self._statistics
+        if statistics.round is None:
+            return None
+        labels, probabilities = self._predict()
+        try:
+            self.history[round] = statistics.scores(labels, probabilities, self._thresholds)
+        except (BadRequest, BadUpdate, VerificationFailed):
+            raise
+        except SealedSumError as error:
+            log.warning("%s has no scores for round %d: %s", statistics.bank.name, round, error)
+            return None
+        log.info("%s: in round %d the federation has %r", statistics.bank.name, round, self.history[round])
+        return self.history[round]
+
+
+def _table(rows: ArrayLike) -> tuple[Floats, tuple[int, ...]]:
+    """Returns rows as a table, and the shape of one row."""
+    table = np.asarray(_tensors.to_numpy(rows), np.float64)
+    if table.ndim not in (1, 2):
+        raise BadUpdate(f"rows must be one column or a table, and not of shape {table.shape}")
+    return (table[:, None] if table.ndim == 1 else table), table.shape[1:]
+
+
+def _known(column: Floats) -> Floats:
+    return column[~np.isnan(column)]
+
+
+def _is_rising(edges: Floats) -> bool:
+    return edges.shape[-1] >= 2 and bool((edges[..., 1:] >= edges[..., :-1]).all())
+
+
+def _ratio(part: ArrayLike, whole: ArrayLike) -> Floats:
+    """It is NaN where there is nothing to divide by."""
+    with np.errstate(divide="ignore", invalid="ignore"):
+        return np.asarray(np.divide(part, whole), np.float64)
+
+
+def _to_key(values: Floats) -> Counts:
+    """Returns the leading bits of each value as a float32, as whole numbers that sort as the values do."""
+    magnitudes = np.abs(values).astype(np.float32).view(np.int32).astype(np.int64) >> DROPPED_BITS
+    return np.where(values < 0, -magnitudes, magnitudes)
+
+
+def _from_key(keys: Counts) -> Floats:
+    magnitudes = (np.abs(keys) << DROPPED_BITS).astype(np.uint32).view(np.float32)
+    return np.where(keys < 0, -magnitudes, magnitudes)

@@ -1,0 +1,65 @@
+"""A training loop scores each round on all banks' rows."""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+import torch
+from sklearn.metrics import average_precision_score, roc_auc_score
+
+import sealedsum
+from example_apps import load
+from sealedsum.torch import SharedBase, shared_tensors
+from support import PATIENCE_S, command
+
+ROUNDS = 3
+
+
+class Learner:
+    def __init__(self, task: Any, number: int) -> None:
+        self.task, self.model, (self.x, self.y) = task, task.make_model(), task.load_data(number)
+        self.model.load_state_dict(task.initial_state())
+        self.predictions: list[torch.Tensor] = []
+
+    def train(self) -> int:
+        self.task.train(self.model, self.x, self.y)
+        return len(self.x)
+
+    def predict(self) -> tuple[Any, Any]:
+        self.predictions.append(self.model(self.x).sigmoid().squeeze(1))
+        return self.y, self.predictions[-1]
+
+    def run(self, kit: Any, wait: float = PATIENCE_S) -> dict[int, sealedsum.Scores]:
+        scoring = sealedsum.Scoring(sealedsum.Bank(kit, model="statistics"), self.predict, wait=wait)
+        shared = SharedBase(sealedsum.Bank(kit), self.model, shared="base")
+        shared.run(self.train, scoring=scoring, until_round=ROUNDS)
+        assert shared.round == ROUNDS
+        return scoring.history
+
+
+def test_each_round_has_the_scores_of_the_pooled_rows(monkeypatch: pytest.MonkeyPatch) -> None:
+    learners = [Learner(load("flare/task.py", monkeypatch), number) for number in (1, 2, 3)]
+    with sealedsum.local_cluster(shared_tensors(learners[0].model, "base")) as cluster:
+        cluster.add_model("statistics", sealedsum.Statistics.layout())
+        with ThreadPoolExecutor(len(learners)) as pool:
+            histories = list(pool.map(Learner.run, learners, cluster.kits))
+    labels = torch.cat([learner.y for learner in learners])
+    for round in range(1, ROUNDS + 1):
+        pooled = torch.cat([learner.predictions[round - 1] for learner in learners]).detach()
+        for scores in (history[round] for history in histories):
+            assert scores.roc_auc == pytest.approx(roc_auc_score(labels, pooled), abs=1e-3)
+            assert scores.average_precision == pytest.approx(
+                average_precision_score(labels, pooled), abs=5e-3
+            )
+
+
+def test_training_goes_on_without_scores(
+    monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    learner = Learner(load("flare/task.py", monkeypatch), 1)
+    with sealedsum.local_cluster(shared_tensors(learner.model, "base"), banks=2, quorum=1, deadline=0.2) as c:
+        c.add_model("statistics", sealedsum.Statistics.layout())
+        command("settings", "--kit", c.operator_kit, "--model", "statistics", "--quorum", 2)
+        command("round", "abandon", "--kit", c.operator_kit, "--model=statistics", "--round=1", "--reason=x")
+        assert learner.run(c.kits[0], wait=0.2) == {}
+    assert caplog.text.count("has no scores") == ROUNDS

@@ -1,0 +1,165 @@
+"""The federation's statistics are those of the pooled rows."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+from numpy.typing import NDArray
+
+import sealedsum
+from sealedsum import Statistics
+from sealedsum._command import run
+from support import PATIENCE_S, make_base
+
+T = TypeVar("T")
+
+
+def make_rows(count: int) -> NDArray[np.float64]:
+    """Columns of very different sizes, with heavy tails, ties, missing values and none at all."""
+    random = np.random.default_rng(count)
+    columns = [
+        random.lognormal(10, 2, count),
+        random.normal(-3e-6, 1e-6, count),
+        random.poisson(count % 7, count),
+        np.where(random.random(count) < 0.3, np.nan, random.normal(0, 1, count)),
+        random.normal(1.7e9, 1e7, count),
+        np.zeros(count),
+        np.full(count, np.nan),
+    ]
+    return np.column_stack(columns)
+
+
+ROWS = [make_rows(count) for count in (100_000, 900, 51, 0)]
+POOLED = np.vstack(ROWS)
+
+
+@pytest.fixture(scope="module")
+def federation() -> Iterator[sealedsum.LocalCluster]:
+    with sealedsum.local_cluster(Statistics.layout(), banks=len(ROWS), retain_rounds=50) as cluster:
+        yield cluster
+
+
+def together(cluster: sealedsum.LocalCluster, ask: Callable[[Statistics, int], T]) -> T:
+    """Has every bank ask at once, and returns the answer that they all got."""
+    banks = [Statistics(bank, wait=PATIENCE_S) for bank in cluster.banks()]
+    with ThreadPoolExecutor(len(banks)) as pool:
+        answers = list(pool.map(ask, banks, range(len(banks))))
+    for answer in answers:
+        np.testing.assert_equal(
+            getattr(answer, "__dict__", answer), getattr(answers[0], "__dict__", answers[0])
+        )
+    return answers[0]
+
+
+def test_means_and_deviations(federation: sealedsum.LocalCluster) -> None:
+    moments = together(federation, lambda statistics, bank: statistics.moments(ROWS[bank]))
+    assert_array_equal(moments.count, (~np.isnan(POOLED)).sum(0))
+    mean, deviation = np.nanmean(POOLED[:, :-1], 0), np.nanstd(POOLED[:, :-1], 0)
+    assert (np.abs(moments.mean[:-1] - mean) <= 1e-7 * deviation).all()
+    assert_allclose(moments.deviation[:-1], deviation, rtol=1e-5)
+    assert np.isnan([moments.mean[-1], moments.deviation[-1]]).all()
+
+
+def test_histograms(federation: sealedsum.LocalCluster) -> None:
+    edges = [-np.inf, -1, 0, 1, 5, 1e5]
+    counts = together(federation, lambda statistics, bank: statistics.histogram(ROWS[bank], edges))
+    assert_array_equal(counts, [np.histogram(column[~np.isnan(column)], edges)[0] for column in POOLED.T])
+    counts = together(federation, lambda statistics, bank: statistics.histogram(ROWS[bank][:, 2], edges))
+    assert_array_equal(counts, np.histogram(POOLED[:, 2], edges)[0], strict=True)
+
+
+def test_quantiles(federation: sealedsum.LocalCluster) -> None:
+    q = [0, 0.01, 0.25, 0.5, 0.999, 1]
+    found = together(federation, lambda statistics, bank: statistics.quantiles(ROWS[bank], q))
+    expected = np.nanquantile(POOLED[:, :-1], q, axis=0, method="inverted_cdf")
+    assert_allclose(found[:, :-1], expected, rtol=1 / 2048)
+    assert_array_equal(found[:, 2], expected[:, 2])
+    assert np.isnan(found[:, -1]).all()
+
+
+def test_curves(federation: sealedsum.LocalCluster) -> None:
+    random = np.random.default_rng(0)
+    labels = [random.random(len(rows)) < 0.01 for rows in ROWS]
+    scores = [1 / (1 + np.exp(-random.normal(3 * y - 6, 1.5))) for y in labels]
+    found = together(federation, lambda statistics, bank: statistics.scores(labels[bank], scores[bank]))
+
+    truth, values = np.concatenate(labels), np.concatenate(scores)
+    frauds, others = np.sort(values[truth]), np.sort(values[~truth])
+    assert_array_equal(found.true_positives, len(frauds) - np.searchsorted(frauds, found.thresholds))
+    assert_array_equal(found.false_positives, len(others) - np.searchsorted(others, found.thresholds))
+    assert found.roc_auc == pytest.approx(np.searchsorted(others, frauds).mean() / len(others), abs=1e-4)
+    caught = np.arange(len(frauds), 0, -1)
+    precisions = caught / (caught + len(others) - np.searchsorted(others, frauds))
+    assert found.average_precision == pytest.approx(precisions.mean(), abs=2e-3)
+
+
+def test_metrics_are_averaged_unless_too_few_banks_have_them(federation: sealedsum.LocalCluster) -> None:
+    def ask(statistics: Statistics, bank: int) -> dict[str, Any]:
+        rare = 0.5 if bank < 2 else np.nan
+        return statistics.averages({"loss": bank, "pair": [1, bank or np.nan], "rare": rare}, 10 * (bank + 1))
+
+    averages = together(federation, ask)
+    assert (averages["loss"], averages["pair"]) == (2, [1, pytest.approx(20 / 9)])
+    assert np.isnan(averages["rare"])
+
+
+def test_a_bank_that_asks_another_question_is_noticed_and_not_exposed(
+    federation: sealedsum.LocalCluster,
+) -> None:
+    def ask(statistics: Statistics, bank: int) -> None:
+        with pytest.raises(sealedsum.MixedQuestions):
+            statistics.sum(np.full(1000 if bank == 0 else 3, 77))
+
+    together(federation, ask)
+    published = federation.banks()[1].fetch().tensors["cells"]
+    assert np.abs(published[10:1000] - 77).min() > 1000
+
+
+def test_a_program_that_starts_again_reads_the_earlier_answers(federation: sealedsum.LocalCluster) -> None:
+    def ask(statistics: Statistics, bank: int) -> int:
+        assert statistics.sum(bank) == 6 and statistics.manifest
+        return statistics.manifest.round
+
+    again = Statistics(federation.banks()[0], round=together(federation, ask))
+    assert again.sum(1000) == 6
+
+
+def test_a_late_bank_gets_the_answer_and_sends_its_own_nowhere_else() -> None:
+    with sealedsum.local_cluster(Statistics.layout(), banks=4, quorum=3, deadline=1, holders=4) as cluster:
+        *others, late = (Statistics(bank, round=1, wait=PATIENCE_S) for bank in cluster.banks())
+        with ThreadPoolExecutor(3) as pool:
+            assert list(pool.map(lambda statistics: int(statistics.sum(5)), others)) == [15] * 3
+        assert late.sum(5) == 15
+        assert late.bank.status().receipts == 0
+
+        # Key holders may have opened an abandoned round, so the same answer must be known again.
+        late.wait = 0.1
+        with pytest.raises(sealedsum.NotPublished):
+            late.sum(8)
+        run("round", "abandon", f"--kit={cluster.operator_kit}", "--round=2", "--reason=a test")
+        with pytest.raises(sealedsum.AlreadySent):
+            Statistics(late.bank, round=3, wait=PATIENCE_S).sum(8)
+
+
+def test_mistakes_are_refused_before_anything_is_sent(federation: sealedsum.LocalCluster) -> None:
+    statistics = Statistics(federation.banks()[0])
+    mistakes: dict[str, Callable[[], object]] = {
+        "takes 20002 cells": lambda: statistics.sum(np.zeros(20_000, np.int64)),
+        "coarser unit": lambda: statistics.sum(2**50),
+        "send int64": lambda: statistics.sum(1.5),
+        "infinity": lambda: statistics.moments([1, np.inf]),
+        "edges must rise": lambda: statistics.histogram([1], [2, 1]),
+        "from 0 to 1": lambda: statistics.quantiles([1], 50),
+        "apply a sigmoid": lambda: statistics.scores([0, 1], [-2.5, 3]),
+        "label of 0 or 1": lambda: statistics.scores([-1, 1], [0.1, 0.9]),
+    }
+    for problem, mistake in mistakes.items():
+        with pytest.raises(ValueError, match=problem):
+            mistake()
+    assert statistics.bank.status().receipts == 0
+    federation.add_model("weights", make_base(0))
+    with pytest.raises(sealedsum.BadRequest, match="is averaged"):
+        Statistics(federation.banks("weights")[0])
