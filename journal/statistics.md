@@ -44,6 +44,12 @@ The first design scored in whichever round was open. On paper, a bank that is sl
 have trained again. By then it has missed that round of training, and it is late for the next scores too. So `Scoring` picks its round before the bank
 submits its update, and a bank that finds that round closed only reads the result.
 
+## Boosted trees
+
+The example takes a round for each level of each tree, so the time of a small round decides whether it is practical: about half a second with ten banks
+and three nodes on two busy cores. It came within 0.0004 to 0.0010 of XGBoost's AUC on the pooled rows, over three seeds. Gradients are rounded for each
+row, and not for each bin, so a node's total is the same whichever feature it is read from.
+
 ## Metrics in the frameworks
 
 Flower's simulator may run one bank after another, so a bank that waited for the others' metrics would wait for ever. There the banks only send, and the
