@@ -26,6 +26,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -41,8 +42,8 @@ type Options struct {
 	// Model names the model that the Bank trains. The default is the federation's first.
 	// To train several, open a Bank for each; they may share the kit and the state folder.
 	Model string
-	// StateDir keeps receipts, the hashes of results, and ciphertext until its round
-	// publishes. It never holds plaintext. The default is the folder "state" in the kit.
+	// StateDir keeps receipts, the hashes of results, the last average, and ciphertext until its
+	// round publishes. It never holds plaintext. The default is the folder "state" in the kit.
 	StateDir string
 	// Patience is how long to retry through an outage of the cluster.
 	Patience time.Duration
@@ -62,6 +63,8 @@ type Bank struct {
 	cluster  *remote.Cluster
 	state    stateDir
 	progress func(done, total int64)
+	// lastAverage is the folder that has the guess for the next download.
+	lastAverage string
 
 	lifetime context.Context
 	close    context.CancelFunc
@@ -100,6 +103,7 @@ func open(kitDir string, o Options) (*Bank, error) {
 		state: stateDir(cmp.Or(o.StateDir, filepath.Join(k.Dir, kit.StateDir))),
 	}
 	b.cluster.Patience, b.cluster.UplinkMBS = cmp.Or(o.Patience, DefaultPatience), o.UplinkMBS
+	b.lastAverage = receive.Folder(string(b.state), o.Model)
 	b.cluster.UseMemory(remote.StateFile(string(b.state)))
 	b.lifetime, b.close = context.WithCancel(context.Background())
 	if err := b.openModel(o.Model); err != nil {

@@ -1,17 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -29,7 +26,8 @@ type Aggregate struct {
 	Values []float32 `json:"-"`
 	// Totals takes the place of Values in a model that is [Bank.Summed]. It is the exact sum of the manifest's banks.
 	Totals []int64 `json:"-"`
-	// Bytes is the size of the encrypted aggregate.
+	// Bytes is how much of the encrypted aggregate was downloaded. That is only its low bits if the
+	// bank had fetched the round before, and no value has moved far since.
 	Bytes int64 `json:"bytes"`
 }
 
@@ -60,35 +58,22 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	if err != nil {
 		return nil, b.complain(ctx, m.Round, round.Forged, err)
 	}
-	decryptor, err := newDecryptor(key, key.Round(uint64(m.Round)), m)
-	if err != nil {
-		return nil, b.complain(ctx, m.Round, round.Undecryptable, err)
+	memory := b.lastAverage
+	if b.kit.Federation.WholeDownloads {
+		memory = ""
 	}
-	a := &Aggregate{
-		Manifest: manifestOf(m, publication.Encoded),
-		Bytes:    int64(key.Params().Ciphertexts()) * int64(key.Params().ShrunkBytes()),
-	}
-	// A node sees when a bank reads and when it hangs up. So the download never waits
-	// for decryption and never stops for it, or the node would learn about the values.
-	var decryptions errgroup.Group
-	progress, decrypt := &progressMeter{total: a.Bytes, report: b.progress}, shardDecrypter(key, decryptor, m, a.allocate(key.Plan()))
-	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
-	err = b.cluster.Download(ctx, publication, api.Aggregate, func(shard int, data []byte) error {
-		progress.add(len(data))
-		data = bytes.Clone(data)
-		decryptions.Go(func() error {
-			cores <- struct{}{}
-			defer func() { <-cores }()
-			return decrypt(shard, data)
-		})
-		return nil
-	})
-	undecryptable := decryptions.Wait()
+	receiver := newMeteredReceiver(receive.New(key, m, memory), key, m, b.progress)
+	err = b.cluster.Receive(ctx, publication, receiver)
+	undecryptable := receiver.Finish(err == nil)
 	if err != nil {
 		return nil, b.complain(ctx, m.Round, round.Forged, err)
 	}
 	if undecryptable != nil {
 		return nil, b.complain(ctx, m.Round, round.Undecryptable, undecryptable)
+	}
+	a := &Aggregate{
+		Manifest: manifestOf(m, publication.Encoded),
+		Values:   receiver.Values, Totals: receiver.Totals, Bytes: receiver.meter.total,
 	}
 	if err := b.state.keepFirstUse(b.baseKeyID(m.Round, key.ID()), m.Round); err != nil {
 		return nil, err
@@ -182,19 +167,28 @@ func (b *Bank) complain(ctx context.Context, n round.Number, fault round.Fault, 
 	return failure
 }
 
-// shardDecrypter returns a function that decrypts one shard into its part of values.
-func shardDecrypter(key *ckks.Key, decryptor *ckks.Decryptor, m *round.Manifest, values plaintext) func(shard int, data []byte) error {
-	size, each := key.Params().ShrunkBytes(), key.Plan().ValuesPerCiphertext
-	return func(shard int, data []byte) error {
-		span := m.Span(shard)
-		if len(data) != span.Count*size {
-			return refusal.New(refusal.VerificationFailed, "shard %d has the wrong length; tell the operator", shard)
-		}
-		for i := range span.Count {
-			if err := values.decrypt(decryptor, data[i*size:][:size], span.First+i, each); err != nil {
-				return refusal.New(refusal.VerificationFailed, "ciphertext %d of round %d: %v; do not use this round", span.First+i, m.Round, err)
-			}
-		}
-		return nil
+// meteredReceiver reports the progress of a download, which grows if the low bits are not enough.
+type meteredReceiver struct {
+	*receive.Receiver
+	meter      *progressMeter
+	wholeBytes int64
+}
+
+func newMeteredReceiver(r *receive.Receiver, key *ckks.Key, m *round.Manifest, report func(done, total int64)) meteredReceiver {
+	params := key.Params()
+	first := int64(params.Ciphertexts()) * int64(r.FirstPart().BytesEach(params, m.LowBits))
+	return meteredReceiver{r, &progressMeter{total: first, report: report}, params.WholeAggregateBytes()}
+}
+
+func (r meteredReceiver) Take(part api.Part, shard int, data []byte) error {
+	r.meter.add(len(data))
+	return r.Receiver.Take(part, shard, data)
+}
+
+func (r meteredReceiver) NeedsHighBits() bool {
+	needsMore := r.Receiver.NeedsHighBits()
+	if needsMore {
+		r.meter.total = r.wholeBytes // no shard is under way
 	}
+	return needsMore
 }

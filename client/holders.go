@@ -7,7 +7,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -79,12 +78,4 @@ func (b *Bank) newEncryptor(key *ckks.Key, use *ckks.Round, l *label) (*ckks.Enc
 	l.Nonce = envelope.Header.Nonce()
 	l.Envelope, err = json.Marshal(envelope)
 	return encryptor, err
-}
-
-func newDecryptor(key *ckks.Key, use *ckks.Round, m *round.Manifest) (*ckks.Decryptor, error) {
-	decryptor, err := sharing.NewDecryptor(key, use, m)
-	if err != nil {
-		return nil, refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the other banks", err, m.Round)
-	}
-	return decryptor, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
-	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
 // plaintext is a model's flat vector: floats if the model is averaged, and integers if it is summed.
@@ -16,7 +15,6 @@ type plaintext interface {
 	writeTo(w io.Writer)
 	// encrypt and decrypt work on the values of ciphertext index, of which each ciphertext has so many.
 	encrypt(e *ckks.Encryptor, dst []byte, index, each int) error
-	decrypt(d *ckks.Decryptor, shrunk []byte, index, each int) error
 }
 
 type floats []float32
@@ -29,10 +27,6 @@ func (v floats) encrypt(e *ckks.Encryptor, dst []byte, index, each int) error {
 	return e.Encrypt(dst, index, share(v, index, each))
 }
 
-func (v floats) decrypt(d *ckks.Decryptor, shrunk []byte, index, each int) error {
-	return d.Decrypt(share(v, index, each), index, shrunk)
-}
-
 type integers []int64
 
 func (v integers) check(l model.Layout, bound float64) error { return l.CheckIntegers(v, bound) }
@@ -41,10 +35,6 @@ func (v integers) writeTo(w io.Writer) { writeLittleEndian(w, []int64(v)) }
 
 func (v integers) encrypt(e *ckks.Encryptor, dst []byte, index, each int) error {
 	return e.EncryptIntegers(dst, index, share(v, index, each))
-}
-
-func (v integers) decrypt(d *ckks.Decryptor, shrunk []byte, index, each int) error {
-	return d.DecryptTotals(share(v, index, each), index, shrunk)
 }
 
 func share[T any](values []T, index, each int) []T {
@@ -58,14 +48,4 @@ func writeLittleEndian[T float32 | int64](w io.Writer, values []T) {
 		buf, _ = binary.Append(buf[:0], binary.LittleEndian, chunk)
 		w.Write(buf)
 	}
-}
-
-// allocate gives the aggregate room for the result of a plan, and returns that room.
-func (a *Aggregate) allocate(p plan.Plan) plaintext {
-	if p.Summed {
-		a.Totals = make([]int64, p.Parameters)
-		return integers(a.Totals)
-	}
-	a.Values = make([]float32, p.Parameters)
-	return floats(a.Values)
 }

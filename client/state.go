@@ -31,6 +31,7 @@ import (
 //	offers/ROUND-KEY-VALUES.json     the key holders to whom it has sent some values, until it decrypts a later result
 //	left-out/ROUND.json              a note that such an offer was said to have come to nothing
 //	abandoned/ROUND.json             a note that the round was said to be abandoned, until it fetches a later one
+//	averages/MODEL/                  the last average, encrypted; see package receive
 //	nodes.json                       the nodes that it has heard of; see [remote.Memory]
 //	shapes.json                      the shapes that operators have given the model
 //	models/NAME/                     the same for each added model, and origin.json: how it began

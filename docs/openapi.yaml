@@ -85,6 +85,28 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Bytes'}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/shards/{shard}/low:
+    get:
+      operationId: low
+      summary: The low bits of that shard, for a bank that has the last average
+      x-roles: [bank, operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/shard'
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/rounds/{round}/shards/{shard}/high:
+    get:
+      operationId: high
+      summary: The rest of its bits, if the low ones were not enough
+      x-roles: [bank, operator]
+      parameters:
+        - $ref: '#/components/parameters/round'
+        - $ref: '#/components/parameters/shard'
+      responses:
+        '200': {$ref: '#/components/responses/Bytes'}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/rounds/{round}/begin:
     post:
       operationId: begin
@@ -710,6 +732,7 @@ components:
         ingest_bytes: {type: integer}
         fsyncs: {type: integer}
         repairs: {type: integer}
+        shards_sent: {type: object, additionalProperties: {type: integer}}
         free_bytes: {type: integer}
         cpu_s: {type: number}
         rss_bytes: {type: integer}

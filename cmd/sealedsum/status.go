@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -32,7 +35,16 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(cmd, status, func(w io.Writer) { printStatus(w, status) })
+			stateDir := cmp.Or(flags.stateDir, filepath.Join(flags.dir, kit.StateDir))
+			result := struct {
+				*api.Status
+				Window *windowReport `json:"window,omitempty"`
+			}{status, windowOf(receive.Steps(receive.Folder(stateDir, cluster.Model())))}
+			return printResult(cmd, result, func(w io.Writer) {
+				printStatus(w, status)
+				printShardsSent(w, status.Nodes)
+				result.Window.print(w)
+			})
 		},
 	}
 	flags.addState(cmd, 10*time.Second)

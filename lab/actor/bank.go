@@ -46,6 +46,8 @@ type Bank struct {
 	// turn is the latest, whose link the bank's calls share.
 	turn  atomic.Pointer[Turn]
 	nodes nodesFile
+	// fetched is the last round that it downloaded.
+	fetched round.Number
 }
 
 // nodesFile stands in for the file in which a bank's commands remember the nodes.
@@ -129,6 +131,8 @@ type Traffic struct {
 	UpBytes    int64         `json:"up_bytes"`
 	DownBytes  int64         `json:"down_bytes"`
 	AckedBytes int64         `json:"acked_bytes"`
+	// AggregateBytes is how much of the aggregate it needed, without repeats and without the manifest.
+	AggregateBytes int64 `json:"aggregate_bytes"`
 	// ForgedBytes is the size of the pieces that it sent in order to be refused.
 	ForgedBytes int64 `json:"forged_bytes,omitempty"`
 	// EnvelopeBytes is the size of the shares for the key holders, which go with its claim.

@@ -3,15 +3,17 @@ package actor
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
 )
@@ -23,13 +25,33 @@ type Result struct {
 	hash     round.Hash
 	Manifest *round.Manifest
 	shards   []keptShard
-	// ShardBytes is at least the size of any one shard, once that is known.
-	ShardBytes atomic.Int64
+	// Memory is the folder in which the process's banks share their last average.
+	Memory string
+	// receiver restores and decrypts once for all of them, since identical downloads give identical results.
+	receiver *receive.Receiver
+	restored sync.Once
+	missed   bool
+	// FirstBytes is the size of what the banks download first, and ShardBytes is at least the size
+	// of any one shard of that. Both are 0 until the round has published.
+	FirstBytes, ShardBytes atomic.Int64
 }
 
-type keptShard struct {
+// keptShard has the first copy of each part of a shard.
+type keptShard struct{ whole, low, high keptPart }
+
+type keptPart struct {
 	once  sync.Once
 	bytes []byte
+}
+
+func (s *keptShard) part(part api.Part) *keptPart {
+	switch part {
+	case api.Low:
+		return &s.low
+	case api.High:
+		return &s.high
+	}
+	return &s.whole
 }
 
 // Await is the real client's wait for the round's manifest. It returns nil if
@@ -37,7 +59,7 @@ type keptShard struct {
 func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 	t.Call(ctx, 0, history.Event{Op: history.Manifest, Round: t.Number, Bank: t.Name}, func(ctx context.Context, e *history.Event) (err error) {
 		if p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend); err == nil {
-			e.Hash = t.Result.takeManifest(p, t.Key.Params())
+			e.Hash = t.Result.takeManifest(p, t.Key)
 		}
 		return err
 	})
@@ -55,11 +77,21 @@ func (t *Turn) resend(ctx context.Context, shards []int) {
 	}
 }
 
-func (r *Result) takeManifest(p *remote.Publication, params *residue.Params) round.Hash {
+func (r *Result) takeManifest(p *remote.Publication, key *ckks.Key) round.Hash {
 	r.once.Do(func() {
 		r.hash, r.Manifest = p.Manifest.Hash(), p.Manifest
 		r.shards = make([]keptShard, len(p.Manifest.Shards))
-		r.ShardBytes.Store(int64((params.Ciphertexts()/len(r.shards) + 1) * params.ShrunkBytes()))
+		first := api.Aggregate
+		if r.Memory != "" && p.Manifest.LowBits > 0 {
+			r.receiver = receive.New(key, p.Manifest, r.Memory)
+			r.receiver.Whole = func(shard int, data []byte) {
+				_ = r.takeShard(api.Aggregate, shard, data) // Aggregate records the hash of whichever came first
+			}
+			first = r.receiver.FirstPart()
+		}
+		each := int64(first.BytesEach(key.Params(), p.Manifest.LowBits))
+		r.ShardBytes.Store(int64(key.Params().Ciphertexts()/len(r.shards)+1) * each)
+		r.FirstBytes.Store(int64(key.Params().Ciphertexts()) * each)
 	})
 	if p.Manifest.Hash() != r.hash {
 		return p.Manifest.Hash()
@@ -72,25 +104,86 @@ func (r *Result) takeManifest(p *remote.Publication, params *residue.Params) rou
 // Download is the real client's download of the aggregate.
 func (t *Turn) Download(ctx context.Context, p *remote.Publication) {
 	t.Call(ctx, 0, history.Event{Op: history.Download, Round: t.Number, Bank: t.Name}, func(ctx context.Context, _ *history.Event) error {
-		return t.Cluster.Download(ctx, p, api.Aggregate, t.Result.takeShard)
+		err := t.Cluster.Receive(ctx, p, reader{t, t.fetched == p.Manifest.Previous})
+		if err == nil {
+			t.fetched = t.Number
+		}
+		return err
 	})
 }
 
-func (r *Result) takeShard(shard int, data []byte) error {
+// A reader is one bank's side of a Result. The real receiver decides what it downloads, and restores the
+// low bits while the clock runs, since only that shows whether the bank needs the high bits too.
+type reader struct {
+	*Turn
+	hasLastAverage bool
+}
+
+func (r reader) FirstPart() api.Part {
+	if r.Result.receiver == nil || !r.hasLastAverage {
+		return api.Aggregate
+	}
+	return r.Result.receiver.FirstPart()
+}
+
+func (r reader) Take(part api.Part, shard int, data []byte) error {
+	r.note(func(traffic *Traffic) { traffic.AggregateBytes += int64(len(data)) })
+	return r.Result.takeShard(part, shard, data)
+}
+
+func (r reader) NeedsHighBits() bool {
+	result := &r.Result
+	result.restored.Do(func() { result.missed = result.receiver.NeedsHighBits() })
+	return result.missed
+}
+
+// takeShard refuses a copy that differs from the first.
+func (r *Result) takeShard(part api.Part, shard int, data []byte) (err error) {
 	if shard < len(r.shards) {
-		kept := &r.shards[shard]
-		if kept.once.Do(func() { kept.bytes = bytes.Clone(data) }); bytes.Equal(kept.bytes, data) {
-			return nil
+		first := r.shards[shard].part(part)
+		first.once.Do(func() {
+			first.bytes = bytes.Clone(data)
+			if part == api.Low {
+				err = r.receiver.Take(part, shard, data)
+			}
+		})
+		if bytes.Equal(first.bytes, data) {
+			return err
 		}
 	}
 	return refusal.New(refusal.VerificationFailed, "shard %d is not what another bank read", shard)
+}
+
+// Finish does what was left until the clock had stopped, and keeps the average for the next round.
+// It returns the values that the banks' receiver got, or nil if the round has no low bits.
+func (r *Result) Finish() ([]float32, error) {
+	if r.receiver == nil {
+		return nil, nil
+	}
+	part, isComplete := r.receiver.FirstPart(), true
+	if part == api.Low && r.missed {
+		part = api.High
+	}
+	var failures error
+	for shard := range r.shards {
+		data := r.shards[shard].part(part).bytes
+		if data == nil {
+			isComplete = false
+		} else if part != api.Low {
+			failures = errors.Join(failures, r.receiver.Take(part, shard, data))
+		}
+	}
+	if err := errors.Join(failures, r.receiver.Finish(isComplete)); err != nil || !isComplete {
+		return nil, err
+	}
+	return r.receiver.Values, nil
 }
 
 // Aggregate returns the bytes that the banks read, or nil if they lack any shard.
 // It records each shard's hash, for the checks to compare with the manifest's.
 func (r *Round) Aggregate() (aggregate []byte) {
 	for i := range r.Result.shards {
-		data := r.Result.shards[i].bytes
+		data := r.Result.shards[i].whole.bytes
 		if data == nil {
 			return nil
 		}

@@ -3,12 +3,14 @@ package actor
 import (
 	"math"
 	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 )
 
 func TestAChangedShardIsNotTheSameResult(t *testing.T) {
 	r := &Result{shards: make([]keptShard, 1)}
-	first, same := r.takeShard(0, []byte{1}), r.takeShard(0, []byte{1})
-	if first != nil || same != nil || r.takeShard(0, []byte{2}) == nil || r.takeShard(1, nil) == nil {
+	first, same := r.takeShard(api.Aggregate, 0, []byte{1}), r.takeShard(api.Aggregate, 0, []byte{1})
+	if first != nil || same != nil || r.takeShard(api.Aggregate, 0, []byte{2}) == nil || r.takeShard(api.Aggregate, 1, nil) == nil {
 		t.Fail()
 	}
 }

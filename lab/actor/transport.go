@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -51,7 +52,7 @@ func intercept(ctx context.Context, match func(*http.Request) bool, i intercepto
 func isPiece(req *http.Request) bool  { return req.Method == http.MethodPut }
 func isCommit(req *http.Request) bool { return strings.HasSuffix(req.URL.Path, "/commit") }
 func isAggregate(req *http.Request) bool {
-	return strings.HasSuffix(req.URL.Path, string(api.Aggregate))
+	return slices.Contains([]api.Part{api.Aggregate, api.Low, api.High}, api.Part(path.Base(req.URL.Path)))
 }
 
 func (tr transport) RoundTrip(req *http.Request) (*http.Response, error) {

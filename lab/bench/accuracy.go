@@ -24,7 +24,9 @@ type comparison struct {
 	decryptor  *ckks.Decryptor
 	err        error // why there is no decryptor
 	plaintexts []actor.Plaintext
-	cpu        actor.CPUMeter
+	// received, if not nil, is what the banks' own receiver made of the download.
+	received []float32
+	cpu      actor.CPUMeter
 
 	mu       sync.Mutex
 	compared int
@@ -72,6 +74,9 @@ func (c *comparison) compare(aggregate []byte, share Share) error {
 			values := make([]float32, min(plan.ValuesPerCiphertext, plan.Parameters-first))
 			if c.cpu.Measure(func() { err = c.decryptor.Decrypt(values, index, aggregate[index*size:][:size]) }); err != nil {
 				return refusal.New(refusal.VerificationFailed, "ciphertext %d: %v", index, err)
+			}
+			if c.received != nil && !slices.Equal(values, c.received[first:][:len(values)]) {
+				return refusal.New(refusal.VerificationFailed, "the banks got other values from ciphertext %d than it has", index)
 			}
 			worst := actor.WorstError(c.plaintexts, values, first)
 			c.mu.Lock()

@@ -310,7 +310,7 @@ func (c *coordinator) stuckDetector(n int) func(elapsed time.Duration, p progres
 // observe tells the injector how far round n has come.
 func (c *coordinator) observe(n int) progress {
 	p, banks := c.hub.total(n), float64(c.w.Federation.Banks)
-	allDown := banks * float64(c.params.WholeAggregateBytes())
+	allDown := banks * float64(cmp.Or(p.FirstBytes, c.params.WholeAggregateBytes()))
 	download := float64(p.Downloaded) / allDown
 	if p.Held > 0 && float64(p.Downloaded+p.Held) >= allDown {
 		download = 1 // only the requests that wait for the faults are left

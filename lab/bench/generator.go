@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -36,6 +38,8 @@ type generator struct {
 	// key is the federation's, and foreignKey that of another like it.
 	key, foreignKey *ckks.Key
 	playing         atomic.Pointer[playing]
+	// memory is the folder with the banks' last average.
+	memory string
 }
 
 // A bank's two updates keep their memory from one round to the next.
@@ -89,6 +93,12 @@ func (r *run) generate(ctx context.Context) ([]*Record, error) {
 	if err := g.openKits(); err != nil {
 		return nil, err
 	}
+	memory, err := os.MkdirTemp("", "sealedsum-average-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(memory)
+	g.memory = memory
 	record := &Record{Hello: Hello{g.Share, digestOf(g.w), round.Key{ID: g.key.ID(), Residue: g.key.Plan().Residue}}}
 	var start Start
 	if err := g.meet(ctx, stepJoin, 0, record.Hello, &start); err != nil {
@@ -145,6 +155,7 @@ func (g *generator) round(ctx context.Context, n int, r *RoundRecord) (more bool
 		return false, err
 	}
 	p := &playing{Round: actor.Round{Recorder: g.recorder, Number: r.Number, Key: g.key}, n: n}
+	p.Result.Memory = g.memory
 	if err := g.meet(ctx, stepReady, n, nil, &p.opened); err != nil || p.opened == 0 {
 		return false, err
 	}
@@ -153,8 +164,10 @@ func (g *generator) round(ctx context.Context, n int, r *RoundRecord) (more bool
 	if err := g.meet(ctx, stepPlayed, n, second, &second); err != nil {
 		return false, err
 	}
-	if aggregate := p.Aggregate(); aggregate != nil && second != nil {
+	received, failure := p.Result.Finish()
+	if aggregate := p.Aggregate(); (aggregate != nil || failure != nil) && second != nil {
 		c := newComparison(g.key, p.Result.Manifest, g.w, n, second)
+		c.received, c.err = received, cmp.Or(c.err, failure)
 		p.Call(ctx, 0, history.Event{Op: history.Fetch, Round: r.Number}, func(_ context.Context, e *history.Event) error {
 			defer func() { e.MaxError, r.Compared, r.DecryptCoreS = c.worst, c.compared, c.cpu.Total().Seconds() }()
 			return c.compare(aggregate, g.Share)
@@ -334,7 +347,8 @@ func (g *generator) reportProgress(ctx context.Context) {
 	p := g.playing.Load()
 	if p != nil {
 		awaited := p.HoldBack.Nodes()
-		now = progress{p.n, p.Receipts.Load(), p.Sent.Load(), p.Acked.Load(), p.Downloaded.Load(), awaited, int64(len(awaited)) * p.Result.ShardBytes.Load()}
+		now = progress{p.n, p.Receipts.Load(), p.Sent.Load(), p.Acked.Load(), p.Downloaded.Load(), awaited,
+			int64(len(awaited)) * p.Result.ShardBytes.Load(), p.Result.FirstBytes.Load()}
 	}
 	asking, cancel := context.WithTimeoutCause(ctx, maxSilence, fmt.Errorf("generator 0 has not answered for %v: see its output", maxSilence))
 	defer cancel()

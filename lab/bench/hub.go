@@ -42,6 +42,8 @@ type progress struct {
 	// at least the size of those requests' shards.
 	Awaited []string
 	Held    int64
+	// FirstBytes is the size of what a bank downloads first.
+	FirstBytes int64
 }
 
 // orders is the coordinator's answer to a report of progress in Round.
@@ -113,7 +115,8 @@ func (h *hub) total(n int) (sum progress) {
 	defer h.mu.Unlock()
 	for _, p := range h.progress {
 		if p.Round == n {
-			sum = progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked, sum.Downloaded + p.Downloaded, append(sum.Awaited, p.Awaited...), sum.Held + p.Held}
+			sum = progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked, sum.Downloaded + p.Downloaded, append(sum.Awaited, p.Awaited...),
+				sum.Held + p.Held, max(sum.FirstBytes, p.FirstBytes)}
 		}
 	}
 	return sum

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/fault"
 	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
@@ -214,8 +215,19 @@ func (m *mergedRound) countTraffic(r *RoundReport, lines []Timeline) {
 			}
 		}
 	}
+	if typical := medianAggregateBytes(m.traffic); typical > 0 {
+		r.AggregateBytes = typical
+	}
 	r.BytesUpPerBank /= int64(m.w.Federation.Banks)
 	r.BytesDownPerBank /= int64(m.w.Federation.Banks)
+}
+
+func medianAggregateBytes(traffic []actor.Traffic) int64 {
+	if len(traffic) == 0 {
+		return 0
+	}
+	byBytes := func(a, b actor.Traffic) int { return cmp.Compare(a.AggregateBytes, b.AggregateBytes) }
+	return slices.SortedFunc(slices.Values(traffic), byBytes)[len(traffic)/2].AggregateBytes
 }
 
 func (m *mergedRound) measureIngest(r *RoundReport, lines []Timeline) {
@@ -248,7 +260,7 @@ func (m *mergedRound) measureWaits(r *RoundReport, lines []Timeline) {
 			continue // the cluster is meant to slow it down
 		}
 		if line.DoneS > 0 {
-			line.AddedWaitS = line.DoneS - r.IdealCloseS - transfer(r.AggregateBytes, m.ideal.parts[bank].Down)
+			line.AddedWaitS = line.DoneS - r.IdealCloseS - transfer(cmp.Or(m.traffic[bank].AggregateBytes, r.AggregateBytes), m.ideal.parts[bank].Down)
 		}
 		// Leaving the slowest banks out must not improve the receipt wait, so each
 		// of them counts with the time that it had waited at the close.

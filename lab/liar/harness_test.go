@@ -27,6 +27,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -221,8 +222,8 @@ func (i *impostor) routes() http.Handler {
 	handle("GET /v1/rounds/{round}/manifest", func(r *http.Request, m *round.Manifest) any {
 		return round.Shorten(m.Bytes(), api.Details[r.URL.Query().Get("detail")])
 	})
-	handle("GET /v1/rounds/{round}/shards/{shard}/aggregate", func(r *http.Request, m *round.Manifest) any {
-		return i.aggregates[m.Shards[must.Get(strconv.Atoi(r.PathValue("shard")))].Aggregate]
+	handle("GET /v1/rounds/{round}/shards/{shard}/{part}", func(r *http.Request, m *round.Manifest) any {
+		return i.aggregates[api.Part(r.PathValue("part")).HashIn(m.Shards[must.Get(strconv.Atoi(r.PathValue("shard")))])]
 	})
 	handle("GET /v1/orders/tip", func(*http.Request, *round.Manifest) any { return round.Tip{} })
 	handle("POST /v1/orders", func(*http.Request, *round.Manifest) any { return api.Outcome{} })
@@ -241,7 +242,7 @@ func (i *impostor) serve(v *victim, p *remote.Publication) {
 	must.Do(v.operator.Download(v.ctx, p, api.Aggregate, func(_ int, data []byte) error {
 		i.mu.Lock()
 		defer i.mu.Unlock()
-		i.aggregates[round.HashOf(data)] = slices.Clone(data)
+		i.keep(p.Manifest, slices.Clone(data))
 		return nil
 	}))
 	i.forge(p.Manifest, func(*round.Manifest) {})
@@ -262,5 +263,15 @@ func (i *impostor) spoil(m *round.Manifest, shard int) {
 	for at := range data {
 		data[at] ^= 0x55
 	}
-	m.Shards[shard].Aggregate, i.aggregates[round.HashOf(data)] = round.HashOf(data), data
+	m.Shards[shard] = m.Shards[shard].WithAggregate(data, must.Get(residue.New(m.Key.Residue)), m.LowBits)
+	i.keep(m, data)
+}
+
+// keep lets the impostor serve a shard of an aggregate, whole or in parts.
+func (i *impostor) keep(m *round.Manifest, data []byte) {
+	i.aggregates[round.HashOf(data)] = data
+	if m.LowBits > 0 {
+		low, high := must.Get(residue.New(m.Key.Residue)).Split(data, m.LowBits)
+		i.aggregates[round.HashOf(low)], i.aggregates[round.HashOf(high)] = low, high
+	}
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -102,6 +103,7 @@ func (u *upload) submit() {
 // the round has no aggregate to give.
 func (c client) fetch(number round.Number) {
 	var shards sync.Map
+	var parts []api.Part
 	err := c.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
 		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, func(ctx context.Context, shards []int) {
 			if u := c.lostUpdate(number); u != nil {
@@ -111,10 +113,12 @@ func (c client) fetch(number round.Number) {
 		if err != nil {
 			return err
 		}
-		return cluster.Download(ctx, p, api.Aggregate, func(shard int, data []byte) error {
-			shards.Store(shard, slices.Clone(data))
-			return nil
-		})
+		// These banks have no key to restore with, so the round's number decides what they need.
+		parts = []api.Part{api.Aggregate}
+		if p.Manifest.LowBits > 0 && number > 1 {
+			parts = []api.Part{api.Low, api.High}[:1+number%2]
+		}
+		return cluster.Receive(ctx, p, keeper{parts, &shards})
 	})
 	h := c.w.oracle.history(number)
 	switch code := codeOf(err); {
@@ -123,12 +127,28 @@ func (c client) fetch(number round.Number) {
 		c.w.violate("false refusal or result: %s fetched round %d with the answer %q", c.name, number, code)
 	default:
 		for shard, want := range h.results {
-			if got, _ := shards.Load(shard); got == nil || !slices.Equal(got.([]byte), want[api.Aggregate]) {
-				c.w.violate("%s accepted a shard %d of round %d that was not published", c.name, shard, number)
+			for _, part := range parts {
+				if got, _ := shards.Load(fmt.Sprint(part, shard)); got == nil || !slices.Equal(got.([]byte), want[part]) {
+					c.w.violate("%s accepted a shard %d of round %d that was not published", c.name, shard, number)
+				}
 			}
 		}
 	}
 	c.w.note("fetch: "+string(codeOf(err)), c.name, "")
+}
+
+// keeper asks for some parts of an aggregate, and keeps what it gets.
+type keeper struct {
+	parts  []api.Part
+	shards *sync.Map
+}
+
+func (k keeper) FirstPart() api.Part { return k.parts[0] }
+func (k keeper) NeedsHighBits() bool { return len(k.parts) > 1 }
+
+func (k keeper) Take(part api.Part, shard int, data []byte) error {
+	k.shards.Store(fmt.Sprint(part, shard), slices.Clone(data))
+	return nil
 }
 
 // pieceLies spoil a piece, and claimLies a claim for sound pieces.

@@ -252,7 +252,11 @@ func (o *oracle) checkClose(r *round.Round) {
 		if err != nil {
 			o.w.violate("round %d: %v", r.Number, err)
 		}
-		h.results = append(h.results, map[api.Part][]byte{api.Sum: sum, api.Aggregate: aggregate})
+		parts := map[api.Part][]byte{api.Sum: sum, api.Aggregate: aggregate}
+		if r.LowBits > 0 {
+			parts[api.Low], parts[api.High] = r.Params.Split(aggregate, r.LowBits)
+		}
+		h.results = append(h.results, parts)
 		o.register(item{hash: round.HashOf(sum), kind: aResult, round: r.Number})
 		o.register(item{hash: round.HashOf(aggregate), kind: aResult, round: r.Number})
 	}
@@ -268,6 +272,8 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 		}
 		if got := r.Results[shard]; got.Sum != round.HashOf(want[api.Sum]) || got.Aggregate != round.HashOf(want[api.Aggregate]) {
 			o.w.violate("published a wrong sum: round %d, shard %d", r.Number, shard)
+		} else if r.LowBits > 0 && (got.Low != round.HashOf(want[api.Low]) || got.High != round.HashOf(want[api.High])) {
+			o.w.violate("published the hashes of other low or high bits: round %d, shard %d", r.Number, shard)
 		}
 	}
 	o.checkCopies(r, "published", 2)
@@ -276,7 +282,7 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers, KeySums: r.KeySums,
 		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results, Salt: r.Salt,
-		Shortcuts: round.ShortcutsOf(r.Number, before.Latest, before.LatestLinks),
+		Shortcuts: round.ShortcutsOf(r.Number, before.Latest, before.LatestLinks), LowBits: o.w.Settings.Key.Residue.LowBitsFor(0),
 	}
 	for _, bank := range slices.Sorted(maps.Keys(h.entries)) {
 		m.Banks, m.TotalWeight = append(m.Banks, h.entries[bank]), m.TotalWeight+h.entries[bank].Weight

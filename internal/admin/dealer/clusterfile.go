@@ -54,25 +54,27 @@ type clusterFile struct {
 }
 
 type federationTable struct {
-	Name         string       `toml:"name"`
-	Model        string       `toml:"model"`
-	Parameters   int          `toml:"parameters"`
-	Profile      plan.Profile `toml:"profile"`
-	Bound        float64      `toml:"bound"`
-	Tolerance    float64      `toml:"tolerance"`
-	TotalWeight  uint64       `toml:"total_weight"`
-	NormLimit    float64      `toml:"norm_limit"`
-	Threshold    int          `toml:"holder_threshold"`
-	KeyFile      string       `toml:"key_file"`
-	Quorum       int          `toml:"quorum"`
-	LeastQuorum  int          `toml:"least_quorum"`
-	LargestShare int          `toml:"largest_share"`
-	Deadline     string       `toml:"deadline"`
-	Cadence      string       `toml:"cadence"`
-	Manual       bool         `toml:"manual"`
-	RetainRounds int          `toml:"retain_rounds"`
-	ReplaceAfter string       `toml:"replace_after"`
-	CacheURL     string       `toml:"cache_url"`
+	Name           string       `toml:"name"`
+	Model          string       `toml:"model"`
+	Parameters     int          `toml:"parameters"`
+	Profile        plan.Profile `toml:"profile"`
+	Bound          float64      `toml:"bound"`
+	Tolerance      float64      `toml:"tolerance"`
+	TotalWeight    uint64       `toml:"total_weight"`
+	NormLimit      float64      `toml:"norm_limit"`
+	Threshold      int          `toml:"holder_threshold"`
+	KeyFile        string       `toml:"key_file"`
+	Quorum         int          `toml:"quorum"`
+	LeastQuorum    int          `toml:"least_quorum"`
+	LargestShare   int          `toml:"largest_share"`
+	Deadline       string       `toml:"deadline"`
+	Cadence        string       `toml:"cadence"`
+	Manual         bool         `toml:"manual"`
+	RetainRounds   int          `toml:"retain_rounds"`
+	ReplaceAfter   string       `toml:"replace_after"`
+	CacheURL       string       `toml:"cache_url"`
+	LowBits        int          `toml:"low_bits"`
+	WholeDownloads bool         `toml:"whole_downloads"`
 
 	InitialDigest round.Hash `toml:"initial_digest"`
 
@@ -166,7 +168,7 @@ func (c *clusterFile) federation() Federation {
 		t.LargestShare = round.SafeShare
 	}
 	f := Federation{
-		Name: t.Name, Model: model.Flat(t.Parameters), CacheURL: t.CacheURL, InitialDigest: t.InitialDigest,
+		Name: t.Name, Model: model.Flat(t.Parameters), CacheURL: t.CacheURL, LowBits: t.LowBits, WholeDownloads: t.WholeDownloads, InitialDigest: t.InitialDigest,
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
 		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare, Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),

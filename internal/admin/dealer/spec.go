@@ -32,6 +32,8 @@ type Federation struct {
 	Model model.Layout
 	// CacheURL is the one in kit.Federation.
 	CacheURL string
+	// WholeDownloads is the one in kit.Federation.
+	WholeDownloads bool
 	// InitialDigest is the one in kit.Federation.
 	InitialDigest round.Hash
 
@@ -60,6 +62,7 @@ type Federation struct {
 	RetainRounds int
 	ReplaceAfter time.Duration
 	GroupBanks   int
+	LowBits      int
 }
 
 // Bank is a member of the first roster.
@@ -201,7 +204,7 @@ func (s Spec) genesis(key *ckks.Key) round.Genesis {
 		Cadence:      f.Cadence,
 		Manual:       f.Manual,
 		RetainRounds: f.RetainRounds,
-		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks,
+		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks, LowBits: f.LowBits,
 	}}
 	for _, bank := range s.Banks {
 		g.Members = append(g.Members, round.Member{Bank: round.Bank(bank.Name), Least: bank.Least, Cap: bank.Cap})
@@ -223,6 +226,7 @@ func (s Spec) founders() (nodes []round.Node) {
 
 func (s Spec) public() kit.Federation {
 	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms(), CacheURL: s.Federation.CacheURL}
+	f.WholeDownloads = s.Federation.WholeDownloads
 	f.InitialDigest = s.Federation.InitialDigest
 	for _, node := range s.Nodes {
 		f.Nodes = append(f.Nodes, node.Config.Address())

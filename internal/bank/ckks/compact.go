@@ -127,11 +127,27 @@ func (d *Decryptor) decryptCompact(w *workspace, index int, shrunk []byte) error
 	if err := k.params.UnpackShrunk(w.body, nil, shrunk); err != nil {
 		return err
 	}
+	return d.decodeCompact(w, d.keyPart(w, index))
+}
+
+// keyPart returns the mask times the key, rounded to a little more than the download's width.
+func (d *Decryptor) keyPart(w *workspace, index int) []uint64 {
+	toDownload := newRescaler(1 << (d.round.key.plan.Residue.BodyBits + plan.GuardBits))
+	products := d.round.timesMask(w, index, d.secret)
+	for i, product := range products {
+		products[i] = toDownload.round(product)
+	}
+	return products
+}
+
+// decodeCompact sets w.values from w.body and the key's part, and checks the check slots.
+func (d *Decryptor) decodeCompact(w *workspace, keyPart []uint64) error {
+	k := d.round.key
 	width := k.plan.Residue.BodyBits + plan.GuardBits
-	toDownload, unit := newRescaler(1<<width), math.Ldexp(d.turn, -width)
-	for i, product := range d.round.timesMask(w, index, d.secret) {
+	unit := math.Ldexp(d.turn, -width)
+	for i, part := range keyPart {
 		// At the top of a word, arithmetic wraps as the download's modulus does.
-		top := (w.body[i]<<plan.GuardBits + toDownload.round(product)) << (64 - width)
+		top := (w.body[i]<<plan.GuardBits + part) << (64 - width)
 		w.values[i] = float64(int64(top)>>(64-width)) * unit
 	}
 	for _, slot := range w.values[k.plan.ValuesPerCiphertext:] {

@@ -87,14 +87,16 @@ func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
 	if d.round.key.plan.Summed {
 		return errSummed
 	}
-	bound := d.round.key.plan.Bound
-	return d.decrypt(index, len(dst), shrunk, func(averages []float64) {
-		// The true average is within the bound, so clamping only reduces the error. It
-		// also makes the result a legal update for the next round.
-		for i := range dst {
-			dst[i] = float32(max(-bound, min(averages[i], bound)))
-		}
-	})
+	return d.decrypt(index, len(dst), shrunk, func(averages []float64) { d.round.key.clamp(dst, averages) })
+}
+
+// clamp brings averages within the bound. The true ones are, so that only reduces the
+// error. It also makes the result a legal update for the next round.
+func (k *Key) clamp(dst []float32, averages []float64) {
+	bound := k.plan.Bound
+	for i := range dst {
+		dst[i] = float32(max(-bound, min(averages[i], bound)))
+	}
 }
 
 // decrypt hands use the averages of one ciphertext, if they pass its check.

@@ -17,6 +17,7 @@ const (
 	keyLabel       = "sealedsum key"
 	markerLabel    = "sealedsum marker"
 	offsetLabel    = "sealedsum offsets"
+	concealLabel   = "sealedsum conceal"
 	sumsLabel      = "sealedsum sums"
 	maskLabel      = "sealedsum mask" // The mask is public, and is derived without the secret.
 )

@@ -17,44 +17,78 @@ var shardBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // Download reads one part of every shard, and gives each to use once its hash
 // matches the manifest. use is called concurrently and must not keep data.
 func (c *Cluster) Download(ctx context.Context, p *Publication, part api.Part, use func(shard int, data []byte) error) error {
-	params, err := residue.New(p.Manifest.Key.Residue)
+	defer c.CloseIdle()
+	t, err := c.newDownload(ctx, p)
 	if err != nil {
-		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
+		return err
 	}
-	ciphertextBytes := params.ShrunkBytes()
-	if part == api.Sum {
-		ciphertextBytes = params.SumBytes()
-	}
-	return c.onShards(ctx, p, func(ctx context.Context, t *transfer, r shardRequest) error {
-		buf := shardBuffers.Get().(*[]byte)
-		defer shardBuffers.Put(buf)
-		*buf = slices.Grow((*buf)[:0], p.Manifest.Span(r.shard).Count*ciphertextBytes)
-		data, err := t.read(ctx, p.Manifest, r, part, *buf)
-		if err != nil {
-			return err
-		}
-		*buf = data
-		return use(r.shard, data)
-	})
+	return t.readAll(ctx, p.Manifest, part, use)
 }
 
-func (c *Cluster) onShards(ctx context.Context, p *Publication, do func(context.Context, *transfer, shardRequest) error) (err error) {
+// A Receiver takes the parts of an aggregate.
+type Receiver interface {
+	// FirstPart is the whole aggregate, or its low bits.
+	FirstPart() api.Part
+	// Take is given each shard once its hash matches the manifest. It is called concurrently,
+	// must not keep data, and must not wait for anything that depends on the values.
+	Take(part api.Part, shard int, data []byte) error
+	// NeedsHighBits is called once the receiver has the low bits of every shard.
+	NeedsHighBits() bool
+}
+
+// Receive downloads as much of an aggregate as a receiver needs. It asks for the high bits of every
+// shard or of none, and only after all the low bits, so that nodes learn nothing but that one bit.
+func (c *Cluster) Receive(ctx context.Context, p *Publication, r Receiver) error {
 	defer c.CloseIdle()
+	t, err := c.newDownload(ctx, p)
+	if err != nil {
+		return err
+	}
+	read := func(part api.Part) error {
+		t.keepsConnections = part == api.Low
+		return t.readAll(ctx, p.Manifest, part, func(shard int, data []byte) error { return r.Take(part, shard, data) })
+	}
+	first := r.FirstPart()
+	if err := read(first); err != nil || first != api.Low || !r.NeedsHighBits() {
+		return err
+	}
+	t.pace.restart()
+	return read(api.High)
+}
+
+func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer, err error) {
 	fetchInfo := func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, p.Manifest.Round) }
 	info := p.info
 	if info == nil {
 		if info, err = fetchInfo(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if len(info.Placement) != len(p.Manifest.Shards) {
-		return refusal.New(refusal.VerificationFailed, "the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
+		return nil, refusal.New(refusal.VerificationFailed, "the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
 	}
 	t := c.newTransfer(info, fetchInfo)
 	if c.Detail == round.Short {
 		t.pace.lateness = lateDownload // an audit's requests differ in size, and nobody waits for it
 	}
-	return t.run(ctx, t.allShards(), c.downloadWindow(), func(ctx context.Context, r shardRequest) error { return do(ctx, t, r) })
+	return t, nil
+}
+
+func (t *transfer) readAll(ctx context.Context, m *round.Manifest, part api.Part, use func(shard int, data []byte) error) error {
+	params, err := residue.New(m.Key.Residue)
+	if err != nil {
+		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
+	}
+	return t.run(ctx, t.allShards(), t.downloadWindow(), func(ctx context.Context, r shardRequest) error {
+		buf := shardBuffers.Get().(*[]byte)
+		defer shardBuffers.Put(buf)
+		*buf = slices.Grow((*buf)[:0], m.Span(r.shard).Count*part.BytesEach(params, m.LowBits))
+		data, err := t.read(ctx, m, r, part, *buf)
+		if err != nil {
+			return err
+		}
+		return use(r.shard, data)
+	})
 }
 
 func (c *Cluster) downloadWindow() window {
@@ -64,11 +98,8 @@ func (c *Cluster) downloadWindow() window {
 
 // read returns one file of a shard, from the first replica whose copy is right.
 func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, part api.Part, buf []byte) (data []byte, err error) {
-	want := m.Shards[r.shard].Aggregate
-	if part == api.Sum {
-		want = m.Shards[r.shard].Sum
-	}
-	if part == api.Aggregate && t.cache != nil && !t.cacheFailed.Load() {
+	want := part.HashIn(m.Shards[r.shard])
+	if part != api.Sum && t.cache != nil && !t.cacheFailed.Load() {
 		if data, err := t.cache(ctx, want, buf); err == nil && round.HashOf(data) == want {
 			return data, nil
 		}
@@ -102,7 +133,12 @@ func (c *Cluster) Audit(ctx context.Context, p *Publication) error {
 	if err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
 	}
-	return c.onShards(ctx, p, func(ctx context.Context, t *transfer, r shardRequest) error {
+	defer c.CloseIdle()
+	t, err := c.newDownload(ctx, p)
+	if err != nil {
+		return err
+	}
+	return t.run(ctx, t.allShards(), c.downloadWindow(), func(ctx context.Context, r shardRequest) error {
 		sum, err := t.read(ctx, p.Manifest, r, api.Sum, nil)
 		if err != nil {
 			return err

@@ -107,6 +107,13 @@ func (p *pace) bePatient() {
 	p.lateness = lateness{}
 }
 
+// restart forgets the requests so far, since those to come have another size.
+func (p *pace) restart() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.finished, p.began, p.recent = 0, time.Time{}, nil
+}
+
 func (p *pace) isPatient() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -28,7 +28,9 @@ type transfer struct {
 	refreshing  chan struct{}
 	cacheFailed atomic.Bool
 	pace        pace
-	delivered   sync.Map // the nodes at which a request has succeeded
+	// keepsConnections is set if another run may follow at once.
+	keepsConnections bool
+	delivered        sync.Map // the nodes at which a request has succeeded
 }
 
 func (c *Cluster) newTransfer(info *api.RoundInfo, fetchInfo func(context.Context) (*api.RoundInfo, error)) *transfer {
@@ -82,7 +84,7 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 		}
 		// A far bank keeps its connections, in case a late request has to be moved to one.
 		for _, name := range []round.NodeName{before, o.node} {
-			if s.left[name] == 0 && name != quickest.node && !t.isFar() {
+			if s.left[name] == 0 && name != quickest.node && !t.isFar() && !t.keepsConnections {
 				t.nodes.closeIdle(name)
 			}
 		}

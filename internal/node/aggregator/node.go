@@ -96,7 +96,7 @@ func New(c Config) *Node {
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs, Lacking: n.Fold.Lacking}
 	n.Status = status.New(status.Config{
 		View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Speed: n.Speed, Relay: n.Relay,
-		Peers: c.Peers, Log: c.Log, RetiredAuthorities: c.RetiredAuthorities,
+		Download: n.Download, Peers: c.Peers, Log: c.Log, RetiredAuthorities: c.RetiredAuthorities,
 	})
 	if c.First != nil {
 		state, _ := n.View.State()

@@ -1,5 +1,5 @@
 // Package download answers the readers of rounds: which is the latest, its manifest,
-// and its shards. It has no state of its own.
+// and its shards. It keeps only a cache of the latest round's low and high bits.
 package download
 
 import (
@@ -20,6 +20,9 @@ type Service struct {
 	Blobs *blobs.Store
 	// Lacking returns the shards of a bank's update that this node can get from nowhere.
 	Lacking func(round.Number, round.Bank) []int
+
+	halves halvesCache
+	sent   sentShards
 }
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
@@ -117,6 +120,8 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 			return err
 		case index < 0 || index >= len(r.Results):
 			return refusal.New(refusal.BadRequest, "round %d has no shard %d", number, index)
+		case r.LowBits == 0 && (part == api.Low || part == api.High):
+			return refusal.New(refusal.BadRequest, "round %d has only whole aggregates", number)
 		case !r.Serves(d.View.Self.Name, index):
 			return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", d.View.Self.Name, index)
 		}
@@ -125,7 +130,11 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 	if err != nil {
 		return nil, err
 	}
-	return d.read(ctx, r, index, part)
+	data, err := d.read(ctx, r, index, part)
+	if err == nil {
+		d.sent.count(part)
+	}
+	return data, err
 }
 
 // AggregateByHash returns the shard of a retained aggregate that has this hash, from
@@ -133,12 +142,15 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 func (d *Service) AggregateByHash(ctx context.Context, hash round.Hash) ([]byte, error) {
 	var r *round.Round
 	var index int
+	var part api.Part
 	// A bank may have heard of the publication before this node.
 	err := d.View.Check(ctx, func(s *round.State) error {
 		for _, r = range s.SortedRounds() {
-			index = slices.IndexFunc(r.Results, func(result round.Result) bool { return result.Aggregate == hash })
-			if index >= 0 && s.Readable(r.Number) == nil {
-				return nil
+			for _, part = range []api.Part{api.Aggregate, api.Low, api.High} {
+				index = slices.IndexFunc(r.Results, func(result round.Result) bool { return part.HashIn(result) == hash })
+				if index >= 0 && hash != (round.Hash{}) && s.Readable(r.Number) == nil {
+					return nil
+				}
 			}
 		}
 		return refusal.New(refusal.NotPublished, "no retained aggregate has that hash")
@@ -146,7 +158,7 @@ func (d *Service) AggregateByHash(ctx context.Context, hash round.Hash) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	return d.read(ctx, r, index, api.Aggregate)
+	return d.read(ctx, r, index, part)
 }
 
 func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.Part) ([]byte, error) {
@@ -157,12 +169,23 @@ func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Equal(m.Shards, r.Results) {
+	if !slices.Equal(m.Shards, r.Results) || m.LowBits != r.LowBits || r.Key.Residue.BodyBits != m.Key.Residue.BodyBits {
 		return nil, refusal.New(refusal.Unavailable, "the ledger's record of round %d is not its manifest; tell the operator", number)
 	}
-	hash := r.Results[index].Aggregate
-	if part == api.Sum {
-		hash = r.Results[index].Sum
+	id, result := blobs.Shard{Round: number, Index: index}, r.Results[index]
+	if part == api.Aggregate || part == api.Sum {
+		return d.Blobs.ReadResult(ctx, id.Result(part.HashIn(result)))
 	}
-	return d.Blobs.ReadResult(ctx, blobs.Shard{Round: number, Index: index}.Result(hash))
+	both, err := d.halves.get(id, number >= state.Latest, func() (halves, error) {
+		aggregate, err := d.Blobs.ReadResult(context.WithoutCancel(ctx), id.Result(result.Aggregate))
+		if err != nil {
+			return halves{}, err
+		}
+		low, high := r.Params.Split(aggregate, m.LowBits)
+		return halves{low, high}, nil
+	})
+	if part == api.Low {
+		return both.low, err
+	}
+	return both.high, err
 }

@@ -156,7 +156,8 @@ func (r *resultReplica) finish(ctx context.Context, record *round.Round) error {
 		}
 		result.Fingerprint, errs[1] = record.Params.SumFingerprint(record.Span(r.Shard).First, sum)
 		aggregate, errs[2] = record.Params.Shrink(sum, r.total.weight)
-		result.Sum, result.Aggregate = round.HashOf(sum), round.HashOf(aggregate)
+		result.Sum = round.HashOf(sum)
+		result = result.WithAggregate(aggregate, record.Params, record.LowBits)
 		return buf
 	})
 	if err := errors.Join(errs[:]...); err != nil {

@@ -28,11 +28,13 @@ import (
 // access says who may call what. It is written out apart from httpapi.Routes,
 // so that a route cannot be added or opened up without a change here.
 var access = map[string]string{
-	"GET /v1/ping":                    "bank operator node",
-	"GET /v1/status":                  "bank operator",
-	"GET /v1/latest":                  "bank operator",
-	"GET /v1/rounds/{round}":          "bank operator",
-	"GET /v1/rounds/{round}/manifest": "bank operator",
+	"GET /v1/ping":                                                "bank operator node",
+	"GET /v1/status":                                              "bank operator",
+	"GET /v1/latest":                                              "bank operator",
+	"GET /v1/rounds/{round}":                                      "bank operator",
+	"GET /v1/rounds/{round}/manifest":                             "bank operator",
+	"GET /v1/rounds/{round}/shards/{shard}/low":                   "bank operator",
+	"GET /v1/rounds/{round}/shards/{shard}/high":                  "bank operator",
 	"GET /v1/rounds/{round}/shards/{shard}/aggregate":             "bank operator",
 	"POST /v1/rounds/{round}/begin":                               "bank",
 	"PUT /v1/rounds/{round}/pieces/{hash}":                        "bank",

@@ -75,15 +75,22 @@ func (s *Server) complain(c *call) error {
 	return nil
 }
 
-func (s *Server) aggregate(c *call) error {
-	if err := s.holdDownload(c, s.fileSizes(c).aggregate); err != nil {
-		return err
+// aggregate returns the handler of one part of the aggregate.
+func aggregate(part api.Part) func(*Server, *call) error {
+	return func(s *Server, c *call) error {
+		bytes := s.fileSize(c, part)
+		if part != api.Aggregate && c.round < s.state().Latest {
+			bytes = 2 * s.fileSize(c, api.Aggregate) // it is cut anew for this reader
+		}
+		if err := s.holdDownload(c, bytes); err != nil {
+			return err
+		}
+		return c.sendBytes(s.Node.Download.Shard(c.Context(), c.round, c.shard, part))
 	}
-	return c.sendBytes(s.Node.Download.Shard(c.Context(), c.round, c.shard, api.Aggregate))
 }
 
 func (s *Server) sum(c *call) error {
-	if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: s.fileSizes(c).sum}); err != nil {
+	if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: s.fileSize(c, api.Sum)}); err != nil {
 		return err
 	}
 	return c.sendBytes(s.Node.Download.Shard(c.Context(), c.round, c.shard, api.Sum))
@@ -94,8 +101,7 @@ func (s *Server) peerFile(c *call) error {
 	if !s.Node.View.Joined() {
 		return refusal.New(refusal.Unavailable, "this node is starting; try another")
 	}
-	sizes := s.fileSizes(c)
-	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: max(sizes.piece, sizes.sum)}); err != nil {
+	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: max(s.pieceSize(c), s.fileSize(c, api.Sum))}); err != nil {
 		return err
 	}
 	return c.sendBytes(s.Node.Blobs.File(c.round, c.shard, c.hash))

@@ -41,7 +41,7 @@ func (s *Server) sketchPiece(c *call) error {
 		return err
 	}
 	// An upload that is being screened has all but finished, so it goes to the front of the queue.
-	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: s.fileSizes(c).piece, Place: 1}); err != nil {
+	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: s.pieceSize(c), Place: 1}); err != nil {
 		return err
 	}
 	return c.sendJSON(s.Node.Ingest.Sketch(c.round, c.shard, c.hash, request.Challenge, c.leases[len(c.leases)-1].Buffer()))

@@ -98,16 +98,22 @@ func (s *Server) holdDownload(c *call, bytes int) error {
 	return s.hold(c, admission.Request{Use: admission.Download, Bytes: bytes})
 }
 
-type fileSizes struct{ piece, sum, aggregate int }
-
-// fileSizes gives the sizes of the files of the call's shard, or zeros if there is no such shard.
-func (s *Server) fileSizes(c *call) fileSizes {
+// fileSize gives the size of one part of the call's shard, or 0 if there is no such shard.
+func (s *Server) fileSize(c *call, part api.Part) int {
 	r := s.state().Rounds[c.round]
 	if r == nil || c.shard >= len(r.Placement) {
-		return fileSizes{}
+		return 0
 	}
-	count := r.Span(c.shard).Count
-	return fileSizes{r.PieceBytes(c.shard), count * r.Params.SumBytes(), count * r.Params.ShrunkBytes()}
+	return r.Span(c.shard).Count * part.BytesEach(r.Params, r.LowBits)
+}
+
+// pieceSize is fileSize for a piece.
+func (s *Server) pieceSize(c *call) int {
+	r := s.state().Rounds[c.round]
+	if r == nil || c.shard >= len(r.Placement) {
+		return 0
+	}
+	return r.PieceBytes(c.shard)
 }
 
 // manifestBytes estimates the memory of a manifest, encoded and parsed.

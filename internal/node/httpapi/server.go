@@ -85,7 +85,9 @@ var Routes = []Route{
 	{"GET /v1/latest", members, (*Server).latest},
 	{"GET /v1/rounds/{round}", members, (*Server).round},
 	{"GET /v1/rounds/{round}/manifest", members, (*Server).manifest},
-	{"GET /v1/rounds/{round}/shards/{shard}/aggregate", members, (*Server).aggregate},
+	{"GET /v1/rounds/{round}/shards/{shard}/aggregate", members, aggregate(api.Aggregate)},
+	{"GET /v1/rounds/{round}/shards/{shard}/low", members, aggregate(api.Low)},
+	{"GET /v1/rounds/{round}/shards/{shard}/high", members, aggregate(api.High)},
 
 	{"POST /v1/rounds/{round}/begin", banks, tracked((*Server).begin)},
 	{probePattern, banks, (*Server).probe},

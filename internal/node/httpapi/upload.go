@@ -99,7 +99,7 @@ func (s *Server) copyPiece(c *call) error {
 // ackAgain reads the piece from the disk and copies it to a second replica, so
 // it costs as much as a piece from the network.
 func (s *Server) ackAgain(c *call) error {
-	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: s.fileSizes(c).piece})
+	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: s.pieceSize(c)})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/control"
+	"github.com/sealedsum/sealedsum/internal/node/download"
 	"github.com/sealedsum/sealedsum/internal/node/fold"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
@@ -27,15 +28,16 @@ import (
 
 // Config has the parts that a status draws on.
 type Config struct {
-	View    *view.View
-	Ingest  *ingest.Service
-	Blobs   *blobs.Store
-	Fold    *fold.Service
-	Control *control.Controller
-	Speed   *speed.Judge
-	Relay   *relay.Relay
-	Peers   control.Peers
-	Log     *slog.Logger
+	View     *view.View
+	Ingest   *ingest.Service
+	Blobs    *blobs.Store
+	Fold     *fold.Service
+	Control  *control.Controller
+	Speed    *speed.Judge
+	Relay    *relay.Relay
+	Download *download.Service
+	Peers    control.Peers
+	Log      *slog.Logger
 	// RetiredAuthorities are those in the node's kit, by their serial numbers.
 	RetiredAuthorities []string
 }
@@ -61,7 +63,7 @@ func (s *Service) Health() *api.Health {
 		Problem: s.Control.Problem(), Revision: state.Revision, FreeBytes: s.Blobs.FreeBytes(),
 		IngestBytes: s.Ingest.Bytes(), Repairs: s.Blobs.Repairs(), Expiring: s.expiries.list(), FindsSlow: s.Speed.Findings(),
 	}
-	h.Rejected = s.Relay.Rejections(state)
+	h.Rejected, h.ShardsSent = s.Relay.Rejections(state), s.Download.ShardsSent()
 	h.Round, h.RoundAge = s.Control.NewestSeen()
 	h.Receipts = map[int]int{}
 	for id, group := range state.Groups {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
@@ -111,14 +112,43 @@ func (c *Conn) Complain(ctx context.Context, complaint round.Complaint) error {
 	return c.Call(ctx, http.MethodPost, "/v1/complaints", complaint, nil)
 }
 
-// Part names one of a shard's two published files.
+// Part names something that readers may ask for of a shard.
 type Part string
 
-// Banks read the aggregate. Only operators, who hold no key, read the sum.
+// Banks read the aggregate, either whole or as its low bits and, if those are not enough,
+// its high bits. Only operators, who hold no key, read the sum.
 const (
 	Aggregate Part = "aggregate"
+	Low       Part = "low"
+	High      Part = "high"
 	Sum       Part = "sum"
 )
+
+// HashIn returns the hash that a result gives for the part.
+func (p Part) HashIn(r round.Result) round.Hash {
+	switch p {
+	case Low:
+		return r.Low
+	case High:
+		return r.High
+	case Sum:
+		return r.Sum
+	}
+	return r.Aggregate
+}
+
+// BytesEach returns the size of the part for one ciphertext, in a round with so many low bits.
+func (p Part) BytesEach(params *residue.Params, lowBits int) int {
+	switch p {
+	case Low:
+		return params.LowBytes(lowBits)
+	case High:
+		return params.ShrunkBytes() - params.LowBytes(lowBits)
+	case Sum:
+		return params.SumBytes()
+	}
+	return params.ShrunkBytes()
+}
 
 // Shard reads a published file. If buf is not nil it reads into that, and refuses a file that does not fit.
 func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) (data []byte, err error) {

@@ -284,6 +284,8 @@ type Health struct {
 	Rejected []Rejection `json:"rejected,omitempty"`
 	// Expiring lists callers' certificates that end soon, the earliest first.
 	Expiring []Expiry `json:"expiring,omitempty"`
+	// ShardsSent counts the shards that it has sent to readers, of each part.
+	ShardsSent map[Part]int64 `json:"shards_sent,omitempty"`
 	// BufferBytes is the memory that requests under way hold.
 	BufferBytes int `json:"buffer_bytes"`
 	// Throttled names the banks that keep asking it for far more than a round needs.

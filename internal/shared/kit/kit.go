@@ -45,6 +45,8 @@ type Federation struct {
 	InitialDigest round.Hash `json:"initial_digest,omitzero"`
 	// CacheURL, if set, is an HTTP cache or object store that banks ask for aggregates before the nodes.
 	CacheURL string `json:"cache_url,omitempty"`
+	// WholeDownloads keeps a bank from asking for low bits, which tells nodes whether the average has moved far.
+	WholeDownloads bool `json:"whole_downloads,omitempty"`
 	// Plan is what the dealt key was planned for. An operator plans further models like it.
 	Plan plan.Request `json:"plan,omitzero"`
 	// Accepted has, by model, each change of limits that a bank has consented to, oldest first.

@@ -110,7 +110,7 @@ func (p *Policy) CheckReceipt(r *Round, receipt *Receipt) error {
 // CheckRound refuses a round's record unless it has the key and the terms that the
 // operators' orders give that round.
 func (p *Policy) CheckRound(r *Round) error {
-	if era := p.eraOf(r.Number); !r.Key.Equal(era.key) || r.Terms() != era.terms {
+	if era := p.eraOf(r.Number); !r.Key.Equal(era.key) || r.Terms() != era.terms || r.LowBits != era.lowBits {
 		return fmt.Errorf("the ledger's record of round %d does not have the key and the terms that the operators signed", r.Number)
 	}
 	if _, abandoned := p.Gaps.Of(r.Number); abandoned {

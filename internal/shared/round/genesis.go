@@ -47,7 +47,7 @@ func (g Genesis) Policy(v Verifier) (Policy, error) {
 	p.Settings.ReplaceAfter = cmp.Or(p.Settings.ReplaceAfter, DefaultReplaceAfter)
 	p.Settings.GroupBanks = cmp.Or(p.Settings.GroupBanks, DefaultGroupBanks)
 	p.Terms.Quorum = cmp.Or(p.Terms.Quorum, p.Settings.Quorum)
-	p.eras = []era{{key: p.Settings.Key, terms: p.roundTerms()}}
+	p.eras = []era{{key: p.Settings.Key, terms: p.roundTerms(), lowBits: p.Settings.lowBits()}}
 	if err := checkNames(g.Members, func(m Member) string { return string(m.Bank) }); err != nil {
 		return p, err
 	}

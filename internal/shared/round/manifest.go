@@ -28,6 +28,8 @@ type Manifest struct {
 	Quorum           int       `json:"quorum"`
 	LargestShare     int       `json:"largest_share,omitempty"`
 	TotalWeight      uint64    `json:"total_weight"`
+	// LowBits is where each coefficient of the aggregate is cut in two, or 0 if it is not.
+	LowBits int `json:"low_bits,omitempty"`
 	// Orders is how far the operators' orders had come at the close, and Notices is
 	// the running hash of the notices among them.
 	Orders  Position `json:"orders"`
@@ -57,7 +59,7 @@ func (s *State) ManifestOf(r *Round) *Manifest {
 		Federation: s.Genesis, Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, LargestShare: r.LargestShare,
 		Orders: s.positionAt(orders), Notices: s.noticesAt(orders), Shards: make([]Result, len(r.Placement)),
-		Shortcuts: r.Shortcuts,
+		Shortcuts: r.Shortcuts, LowBits: r.LowBits,
 	}
 	copy(m.Shards, r.Results)
 	m.Vouchers, _ = decodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
@@ -122,6 +124,10 @@ func (m *Manifest) AuditShard(params *residue.Params, shard int, sum, aggregate 
 	if shrunk, err := params.Shrink(sum, m.TotalWeight); err != nil || !bytes.Equal(shrunk, aggregate) {
 		return refusal.New(refusal.VerificationFailed, "the aggregate of shard %d of round %d is not its sum shrunk; do not use this round", shard, m.Round)
 	}
+	if result := m.Shards[shard]; result.WithAggregate(aggregate, params, m.LowBits) != result {
+		return refusal.New(refusal.VerificationFailed,
+			"the manifest of round %d names other low or high bits than shard %d has; do not use this round", m.Round, shard)
+	}
 	return nil
 }
 
@@ -132,6 +138,8 @@ func (m *Manifest) check() error {
 		return errors.New("manifest: fewer banks than the quorum")
 	case len(m.Shards) < 1 || len(m.Shards) > min(MaxShards, m.Key.Residue.Ciphertexts):
 		return errors.New("manifest: impossible number of shards")
+	case m.LowBits != 0 && m.Key.Residue.LowBitsFor(m.LowBits) != m.LowBits:
+		return errors.New("manifest: impossible number of low bits")
 	case m.Previous >= m.Round:
 		return errors.New("manifest: the previous round is not an earlier one")
 	case !m.shortcutsLeadBack():

@@ -25,7 +25,7 @@ import (
 // and still be checked, and copies with different vouchers have one hash.
 const (
 	manifestMagic = "SSM4"
-	resultBytes   = 32 + 32 + 16
+	resultBytes   = 4*32 + 16
 	minEntryBytes = 1 + 8 + 12 + 32 + 16
 	minBankBytes  = 2 + 1 + 12
 )
@@ -96,7 +96,7 @@ func (m *Manifest) statement() []byte {
 	for _, h := range []Hash{m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details} {
 		b = append(b, h[:]...)
 	}
-	b = append(b, byte(len(m.Shortcuts)))
+	b = append(b, byte(m.LowBits), byte(len(m.Shortcuts)))
 	for _, link := range m.Shortcuts {
 		b = append(binary.BigEndian.AppendUint64(b, uint64(link.Round)), link.Manifest[:]...)
 	}
@@ -113,6 +113,7 @@ func (m *Manifest) decodeStatement(b []byte) (shards int, err error) {
 	terms := d.terms()
 	m.Quorum, m.LargestShare, m.BankCount, shards = terms.Quorum, terms.LargestShare, d.uint32(), d.uint32()
 	m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details = d.hash(), d.hash(), d.hash(), d.hash(), d.hash()
+	m.LowBits = int(d.take(1)[0])
 	for range d.take(1)[0] {
 		m.Shortcuts = append(m.Shortcuts, Link{Number(d.uint64()), d.hash()})
 	}
@@ -134,11 +135,14 @@ func (m *Manifest) listBytes() []byte {
 }
 
 func (r Result) appendTo(b []byte) []byte {
-	return appendFingerprint(append(append(b, r.Sum[:]...), r.Aggregate[:]...), r.Fingerprint)
+	for _, h := range []Hash{r.Sum, r.Aggregate, r.Low, r.High} {
+		b = append(b, h[:]...)
+	}
+	return appendFingerprint(b, r.Fingerprint)
 }
 
 func (d *decoder) result() Result {
-	return Result{Sum: d.hash(), Aggregate: d.hash(), Fingerprint: d.fingerprint()}
+	return Result{Sum: d.hash(), Aggregate: d.hash(), Low: d.hash(), High: d.hash(), Fingerprint: d.fingerprint()}
 }
 
 // encodeBanks writes each name as the length of what it shares with the one before,

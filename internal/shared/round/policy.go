@@ -51,9 +51,10 @@ type Policy struct {
 
 // era is a run of rounds with one key and the same terms.
 type era struct {
-	from  Number
-	key   Key
-	terms Terms
+	from    Number
+	key     Key
+	terms   Terms
+	lowBits int
 }
 
 // eraOf returns the key and terms that round n must have.

@@ -74,6 +74,7 @@ func (s *State) open(c *Change, now time.Time) error {
 		Number: c.Head.Newest, Phase: Open, Key: set.Key, Quorum: set.Quorum, LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
 		Previous: c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
+	r.LowBits = set.lowBits()
 	r.Banks, r.Shortcuts = s.banksIn(r.Number), ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
 	r.Groups, r.Placement = PlaceGroups(c.Head.Nodes, r.Banks, set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
 	r.GroupBanks = make([]int, len(r.Groups))

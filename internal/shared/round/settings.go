@@ -23,6 +23,7 @@ type Amendment struct {
 	RetainRounds *int           `json:"retain_rounds,omitempty"`
 	ReplaceAfter *time.Duration `json:"replace_after_ns,omitempty"`
 	GroupBanks   *int           `json:"group_banks,omitempty"`
+	LowBits      *int           `json:"low_bits,omitempty"`
 }
 
 // applyTo changes settings, and describes each that it set.
@@ -31,7 +32,7 @@ func (a *Amendment) applyTo(set *Settings) []string {
 		amend("quorum", &set.Quorum, a.Quorum), amend("deadline", &set.Deadline, a.Deadline),
 		amend("cadence", &set.Cadence, a.Cadence), amend("manual", &set.Manual, a.Manual),
 		amend("retain_rounds", &set.RetainRounds, a.RetainRounds), amend("replace_after", &set.ReplaceAfter, a.ReplaceAfter),
-		amend("group_banks", &set.GroupBanks, a.GroupBanks),
+		amend("group_banks", &set.GroupBanks, a.GroupBanks), amend("low_bits", &set.LowBits, a.LowBits),
 	)
 	if a.Key != nil {
 		set.Key, changes = *a.Key, append(changes, "key "+a.Key.ID.String())
@@ -71,8 +72,11 @@ func (p *Policy) setSettings(set Settings, from Number) {
 		p.FormerKeys = append(p.FormerKeys, p.Settings.Key.ID)
 	}
 	p.Settings = set
-	p.eras = append(p.eras, era{from, set.Key, p.roundTerms()})
+	p.eras = append(p.eras, era{from, set.Key, p.roundTerms(), set.lowBits()})
 }
+
+// lowBits is the LowBits of a round that opens under these settings.
+func (s Settings) lowBits() int { return s.Key.Residue.LowBitsFor(s.LowBits) }
 
 // Equal reports whether two keys have the same name and the same parameters.
 func (k Key) Equal(other Key) bool { return reflect.DeepEqual(k, other) }
@@ -87,6 +91,8 @@ func (s Settings) check(active int) error {
 		return errors.New("the deadline and the time to replace a node must be positive, and the cadence not negative")
 	case s.GroupBanks < 1:
 		return errors.New("a group must have at least one bank")
+	case s.LowBits != 0 && s.LowBits < residue.MinLowBits:
+		return fmt.Errorf("banks need at least %d low bits, not %d; 0 gives the default", residue.MinLowBits, s.LowBits)
 	case s.RetainRounds < 1:
 		return errors.New("at least one published round must be retained")
 	}

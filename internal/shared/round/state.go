@@ -76,6 +76,8 @@ type Settings struct {
 	ReplaceAfter time.Duration `json:"replace_after_ns,omitempty"`
 	// GroupBanks is the least number of banks in a group, if a round has several.
 	GroupBanks int `json:"group_banks,omitempty"`
+	// LowBits is how many low bits of each coefficient a bank needs if it has the last average. 0 is the default.
+	LowBits int `json:"low_bits,omitempty"`
 }
 
 // Key is all that a server knows of the banks' key: its name and its ring.
@@ -134,6 +136,8 @@ type Round struct {
 	LargestShare int           `json:"largest_share,omitempty"` // as in Terms
 	Banks        int           `json:"banks"`                   // how many may take part
 	Deadline     time.Duration `json:"deadline_ns"`
+	// LowBits is where each coefficient of the aggregate is cut in two, or 0 if it is not.
+	LowBits int `json:"low_bits,omitempty"`
 	// The times come from whichever node made the change, and decide nothing.
 	OpenedAt    time.Time `json:"opened_at"`
 	ClosedAt    time.Time `json:"closed_at,omitzero"`
@@ -209,8 +213,22 @@ type Result struct {
 	Sum Hash `json:"sum"`
 	// Aggregate is the hash of the shrunk sum, which banks download.
 	Aggregate Hash `json:"aggregate"`
+	// Low and High are the hashes of its low bits and of the rest, if the round has LowBits.
+	// They are not stored, because a node can cut them from the aggregate at any time.
+	Low  Hash `json:"low,omitzero"`
+	High Hash `json:"high,omitzero"`
 	// Fingerprint is recomputed from the stored sum.
 	Fingerprint residue.Fingerprint `json:"fingerprint"`
+}
+
+// WithAggregate returns r with the hashes of an aggregate and of its two parts.
+func (r Result) WithAggregate(aggregate []byte, params *residue.Params, lowBits int) Result {
+	r.Aggregate, r.Low, r.High = HashOf(aggregate), Hash{}, Hash{}
+	if lowBits > 0 {
+		low, high := params.Split(aggregate, lowBits)
+		r.Low, r.High = HashOf(low), HashOf(high)
+	}
+	return r
 }
 
 // Report is what one incarnation of a node holds durably of a closed round.

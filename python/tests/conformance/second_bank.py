@@ -25,7 +25,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 from numpy.typing import NDArray
 
-from second_ckks import Contributor, Key, profile_of, require
+from second_ckks import Compact, Contributor, Key, profile_of, require
 from second_formats import (
     Manifest,
     Terms,
@@ -180,6 +180,8 @@ class SecondBank:
         self.notices: list[Json] = []
         self.notices_hash = self.kit.federation
         self.last_fetched: Manifest | None = None
+        self.last_average: tuple[int, NDArray[Any]] = 0, np.zeros(0)
+        self.parts_read: list[str] = []
 
     def submit(self, tensors: Tensors, round: int, weight: int) -> Json:
         """If a replica was replaced meanwhile, start again under a new nonce."""
@@ -251,12 +253,35 @@ class SecondBank:
         require(round not in self.sent or self.sent[round] in manifest.banks, "this bank was left out")
         self._check_chain(manifest)
 
-        download = b""
-        for shard, replicas in enumerate(self.cluster.round_info("GET", f"/v1/rounds/{round}")["placement"]):
-            data = self.cluster.call("GET", f"/v1/rounds/{round}/shards/{shard}/aggregate", at=replicas)
-            require(hash_of(data) == manifest.aggregate_hash(shard), "a shard is not the manifest's")
-            download += data
-        return self.kit.unflatten(profile_of(key, round).decrypt(download, manifest.banks)), manifest
+        profile, last = profile_of(key, round), self.last_average
+        placement = self.cluster.round_info("GET", f"/v1/rounds/{round}")["placement"]
+        self.parts_read = []
+        has_guess = manifest.low_bits > 0 and last[0] == manifest.previous_round > 0
+        if isinstance(profile, Compact) and not profile.is_summed and has_guess:
+            shards = self._restore(manifest, placement, profile, last[1])
+        else:
+            shards = self._download(manifest, placement, "aggregate")
+        average = profile.decrypt(b"".join(shards), manifest.banks)
+        self.last_average = round, average
+        return self.kit.unflatten(average), manifest
+
+    def _download(self, manifest: Manifest, placement: list[list[str]], part: str) -> list[bytes]:
+        self.parts_read.append(part)
+        paths = [f"/v1/rounds/{manifest.round}/shards/{shard}/{part}" for shard in range(manifest.shards)]
+        shards = [self.cluster.call("GET", path, at=at) for path, at in zip(paths, placement, strict=True)]
+        require(manifest.names(part, shards), "a shard is not the manifest's")
+        return shards
+
+    def _restore(
+        self, manifest: Manifest, placement: list[list[str]], profile: Compact, guess: NDArray[np.float32]
+    ) -> list[bytes]:
+        lows = self._download(manifest, placement, "low")
+        shards = profile.restore(lows, manifest.low_bits, guess, manifest.banks)
+        if not manifest.names("aggregate", shards):
+            highs = self._download(manifest, placement, "high")
+            shards = [profile.join(*both, manifest.low_bits) for both in zip(lows, highs, strict=True)]
+            require(manifest.names("aggregate", shards), "the two parts do not make the aggregate")
+        return shards
 
     def _manifest(self, round: int, query: str) -> Manifest:
         manifest = Manifest(self.cluster.call("GET", f"/v1/rounds/{round}/manifest?{query}"))

@@ -238,16 +238,45 @@ class Compact(Profile):
         body = [(m + noise(192) - x) % q for m, x in zip(message, product, strict=True)]
         return [[divide(x * p, q) % p for x in body]]
 
-    def decrypt_one(self, index: int, download: bytes, banks: Sequence[Contributor]) -> Values:
-        q, width, weight = BANK_MODULUS, self.format.body_bits + 8, total_weight(banks)
-        gain = self.format.gain(weight)
+    def key_part(self, index: int, banks: Sequence[Contributor]) -> Polynomial:
+        q, width = BANK_MODULUS, self.format.body_bits + 8
+        gain = self.format.gain(total_weight(banks))
         key_sum = [sum(column) for column in zip(*map(self.upload_key, banks), strict=True)]
-        product = multiply(self.mask(index), key_sum, q)
-        t = [
-            signed((body << 8) + divide(gain * x % q << width, q), width)
-            for body, x in zip(unpack(download, self.format.body_bits), product, strict=True)
-        ]
-        return np.array(t, np.float64) * (q / (gain * weight * self.scale * (1 << width)))
+        return [divide(gain * x % q << width, q) for x in multiply(self.mask(index), key_sum, q)]
+
+    def unit(self, banks: Sequence[Contributor]) -> float:
+        weight = total_weight(banks)
+        return BANK_MODULUS / (
+            self.format.gain(weight) * weight * self.scale * (256 << self.format.body_bits)
+        )
+
+    def decrypt_one(self, index: int, download: bytes, banks: Sequence[Contributor]) -> Values:
+        bits = self.format.body_bits
+        pairs = zip(unpack(download, bits), self.key_part(index, banks), strict=True)
+        return np.array([signed((body << 8) + x, bits + 8) for body, x in pairs], np.float64) * self.unit(
+            banks
+        )
+
+    def restore(
+        self, lows: list[bytes], low_bits: int, guess: NDArray[np.float32], banks: Sequence[Contributor]
+    ) -> list[bytes]:
+        """Rebuild the shards of an aggregate from their low bits, rightly if the guess is near enough."""
+        shards, index, each = [], 0, self.degree - CHECK_SLOTS
+        for low in lows:
+            coefficients, restored = unpack(low, low_bits), []
+            for start in range(0, len(coefficients), self.degree):
+                values = guess[index * each : (index + 1) * each].tolist()
+                values += [0] * (self.degree - len(values))
+                for i, (value, x) in enumerate(zip(values, self.key_part(index, banks), strict=True)):
+                    expected = round((value / self.unit(banks) - x) / 256)
+                    restored.append(expected + signed(coefficients[start + i] - expected, low_bits))
+                index += 1
+            shards.append(pack([x % (1 << self.format.body_bits) for x in restored], self.format.body_bits))
+        return shards
+
+    def join(self, low: bytes, high: bytes, low_bits: int) -> bytes:
+        pairs = zip(unpack(low, low_bits), unpack(high, self.format.body_bits - low_bits), strict=True)
+        return pack([x + (y << low_bits) for x, y in pairs], self.format.body_bits)
 
     def check(self, index: int, values: Values, banks: Sequence[Contributor]) -> Values:
         limit = self.key.plan["error_bound"] / (total_weight(banks) if self.is_summed else 1)

@@ -9,7 +9,7 @@ from blake3 import blake3
 
 from second_ckks import Contributor, require, total_weight, u64
 
-RESULT_SIZE = 80
+RESULT_SIZE = 144
 
 
 def hash_of(*parts: bytes) -> bytes:
@@ -115,6 +115,7 @@ class Manifest:
         self.terms, self.bank_count, self.shards = Terms(r.number(4), r.number(1)), r.number(4), r.number(4)
         self.previous_hash, self.orders_hash, self.notices_hash = r.take(32), r.take(32), r.take(32)
         self.banks_hash, self.details_hash = r.take(32), r.take(32)
+        self.low_bits = r.number(1)
         self.shortcuts = [(r.number(8), r.take(32)) for _ in range(r.number(1))]
         self.key_id, self.format_json = r.take(16), r.take(r.left)
 
@@ -141,8 +142,12 @@ class Manifest:
         )
         return banks
 
-    def aggregate_hash(self, shard: int) -> bytes:
-        return self.results[shard][32:64]
+    def names(self, part: str, shards: list[bytes]) -> bool:
+        return all(hash_of(data) == self.hash_of_part(part, shard) for shard, data in enumerate(shards))
+
+    def hash_of_part(self, part: str, shard: int) -> bytes:
+        start = 32 * ["sum", "aggregate", "low", "high"].index(part)
+        return self.results[shard][start : start + 32]
 
     def voucher_message(self, results: Sequence[tuple[int, bytes]]) -> bytes:
         return hash_of(self.statement) + b"".join(i.to_bytes(4, "big") + result for i, result in results)

@@ -67,8 +67,11 @@ def federation(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Feder
         federation.run("dev down --dir dev")
 
 
-def share_a_round(federation: Federation, bank: SecondBank, round: int) -> Manifest:
-    ours, theirs = make_update(2 * round), make_update(2 * round + 1)
+def share_a_round(federation: Federation, bank: SecondBank, round: int, like: int = 0) -> Manifest:
+    """The banks send new values, or nearly those of the round that is named by like."""
+    ours, theirs = make_update(2 * (like or round)), make_update(2 * (like or round) + 1)
+    if like:
+        ours = {name: 0.999 * values for name, values in ours.items()}
     receipt = bank.submit(ours, round, SECOND_WEIGHT)
     with pytest.raises(RefusalError) as refusal:
         bank.submit(ours, round, SECOND_WEIGHT)
@@ -97,8 +100,12 @@ def test_both_clients_get_the_same_average(federation: Federation) -> None:
     second = share_a_round(federation, bank, 2)
     assert second.previous_hash == first.hash
     assert [notice["revoke"] for notice in bank.notices] == [{"serial": "abc123"}]
+    assert bank.parts_read == (["low", "high"] if second.low_bits else ["aggregate"])
 
-    check_that_lies_are_noticed(bank, second)
+    third = share_a_round(federation, bank, 3, like=2)
+    assert bank.parts_read == (["low"] if third.low_bits else ["aggregate"])
+
+    check_that_lies_are_noticed(bank, third)
 
 
 def test_both_clients_get_the_same_exact_sum(tmp_path: Path) -> None:

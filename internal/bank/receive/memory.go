@@ -1,0 +1,182 @@
+package receive
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A bank keeps its last average in a folder of its own: a label, and a file with 16 bits for each
+// value, encrypted under the federation's key. These are only ever a guess. If they are lost,
+// stale or damaged, the bank downloads more, so no failure to read or write them is reported.
+
+const (
+	labelFile = "label.json"
+	// keptSteps is how many rounds the status looks back over.
+	keptSteps = 32
+	// missesBeforePause is how many rounds in a row must move too far before the bank stops
+	// guessing. One such round may be a jump, after which training goes on as before.
+	missesBeforePause = 2
+)
+
+// Folder returns where in its state folder a bank keeps a model's last average. The first model's name is "".
+func Folder(stateDir, model string) string {
+	return filepath.Join(stateDir, "averages", cmp.Or(model, round.FirstModel))
+}
+
+// Step says how far one round's average was from the one before.
+type Step struct {
+	Round round.Number `json:"round"`
+	// LowBits is what the round offered, and Needed is what would certainly have been enough.
+	LowBits int `json:"low_bits"`
+	Needed  int `json:"needed"`
+	// TooNarrow says that the low bits were not enough, or would not have been.
+	TooNarrow bool `json:"too_narrow"`
+}
+
+type label struct {
+	Round round.Number `json:"round"`
+	Key   round.KeyID  `json:"key"`
+	Nonce [16]byte     `json:"nonce"`
+	Steps []Step       `json:"steps"`
+}
+
+func (l label) valuesFile() string { return fmt.Sprintf("%d-%x.bin", l.Round, l.Nonce) }
+
+func readLabel(dir string) label {
+	var l label
+	data, err := os.ReadFile(filepath.Join(dir, labelFile))
+	if err != nil || !durable.DecodeRecord(data, &l) {
+		return label{}
+	}
+	return l
+}
+
+// Steps returns what a bank knows of its last few rounds, the oldest first.
+func Steps(dir string) []Step { return readLabel(dir).Steps }
+
+// memory reads the last average, and writes the next, one ciphertext's values at a time.
+type memory struct {
+	dir        string
+	key        *ckks.Key
+	lowBits    int
+	last, next label
+	// Either file may be nil.
+	lastFile, nextFile *os.File
+
+	mu          sync.Mutex
+	largestStep float64
+}
+
+func openMemory(dir string, key *ckks.Key, m *round.Manifest) *memory {
+	mem := &memory{dir: dir, key: key, lowBits: m.LowBits, last: readLabel(dir), next: label{Round: m.Round, Key: key.ID()}}
+	// Only the round just before will do. Every bank then has the same guess, so all the banks
+	// together tell a node no more than one does.
+	if mem.last.Round == m.Previous && mem.last.Key == key.ID() {
+		mem.lastFile, _ = os.Open(filepath.Join(dir, mem.last.valuesFile()))
+	}
+	if m.Round > mem.last.Round && durable.MkdirAll(dir, 0o700) == nil {
+		rand.Read(mem.next.Nonce[:])
+		mem.nextFile, _ = os.OpenFile(filepath.Join(dir, mem.next.valuesFile()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	return mem
+}
+
+// isWorthGuessingFrom spares a federation whose model always moves far the extra round trip.
+func (mem *memory) isWorthGuessingFrom() bool {
+	steps := mem.last.Steps
+	return mem.lastFile != nil && (len(steps) < missesBeforePause ||
+		slices.ContainsFunc(steps[len(steps)-missesBeforePause:], func(s Step) bool { return !s.TooNarrow }))
+}
+
+// unit is the value of the last of the 16 bits.
+func (mem *memory) unit() float64 { return mem.key.Plan().Bound / math.MaxInt16 }
+
+func (mem *memory) offset(index int) int64 {
+	return 2 * int64(index) * int64(mem.key.Plan().ValuesPerCiphertext)
+}
+
+func (mem *memory) read(count, index int) []byte {
+	data := make([]byte, 2*count)
+	_, _ = mem.lastFile.ReadAt(data, mem.offset(index))
+	mem.key.Conceal(data, mem.last.Nonce, index)
+	return data
+}
+
+// recall sets values to those of one ciphertext of the last average.
+func (mem *memory) recall(values []float32, index int) {
+	data, unit := mem.read(len(values), index), float32(mem.unit())
+	for i := range values {
+		values[i] = float32(int16(binary.LittleEndian.Uint16(data[2*i:]))) * unit
+	}
+}
+
+// keep writes the values of one ciphertext of the new average, and notes how far they have moved.
+func (mem *memory) keep(values []float32, index int) {
+	if mem.nextFile == nil {
+		return
+	}
+	data, perUnit := make([]byte, 2*len(values)), 1/mem.unit()
+	for i, v := range values {
+		binary.LittleEndian.PutUint16(data[2*i:], uint16(int16(math.RoundToEven(float64(v)*perUnit))))
+	}
+	if mem.lastFile != nil {
+		mem.noteStep(data, mem.read(len(values), index))
+	}
+	mem.key.Conceal(data, mem.next.Nonce, index)
+	_, _ = mem.nextFile.WriteAt(data, mem.offset(index))
+}
+
+func (mem *memory) noteStep(now, before []byte) {
+	largest := 0
+	for i := 0; i < len(now); i += 2 {
+		moved := int(int16(binary.LittleEndian.Uint16(now[i:]))) - int(int16(binary.LittleEndian.Uint16(before[i:])))
+		largest = max(largest, moved, -moved)
+	}
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	mem.largestStep = max(mem.largestStep, (float64(largest)+0.5)*mem.unit())
+}
+
+// commit makes the new average the last one. The bank may have guessed, and that guess may have missed.
+func (mem *memory) commit(d *ckks.Decryptor, guessed, missed bool) {
+	if mem.nextFile == nil {
+		return
+	}
+	mem.next.Steps = mem.last.Steps
+	if mem.lastFile != nil {
+		step := Step{Round: mem.next.Round, LowBits: mem.lowBits, Needed: d.LowBitsNeeded(mem.largestStep), TooNarrow: missed}
+		if !guessed {
+			step.TooNarrow = step.Needed > step.LowBits
+		}
+		mem.next.Steps = append(mem.last.Steps[max(len(mem.last.Steps)+1-keptSteps, 0):], step)
+	}
+	text, err := durable.EncodeRecord(mem.next)
+	if err == nil {
+		_ = durable.WriteFile(filepath.Join(mem.dir, labelFile), text, 0o600)
+	}
+}
+
+// close deletes every file of values but the one that the label names, which includes those of a
+// fetch that was killed. A fetch that is running in another process then only fails to keep its average.
+func (mem *memory) close() {
+	mem.lastFile.Close()
+	mem.nextFile.Close()
+	files, _ := filepath.Glob(filepath.Join(mem.dir, "*.bin"))
+	kept := readLabel(mem.dir).valuesFile()
+	for _, file := range files {
+		if filepath.Base(file) != kept {
+			_ = os.Remove(file)
+		}
+	}
+}

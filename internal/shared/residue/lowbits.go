@@ -1,0 +1,72 @@
+package residue
+
+import "fmt"
+
+// A coefficient of a compact aggregate is the value plus the key's part, modulo a power of two.
+// A bank knows the key's part, and from the last round it roughly knows the value. So it needs
+// only the low bits of each coefficient, and a node can cut those off without any key.
+
+// defaultHighBits leaves a window of at least a 256th of the bound on either side of the last value.
+const defaultHighBits = 8
+
+// LowBitsFor returns how many low bits of each coefficient banks are offered, given the federation's
+// setting, in which 0 asks for the default. It returns 0 if banks must download whole coefficients.
+func (lit Literal) LowBitsFor(setting int) int {
+	if setting == 0 {
+		setting = lit.BodyBits - defaultHighBits
+	}
+	if !lit.CommonMask || setting < MinLowBits || lit.BodyBits-setting < minShrunkBits {
+		return 0
+	}
+	return setting
+}
+
+// MinLowBits is the narrowest window.
+const MinLowBits = minShrunkBits
+
+// LowBytes is the size of the low bits of one ciphertext. The high bits take the rest of ShrunkBytes.
+func (p *Params) LowBytes(lowBits int) int { return p.rowBytes(lowBits) }
+
+// Split cuts a run of shrunk ciphertexts into the low bits of its coefficients and the others.
+// lowBits must come from LowBitsFor.
+func (p *Params) Split(shrunk []byte, lowBits int) (low, high []byte) {
+	size, lowSize := p.ShrunkBytes(), p.LowBytes(lowBits)
+	count, highSize := len(shrunk)/size, size-lowSize
+	low, high = make([]byte, count*lowSize), make([]byte, count*highSize)
+	lows, highs := make([]uint64, p.lit.Degree), make([]uint64, p.lit.Degree)
+	for index := range count {
+		unpack(lows, shrunk[index*size:][:size], p.lit.BodyBits)
+		for i, x := range lows {
+			lows[i], highs[i] = x&(1<<lowBits-1), x>>lowBits
+		}
+		pack(low[index*lowSize:][:lowSize], lows, lowBits)
+		pack(high[index*highSize:][:highSize], highs, p.lit.BodyBits-lowBits)
+	}
+	return low, high
+}
+
+// Join is the inverse of Split.
+func (p *Params) Join(low, high []byte, lowBits int) ([]byte, error) {
+	size, lowSize := p.ShrunkBytes(), p.LowBytes(lowBits)
+	count, highSize := len(low)/lowSize, size-lowSize
+	if len(low) != count*lowSize || len(high) != count*highSize {
+		return nil, fmt.Errorf("%d bytes of low bits and %d of high bits are not whole ciphertexts", len(low), len(high))
+	}
+	shrunk := make([]byte, count*size)
+	lows, highs := make([]uint64, p.lit.Degree), make([]uint64, p.lit.Degree)
+	for index := range count {
+		unpack(lows, low[index*lowSize:][:lowSize], lowBits)
+		unpack(highs, high[index*highSize:][:highSize], p.lit.BodyBits-lowBits)
+		for i, x := range highs {
+			lows[i] |= x << lowBits
+		}
+		p.PackShrunkBody(shrunk[index*size:][:size], lows)
+	}
+	return shrunk, nil
+}
+
+// UnpackLowBits reads the low bits of one ciphertext.
+func (p *Params) UnpackLowBits(body []uint64, low []byte, lowBits int) { unpack(body, low, lowBits) }
+
+// PackShrunkBody is the inverse of UnpackShrunk for a common mask.
+func (p *Params) PackShrunkBody(dst []byte, body []uint64) { pack(dst, body, p.lit.BodyBits) }
