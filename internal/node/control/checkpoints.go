@@ -102,7 +102,9 @@ func (c *Controller) reportPartials(ctx context.Context) {
 		if len(reports) == 0 {
 			waitingSince = time.Time{}
 			// Starting to follow a group is no change of the head, so look again now and then.
-			clock.Await(ctx, headChanged, stored, timing.SlowRetry)
+			// It comes soon after one, though, and an idle node has no partial sums to report.
+			pause, _ := c.View.Ledger.Activity().Pause(timing.SlowRetry, timing.Idle)
+			clock.Await(ctx, headChanged, stored, pause)
 			continue
 		}
 		if waitingSince.IsZero() {

@@ -18,6 +18,9 @@ import (
 // watchers is how many other nodes watch each node.
 const watchers = 3
 
+// quietProbeEvery is the longest pause between probes, while the node is idle and all are fit.
+const quietProbeEvery = 4 * time.Second
+
 var hashPattern = regexp.MustCompile(`[0-9a-f]{64}`)
 
 // Problem says why this node is unfit to hold shards, or returns "".
@@ -43,7 +46,8 @@ func (c *Controller) Problem() string {
 // marks this node up again once it is fit. A wrong mark costs some copying, and nothing else.
 func (c *Controller) watchNeighbours(ctx context.Context) {
 	unfitSince := map[round.NodeName]time.Time{}
-	for last := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, timing.ProbeEvery) {
+	var overslept time.Duration // how much longer than usual the last pause was
+	for last := time.Now(); ctx.Err() == nil; {
 		c.Blobs.ProbeDisk()
 		state, _ := c.View.State()
 		if me, _ := state.Node(c.self); me.Down && c.Problem() == "" {
@@ -53,19 +57,38 @@ func (c *Controller) watchNeighbours(ctx context.Context) {
 		// A node that was itself paused or cut off knows nothing about the others. Nor
 		// may it judge while its own disk hangs, since all may hang if they share storage.
 		_, outOfTouch := c.View.OutOfTouch()
-		if outOfTouch || time.Since(last) >= timing.MaxStaleness || max(c.Blobs.Silence(), c.Blobs.ReadSilence()) >= timing.DiskHung/2 {
+		if outOfTouch || time.Since(last)-overslept >= timing.MaxStaleness ||
+			max(c.Blobs.Silence(), c.Blobs.ReadSilence()) >= timing.DiskHung/2 {
 			unfit = nil
 		}
 		last = time.Now()
 		stillUnfit := map[round.NodeName]time.Time{}
 		for _, peer := range unfit {
-			stillUnfit[peer.Name] = cmp.Or(unfitSince[peer.Name], last)
+			// It is counted from when the usual probe would have found it, so idling delays no mark.
+			stillUnfit[peer.Name] = cmp.Or(unfitSince[peer.Name], last.Add(-overslept))
 			if time.Since(stillUnfit[peer.Name]) >= state.Settings.ReplaceAfter {
 				c.mark(ctx, peer, true)
 			}
 		}
 		unfitSince = stillUnfit
+		if len(unfit) > 0 || c.Problem() != "" {
+			c.View.Ledger.Activity().Note()
+		}
+		overslept = c.pauseProbes(ctx, state.Settings.ReplaceAfter)
 	}
+}
+
+// pauseProbes waits until the next probes are due, and returns for how much longer than a busy node would.
+// An idle node leaves most of replaceAfter for a neighbour that has just stopped to come back.
+func (c *Controller) pauseProbes(ctx context.Context, replaceAfter time.Duration) time.Duration {
+	extra := min(quietProbeEvery, replaceAfter*2/5) - timing.ProbeEvery
+	if extra <= 0 {
+		clock.Sleep(ctx, timing.ProbeEvery)
+		return 0
+	}
+	began := time.Now()
+	c.View.Ledger.Activity().Sleep(ctx, timing.ProbeEvery, timing.ProbeEvery+extra)
+	return min(max(time.Since(began)-timing.ProbeEvery, 0), extra)
 }
 
 // findUnfit returns the nodes that do not answer, or that report a problem.

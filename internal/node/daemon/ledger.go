@@ -16,7 +16,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -184,7 +183,7 @@ func (d *daemon) sendNodesToVoter(ctx context.Context) error {
 
 // announceVote keeps the ledger's record of whether this node has a vote up to date.
 func (d *daemon) announceVote(ctx context.Context) {
-	for d.voter != nil && clock.Sleep(ctx, timing.ProbeEvery) {
+	for d.voter != nil && d.ledger.Activity().Sleep(ctx, timing.ProbeEvery, 5*time.Second) {
 		votes := slices.Contains(d.voters(), d.config.Name)
 		// A failure only leaves the load less even until the next attempt.
 		_, _ = d.node.View.Update(ctx, func(s *round.State) (*round.Change, error) {

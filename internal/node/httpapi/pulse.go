@@ -22,6 +22,7 @@ const (
 
 // pulse tells a waiting reader that this node is alive, and returns when to do so again.
 func (s *Server) pulse(c *call, state *round.State) time.Duration {
+	s.Node.View.Ledger.Activity().Note() // An idle node's view may be too old for the next test.
 	// A node that may have missed the publication falls silent, so that its readers ask another.
 	if age, _ := s.Node.View.OutOfTouch(); age > timing.Election {
 		return quickPulse

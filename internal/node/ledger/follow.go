@@ -265,16 +265,15 @@ func (l *Ledger) publish(view snapshot) error {
 		l.headChanged = make(chan struct{})
 	}
 	l.state, l.positions = view.State, view.positions
+	l.activity.Note()
 	close(l.changed)
 	l.changed = make(chan struct{})
 	return nil
 }
 
-// catchUp makes a linearizable read of each stream's tick, and waits for the view to
-// reach them all. It reports whether the view has everything from before the call.
-func (l *Ledger) catchUp(ctx context.Context) (bool, error) {
-	view := l.snapshot()
-	streams := view.streams()
+// catchUp makes a linearizable read of the ticks of some of view's streams, and waits for the
+// view to reach them all. It reports whether it has everything in them from before the call.
+func (l *Ledger) catchUp(ctx context.Context, view snapshot, streams []stream) (bool, error) {
 	ticks := make([]int64, len(streams))
 	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -293,19 +292,19 @@ func (l *Ledger) catchUp(ctx context.Context) (bool, error) {
 			return false, errRewound
 		}
 	}
-	return l.awaitTicks(ctx, streams, ticks), nil
+	return l.awaitTicks(ctx, view.streams(), streams, ticks), nil
 }
 
-// awaitTicks reports whether the view reached a revision in each of its streams. If
+// awaitTicks reports whether the view reached a revision in each of some streams. If
 // those that are behind stay still, their watches are stuck, and it restarts them.
-// Changes in the other streams say nothing about that.
-func (l *Ledger) awaitTicks(ctx context.Context, streams []stream, ticks []int64) bool {
+// Changes in the other streams say nothing about that. It gives up if the view follows others than before.
+func (l *Ledger) awaitTicks(ctx context.Context, followed, streams []stream, ticks []int64) bool {
 	patience := time.NewTimer(watchPatience)
 	defer patience.Stop()
 	for last := int64(math.MaxInt64); ; {
 		_, changed := l.State()
 		view, behind := l.snapshot(), int64(0)
-		if !slices.Equal(view.streams(), streams) {
+		if !slices.Equal(view.streams(), followed) {
 			return false
 		}
 		for i, s := range streams {

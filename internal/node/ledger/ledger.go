@@ -27,6 +27,9 @@ import (
 const (
 	// pollEvery is how often a node asks for the ledger's revision, to learn how old its view is.
 	pollEvery = 2 * timing.RoundTrip
+	// quietPollEvery applies while nothing changes, nobody reads and no round has a receipt.
+	// An election on top of it still leaves the view younger than timing.MaxStaleness.
+	quietPollEvery = 2 * time.Second
 	// watchPatience is how long a watch may stay still while the ledger is
 	// known to be ahead.
 	watchPatience = 4 * timing.RoundTrip
@@ -48,8 +51,9 @@ type Ledger struct {
 	kv        KV
 	node      round.NodeName
 	log       *slog.Logger
-	kick      chan struct{}
+	kick      clock.Signal
 	pollEvery time.Duration
+	activity  clock.Activity
 	// Failed calls are retried many times a second, and logged less often.
 	readWarnings, writeWarnings rate.Sometimes
 
@@ -62,6 +66,7 @@ type Ledger struct {
 	readErr     error // why the view has not been confirmed since a read last failed
 	started     Mark  // linearizable reads begun
 	confirmed   Mark  // the last one that the view has caught up with
+	wanted      Mark  // the last one that anybody has waited for
 	confirmedAt time.Time
 	confirms    chan struct{} // closed when confirmed rises
 }
@@ -73,7 +78,7 @@ type Mark uint64
 // The view follows the groups of banks that the node serves, or all groups if node is "".
 func New(kv KV, first round.Policy, node round.NodeName, log *slog.Logger) *Ledger {
 	return &Ledger{
-		kv: kv, node: node, log: log, kick: make(chan struct{}, 1), pollEvery: pollEvery, state: &round.State{Policy: first},
+		kv: kv, node: node, log: log, kick: clock.NewSignal(), pollEvery: pollEvery, state: &round.State{Policy: first},
 		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
 		readWarnings: rate.Sometimes{Interval: warnEvery}, writeWarnings: rate.Sometimes{Interval: warnEvery},
 	}
@@ -103,6 +108,10 @@ func (l *Ledger) Head() (*round.State, <-chan struct{}) {
 	return l.state, l.headChanged
 }
 
+// Activity is busy while the view changes, anybody waits for a fresh one, the ledger
+// is out of reach, or a round has a receipt and is not published. Callers may note more.
+func (l *Ledger) Activity() *clock.Activity { return &l.activity }
+
 // Now returns a mark for SyncSince.
 func (l *Ledger) Now() Mark {
 	l.mu.Lock()
@@ -119,14 +128,12 @@ func (l *Ledger) SyncSince(ctx context.Context, mark Mark) (*round.State, error)
 	for {
 		l.mu.Lock()
 		state, confirmed, confirms := l.state, l.confirmed, l.confirms
+		l.wanted = max(l.wanted, mark)
 		l.mu.Unlock()
 		if confirmed >= mark {
 			return state, nil
 		}
-		select {
-		case l.kick <- struct{}{}:
-		default:
-		}
+		l.kick.Raise()
 		select {
 		case <-confirms:
 		case <-ctx.Done():
@@ -251,32 +258,50 @@ func (l *Ledger) Receipt(ctx context.Context, id round.GroupID, bank round.Bank)
 
 // poll makes the linearizable reads behind Sync. It also makes one now and
 // then unasked, because a watch can fall silent without failing.
+//
+// While the node is quiet, it reads only one stream each time, in turn. That
+// shows that the node is in touch, but is not enough to confirm a mark.
 func (l *Ledger) poll(ctx context.Context) error {
-	for ctx.Err() == nil {
+	for turn := 0; ctx.Err() == nil; turn++ {
 		l.mu.Lock()
 		l.started++
-		mark, at := l.started, time.Now()
+		mark, at, view := l.started, time.Now(), snapshot{l.state, l.positions}
+		if l.wanted > l.confirmed || isUnderWay(l.state) {
+			l.activity.Note()
+		}
 		l.mu.Unlock()
 
-		upToDate, err := l.catchUp(ctx)
+		readCtx, streams := ctx, view.streams()
+		routine := l.activity.IsQuiet() && len(streams) > 0
+		if routine {
+			readCtx, streams = clock.Routine(ctx), []stream{streams[turn%len(streams)]}
+		}
+		upToDate, err := l.catchUp(readCtx, view, streams)
 		if errors.Is(err, errRewound) {
 			return err
 		}
 		if l.readFailed(ctx, err); !upToDate {
+			l.activity.Note()
 			clock.Sleep(ctx, timing.QuickRetry)
 			continue
 		}
 		l.mu.Lock()
-		l.confirmed, l.confirmedAt, l.readErr = mark, at, nil
-		close(l.confirms)
-		l.confirms = make(chan struct{})
+		l.confirmedAt, l.readErr = at, nil
+		if !routine {
+			l.confirmed = mark
+			close(l.confirms)
+			l.confirms = make(chan struct{})
+		}
 		l.mu.Unlock()
 
-		select {
-		case <-l.kick:
-		case <-time.After(l.pollEvery):
-		case <-ctx.Done():
-		}
+		pause, event := l.activity.Pause(l.pollEvery, quietPollEvery)
+		clock.Await(ctx, event, l.kick, pause)
 	}
 	return nil
+}
+
+// isUnderWay reports whether some bank may be waiting for a round, which could close at any moment.
+func isUnderWay(s *round.State) bool {
+	r := s.Current()
+	return r != nil && (r.Phase != round.Open || s.ReceiptCount(r) > 0)
 }

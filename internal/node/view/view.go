@@ -186,6 +186,7 @@ func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
 	if caller.Role != identity.Bank {
 		return nil
 	}
+	v.Ledger.Activity().Note() // A bank that calls may soon be waiting for the ledger.
 	return v.Check(ctx, func(s *round.State) error { return s.CheckEnrolled(round.Bank(caller.Name)) })
 }
 

@@ -113,6 +113,40 @@ func TestAnOldViewDoesNotRefuseANewBank(t *testing.T) {
 	})
 }
 
+// counted counts a node's reads of the ledger.
+type counted struct {
+	ledger.KV
+	reads atomic.Int64
+}
+
+func (c *counted) Revision(ctx context.Context, key string) (int64, error) {
+	c.reads.Add(1)
+	return c.KV.Revision(ctx, key)
+}
+
+func TestAnIdleNodeReadsRarelyAndABankWakesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		kv := &counted{KV: ledgertest.NewMemory()}
+		v := join(t, "a", kv)
+		readsIn := func(d time.Duration) int64 {
+			before := kv.reads.Load()
+			time.Sleep(d)
+			return kv.reads.Load() - before
+		}
+		time.Sleep(time.Minute)
+		if n := readsIn(time.Minute); n > 31 {
+			t.Errorf("an idle node read the ledger %d times in a minute", n)
+		}
+		if age, outOfTouch := v.OutOfTouch(); outOfTouch {
+			t.Errorf("its view is %v old", age)
+		}
+		must.Do(v.Authorize(t.Context(), bank("north")))
+		if n := readsIn(2 * time.Second); n < 3 {
+			t.Errorf("after a bank's call it read the ledger only %d times in 2 s", n)
+		}
+	})
+}
+
 func TestANodeThatIsCutOffNamesOthersAndKeepsOutARevokedBank(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kv := &link{KV: ledgertest.NewMemory()}

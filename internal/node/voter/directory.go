@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
@@ -28,11 +27,12 @@ type savedPeers struct {
 
 // directory is what a node knows of the other nodes, and of which ones vote.
 type directory struct {
-	self   Peer
-	seeds  []Peer
-	folder etcdfiles.Folder
-	log    *slog.Logger
-	saving sync.Mutex // orders the writes of the file
+	self    Peer
+	seeds   []Peer
+	folder  etcdfiles.Folder
+	log     *slog.Logger
+	changed func()     // called when the members change
+	saving  sync.Mutex // orders the writes of the file
 
 	mu      sync.Mutex
 	conn    *etcdconn.Conn
@@ -74,6 +74,7 @@ func (d *directory) learn(m recovery.Membership) {
 		if d.saved.Membership = m; !slices.Equal(old.Members, m.Members) {
 			d.unsaved = true
 			d.pointConn()
+			d.changed()
 		}
 	}
 }
@@ -159,10 +160,10 @@ func (d *directory) others(extra []Peer) []Peer {
 func (v *Voter) followMembership(ctx context.Context) {
 	const otherNodes = 3
 	var ask []Peer
-	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		pause = timing.Retry
+	for ctx.Err() == nil {
 		if s := v.running(); s != nil && s.serving.Load() && s.votes() && s.leader().ID != 0 {
 			v.known.learn(s.membership())
+			v.activity.Sleep(ctx, timing.Retry, quietPause)
 			continue
 		}
 		if ask == nil {
@@ -175,11 +176,17 @@ func (v *Voter) followMembership(ctx context.Context) {
 		ask = nil
 		for _, r := range reports {
 			if r.Leader != "" && r.Membership.Members.Voters().Has(r.Name) {
-				ask, leader, pause = []Peer{r.From}, r.Leader, timing.ProbeEvery
+				ask, leader = []Peer{r.From}, r.Leader
 			}
 		}
 		v.known.mu.Lock()
 		v.known.leader = leader
 		v.known.mu.Unlock()
+		if leader == "" {
+			v.activity.Note()
+			clock.Sleep(ctx, timing.Retry)
+		} else {
+			v.activity.Sleep(ctx, timing.ProbeEvery, quietPause)
+		}
 	}
 }

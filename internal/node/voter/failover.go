@@ -3,6 +3,8 @@ package voter
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"slices"
 	"time"
 
@@ -17,6 +19,9 @@ import (
 const (
 	leaderProbeEvery   = timing.RoundTrip / 2
 	leaderProbeTimeout = 2 * timing.RoundTrip
+	// An idle leader holds each probe this long, so that there are fewer. Having no load, it gets
+	// the rest of the usual time to answer, and a pause is noticed no later. Its death ends the call at once.
+	leaderProbeHold = 375 * time.Millisecond
 	// A leader is late once so many more of its recent probes have timed out than not.
 	lateProbes = 4
 )
@@ -30,19 +35,22 @@ const (
 func (v *Voter) watchLeader(ctx context.Context, s *server) {
 	var answered uint64 // the leader that answered the previous probe
 	var late lateness
-	every(ctx, leaderProbeEvery, func() {
+	for pause := leaderProbeEvery; clock.Sleep(ctx, pause); {
 		leader, before := s.leader(), answered
-		if answered = 0; leader.ID == 0 || s.leads() || !s.votes() {
-			return
+		answered, pause = 0, leaderProbeEvery
+		if leader.ID == 0 || s.leads() || !s.votes() {
+			v.activity.Sleep(ctx, 0, quietPause)
+			continue
 		}
-		_, err := v.ask(ctx, leader.Peer, withoutLog, leaderProbeTimeout)
+		var err error
+		pause, err = v.probeLeader(ctx, leader.Peer)
 		if err == nil {
 			answered = leader.ID
 		}
 		s.lateLeader.Store(late.note(leader.ID, errors.Is(err, context.DeadlineExceeded)))
 		// A leader that was never reachable this way may still be sending heartbeats.
 		if answered != 0 || before != leader.ID || s.etcd.Lead() != leader.ID {
-			return
+			continue
 		}
 		s.tellRaft(ctx, raftpb.MsgForgetLeader)
 		// The followers stand one after another, so that they do not split the vote.
@@ -50,7 +58,40 @@ func (v *Voter) watchLeader(ctx context.Context, s *server) {
 		if clock.Sleep(ctx, time.Duration(1+followers.Index(s.id()))*leaderProbeEvery) && s.etcd.Lead() == 0 {
 			s.tellRaft(ctx, raftpb.MsgHup)
 		}
-	})
+	}
+}
+
+// probeLeader asks the leader once whether it is there, and says how long to wait before asking again.
+func (v *Voter) probeLeader(ctx context.Context, leader Peer) (pause time.Duration, err error) {
+	began, hold := time.Now(), time.Duration(0)
+	if v.activity.IsQuiet() {
+		hold = leaderProbeHold
+		held, cancel := context.WithTimeout(ctx, leaderProbeEvery+leaderProbeTimeout)
+		defer cancel()
+		err = v.get(held, leader.PeerURL+holdPath, func(io.Reader) error { return nil })
+	} else {
+		_, err = v.ask(ctx, leader, withoutLog, leaderProbeTimeout)
+	}
+	took := time.Since(began)
+	// Over a slow link, a held probe would leave too little time for the answer.
+	if err != nil || took > hold+timing.RoundTrip/2 {
+		v.activity.Note()
+	}
+	if err == nil && hold > 0 {
+		return leaderProbeEvery - took, nil
+	}
+	return leaderProbeEvery, err
+}
+
+// serveHold answers a follower's probe, late if there is nothing to do.
+func (v *Voter) serveHold(_ http.ResponseWriter, req *http.Request) error {
+	if s := v.running(); s != nil && s.syncs.hung() {
+		return errDiskHangs
+	}
+	if !v.activity.Sleep(req.Context(), 0, leaderProbeHold) {
+		v.activity.Note() // The follower has hung up, and may be dead.
+	}
+	return nil
 }
 
 // lateness counts how many more of one leader's recent probes have timed out than not.
@@ -77,7 +118,7 @@ func (l *lateness) note(leader uint64, timedOut bool) uint64 {
 // the mark that says it is slow, or hand over. This member acts only if a majority answer it promptly and
 // find the same, so neither one bad link nor a busy cluster changes the leader. Any election is safe.
 func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
-	every(ctx, timing.Retry, func() {
+	v.whileBusy(ctx, timing.Retry, func() {
 		leader, voters := s.leader(), s.db.Members().Voters()
 		if leader.ID == 0 || s.lateLeader.Load() != leader.ID {
 			return

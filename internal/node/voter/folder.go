@@ -70,7 +70,7 @@ func Override(dir string) error {
 }
 
 func (v *Voter) openFolder() (err error) {
-	v.known = &directory{self: v.cfg.Self, seeds: v.cfg.Seeds, folder: v.folder, log: v.log}
+	v.known = &directory{self: v.cfg.Self, seeds: v.cfg.Seeds, folder: v.folder, log: v.log, changed: v.activity.Note}
 	if err := cmp.Or(v.folder.Open(), v.readNote(peersNote, &v.known.saved)); err != nil {
 		return err
 	}
@@ -105,10 +105,11 @@ func (v *Voter) writeFirstLog() error {
 // keepFolder saves the directory when it changes, and keeps a member's reserve of disk space.
 func (v *Voter) keepFolder(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: timing.Idle}
-	every(ctx, heartbeat, func() {
+	v.whileBusy(ctx, heartbeat, func() {
 		membership, _ := v.known.membership()
 		released, err := v.folder.AdjustReserve(membership.Members.Has(v.cfg.Self.Name))
 		if released {
+			v.activity.Note() // Whatever filled the disk may take this too.
 			v.log.Warn("the disk is full; giving the ledger some of its reserve")
 		}
 		if err := errors.Join(err, v.known.save()); err != nil {

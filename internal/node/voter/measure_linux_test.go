@@ -39,6 +39,30 @@ func spread(t *testing.T, what string, samples int, sample func() time.Time) {
 	t.Logf("%s: median %v, worst %v of %d", what, times[samples/2], times[samples-1], samples)
 }
 
+// Each sample has a cluster of its own, since it must first have been idle for a while.
+func TestMeasureIdleRecovery(t *testing.T) {
+	measuring(t)
+	for what, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
+		t.Run(what, func(t *testing.T) {
+			var clusters []*cluster
+			for range 5 {
+				clusters = append(clusters, startCluster(t, 4))
+			}
+			time.Sleep(9 * time.Second)
+			spread(t, "next write after an idle leader is "+what, len(clusters), func() time.Time {
+				c := clusters[0]
+				clusters = clusters[1:]
+				leader := c.leader()
+				leader.current().doomed.Store(true)
+				began := time.Now()
+				leader.signal(signal)
+				c.write(c.nodes[3])
+				return began
+			})
+		})
+	}
+}
+
 func TestMeasureRecovery(t *testing.T) {
 	measuring(t)
 	t.Parallel()

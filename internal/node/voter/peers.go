@@ -30,6 +30,7 @@ const (
 	reportPath    = "/sealedsum/v1/report"    // a report; see withLog for the query
 	committedPath = "/sealedsum/v1/committed" // the database, after a fresh commit
 	logPath       = "/sealedsum/v1/log"       // the database and all entries after it
+	holdPath      = "/sealedsum/v1/hold"      // nothing, after a while; see leaderProbeHold
 )
 
 // withLog is the query that adds the summary of its log to a node's report. It also
@@ -42,7 +43,10 @@ const withoutLog = ""
 // stallTimeout ends a transfer that moves nothing, as when its sender's disk hangs.
 const stallTimeout = timing.DiskHung
 
-var errNotVoting = errors.New("this node is not voting")
+var (
+	errNotVoting = errors.New("this node is not voting")
+	errDiskHangs = errors.New("its disk hangs")
+)
 
 func (v *Voter) servePeers() (*http.Server, error) {
 	config, err := v.tls.ServerConfig()
@@ -57,7 +61,7 @@ func (v *Voter) servePeers() (*http.Server, error) {
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
 		"GET " + reportPath: v.serveReport, "GET " + committedPath: v.serveCommitted, "GET " + logPath: v.serveLog,
-		rafthttp.RaftSnapshotPrefix: v.receiveSnapshot, "/": v.serveRaft,
+		"GET " + holdPath: v.serveHold, rafthttp.RaftSnapshotPrefix: v.receiveSnapshot, "/": v.serveRaft,
 	} {
 		// An error in the middle of a copy follows its first bytes. The receiver's
 		// checksums then refuse it.
@@ -132,12 +136,16 @@ func (v *Voter) receiveSnapshot(w http.ResponseWriter, req *http.Request) error 
 
 func (v *Voter) serveReport(w http.ResponseWriter, req *http.Request) error {
 	r, wantsLog := v.idleReport(), req.URL.Query().Has("log")
-	switch s := v.running(); {
+	s := v.running()
+	if s == nil {
+		v.activity.Note() // The leader asks a node as soon as it has made it a member.
+	}
+	switch {
 	case s == nil && wantsLog && r.Log == nil:
 		return errors.New("it has not been able to read its disk yet")
 	case s != nil && s.syncs.hung():
 		// Its vote is of no use, and it may believe for ever that it leads.
-		return errors.New("its disk hangs")
+		return errDiskHangs
 	case s != nil:
 		if err := s.describe(&r, wantsLog); err != nil {
 			return err

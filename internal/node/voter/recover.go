@@ -67,7 +67,11 @@ func (d *driver) do(ctx context.Context, a recovery.Action) (in recovery.Input) 
 		d.setReason(a.Reason)
 		d.fetched.Discard()
 		d.fetched = nil
-		clock.Sleep(ctx, a.Duration)
+		if a.Reason == "" { // It has no vote, and will hear of one through the membership.
+			d.activity.Sleep(ctx, a.Duration, quietPause)
+		} else {
+			clock.Sleep(ctx, a.Duration)
+		}
 	}
 	return in
 }

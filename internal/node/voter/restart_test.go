@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
@@ -157,6 +158,28 @@ func TestCallsOutliveTheLeader(t *testing.T) {
 	closed := c.leader()
 	closed.close()
 	c.verify(c.without(closed)...)
+}
+
+// An idle node probes its member and its leader less often, and must leave them all the same.
+func TestAnIdleLedgerReplacesItsLeaderAndMovesAVote(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 4)
+			c.announce(nil, nil)
+			c.verify(c.nodes...)
+			time.Sleep(2 * quietPause)
+			lost := c.leader()
+			lost.current().doomed.Store(true)
+			lost.signal(signal)
+			c.awaitVoters(c.without(lost)...)
+			c.verify(c.without(lost)...)
+		})
+	}
 }
 
 func TestDamagedFiles(t *testing.T) {

@@ -79,7 +79,7 @@ func (v *Voter) newServer(c *etcdfiles.Copy) (*server, error) {
 		BcryptCost:        uint(bcrypt.DefaultCost), // It is unused, but etcd warns without it.
 		V2Deprecation:     config.V2DeprDefault,
 		ServerFeatureGate: features.NewDefaultServerFeatureGate(v.cfg.Self.Name, logger),
-	}, c)
+	}, c, v.activity.Note)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,10 @@ func (v *Voter) runServer(ctx context.Context, s *server) *etcdfiles.Copy {
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context, *server){v.serveClients, v.watchLeader, v.replaceLateLeader, v.placeVotes, v.tidy, v.scrub, v.timeSyncs, allocateAhead} {
+	for _, loop := range []func(context.Context, *server){
+		v.serveClients, v.watchLeader, v.replaceLateLeader, v.placeVotes, v.tidy, v.scrub, v.timeSyncs, v.allocateAhead,
+		v.noteElections,
+	} {
 		loops.Go(func() { loop(ctx, s) })
 	}
 	release := sync.OnceFunc(func() {
@@ -119,18 +122,32 @@ func (v *Voter) runServer(ctx context.Context, s *server) *etcdfiles.Copy {
 	defer release()
 	defer s.etcd.HardStop()
 	for {
+		pause, event := v.activity.Pause(heartbeat, quietPause)
 		select {
 		case snapshot := <-s.snapshots:
 			return snapshot
 		case <-ctx.Done():
 			return nil
-		case <-time.After(heartbeat):
+		case <-event:
+		case <-time.After(pause):
 		}
 		if known, _ := v.known.membership(); known.Removes(s.id(), s.start.Log.Last()) {
 			return nil
 		} else if s.db.Damage() != nil {
 			s.handOver(s.db.Members()...)
 			return nil
+		}
+	}
+}
+
+// noteElections wakes the other loops when the member starts, and whenever it has a new leader.
+func (v *Voter) noteElections(ctx context.Context, s *server) {
+	for ctx.Err() == nil {
+		elected := s.etcd.LeaderChangedNotify()
+		v.activity.Note()
+		select {
+		case <-elected:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -122,9 +122,9 @@ func (v *Voter) scrub(ctx context.Context, s *server) {
 	}
 }
 
-func allocateAhead(ctx context.Context, s *server) {
+func (v *Voter) allocateAhead(ctx context.Context, s *server) {
 	var covered int64
-	every(ctx, heartbeat, func() { covered = s.db.AllocateAhead(covered) })
+	v.whileBusy(ctx, heartbeat, func() { covered = s.db.AllocateAhead(covered) })
 }
 
 // syncTimer holds the times of a member's latest syncs.

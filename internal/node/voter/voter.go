@@ -85,6 +85,8 @@ type Voter struct {
 	revocation revocationFilter
 	peerClient *http.Client
 	close      func() error
+	// activity notes writes, elections, damage, changes of membership and unanswered probes.
+	activity clock.Activity
 
 	failed     chan error
 	halted     context.Context // ends when etcd has met a fatal error
@@ -127,6 +129,7 @@ func Start(cfg Config) (*Voter, error) {
 	}
 	v.peerClient, v.conn = newPeerClient(clientTLS), etcdconn.New(clientTLS)
 	v.known.connect(v.conn)
+	v.activity.Note()
 
 	ctx, stop := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
@@ -157,7 +160,10 @@ func (v *Voter) Conn() *etcdconn.Conn { return v.conn }
 
 // SetNodes gives the ledger's current list of nodes. The leader moves votes off
 // those that are down, draining or no longer listed.
-func (v *Voter) SetNodes(nodes []Node) { v.known.setNodes(slices.Clone(nodes)) }
+func (v *Voter) SetNodes(nodes []Node) {
+	v.known.setNodes(slices.Clone(nodes))
+	v.activity.Note()
+}
 
 // Failed delivers an error if etcd cannot go on, for instance after a failed
 // write to disk. The process should then exit; starting it again is safe.
@@ -226,6 +232,17 @@ func (v *Voter) update(change func()) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	change()
+}
+
+// quietPause is how often most loops look when there is no activity. They have nothing to
+// do then, so it only bounds the delay after a change that nothing announces, such as a full disk.
+const quietPause = 5 * time.Second
+
+// whileBusy is every for a loop that has work only when something has happened.
+func (v *Voter) whileBusy(ctx context.Context, pause time.Duration, f func()) {
+	for v.activity.Sleep(ctx, pause, quietPause) {
+		f()
+	}
 }
 
 // every calls f after each pause, until ctx ends.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -38,6 +37,8 @@ const (
 	// handOverPause follows an offer of leadership that was not taken up, because
 	// the leader drops all writes while an offer stands.
 	handOverPause = 5 * timing.ProbeEvery
+	// quietStepEvery is the pause between steps while the ledger is idle and every member answers.
+	quietStepEvery = time.Second
 )
 
 // placer is the leader's memory between moves. Losing it only restarts the waits.
@@ -51,11 +52,14 @@ type placer struct {
 	probing    map[string]time.Time // when each probe that is still under way was sent
 	answers    chan answer
 	offeredAt  time.Time
+	// overslept is how much longer than usual the last pause was. Silence counts from
+	// when the usual probe would have been sent, so an idle leader moves a vote no later.
+	overslept time.Duration
 }
 
 // placeVotes makes the moves of package placement while this member leads.
 func (v *Voter) placeVotes(ctx context.Context, s *server) {
-	every(ctx, timing.Retry, func() {
+	v.whileBusy(ctx, timing.Retry, func() {
 		if !s.leads() {
 			return
 		}
@@ -65,8 +69,14 @@ func (v *Voter) placeVotes(ctx context.Context, s *server) {
 			Voter: v, server: s, firstSeen: map[uint64]time.Time{}, lastListed: map[uint64]time.Time{},
 			passedOver: map[string]time.Time{}, silent: map[string]time.Time{}, probing: map[string]time.Time{}, answers: make(chan answer),
 		}
-		for ok := true; ok && s.leads(); ok = clock.Sleep(ctx, timing.Retry) {
+		for ctx.Err() == nil && s.leads() {
 			p.step(ctx)
+			began := time.Now()
+			v.activity.Sleep(ctx, timing.Retry, quietStepEvery)
+			p.overslept = 0
+			if v.activity.IsQuiet() && time.Since(began) >= quietStepEvery {
+				p.overslept = quietStepEvery - timing.Retry
+			}
 		}
 	})
 }
@@ -78,6 +88,9 @@ func (p *placer) step(ctx context.Context) {
 	}
 	p.probe(ctx, state)
 	move := state.NextMove()
+	if move.Kind != placement.Stay || len(p.silent) > 0 {
+		p.activity.Note()
+	}
 	if move.Kind == placement.Stay || move.Kind == placement.HandOver && time.Since(p.offeredAt) < handOverPause {
 		return
 	}
@@ -149,7 +162,7 @@ func (p *placer) probe(ctx context.Context, state *placement.State) {
 		if delete(p.probing, name); a.err != nil {
 			// Behind a proxy, a refusal arrives as a reset.
 			refused[name] = errors.Is(a.err, syscall.ECONNREFUSED) || errors.Is(a.err, syscall.ECONNRESET) || errors.Is(a.err, syscall.EPIPE)
-			p.silent[name] = cmp.Or(p.silent[name], sent)
+			p.silent[name] = cmp.Or(p.silent[name], sent.Add(-p.overslept))
 			continue
 		}
 		delete(p.silent, name)
@@ -158,7 +171,7 @@ func (p *placer) probe(ctx context.Context, state *placement.State) {
 		}
 	}
 	for name, sent := range p.probing {
-		p.silent[name] = cmp.Or(p.silent[name], sent)
+		p.silent[name] = cmp.Or(p.silent[name], sent.Add(-p.overslept))
 	}
 	// When those that answer are slow too, the cause is load, and the copy that a
 	// new voter needs would only add to it.

@@ -91,7 +91,7 @@ func (m *Metrics) Wrote(took time.Duration, err error) {
 func (m *Metrics) TimeRounds(ctx context.Context, l *ledger.Ledger) {
 	started := time.Now()
 	seen, _ := l.State()
-	for tick := time.Tick(timing.ProbeEvery); ctx.Err() == nil; {
+	for l.Activity().Sleep(ctx, timing.ProbeEvery, timing.Idle) {
 		state, _ := l.State()
 		for _, r := range state.Rounds {
 			if r.Number > seen.Latest && r.PublishedAt.After(started) {
@@ -99,9 +99,5 @@ func (m *Metrics) TimeRounds(ctx context.Context, l *ledger.Ledger) {
 			}
 		}
 		seen = state
-		select {
-		case <-tick:
-		case <-ctx.Done():
-		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	maxCacheAge   = timing.ProbeEvery * 3 / 2
 	surveyTimeout = timing.ProbeEvery * 3 / 2
 	sampleEvery   = timing.ProbeEvery
+	// quietSampleEvery applies to a round without receipts, whose tally is a flat line.
+	quietSampleEvery = 10 * time.Second
 )
 
 // Config is all that a Watcher needs.
@@ -44,15 +46,12 @@ type Watcher struct {
 // Run follows the receipts until ctx ends, so that a page opened late in a
 // round shows all of it.
 func (w *Watcher) Run(ctx context.Context) {
-	for tick := time.Tick(sampleEvery); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		state, _ := w.Node.View.State()
 		if r := state.Current(); r != nil && w.Node.View.Joined() {
 			w.recorder.tally(r.Number, api.Tally{AtS: seconds(w.Node.Control.RoundAge(state)), Receipts: state.ReceiptCount(r)})
 		}
-		select {
-		case <-tick:
-		case <-ctx.Done():
-		}
+		w.Node.View.Ledger.Activity().Sleep(ctx, sampleEvery, quietSampleEvery)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -52,7 +53,8 @@ type Conn struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	done     chan struct{}
-	probeNow chan struct{}
+	probeNow clock.Signal
+	activity clock.Activity // calls that somebody is waiting for
 
 	mu        sync.Mutex
 	endpoints []*endpoint // the preferred one first
@@ -96,7 +98,7 @@ func Dial(endpoints []string, certFile, keyFile, caFile string) (*Conn, error) {
 
 // New returns a connection that can be used once SetEndpoints has been called.
 func New(config *tls.Config) *Conn {
-	c := &Conn{tls: config, done: make(chan struct{}), probeNow: make(chan struct{}, 1), moved: make(chan struct{})}
+	c := &Conn{tls: config, done: make(chan struct{}), probeNow: clock.NewSignal(), moved: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.leaderCtx, c.cancelLeader = context.WithCancel(c.ctx)
 	go c.monitor()
@@ -153,7 +155,7 @@ func (c *Conn) SetEndpoints(urls []string) error {
 		}
 	}
 	c.endpoints = next
-	c.requestProbe()
+	c.probeNow.Raise()
 	return nil
 }
 
@@ -184,7 +186,7 @@ func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.C
 		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), limit)
 		unhook := context.AfterFunc(leaderCtx, cancel)
 		began := time.Now()
-		err := f(attempt, e.client)
+		err := c.attempt(attempt, e, f)
 		cut := attempt.Err()
 		unhook()
 		cancel()
@@ -201,7 +203,7 @@ func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.C
 			c.failing = c.failing || leaderCtx == c.leaderCtx
 			c.mu.Unlock()
 		}
-		c.requestProbe()
+		c.probeNow.Raise()
 		if errors.Is(cut, context.DeadlineExceeded) {
 			limit = min(2*limit, longestAttempt)
 		} else {
@@ -215,6 +217,17 @@ func (c *Conn) Do(ctx context.Context, f func(ctx context.Context, c *clientv3.C
 			return fmt.Errorf("the ledger did not answer (%v): %w", err, ctx.Err())
 		}
 	}
+}
+
+// attempt runs f once, and has the member watched closely meanwhile. For a routine call
+// that begins only once it is overdue, so an idle node's own polls are all the probes that it needs.
+func (c *Conn) attempt(ctx context.Context, e *endpoint, f func(context.Context, *clientv3.Client) error) error {
+	if clock.IsRoutine(ctx) {
+		defer time.AfterFunc(probeEvery, c.activity.Note).Stop()
+	} else {
+		c.activity.Note()
+	}
+	return f(ctx, e.client)
 }
 
 // firstLimit follows the ledger's pace. An attempt that is given up is still

@@ -13,6 +13,8 @@ import (
 
 const (
 	probeEvery = timing.RoundTrip
+	// quietProbeEvery applies while there are only routine calls, and those are answered promptly.
+	quietProbeEvery = 30 * time.Second
 	// shortestLead is the least by which another member must beat the current one.
 	shortestLead = 2 * timing.RoundTrip
 	// headStart favours the current member when all are probed at once.
@@ -22,13 +24,6 @@ const (
 	switchEvery = 5 * timing.ProbeEvery
 )
 
-func (c *Conn) requestProbe() {
-	select {
-	case c.probeNow <- struct{}{}:
-	default:
-	}
-}
-
 // monitor chooses the member to use. Its probe is a linearizable read, which
 // only a member that is running, in touch with a quorum and caught up can
 // answer. When none can, as under overload, the connection stays where it is.
@@ -37,11 +32,8 @@ func (c *Conn) monitor() {
 	healthy, switched := true, time.Now()
 	for clock.Sleep(c.ctx, retryPause/2) {
 		if healthy {
-			select {
-			case <-c.ctx.Done():
-			case <-c.probeNow:
-			case <-time.After(probeEvery):
-			}
+			pause, called := c.activity.Pause(probeEvery, quietProbeEvery)
+			clock.Await(c.ctx, called, c.probeNow, pause)
 		}
 		c.mu.Lock()
 		current, all, latency, failing := c.current, c.endpoints, c.latency, c.failing

@@ -30,20 +30,22 @@ import (
 type Backend struct {
 	backend.Backend
 	Server      *etcdserver.EtcdServer
+	changed     func()
 	start       recovery.Position // etcd reports a zero position until it has applied an entry
 	header      Header            // guarded by the lock of the backend's BatchTx
 	damage      atomic.Pointer[error]
 	badLogReads atomic.Int32 // how many scrubs in a row could not read the log
 }
 
-// NewServer prepares etcd on a copy that Install has just written.
-func NewServer(cfg config.ServerConfig, c *Copy) (*Backend, error) {
+// NewServer prepares etcd on a copy that Install has just written. It calls changed,
+// which must not block, after every write to the database and on finding damage.
+func NewServer(cfg config.ServerConfig, c *Copy, changed func()) (*Backend, error) {
 	cfg.DataDir = c.dataDir()
 	srv, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		return nil, err
 	}
-	b := &Backend{Backend: srv.Backend(), Server: srv, start: c.Header.At, header: c.Header}
+	b := &Backend{Backend: srv.Backend(), Server: srv, changed: changed, start: c.Header.At, header: c.Header}
 	if err := errors.Join(srv.KV().Restore(b), b.Damage()); err != nil {
 		srv.Cleanup()
 		return nil, err
@@ -67,7 +69,10 @@ func (b *Backend) Damage() error {
 	return nil
 }
 
-func (b *Backend) setDamage(err error) { b.damage.CompareAndSwap(nil, &err) }
+func (b *Backend) setDamage(err error) {
+	b.damage.CompareAndSwap(nil, &err)
+	b.changed()
+}
 
 // Send writes a copy of all that etcd has applied, for Folder.Receive. With
 // entries, it includes those that are not applied yet.
@@ -243,6 +248,7 @@ func (tx checkedBatchTx) Unlock() {
 	}
 	tx.BatchTx.UnsafePut(schema.Meta, headerKey, line)
 	tx.BatchTx.Unlock()
+	tx.b.changed()
 }
 
 func (tx checkedBatchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {

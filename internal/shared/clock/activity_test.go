@@ -1,0 +1,28 @@
+package clock
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAnEventEndsAQuietSleepAndShortensTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a Activity
+		sleeps := func(want time.Duration) {
+			t.Helper()
+			began := time.Now()
+			a.Sleep(t.Context(), time.Second, time.Minute)
+			if got := time.Since(began); got != want {
+				t.Errorf("slept %v, want %v", got, want)
+			}
+		}
+		sleeps(time.Minute)
+		time.AfterFunc(10*time.Second, a.Note)
+		sleeps(10 * time.Second)
+		time.AfterFunc(time.Millisecond, a.Note) // A busy loop keeps its pace, however many events there are.
+		sleeps(time.Second)
+		time.Sleep(quietAfter)
+		sleeps(time.Minute)
+	})
+}
