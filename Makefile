@@ -2,6 +2,7 @@
 # make test       the linters, and the quicker tests of Go and Python: at most 15 minutes on 2 cores
 # make test-long  staticcheck, and every Go test: fault workloads, campaigns and the simulation too
 # make demo       a few rounds on a local cluster, with a node killed in one
+# make docs       the documentation site; docs/site/site.mk has its targets
 # deploy/release/release.mk has make release.
 # make simulate SEEDS=100000   a long run of the seeded simulation
 # python/python.mk has the targets for the Python package and its examples.
@@ -75,6 +76,7 @@ $(TOOLS)/gotestsum-$(GOTESTSUM)/gotestsum:
 
 include python/python.mk
 include deploy/release/release.mk
+include docs/site/site.mk
 
 clean:
 	rm -rf bin

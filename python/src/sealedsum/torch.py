@@ -1,7 +1,9 @@
 """Personalization in PyTorch: a base that all banks share, and layers that each keeps to itself.
 
-model = torch.nn.Sequential(OrderedDict(base=base, head=head))
-SharedBase(bank, model, shared="base").run(train)  # train() trains for a round, and returns its weight
+Given a function `train` that trains for one round and returns the update's weight:
+
+    model = torch.nn.Sequential(OrderedDict(base=base, head=head))
+    SharedBase(bank, model, shared="base").run(train)
 """
 
 import math

@@ -1,0 +1,101 @@
+# `make docs` builds this site. Pages are named by their paths in the repository; docs/site/hooks.py gathers them.
+site_name: SealedSum
+site_description: Secure aggregation for federated learning
+docs_dir: docs/site/static
+site_dir: dist/site
+hooks: [docs/site/hooks.py]
+watch: [docs, journal, README.md, SECURITY.md, python/src]
+extra_css: [site.css]
+
+nav:
+  - Start:
+      - What SealedSum is: README.md
+      - Security: SECURITY.md
+      - Changelog: CHANGELOG.md
+  - Data scientists:
+      - A bank's guide: docs/bank-guide.md
+      - Sums and statistics: docs/statistics.md
+      - Differential privacy: docs/privacy.md
+      - "Example: a fraud model": examples/fraud/README.md
+      - "Example: boosted trees": examples/trees/README.md
+  - Operators:
+      - Setting up: docs/operations.md
+      - Sizing: docs/sizing.md
+      - Administration: docs/administration.md
+      - Key holders: docs/holders.md
+      - Several models: docs/models.md
+      - A cache for downloads: docs/download-cache.md
+      - Monitoring: docs/monitoring.md
+      - Runbook: docs/runbook.md
+      - Versions: docs/compatibility.md
+  - Reviewers:
+      - Guarantees: docs/guarantees.md
+      - Architecture and glossary: docs/architecture.md
+      - Performance: docs/performance.md
+      - Against FLARE: docs/flare-comparison.md
+  - Developers:
+      - Contributing: CONTRIBUTING.md
+      - Workloads: docs/workloads.md
+      - The journal of decisions: journal/README.md
+      - Writing another client:
+          - Kits: docs/kits.md
+          - Protocol: docs/protocol.md
+          - Ciphertexts: docs/ciphertexts.md
+          - OpenAPI: source/docs/openapi.yaml.md
+  - Reference:
+      - Python:
+          - python/sealedsum.md
+          - python/sealedsum.torch.md
+          - python/sealedsum.privacy.md
+          - python/sealedsum.flower.md
+          - python/sealedsum.flare.md
+          - python/sealedsum.errors.md
+      - Commands:
+          - commands/sealedsum.md
+          - commands/sealedsumd.md
+          - commands/sealedsum-holder.md
+          - commands/sealedsum-lab.md
+
+# The journal's first page lists its entries.
+not_in_nav: /journal/*.md
+
+validation:
+  omitted_files: warn
+  absolute_links: warn
+  unrecognized_links: warn
+  anchors: warn
+
+theme:
+  name: material
+  font: false  # so that a reader's browser calls no other site
+  icon: {logo: material/sigma}
+  features: [navigation.tabs, navigation.sections, navigation.footer, toc.follow, search.highlight, content.code.copy]
+  palette:
+    - {media: "(prefers-color-scheme: light)", scheme: default}
+    - {media: "(prefers-color-scheme: dark)", scheme: slate}
+
+markdown_extensions:
+  - pymdownx.highlight
+  - pymdownx.superfences
+  - toc: {permalink: true, toc_depth: 3}
+
+plugins:
+  - search:
+      separator: '[\s\-_.,:=()/`"]+'  # so that "norm limit" finds norm_limit and --norm-limit
+  - mkdocstrings:
+      handlers:
+        python:
+          paths: [python/src]
+          options:
+            filters: ["!^_", "!^from_json$"]
+            members_order: source
+            merge_init_into_class: true
+            separate_signature: true
+            show_signature_annotations: true
+            show_root_toc_entry: false
+            show_source: false
+            show_attribute_values: false
+            show_labels: false
+            show_symbol_type_heading: true
+            docstring_section_style: list
+            docstring_options: {warn_missing_types: false, warn_unknown_params: false}  # one line may describe several
