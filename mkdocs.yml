@@ -14,8 +14,8 @@ nav:
       - Changelog: CHANGELOG.md
   - Data scientists:
       - A bank's guide: docs/bank-guide.md
+      - scikit-learn and LoRA: docs/other-models.md
       - Sums and statistics: docs/statistics.md
-      - Differential privacy: docs/privacy.md
       - "Example: a fraud model": examples/fraud/README.md
       - "Example: boosted trees": examples/trees/README.md
   - Operators:
@@ -46,7 +46,6 @@ nav:
       - Python:
           - python/sealedsum.md
           - python/sealedsum.torch.md
-          - python/sealedsum.privacy.md
           - python/sealedsum.flower.md
           - python/sealedsum.flare.md
           - python/sealedsum.errors.md
