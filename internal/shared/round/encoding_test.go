@@ -71,6 +71,10 @@ func TestManifestMustAgreeWithItself(t *testing.T) {
 		"a wrong total":      func(m *round.Manifest) { m.TotalWeight++ },
 		"no quorum":          func(m *round.Manifest) { m.Quorum = 3 },
 		"too large a share":  func(m *round.Manifest) { m.LargestShare = 90 },
+		"a share above 99":   func(m *round.Manifest) { m.LargestShare = 100 },
+		"itself before it":   func(m *round.Manifest) { m.Previous = m.Round },
+		"a shortcut forward": func(m *round.Manifest) { m.Round, m.Previous, m.Shortcuts = 9, 8, []round.Link{{Round: 8}} },
+		"needless key sums":  func(m *round.Manifest) { m.KeySums = []round.KeySum{{}} },
 		"no shards":          func(m *round.Manifest) { m.Shards = nil },
 		"too many shards":    func(m *round.Manifest) { m.Shards = append(m.Shards, round.Result{}) },
 	} {
@@ -95,6 +99,11 @@ func TestGenesisRefusesWhatCannotWork(t *testing.T) {
 		"a quorum of 0":           func(g *round.Genesis) { g.Settings.Quorum = 0 },
 		"a quorum out of reach":   func(g *round.Genesis) { g.Members[0].Cap, g.Members[1].Cap = 0, 0 },
 		"no deadline":             func(g *round.Genesis) { g.Settings.Deadline = 0 },
+		"a negative cadence":      func(g *round.Genesis) { g.Settings.Cadence = -1 },
+		"no time to replace":      func(g *round.Genesis) { g.Settings.ReplaceAfter = -1 },
+		"groups of no banks":      func(g *round.Genesis) { g.Settings.GroupBanks = -1 },
+		"nothing retained":        func(g *round.Genesis) { g.Settings.RetainRounds = -1 },
+		"a bank with no name":     func(g *round.Genesis) { g.Members[0].Bank = "" },
 		"no format":               func(g *round.Genesis) { g.Settings.Key = round.Key{} },
 	} {
 		g := testGenesis()
