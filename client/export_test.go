@@ -1,0 +1,14 @@
+package client
+
+import (
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+)
+
+// ConnectThrough gives a Bank that has just been opened another network.
+func (b *Bank) ConnectThrough(network api.Wrap) *Bank {
+	patience := b.cluster.Patience
+	b.cluster = remote.New(b.kit, network)
+	b.cluster.Patience = patience
+	return b
+}

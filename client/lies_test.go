@@ -1,0 +1,479 @@
+package client_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+// In these tests every answer that a bank gets may be a lie, and each is aimed at one of its checks.
+// Some lies take two nodes' keys. Those are beyond promise 12, and the bank's own records catch them.
+
+const noForgery = "promise 12, that no node can make a bank accept a false result"
+
+func (w *world) expectRefusal(promise, what string, err error, code client.Code, words string) {
+	w.Helper()
+	if !errors.Is(err, code) || !strings.Contains(err.Error(), words) {
+		w.Errorf("%s: %s gave %v, want %s with %q", promise, what, err, code, words)
+	}
+}
+
+func (w *world) fetch(bank int, n uint64) error {
+	_, err := w.bank(bank).Fetch(w.Context(), n, time.Second)
+	return err
+}
+
+// answerWith has every node answer banks' and operators' calls whose path has some text in it.
+func (w *world) answerWith(path string, lie func(e *exchange)) {
+	w.intercept(func(e *exchange) {
+		if e.deliver(); e.from.Role != identity.Node && strings.Contains(e.URL.Path, path) {
+			lie(e)
+		}
+	})
+}
+
+func (e *exchange) refuse(err *refusal.Error) {
+	problem := api.ProblemOf(err)
+	e.status, e.header, e.answer = problem.Status, http.Header{"Content-Type": {"application/problem+json"}}, must.Get(json.Marshal(problem))
+}
+
+// manifest returns a published round's manifest as a bank gets it.
+func (w *world) manifest(n round.Number) *round.Manifest {
+	return must.Get(round.ParseManifest(round.Shorten(must.Get(w.operator.Manifest(w.Context(), n, round.Full, wait)).Bytes(), round.Short)))
+}
+
+// forge returns a changed manifest for which two nodes vouch.
+func (w *world) forge(n round.Number, change func(*round.Manifest)) *round.Manifest {
+	m := must.Get(w.operator.Manifest(w.Context(), n, round.Full, wait))
+	change(m)
+	return roundtest.Vouch(m, w.nodeKit(nodeName(0)).Credentials, w.nodeKit(nodeName(1)).Credentials)
+}
+
+// show has every node give out these manifests, in place of those of their rounds.
+func (w *world) show(manifests ...*round.Manifest) {
+	w.answerWith("/manifest", func(e *exchange) {
+		for _, m := range manifests {
+			if strings.Contains(e.URL.Path, fmt.Sprintf("/%d/", m.Round)) {
+				e.status, e.answer = http.StatusOK, round.Shorten(m.Bytes(), round.Short)
+			}
+		}
+	})
+}
+
+func (w *world) stateOf(bank int, path string) string {
+	return filepath.Join(dealer.BankDir(w.dir, bankName(bank)), "state", path)
+}
+
+func TestABankRefusesEachFalseManifest(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.submit(1, 0, 1, 2, 3)
+		w.submit(2, 0, 1, 2, 3)
+		oneVoucher, unlisted := w.manifest(1), w.manifest(1)
+		oneVoucher.Vouchers, unlisted.Detail = oneVoucher.Vouchers[:1], round.Bare
+		otherList := w.manifest(1).Bytes()
+		otherList[len(otherList)-1]++
+		forged := func(change func(*round.Manifest)) []byte { return w.forge(1, change).Bytes() }
+		for words, c := range map[string]struct {
+			manifest []byte
+			code     client.Code
+		}{
+			"fewer than 2 different nodes": {manifest: oneVoucher.Bytes()},
+			"only part of its manifest":    {manifest: unlisted.Bytes()},
+			"the list of banks is not":     {manifest: otherList},
+			"unknown format":               {manifest: []byte("hello")},
+			"got another's manifest":       {manifest: w.manifest(2).Bytes()},
+			"another's manifest":           {manifest: forged(func(m *round.Manifest) { m.Federation[0]++ })},
+			"notices are not those":        {manifest: forged(func(m *round.Manifest) { m.Notices[0]++ })},
+			"that is not in its manifest":  {manifest: forged(func(m *round.Manifest) { m.Banks[0].Nonce[0]++ })},
+			"is not in its manifest":       {manifest: forged(func(m *round.Manifest) { m.Banks[0].Weight++; m.TotalWeight++ })},
+			"are not those of its key":     {manifest: forged(func(m *round.Manifest) { m.Key.Residue.MaxWeight++ })},
+			"not in this kit":              {forged(func(m *round.Manifest) { m.Key.ID[0]++ }), client.ErrWrongKey},
+			"this bank agreed to":          {forged(func(m *round.Manifest) { m.Quorum-- }), client.ErrTerms},
+		} {
+			w.answerWith("/1/manifest", func(e *exchange) { e.answer = c.manifest })
+			w.expectRefusal(noForgery, "a false manifest", w.fetch(0, 1), cmp.Or(c.code, client.ErrVerificationFailed), words)
+		}
+		if complaints := w.state().ComplaintsAbout(1); len(complaints) != 1 || complaints[0].Fault != round.Forged {
+			w.Errorf("the bank has not told the cluster: %v", complaints)
+		}
+
+		// One node that lies costs only time, and one that swallows complaints does not keep them from the rest.
+		var liar string
+		w.answerWith("/1/manifest", func(e *exchange) {
+			if liar = cmp.Or(liar, e.URL.Host); liar == e.URL.Host {
+				e.answer = oneVoucher.Bytes()
+			}
+		})
+		w.expect(1, 0, 1, 2, 3)
+		liar = ""
+		w.intercept(func(e *exchange) {
+			isComplaint := strings.HasSuffix(e.URL.Path, "/complaints")
+			if isComplaint && liar == "" {
+				liar, e.status, e.header, e.answer = e.URL.Host, http.StatusOK, http.Header{}, []byte("{}")
+			} else if e.deliver(); strings.HasSuffix(e.URL.Path, "/2/manifest") && e.from.Role == identity.Bank {
+				e.answer = nil
+			}
+		})
+		if err := w.fetch(1, 2); len(w.state().ComplaintsAbout(2)) != 1 {
+			w.Errorf("%s: one node kept a complaint from the others: %v", noForgery, err)
+		}
+	})
+}
+
+func TestABankAndAnAuditorRefuseEachFalseShard(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.submit(1, 0, 1, 2, 3)
+		var aggregate []byte
+		var liar string
+		w.answerWith("/aggregate", func(e *exchange) {
+			if liar = cmp.Or(liar, e.URL.Host); liar == e.URL.Host {
+				aggregate, e.answer = e.answer, make([]byte, len(e.answer))
+			}
+		})
+		w.expect(1, 0, 1, 2, 3)
+		w.answerWith("/aggregate", func(e *exchange) { e.answer[0] ^= 1 })
+		w.expectRefusal(noForgery, "a changed bit", w.fetch(0, 1), client.ErrVerificationFailed, "does not match the manifest's hash")
+
+		// Two nodes can vouch for any bytes, but cannot make them decrypt or add up.
+		for i, data := range [][]byte{bytes.Repeat([]byte{7}, len(aggregate)), aggregate[1:]} {
+			m := w.forge(1, func(m *round.Manifest) { m.Shards[0].Aggregate = round.HashOf(data) })
+			w.answerWith("/rounds/1/", func(e *exchange) {
+				if strings.HasSuffix(e.URL.Path, "/manifest") {
+					e.answer = m.Bytes()
+				} else if strings.HasSuffix(e.URL.Path, "/aggregate") {
+					e.answer = data
+				}
+			})
+			w.expectRefusal(noForgery, "other bytes", w.fetch(i+1, 1), client.ErrVerificationFailed, []string{"do not use this round", "wrong length"}[i])
+			if err := w.audit(1); !strings.Contains(fmt.Sprint(err), "is not its sum shrunk") {
+				w.Errorf("%s: an audit of other bytes gave %v", noForgery, err)
+			}
+			w.intercept(nil)
+		}
+		m := w.forge(1, func(m *round.Manifest) { m.Banks[0].Fingerprint[0] ^= 1 })
+		w.answerWith("/manifest", func(e *exchange) { e.answer = m.Bytes() })
+		if err := w.audit(1); !strings.Contains(fmt.Sprint(err), "not the weighted sum of its receipts") {
+			w.Errorf("promise 2, that each update is in the sum once: an audit of a miscount gave %v", err)
+		}
+	})
+}
+
+func TestABankHoldsEveryRoundToThoseThatItHasSeen(t *testing.T) {
+	const promise = "promise 4, that a published round never changes"
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		for n := range uint64(4) {
+			w.submit(n+1, 0, 1, 2)
+		}
+		w.expect(2, 0, 1, 2)
+		later := func(m *round.Manifest) { m.ClosedAt = m.ClosedAt.Add(time.Second) }
+		first, second := w.forge(1, later), w.forge(2, later)
+		third := w.forge(3, func(m *round.Manifest) { m.PreviousManifest = second.Hash() })
+		fourth := w.forge(4, func(m *round.Manifest) {
+			m.PreviousManifest, m.Shortcuts = third.Hash(), round.ShortcutsOf(4, 3, third.Links())
+		})
+		skipping := w.forge(3, func(m *round.Manifest) { m.Previous, m.PreviousManifest, m.Shortcuts = 1, w.manifest(1).Hash(), nil })
+		unlinked := w.forge(4, func(m *round.Manifest) { m.PreviousManifest, m.Shortcuts = round.Hash{1}, nil })
+		refuses := func(proof string) {
+			w.Helper()
+			for words, shown := range map[string][]*round.Manifest{
+				"round 2 has two different results":          {second},
+				"round 3 follows another result for round 2": {third},
+				"round 3 leaves out round 2":                 {skipping},
+				"round 4 follows another result for round 2": {fourth, third},
+				"round 4 follows another result for round 3": {unlinked},
+				"round 2 follows another result for round 1": {first},
+			} {
+				w.show(shown...)
+				err := w.fetch(0, uint64(shown[0].Round))
+				w.expectRefusal(promise, "a second history", err, client.ErrVerificationFailed, words)
+				if shown[0] == second {
+					w.expectRefusal(promise, "a second history", err, client.ErrVerificationFailed, proof)
+				}
+			}
+		}
+		refuses("audit --proof")
+
+		// Of older rounds a bank keeps only the hash.
+		must.Do(os.RemoveAll(w.stateOf(0, "witnesses")))
+		refuses("no longer has the earlier manifest")
+		w.intercept(nil)
+		w.show(first, w.forge(2, func(m *round.Manifest) { m.PreviousManifest = first.Hash() }))
+		w.expectRefusal(promise, "a second past", w.fetch(0, 1), client.ErrVerificationFailed, "not the one that this bank fetched before")
+
+		w.answerWith("/rounds/", func(e *exchange) {
+			if strings.HasSuffix(e.URL.Path, "/4/manifest") {
+				e.answer = unlinked.Bytes()
+			} else if strings.HasSuffix(e.URL.Path, "/3/manifest") {
+				e.refuse(refusal.New(refusal.NotPublished, "no"))
+			}
+		})
+		w.expectRefusal(promise, "a link that leads nowhere", w.fetch(0, 4), client.ErrVerificationFailed, "which the cluster denies")
+		w.intercept(nil)
+		w.expect(4, 0, 1, 2)
+		w.expect(1, 0, 1, 2)
+
+		const inOrder = "promise 5, that rounds never go backwards"
+		w.answerWith("/latest", func(e *exchange) { e.refuse(refusal.New(refusal.NotPublished, "none")) })
+		w.expectRefusal(inOrder, "no latest round", w.fetch(0, client.Latest), client.ErrVerificationFailed, "has seen round 4")
+		w.answerWith("/latest", func(e *exchange) { e.URL.Path = "/v1/rounds/3"; e.deliver() })
+		w.expectRefusal(inOrder, "an older latest round", w.fetch(0, client.Latest), client.ErrVerificationFailed, "has seen round 4")
+		w.intercept(nil)
+		must.Do(w.fetch(0, client.Latest))
+		w.answerWith("/begin", func(e *exchange) { e.refuse(refusal.New(refusal.RoundNotOpen, "not yet")) })
+		bank := w.bank(0)
+		_, err := bank.Submit(w.Context(), 4, 1, constant(bank, 0))
+		w.expectRefusal(promise, "a round that is offered again", err, client.ErrVerificationFailed, "has forgotten round 4")
+	})
+}
+
+func TestABankCountsNoVoucherOfARevokedOrExpiredNode(t *testing.T) {
+	inMemory(t, specOf(4, 3, 0), func(w *world) {
+		must.Get(w.operator.Revoke(w.Context(), round.Revocation{Role: "node", Name: nodeName(1)}))
+		w.stop(nodeName(1))
+		w.submit(1, 0, 1, 2)
+		w.show(w.forge(1, func(*round.Manifest) {}))
+		w.expectRefusal(noForgery, "a revoked node's voucher", w.fetch(0, 1), client.ErrVerificationFailed, "had been revoked")
+		w.intercept(nil)
+		w.expect(1, 0, 1, 2)
+
+		// The bank remembers, so it is no use to leave the revocation out of a later manifest.
+		w.submit(2, 0, 1, 2)
+		w.show(w.forge(2, func(m *round.Manifest) { m.Notices = m.Federation }))
+		w.expectRefusal(noForgery, "a forgotten revocation", w.fetch(0, 2), client.ErrVerificationFailed, "had been revoked")
+
+		// Nor is it to date a round back to when a certificate was good: the bank knows when it sent its update.
+		w.intercept(nil)
+		m := w.forge(2, func(m *round.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour) })
+		authority := must.Get(identity.LoadAuthority(dealer.AuthorityDir(w.dir)))
+		old := must.Get(authority.Credentials(identity.Subject{Role: identity.Node, Name: nodeName(2), NotAfter: m.OpenedAt.Add(time.Minute)}))
+		w.show(roundtest.Vouch(m, w.nodeKit(nodeName(0)).Credentials, old))
+		w.expectRefusal(noForgery, "an expired node's voucher", w.fetch(0, 2), client.ErrVerificationFailed, "had expired")
+	})
+}
+
+func TestABankBelievesOnlyItsOwnSignedReceipt(t *testing.T) {
+	const promise = "promise 1, that an update is saved once its bank holds a receipt"
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		submit := func(i int, n uint64) (*client.Submission, error) {
+			return w.bank(i).Submit(w.Context(), n, 1, constant(w.bank(i), 1))
+		}
+		earlier := must.Get(submit(0, 1)).Receipt.Signed
+		w.submit(1, 1, 2)
+		w.manifest(1)
+		anothers, own := must.Get(submit(1, 2)).Receipt.Signed, must.Get(submit(0, 2)).Receipt.Signed
+		var changed api.Receipt
+		must.Do(json.Unmarshal(own, &changed))
+		changed.Weight++
+		showsDuplicate := func(receipt []byte) error {
+			w.answerWith("/begin", func(e *exchange) {
+				duplicate := round.Duplicate(2, "bank-0")
+				duplicate.Receipt = receipt
+				e.refuse(duplicate)
+			})
+			_, err := submit(0, 2)
+			return err
+		}
+		w.expectRefusal(promise, "its own receipt", showsDuplicate(own), client.ErrDuplicate, "")
+		signedAgain := changed
+		signedAgain.Signature = must.Get(w.nodeKit(nodeName(0)).Credentials.Sign(api.PurposeReceipt, changed.Statement(2)))
+		w.expectRefusal(promise, "a second receipt", showsDuplicate(must.Get(json.Marshal(signedAgain))), client.ErrVerificationFailed, "two different receipts")
+		must.Do(os.Remove(w.stateOf(0, "receipts/2.json")))
+		for what, receipt := range map[string][]byte{
+			"no receipt": nil, "an earlier round's": earlier, "another bank's": anothers, "a changed receipt": must.Get(json.Marshal(changed)),
+		} {
+			w.expectRefusal(promise, what, showsDuplicate(receipt), client.ErrVerificationFailed, "")
+		}
+	})
+}
+
+func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
+	const promise = "promise 12, that no node can have a bank send its update to two sums"
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		must.Get(w.operator.SetCap(w.Context(), "bank-0", 9))
+		w.play(1, 0, 1, 2)
+		chain := w.state().Orders
+		unused := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(), round.Instruction{Abandon: &round.Abandonment{Round: 2, Reason: "a test"}}))
+		forged := &round.SignedOrder{Text: unused.Text, Signature: chain[0].Signature}
+		shows := func(liars int, orders ...*round.SignedOrder) {
+			var lying []string
+			w.answerWith("/v1/", func(e *exchange) {
+				if strings.Contains(e.URL.Path, "/rounds/2") {
+					e.refuse(refusal.New(refusal.Abandoned, "it was given up"))
+				}
+				if e.URL.Path == "/v1/orders" && len(lying) < liars && !slices.Contains(lying, e.URL.Host) {
+					lying = append(lying, e.URL.Host)
+				}
+				if e.URL.Path == "/v1/orders" && slices.Contains(lying, e.URL.Host) {
+					after, _ := strconv.Atoi(e.URL.Query().Get("after"))
+					e.answer = must.Get(json.Marshal(orders[min(after, len(orders)):]))
+				}
+			})
+		}
+		shows(0)
+		w.expectRefusal(promise, "no order", w.fetch(0, 2), client.ErrUnavailable, "no operator has signed")
+		shows(1, chain[0], forged)
+		w.expectRefusal(promise, "one forged log", w.fetch(0, 2), client.ErrUnavailable, "no operator has signed")
+		shows(3, chain[0], forged)
+		w.expectRefusal(promise, "only forged logs", w.fetch(0, 2), client.ErrVerificationFailed, "is forged")
+		shows(1, chain[0], unused)
+		w.expectRefusal(promise, "an order that was not carried out", w.fetch(0, 2), client.ErrUnavailable, "have not carried out")
+
+		// An operator's log must reach the order that the latest manifest names.
+		other := must.Get(round.Tip{Position: round.Position{Hash: w.genesis.Hash()}}.Sign(w.operator.Credentials(), time.Now(), round.Instruction{Open: 1}))
+		for _, log := range [][]*round.SignedOrder{nil, {other}} {
+			shows(3, log...)
+			if _, err := w.operator.Log(w.Context()); !strings.Contains(fmt.Sprint(err), "lacks order 1") {
+				w.Errorf("promise 12, that no node can hide an order: %v", err)
+			}
+		}
+		w.intercept(nil)
+		must.Do(w.operator.Abandon(w.Context(), 2, "for real"))
+		w.expectRefusal(promise, "a real order", w.fetch(0, 2), client.ErrAbandoned, "for real")
+		if log := must.Get(w.operator.Log(w.Context())); len(log) != 2 {
+			w.Errorf("the log is %v", log)
+		}
+		w.play(3, 0, 1, 2)
+
+		// A bank that trained from an older round says so, and is left out.
+		bank := w.bank(0)
+		_, err := bank.SubmitAfter(w.Context(), 4, 1, 1, constant(bank, 0))
+		w.expectRefusal(promise, "an update from an old base", err, client.ErrStale, "round 3")
+	})
+}
+
+// forgeRound rewrites a round's record, as any node can.
+func (w *world) forgeRound(n round.Number, change func(*round.Round)) {
+	must.Get(w.ledger.Update(w.Context(), func(s *round.State) (*round.Change, error) {
+		r, head := *s.Rounds[n], s.Head
+		change(&r)
+		return &round.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+	}))
+	time.Sleep(2 * time.Second)
+}
+
+func TestANodeVouchesForOneStatementARoundEvenAfterARestart(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.submit(1, 0, 1, 2)
+		w.stop(nodeName(1), nodeName(2))
+		honest := nodeName(0)
+		w.forgeRound(1, func(r *round.Round) { r.Phase = round.Closed })
+		statement := w.state().ManifestOf(w.state().Rounds[1]).Statement()
+		expect := func(objection string) {
+			w.Helper()
+			s := w.state()
+			report := s.CurrentReport(1, round.NodeName(honest))
+			m := s.ManifestOf(s.Rounds[1])
+			m.Shards[0], m.Vouchers = report.Results[0], []round.Voucher{{Results: report.Results, Signature: report.Signature}}
+			m.Vouchers = append(m.Vouchers, must.Get(round.Vouch(w.nodeKit(nodeName(1)).Credentials, m.Statement(), report.Results)))
+			if vouches := s.CheckVouchers(m) == nil; vouches != (m.Statement() == statement) {
+				w.Errorf("%s: that the node vouches for this statement is %v", noForgery, vouches)
+			}
+			if got := fmt.Sprint(w.node(honest).Control.Objection()); !strings.Contains(got, objection) {
+				w.Errorf("%s: the node's objection is %q, want %q", noForgery, got, objection)
+			}
+		}
+		expect("<nil>")
+		w.forgeRound(1, func(r *round.Round) { r.Salt[0]++ })
+		expect("has changed round 1 since it closed")
+		w.stop(honest)
+		w.start(honest)
+		time.Sleep(2 * time.Second)
+		expect("has changed round 1 since it closed")
+		w.forgeRound(1, func(r *round.Round) { r.Salt[0]-- })
+		expect("<nil>")
+	})
+}
+
+func TestNodesNeitherFoldNorVouchForAForgedReceipt(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.submit(1, 0, 1, 2)
+		must.Get(w.ledger.Update(w.Context(), func(s *round.State) (*round.Change, error) {
+			copied := *s.Receipts[1].Of("bank-0")
+			copied.Bank = "bank-3"
+			return &round.Change{Receipt: &copied}, nil
+		}))
+		time.Sleep(wait)
+		s := w.state()
+		if s.Latest != 0 || s.IsReported(round.GroupShard{GroupID: round.GroupID{Round: 1}}, 4) {
+			w.Errorf("%s: an update that its bank never sent is in a sum", noForgery)
+		}
+		if err := w.node(nodeName(0)).Control.Objection(); !strings.Contains(fmt.Sprint(err), "a receipt in the ledger is forged") {
+			w.Errorf("%s: the node's objection to a forged receipt is %v", noForgery, err)
+		}
+	})
+}
+
+func TestOneLyingHolderNeitherRejectsABankNorSpoilsARound(t *testing.T) {
+	spec := specOf(3, 3, 4)
+	spec.Federation.Model, spec.Federation.NormLimit = model.Flat(4000), 200
+	inMemory(t, spec, func(w *world) {
+		// Its verdicts and its sums are false, and it is the quickest.
+		w.intercept(func(e *exchange) {
+			var a holders.Answer
+			switch {
+			case !strings.HasSuffix(e.URL.Path, "/holder/answers") || json.Unmarshal(e.body, &a) != nil:
+			case e.from.Name != "holder-1":
+				time.Sleep(10 * time.Millisecond)
+			case a.Sum != nil:
+				a.Sum.Sealed[0]++
+				e.body = must.Get(json.Marshal(a))
+			case reflect.DeepEqual(a, holders.Answer{ID: a.ID}):
+				a.Refusal = refusal.New(refusal.RejectedUpdate, "out of spite")
+				e.body = must.Get(json.Marshal(a))
+			}
+			e.deliver()
+		})
+		bank := w.bank(0)
+		if _, err := bank.Submit(w.Context(), 1, 1, constant(bank, 0.01)); err != nil {
+			w.Fatalf("promise 13, that a corrupt holder cannot reject an honest bank: %v", err)
+		}
+		w.submit(1, 1, 2)
+		w.expect(1, 0, 1, 2)
+	})
+}
+
+func TestWithHoldersTheSameValuesGoToOnlyOneSum(t *testing.T) {
+	const promise = "promise 13, that no two sums differ by one bank's update"
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		submit := func(n uint64) error {
+			_, err := w.bank(3).Submit(w.Context(), n, 1, constant(w.bank(3), 1))
+			return err
+		}
+		// The nodes take the update in, and tell its bank that it came too late.
+		w.submit(1, 0, 1)
+		w.answerWith("/commit", func(e *exchange) { e.refuse(refusal.New(refusal.RoundClosed, "too late")) })
+		w.expectRefusal(promise, "a false refusal", submit(1), client.ErrRoundClosed, "")
+		w.intercept(nil)
+		w.expectRefusal(promise, "another round before this one is known", submit(2), client.ErrNotPublished, "can go nowhere else")
+		w.manifest(1)
+		w.expectRefusal(promise, "values that are in a sum", submit(2), client.ErrTerms, "were sent to round 1")
+
+		// Only the holders' own signatures can show that it was left out.
+		w.show(w.forge(1, func(m *round.Manifest) {
+			m.Banks[2].Bank, m.Key.Holders, m.KeySums = "bank-2", nil, nil
+		}))
+		w.expectRefusal(promise, "a list that no holder signed", submit(2), client.ErrTerms, "were sent to round 1")
+	})
+}
