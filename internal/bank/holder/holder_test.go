@@ -25,6 +25,8 @@ const testBanks, testQuorum = 4, 3
 type panel struct {
 	holders   []*Holder
 	envelopes []*holders.Envelope
+	kits      *roundtest.Federation
+	key       *ckks.Key
 	// encrypt makes a bank's envelope for any round.
 	encrypt func(bank int, n round.Number) *holders.Envelope
 }
@@ -43,6 +45,7 @@ func newPanelWithLimit(t *testing.T, normLimit float64) *panel {
 	}
 	request := plan.Request{Profile: plan.Compact, Parameters: 4000, Bound: 8, TotalWeight: 10, LargestCap: 1, NormLimit: normLimit}
 	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request)))).WithHolders(must.Get(sharing.NewPanel(cards, 5))))
+	p.kits, p.key = kits, key
 	p.encrypt = func(bank int, n round.Number) *holders.Envelope {
 		upload := sharing.Upload{Round: n, Bank: kits.Bank(round.Bank(fmt.Sprint("bank-", bank))), Weight: 1, Terms: terms}
 		_, envelope, err := sharing.NewEncryptor(key, key.Round(uint64(n)), upload)

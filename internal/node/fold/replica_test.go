@@ -161,3 +161,31 @@ func TestNodeMakesNoReportThatNobodyWouldBelieve(t *testing.T) {
 		}
 	})
 }
+
+// Two nodes agreed on a sum, and a third has since rewritten the ledger, so that the sum is of other receipts.
+func TestReplicaCopiesNoSumOfOtherReceipts(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(5, x.a, x.b)
+		x.checkpoint()
+		x.work(x.a, x.b)
+		for what, forge := range map[string]func(*round.Group){
+			"another bank's": func(g *round.Group) { g.Receipts[0].Bank = bankName(1) },
+			"fewer":          func(g *round.Group) { g.Receipts = nil },
+		} {
+			s := *x.state()
+			g := s.Groups[theShard.GroupID]
+			g.Receipts = []*round.Receipt{new(*g.Receipts[0])}
+			forge(&g)
+			s.Groups = map[round.GroupID]round.Group{theShard.GroupID: g}
+			x.c.step(t.Context(), &s, s.Rounds[1])
+			if x.c.sum().Receipts > 0 {
+				t.Fatalf("promise 2, that a sum is of just the receipted updates: it was copied for %s receipts", what)
+			}
+			x.a.restart()
+			x.a.Files.RecoverPartial(theShard, x.b.sum())
+			if _, err := x.a.step(t.Context(), &s, s.Rounds[1]); err == nil {
+				t.Fatalf("promise 2, that a sum is of just the receipted updates: a replica went on from its own for %s receipts", what)
+			}
+		}
+	})
+}

@@ -1,0 +1,141 @@
+package holder
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+func expectAnswer(t *testing.T, what string, a holders.Answer, refusedWith string) {
+	t.Helper()
+	if (a.Refusal == nil) != (refusedWith == "") || a.Refusal != nil && !strings.Contains(a.Refusal.Message, refusedWith) {
+		t.Errorf("promise 13, that no bank can read another's update: %s got %v, want %q", what, a.Refusal, refusedWith)
+	}
+}
+
+func checkOf(e *holders.Envelope, seat int) holders.Call {
+	return holders.Call{Scope: e.Header.Scope, Check: &holders.Check{Charter: &e.Charter, Share: holders.Share{Header: e.Header, Sealed: e.Sealed[seat]}}}
+}
+
+func TestAHolderTakesOnlySharesThatTheirBankSigned(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	signedBy := func(by *identity.Credentials) holders.Call {
+		e := *p.envelopes[0]
+		id := e.Header.ID()
+		e.Header.Signature = must.Get(by.Sign(holders.PurposeHeader, id[:]))
+		return checkOf(&e, 0)
+	}
+	expiredFor := func(age time.Duration) *identity.Credentials {
+		return p.kits.Issue(identity.Subject{Role: identity.Bank, Name: "bank-0", NotAfter: time.Now().Add(-age)})
+	}
+	otherRound := checkOf(p.envelopes[0], 0)
+	otherRound.Round++
+	for what, call := range map[string]holders.Call{
+		"another bank's signature": signedBy(p.kits.Bank("bank-1")), "a node's": signedBy(p.kits.Node("bank-0")),
+		"another federation's": signedBy(roundtest.New().Bank("bank-0")), "a long expired certificate": signedBy(expiredFor(expiryGrace + time.Hour)),
+		"a share of another round": otherRound,
+	} {
+		expectAnswer(t, what, p.holders[0].Answer(call), "did not sign these shares")
+	}
+	expectAnswer(t, "a certificate that has just expired", p.holders[0].Answer(signedBy(expiredFor(time.Minute))), "")
+
+	// Only a bank's signature starts a round, and only under the charter that the bank named.
+	next := p.encrypt(0, 2)
+	expectAnswer(t, "a round with no share", p.holders[0].Answer(holders.Call{Scope: next.Header.Scope, Keep: &holders.Keep{Charter: &next.Charter}}), "has no share of round 2")
+	next.Charter.Key[0]++
+	expectAnswer(t, "another charter", p.holders[0].Answer(checkOf(next, 0)), "not the one that the call names")
+	stranger := t.TempDir()
+	_, _, err := Init(stranger, "holder-0")
+	must.Do(err)
+	config := p.holders[0].Config
+	config.Dir = stranger
+	expectAnswer(t, "a holder with other keys", must.Get(Open(config)).Answer(checkOf(p.envelopes[0], 0)), "none of this holder's keys")
+	config.Terms.Quorum = 0
+	if _, err := Open(config); err == nil {
+		t.Error("promise 13: a holder started with no quorum")
+	}
+}
+
+func TestAHolderVotesOnlyForASetThatMeetsEveryonesTerms(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	upload := sharing.Upload{Round: 1, Bank: p.kits.Bank("bank-9"), Weight: 1, Terms: round.Terms{Quorum: testBanks + 1}}
+	_, strict, err := sharing.NewEncryptor(p.key, p.key.Round(1), upload)
+	must.Do(err)
+	expectAnswer(t, "a strict bank's share", p.holders[0].Answer(checkOf(strict, 0)), "")
+	all, withStrict := p.without(-1), holders.Listed{Bank: "bank-9", Nonce: strict.Header.Nonce()}
+	vote := func(banks ...holders.Listed) holders.Answer {
+		return p.ask(0, holders.Call{Open: &holders.Open{Banks: banks}})
+	}
+	expectAnswer(t, "too few banks", vote(all[:2]...), "this holder's terms")
+	expectAnswer(t, "too few for one of them", vote(all[0], all[1], all[2], withStrict), "the terms of bank-9")
+	expectAnswer(t, "a bank twice", vote(all[0], all[1], all[1]), "listed twice")
+	expectAnswer(t, "an invented bank", vote(all[0], all[1], holders.Listed{Bank: "bank-7"}), "has no share of the upload")
+	expectAnswer(t, "a sound set", vote(append(all, withStrict)...), "")
+	expectAnswer(t, "a second set", vote(all...), "voted")
+	p.restart(0)
+	expectAnswer(t, "a second set after a restart", vote(all...), "voted")
+}
+
+func TestAHolderPassesNoUploadThatTooManyHoldersLack(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	judge := func(bank int, away ...int) holders.Answer {
+		e := p.envelopes[bank]
+		call := &holders.Judge{Upload: holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}, Spares: map[int][]byte{}}
+		for _, seat := range away {
+			call.Spares[seat] = e.Sealed[(seat+len(e.Sealed))%len(e.Sealed)]
+		}
+		return p.ask(0, holders.Call{Judge: call})
+	}
+	for _, seat := range []int{-1, 0, 7} {
+		expectAnswer(t, "a spare for no other holder", judge(0, seat), "is not another holder's")
+	}
+	expectAnswer(t, "two holders away", judge(0, 1, 2), "")
+	expectAnswer(t, "a third holder away", judge(1, 3), "3 key holders are away")
+	p.restart(0)
+	expectAnswer(t, "a third holder away, after a restart", judge(1, 3), "3 key holders are away")
+	p.ask(0, holders.Call{Spares: &holders.Spares{Seat: 1, Delivered: []round.Hash{p.envelopes[0].Header.ID()}}})
+	expectAnswer(t, "a third holder away, once one has caught up", judge(1, 3), "")
+}
+
+func TestAHolderDeletesTheSharesOfEarlierRoundsOnly(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	h, second, third := p.holders[0], p.encrypt(0, 2), p.encrypt(0, 3)
+	h.Answer(checkOf(second, 0))
+	h.Answer(checkOf(third, 0))
+	count := func() int { return len(must.Get(filepath.Glob(filepath.Join(h.Dir, "shares", "*")))) }
+	h.forgetBefore(holders.Scope{Model: "cards", Round: 9})
+	if count() != 3 {
+		t.Error("promise 1, that a receipted update is saved: opening another model's round deleted shares")
+	}
+	h.forgetBefore(second.Header.Scope)
+	if count() != 2 {
+		t.Errorf("promises 1 and 13: %d rounds have shares, and should be the opened one and the next", count())
+	}
+	expectAnswer(t, "a share of a round that has ended", h.Answer(checkOf(p.envelopes[0], 0)), "has opened a later round")
+}
+
+func TestAHolderUsesNoFileThatHasRotted(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	folder := must.Get(filepath.Glob(filepath.Join(p.holders[0].Dir, "shares", "*")))[0]
+	for _, path := range must.Get(filepath.Glob(filepath.Join(folder, "*"))) {
+		sound := must.Get(os.ReadFile(path))
+		for _, rotten := range [][]byte{sound[1:], bytes.Replace(sound, []byte(":1,"), []byte(":2,"), 1), bytes.Replace(sound, []byte(":8,"), []byte(":9,"), 1)} {
+			must.Do(os.WriteFile(path, rotten, 0o600))
+			p.restart(0)
+			if a := p.ask(0, holders.Call{Open: &holders.Open{Banks: p.without(-1)}}); !bytes.Equal(rotten, sound) {
+				expectAnswer(t, "a vote with "+filepath.Base(path)+" rotten", a, "has no share")
+			}
+		}
+		must.Do(os.WriteFile(path, sound, 0o600))
+	}
+}

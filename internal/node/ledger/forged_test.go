@@ -1,0 +1,71 @@
+package ledger_test
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func TestAReceiptCountsOnlyUnderItsOwnKey(t *testing.T) {
+	withTwoGroups(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
+		watcher.commit(receiptIn(0, "bank-0"))
+		var real ledger.Entry
+		for _, e := range must.Get(store.List(t.Context(), "")) {
+			if strings.Contains(e.Key, "/receipt/") {
+				real = e
+			}
+		}
+		entry := round.Entry{Bank: "bank-2", Weight: 1}
+		for what, op := range map[string]ledger.Op{
+			"under another bank's name": {Key: strings.Replace(real.Key, "bank-0", "bank-4", 1), Value: real.Value},
+			"in another group":          {Key: strings.Replace(real.Key, "/group/0/", "/group/1/", 1), Value: real.Value},
+			"for another round":         {Key: strings.Replace(real.Key, "bank-0", "bank-2", 1), Value: (&round.Receipt{Round: 2, Entry: entry}).Bytes()},
+		} {
+			stream, _, _ := strings.Cut(op.Key, "of-round")
+			must.Get(store.Txn(t.Context(), nil, []ledger.Op{op, {Key: stream + "tick", Value: []byte("ordinary")}}))
+			for _, s := range []*round.State{watcher.sync(), startAs(t, "", store).sync()} {
+				if banksOf(s) != "bank-0" || len(s.Receipts[2].All()) > 0 {
+					t.Fatalf("promise 2, that an update is counted exactly once: a receipt %s counts: %s", what, banksOf(s))
+				}
+			}
+		}
+	})
+}
+
+func TestAPartialReportCountsOnlyIfItsNodeSignedIt(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
+		id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1}
+		honest := must.Get(watcher.sync().ReportPartials(id.GroupID, "a", []round.PartialSum{sum}, kits.Node("a"), time.Now()))
+		renamed, unsigned := *honest.Partial, round.PartialReport{Round: 1, Node: "c", Sums: honest.Partial.Sums}
+		renamed.Node = "b"
+		for _, report := range []*round.PartialReport{honest.Partial, &renamed, &unsigned} {
+			watcher.commit(func(*round.State) (*round.Change, error) { return &round.Change{Partial: report}, nil })
+		}
+		for _, s := range []*round.State{watcher.sync(), start(t, store).sync()} {
+			if got := fmt.Sprint(s.HoldersOf(id, sum), len(s.Groups[id.GroupID].Holders[0])); got != "[a] 1" {
+				t.Errorf("promise 12, that one node cannot pass for two: it has written the reports of %s", got)
+			}
+		}
+	})
+}
+
+func TestEachModelHasALedgerOfItsOwn(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, first node) {
+		policy := kits.Policy(genesis())
+		policy.Model = "cards"
+		added := node{first.ForModel(policy, slog.New(slog.DiscardHandler)), t, nil}
+		go added.Run(t.Context())
+		added.commit(func(s *round.State) (*round.Change, error) { return s.CopyNodes(first.sync()), nil }, next, receipt("bank-1"))
+		first.commit(receipt("bank-2"))
+		if got := banksOf(first.sync()) + " and " + banksOf(added.sync()); got != "bank-2 and bank-1" {
+			t.Errorf("promise 3, that a round has just its own banks: the two models have %s", got)
+		}
+	})
+}
