@@ -6,7 +6,7 @@ import (
 )
 
 // ConnectThrough gives a Bank that has just been opened another network.
-func (b *Bank) ConnectThrough(network api.Wrap) *Bank {
+func ConnectThrough(b *Bank, network api.Wrap) *Bank {
 	patience := b.cluster.Patience
 	b.cluster = remote.New(b.kit, network)
 	b.cluster.Patience = patience

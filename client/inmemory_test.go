@@ -193,7 +193,7 @@ func (w *world) startHolder(name string) {
 // bank opens a bank's client afresh, as each run of the command does.
 func (w *world) bank(i int) *client.Bank {
 	dir := dealer.BankDir(w.dir, bankName(i))
-	return must.Get(client.Open(dir, client.Options{})).ConnectThrough(w.networkOf(must.Get(kit.Open(dir))))
+	return client.ConnectThrough(must.Get(client.Open(dir, client.Options{})), w.networkOf(must.Get(kit.Open(dir))))
 }
 
 // submit has bank i send the value i, with the weight i+1. The round is added to it in hundredths.

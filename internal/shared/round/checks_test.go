@@ -79,6 +79,8 @@ func TestAnAuditTiesTheAggregateToTheFingerprint(t *testing.T) {
 	shrunk := func(sum []byte) []byte { return must.Get(params.Shrink(sum, m.TotalWeight)) }
 	sum, other := sumOf(1<<35), sumOf(1<<36)
 	m.Shards[0].Fingerprint = must.Get(params.SumFingerprint(0, sum))
+	expectRefusal(t, promise, "other hashes", m.AuditShard(params, 0, sum, shrunk(sum)), "other low or high bits")
+	m.Shards[0] = m.Shards[0].WithAggregate(shrunk(sum), params, m.LowBits)
 	expectRefusal(t, promise, "a sound shard", m.AuditShard(params, 0, sum, shrunk(sum)), "")
 	expectRefusal(t, promise, "another sum", m.AuditShard(params, 0, other, shrunk(other)), "fingerprint")
 	expectRefusal(t, promise, "a longer sum", m.AuditShard(params, 0, append(sum, sumOf(0)...), shrunk(sum)), "fingerprint")
