@@ -5,6 +5,7 @@
 # make docs       the documentation site; docs/site/site.mk has its targets
 # deploy/release/release.mk has make release.
 # make simulate SEEDS=100000   a long run of the seeded simulation
+# make mutate     breaks each check in turn, and lists those that no short test needs
 # python/python.mk has the targets for the Python package and its examples.
 
 GO          ?= go
@@ -15,7 +16,7 @@ GOTESTSUM   := v1.13.0
 ALL         := ./... ./lab/...
 TOOLS       := $(CURDIR)/bin/tools
 
-.PHONY: build demo test test-long lint staticcheck cross-build test-go test-go-long simulate clean
+.PHONY: build demo test test-long lint staticcheck cross-build test-go test-go-long simulate mutate clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X github.com/sealedsum/sealedsum/internal/shared/version.Program=$(VERSION)' -o bin/ ./cmd/... ./lab/cmd/...
@@ -67,6 +68,17 @@ simulate:
 	$(GO) test -trimpath ./lab/simulation -run TestCampaign -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS) -processes $(PROCESSES)
 	$(GO) test -trimpath ./lab/simulation -run TestCampaign -v -timeout 0 -first $$((1000000000 + $(FIRST_SEED))) -seeds $$(($(SEEDS) / 4)) -processes $(PROCESSES) # with key holders
 	$(GO) test -trimpath ./lab/simulation/voters -run TestSeeds -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS)
+
+# The packages and files that get mutants. Their own short tests try to catch them, and so do those of MUTATE_TESTS.
+MUTATED ?= internal/shared/round internal/node/ledger internal/node/fold internal/node/control internal/node/blobs \
+	internal/node/relay internal/bank/holder internal/bank/receive client \
+	$(addprefix internal/bank/remote/,trust.go confirm.go log.go download.go)
+MUTATE_TESTS ?= internal/node/httpapi internal/admin/backup lab/liar
+
+# MUTATE_FLAGS='-only voucher.go' tries fewer. bin/mutants.tsv gets every outcome.
+mutate:
+	@mkdir -p bin
+	$(GO) run -trimpath ./lab/mutate -mutated '$(MUTATED)' -tested '$(MUTATE_TESTS)' -processes $(PROCESSES) $(MUTATE_FLAGS)
 
 $(TOOLS)/staticcheck-$(STATICCHECK)/staticcheck:
 	GOBIN=$(@D) $(GO) install -trimpath honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK)
