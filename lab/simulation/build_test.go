@@ -24,6 +24,9 @@ import (
 //go:embed testdata/runtime.txtar
 var runtimePatches []byte
 
+//go:embed liars/testdata/wiring.txtar
+var liarsWiring []byte
+
 // useRuntime joins this package in the patched build.
 const useRuntime = `package simulation
 	import "runtime"
@@ -38,9 +41,8 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	if flag.Parse(); testing.Short() {
-		// The patched build compiles Go's library and all dependencies again.
-		fmt.Println("=== RUN   TestSimulation\n    long: run 'make test-long'\n--- SKIP: TestSimulation (0.00s)\nPASS")
-		return
+		fmt.Println("=== RUN   TestSimulation\n    long: run 'make test-long'\n--- SKIP: TestSimulation (0.00s)")
+		os.Args = append(os.Args, "-test.run=^TestLiars$")
 	}
 	if err := runPatched(); err != nil {
 		fmt.Println(err)
@@ -57,7 +59,7 @@ func runPatched() error {
 	}
 	defer os.RemoveAll(dir)
 	var flags []string
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if hasRaceDetector() {
 		flags = append(flags, "-race")
 	}
 	if mode := testing.CoverMode(); mode != "" {
@@ -71,6 +73,11 @@ func runPatched() error {
 	cmd.Env = append(cmd.Environ(), "GODEBUG=tracebacklabels=1,"+os.Getenv("GODEBUG"))
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	return cmd.Run()
+}
+
+func hasRaceDetector() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // overlay has the sources that a build takes in place of those on disk, by path.
@@ -117,6 +124,9 @@ func (o overlay) build(ctx context.Context, dir string, flags ...string) (string
 		return "", fmt.Errorf("testdata/runtime.txtar does not fit %s; bring it up to date, or set GOTOOLCHAIN to the version in go.mod: %w", runtime.Version(), err)
 	}
 	o["patched.go"] = useRuntime
+	if err := o.patch("../..", txtar.Parse(liarsWiring).Files); err != nil {
+		return "", fmt.Errorf("bring liars/testdata/wiring.txtar up to date: %w", err)
+	}
 	if err := o.write(index); err != nil {
 		return "", err
 	}

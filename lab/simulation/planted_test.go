@@ -32,17 +32,7 @@ const plantedVariable = "SEALEDSUM_PLANTED"
 // It never has the race detector, which must make no difference to a trace.
 func TestInnerBuild(t *testing.T) {
 	t.Parallel()
-	o, patches := overlay{}, txtar.Parse(plantedPatches).Files
-	if err := o.patch("../../internal", patches); err != nil {
-		t.Fatalf("bring testdata/planted.txtar up to date: %v", err)
-	}
-	for _, patch := range patches {
-		pkg := filepath.Dir(patch.Name)
-		o[filepath.Join("../../internal", pkg, "planted.go")] = fmt.Sprintf(`package %s
-			import ("os"; "strings")
-			func planted(bug string) bool { return strings.Contains(os.Getenv(%q), bug) }`, filepath.Base(pkg), plantedVariable)
-	}
-	binary, err := o.build(t.Context(), t.TempDir())
+	binary, err := withPlanted(t, plantedPatches).build(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,6 +43,21 @@ func TestInnerBuild(t *testing.T) {
 	if t.Logf("%s", out); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// withPlanted returns the sources with some planted bugs in them, all switched off.
+func withPlanted(t *testing.T, archive []byte) overlay {
+	o, patches := overlay{}, txtar.Parse(archive).Files
+	if err := o.patch("../../internal", patches); err != nil {
+		t.Fatalf("bring testdata/planted.txtar up to date: %v", err)
+	}
+	for _, patch := range patches {
+		pkg := filepath.Dir(patch.Name)
+		o[filepath.Join("../../internal", pkg, "planted.go")] = fmt.Sprintf(`package %s
+			import ("os"; "strings")
+			func planted(bug string) bool { return strings.Contains(os.Getenv(%q), bug) }`, filepath.Base(pkg), plantedVariable)
+	}
+	return o
 }
 
 func plant(t *testing.T, bugs string) {

@@ -1,0 +1,140 @@
+package liars
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+)
+
+// This file has the lies that a node tells in the ledger, to which it can write anything.
+
+var (
+	// namesInKey matches what tells two records of one kind apart.
+	namesInKey = regexp.MustCompile(`[0-9a-f]{64}|[0-9]+`)
+	// numberInKey matches a round's or an order's number.
+	numberInKey = regexp.MustCompile(`[0-9]{20}`)
+)
+
+func isTick(key string) bool { return strings.HasSuffix(key, "/tick") }
+
+// forgeLedger forges one record after another. It mostly puts the true one back after a
+// while, since many forgeries stop the nodes for good, and the run would show nothing more.
+func (l *liar) forgeLedger() {
+	w := l.w
+	for w.sleep(w.upTo(w.LieGap/3)) && l.isLying {
+		again, undo := l.forgeRecord(w.ledger)
+		until, insists := time.Now().Add(w.upTo(6*time.Second)), w.chance(0.5)
+		go func() {
+			for time.Now().Before(until) && w.sleep(5*latency) {
+				if insists {
+					again()
+				}
+			}
+			if w.chance(0.8) {
+				undo()
+			}
+		}()
+	}
+}
+
+// forgeRecord changes a record, deletes it, brings back an earlier one, or files it under another number.
+// It returns functions that repeat that once the record has been overwritten, and that undo it unless it has.
+func (l *liar) forgeRecord(s *store) (again, undo func()) {
+	w := l.w
+	target, e := l.chooseRecord(s), &edit{seed: w.Uint64()}
+	forge := func(old []byte) []byte { return l.apply(e, old) }
+	switch w.IntN(8) {
+	case 0:
+		forge = func([]byte) []byte { return nil }
+	case 1:
+		earlier := slices.DeleteFunc(slices.Concat(l.writes, slices.Concat(s.history...)), func(op ledger.Op) bool {
+			return op.Value == nil || kindOf(op.Key) != kindOf(target.Key)
+		})
+		op := pick(w.dice, earlier...)
+		target.Key, forge = pick(w.dice, op.Key, target.Key), func([]byte) []byte { return op.Value }
+	case 2:
+		value := pick(w.dice, target.Value, forge(target.Value))
+		forge = func([]byte) []byte { return value }
+		target.Key = numberInKey.ReplaceAllStringFunc(target.Key, func(digits string) string {
+			n, _ := strconv.ParseUint(digits, 10, 64)
+			return fmt.Sprintf("%020d", n+pick[uint64](w.dice, 1, 1, ^uint64(0)))
+		})
+	}
+	var truth, forgery []byte
+	repeats := 0
+	write := func() {
+		truth = s.value(target.Key)
+		forgery = forge(truth)
+		w.note("lie: "+forgeLedger, "liar", fmt.Sprintf("%s; in its own copy: %t; deleted: %t", target.Key, s != w.ledger, forgery == nil))
+		s.forge(target.Key, forgery)
+	}
+	write()
+	stands := func() bool { return bytes.Equal(s.value(target.Key), forgery) }
+	again = func() {
+		if !stands() && s.value(target.Key) != nil && repeats < 8 { // two forgeries of one record would take turns for ever
+			repeats++
+			write()
+		}
+	}
+	return again, func() {
+		if stands() {
+			s.forge(target.Key, truth)
+		}
+	}
+}
+
+func kindOf(key string) string { return namesInKey.ReplaceAllString(key, "") }
+
+// chooseRecord gives each kind of record the same chance, and prefers the newest of a kind.
+func (l *liar) chooseRecord(s *store) ledger.Entry {
+	kinds := map[string][]ledger.Entry{}
+	for _, e := range s.entries("") {
+		if !isTick(e.Key) {
+			kinds[kindOf(e.Key)] = append(kinds[kindOf(e.Key)], e)
+			l.learn(e.Value)
+		}
+	}
+	if len(kinds) == 0 {
+		op := s.history[0][0]
+		return ledger.Entry{Key: op.Key, Value: op.Value}
+	}
+	entries := kinds[pick(l.w.dice, slices.Sorted(maps.Keys(kinds))...)]
+	return pick(l.w.dice, entries[len(entries)-1], pick(l.w.dice, entries...))
+}
+
+func (s *store) value(key string) []byte {
+	if entries := s.entries(key); len(entries) > 0 && entries[0].Key == key {
+		return entries[0].Value
+	}
+	return nil
+}
+
+// forge writes or deletes a record, and ends the transaction as a change of the head does, so that every node takes it in.
+func (s *store) forge(key string, value []byte) {
+	ops := []ledger.Op{{Key: key, Value: value}}
+	for _, e := range s.entries("") {
+		if isTick(e.Key) {
+			ops = append(ops, ledger.Op{Key: e.Key, Value: []byte("barrier")})
+		}
+	}
+	s.write(ops)
+}
+
+// changeOwnWrite may change one record of a transaction that the liar's node is making.
+func (l *liar) changeOwnWrite(ops []ledger.Op) []ledger.Op {
+	i := l.w.IntN(len(ops))
+	if !l.uses(changeWrites) || ops[i].Value == nil || isTick(ops[i].Key) || !l.w.chance(float64(time.Second)/float64(l.w.LieGap)) {
+		return ops
+	}
+	l.w.note("lie: "+changeWrites, "liar", ops[i].Key)
+	ops = slices.Clone(ops)
+	ops[i].Value = l.apply(&edit{seed: l.w.Uint64()}, ops[i].Value)
+	return ops
+}

@@ -1,0 +1,525 @@
+package liars
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// liar runs the honest program of its role, and stands between that program and everybody else.
+// It knows only its own kit and what passes through it; a node also knows the ledger.
+type liar struct {
+	w       *world
+	parties []*party
+	pen     pen
+	memory  memory
+	// requests and answers have some of the calls that have passed, by route.
+	requests map[string][]*request
+	answers  map[string][]*answer
+	lastSeen map[string]time.Time
+
+	isLying bool
+	lies    []*lie
+	spent   int
+	// twin is the newest; see askTwin.
+	twin *process
+	// writes has what the liar's twins have written to their ledgers.
+	writes []ledger.Op
+	// forged has the altered copy of each file that the liar has forged, by the true one's hash.
+	forged map[round.Hash][]byte
+}
+
+// lie is one way of lying, kept up for a while, to some parties and in some calls.
+type lie struct {
+	*way
+	edit
+	until   time.Time
+	victims []*party
+	// covers says which calls it is told in.
+	covers func(*request) bool
+	// isolates makes the liar the only node that its victims reach, which is the worst that a network can do.
+	isolates bool
+	// varies has it choose anew in each call.
+	varies bool
+
+	replayed *answer
+	twin     *process
+}
+
+// next passes a request on: to the liar's own node, or to the node that the liar is calling.
+type next func(*request) *answer
+
+// way is a kind of lie. One that has no tell is not told in calls; see begin.
+type way struct {
+	name  string
+	roles []identity.Role // nil for all
+	tell  func(l *liar, lie *lie, q *request, next next) *answer
+	// serves is set if it makes sense only when the liar answers, and calls if only when it asks.
+	serves, calls bool
+}
+
+var onlyNodes = []identity.Role{identity.Node}
+
+const inventCalls, forgeLedger, changeWrites = "invent calls", "forge the ledger", "change its own writes"
+
+var ways = []*way{
+	{name: "change an answer", tell: (*liar).changeAnswer},
+	{name: "change a request", tell: (*liar).changeRequest},
+	{name: "try changes", calls: true, tell: (*liar).tryChanges},
+	{name: "drop or delay", tell: (*liar).dropOrDelay},
+	{name: "refuse", roles: onlyNodes, serves: true, tell: (*liar).refuse},
+	{name: "replay an answer", roles: onlyNodes, serves: true, tell: (*liar).replayAnswer},
+	{name: "answer from a twin", roles: onlyNodes, serves: true, tell: (*liar).askTwin},
+	{name: "forge a file", roles: onlyNodes, serves: true, tell: (*liar).forgeFiles},
+	{name: inventCalls},
+	{name: forgeLedger, roles: onlyNodes},
+	{name: changeWrites, roles: onlyNodes},
+}
+
+func waysOf(role identity.Role) (names []string) {
+	for _, way := range ways {
+		if way.roles == nil || slices.Contains(way.roles, role) {
+			names = append(names, way.name)
+		}
+	}
+	return names
+}
+
+func newLiar(w *world) *liar {
+	return &liar{
+		w: w, memory: memory{}, requests: map[string][]*request{}, answers: map[string][]*answer{},
+		lastSeen: map[string]time.Time{}, forged: map[round.Hash][]byte{},
+	}
+}
+
+// recruit gives the liar a party's kit.
+func (l *liar) recruit(p *party) {
+	p.lies, l.parties = true, append(l.parties, p)
+	certificate := p.kit.Credentials.Certificate()
+	l.pen.keys, l.pen.certificates = append(l.pen.keys, certificate.PublicKey), append(l.pen.certificates, certificate.Raw)
+	if holders := l.w.ledger.genesis.Settings.Key.Holders; holders != nil {
+		for _, seat := range holders.Seats {
+			if seat.Name == p.name {
+				l.pen.keys = append(l.pen.keys, seat.SignKey)
+			}
+		}
+	}
+	l.memory.note(l.w.dice, copyOf(reflect.ValueOf(p.kit.Federation)))
+	l.memory.note(l.w.dice, copyOf(reflect.ValueOf(l.w.ledger.genesis)))
+	l.w.note("lies", p.name, "")
+}
+
+func (l *liar) uses(way string) bool { return l.isLying && slices.Contains(l.w.Ways, way) }
+
+func (l *liar) begin() {
+	l.isLying = true
+	if l.uses(inventCalls) {
+		l.w.start(pick(l.w.dice, l.parties...), l.inventCalls)
+	}
+	if l.uses(forgeLedger) {
+		go l.forgeLedger()
+	}
+}
+
+// end begins no more lies, and waits for those that are being told to run their course.
+func (l *liar) end() {
+	l.isLying = false
+	for _, lie := range slices.Clone(l.lies) {
+		l.w.sleep(time.Until(lie.until))
+	}
+}
+
+// spend ends the lies once they have moved so many bytes, with 4 KB more for each call. Some
+// make others work as fast as they can, which would only make a run long.
+func (l *liar) spend(q *request, a *answer) {
+	const budget = 100 << 20
+	if l.spent += 4<<10 + len(q.body); a != nil {
+		l.spent += len(a.body)
+	}
+	if l.spent > budget && len(l.lies) > 0 {
+		l.isLying, l.lies = false, nil
+		l.w.note("the liar has used up its budget", "liar", "")
+	}
+}
+
+// handle has the liar's say in a call that it makes or answers.
+func (l *liar) handle(q *request, deliver next) *answer {
+	l.lies = slices.DeleteFunc(l.lies, func(lie *lie) bool { return time.Now().After(lie.until) })
+	l.considerLying(q)
+	send := func(q *request) *answer {
+		a := deliver(q)
+		l.remember(q, a)
+		return a
+	}
+	// Many lies in one call would only spoil each other, so it gets the newest, and now and then one more.
+	room := pick(l.w.dice, 1, 1, 1, 2)
+	for _, lie := range slices.Backward(l.lies) {
+		if inner := send; room > 0 && lie.covers(q) && slices.Contains(lie.victims, q.other()) {
+			room--
+			send = func(q *request) *answer {
+				if lie.varies {
+					lie.edit = edit{seed: l.w.Uint64()}
+				}
+				l.w.count("told: " + lie.name)
+				return lie.tell(l, lie, q, inner)
+			}
+		}
+	}
+	a := send(q)
+	if len(l.lies) > 0 {
+		l.spend(q, a)
+	}
+	return a
+}
+
+// other is the party at the end of a call that is not the liar's.
+func (q *request) other() *party {
+	if q.to.lies {
+		return q.from
+	}
+	return q.to
+}
+
+// considerLying may begin a lie with this call. The longer since the last call of its kind, the
+// likelier that is, so that a rare call gets as much attention as a common one.
+func (l *liar) considerLying(q *request) {
+	w := l.w
+	if !slices.Contains(w.Audience, q.other().role) {
+		return
+	}
+	since := time.Since(l.lastSeen[q.route])
+	l.lastSeen[q.route] = time.Now()
+	fitting := slices.DeleteFunc(slices.Clone(ways), func(way *way) bool {
+		return !l.uses(way.name) || way.tell == nil || way.serves && !q.to.lies || way.calls && q.to.lies
+	})
+	if len(fitting) == 0 || !w.chance(min(since, 5*time.Second).Seconds()/w.LieGap.Seconds()) {
+		return
+	}
+	lie := &lie{
+		way: pick(w.dice, fitting...), edit: edit{seed: w.Uint64()}, victims: l.chooseVictims(q.other()),
+		until: time.Now().Add(w.upTo(pick[time.Duration](w.dice, 2, 6, 12) * time.Second)), isolates: q.to.lies && w.chance(0.6), varies: w.chance(0.4),
+	}
+	// Most lies are about one kind of call. A second face is convincing only if it is shown in all.
+	route, serves, everywhere := q.route, q.to.lies, w.chance(0.1) || lie.name == "answer from a twin" || lie.name == "forge a file"
+	lie.covers = func(q *request) bool { return q.to.lies == serves && (everywhere || q.route == route) }
+	l.lies = append(l.lies, lie)
+	var names []string
+	for _, p := range lie.victims {
+		names = append(names, p.name)
+		if lie.isolates && p != q.from && p.isClient() && p.disconnect != nil {
+			p.disconnect()
+		}
+	}
+	w.note("lie: "+lie.name, "liar", fmt.Sprintf("from %s on, for %.1f s, to %s; isolating them: %t", route, time.Until(lie.until).Seconds(), names, lie.isolates))
+}
+
+// chooseVictims adds to the first victim nobody, or about half or nearly all of the others.
+func (l *liar) chooseVictims(first *party) (victims []*party) {
+	share := pick(l.w.dice, 0, 0.5, 0.8, 1)
+	for _, p := range l.w.parties {
+		if p == first || slices.Contains(l.w.Audience, p.role) && l.w.chance(share) {
+			victims = append(victims, p)
+		}
+	}
+	return victims
+}
+
+// cutsOff reports whether a caller can reach no honest node just now.
+func (l *liar) cutsOff(q *request) bool {
+	return !q.to.lies && q.from.isClient() && slices.ContainsFunc(l.lies, func(lie *lie) bool {
+		return lie.isolates && time.Now().Before(lie.until) && slices.Contains(lie.victims, q.from)
+	})
+}
+
+// remember keeps a few calls of each kind, and the values in them.
+func (l *liar) remember(q *request, a *answer) {
+	const callsPerRoute = 8
+	if a == nil || len(l.answers[q.route]) == callsPerRoute && l.w.chance(0.9) {
+		return
+	}
+	if i := l.w.IntN(callsPerRoute); len(l.answers[q.route]) == callsPerRoute {
+		l.requests[q.route][i], l.answers[q.route][i] = q, a
+	} else {
+		l.requests[q.route], l.answers[q.route] = append(l.requests[q.route], q), append(l.answers[q.route], a)
+	}
+	l.learn(q.body)
+	l.learn(a.body)
+}
+
+func (l *liar) learn(data []byte) {
+	if m, ok := decode(l.w.dice, data); ok {
+		l.memory.note(l.w.dice, m.value)
+	}
+}
+
+// changeAnswer may go on to give that one answer to every question of its kind.
+func (l *liar) changeAnswer(lie *lie, q *request, next next) *answer {
+	if lie.replayed != nil {
+		return lie.replayed
+	}
+	changed := *q
+	changed.interim = func(h http.Header) { q.interim(l.changeHeader(newDice(lie.seed, 2), h)) }
+	a := next(&changed)
+	if a == nil {
+		return nil
+	}
+	a = &answer{a.status, a.header, l.apply(&lie.edit, a.body)}
+	if !lie.varies && newDice(lie.seed, 3).chance(0.4) {
+		lie.replayed = a
+	}
+	return a
+}
+
+// tryChanges sends one changed request after another, until a node takes one. A refusal costs a caller nothing.
+func (l *liar) tryChanges(_ *lie, q *request, next next) *answer {
+	for range 20 {
+		if a := l.changeRequest(&lie{edit: edit{seed: l.w.Uint64()}}, q, next); a == nil || a.status < http.StatusMultipleChoices {
+			return a
+		}
+	}
+	return next(q)
+}
+
+// changeRequest changes the body, the path or a header. A node that lies so answers another question than was asked.
+func (l *liar) changeRequest(lie *lie, q *request, next next) *answer {
+	changed, d := *q, newDice(lie.seed, 2)
+	switch {
+	case len(q.body) > 0 && d.chance(0.85):
+		changed.body = l.apply(&lie.edit, q.body)
+		changed.target = strings.ReplaceAll(q.target, round.HashOf(q.body).String(), round.HashOf(changed.body).String())
+	case d.chance(0.8):
+		changed.target = l.changeTarget(d, q.target)
+	default:
+		changed.header = l.changeHeader(d, q.header)
+	}
+	return next(&changed)
+}
+
+var wordOfTarget = regexp.MustCompile(`[^/?&=]+`)
+
+// changeTarget changes one of the words or numbers of a path or its query.
+func (l *liar) changeTarget(d dice, target string) string {
+	words := wordOfTarget.FindAllStringIndex(target, -1)
+	if len(words) < 3 {
+		return target
+	}
+	at := pick(d, words[2:]...)
+	return target[:at[0]] + l.changeWord(d, target[at[0]:at[1]]) + target[at[1]:]
+}
+
+func (l *liar) changeWord(d dice, word string) string {
+	var hash round.Hash
+	if n, err := strconv.ParseInt(word, 10, 64); err == nil {
+		return fmt.Sprint(pick(d, 0, boundary(d, n), boundary(d, n), n-1))
+	}
+	if hash.UnmarshalText([]byte(word)) == nil {
+		l.memory.change(d, reflect.ValueOf(&hash).Elem())
+		return hash.String()
+	}
+	return pick(d, append(slices.Sorted(maps.Keys(api.Details)), string(api.Aggregate), string(api.Sum), word+"x", "1", "")...)
+}
+
+func (l *liar) changeHeader(d dice, h http.Header) http.Header {
+	h = h.Clone()
+	if names := slices.Sorted(maps.Keys(h)); len(names) > 0 {
+		name := pick(d, names...)
+		h.Set(name, l.changeWord(d, h.Get(name)))
+	}
+	return h
+}
+
+// dropOrDelay loses a request or its answer, or holds one of them back. A request that is held back still arrives.
+func (l *liar) dropOrDelay(lie *lie, q *request, next next) *answer {
+	d := newDice(lie.seed, 2)
+	delay := d.upTo(pick[time.Duration](d, 1, 10) * time.Second)
+	switch d.IntN(4) {
+	case 0:
+		return nil
+	case 1:
+		next(q)
+		return nil
+	case 2:
+		defer l.w.sleep(delay)
+		return next(q)
+	}
+	late := *q
+	late.ctx, late.interim = l.w.ctx, func(http.Header) {}
+	l.w.sleep(delay)
+	return next(&late)
+}
+
+// refuse says no with any code, perhaps after doing what was asked.
+func (l *liar) refuse(lie *lie, q *request, next next) *answer {
+	d := newDice(lie.seed, 2)
+	problem := api.ProblemOf(refusal.New(pick(d, refusal.Kinds...).Code, "so says the liar"))
+	body := must.Get(json.Marshal(problem))
+	if d.chance(0.5) {
+		next(q)
+	}
+	if d.chance(0.3) {
+		body = l.apply(&lie.edit, body)
+	}
+	return &answer{problem.Status, http.Header{}, body}
+}
+
+// replayAnswer gives an earlier answer, perhaps another caller's, and mostly does nothing.
+func (l *liar) replayAnswer(lie *lie, q *request, next next) *answer {
+	if earlier := l.answers[q.route]; len(earlier) > 0 && (lie.replayed == nil || lie.varies) {
+		lie.replayed = pick(l.w.dice, earlier...)
+	}
+	if newDice(lie.seed, 2).chance(0.3) {
+		next(q)
+	}
+	if lie.replayed == nil {
+		return &answer{http.StatusOK, http.Header{}, []byte("{}")}
+	}
+	return lie.replayed
+}
+
+// askTwin answers from a second real node that has the liar's kit, and a private copy of the ledger as
+// it is or once was. The twin says "done" to what nobody else hears of, and stays true to its own story.
+func (l *liar) askTwin(told *lie, q *request, _ next) *answer {
+	w := l.w
+	if told.twin == nil && l.twin != nil && l.twin.ctx.Err() == nil && w.chance(0.6) {
+		told.twin = l.twin
+	}
+	if told.twin == nil {
+		history := w.ledger.history
+		own := w.ledger.fork(pick(w.dice, len(history), len(history), len(history), w.ledger.founded+w.IntN(len(history)-w.ledger.founded+1)))
+		for w.chance(0.4) {
+			l.forgeRecord(own)
+		}
+		copied, twin := len(own.history), &party{name: q.to.name, role: identity.Node, kit: q.to.kit, tls: q.to.tls, lies: true}
+		told.twin = w.start(twin, func(p *process) error { return w.runNode(p, own, maps.Clone(q.to.files)) })
+		l.twin = told.twin
+		go func() {
+			isNeeded := func(other *lie) bool { return other.twin == told.twin && time.Now().Before(other.until) }
+			for w.sleep(time.Second) && slices.ContainsFunc(l.lies, isNeeded) {
+			}
+			told.twin.kill()
+			l.writes = append(l.writes, slices.Concat(own.history[copied:]...)...)
+		}()
+	}
+	for (told.twin.node == nil || !told.twin.node.View.Joined()) && clock.Sleep(told.twin.ctx, latency) {
+	}
+	a := w.serve(told.twin, q)
+	l.remember(q, a)
+	return a
+}
+
+// forgeFiles serves an altered copy of some of the liar's files, and names it wherever the true one's hash would stand.
+func (l *liar) forgeFiles(lie *lie, q *request, next next) *answer {
+	a := next(q)
+	if a == nil {
+		return nil
+	}
+	if forged := l.forged[round.HashOf(a.body)]; forged != nil {
+		return &answer{a.status, a.header, forged}
+	}
+	m, ok := decode(l.w.dice, a.body)
+	if !ok || !walk(l.w.dice, m.value, "", func(_ string, v reflect.Value) bool {
+		hash, isHash := v.Addr().Interface().(*round.Hash)
+		if !isHash || l.forge(q.to, *hash) == nil {
+			return false
+		}
+		*hash = round.HashOf(l.forged[*hash])
+		return true
+	}) {
+		return a
+	}
+	return &answer{a.status, a.header, l.seal(newDice(lie.seed, 2), m, a.body)}
+}
+
+func (l *liar) forge(node *party, hash round.Hash) []byte {
+	for _, name := range slices.Sorted(maps.Keys(node.files)) {
+		if l.forged[hash] == nil && strings.Contains(name, hash.String()) {
+			l.forged[hash] = flipped(l.w.dice, node.files[name])
+		}
+	}
+	return l.forged[hash]
+}
+
+// inventCalls makes calls that the honest program would not: any method of api.Conn with made-up
+// arguments, or an earlier request again. It soon gives up the methods that its role is refused.
+func (l *liar) inventCalls(p *process) error {
+	w, cluster := l.w, remote.New(p.kit, nil)
+	methods := slices.Collect(reflect.TypeFor[*api.Conn]().Methods())
+	for l.isLying && w.sleep(w.upTo(w.LieGap/30)) {
+		ctx, cancel := context.WithTimeout(p.ctx, time.Second)
+		to, i := pick(w.dice, w.having(identity.Node)...), w.IntN(len(methods))
+		if w.chance(0.3) {
+			l.repeatRequest(ctx, p.party, to)
+		} else if !l.callAtRandom(ctx, p, cluster.Conn(round.NodeName(to.name)), methods[i]) && len(methods) > 1 {
+			methods = slices.Delete(methods, i, i+1)
+		}
+		cancel()
+	}
+	return nil
+}
+
+// callAtRandom reports whether the method is worth calling again.
+func (l *liar) callAtRandom(ctx context.Context, p *process, conn *api.Conn, method reflect.Method) bool {
+	args := []reflect.Value{reflect.ValueOf(conn)}
+	for _, t := range slices.Collect(method.Type.Ins())[1:] {
+		arg := reflect.New(t).Elem()
+		switch {
+		case t == reflect.TypeFor[context.Context]():
+			arg.Set(reflect.ValueOf(ctx))
+		case t == reflect.TypeFor[round.Signer]():
+			arg.Set(reflect.ValueOf(p.kit.Credentials))
+		case t.Kind() == reflect.Interface, t.Kind() == reflect.Func:
+			return false
+		default:
+			l.memory.invent(l.w.dice, arg, 0)
+		}
+		args = append(args, arg)
+	}
+	call := method.Func.Call
+	if method.Type.IsVariadic() {
+		call = method.Func.CallSlice
+	}
+	results := call(args)
+	if len(results) == 0 || results[len(results)-1].Type() != reflect.TypeFor[error]() {
+		return false
+	}
+	err, _ := results[len(results)-1].Interface().(error)
+	l.w.count("told: " + inventCalls)
+	if err == nil {
+		l.w.note("invented call succeeded", p.name, method.Name)
+	}
+	return !refusal.Is(err, refusal.Forbidden)
+}
+
+func (l *liar) repeatRequest(ctx context.Context, from, to *party) {
+	routes := slices.Sorted(maps.Keys(l.requests))
+	if len(routes) == 0 {
+		return
+	}
+	q := *pick(l.w.dice, l.requests[pick(l.w.dice, routes...)]...)
+	q.ctx, q.from, q.to, q.interim, q.body = ctx, from, to, func(http.Header) {}, bytes.Clone(q.body)
+	send := func(q *request) *answer { return l.w.serve(to.latest, q) }
+	l.w.count("told: repeat a request")
+	if l.w.chance(0.5) {
+		send(&q)
+	} else {
+		l.changeRequest(&lie{edit: edit{seed: l.w.Uint64()}}, &q, send)
+	}
+}

@@ -1,0 +1,71 @@
+package liars
+
+import (
+	"context"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// runOperator looks at the status, and now and then gives an order or checks up on the cluster.
+// Whatever it sees, it may abandon a round, since a liar can make any round look stuck.
+func (w *world) runOperator(p *process) error {
+	if p.party != w.having(identity.Operator)[0] && !p.lies {
+		<-p.ctx.Done()
+	}
+	for clock.Sleep(p.ctx, w.upTo(2*time.Second)) {
+		cluster := remote.New(p.kit, nil)
+		cluster.Patience = patience
+		var status *api.Status
+		err := w.oracle.watch(p, "status", func(ctx context.Context) (err error) {
+			status, err = cluster.Status(ctx)
+			return err
+		})
+		if err != nil {
+			continue
+		}
+		w.oracle.checkStatus(p, status)
+		what, do := w.chooseChore(p, cluster, status)
+		_ = w.oracle.watch(p, what, do) // an operator who meets an error tries something else
+	}
+	return nil
+}
+
+func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (string, func(context.Context) error) {
+	order := func(what round.Instruction) func(context.Context) error {
+		return func(ctx context.Context) error { _, err := c.Order(ctx, what); return err }
+	}
+	switch chore := w.IntN(12); {
+	case status.NewestRound != status.LatestPublished && w.chance(w.Abandons*float64(status.Receipts)):
+		return "abandon", func(ctx context.Context) error { return c.Abandon(ctx, status.NewestRound, "it seems stuck") }
+	case chore == 0:
+		return "amend", order(round.Instruction{Amend: &round.Amendment{RetainRounds: new(w.Federation.RetainRounds + w.IntN(3))}})
+	case chore == 1:
+		return "revoke", func(ctx context.Context) error {
+			_, err := c.Revoke(ctx, round.Revocation{Role: string(identity.Operator), Name: "one-who-has-left"})
+			return err
+		}
+	case chore == 2:
+		return "log", func(ctx context.Context) error { _, err := c.Log(ctx); return err }
+	case chore == 3:
+		return "audit", func(ctx context.Context) error {
+			publication, err := c.Await(ctx, 0, 0)
+			if err != nil {
+				return err
+			}
+			c.Consents(ctx, publication.Manifest)
+			return c.Audit(ctx, publication)
+		}
+	case chore == 4:
+		return "snapshot", func(ctx context.Context) error { _, err := c.Snapshot(ctx); return err }
+	case p.lies && w.liar.isLying:
+		var what round.Instruction
+		w.liar.inventOneField(&what)
+		return "invented order", order(what)
+	}
+	return "nothing", func(context.Context) error { return nil }
+}
