@@ -334,8 +334,8 @@ func (p memoryPeers) to(n round.Node) *api.Conn {
 	return api.Dial(n.PeerURL, p.ClientTLS(string(n.Name)), p.network)
 }
 
-func (p memoryPeers) KeepCopy(ctx context.Context, n round.Node, piece ingest.Piece) (round.Ack, error) {
-	answer, err := p.to(n).CopyPiece(ctx, piece.Round, piece.Hash, piece.QueuePlace, piece.Data)
+func (p memoryPeers) KeepCopy(ctx context.Context, n round.Node, run ingest.Run) (round.Ack, error) {
+	answer, err := p.to(n).CopyRun(ctx, run.Round, run.QueuePlace, run.ToSend())
 	if err != nil {
 		return round.Ack{}, err
 	}

@@ -146,11 +146,11 @@ paths:
   /v1/rounds/{round}/pieces/{hash}:
     put:
       operationId: putPiece
-      summary: Send a piece to one of its replicas
+      summary: Send a piece, or a run of pieces, to one of its replicas
       x-roles: [bank]
       parameters:
         - $ref: '#/components/parameters/round'
-        - $ref: '#/components/parameters/hash'
+        - $ref: '#/components/parameters/run'
         - $ref: '#/components/parameters/ticket'
       requestBody: {$ref: '#/components/requestBodies/Piece'}
       responses:
@@ -278,11 +278,11 @@ paths:
   /v1/peer/rounds/{round}/pieces/{hash}:
     put:
       operationId: copyPiece
-      summary: Copy a piece to another replica
+      summary: Copy a piece, or a run of pieces, to another replica
       x-roles: [node]
       parameters:
         - $ref: '#/components/parameters/round'
-        - $ref: '#/components/parameters/hash'
+        - $ref: '#/components/parameters/run'
         - {name: Sealedsum-Place, in: header, description: "The upload's place in the queue; the lowest is served first.", schema: {type: integer}}
       requestBody: {$ref: '#/components/requestBodies/Piece'}
       responses:
@@ -390,6 +390,12 @@ components:
     round: {name: round, in: path, required: true, schema: {type: integer, minimum: 0}}
     shard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
     hash: {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/Hash'}}
+    run:
+      name: hash
+      in: path
+      required: true
+      description: The hash of the piece, or those of a run with commas between. The body has all the headers first.
+      schema: {type: string, pattern: '^[0-9a-f]{64}(,[0-9a-f]{64}){0,15}$'}
     wait:
       name: wait_ms
       in: query
@@ -594,6 +600,7 @@ components:
       properties:
         node: {type: string}
         incarnation: {type: integer}
+        shards: {type: array, maxItems: 16, items: {type: integer}, description: "Those of the run, if it has several pieces."}
         signature: {type: string, format: byte}
     Acks:
       type: object

@@ -49,8 +49,8 @@ type forgery struct {
 	change func(h *round.Header, ciphertexts []byte) []byte
 }
 
-// sendForgeries starts an upload, and sends forgeries in place of its first
-// piece, or of every piece. The client still finds the replicas and fails over.
+// sendForgeries starts an upload, and sends forgeries in place of its first piece and
+// its first run, or of every request. The client still finds the replicas and fails over.
 // It is told that each piece was taken, and is stopped before its commit.
 func (t *Turn) sendForgeries(ctx context.Context, everyPiece bool, forgeries ...forgery) {
 	ctx, breakOff := context.WithCancelCause(ctx)
@@ -59,25 +59,37 @@ func (t *Turn) sendForgeries(ctx context.Context, everyPiece bool, forgeries ...
 	u.Key, u.Progress = t.Key.ID(), nil
 	u.BeforeCommit = func() error { breakOff(errBrokenOff); return errBrokenOff }
 	var oneAtATime sync.Mutex
-	left := forgeries
+	left, forgedOne := forgeries, false
 	t.attackUpload(intercept(ctx, isPiece, func(req *http.Request, send sender) (*http.Response, error) {
 		oneAtATime.Lock()
 		defer oneAtATime.Unlock()
+		taken := &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}
+		if forgedOne && !everyPiece && !isRun(req) {
+			return taken, nil
+		}
 		for ; len(left) > 0 && ctx.Err() == nil; left = left[1:] {
-			forged := forge(req, left[0].change)
+			forged := forge(req, t.First.params.UploadBytes(), left[0].change)
 			t.note(func(traffic *Traffic) { traffic.ForgedBytes += forged.ContentLength })
-			resp, outcome, err := t.sendAttack(left[0].what, left[0].want, send, forged)
+			resp, outcome, err := t.sendAttack(inRun(req, left[0].what), left[0].want, send, forged)
 			if outcome == history.Unknown {
 				return resp, err
 			}
 			resp.Body.Close()
 			everyPiece = everyPiece && outcome != refusal.RoundClosed
 		}
-		if left = forgeries; !everyPiece {
+		if left, forgedOne = forgeries, true; !everyPiece && isRun(req) {
 			breakOff(errBrokenOff)
 		}
-		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+		return taken, nil
 	}), "an upload of forged pieces", refusal.RoundClosed, u)
+}
+
+// inRun tells the record that an attack on a piece was made in a run, if it was.
+func inRun(req *http.Request, what string) string {
+	if isRun(req) {
+		return what + ", in a run"
+	}
+	return what
 }
 
 // replay sends the pieces of an earlier round's update as they were then.

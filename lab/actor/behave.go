@@ -152,15 +152,19 @@ func (t *Turn) StallConnection(ctx context.Context, open *atomic.Int64) {
 	}), t.Upload(t.First))
 }
 
-// corrupt damages pieces on their way, until a node has looked at one.
+// corrupt damages pieces on their way, until a node has looked at one, and at one in a run.
 func (t *Turn) corrupt(ctx context.Context) {
-	var damaged atomic.Bool
+	var damagedPiece, damagedRun atomic.Bool
 	t.submit(intercept(ctx, isPiece, func(req *http.Request, send sender) (*http.Response, error) {
+		damaged := &damagedPiece
+		if isRun(req) {
+			damaged = &damagedRun
+		}
 		if damaged.Swap(true) {
 			resp, _, err := send(req)
 			return resp, err
 		}
-		resp, outcome, err := t.sendAttack("a damaged piece", refusal.BadUpdate, send, rewrite(req, func(piece []byte) []byte {
+		resp, outcome, err := t.sendAttack(inRun(req, "a damaged piece"), refusal.BadUpdate, send, rewrite(req, func(piece []byte) []byte {
 			piece[(len(piece)+round.HeaderBytes)/2] ^= 1
 			return piece
 		}))

@@ -48,11 +48,18 @@ func intercept(ctx context.Context, match func(*http.Request) bool, i intercepto
 	}))
 }
 
-// These three, and forge, are all that the banks know of the protocol's requests.
+// These, and forge, are all that the banks know of the protocol's requests.
 func isPiece(req *http.Request) bool  { return req.Method == http.MethodPut }
+func isRun(req *http.Request) bool    { return len(hashesOf(req)) > 1 }
 func isCommit(req *http.Request) bool { return strings.HasSuffix(req.URL.Path, "/commit") }
 func isAggregate(req *http.Request) bool {
 	return slices.Contains([]api.Part{api.Aggregate, api.Low, api.High}, api.Part(path.Base(req.URL.Path)))
+}
+
+// hashesOf returns those of the pieces in a request that carries some.
+func hashesOf(req *http.Request) []round.Hash {
+	hashes, _ := api.ParseRun(path.Base(req.URL.Path)) // the client wrote them
+	return hashes
 }
 
 func (tr transport) RoundTrip(req *http.Request) (*http.Response, error) {
@@ -91,8 +98,8 @@ func (tr transport) send(req *http.Request) (*http.Response, history.Outcome, er
 	isShard := isAggregate(req) && resp.StatusCode < http.StatusMultipleChoices
 	resp.Body = &linkReader{resp.Body, req.Context(), &t.down, func(n int) { t.countDown(n, isShard) }}
 	outcome := t.outcomeOf(resp)
-	if hash := new(round.Hash); outcome == history.OK && isPiece(req) && hash.UnmarshalText([]byte(path.Base(req.URL.Path))) == nil {
-		t.overheard.Store(hash)
+	if outcome == history.OK && isPiece(req) {
+		t.overheard.Store(&hashesOf(req)[0])
 	}
 	return resp, outcome, nil
 }
@@ -182,17 +189,20 @@ func rewrite(req *http.Request, change func(body []byte) []byte) *http.Request {
 	return req
 }
 
-// forge changes the piece in a request, and names it by its new hash, so that the
-// node has to find the lie in its contents.
-func forge(req *http.Request, change func(h *round.Header, ciphertexts []byte) []byte) *http.Request {
-	var hash round.Hash
-	forged := rewrite(req, func(piece []byte) []byte {
-		header, _ := round.ParseHeader(piece) // the client wrote it
-		ciphertexts := change(&header, piece[round.HeaderBytes:])
-		piece = append(header.Bytes(), ciphertexts...)
-		hash = round.HashOf(piece)
-		return piece
+// forge changes the last piece in a request, and names it by its new hash, so that the node has
+// to find the lie in its contents. In a run, the lie then comes after pieces that are sound.
+func forge(req *http.Request, ciphertextBytes int, change func(h *round.Header, ciphertexts []byte) []byte) *http.Request {
+	hashes := strings.Split(path.Base(req.URL.Path), ",")
+	last := len(hashes) - 1
+	forged := rewrite(req, func(body []byte) []byte {
+		encoded := body[last*round.HeaderBytes:][:round.HeaderBytes]
+		header, _ := round.ParseHeader(encoded) // the client wrote it
+		start := len(body) - header.Count*ciphertextBytes
+		ciphertexts := change(&header, body[start:])
+		copy(encoded, header.Bytes())
+		hashes[last] = round.HashOf(encoded, ciphertexts).String()
+		return append(body[:start], ciphertexts...)
 	})
-	forged.URL.Path = path.Join(path.Dir(req.URL.Path), hash.String())
+	forged.URL.Path = path.Join(path.Dir(req.URL.Path), strings.Join(hashes, ","))
 	return forged
 }

@@ -63,7 +63,7 @@ func (p *process) begin(ctx context.Context, number round.Number, bank round.Ban
 	load := p.loadOf(number)
 	ticket, err := p.admission.Admit(ctx, bank, load, b.Ticket, func() bool { return p.node.Ingest.HasTimeForAll(number) })
 	if info.Ticket, info.Wait = ticket.Token, !ticket.Admitted; load.Number != 0 {
-		info.ProbeBytes = load.ProbeBytes()
+		info.UpdateBytes, info.ProbeBytes = load.UpdateBytes, load.ProbeBytes()
 	}
 	return info, err
 }
@@ -78,48 +78,61 @@ func (p *process) probe(ctx context.Context, number round.Number, bank round.Ban
 	return api.Probed{Ticket: ticket.Token, Again: again}, err
 }
 
-// withPiece runs use with a piece in leased memory. That memory is wiped when its last
+// withRun runs use with a run in leased memory. Each piece's memory is wiped when its last
 // holder releases it, so a node that goes on reading it stores a damaged piece.
-func (p *process) withPiece(ctx context.Context, r admission.Request, piece ingest.Piece, use func(ingest.Piece, func()) error) error {
-	r.Round, r.Piece, r.Bytes = p.loadOf(piece.Round), piece.Hash, len(piece.Data)
+func (p *process) withRun(ctx context.Context, r admission.Request, run ingest.Run, use func(ingest.Run, func()) error) error {
+	r.Round = p.loadOf(run.Round)
+	for _, piece := range run.Pieces {
+		r.Pieces, r.Sizes, r.Bytes = append(r.Pieces, piece.Hash), append(r.Sizes, len(piece.Data)), r.Bytes+len(piece.Data)
+	}
 	lease, err := p.admission.Acquire(ctx, r)
 	if err != nil {
 		return err
 	}
-	data := lease.Buffer()
-	copy(data, piece.Data)
-	piece.Data, piece.QueuePlace = data, lease.Place
-	var holders atomic.Int32
-	hold := func(release func()) func() {
-		holders.Add(1)
-		return func() {
-			if holders.Add(-1) == 0 {
-				clear(data)
+	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place}
+	var letGo []func()
+	for i, data := range lease.Buffers() {
+		copy(data, run.Pieces[i].Data)
+		var holders atomic.Int32
+		hold := func(release func()) func() {
+			holders.Add(1)
+			return func() {
+				if holders.Add(-1) == 0 {
+					clear(data)
+				}
+				release()
 			}
-			release()
 		}
+		share := func() func() { return hold(lease.Share(i)) }
+		leased.Pieces = append(leased.Pieces, ingest.Piece{Hash: run.Pieces[i].Hash, Data: data, Share: share})
+		letGo = append(letGo, hold(func() {}))
 	}
-	piece.Share = func() func() { return hold(lease.Share()) }
-	err = use(piece, hold(lease.Release))
+	err = use(leased, func() {
+		for _, each := range letGo {
+			each()
+		}
+		lease.Release()
+	})
 	lease.Done(err)
 	return err
 }
 
-func (p *process) putPiece(ctx context.Context, bank round.Bank, ticket string, piece ingest.Piece) (acks []round.Ack, err error) {
-	err = p.withPiece(ctx, fromBank(bank, ticket), piece, func(piece ingest.Piece, release func()) (err error) {
-		acks, err = p.node.Ingest.Accept(ctx, bank, piece, release)
+func (p *process) putRun(ctx context.Context, bank round.Bank, ticket string, run ingest.Run) (acks []round.Ack, err error) {
+	err = p.withRun(ctx, fromBank(bank, ticket), run, func(run ingest.Run, release func()) (err error) {
+		acks, err = p.node.Ingest.Accept(ctx, bank, run, release)
 		return err
 	})
 	return acks, err
 }
 
 func (p *process) ackAgain(ctx context.Context, bank round.Bank, ticket string, number round.Number, shard int, hash round.Hash) (acks []round.Ack, err error) {
-	piece := ingest.Piece{Round: number, Hash: hash}
+	piece := ingest.Piece{Hash: hash}
 	if state, _ := p.node.View.State(); state.Rounds[number] != nil {
 		piece.Data = make([]byte, state.Rounds[number].PieceBytes(shard))
 	}
-	err = p.withPiece(ctx, fromBank(bank, ticket), piece, func(piece ingest.Piece, release func()) (err error) {
-		acks, err = p.node.Ingest.AckAgain(ctx, bank, number, shard, hash, slices.Clip(piece.Data), release)
+	run := ingest.Run{Round: number, Pieces: []ingest.Piece{piece}}
+	err = p.withRun(ctx, fromBank(bank, ticket), run, func(run ingest.Run, release func()) (err error) {
+		acks, err = p.node.Ingest.AckAgain(ctx, bank, number, shard, hash, slices.Clip(run.Pieces[0].Data), release)
 		return err
 	})
 	return acks, err
@@ -129,11 +142,11 @@ func fromBank(bank round.Bank, ticket string) admission.Request {
 	return admission.Request{Caller: admission.Caller{Kind: admission.Bank, Name: string(bank)}, Use: admission.BankPiece, Token: ticket}
 }
 
-func (p *process) keepCopy(ctx context.Context, piece ingest.Piece) (answer api.Acks, err error) {
-	r := admission.Request{Caller: admission.Caller{Kind: admission.Node}, Use: admission.PeerPiece, Place: piece.QueuePlace}
-	err = p.withPiece(ctx, r, piece, func(piece ingest.Piece, release func()) error {
+func (p *process) keepCopy(ctx context.Context, run ingest.Run) (answer api.Acks, err error) {
+	r := admission.Request{Caller: admission.Caller{Kind: admission.Node}, Use: admission.PeerPiece, Place: run.QueuePlace}
+	err = p.withRun(ctx, r, run, func(run ingest.Run, release func()) error {
 		defer release()
-		ack, err := p.node.Ingest.KeepCopy(ctx, piece)
+		ack, err := p.node.Ingest.KeepCopy(ctx, run)
 		answer = api.Acks{Acks: []round.Ack{ack}, Behind: p.admission.IsBehind()}
 		return err
 	})

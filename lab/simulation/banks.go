@@ -215,14 +215,29 @@ func (u *upload) commitOnce(r *round.Round, at round.NodeName) error {
 	return err
 }
 
-// sendPiecesOnce sends the pieces as they are, which the real client would not.
+// sendPiecesOnce sends the pieces as they are, which the real client would not. In a
+// scenario with runs, those with the same replicas go together.
 func (u *upload) sendPiecesOnce(r *round.Round, placement []round.ReplicaSet) error {
 	errs := make([]error, len(u.pieces))
 	var sending sync.WaitGroup
-	for shard, piece := range u.pieces {
-		node := remoteNode{u.client, pick(u.dice, placement[shard][:]...)}
+	for first := range u.pieces {
+		if u.w.Runs && slices.Index(placement, placement[first]) < first {
+			continue
+		}
+		var shards []int
+		var run []api.Piece
+		for shard, piece := range u.pieces {
+			if shard == first || u.w.Runs && placement[shard] == placement[first] {
+				shards, run = append(shards, shard), append(run, api.Piece{Hash: piece.Hash, Ciphertexts: piece.Data})
+			}
+		}
+		node := remoteNode{u.client, pick(u.dice, placement[first][:]...)}
 		sending.Go(func() {
-			u.claim.Pieces[shard].Acks, errs[shard] = node.PutPiece(u.w.ctx, r.Number, piece.Hash, "", piece.Data)
+			var acks []round.Ack
+			acks, errs[first] = node.PutRun(u.w.ctx, r.Number, "", run)
+			for _, shard := range shards {
+				u.claim.Pieces[shard].Acks = slices.Clone(acks)
+			}
 		})
 	}
 	u.w.unlocked(sending.Wait)

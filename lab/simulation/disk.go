@@ -126,35 +126,41 @@ func (k disk) fails(d dice) bool {
 	return k.w.mishap(d) || d.chance(0.5) && time.Now().Before(k.drive.failingUntil)
 }
 
-// Put makes a file visible and then durable. It may fail before either or between.
-func (k disk) Put(name string, data []byte) error {
+func (k disk) Put(name string, data []byte) error { return k.PutAll([]string{name}, [][]byte{data}) }
+
+// PutAll makes some files visible and then durable. It may fail before either or between.
+func (k disk) PutAll(names []string, data [][]byte) error {
 	defer k.enter()()
-	d, v := k.w.dice(k.name, opPut, name), k.drive
+	d, v := k.w.dice(k.name, opPut, names[0]), k.drive
+	for i, name := range names {
+		if err := k.wait(opPut, d); err != nil {
+			return err
+		}
+		if time.Now().Before(v.fullUntil) {
+			k.w.note("disk put refused", k.name, name)
+			return errFull
+		}
+		if k.fails(d) {
+			k.w.note("disk put failed", k.name, name)
+			return errIO
+		}
+		k.w.oracle.checkNotForged(k.machine, data[i])
+		c, old := k.w.oracle.identify(name, slices.Clone(data[i])), v.visible[name]
+		if v.visible[name] = c; old != nil {
+			k.w.oracle.checkDeletion(k.machine, name, old)
+		}
+	}
 	if err := k.wait(opPut, d); err != nil {
 		return err
 	}
-	if time.Now().Before(v.fullUntil) {
-		k.w.note("disk put refused", k.name, name)
-		return errFull
-	}
 	if k.fails(d) {
-		k.w.note("disk put failed", k.name, name)
+		k.w.note("disk sync failed", k.name, names[0])
 		return errIO
 	}
-	k.w.oracle.checkNotForged(k.machine, data)
-	c, old := k.w.oracle.identify(name, slices.Clone(data)), v.visible[name]
-	if v.visible[name] = c; old != nil {
-		k.w.oracle.checkDeletion(k.machine, name, old)
+	for _, name := range names {
+		v.sync(name)
+		k.w.note(opPut, k.name, name)
 	}
-	if err := k.wait(opPut, d); err != nil {
-		return err
-	}
-	if k.fails(d) {
-		k.w.note("disk sync failed", k.name, name)
-		return errIO
-	}
-	v.sync(name)
-	k.w.note(opPut, k.name, name)
 	return k.wait(opPut, d)
 }
 

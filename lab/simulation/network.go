@@ -106,11 +106,14 @@ func codeOf(err error) refusal.Code {
 	return refusal.From(err).Code
 }
 
-func (p peers) KeepCopy(ctx context.Context, to round.Node, piece ingest.Piece) (round.Ack, error) {
+func (p peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (round.Ack, error) {
 	defer p.enter()()
-	piece.Data = slices.Clone(piece.Data) // the copy may arrive after this call has ended
-	answer, err := callPeer(ctx, p, opCall, to, "copy "+piece.Hash.String(), func(ctx context.Context, _ *aggregator.Node) (api.Acks, error) {
-		return serving(ctx).keepCopy(ctx, piece)
+	run.Pieces = slices.Clone(run.Pieces)
+	for i, piece := range run.Pieces {
+		run.Pieces[i].Data = slices.Clone(piece.Data) // the copy may arrive after this call has ended
+	}
+	answer, err := callPeer(ctx, p, opCall, to, "copy "+run.Pieces[0].Hash.String(), func(ctx context.Context, _ *aggregator.Node) (api.Acks, error) {
+		return serving(ctx).keepCopy(ctx, run)
 	})
 	if err != nil {
 		return round.Ack{}, err

@@ -122,11 +122,20 @@ func (r remoteNode) Probe(ctx context.Context, number round.Number, _ []byte) (a
 	})
 }
 
-func (r remoteNode) PutPiece(ctx context.Context, number round.Number, hash round.Hash, ticket string, parts ...[]byte) ([]round.Ack, error) {
-	piece := ingest.Piece{Round: number, Hash: hash, Data: slices.Concat(parts...)}
-	return askRemote(ctx, r, "piece "+hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]round.Ack, error) {
-		return serving(ctx).putPiece(ctx, round.Bank(r.name), ticket, piece)
+func (r remoteNode) PutRun(ctx context.Context, number round.Number, ticket string, pieces []api.Piece) ([]round.Ack, error) {
+	run := ingest.Run{Round: number}
+	for _, piece := range pieces {
+		run.Pieces = append(run.Pieces, ingest.Piece{Hash: piece.Hash, Data: slices.Concat(piece.Header, piece.Ciphertexts)})
+	}
+	acks, err := askRemote(ctx, r, "piece "+pieces[0].Hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]round.Ack, error) {
+		return serving(ctx).putRun(ctx, round.Bank(r.name), ticket, run)
 	})
+	if len(pieces) > 1 {
+		r.w.mu.Lock()
+		defer r.w.mu.Unlock()
+		r.w.note("run of pieces: "+string(codeOf(err)), r.name, "")
+	}
+	return acks, err
 }
 
 func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error) {

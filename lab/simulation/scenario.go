@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -43,6 +44,8 @@ type Scenario struct {
 	// Miscounts is for a planted bug that spoils partial sums. The oracle then lets
 	// those pass, so that a test can see whether the nodes go on to publish.
 	Miscounts bool
+	// Runs says that updates are large enough to have several pieces with the same replicas.
+	Runs bool
 	// Holders is nil if the banks share a secret.
 	Holders *HolderScenario
 }
@@ -111,8 +114,24 @@ func NewScenario(seed uint64) Scenario {
 	}
 	if seed >= FirstHolderSeed {
 		s.addHolders(d)
+	} else if seed >= FirstRunSeed {
+		s.enlarge(d)
 	}
 	return s
+}
+
+// FirstRunSeed begins the seeds in which banks send runs of pieces. They take longer than the others.
+const FirstRunSeed = 500_000_000
+
+// enlarge gives each node three pieces of an update. That takes over two of the smallest size.
+func (s *Scenario) enlarge(d dice) {
+	const bytesPerNode = 800 << 10
+	s.Runs, s.Nodes, s.CacheBytes = true, pick(d, 3, 4, 4), pick(d, 0, 1<<20, 1<<30)
+	s.Weights, s.UsedRounds, s.StormRounds = s.Weights[:min(len(s.Weights), 3)], 0, 1
+	s.Settings.Quorum = min(s.Settings.Quorum, len(s.Weights))
+	format := &s.Settings.Key.Residue
+	format.Degree = 1024
+	format.Ciphertexts = s.Nodes*bytesPerNode/must.Get(residue.New(*format)).UploadBytes() + 1
 }
 
 // widen gives a scenario enough banks for several checkpoints a round, and up to three groups.

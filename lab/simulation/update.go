@@ -75,7 +75,7 @@ func randomRows(format residue.Literal, d dice) [][]uint64 {
 
 func (u *update) setPiece(shard int, h round.Header, body []byte) {
 	data := append(h.Bytes(), body...)
-	u.pieces[shard] = ingest.Piece{Round: u.header.Round, Hash: round.HashOf(data), Data: data}
+	u.pieces[shard] = ingest.Piece{Hash: round.HashOf(data), Data: data}
 	u.claim.Pieces[shard] = round.PieceClaim{Hash: u.pieces[shard].Hash, Fingerprint: h.Fingerprint}
 }
 

@@ -36,7 +36,7 @@ type Node interface {
 	Placement(context.Context, round.Number) (*api.RoundInfo, error)
 	Begin(context.Context, round.Number, api.Begin) (*api.RoundInfo, error)
 	Probe(ctx context.Context, n round.Number, padding []byte) (api.Probed, error)
-	PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]round.Ack, error)
+	PutRun(ctx context.Context, n round.Number, ticket string, run []api.Piece) ([]round.Ack, error)
 	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error)
 	Commit(context.Context, round.Number, round.Claim) (*api.Receipt, error)
 	AwaitManifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error)

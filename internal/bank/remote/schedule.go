@@ -45,6 +45,8 @@ type shardRequest struct {
 	shard   int
 	node    round.NodeName
 	planned round.NodeName // differs from node if that was too busy
+	// run has all the request's shards, in order, if there are several.
+	run []int
 }
 
 // schedule decides which shard goes to which replica, and when. It is a pure state
@@ -56,6 +58,8 @@ type schedule struct {
 	// left counts each node's planned requests that have not finished, and busy
 	// counts those that are under way at it.
 	left, busy map[round.NodeName]int
+	// runLength is how many pieces the next request may carry, and longestRun bounds that; see runs.go.
+	runLength, longestRun int
 }
 
 // newSchedule plans a request for each shard, at its replica in the given position.
@@ -74,7 +78,7 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 		if s.left[node]++; s.left[node] == 1 {
 			nodes = append(nodes, node)
 		}
-		byNode[node] = append(byNode[node], shardRequest{shard, node, node})
+		byNode[node] = append(byNode[node], shardRequest{shard: shard, node: node, planned: node})
 	}
 	// Use a few nodes at a time, and let them take turns. The nodes that are left over join
 	// the others, or a stopped one among them would be found out only at the very end.
@@ -99,9 +103,10 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 		return r, false
 	}
 	r, s.waiting = s.waiting[0], s.waiting[1:]
+	r.run = s.takeRun(r, placement)
 	// A node that has more than its share is passed over. Otherwise the whole window
 	// would soon be waiting for the slowest node.
-	if share := s.size / min(len(s.left), usualWindow); s.busy[r.planned] > max(share, 1) {
+	if share := s.size / min(len(s.left), usualWindow); s.busy[r.planned] > max(share, 1) || r.run != nil {
 		for _, name := range placement[r.shard][:round.AcksNeeded] {
 			if s.busy[name] < s.busy[r.node] {
 				r.node = name
@@ -114,10 +119,12 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 }
 
 func (s *schedule) finished(r shardRequest, took time.Duration) {
-	s.adjust(took)
 	s.running--
 	s.busy[r.node]--
-	s.left[r.planned]--
+	s.left[r.planned] -= max(len(r.run), 1)
+	if !s.followWithRun(r, took) {
+		s.adjust(took)
+	}
 }
 
 // alignReplicas reorders each shard's first two replicas so that a node keeps one position in

@@ -23,6 +23,8 @@ type transfer struct {
 	info atomic.Pointer[api.RoundInfo]
 	// fetchInfo asks for the placement again, after a shard's replicas all failed.
 	fetchInfo func(context.Context) (*api.RoundInfo, error)
+	// longestRun is how many pieces of an upload may share a request.
+	longestRun int
 	// refreshing is a lock. It is held across a call, which a mutex must not be: the
 	// simulation's time stands still while anything waits for one.
 	refreshing  chan struct{}
@@ -63,6 +65,7 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 		err  error
 	}
 	s := t.schedule(shards, w)
+	s.longestRun = t.longestRun
 	var quickest outcome
 	for done := make(chan outcome); s.running > 0 || len(s.waiting) > 0; {
 		if r, ok := s.next(t.info.Load().Placement); ok {
@@ -74,6 +77,10 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 			continue
 		}
 		o := <-done
+		if o.err == errSendSingly {
+			s.split(o.shardRequest, failure == nil)
+			continue
+		}
 		if o.err != nil && failure == nil {
 			failure, s.waiting = o.err, nil
 			cancel()

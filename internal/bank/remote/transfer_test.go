@@ -28,11 +28,11 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 		for _, zones := range []int{1, 3} {
 			for _, ciphertexts := range []int{1, 41, 77, 611, 1526} {
 				info := infoFor(nodes, zones, ciphertexts)
-				requests, meetings := map[shardRequest]int{}, 0
+				requests, meetings := map[string]int{}, 0
 				for position := range round.AcksNeeded {
 					met := map[round.NodeName]bool{}
 					for _, s := range newSchedule(info, scripted(nil).newTransfer(info, nil).allShards(), position, window{}).waiting {
-						requests[s]++
+						requests[fmt.Sprint(s.shard, s.node, s.planned)]++
 						met[s.node] = true
 					}
 					meetings += len(met)
@@ -43,7 +43,7 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 				}
 				for shard, replicas := range info.Placement {
 					for _, node := range replicas[:round.AcksNeeded] {
-						if got := requests[shardRequest{shard, node, node}]; got != 1 {
+						if got := requests[fmt.Sprint(shard, node, node)]; got != 1 {
 							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 2 banks", nodes, zones, ciphertexts, node, shard, got)
 						}
 					}

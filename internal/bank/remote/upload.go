@@ -32,7 +32,7 @@ type Upload struct {
 	Envelope json.RawMessage
 	// Resume says that the cluster may hold some pieces from an earlier attempt.
 	Resume bool
-	// Progress, if set, is told the size of each piece that is acked.
+	// Progress, if set, is told the size of each piece or run that is acked.
 	Progress func(bytes int)
 	// BeforeCommit, if set, runs before each request for the receipt.
 	BeforeCommit func() error
@@ -49,11 +49,14 @@ type uploader struct {
 	Upload
 	claim round.Claim
 	place place
+	// mayBeHeld says of each shard whether a request that failed may have delivered its piece.
+	mayBeHeld []bool
 }
 
 func newUploader(t *transfer, u Upload) *uploader {
 	pieces := make([]round.PieceClaim, len(t.info.Load().Placement))
-	return &uploader{transfer: t, Upload: u, claim: round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces, Envelope: u.Envelope}}
+	claim := round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces, Envelope: u.Envelope}
+	return &uploader{transfer: t, Upload: u, claim: claim, mayBeHeld: make([]bool, len(pieces))}
 }
 
 // Send uploads an update and returns its receipt, verified. If the bank had a
@@ -142,6 +145,7 @@ func (s *uploader) window() window {
 func (s *uploader) send(ctx context.Context) (*api.Receipt, error) {
 	shards := s.allShards()
 	for retry := s.backoff(); ; {
+		s.longestRun = s.piecesInRun()
 		if err := s.run(ctx, shards, s.window(), s.sendPiece); err != nil {
 			return nil, err
 		}
@@ -186,19 +190,31 @@ func (s *uploader) commit(ctx context.Context) (*api.Receipt, error) {
 	}))
 }
 
-func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
-	info := s.info.Load()
-	span := info.Span(r.shard)
+// piece makes a shard's piece, and enters it in the claim.
+func (s *uploader) piece(ctx context.Context, shard int) (api.Piece, error) {
+	span := s.info.Load().Span(shard)
 	ciphertexts, fingerprint, err := s.Source.Ciphertexts(ctx, span)
 	if err != nil {
-		return err
+		return api.Piece{}, err
 	}
 	header := round.Header{
 		Key: s.Key, Round: s.Round, Bank: s.Bank(), Nonce: s.Nonce, Weight: s.Weight,
-		Shard: r.shard, Span: span, Fingerprint: fingerprint,
+		Shard: shard, Span: span, Fingerprint: fingerprint,
 	}.Bytes()
-	claim := &s.claim.Pieces[r.shard]
+	claim := &s.claim.Pieces[shard]
 	claim.Hash, claim.Fingerprint = round.HashOf(header, ciphertexts), fingerprint
+	return api.Piece{Hash: claim.Hash, Header: header, Ciphertexts: ciphertexts}, nil
+}
+
+func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
+	if r.run != nil {
+		return s.sendRun(ctx, r)
+	}
+	piece, err := s.piece(ctx, r.shard)
+	if err != nil {
+		return err
+	}
+	info, claim := s.info.Load(), &s.claim.Pieces[r.shard]
 
 	// Go back to a replica that has acked the piece before. One that has just taken
 	// a dead node's place lacks it, and would make a slow bank upload it again.
@@ -207,7 +223,7 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 			r.node = ack.Node
 		}
 	}
-	mayBeHeld := s.Resume
+	mayBeHeld := s.Resume || s.mayBeHeld[r.shard]
 	deliver := func(ctx context.Context, node Node) (err error) {
 		defer func() { s.place.improve(ctx, node, s.Round, err) }()
 		ticket := s.place.current()
@@ -216,7 +232,7 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 				return err
 			}
 		}
-		claim.Acks, err = node.PutPiece(ctx, s.Round, claim.Hash, ticket, header, ciphertexts)
+		claim.Acks, err = node.PutRun(ctx, s.Round, ticket, []api.Piece{piece})
 		// If this attempt failed, the piece may have arrived all the same, so the next
 		// attempt first asks for acks. After a late one it sends the piece at once instead,
 		// because the next replica would try to get it from the very node that is slow.
@@ -229,7 +245,7 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 		}
 	}
 	if err == nil && s.Progress != nil {
-		s.Progress(len(header) + len(ciphertexts))
+		s.Progress(len(piece.Header) + len(piece.Ciphertexts))
 	}
 	return err
 }

@@ -73,7 +73,7 @@ func awaitTicket(ctx context.Context, a *Controller, bank round.Bank, timeForAll
 }
 
 func piece(bank round.Bank, token string, hash byte) Request {
-	return Request{Caller: bankCaller(bank), Use: BankPiece, Bytes: pieceBytes, Round: large, Token: token, Piece: round.Hash{hash}}
+	return Request{Caller: bankCaller(bank), Use: BankPiece, Bytes: pieceBytes, Round: large, Token: token, Pieces: []round.Hash{{hash}}}
 }
 
 func TestIdleGateHoldsNobodyForLong(t *testing.T) {

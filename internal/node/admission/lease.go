@@ -57,9 +57,12 @@ type Request struct {
 	// from memory that all readers share. A bank is metered for both.
 	Bytes, Shared int
 	Round         Round
-	// Token and Piece go with a bank's piece: its ticket, if it has one, and its hash.
-	Token string
-	Piece round.Hash
+	// Sizes, if set, divides Bytes among the pieces of a run. Each gets a buffer of its own,
+	// so that one which stays in the cache keeps no more than its own memory.
+	Sizes []int
+	// Token and Pieces go with a bank's run: its ticket, if it has one, and its hashes.
+	Token  string
+	Pieces []round.Hash
 	// Place goes with a copy from another node. The default is the back of the queue.
 	Place Place
 }
@@ -75,7 +78,8 @@ type Lease struct {
 	caller                           Caller
 	since                            time.Time // when it was granted
 	bytes                            int
-	buf                              *buffer
+	sizes                            []int
+	bufs                             []*buffer
 	leave, refund, endTurn, giveBack func()
 	spilled                          atomic.Bool
 }
@@ -86,6 +90,9 @@ type Lease struct {
 func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
 	nothing := func() {}
 	l := &Lease{Place: r.Place, a: a, caller: r.Caller, pool: a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
+	if l.sizes = r.Sizes; l.sizes == nil {
+		l.sizes = []int{r.Bytes}
+	}
 	if l.Place == 0 {
 		l.Place = placeNow()
 	}
@@ -157,19 +164,26 @@ func (a *Controller) enter(r Request) (leave func(), err error) {
 	}, nil
 }
 
-// Buffer returns the leased memory, which holds whatever was there before.
-func (l *Lease) Buffer() []byte {
-	if l.buf == nil {
-		l.buf = l.a.spares.get(l.bytes)
+// Buffers returns the leased memory, in the sizes that were asked for. It holds whatever was there before.
+func (l *Lease) Buffers() [][]byte {
+	buffers := make([][]byte, len(l.sizes))
+	for i, size := range l.sizes {
+		if i == len(l.bufs) {
+			l.bufs = append(l.bufs, l.a.spares.get(size))
+		}
+		buffers[i] = l.bufs[i].data[:size]
 	}
-	return l.buf.data[:l.bytes]
+	return buffers
 }
 
-// Share keeps the buffer from being used again until release is called, even if the
+// Buffer is Buffers for a lease that is not divided.
+func (l *Lease) Buffer() []byte { return l.Buffers()[0] }
+
+// Share keeps buffer i from being used again until release is called, even if the
 // lease ends first. From then on the caller must count it against a limit of its own.
-func (l *Lease) Share() (release func()) {
-	l.buf.holders.Add(1)
-	return l.buf.release
+func (l *Lease) Share(i int) (release func()) {
+	l.bufs[i].holders.Add(1)
+	return l.bufs[i].release
 }
 
 // Receive runs read, which fills the buffer from the network. A slow sender gives
@@ -211,10 +225,10 @@ func (l *Lease) Done(outcome error) {
 
 // Release gives the memory back.
 func (l *Lease) Release() {
-	if l.buf != nil {
-		l.buf.release()
-		l.buf = nil
+	for _, buf := range l.bufs {
+		buf.release()
 	}
+	l.bufs = nil
 	l.giveBack()
 }
 

@@ -84,31 +84,52 @@ func (a *Controller) chargeFor(ctx context.Context, r Request) (refund func(), e
 		return func() {}, nil
 	case r.Use == Download:
 		return a.charge(ctx, bank, downloads, r.Round, r.Bytes+r.Shared)
-	case a.notePiece(bank, r, true):
-		return a.charge(ctx, bank, repeatedPieces, r.Round, r.Bytes)
 	}
-	giveBack, err := a.charge(ctx, bank, newPieces, r.Round, r.Bytes)
+	// The pieces of a run have nearly the same size. Each is new or repeated by itself, or
+	// a bank could pass the same pieces off as new by sending them in other runs.
+	pieceBytes, fresh := r.Bytes/max(len(r.Pieces), 1), a.notePieces(bank, r.Round.Number, r.Pieces, true)
+	refundNew, refundRepeated := func() {}, func() {}
+	refund = func() {
+		refundNew()
+		refundRepeated()
+		a.notePieces(bank, r.Round.Number, fresh, false)
+	}
+	pay := func(w work, pieces int, refund *func()) error {
+		if pieces == 0 {
+			return nil
+		}
+		giveBack, err := a.charge(ctx, bank, w, r.Round, pieces*pieceBytes)
+		if err == nil {
+			*refund = giveBack
+		}
+		return err
+	}
+	if err = pay(repeatedPieces, len(r.Pieces)-len(fresh), &refundRepeated); err == nil {
+		err = pay(newPieces, len(fresh), &refundNew)
+	}
 	if err != nil {
-		a.notePiece(bank, r, false)
+		refund()
 		return nil, err
 	}
-	return func() {
-		giveBack()
-		a.notePiece(bank, r, false)
-	}, nil
+	return refund, nil
 }
 
-// notePiece records whether the bank has paid for a piece, and reports whether it had before.
-func (a *Controller) notePiece(bank round.Bank, r Request, paid bool) (before bool) {
+// notePieces records whether the bank has paid for some pieces, and returns those for which it had not before.
+func (a *Controller) notePieces(bank round.Bank, n round.Number, hashes []round.Hash, paid bool) (unpaid []round.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	pieces := a.upload(bank, r.Round.Number).pieces
-	if before = pieces[r.Piece]; paid {
-		pieces[r.Piece] = true
-	} else {
-		delete(pieces, r.Piece)
+	pieces := a.upload(bank, n).pieces
+	for _, hash := range hashes {
+		if !pieces[hash] {
+			unpaid = append(unpaid, hash)
+		}
+		if paid {
+			pieces[hash] = true
+		} else {
+			delete(pieces, hash)
+		}
 	}
-	return before
+	return unpaid
 }
 
 // charge serves a bank's calls in order, at the speed of its budget.

@@ -20,7 +20,7 @@ func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (
 			ticket, _ := a.issue(bankName(i), r.Number, 1, true) // the front of the queue
 			for n := 0; ctx.Err() == nil; n++ {
 				request := piece(bankName(i), ticket.Token, 0)
-				request.Round, request.Piece = r, round.Hash{byte(n), byte(n >> 8)}
+				request.Round, request.Pieces = r, []round.Hash{{byte(n), byte(n >> 8)}}
 				if lease, err := a.Acquire(ctx, request); err == nil {
 					_ = lease.Receive(ctx, func() error { time.Sleep(holds); return nil })
 					served.Add(1)

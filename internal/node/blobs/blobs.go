@@ -22,6 +22,8 @@ import (
 // Disk keeps durable, immutable files. Package store has the real one.
 type Disk interface {
 	Put(name string, data []byte) error
+	// PutAll stores some pieces of one round, and syncs them together.
+	PutAll(names []string, data [][]byte) error
 	Get(name string, buf []byte) ([]byte, error)
 	List(dir string) ([]string, error)
 	Remove(name string) error

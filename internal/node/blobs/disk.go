@@ -41,6 +41,16 @@ func (d *disk) write(name string, data []byte) error {
 	return err
 }
 
+func (d *disk) writeAll(names []string, data [][]byte) error {
+	err, bytes := d.PutAll(names, data), 0
+	for _, each := range data {
+		bytes += len(each)
+	}
+	d.noteWrite(err, bytes)
+	d.written.Add(int64(bytes))
+	return err
+}
+
 func (d *disk) noteWrite(err error, bytes int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -105,18 +105,31 @@ func (f File) check(state *round.State, data []byte) error {
 
 // Put writes a file durably. The caller has checked its content.
 func (s *Store) Put(f File, data []byte) error {
+	return s.put([]File{f}, func() error { return s.disk.write(f.name(), f.encode(data)) })
+}
+
+// PutPieces is Put for some pieces of one round, which share one write.
+func (s *Store) PutPieces(files []File, pieces [][]byte) error {
+	names := make([]string, len(files))
+	for i, f := range files {
+		names[i] = f.name()
+	}
+	return s.put(files, func() error { return s.disk.writeAll(names, pieces) })
+}
+
+// put keeps the inventory true while write stores some files of one kind and round.
+func (s *Store) put(files []File, write func() error) (err error) {
 	began := now(s.state())
-	s.inventory.beginWrite(f)
+	for _, f := range files {
+		s.inventory.beginWrite(f)
+		defer func() { s.inventory.endWrite(f, began, err) }()
+	}
 	// deleteUnneeded spares a folder while a write that has begun is under way, and a write
 	// that begins later ends here. Otherwise the write would fail, as if the disk had.
-	if isUnneeded(s.state(), f) {
-		err := refusal.New(refusal.Unavailable, "round %d needs this file no more; ask how it stands", f.Round)
-		s.inventory.endWrite(f, began, err)
-		return err
+	if f := files[0]; isUnneeded(s.state(), f) {
+		return refusal.New(refusal.Unavailable, "round %d has no more use for this file; ask again how it stands", f.Round)
 	}
-	err := s.disk.write(f.name(), f.encode(data))
-	s.inventory.endWrite(f, began, err)
-	if err != nil {
+	if err := write(); err != nil {
 		return refusal.New(refusal.Unavailable, "%s cannot write (%v); try another replica", s.self, err)
 	}
 	return nil

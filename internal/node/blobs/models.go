@@ -22,6 +22,14 @@ func (d folderDisk) Put(name string, data []byte) error {
 	return d.Disk.Put(path.Join(d.folder, name), data)
 }
 
+func (d folderDisk) PutAll(names []string, data [][]byte) error {
+	paths := make([]string, len(names))
+	for i, name := range names {
+		paths[i] = path.Join(d.folder, name)
+	}
+	return d.Disk.PutAll(paths, data)
+}
+
 func (d folderDisk) Get(name string, buf []byte) ([]byte, error) {
 	return d.Disk.Get(path.Join(d.folder, name), buf)
 }

@@ -55,6 +55,13 @@ func (d timedDisk) Put(name string, data []byte) error {
 	return err
 }
 
+func (d timedDisk) PutAll(names []string, data [][]byte) error {
+	began := time.Now()
+	err := d.Packed.PutAll(names, data)
+	d.metrics.Wrote(time.Since(began), err)
+	return err
+}
+
 func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
 	state, _ := d.ledger.State()
 	problem, expired := d.health().Problem, d.kit.Credentials.CheckExpiry()

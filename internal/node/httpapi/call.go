@@ -36,6 +36,8 @@ type call struct {
 	round  round.Number
 	shard  int
 	hash   round.Hash
+	// hashes are those of a run, or else just hash.
+	hashes []round.Hash
 	// leases are held until the answer has been sent.
 	leases []*admission.Lease
 }
@@ -73,7 +75,14 @@ func (c *call) parsePath() error {
 		return identity.CheckName(name)
 	}
 	if text := c.PathValue("hash"); text != "" {
-		return c.hash.UnmarshalText([]byte(text))
+		hashes, err := api.ParseRun(text)
+		if err != nil {
+			return err
+		}
+		if len(hashes) > 1 && c.Method != http.MethodPut {
+			return errors.New("this call takes one hash")
+		}
+		c.hash, c.hashes = hashes[0], hashes
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (s *Server) chargeCall(c *call) error {
 // acquire completes a request for a lease from its call.
 func (s *Server) acquire(c *call, r admission.Request) (*admission.Lease, error) {
 	r.Caller, r.Round = admission.Caller{Kind: callerKinds[c.caller.Role], Name: c.caller.Name}, s.loadOf(c.round)
-	r.Token, r.Piece = c.Header.Get(api.HeaderTicket), c.hash
+	r.Token, r.Pieces = c.Header.Get(api.HeaderTicket), c.hashes
 	return s.Admission.Acquire(c.Context(), r)
 }
 

@@ -55,12 +55,12 @@ func (p *Peers) conn(node round.Node) (*api.Conn, error) {
 }
 
 // KeepCopy implements aggregator.Peers.
-func (p *Peers) KeepCopy(ctx context.Context, to round.Node, piece ingest.Piece) (round.Ack, error) {
+func (p *Peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (round.Ack, error) {
 	conn, err := p.conn(to)
 	if err != nil {
 		return round.Ack{}, err
 	}
-	answer, err := conn.CopyPiece(ctx, piece.Round, piece.Hash, piece.QueuePlace, piece.Data)
+	answer, err := conn.CopyRun(ctx, run.Round, run.QueuePlace, run.ToSend())
 	if err != nil {
 		return round.Ack{}, err
 	}

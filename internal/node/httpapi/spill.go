@@ -7,26 +7,40 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// fill reads a piece into the lease's buffer, by way of a scratch file if admission says so.
-func (s *Server) fill(c *call, lease *admission.Lease, piece io.Reader) error {
-	for buf, n, maySpill := lease.Buffer(), 0, s.ScratchDir != ""; ; {
-		read, err := piece.Read(buf[n:])
-		if n += read; n == len(buf) {
+// ciphertextsIn returns the parts of a lease's buffers that come after the pieces' headers.
+func ciphertextsIn(lease *admission.Lease) (parts [][]byte, bytes int) {
+	for _, buf := range lease.Buffers() {
+		parts, bytes = append(parts, buf[round.HeaderBytes:]), bytes+len(buf)-round.HeaderBytes
+	}
+	return parts, bytes
+}
+
+// fill reads a run's ciphertexts into the lease's buffers, by way of a scratch file if admission says so.
+func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader) error {
+	parts, total := ciphertextsIn(lease)
+	// The first n bytes of part i have arrived, and left bytes of the run have not.
+	for i, n, left, maySpill := 0, 0, total, s.ScratchDir != ""; ; {
+		read, err := body.Read(parts[i][n:])
+		if n, left = n+read, left-read; left == 0 {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if n == len(parts[i]) {
+			i, n = i+1, 0
 		}
 		if !maySpill {
 			continue
 		}
 		if release, ok := lease.Spill(); ok {
-			file, err := s.newScratchFile(buf[:n], len(buf))
+			file, err := s.newScratchFile(append(parts[:i:i], parts[i][:n]), total)
 			if err == nil {
 				defer release()
 				defer file.Close()
-				return finishIn(c, file, lease, piece, int64(len(buf)-n))
+				return finishIn(c, file, lease, body, int64(left))
 			}
 			// A disk that is full or failing costs the piece nothing: it stays in memory.
 			release()
@@ -35,17 +49,18 @@ func (s *Server) fill(c *call, lease *admission.Lease, piece io.Reader) error {
 	}
 }
 
-// newScratchFile returns a file with the start of a piece. It has no name, so that a crash leaves nothing behind.
-func (s *Server) newScratchFile(start []byte, pieceBytes int) (*os.File, error) {
-	if err := s.Node.Blobs.CheckRoom(pieceBytes); err != nil {
+// newScratchFile returns a file with the start of a run. It has no name, so that a crash leaves nothing behind.
+func (s *Server) newScratchFile(start [][]byte, runBytes int) (*os.File, error) {
+	if err := s.Node.Blobs.CheckRoom(runBytes); err != nil {
 		return nil, err
 	}
 	file, err := os.CreateTemp(s.ScratchDir, "slow-piece-")
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(file.Name()); err == nil {
-		_, err = file.Write(start)
+	err = os.Remove(file.Name())
+	for i := 0; err == nil && i < len(start); i++ {
+		_, err = file.Write(start[i])
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -53,15 +68,18 @@ func (s *Server) newScratchFile(start []byte, pieceBytes int) (*os.File, error) 
 	return file, nil
 }
 
-// finishIn reads the rest of a piece into its file, and then the whole file into new
-// memory. The piece's hash is checked afterwards, so the file needs no checks of its own.
-func finishIn(c *call, file *os.File, lease *admission.Lease, piece io.Reader, restBytes int64) error {
+// finishIn reads the rest of a run into its file, and then the whole file into new
+// memory. The pieces' hashes are checked afterwards, so the file needs no checks of its own.
+func finishIn(c *call, file *os.File, lease *admission.Lease, body io.Reader, restBytes int64) error {
 	err := lease.WithoutMemory(c.Context(), func() error {
-		_, err := io.CopyN(struct{ io.Writer }{file}, piece, restBytes) // File.ReadFrom would report the network's errors as its own
+		_, err := io.CopyN(struct{ io.Writer }{file}, body, restBytes) // File.ReadFrom would report the network's errors as its own
 		return err
 	})
 	if err == nil {
-		_, err = file.ReadAt(lease.Buffer(), 0)
+		parts, _ := ciphertextsIn(lease)
+		for i, offset := 0, 0; err == nil && i < len(parts); i, offset = i+1, offset+len(parts[i]) {
+			_, err = file.ReadAt(parts[i], int64(offset))
+		}
 	}
 	if failure, ok := errors.AsType[*os.PathError](err); ok {
 		return refusal.New(refusal.Unavailable, "this node's disk failed (%v); try another replica", failure.Err)

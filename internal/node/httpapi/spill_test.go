@@ -1,12 +1,14 @@
 package httpapi_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -50,7 +52,16 @@ func TestSlowPieceLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 		_, err := slow.Conn(node).PutPiece(ctx, 1, round.HashOf(header.Bytes(), data), info.Ticket, header.Bytes(), data)
 		sent <- err
 	}()
-	operator := clustertest.Operator(t, c)
+	awaitSpill(ctx, clustertest.Operator(t, c), node, sent)
+	if len(sent) > 0 {
+		t.Fatalf("the piece ended, with %v, before it had left its memory", <-sent)
+	}
+	close(hurry)
+	must.Do(<-sent)
+}
+
+// awaitSpill waits until a node has held some memory and let it go, or the request has ended.
+func awaitSpill(ctx context.Context, operator *remote.Cluster, node round.NodeName, sent chan error) {
 	for _, wantHeld := range []bool{true, false} {
 		for isHeld := !wantHeld; isHeld != wantHeld && len(sent) == 0; time.Sleep(20 * time.Millisecond) {
 			for _, n := range must.Get(operator.Status(ctx)).Nodes {
@@ -60,9 +71,4 @@ func TestSlowPieceLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 			}
 		}
 	}
-	if len(sent) > 0 {
-		t.Fatalf("the piece ended, with %v, before it had left its memory", <-sent)
-	}
-	close(hurry)
-	must.Do(<-sent)
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"io"
 	"strconv"
 	"time"
@@ -60,39 +59,39 @@ func (s *Server) probe(c *call) error {
 }
 
 func (s *Server) putPiece(c *call) (err error) {
-	header, err := s.readHeader(c)
+	headers, sizes, err := s.readHeaders(c)
 	if err != nil {
 		return err
 	}
-	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: int(c.ContentLength)})
+	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: int(c.ContentLength), Sizes: sizes})
 	if err != nil {
 		return err
 	}
 	defer func() { lease.Done(err) }()
-	piece, err := s.readPiece(c, header, lease)
+	run, err := s.readRun(c, headers, lease)
 	if err != nil {
 		lease.Release()
 		return err
 	}
 	// A copy to a slow replica may still need the buffer after this call, so Accept releases it.
-	acks, err := s.Node.Ingest.Accept(c.Context(), c.bank(), piece, lease.Release)
+	acks, err := s.Node.Ingest.Accept(c.Context(), c.bank(), run, lease.Release)
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
 
 func (s *Server) copyPiece(c *call) error {
-	header, err := s.readHeader(c)
+	headers, sizes, err := s.readHeaders(c)
 	if err != nil {
 		return err
 	}
 	place, _ := strconv.ParseInt(c.Header.Get(api.HeaderPlace), 10, 64) // 0 is the back of the queue
-	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: int(c.ContentLength), Place: place}); err != nil {
+	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: int(c.ContentLength), Sizes: sizes, Place: place}); err != nil {
 		return err
 	}
-	piece, err := s.readPiece(c, header, c.leases[len(c.leases)-1])
+	run, err := s.readRun(c, headers, c.leases[len(c.leases)-1])
 	if err != nil {
 		return err
 	}
-	ack, err := s.Node.Ingest.KeepCopy(c.Context(), piece)
+	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
 	return c.sendJSON(api.Acks{Acks: []round.Ack{ack}, Behind: s.Admission.IsBehind()}, err)
 }
 
@@ -108,49 +107,62 @@ func (s *Server) ackAgain(c *call) error {
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
 
-// readHeader reads and checks a piece's header, so that a piece which will be
-// refused takes no memory and is not read.
-func (s *Server) readHeader(c *call) (h round.Header, err error) {
-	encoded := make([]byte, round.HeaderBytes)
+// readHeaders reads and checks the headers with which a run begins, so that a run which
+// will be refused takes no memory and is not read. It also returns the pieces' sizes.
+func (s *Server) readHeaders(c *call) (headers []round.Acked, sizes []int, err error) {
+	encoded := make([]byte, len(c.hashes)*round.HeaderBytes)
 	if err := c.readFull(encoded, func(time.Duration) error { return nil }); err != nil {
-		return h, err
+		return nil, nil, err
 	}
-	if h, err = round.ParseHeader(encoded); err != nil {
-		return h, err
+	for i, hash := range c.hashes {
+		h, err := round.ParseHeader(encoded[i*round.HeaderBytes:])
+		if err != nil {
+			return nil, nil, err
+		}
+		if c.caller.Role == identity.Bank && h.Bank != c.bank() {
+			return nil, nil, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
+		}
+		headers = append(headers, round.Acked{Header: h, Hash: hash})
 	}
-	if c.caller.Role == identity.Bank && h.Bank != c.bank() {
-		return h, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
-	}
-	r, err := s.Node.Ingest.Expect(c.Context(), c.round, h, c.hash)
+	r, err := s.Node.Ingest.Expect(c.Context(), c.round, headers)
 	if err != nil {
-		return h, err
+		return nil, nil, err
 	}
-	if size := r.PieceBytes(h.Shard); c.ContentLength != int64(size) {
-		return h, refusal.New(refusal.BadUpdate, "a piece of shard %d has %d bytes, not %d; check the model and the key", h.Shard, size, c.ContentLength)
+	total := 0
+	for _, h := range headers {
+		sizes, total = append(sizes, r.PieceBytes(h.Shard)), total+r.PieceBytes(h.Shard)
 	}
-	return h, nil
+	if c.ContentLength != int64(total) {
+		return nil, nil, refusal.New(refusal.BadUpdate, "the request for shard %d must have %d bytes, not %d; check the model and the key",
+			headers[0].Shard, total, c.ContentLength)
+	}
+	return headers, sizes, nil
 }
 
-// readPiece reads the rest of a piece into the lease's buffer.
-func (s *Server) readPiece(c *call, h round.Header, lease *admission.Lease) (ingest.Piece, error) {
-	p := ingest.Piece{Round: c.round, Hash: c.hash, QueuePlace: lease.Place, Share: lease.Share}
+// readRun reads the rest of a run into the lease's buffers.
+func (s *Server) readRun(c *call, headers []round.Acked, lease *admission.Lease) (ingest.Run, error) {
 	check := func(silence time.Duration) error {
 		if lease.MustYield(silence) {
 			return errStalled()
 		}
 		// A straggler hears of the close now, not when its piece ends.
-		if _, err := s.Node.Ingest.Expect(c.Context(), c.round, h, c.hash); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
+		if _, err := s.Node.Ingest.Expect(c.Context(), c.round, headers); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
 			return err
 		}
 		return nil
 	}
+	run := ingest.Run{Round: c.round, QueuePlace: lease.Place}
 	err := lease.Receive(c.Context(), func() error {
-		return c.readBody(check, func(body io.Reader) error { return s.fill(c, lease, io.MultiReader(bytes.NewReader(h.Bytes()), body)) })
+		return c.readBody(check, func(body io.Reader) error { return s.fill(c, lease, body) })
 	})
-	if err == nil {
-		p.Data = lease.Buffer()
+	if err != nil {
+		return run, err
 	}
-	return p, err
+	for i, buf := range lease.Buffers() {
+		copy(buf, headers[i].Bytes())
+		run.Pieces = append(run.Pieces, ingest.Piece{Hash: headers[i].Hash, Data: buf, Share: func() func() { return lease.Share(i) }})
+	}
+	return run, nil
 }
 
 func (s *Server) commit(c *call) error {

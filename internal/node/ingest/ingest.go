@@ -20,7 +20,7 @@ import (
 
 // Peers calls other nodes. KeepCopy is answered by the Service method of that name.
 type Peers interface {
-	KeepCopy(ctx context.Context, to round.Node, p Piece) (round.Ack, error)
+	KeepCopy(ctx context.Context, to round.Node, run Run) (round.Ack, error)
 }
 
 // Config is all that a Service needs.
@@ -59,17 +59,40 @@ func New(c Config) *Service {
 // Bytes counts the checked pieces that have come in since the start.
 func (s *Service) Bytes() int64 { return s.bytes.Load() }
 
-// Piece is a piece on its way in.
-type Piece struct {
+// Run is some pieces of one upload on their way in. They are stored, copied and acked together.
+type Run struct {
 	Round round.Number
-	// Hash is the sender's claim, until a replica has checked it.
-	Hash round.Hash
 	// QueuePlace is the upload's place in the admission queue. It goes with the copy,
 	// so that the second replica serves uploads in the same order.
 	QueuePlace int64
-	Data       []byte
+	Pieces     []Piece
+}
+
+// Piece is one piece of a run.
+type Piece struct {
+	// Hash is the sender's claim, until a replica has checked it.
+	Hash round.Hash
+	Data []byte
 	// Share, if set, keeps Data from being overwritten until release is called.
 	Share func() (release func())
+}
+
+// ToSend returns the pieces as a copy carries them.
+func (r Run) ToSend() []api.Piece {
+	pieces := make([]api.Piece, len(r.Pieces))
+	for i, p := range r.Pieces {
+		pieces[i] = api.Piece{Hash: p.Hash, Header: p.Data[:round.HeaderBytes], Ciphertexts: p.Data[round.HeaderBytes:]}
+	}
+	return pieces
+}
+
+// checkedRun is a run that has passed every check.
+type checkedRun struct {
+	Run
+	record *round.Round
+	// headers has those of the pieces, with their hashes.
+	headers []round.Acked
+	bytes   int
 }
 
 // Begin tells a bank whether it may upload, before it sends any ciphertext.
@@ -92,19 +115,36 @@ func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Ban
 	return view.RoundInfo(state, r, bank), nil
 }
 
-// Expect returns the round of a piece if this node should take it. It needs only the
-// header, so a piece that will be refused does not have to be read.
-func (s *Service) Expect(ctx context.Context, number round.Number, h round.Header, hash round.Hash) (r *round.Round, err error) {
-	err = s.View.Check(ctx, func(state *round.State) error {
-		if r, err = state.Wants(number, h, hash); err == nil && !(state.ReplicasFor(r, h.Bank)[h.Shard].Has(s.self) && state.KnowsReceiptOf(number, h.Bank)) {
-			return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", s.self, h.Shard)
+// Expect returns the round of a run if this node should take it. It needs only the
+// headers, so a run that will be refused does not have to be read.
+func (s *Service) Expect(ctx context.Context, number round.Number, run []round.Acked) (r *round.Round, err error) {
+	bank, bytes := run[0].Bank, 0
+	for i, p := range run[1:] {
+		if p.Bank != bank || p.Nonce != run[0].Nonce || p.Shard <= run[i].Shard {
+			return nil, refusal.New(refusal.BadUpdate, "the pieces of a run must be of one upload, and in the order of their shards")
 		}
-		return err
+	}
+	err = s.View.Check(ctx, func(state *round.State) error {
+		for _, p := range run {
+			if r, err = state.Wants(number, p.Header, p.Hash); err != nil {
+				return err
+			}
+			if !state.ReplicasFor(r, bank)[p.Shard].Has(s.self) || !state.KnowsReceiptOf(number, bank) {
+				return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", s.self, p.Shard)
+			}
+		}
+		return nil
 	})
 	if err != nil {
-		return nil, s.withEarlierReceipt(ctx, err, number, h.Bank)
+		return nil, s.withEarlierReceipt(ctx, err, number, bank)
 	}
-	return r, s.Blobs.CheckRoom(r.PieceBytes(h.Shard))
+	for _, p := range run {
+		bytes += r.PieceBytes(p.Shard)
+	}
+	if len(run) > 1 && bytes > round.MaxRunBytes {
+		return nil, refusal.New(refusal.BadUpdate, "a run has at most %d bytes; send fewer pieces in one request", round.MaxRunBytes)
+	}
+	return r, s.Blobs.CheckRoom(bytes)
 }
 
 // ExpectClaim is Expect for a claim that has yet to arrive.
@@ -115,72 +155,95 @@ func (s *Service) ExpectClaim(ctx context.Context, number round.Number, bank rou
 	}), number, bank)
 }
 
-// check verifies all that can be known of a piece without the key.
-func (s *Service) check(ctx context.Context, p Piece) (*round.Round, round.Header, error) {
-	h, err := round.ParseHeader(p.Data)
-	if err != nil {
-		return nil, h, err
+// check verifies all that can be known of a run without the key.
+func (s *Service) check(ctx context.Context, run Run) (c *checkedRun, err error) {
+	c = &checkedRun{Run: run}
+	for _, p := range run.Pieces {
+		h, err := round.ParseHeader(p.Data)
+		if err != nil {
+			return nil, err
+		}
+		c.headers, c.bytes = append(c.headers, round.Acked{Header: h, Hash: p.Hash}), c.bytes+len(p.Data)
 	}
-	r, err := s.Expect(ctx, p.Round, h, p.Hash)
-	if err != nil {
-		return nil, h, err
+	if c.record, err = s.Expect(ctx, run.Round, c.headers); err != nil {
+		return nil, err
 	}
+	for i, p := range run.Pieces {
+		if err := checkPiece(c.record, c.headers[i].Header, p); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func checkPiece(r *round.Round, h round.Header, p Piece) error {
 	if len(p.Data) != r.PieceBytes(h.Shard) || round.HashOf(p.Data) != p.Hash {
-		return nil, h, refusal.New(refusal.BadUpdate, "the piece does not match its length or hash, so it was damaged on the way; send it again")
+		return refusal.New(refusal.BadUpdate, "the piece does not match its length or hash, so it was damaged on the way; send it again")
 	}
 	fingerprint, err := r.Params.Check(h.First, p.Data[round.HeaderBytes:])
 	if err != nil {
-		return nil, h, refusal.New(refusal.BadUpdate, "%v; encrypt the update again", err)
+		return refusal.New(refusal.BadUpdate, "%v; encrypt the update again", err)
 	}
 	if fingerprint != h.Fingerprint {
-		return nil, h, refusal.New(refusal.BadUpdate, "the piece's fingerprint is not the one in its header; encrypt the update again")
+		return refusal.New(refusal.BadUpdate, "the piece's fingerprint is not the one in its header; encrypt the update again")
 	}
-	return r, h, nil
+	return nil
 }
 
-// keep makes a checked piece durable, and only then acks it.
-func (s *Service) keep(r *round.Round, h round.Header, p Piece) (round.Ack, error) {
-	if f := (blobs.Shard{Round: p.Round, Index: h.Shard}).Piece(p.Hash); !s.Blobs.Holds(f) {
-		state, _ := s.View.State()
-		if err := s.versions.admit(state, h, p.Hash); err != nil {
+// keep makes a checked run durable, and only then acks it.
+func (s *Service) keep(run *checkedRun) (round.Ack, error) {
+	state, _ := s.View.State()
+	var fresh []Piece
+	var files []blobs.File
+	var data [][]byte
+	for i, p := range run.Pieces {
+		h := run.headers[i].Header
+		if f := (blobs.Shard{Round: run.Round, Index: h.Shard}).Piece(p.Hash); !s.Blobs.Holds(f) {
+			if err := s.versions.admit(state, h, p.Hash); err != nil {
+				return round.Ack{}, err
+			}
+			fresh, files, data = append(fresh, p), append(files, f), append(data, p.Data)
+		}
+	}
+	if len(fresh) > 0 {
+		// A crash here leaves files that no receipt names, or none at all.
+		if err := s.Blobs.PutPieces(files, data); err != nil {
 			return round.Ack{}, err
 		}
-		// A crash here leaves a file that no receipt names, or none at all.
-		if err := s.Blobs.Put(f, p.Data); err != nil {
-			return round.Ack{}, err
-		}
+	}
+	for _, p := range fresh {
 		s.rate.add(len(p.Data))
 		if p.Share != nil {
-			s.Stored(r.Number, p.Hash, p.Data, p.Share())
+			s.Stored(run.Round, p.Hash, p.Data, p.Share())
 		}
 	}
-	return round.SignAck(s.AckKey, s.self, s.View.Incarnation(), h, p.Hash), nil
+	return round.SignAck(s.AckKey, s.self, s.View.Incarnation(), run.headers...), nil
 }
 
-// KeepCopy takes a piece from another replica. It trusts none of its checks.
-func (s *Service) KeepCopy(ctx context.Context, p Piece) (round.Ack, error) {
-	r, h, err := s.check(ctx, p)
+// KeepCopy takes a run from another replica. It trusts none of its checks.
+func (s *Service) KeepCopy(ctx context.Context, run Run) (round.Ack, error) {
+	checked, err := s.check(ctx, run)
 	if err != nil {
 		return round.Ack{}, err
 	}
-	s.bytes.Add(int64(len(p.Data)))
-	return s.keep(r, h, p)
+	s.bytes.Add(int64(checked.bytes))
+	return s.keep(checked)
 }
 
-// Accept takes a piece from its bank, stores it and copies it to a second replica. It
+// Accept takes a run from its bank, stores it and copies it to a second replica. It
 // returns as soon as two replicas have acked, and calls release when it no
-// longer needs p.Data, which may be later.
-func (s *Service) Accept(ctx context.Context, bank round.Bank, p Piece, release func()) ([]round.Ack, error) {
-	r, h, err := s.check(ctx, p)
-	if err == nil && h.Bank != bank {
-		err = refusal.New(refusal.Forbidden, "%s may not upload as %q", bank, h.Bank)
+// longer needs the pieces' data, which may be later.
+func (s *Service) Accept(ctx context.Context, bank round.Bank, run Run, release func()) ([]round.Ack, error) {
+	checked, err := s.check(ctx, run)
+	if err == nil && checked.headers[0].Bank != bank {
+		err = refusal.New(refusal.Forbidden, "%s may not upload as %q", bank, checked.headers[0].Bank)
 	}
 	if err != nil {
 		release()
 		return nil, err
 	}
-	s.bytes.Add(int64(len(p.Data)))
-	return s.replicate(ctx, r, h, p, release)
+	s.bytes.Add(int64(checked.bytes))
+	return s.replicate(ctx, checked, release)
 }
 
 // AckAgain gives a bank new acks for a piece that this node already holds. It
@@ -196,7 +259,7 @@ func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Nu
 		release()
 		return nil, refusal.New(refusal.NotHeld, "%s does not hold that piece; send it", s.self)
 	}
-	return s.Accept(ctx, bank, Piece{Round: number, Hash: hash, Data: data}, release)
+	return s.Accept(ctx, bank, Run{Round: number, Pieces: []Piece{{Hash: hash, Data: data}}}, release)
 }
 
 // findPiece reads a piece from the disk, or else from another replica. A bank

@@ -28,11 +28,15 @@ type copyOutcome struct {
 	err  error
 }
 
-// replicate writes a checked piece on two of its replicas, and returns their acks.
+// replicate writes a checked run on two of its replicas, and returns their acks.
 // The third gets it only if one of those fails or is late.
-func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header, p Piece, release func()) ([]round.Ack, error) {
+//
+// The replicas are those of the first piece. If the others' have changed since the bank
+// was told, a node refuses the copy, and the bank then sends the pieces one by one.
+func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()) ([]round.Ack, error) {
 	state, headChanged := s.View.Head()
-	replicas := state.ReplicasFor(r, h.Bank)[h.Shard]
+	h := run.headers[0].Header
+	replicas := state.ReplicasFor(run.record, h.Bank)[h.Shard]
 	// If a third replica overtakes a late one, the bank gets its answer while the late
 	// copy is still under way. So the copies must not end with the bank's request.
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
@@ -45,7 +49,7 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 		if len(untried) > 0 {
 			name, state := untried[0], state
 			pending, untried = append(pending, name), untried[1:]
-			go func() { outcomes <- s.copyTo(copyCtx, state, name, r, h, p) }()
+			go func() { outcomes <- s.copyTo(copyCtx, state, name, run) }()
 		}
 	}
 	for range round.AcksNeeded {
@@ -80,7 +84,7 @@ func (s *Service) replicate(ctx context.Context, r *round.Round, h round.Header,
 	s.copies.addLate(1, pending...)
 	go s.finishLateCopies(len(pending), outcomes, cancel, release)
 	if len(acks) < round.AcksNeeded {
-		return nil, s.whyNoCopies(ctx, h, p, failures)
+		return nil, s.whyNoCopies(ctx, run, failures)
 	}
 	return acks, nil
 }
@@ -115,8 +119,8 @@ func newcomers(state *round.State, h round.Header, replicas *round.ReplicaSet) [
 	return slices.DeleteFunc(slices.Clone(replicas[:]), before.Has)
 }
 
-// copyTo stores a piece on one node, which may be this one.
-func (s *Service) copyTo(ctx context.Context, state *round.State, name round.NodeName, r *round.Round, h round.Header, p Piece) copyOutcome {
+// copyTo stores a run on one node, which may be this one.
+func (s *Service) copyTo(ctx context.Context, state *round.State, name round.NodeName, run *checkedRun) copyOutcome {
 	node, known := state.Node(name)
 	if !known {
 		// The view is newer than the round's record, and that replica has been removed since.
@@ -124,8 +128,8 @@ func (s *Service) copyTo(ctx context.Context, state *round.State, name round.Nod
 	}
 	o, began := copyOutcome{node: name}, time.Now()
 	if name == s.self {
-		o.ack, o.err = s.keep(r, h, p)
-	} else if o.ack, o.err = s.Peers.KeepCopy(ctx, node, p); refusal.Is(o.err, refusal.Forbidden) {
+		o.ack, o.err = s.keep(run)
+	} else if o.ack, o.err = s.Peers.KeepCopy(ctx, node, run.Run); refusal.Is(o.err, refusal.Forbidden) {
 		// This node may have been revoked without knowing it yet, so it must not pass the
 		// refusal on. If it is the bank that is forbidden, the next replica will say so.
 		o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
@@ -200,9 +204,9 @@ func (c *copyStats) addLate(delta int, names ...round.NodeName) {
 	}
 }
 
-func (s *Service) whyNoCopies(ctx context.Context, h round.Header, p Piece, failures []error) error {
+func (s *Service) whyNoCopies(ctx context.Context, run *checkedRun, failures []error) error {
 	// The likeliest reason is that the round has just closed.
-	if _, err := s.Expect(ctx, p.Round, h, p.Hash); err != nil {
+	if _, err := s.Expect(ctx, run.Round, run.headers); err != nil {
 		return err
 	}
 	for _, err := range failures {

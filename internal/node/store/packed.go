@@ -22,7 +22,7 @@ import (
 const maxAppendingBytes = 8 << 20
 
 // Packed is a Store in which folders of one name are packs: all the files
-// under such a folder are records in a few segments. A record costs one write
+// under such a folder are records in a few segments. A run of records costs one write
 // and one fsync, where a file also costs an inode, a rename and a second fsync.
 //
 // A pack is removed as a whole, and List does not see into it.
@@ -127,29 +127,65 @@ func (k *pack) index(name string, r record) {
 
 // Put is Store.Put.
 func (p *Packed) Put(name string, data []byte) error {
-	k, within, err := p.find(name)
-	if err != nil {
-		return err
-	}
-	if k == nil {
+	if !strings.Contains(name, p.element) {
 		return p.Store.Put(name, data)
 	}
-	share := min(int64(len(data)), maxAppendingBytes)
-	_ = p.appending.Acquire(context.Background(), share) // only a context could fail it
-	defer p.appending.Release(share)
-	return p.withRoom(name, len(data), func() error { return p.append(k, within, data) })
+	return p.PutAll([]string{name}, [][]byte{data})
 }
 
-func (p *Packed) append(k *pack, name string, data []byte) error {
+// PutAll stores some files of one pack with one write and one fsync. If it fails, any of them may be there.
+func (p *Packed) PutAll(names []string, data [][]byte) error {
+	var k *pack
+	files, bytes := make([]file, len(names)), 0
+	for i, name := range names {
+		its, within, err := p.find(name)
+		if err != nil {
+			return err
+		}
+		if k = cmp.Or(k, its); its == nil || its != k {
+			return fmt.Errorf("%s is not in one pack with %s: %w", name, names[0], fs.ErrInvalid)
+		}
+		files[i], bytes = file{name: within, data: data[i]}, bytes+len(data[i])
+	}
+	share := min(int64(bytes), maxAppendingBytes)
+	_ = p.appending.Acquire(context.Background(), share) // only a context could fail it
+	defer p.appending.Release(share)
+	return p.withRoom(names[0], bytes, func() error {
+		// A power cut may tear any record of one write, and scan checks only a segment's last.
+		// So a record that could hide an earlier one is written alone.
+		together := len(files)
+		if k.begin(files) {
+			together = 1
+		}
+		for some := range slices.Chunk(files, together) {
+			if err := p.append(k, some); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// begin numbers some files that are about to be written, and reports whether any may replace another.
+func (k *pack) begin(files []file) (anyReplaces bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i := range files {
+		f := &files[i]
+		k.sequence++
+		f.sequence, f.size = k.sequence, int64(len(f.data))
+		f.replaces = k.begun[f.name] || k.records[f.name].path != "" || len(k.unread) > 0
+		k.begun[f.name], anyReplaces = true, anyReplaces || f.replaces
+	}
+	return anyReplaces
+}
+
+func (p *Packed) append(k *pack, files []file) error {
 	var r record
 	k.mu.Lock()
 	if last := len(k.idle) - 1; last >= 0 {
 		r, k.idle = k.idle[last], k.idle[:last]
 	}
-	k.sequence++
-	r.sequence, r.size = k.sequence, int64(len(data))
-	replaces := k.begun[name] || k.records[name].path != "" || len(k.unread) > 0
-	k.begun[name] = true
 	k.mu.Unlock()
 	if r.path == "" {
 		r.path = filepath.Join(k.dir, rand.Text())
@@ -158,13 +194,18 @@ func (p *Packed) append(k *pack, name string, data []byte) error {
 			return err
 		}
 	}
-	synced, err := r.write(name, data, replaces)
+	end := r.offset
+	for i := range files {
+		files[i].path, files[i].offset = r.path, end
+		end = files[i].end()
+	}
+	synced, err := writeRecords(files)
 	if synced {
 		p.fsyncs.Add(1)
 	}
 	// After a failure the segment is left for good, since a second fsync would
-	// succeed with the data lost. For the same reason the record is cut off, or
-	// the next process would take it to be durable.
+	// succeed with the data lost. For the same reason the records are cut off, or
+	// the next process would take them to be durable.
 	if err != nil && r.offset == 0 {
 		os.Remove(r.path)
 	} else if err != nil {
@@ -175,8 +216,10 @@ func (p *Packed) append(k *pack, name string, data []byte) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.index(name, r)
-	k.idle = append(k.idle, record{path: r.path, offset: r.end()})
+	for _, f := range files {
+		k.index(f.name, f.record)
+	}
+	k.idle = append(k.idle, record{path: r.path, offset: end})
 	return nil
 }
 

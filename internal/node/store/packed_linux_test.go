@@ -157,3 +157,45 @@ func TestRottenHeaderCostsOnlyItsRecord(t *testing.T) {
 		wantPacked(t, later, "r/p/forged", nil)
 	}
 }
+
+func TestRunSharesOneFsync(t *testing.T) {
+	p := open(t, t.TempDir()).Pack("p")
+	mustPut(t, p, "r/p/first", random(10))
+	names, run, before := []string{"r/p/0", "r/p/1", "r/p/2"}, [][]byte{random(400_001), {}, random(4096)}, p.Fsyncs()
+	must.Do(p.PutAll(names, run))
+	if got := p.Fsyncs() - before; got != 1 {
+		t.Errorf("a run took %d fsyncs", got)
+	}
+	mustPut(t, p, "r/p/next", random(10))
+	for i, name := range names {
+		wantPacked(t, p, name, run[i])
+	}
+	if err := p.PutAll([]string{"r/p/3", "s/p/3"}, run[:2]); !errors.Is(err, fs.ErrInvalid) {
+		t.Errorf("a run in two packs: %v", err)
+	}
+}
+
+func TestFailedRunLeavesNoRecord(t *testing.T) {
+	p := open(t, t.TempDir()).Pack("p")
+	mustPut(t, p, "r/p/kept", []byte("durable"))
+	put := func() error { return p.PutAll([]string{"r/p/0", "r/p/1"}, [][]byte{random(9000), random(9000)}) }
+	if err := failing(t, unix.SYS_FSYNC, unix.EIO, put); !errors.Is(err, unix.EIO) {
+		t.Errorf("got %v", err)
+	}
+	wantPacked(t, p, "r/p/0", nil)
+	wantPacked(t, p, "r/p/1", nil)
+	wantPacked(t, p, "r/p/kept", []byte("durable"))
+}
+
+// Otherwise a power cut could tear it in the middle of a segment, where scan would believe it.
+func TestRecordThatReplacesAnotherIsSyncedAlone(t *testing.T) {
+	p := open(t, t.TempDir()).Pack("p")
+	mustPut(t, p, "r/p/0", random(9000))
+	run, before := [][]byte{random(9000), random(9000)}, p.Fsyncs()
+	must.Do(p.PutAll([]string{"r/p/0", "r/p/1"}, run))
+	if got := p.Fsyncs() - before; got != 2 {
+		t.Errorf("the run took %d fsyncs", got)
+	}
+	wantPacked(t, p, "r/p/0", run[0])
+	wantPacked(t, p, "r/p/1", run[1])
+}

@@ -73,30 +73,51 @@ func (r record) headBuffer() []byte {
 	return buf[(blockBytes-misalignment(buf))%blockBytes:][:r.headBytes()]
 }
 
-// write writes the record and syncs it, and returns whether it got as far as the sync.
-func (r record) write(name string, data []byte, replaces bool) (synced bool, err error) {
-	h := header{Magic: recordMagic, Segment: tagOf(r.path), Sequence: r.sequence, Size: r.size, Replaces: replaces}
-	if replaces {
-		h.DataCRC = crc32.Checksum(data, castagnoli)
+// file is a record on its way to the disk.
+type file struct {
+	record
+	name     string
+	data     []byte
+	replaces bool
+}
+
+// head returns what comes before the data's whole blocks.
+func (f file) head() ([]byte, error) {
+	h := header{Magic: recordMagic, Segment: tagOf(f.path), Sequence: f.sequence, Size: f.size, Replaces: f.replaces}
+	if f.replaces {
+		h.DataCRC = crc32.Checksum(f.data, castagnoli)
 	}
-	copy(h.Name[:], name)
-	head := r.headBuffer()
+	copy(h.Name[:], f.name)
+	head := f.headBuffer()
 	if _, err := binary.Encode(head, binary.BigEndian, &h); err != nil {
-		return false, err
+		return nil, err
 	}
 	binary.BigEndian.PutUint32(head[headerBytes-4:], crc32.Checksum(head[:headerBytes-4], castagnoli))
-	copy(head[headerBytes:], data[r.bodyBytes():])
+	copy(head[headerBytes:], f.data[f.bodyBytes():])
+	return head, nil
+}
 
+// writeRecords writes and syncs records that follow each other in a segment, and returns
+// whether it got as far as the sync.
+func writeRecords(files []file) (synced bool, err error) {
+	var blocks [][]byte
+	for _, f := range files {
+		head, err := f.head()
+		if err != nil {
+			return false, err
+		}
+		blocks = append(blocks, head, f.data[:f.bodyBytes()])
+	}
 	// The file is opened each time, so a segment that was deleted takes no record.
-	f, err := os.OpenFile(r.path, os.O_WRONLY, 0)
+	segment, err := os.OpenFile(files[0].path, os.O_WRONLY, 0)
 	if err != nil {
 		return false, err
 	}
-	defer f.Close()
-	if err := r.transfer(f, head, data, unix.Pwritev); err != nil {
+	defer segment.Close()
+	if err := transferBlocks(segment, blocks, files[0].offset, unix.Pwritev); err != nil {
 		return false, err
 	}
-	return true, f.Sync()
+	return true, segment.Sync()
 }
 
 func (r record) read(buf []byte) ([]byte, error) {
@@ -109,19 +130,22 @@ func (r record) read(buf []byte) ([]byte, error) {
 		buf = make([]byte, r.size)
 	}
 	head, data := r.headBuffer(), buf[:r.size]
-	if err := r.transfer(f, head, data, unix.Preadv); err != nil {
+	if err := transferBlocks(f, [][]byte{head, data[:r.bodyBytes()]}, r.offset, unix.Preadv); err != nil {
 		return nil, err
 	}
 	copy(data[r.bodyBytes():], head[headerBytes:])
 	return data, nil
 }
 
-// transfer moves the record's head and the whole blocks of data in one call,
-// around the page cache if it can.
-func (r record) transfer(f *os.File, head, data []byte, call func(int, [][]byte, int64) (int, error)) error {
-	direct := (r.bodyBytes() == 0 || misalignment(data) == 0) && setDirect(f, true) == nil
+// transferBlocks moves some runs of whole blocks in one call, around the page cache if it can.
+func transferBlocks(f *os.File, blocks [][]byte, offset int64, call func(int, [][]byte, int64) (int, error)) error {
+	bytes, aligned := 0, true
+	for _, b := range blocks {
+		bytes, aligned = bytes+len(b), aligned && (len(b) == 0 || misalignment(b) == 0)
+	}
+	direct := aligned && setDirect(f, true) == nil
 	for {
-		n, err := call(int(f.Fd()), [][]byte{head, data[:r.bodyBytes()]}, r.offset)
+		n, err := call(int(f.Fd()), blocks, offset)
 		switch {
 		case errors.Is(err, syscall.EINTR):
 		case errors.Is(err, syscall.EINVAL) && direct:
@@ -129,7 +153,7 @@ func (r record) transfer(f *os.File, head, data []byte, call func(int, [][]byte,
 			if err := setDirect(f, false); err != nil {
 				return err
 			}
-		case err == nil && int64(n) != r.end()-r.offset:
+		case err == nil && n != bytes:
 			return io.ErrUnexpectedEOF
 		default:
 			return err
@@ -172,8 +196,8 @@ func scan(path string, found func(name string, r record)) (unreadable error) {
 			continue
 		}
 		r := record{path, offset, h.Size, h.Sequence}
-		// A record is written only once the one before is durable, so only the
-		// last can be torn. It must not hide an earlier record of its name.
+		// A torn record must not hide an earlier one of its name. A record that could is written
+		// alone, and nothing follows it until it is durable, so it can be torn only if it is the last.
 		if offset = r.end(); offset >= info.Size() {
 			if offset > info.Size() {
 				return unreadable

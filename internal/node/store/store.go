@@ -96,6 +96,14 @@ func (s *Store) Put(name string, data []byte) error {
 	return s.withRoom(name, len(data), func() error { return s.write(path, data) })
 }
 
+// PutAll stores one file after another. In a pack they share their write.
+func (s *Store) PutAll(names []string, data [][]byte) (err error) {
+	for i := 0; err == nil && i < len(names); i++ {
+		err = s.Put(names[i], data[i])
+	}
+	return err
+}
+
 // withRoom calls write unless that would eat into the reserve.
 func (s *Store) withRoom(name string, bytes int, write func() error) error {
 	size := int64(bytes)

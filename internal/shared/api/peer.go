@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
@@ -15,7 +14,7 @@ import (
 
 // CopyPiece sends a piece from one replica to another.
 func (c *Conn) CopyPiece(ctx context.Context, n round.Number, hash round.Hash, place int64, piece []byte) (Acks, error) {
-	return c.put(ctx, fmt.Sprintf("/v1/peer/rounds/%d/pieces/%s", n, hash), http.Header{HeaderPlace: {strconv.FormatInt(place, 10)}}, [][]byte{piece})
+	return c.CopyRun(ctx, n, place, []Piece{{Hash: hash, Ciphertexts: piece}})
 }
 
 // PeerFile reads a piece or a result that another node holds, by its hash.

@@ -2,7 +2,6 @@ package round
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/binary"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -65,35 +64,6 @@ func ParseHeader(piece []byte) (Header, error) {
 		Nonce: w.Nonce, Weight: w.Weight, Shard: int(w.Shard),
 		Span: Span{First: int(w.First), Count: int(w.Count)}, Fingerprint: w.Fingerprint,
 	}, nil
-}
-
-// Ack is a replica's signed word that it has checked a piece and that the
-// piece is durable on its disk. The signing key lives only in the memory of
-// one incarnation, so a restart voids every ack not yet in a receipt.
-type Ack struct {
-	Node        NodeName `json:"node"`
-	Incarnation uint64   `json:"incarnation"`
-	Signature   []byte   `json:"signature"`
-}
-
-// SignAck makes the ack of one incarnation of a node.
-func SignAck(key ed25519.PrivateKey, node NodeName, incarnation uint64, h Header, hash Hash) Ack {
-	a := Ack{Node: node, Incarnation: incarnation}
-	a.Signature = ed25519.Sign(key, a.message(h, hash))
-	return a
-}
-
-func (a Ack) message(h Header, hash Hash) []byte {
-	m := append([]byte("sealedsum ack v1\n"), h.Bytes()...)
-	m = append(m, hash[:]...)
-	m = binary.BigEndian.AppendUint64(m, a.Incarnation)
-	return append(m, a.Node...)
-}
-
-// isCurrent reports whether the present incarnation of node signed the ack.
-func (a Ack) isCurrent(node Node, h Header, hash Hash) bool {
-	return a.Incarnation == node.Incarnation && len(node.AckKey) == ed25519.PublicKeySize &&
-		ed25519.Verify(node.AckKey, a.message(h, hash), a.Signature)
 }
 
 // CheckHeader refuses a header that does not belong in round r.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -182,13 +181,17 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 		return nil, refusal.New(refusal.Unavailable, "this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
 	}
 	receipt := &Receipt{Round: n, Group: group, Entry: Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce}}
-	var lacking []int
+	acks := ackChecker{head: &s.Head, isValid: map[string]bool{}}
 	for shard, p := range c.Pieces {
 		h := Header{
 			Key: c.Key, Round: n, Bank: bank, Nonce: c.Nonce, Weight: c.Weight,
 			Shard: shard, Span: r.Span(shard), Fingerprint: p.Fingerprint,
 		}
-		if !s.isAcked(r.Groups[group][shard], h, p) {
+		acks.claimed = append(acks.claimed, Acked{h, p.Hash})
+	}
+	var lacking []int
+	for shard, p := range c.Pieces {
+		if !acks.isAcked(shard, r.Groups[group][shard], p.Acks) {
 			lacking = append(lacking, shard)
 		}
 		receipt.Pieces = append(receipt.Pieces, p.Hash)
@@ -210,20 +213,4 @@ func (s *State) Commit(n Number, bank Bank, c Claim) (*Change, error) {
 		return nil, err
 	}
 	return s.changeForReceipt(r, receipt), nil
-}
-
-// isAcked reports whether enough of a shard's replicas have acked a piece since they
-// last started. It looks at one ack at most for each replica, so that no node counts
-// twice and a flood of false acks costs nothing.
-func (s *State) isAcked(replicas ReplicaSet, h Header, p PieceClaim) bool {
-	valid := 0
-	for _, name := range replicas {
-		i := slices.IndexFunc(p.Acks, func(a Ack) bool { return a.Node == name })
-		if node, known := s.Node(name); known && i >= 0 && p.Acks[i].isCurrent(node, h, p.Hash) {
-			if valid++; valid == AcksNeeded {
-				return true
-			}
-		}
-	}
-	return false
 }

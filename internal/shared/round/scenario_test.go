@@ -294,7 +294,7 @@ func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
 		p := round.PieceClaim{Hash: round.HashOf(h.Bytes()), Fingerprint: h.Fingerprint}
 		for _, name := range ackers {
 			node, _ := f.Node(round.NodeName(name))
-			p.Acks = append(p.Acks, round.SignAck(f.keys[node.Name], node.Name, node.Incarnation, h, p.Hash))
+			p.Acks = append(p.Acks, round.SignAck(f.keys[node.Name], node.Name, node.Incarnation, round.Acked{Header: h, Hash: p.Hash}))
 		}
 		claim.Pieces = append(claim.Pieces, p)
 	}

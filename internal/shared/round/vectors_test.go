@@ -24,7 +24,7 @@ func TestProtocolDocumentIsTrue(t *testing.T) {
 	}
 	pieces := []round.Hash{round.Hash(fill(3, 32)), round.Hash(fill(4, 32))}
 	entry := round.Entry{Bank: header.Bank, Weight: header.Weight, Nonce: header.Nonce, Digest: round.Digest(pieces), Fingerprint: header.Fingerprint}
-	ack := round.SignAck(ed25519.NewKeyFromSeed(fill(0, 32)), "node-1", 2, header, pieces[0])
+	ack := round.SignAck(ed25519.NewKeyFromSeed(fill(0, 32)), "node-1", 2, round.Acked{Header: header, Hash: pieces[0]})
 	wanted := []string{
 		fmt.Sprintf("header %x", header.Bytes()),
 		fmt.Sprintf("digest %s", entry.Digest),

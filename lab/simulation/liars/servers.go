@@ -177,10 +177,12 @@ func (d disk) wait() error {
 	return nil
 }
 
-func (d disk) Put(name string, data []byte) error {
+func (d disk) Put(name string, data []byte) error { return d.PutAll([]string{name}, [][]byte{data}) }
+
+func (d disk) PutAll(names []string, data [][]byte) error {
 	err := d.wait()
-	if err == nil {
-		d.files[name] = slices.Clone(data)
+	for i := 0; err == nil && i < len(names); i++ {
+		d.files[names[i]] = slices.Clone(data[i])
 	}
 	return err
 }

@@ -171,6 +171,15 @@ class Cluster:
         return info
 
 
+def runs_of(info: Json) -> list[list[int]]:
+    """Put shards with the same replicas in twos, if two pieces are sure to fit in a run."""
+    by_replicas: dict[tuple[str, ...], list[int]] = {}
+    for shard, replicas in enumerate(info["placement"]):
+        by_replicas.setdefault(tuple(replicas), []).append(shard)
+    length = 2 if info["update_bytes"] / len(info["placement"]) < 1e6 else 1
+    return [same[i : i + length] for same in by_replicas.values() for i in range(0, len(same), length)]
+
+
 class SecondBank:
     def __init__(self, kit: Path):
         self.kit = Kit(kit)
@@ -200,9 +209,10 @@ class SecondBank:
 
         sender = Contributor(kit.name, weight, secrets.token_bytes(12))
         ciphertexts = profile_of(key, round).encrypt(kit.flatten(tensors), sender)
-        pieces = [
-            self._send(info, key, sender, shard, ciphertexts) for shard in range(len(info["placement"]))
-        ]
+        sent: dict[int, Json] = {}
+        for run in runs_of(info):
+            sent |= self._send(info, key, sender, run, ciphertexts)
+        pieces = [sent[shard] for shard in sorted(sent)]
         digest = hash_of(*(bytes.fromhex(piece["hash"]) for piece in pieces))
         claim = {
             "key": key.id.hex(),
@@ -232,16 +242,21 @@ class SecondBank:
                 return info
             request["ticket"] = info["ticket"]
 
-    def _send(self, info: Json, key: Key, sender: Contributor, shard: int, ciphertexts: list[bytes]) -> Json:
+    def _send(
+        self, info: Json, key: Key, sender: Contributor, run: list[int], ciphertexts: list[bytes]
+    ) -> dict[int, Json]:
         round, shards = info["round"], len(info["placement"])
-        indices = range(shard * len(ciphertexts) // shards, (shard + 1) * len(ciphertexts) // shards)
-        own = ciphertexts[indices.start : indices.stop]
-        fingerprint = key.format.fingerprint(indices.start, own)
-        piece = piece_header(key.id, round, sender, shard, indices, fingerprint) + b"".join(own)
-        name = hash_of(piece).hex()
-        path, replicas = f"/v1/rounds/{round}/pieces/{name}", info["placement"][shard]
-        acks = json.loads(self.cluster.call("PUT", path, piece, replicas, info["ticket"]))["acks"]
-        return {"hash": name, "fingerprint": fingerprint.hex(), "acks": acks}
+        headers, bodies, pieces = b"", b"", {}
+        for shard in run:
+            indices = range(shard * len(ciphertexts) // shards, (shard + 1) * len(ciphertexts) // shards)
+            own = ciphertexts[indices.start : indices.stop]
+            fingerprint = key.format.fingerprint(indices.start, own)
+            header, body = piece_header(key.id, round, sender, shard, indices, fingerprint), b"".join(own)
+            headers, bodies = headers + header, bodies + body
+            pieces[shard] = {"hash": hash_of(header, body).hex(), "fingerprint": fingerprint.hex()}
+        path = f"/v1/rounds/{round}/pieces/" + ",".join(piece["hash"] for piece in pieces.values())
+        answer = self.cluster.call("PUT", path, headers + bodies, info["placement"][run[0]], info["ticket"])
+        return {shard: piece | {"acks": json.loads(answer)["acks"]} for shard, piece in pieces.items()}
 
     def fetch(self, round: int) -> tuple[Tensors, Manifest]:
         manifest = self._manifest(round, "wait_ms=5000")

@@ -14,7 +14,7 @@ import pytest
 from cryptography.exceptions import InvalidSignature
 from safetensors.numpy import load_file, save_file
 
-from second_bank import RefusalError, SecondBank, Tensors
+from second_bank import RefusalError, SecondBank, Tensors, runs_of
 from second_ckks import VerificationError, profile_of
 from second_formats import Manifest
 
@@ -144,3 +144,20 @@ def check_that_lies_are_noticed(bank: SecondBank, manifest: Manifest) -> None:
     manifest.statement += b" "
     with pytest.raises(InvalidSignature):
         bank._check_vouchers(manifest, bank.notices)
+
+
+def test_the_second_bank_sends_runs(tmp_path: Path) -> None:
+    federation, random = Federation(tmp_path), np.random.default_rng(3)
+    ours, theirs = ({"large": random.uniform(-8, 8, 500_000).astype(np.float32)} for _ in range(2))
+    save_file(ours, tmp_path / "model")
+    try:
+        federation.run("dev up --dir dev --nodes 3 --banks 2 --model model --quorum 2 --largest-share 60")
+        bank = SecondBank(tmp_path / "dev/banks/bank-0002")
+        info = bank._begin(1, {"key": bank.kit.key_to_encrypt(1).id.hex(), "weight": OFFICIAL_WEIGHT})
+        assert max(map(len, runs_of(info))) == 2
+        bank.submit(ours, 1, OFFICIAL_WEIGHT)
+        federation.submit(theirs, 1)
+        true = (ours["large"] + theirs["large"]) / 2
+        np.testing.assert_allclose(federation.fetch(1)["large"], true, rtol=0, atol=1e-3)
+    finally:
+        federation.run("dev down --dir dev")

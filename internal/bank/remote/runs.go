@@ -1,0 +1,112 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Pieces are small so that a slow bank loses little when a node dies. But a node pays for each
+// request with a copy, two fsyncs and two acks. So an upload starts with single pieces, and if
+// those are quick, it sends the others in runs: several pieces with the same replicas in one request.
+
+// runTime is the longest that a run should take, even if each of its pieces takes as long as
+// the last did. That is all that a bank can lose with it, and half of what makes a request late.
+const runTime = time.Second
+
+// errSendSingly is the outcome of a run that has failed.
+var errSendSingly = errors.New("the pieces of this run must be sent one by one")
+
+// piecesInRun is how many pieces fit in a run. A bank that is far away sends none, because each
+// of its connections is slow, and it needs many.
+func (s *uploader) piecesInRun() int {
+	info := s.info.Load()
+	if s.Resume || s.isFar() || info.UpdateBytes <= 0 {
+		return 1
+	}
+	// Some shards have one ciphertext more than others, and the last has as many as any.
+	last := info.Span(len(info.Placement) - 1)
+	pieceBytes := info.UpdateBytes/int64(max(last.First+last.Count, 1))*int64(last.Count) + round.HeaderBytes
+	return int(min(round.MaxRunBytes/max(pieceBytes, 1), round.MaxRunPieces))
+}
+
+// takeRun takes from the line those requests that can join r, and returns all the shards. It returns nil if there are none.
+func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
+	run := []int{r.shard}
+	s.waiting = slices.DeleteFunc(s.waiting, func(other shardRequest) bool {
+		joins := len(run) < s.runLength && other.planned == r.planned && placement[other.shard] == placement[r.shard]
+		if joins {
+			run = append(run, other.shard)
+		}
+		return joins
+	})
+	if len(run) == 1 {
+		return nil
+	}
+	slices.Sort(run)
+	return run
+}
+
+// followWithRun learns from a request that has ended how long runs may be. If its node has a
+// run still to get, that goes next, on the same connection, and the window need not grow.
+func (s *schedule) followWithRun(r shardRequest, took time.Duration) bool {
+	perPiece := max(took/time.Duration(max(len(r.run), 1)), 1)
+	s.runLength = int(min(runTime/perPiece, time.Duration(s.longestRun)))
+	isSameNode := func(other shardRequest) bool { return other.planned == r.node }
+	i := slices.IndexFunc(s.waiting, isSameNode)
+	if s.runLength < 2 || i < 0 || !slices.ContainsFunc(s.waiting[i+1:], isSameNode) {
+		return false
+	}
+	next := s.waiting[i]
+	copy(s.waiting[1:i+1], s.waiting[:i])
+	s.waiting[0] = next
+	return true
+}
+
+// split ends a run that has failed, and puts its pieces first in line if the upload goes on.
+// There are no more runs, and the window grows so that those pieces can go side by side.
+func (s *schedule) split(r shardRequest, goesOn bool) {
+	s.running--
+	s.busy[r.node]--
+	s.longestRun, s.runLength, s.size = 1, 1, min(s.size+len(r.run)-1, s.max)
+	for i := 0; goesOn && i < len(r.run); i++ {
+		s.waiting = slices.Insert(s.waiting, i, shardRequest{shard: r.run[i], node: r.planned, planned: r.planned})
+	}
+}
+
+// sendRun tries one replica, once. Whatever has gone wrong then, sendPiece knows what to do about it.
+func (s *uploader) sendRun(ctx context.Context, r shardRequest) (err error) {
+	pieces, bytes := make([]api.Piece, len(r.run)), 0
+	for i, shard := range r.run {
+		if pieces[i], err = s.piece(ctx, shard); err != nil {
+			return err
+		}
+		bytes += len(pieces[i].Header) + len(pieces[i].Ciphertexts)
+	}
+	tried := false
+	err = s.onReplica(ctx, r, func(ctx context.Context, node Node) error {
+		if tried {
+			return refusal.New(refusal.BadUpdate, "a run is not sent twice")
+		}
+		tried = true
+		acks, err := node.PutRun(ctx, s.Round, s.place.current(), pieces)
+		for _, shard := range r.run {
+			s.claim.Pieces[shard].Acks = acks
+			s.mayBeHeld[shard] = !isLate(ctx) && !refusal.Is(err, refusal.BadUpdate, refusal.Overloaded)
+		}
+		s.place.improve(ctx, node, s.Round, err)
+		return err
+	})
+	if refusal.Is(err, refusal.BadUpdate) {
+		return errSendSingly
+	}
+	if err == nil && s.Progress != nil {
+		s.Progress(bytes)
+	}
+	return err
+}

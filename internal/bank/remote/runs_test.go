@@ -1,0 +1,154 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+// takers is four nodes that take the 36 pieces of an update. serve stands for each request.
+type takers struct {
+	network
+	roundTrip time.Duration
+	serve     func(ctx context.Context, node round.NodeName, pieces int) error
+	info      *api.RoundInfo
+
+	mu                     sync.Mutex
+	requests, longest      int
+	running, mostAtOneNode map[round.NodeName]int
+}
+
+type taker struct {
+	*reply
+	*takers
+	name round.NodeName
+}
+
+func (k *takers) Dial(a api.Address) Node { return taker{&reply{}, k, a.Name} }
+func (k taker) RoundTrip() time.Duration  { return k.roundTrip }
+
+func (k *takers) Ciphertexts(context.Context, round.Span) ([]byte, residue.Fingerprint, error) {
+	return nil, residue.Fingerprint{}, nil
+}
+
+func (k taker) AckAgain(context.Context, round.Number, int, round.Hash, string) ([]round.Ack, error) {
+	return nil, refusal.New(refusal.NotHeld, "send it")
+}
+
+func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.Piece) ([]round.Ack, error) {
+	first := must.Get(round.ParseHeader(run[0].Header)).Shard
+	for i, piece := range run[1:] {
+		shard := must.Get(round.ParseHeader(piece.Header)).Shard
+		if k.info.Placement[shard] != k.info.Placement[first] || shard <= must.Get(round.ParseHeader(run[i].Header)).Shard {
+			return nil, refusal.New(refusal.Forbidden, "this is no run")
+		}
+	}
+	count := func(delta int) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.running[k.name] += delta
+		k.requests, k.longest = k.requests+max(delta, 0), max(k.longest, len(run))
+		k.mostAtOneNode[k.name] = max(k.mostAtOneNode[k.name], k.running[k.name])
+	}
+	count(1)
+	defer count(-1)
+	if err := errors.Join(k.serve(ctx, k.name, len(run)), ctx.Err()); err != nil {
+		return nil, err
+	}
+	return []round.Ack{{Node: k.name}}, nil
+}
+
+// upload sends every piece, with runs or without, and returns how long that took.
+func (k *takers) upload(t *testing.T, inRuns bool) time.Duration {
+	const ciphertexts = 45
+	k.Credentials, k.info = roundtest.New().Bank("bank"), infoFor(4, 1, ciphertexts)
+	k.running, k.mostAtOneNode = map[round.NodeName]int{}, map[round.NodeName]int{}
+	k.info.Key.Residue.Ciphertexts, k.info.UpdateBytes = 10*len(k.info.Placement), ciphertexts*327_680
+	for i := range k.info.Nodes {
+		k.info.Nodes[i] = api.Address{Name: k.info.Placement[i][0], URL: "https://node"}
+	}
+	c := NewIn(k, Pinned{}, k.info.Nodes)
+	c.nodes.conn(k.info.Nodes[0].Name) // as begin would, which shows the round trip
+	s, began := newUploader(c.newTransfer(k.info, nil), Upload{Source: k}), time.Now()
+	if s.pace.lateness = lateUpload; inRuns {
+		s.longestRun = s.piecesInRun()
+	}
+	must.Do(s.run(t.Context(), s.allShards(), s.window(), s.sendPiece))
+	if shard := slices.IndexFunc(s.claim.Pieces, func(p round.PieceClaim) bool { return p.Acks == nil }); shard >= 0 {
+		t.Errorf("shard %d has no acks", shard)
+	}
+	return time.Since(began)
+}
+
+func eachPieceTakes(d time.Duration) func(context.Context, round.NodeName, int) error {
+	return func(ctx context.Context, _ round.NodeName, pieces int) error {
+		clock.Sleep(ctx, time.Duration(pieces)*d)
+		return nil
+	}
+}
+
+func TestFastBankSendsTwoRequestsToEachNodeOnOneConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := &takers{serve: eachPieceTakes(40 * time.Millisecond)}
+		if k.upload(t, true); len(k.info.Placement) != 36 || k.requests != 8 {
+			t.Errorf("%d requests for %d pieces", k.requests, len(k.info.Placement))
+		}
+		for node, most := range k.mostAtOneNode {
+			if most != 1 {
+				t.Errorf("%s had %d requests at once", node, most)
+			}
+		}
+	})
+}
+
+func TestSlowAndFarBanksSendSinglePieces(t *testing.T) {
+	for name, k := range map[string]*takers{
+		"slow": {serve: eachPieceTakes(runTime * 6 / 10)},
+		"far":  {serve: eachPieceTakes(150 * time.Millisecond), roundTrip: 150 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if k.upload(t, true); k.longest != 1 {
+				t.Errorf("a %s bank sent a run of %d", name, k.longest)
+			}
+		})
+	}
+}
+
+// The requests themselves are slower in runs here, because each of these links has its own speed.
+func TestNodeThatFailsInARunIsLeftAsSoonAsWithSinglePieces(t *testing.T) {
+	for name, fail := range map[string]func(context.Context) error{
+		"stops":      func(ctx context.Context) error { <-ctx.Done(); return nil },
+		"dies":       func(context.Context) error { return errors.New("connection reset") },
+		"overloaded": func(context.Context) error { return refusal.New(refusal.Overloaded, "busy") },
+	} {
+		for _, after := range []time.Duration{0, 10 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				took := map[bool]time.Duration{}
+				for _, inRuns := range []bool{false, true} {
+					began := time.Now()
+					took[inRuns] = (&takers{serve: func(ctx context.Context, node round.NodeName, pieces int) error {
+						if node == "node-001" && time.Since(began) >= after {
+							return fail(ctx)
+						}
+						return eachPieceTakes(10*time.Millisecond)(ctx, node, pieces)
+					}}).upload(t, inRuns)
+				}
+				if took[true] > took[false]+200*time.Millisecond {
+					t.Errorf("if a node %s after %v, the upload takes %v in runs and %v without", name, after, took[true], took[false])
+				}
+			})
+		}
+	}
+}
