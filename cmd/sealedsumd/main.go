@@ -28,6 +28,7 @@ const gcPercent = 40
 const ballastBytes = 128 << 20
 
 func main() {
+	relaxTimers()
 	var ballast []byte
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
