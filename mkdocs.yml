@@ -95,6 +95,7 @@ plugins:
             show_source: false
             show_attribute_values: false
             show_labels: false
+            signature_crossrefs: true
             show_symbol_type_heading: true
             docstring_section_style: list
             docstring_options: {warn_missing_types: false, warn_unknown_params: false}  # one line may describe several

@@ -57,7 +57,7 @@ def on_page_markdown(markdown: str, page: Page, **_: object) -> str:
 
     if here.startswith("source/"):
         return markdown
-    if here.startswith("journal/"):
+    if here.startswith(("journal/", "CHANGELOG")):
         page.meta["search"] = {"boost": 0.3}  # Somebody who searches wants the guide before its history.
     return FENCE_OR_ITEM.sub(indent_item, LINK.sub(redirect, markdown))
 

@@ -25,7 +25,7 @@ class Bank:
         kit: the folder that the bank was dealt.
         model: which of the federation's models to train; by default its first.
         state_dir: the folder for receipts, unpublished ciphertext and the checkpoint; by default in the kit.
-        retry_for: seconds to keep trying through an outage, in a call that has no longer `wait`.
+        retry_for: seconds to keep trying through an outage. A call's own `wait` applies if it is longer.
         uplink_mb_s: the speed of the bank's link. A very slow link then starts with one piece at a time.
         progress: whether to show long transfers on standard error, or a function to call instead.
     """
@@ -45,7 +45,9 @@ class Bank:
         self._describe = ["describe", *flags(kit=self.kit, model=model, state_dir=state)]
         about = run(*self._describe)
         self.name: str = about["bank"]
+        """The bank's name, as manifests list it."""
         self.model: str = about["name"]
+        """The name of the model that this object trains."""
         self.summed: bool = about["summed"]
         """Whether the model's tensors are int64. Such a model is summed exactly, and not averaged."""
         self.bound: float = about["bound"]
@@ -83,7 +85,7 @@ class Bank:
         clip: bool = False,
         wait: float = 0,
     ) -> Receipt:
-        """Encrypts an update and uploads it. It is saved once, and only once, this returns.
+        """Encrypts an update and uploads it. The update is saved when this returns, and not before.
 
         After any failure it is safe to call again: the upload resumes, or `Duplicate` is
         raised with the receipt that was missed.

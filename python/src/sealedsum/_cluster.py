@@ -31,7 +31,9 @@ class LocalCluster:
             self.close()
             raise
         self.status_page: str = nodes[0]["admin_url"]
+        """The address of the status page."""
         self.operator_kit = self.dir / "operator"
+        """An operator's kit, for commands such as `sealedsum round abandon`."""
         self.kits = sorted((self.dir / "banks").iterdir())
         """The banks' kits, in order."""
 
@@ -46,6 +48,7 @@ class LocalCluster:
         run("model", "add", *flags(kit=self.operator_kit), name, str(path))
 
     def close(self) -> None:
+        """Stops the cluster and deletes its folder. Leaving a `with` block does the same."""
         self._finalizer()
 
     def __enter__(self) -> "LocalCluster":

@@ -52,13 +52,13 @@ class Expired(SealedSumError):
 
 
 class BadUpdate(SealedSumError, ValueError):
-    """A wrong tensor or shape, NaN, a value beyond the bound, or a weight beyond the cap."""
+    """The update has a wrong tensor or shape, NaN, a value beyond the bound, or a weight out of range."""
 
     code = "bad_update"
 
 
 class BadRequest(SealedSumError, ValueError):
-    """A wrong argument, or a kit that cannot be read."""
+    """An argument is wrong, or the kit cannot be read."""
 
     code = "bad_request"
 
@@ -70,7 +70,7 @@ class WrongKey(SealedSumError):
 
 
 class Forbidden(SealedSumError):
-    """The kit's holder is not enrolled, or this is not its role's to do."""
+    """The bank is not enrolled or has been revoked, or a bank may not make this call."""
 
     code = "forbidden"
 
@@ -82,7 +82,7 @@ class NotHeld(SealedSumError):
 
 
 class MissingAcks(SealedSumError):
-    """Too few replicas vouched for the upload. Submitting again resumes it."""
+    """Too few nodes confirmed that they have stored the upload. Submitting again resumes it."""
 
     code = "missing_acks"
 
@@ -128,7 +128,7 @@ class RejectedUpdate(SealedSumError):
 
 
 class Stale(SealedSumError):
-    """A round has published that the bank believed not to have. Fetch the latest, and train from that."""
+    """A round has published since the one that this update was trained from. Train from the latest."""
 
     code = "stale"
 
