@@ -21,6 +21,7 @@ nav:
   - Operators:
       - Setting up: docs/operations.md
       - Sizing: docs/sizing.md
+      - Joining, renewal and new keys: docs/credentials.md
       - Administration: docs/administration.md
       - Key holders: docs/holders.md
       - Several models: docs/models.md

@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -27,7 +29,7 @@ const (
 
 // Finding is the outcome of one of [Check]'s checks.
 type Finding struct {
-	// Check is kit, certificate, state, model, network, clock, round, key or terms.
+	// Check is kit, certificate, protection, state, model, network, clock, mail, round, key or terms.
 	Check   string  `json:"check"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says in plain words what was found, and what to do about it.
@@ -53,9 +55,11 @@ func Check(ctx context.Context, kitDir string, o Options) []Finding {
 		defer c.Close()
 		c.pass("kit", "%s, in the federation %q", c.Name(), c.kit.Federation.Name)
 		c.checkCertificate()
+		c.checkSecrets()
 		c.checkState()
 		c.checkModel()
 		if c.checkNodes(ctx) {
+			c.checkMail(ctx)
 			c.checkCluster(ctx)
 		}
 	}
@@ -88,10 +92,32 @@ func (c *checker) checkCertificate() {
 	case time.Now().Before(cert.NotBefore):
 		c.fail("certificate", refusal.New(refusal.Forbidden, "it is not valid until %s, so this machine's clock is probably behind; set it", cert.NotBefore.Format(time.RFC3339)))
 	case time.Until(cert.NotAfter) < renewalWarning:
-		c.warn("certificate", "it expires on %s; renew it with 'sealedsum cert request'", cert.NotAfter.Format(time.DateOnly))
+		c.warn("certificate", "it expires on %s; have the authority run 'sealedsum cert renew'",
+			cert.NotAfter.Format(time.DateOnly))
 	default:
 		c.pass("certificate", "valid until %s", cert.NotAfter.Format(time.DateOnly))
 	}
+}
+
+func (c *checker) checkSecrets() {
+	switch exposed := c.kit.ExposedSecrets(); {
+	case len(exposed) > 0:
+		c.warn("protection", "other users can read %s; run 'chmod go-rwx' on each, and if anybody may have copied one, "+
+			"tell the operator", strings.Join(exposed, ", "))
+	case identity.IsLocked(c.kit.Dir):
+		c.pass("protection", "they are encrypted")
+	default:
+		c.pass("protection", "only their owner can read them; 'sealedsum kit encrypt' would also encrypt them")
+	}
+}
+
+func (c *checker) checkMail(ctx context.Context) {
+	if err := c.collect(ctx); err != nil {
+		c.warn("mail", "a renewed certificate or a new key could not be picked up: %v", err)
+		return
+	}
+	c.pass("mail", "the kit has all that the cluster holds for it, and a certificate until %s",
+		c.kit.Credentials.Certificate().NotAfter.Format(time.DateOnly))
 }
 
 // checkState makes a file in the same way as a receipt is kept.
@@ -109,7 +135,7 @@ func (c *checker) checkState() {
 }
 
 func (c *checker) checkModel() {
-	if key := c.keys[len(c.keys)-1]; c.shapes.in(newest) == nil && key.Plan().Parameters != c.Parameters() {
+	if key := c.keys()[len(c.keys())-1]; c.shapes.in(newest) == nil && key.Plan().Parameters != c.Parameters() {
 		c.fail("model", refusal.New(refusal.WrongKey, "the kit's model has %d parameters and its newest key is for %d; ask for the federation's current key and federation.json",
 			c.Parameters(), key.Plan().Parameters))
 		return
@@ -144,7 +170,11 @@ func (c *checker) checkCluster(ctx context.Context) {
 
 // checkOpenRound asks to begin an upload, which the cluster judges as it would a real one.
 func (c *checker) checkOpenRound(ctx context.Context, n round.Number) {
-	usable, err := c.keyFor(n, c.keys.forUpload(n))
+	if err := c.settleKey(ctx, n); err != nil {
+		c.fail("key", err)
+		return
+	}
+	usable, err := c.keyFor(n, c.keys().forUpload(n))
 	if err != nil {
 		c.fail("key", err)
 		return

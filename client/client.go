@@ -58,7 +58,8 @@ type Options struct {
 // Bank is one bank's access to its federation. It is safe for concurrent use.
 type Bank struct {
 	kit      *kit.Kit
-	keys     keyring
+	keyring  heldKeys
+	mailbox  mailbox
 	shapes   shapes
 	cluster  *remote.Cluster
 	state    stateDir
@@ -81,7 +82,8 @@ func open(kitDir string, o Options) (*Bank, error) {
 	if !(o.UplinkMBS >= 0 && o.UplinkMBS <= math.MaxFloat64) {
 		return nil, refusal.New(refusal.BadRequest, "the uplink's speed cannot be %v MB/s", o.UplinkMBS)
 	}
-	k, err := kit.Open(kitDir)
+	stateFolder := cmp.Or(o.StateDir, filepath.Join(kitDir, kit.StateDir))
+	k, err := kit.OpenWithState(kitDir, stateFolder)
 	if err != nil {
 		return nil, err
 	}
@@ -94,19 +96,18 @@ func open(kitDir string, o Options) (*Bank, error) {
 	if k.Federation.Terms.Quorum < 1 {
 		return nil, fmt.Errorf("the %s in %s names no quorum among its terms; get a new one from whoever dealt the kit", kit.FederationFile, kitDir)
 	}
-	keys, err := readKeyring(k)
-	if err != nil {
-		return nil, err
-	}
 	b := &Bank{
-		kit: k, keys: keys, cluster: remote.New(k, nil), progress: o.Progress,
-		state: stateDir(cmp.Or(o.StateDir, filepath.Join(k.Dir, kit.StateDir))),
+		kit: k, mailbox: mailbox{kit: k}, cluster: remote.New(k, nil), progress: o.Progress,
+		state: stateDir(stateFolder),
 	}
 	b.cluster.Patience, b.cluster.UplinkMBS = cmp.Or(o.Patience, DefaultPatience), o.UplinkMBS
 	b.lastAverage = receive.Folder(string(b.state), o.Model)
 	b.cluster.UseMemory(remote.StateFile(string(b.state)))
 	b.lifetime, b.close = context.WithCancel(context.Background())
 	if err := b.openModel(o.Model); err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	if err := b.readKeys(); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
@@ -129,6 +130,7 @@ func call[T any](ctx context.Context, b *Bank, method func(context.Context) (T, 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(b.lifetime, func() { cancel(ErrClosed) })()
+	b.renewIfDue(ctx)
 	result, err = method(ctx)
 	return result, publicError(err, context.Cause(ctx))
 }
@@ -173,8 +175,11 @@ func (b *Bank) Bound() float64 {
 		return shape.Plan.Bound
 	}
 	bound := math.Inf(1)
-	for _, key := range slices.Backward(b.keys) {
-		if bound = min(bound, key.Plan().Bound); key.fromRound == 0 {
+	for _, key := range slices.Backward(b.keys()) {
+		if key.objection == nil {
+			bound = min(bound, key.Plan().Bound)
+		}
+		if key.fromRound == 0 || key.isInUse {
 			break
 		}
 	}

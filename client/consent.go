@@ -2,8 +2,13 @@ package client
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -16,8 +21,10 @@ func (b *Bank) checkConsent(shape *round.OrderedShape) error {
 	accepted := b.kit.Federation.Accepted[cmp.Or(b.cluster.Model(), round.FirstModel)]
 	// A model keeps its plan through a rotation, so the key that counts is that of its first shape.
 	first, shapes := b.kit.Federation.Plan.Limits(), b.shapes.all()
-	if len(shapes) > 0 && b.keys.index(shapes[0].BaseKey) >= 0 {
-		first = b.keys[b.keys.index(shapes[0].BaseKey)].Plan().Limits()
+	for _, key := range b.keys() {
+		if len(shapes) > 0 && key.ID() == shapes[0].BaseKey && key.objection == nil {
+			first = key.Plan().Limits()
+		}
 	}
 	consents := slices.Concat([]plan.Limits{first}, accepted)
 	for _, s := range shapes {
@@ -41,4 +48,35 @@ func (b *Bank) newestAgreedShape() *round.OrderedShape {
 		}
 	}
 	return nil
+}
+
+// objectionTo says how a key from the authority differs from the one before it in what the bank
+// agreed to, unless the bank has accepted that key. Whoever chooses the holders could read every update.
+func (b *Bank) objectionTo(next, present *ckks.Key) error {
+	difference := present.Plan().Limits().Admit(next.Plan())
+	if present.Plan().Profile != next.Plan().Profile {
+		difference = fmt.Errorf("its profile is %s, not %s", next.Plan().Profile, present.Plan().Profile)
+	}
+	if present.Holders() != nil && next.Holders() == nil {
+		difference = errors.New("it has no key holders, so any bank with one node could read this bank's updates")
+	} else if !haveSameHolders(present.Holders(), next.Holders()) {
+		difference = errors.New("it has other key holders, whose cards 'sealedsum key show --kit KIT' lists")
+	}
+	if difference == nil {
+		return nil
+	}
+	// The file is read again, so that a program that is running need not be restarted after a consent.
+	federation, err := kit.ReadFederation(b.kit.Dir)
+	if err == nil && slices.Contains(federation.AcceptedKeys, next.ID()) {
+		return nil
+	}
+	return difference
+}
+
+func haveSameHolders(a, b *holders.Panel) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	sameCard := func(x, y holders.Seat) bool { return x.Fingerprint() == y.Fingerprint() }
+	return a.Threshold == b.Threshold && slices.EqualFunc(a.Seats, b.Seats, sameCard)
 }

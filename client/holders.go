@@ -12,7 +12,7 @@ import (
 
 // Holders is the number of key holders in a round. It is 0 if the banks share a secret.
 func (b *Bank) Holders(number uint64) int {
-	panel := b.keys.forUpload(round.Number(number)).Holders()
+	panel := b.keys().forUpload(round.Number(number)).Holders()
 	if panel == nil {
 		return 0
 	}
@@ -23,7 +23,7 @@ func (b *Bank) Holders(number uint64) int {
 // It is 0 if there is no screen. With one, the holders learn a sketch of each update.
 func (b *Bank) NormLimit(number uint64) float64 {
 	n := round.Number(number)
-	if key, err := b.keyFor(n, b.keys.forUpload(n)); err == nil && key.Holders() != nil {
+	if key, err := b.keyFor(n, b.keys().forUpload(n)); err == nil && key.Holders() != nil {
 		return key.Plan().NormLimit
 	}
 	return 0

@@ -34,6 +34,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/postbox"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/store"
@@ -164,6 +165,7 @@ func (w *world) start(name string) {
 	})}
 	n.api = httpapi.New(httpapi.Config{
 		Node: n.Node, Credentials: k.Credentials, Health: n.Status.Health, Metrics: metrics.New(), Log: discard,
+		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
 		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: n.Status.Health}},
 		Admission: admission.New(admission.Config{
 			Self: round.NodeName(name), BufferBytes: 256e6, Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: discard,

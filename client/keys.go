@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -17,22 +19,86 @@ type keyring []installedKey
 type installedKey struct {
 	*ckks.Key
 	fromRound round.Number // see [kit.KeyFile]
+	// isInUse is set once the bank has a receipt or a result under a key that it was offered.
+	isInUse bool
+	// objection says how an offered key differs from what the bank has agreed to, or is nil.
+	objection error
 }
 
-func readKeyring(k *kit.Kit) (keyring, error) {
-	files, err := k.KeyFiles()
+// heldKeys has the keyring, which is replaced and never changed.
+type heldKeys struct {
+	mu   sync.Mutex
+	keys keyring
+}
+
+func (b *Bank) keys() keyring {
+	b.keyring.mu.Lock()
+	defer b.keyring.mu.Unlock()
+	return b.keyring.keys
+}
+
+// readKeys reads the keys in the kit, and what the bank knows of when each came into use.
+func (b *Bank) readKeys() error {
+	b.keyring.mu.Lock()
+	defer b.keyring.mu.Unlock()
+	files, err := b.mailbox.kit.KeyFiles()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var keys keyring
+	var agreed *ckks.Key // the newest so far to which there is no objection
 	for _, file := range files {
-		key, err := ckks.ParseKey(file.PEM)
+		key, err := b.readKey(file)
 		if err != nil {
-			return nil, fmt.Errorf("a key in %s: %w", k.Dir, err)
+			return err
 		}
-		keys = append(keys, installedKey{key, file.FromRound})
+		if file.FromRound == kit.Offered && agreed != nil {
+			key.objection = b.objectionTo(key.Key, agreed)
+		}
+		if key.objection == nil {
+			agreed = key.Key
+		} else {
+			key.fromRound, key.isInUse = kit.Offered, false // Decrypting a round under it is no consent.
+		}
+		keys = append(keys, key)
 	}
-	return keys, nil
+	b.keyring.keys = keys
+	return nil
+}
+
+func (b *Bank) readKey(file kit.KeyFile) (key installedKey, err error) {
+	// Parsing a key is slow, and the keyring knows the rounds that two nodes have named.
+	known := b.keyring.keys
+	if i := slices.IndexFunc(known, func(k installedKey) bool { return bytes.Equal(k.Marshal(), file.PEM) }); i >= 0 {
+		key = known[i]
+	} else if key.Key, err = ckks.ParseKey(file.PEM); err != nil {
+		return key, fmt.Errorf("a key in %s: %w", b.kit.Dir, err)
+	} else {
+		key.fromRound = file.FromRound
+	}
+	if file.FromRound != kit.Offered {
+		// The round in a file's name is the first model's, and means nothing in another.
+		if key.fromRound = file.FromRound; b.cluster.Model() != "" {
+			key.fromRound = 0
+		}
+		return key, nil
+	}
+	firstUse, err := b.state.firstUse(key.ID())
+	if firstUse != 0 {
+		key.fromRound, key.isInUse = min(key.fromRound, firstUse), true
+	}
+	return key, err
+}
+
+// useKeyFrom has the bank encrypt under an offered key from round n on.
+func (b *Bank) useKeyFrom(id round.KeyID, n round.Number) {
+	b.keyring.mu.Lock()
+	defer b.keyring.mu.Unlock()
+	keys := slices.Clone(b.keyring.keys)
+	if i := keys.index(id); i >= 0 {
+		keys[i].fromRound = min(keys[i].fromRound, n)
+	}
+	b.keyring.keys = keys
 }
 
 // index returns the position of a key, or -1.
@@ -40,12 +106,12 @@ func (keys keyring) index(id round.KeyID) int {
 	return slices.IndexFunc(keys, func(k installedKey) bool { return k.ID() == id })
 }
 
-// forUpload returns the key under which the bank encrypts for round n. Only the
-// kit decides that. If a node could, a revoked node would ask for the key that an
-// expelled bank still holds.
+// forUpload returns the key under which the bank encrypts for round n. No single
+// node decides that, or a revoked node would ask for the key that an expelled bank
+// still holds. See settleKey.
 func (keys keyring) forUpload(n round.Number) *ckks.Key {
 	for _, key := range slices.Backward(keys) {
-		if key.fromRound <= n {
+		if key.fromRound <= n && key.fromRound != kit.Offered {
 			return key.Key
 		}
 	}
@@ -56,11 +122,12 @@ func (keys keyring) forUpload(n round.Number) *ckks.Key {
 // had been replaced by then, because whoever still holds it could forge a result.
 func (b *Bank) keyOf(m *round.Manifest) (*ckks.Key, error) {
 	base := b.baseKeyID(m.Round, m.Key.ID)
-	i := b.keys.index(base)
+	i := b.keys().index(base)
 	if i < 0 {
-		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; get it from the key ceremony", m.Round, base)
+		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; "+
+			"a bank gets no key from before it joined, so ask the operator only if it took part", m.Round, base)
 	}
-	for _, newer := range b.keys[i+1:] {
+	for _, newer := range b.keys()[i+1:] {
 		firstUse, err := b.state.firstUse(newer.ID())
 		if err != nil {
 			return nil, err
@@ -73,7 +140,7 @@ func (b *Bank) keyOf(m *round.Manifest) (*ckks.Key, error) {
 		}
 	}
 	// The parameters that count are the key's own, so that a node cannot choose others.
-	key, err := b.keyFor(m.Round, b.keys[i].Key)
+	key, err := b.keyFor(m.Round, b.keys()[i].Key)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (b *Bank) prepareOffer(ctx context.Context, key *ckks.Key, l label, values 
 		return func() error { return nil }, nil
 	}
 	// The oldest key names the values, so that they are recognised after a rotation or a new shape.
-	if oldest := b.keys[0].Key; oldest != key {
+	if oldest := b.keys()[0].Key; oldest != key {
 		l.Values = plaintextTag(oldest, values)
 	}
 	own := fmt.Sprintf("%d-%s-%s.json", l.Round, l.Key, l.Values)

@@ -23,7 +23,7 @@ func (b *Bank) Precision() (p Precision) {
 	if shape := b.shapes.in(newest); shape != nil {
 		return Precision{shape.Plan.ErrorBound, shape.Plan.Noise()}
 	}
-	for _, key := range b.keys {
+	for _, key := range b.keys() {
 		plan := key.Plan()
 		p = Precision{max(p.ErrorBound, plan.ErrorBound), max(p.Noise, plan.Noise())}
 	}

@@ -87,10 +87,6 @@ func (b *Bank) openAddedModel(name string) error {
 		return err
 	}
 	b.kit, b.cluster, b.shapes.first = b.kit.ForModel(origin), b.cluster.ForOrigin(origin), []round.OrderedShape{origin.Shape}
-	// The rounds from which keys were installed are the first model's, and mean nothing here.
-	for i := range b.keys {
-		b.keys[i].fromRound = 0
-	}
 	return nil
 }
 
@@ -160,7 +156,7 @@ func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
 	// An expelled bank still holds the older keys, and could derive whatever comes from them.
 	if shape.BaseKey != base.ID() {
 		return nil, refusal.New(refusal.WrongKey, "round %d of model %s is under a key derived from %s, and this bank's key is %x; "+
-			"install the federation's current key, or ask the operator to rotate to it", n, name, shape.BaseKey, base.ID())
+			"ask the operator to publish the authority's newest file", n, name, shape.BaseKey, base.ID())
 	}
 	if err := b.checkConsent(shape); err != nil {
 		return nil, refusal.New(refusal.Terms, "the plan of model %s is not what this bank has agreed to: %v; "+
@@ -183,22 +179,31 @@ func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
 
 // spoolKeys returns every key under which the bank may have kept ciphertext for round n.
 func (b *Bank) spoolKeys(n round.Number) keyring {
-	if i := b.keys.index(b.baseKeyID(n, round.KeyID{})); i >= 0 {
-		if key, err := b.keyFor(n, b.keys[i].Key); err == nil {
+	if i := b.keys().index(b.baseKeyID(n, round.KeyID{})); i >= 0 {
+		if key, err := b.keyFor(n, b.keys()[i].Key); err == nil {
 			return keyring{{Key: key}}
 		}
 	}
-	return b.keys
+	return b.keys()
 }
 
 // submitInShape is submit for a bank that may not have heard of the round's shape yet.
 func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight uint64, values plaintext) (*Submission, error) {
 	before := b.layoutIn(n)
+	if err := b.settleKeyFor(ctx, n, values); err != nil {
+		return nil, err
+	}
 	submission, err := b.submit(ctx, n, latest, weight, values)
 	if !refusal.Is(err, refusal.WrongKey, refusal.Terms) {
 		return submission, err
 	}
-	if changed, refreshErr := b.refresh(ctx); refreshErr != nil || !changed {
+	// The key may have been replaced a moment ago.
+	tried := b.keys().forUpload(n)
+	changed, refreshErr := b.refresh(ctx)
+	if refreshErr == nil {
+		refreshErr = b.settleKey(ctx, n)
+	}
+	if refreshErr != nil || !changed && b.keys().forUpload(n) == tried {
 		return nil, cmp.Or(refreshErr, err)
 	}
 	// Even if the number of values is the same, they would land in the wrong tensors.
@@ -212,10 +217,13 @@ func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight
 // keyOfRound is keyOf for a bank that may not have heard of the round's shape yet.
 func (b *Bank) keyOfRound(ctx context.Context, m *round.Manifest) (*ckks.Key, error) {
 	shape := b.shapes.in(m.Round)
-	if shape == nil && b.keys.index(m.Key.ID) < 0 || shape != nil && shape.Key().ID != m.Key.ID {
+	if shape == nil && b.keys().index(m.Key.ID) < 0 || shape != nil && shape.Key().ID != m.Key.ID {
 		if _, err := b.refresh(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if err := b.collectUnlessHeld(ctx, b.baseKeyID(m.Round, m.Key.ID)); err != nil {
+		return nil, err
 	}
 	return b.keyOf(m)
 }

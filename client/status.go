@@ -55,6 +55,7 @@ func (b *Bank) OpenRound(ctx context.Context) (uint64, error) {
 
 // status also learns of a new shape, so that the layout is right for the open round.
 func (b *Bank) status(ctx context.Context) (*api.Status, error) {
+	b.renewIfDue(ctx) // OpenRound may wait for longer than the certificate has left.
 	s, err := b.cluster.Status(ctx)
 	if err != nil {
 		return nil, err

@@ -67,7 +67,7 @@ func (b *Bank) submitPlaintext(ctx context.Context, number, base, weight uint64,
 }
 
 func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64, values plaintext) (*Submission, error) {
-	key, err := b.keyFor(n, b.keys.forUpload(n))
+	key, err := b.keyFor(n, b.keys().forUpload(n))
 	if err != nil {
 		return nil, b.refuseWithoutKey(ctx, n, err)
 	}

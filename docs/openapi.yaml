@@ -205,6 +205,59 @@ paths:
           description: A page of notices, oldest first. One of fewer than 200 is the last.
           content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/SignedOrder'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/mail:
+    get:
+      operationId: mail
+      summary: The caller's newest letter from the authority, and the key of a round
+      x-roles: [bank, operator, holder]
+      parameters:
+        - {name: after, in: query, description: The edition that the caller has., schema: {type: string, pattern: '^[0-9]+$'}}
+        - {name: round, in: query, description: The round whose key is wanted., schema: {type: integer, minimum: 0}}
+      responses:
+        '200':
+          description: One node's word. Ask two.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [key]
+                properties:
+                  bundle: {$ref: '#/components/schemas/Bundle'}
+                  key: {type: string, description: The id of the key in the banks' kits that the round has or derives its own from.}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: postMail
+      summary: Store up to 50 of the authority's letters. A `mail` order then announces them
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Bundle'}}}
+      responses:
+        '200':
+          description: They are in the ledger.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/certificates:
+    get:
+      operationId: certificates
+      summary: When the members' certificates expire
+      x-roles: [operator]
+      responses:
+        '200':
+          description: One item for each member that has asked for its mail, or has a letter.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [role, name]
+                  properties:
+                    role: {type: string}
+                    name: {type: string}
+                    seen: {type: string, format: date-time, description: The end of the certificate that it has used.}
+                    issued: {type: string, format: date-time, description: The end of the one in its newest letter.}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/complaints:
     post:
       operationId: complain
@@ -492,6 +545,20 @@ components:
       properties:
         position: {$ref: '#/components/schemas/Position'}
         moment: {type: object, required: [newest, latest]}
+    Bundle:
+      type: object
+      description: See "Letters" in protocol.md.
+      required: [letters]
+      properties:
+        letters:
+          type: array
+          items:
+            type: object
+            required: [text, signature]
+            properties:
+              text: {type: string}
+              signature: {type: string, format: byte}
+        plans: {type: object, additionalProperties: {type: string, format: byte}}
     SignedOrder:
       type: object
       required: [text, signature]

@@ -12,10 +12,14 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/bank/holder"
+	"github.com/sealedsum/sealedsum/internal/bank/inbox"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -67,17 +71,17 @@ func initialise(cmd *cobra.Command, dir, name string) error {
 }
 
 func run(ctx context.Context, dir string) error {
-	k, err := kit.Open(dir)
+	config, err := kit.ReadHolderConfig(dir)
+	if err != nil {
+		return err
+	}
+	k, err := kit.OpenWithState(dir, config.DataDir)
 	if err != nil {
 		return err
 	}
 	self := k.Credentials.Self()
 	if self.Role != identity.Holder {
 		return fmt.Errorf("%s is the kit of %s: use a key holder's kit", dir, self)
-	}
-	config, err := kit.ReadHolderConfig(dir)
-	if err != nil {
-		return err
 	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("holder", self.Name)
 	h, err := holder.Open(holder.Config{Dir: config.DataDir, Credentials: k.Credentials, Terms: k.Federation.Terms, Log: log})
@@ -98,6 +102,24 @@ func run(ctx context.Context, dir string) error {
 		log.Warn(warning)
 	}
 	log.Info("started", "version", version.Program, "terms", k.Federation.Terms.String())
+	go renewCertificate(ctx, k, server, log)
 	server.Run(ctx)
 	return nil
+}
+
+// renewCertificate looks for the authority's letter from time to time.
+func renewCertificate(ctx context.Context, k *kit.Kit, server *holder.Server, log *slog.Logger) {
+	for pause := time.Second; clock.Sleep(ctx, pause); pause = inbox.Interval(k) {
+		// The nodes in the kit may all have been replaced.
+		present := *k
+		present.Federation.Nodes = server.Addresses()
+		cluster, before := remote.New(&present, nil), k.Credentials.Certificate()
+		err := inbox.Collect(ctx, k, cluster)
+		cluster.CloseIdle()
+		if cert := k.Credentials.Certificate(); !cert.Equal(before) {
+			log.Info("took in the authority's letter", "certificate_expires", cert.NotAfter)
+		} else if err != nil && k.Credentials.ExpiryWarning() != "" && ctx.Err() == nil {
+			log.Warn("cannot pick up a renewed certificate", "error", err)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -44,14 +46,43 @@ func (f *kitFlags) addKit(cmd *cobra.Command, patience time.Duration) {
 	require(cmd, "kit")
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
 		// The command itself reports a kit that cannot be read.
-		if credentials, err := identity.Load(f.dir); err == nil && credentials.CheckExpiry() == nil && credentials.ExpiryWarning() != "" {
-			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", credentials.ExpiryWarning())
+		if cert := f.certificate(); cert != nil && time.Now().Before(cert.NotAfter) && identity.ExpiryWarning(cert) != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", identity.ExpiryWarning(cert))
 		}
 	}
 }
 
+// certificate returns the kit's certificate, or nil. It does not unlock the kit, so a wrong passphrase is tried only once.
+func (f *kitFlags) certificate() (newest *x509.Certificate) {
+	for _, dir := range []string{f.dir, filepath.Join(f.stateFolder(), kit.SpareDir)} {
+		text, _ := os.ReadFile(filepath.Join(dir, identity.CertFile))
+		cert, err := identity.ParseCertificate(text)
+		if err == nil && (newest == nil || cert.NotAfter.After(newest.NotAfter)) {
+			newest = cert
+		}
+	}
+	return newest
+}
+
+func (f *kitFlags) stateFolder() string {
+	return cmp.Or(f.stateDir, filepath.Join(f.dir, kit.StateDir))
+}
+
+func (f *kitFlags) open() (*kit.Kit, error) { return kit.OpenWithState(f.dir, f.stateFolder()) }
+
+// collect looks for a renewed certificate after a command has succeeded. An operator may not
+// call again for months, and so always looks. A bank looks anyway whenever it uploads.
+func (f *kitFlags) collect(ctx context.Context, c *remote.Cluster) {
+	if c.Credentials().Self().Role == identity.Bank && c.Credentials().ExpiryWarning() == "" {
+		return
+	}
+	if k, err := f.open(); err == nil {
+		_ = inbox.Collect(ctx, k, c) // The warning of an expiry goes on until this has worked.
+	}
+}
+
 func (f *kitFlags) cluster(ctx context.Context) (*remote.Cluster, error) {
-	k, err := kit.Open(f.dir)
+	k, err := f.open()
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +92,7 @@ func (f *kitFlags) cluster(ctx context.Context) (*remote.Cluster, error) {
 	c := remote.New(k, nil)
 	c.Patience = f.patience
 	if k.Credentials.Self().Role == identity.Bank {
-		c.UseMemory(remote.StateFile(cmp.Or(f.stateDir, filepath.Join(k.Dir, kit.StateDir))))
+		c.UseMemory(remote.StateFile(f.stateFolder()))
 	}
 	return c.ForModel(ctx, f.model)
 }
@@ -88,7 +119,11 @@ func (f *kitFlags) runOnCluster(cmd *cobra.Command, run clusterFunc) *cobra.Comm
 		if err != nil {
 			return err
 		}
-		return run(cmd.Context(), cluster, args)
+		if err := run(cmd.Context(), cluster, args); err != nil {
+			return err
+		}
+		f.collect(cmd.Context(), cluster)
+		return nil
 	}
 	return cmd
 }

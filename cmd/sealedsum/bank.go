@@ -7,11 +7,14 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -66,14 +69,41 @@ type bankListing struct {
 	State string     `json:"state"`
 	Cap   uint64     `json:"cap"`
 	Least uint64     `json:"min_weight"`
+	// Expires is the end of the bank's certificate, if that is known. RenewedTo is that of one that it has yet to pick up.
+	Expires   time.Time `json:"expires,omitzero"`
+	RenewedTo time.Time `json:"renewed_to,omitzero"`
+}
+
+func (b bankListing) certificate() string {
+	const minutes = "2006-01-02 15:04Z07:00"
+	text := "expires " + b.Expires.Format(minutes)
+	if b.Expires.IsZero() {
+		text = "it has not called yet"
+	} else if b.Expires.Before(time.Now()) {
+		text = "EXPIRED " + b.Expires.Format(minutes)
+	}
+	if !b.RenewedTo.IsZero() {
+		text += "; one until " + b.RenewedTo.Format(minutes) + " is waiting"
+	}
+	return text
 }
 
 func newBankListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list --kit KIT", Short: "Show the roster of the next round", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list --kit KIT", Short: "Show the roster of the next round, and when each bank's certificate expires", Args: cobra.NoArgs}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		ledger, err := c.Snapshot(ctx)
 		if err != nil {
 			return err
+		}
+		known, err := c.Certificates(ctx)
+		if err != nil {
+			return err
+		}
+		certificates := map[round.Bank]api.Certificate{}
+		for _, cert := range known {
+			if cert.Role == string(identity.Bank) {
+				certificates[round.Bank(cert.Name)] = cert
+			}
 		}
 		result := struct {
 			Banks     []bankListing `json:"banks"`
@@ -87,13 +117,21 @@ func newBankListCommand() *cobra.Command {
 			} else if m.Revoked {
 				state = "revoked"
 			}
-			result.Banks, result.Caps = append(result.Banks, bankListing{m.Bank, state, m.Cap, max(m.Least, 1)}), result.Caps+m.Cap
+			bank := bankListing{Bank: m.Bank, State: state, Cap: m.Cap, Least: max(m.Least, 1)}
+			bank.Expires = certificates[m.Bank].Seen
+			if founding := c.Federation().Founding; bank.Expires.IsZero() && m.Index < founding.Banks {
+				bank.Expires = founding.Expires
+			}
+			if issued := certificates[m.Bank].Issued; issued.After(bank.Expires) && !m.Revoked {
+				bank.RenewedTo = issued
+			}
+			result.Banks, result.Caps = append(result.Banks, bank), result.Caps+m.Cap
 		}
 		return printResult(cmd, result, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "BANK\tSTATE\tCAP\tMIN WEIGHT")
+			fmt.Fprintln(table, "BANK\tSTATE\tCAP\tMIN WEIGHT\tCERTIFICATE")
 			for _, b := range result.Banks {
-				fmt.Fprintf(table, "%s\t%s\t%d\t%d\n", b.Bank, b.State, b.Cap, b.Least)
+				fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\n", b.Bank, b.State, b.Cap, b.Least, b.certificate())
 			}
 			table.Flush()
 			fmt.Fprintf(w, "\nThe caps add up to %d of the %d that the key takes.\n", result.Caps, result.MaxWeight)

@@ -3,88 +3,158 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
 const threeVotersNotice = `Note: with fewer than five nodes, the ledger has three voters. If a power cut leaves one of them dead, or
 one restarts just after another has died, no round goes on until the dead one is back or an operator overrides.
 Five nodes go on by themselves. See "What three nodes cost" in docs/operations.md.`
 
+type dealFlags struct {
+	out           string
+	add, makeKeys []string
+	refound       bool
+}
+
 func newDealCommand() *cobra.Command {
-	var out string
-	var add []string
-	var refound bool
+	var f dealFlags
 	cmd := &cobra.Command{
 		Use:   "deal CLUSTER.toml --out DIR",
-		Short: "Turn a cluster file into a kit for every node, bank and operator",
-		Long: "Turn a cluster file into a kit for every node, bank and operator.\n\n" +
-			"Unless the file names a ceremony's key_file, this draws the banks' secret key, and\n" +
-			"so stands in for the consortium's key ceremony. Either way it sees that key: never\n" +
-			"run it on a node. docs/operations.md describes the file.",
+		Short: "Found a federation from a cluster file, and answer its members' requests",
+		Long: "Found a federation from a cluster file. Everybody who sent a request ('sealedsum join request') gets\n" +
+			"an answer that can go by ordinary mail. docs/operations.md describes the file.\n\n" +
+			"Unless the file names a ceremony's key_file, this draws the banks' secret key, and so stands in\n" +
+			"for the consortium's key ceremony. Either way DIR/authority keeps that key: never run this on a node.",
+		Example: "  sealedsum deal cluster.toml --out kits\n" +
+			"  sealedsum deal cluster.toml --out kits --make-keys=node,operator\n" +
+			"  sealedsum deal cluster.toml --out kits --add damson",
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			spec, err := dealer.ReadClusterFile(args[0])
-			if err != nil {
-				return err
-			}
-			if len(add) > 0 {
-				return dealMore(cmd, spec, out, add)
-			}
-			if refound {
-				return dealFounders(cmd, spec, out)
-			}
-			return deal(cmd, spec, out)
-		},
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
-	cmd.Flags().StringVar(&out, "out", "", "folder for the kits")
-	cmd.Flags().StringArrayVar(&add, "add", nil,
+	cmd.Flags().StringVar(&f.out, "out", "", "`folder` for the authority and the answers")
+	cmd.Flags().StringArrayVar(&f.add, "add", nil,
 		"deal only this new bank, node, operator or key holder, under the authority already in --out; may be repeated")
-	cmd.Flags().BoolVar(&refound, "refound", false, "deal only the nodes, under the authority already in --out, to restore a backup on")
+	cmd.Flags().BoolVar(&f.refound, "refound", false,
+		"deal only the nodes, under the authority already in --out, to restore a backup on")
+	cmd.Flags().StringSliceVar(&f.makeKeys, "make-keys", nil,
+		"make the private keys, and a whole kit that is secret, for those of these `roles` who sent no request")
+	cmd.Flag("make-keys").NoOptDefVal = "bank,node,operator,holder"
 	cmd.MarkFlagsMutuallyExclusive("add", "refound")
 	require(cmd, "out")
 	return cmd
 }
 
-func dealMore(cmd *cobra.Command, spec dealer.Spec, out string, names []string) error {
-	var dirs []string
-	for i, name := range names {
-		dir, err := dealer.Add(spec, out, name)
+// dealResult is what a deal wrote.
+type dealResult struct {
+	Dir string `json:"dir"`
+	// Answers may go by ordinary mail. Dirs are kits that hold private keys.
+	Answers []string `json:"answers"`
+	Dirs    []string `json:"dirs"`
+	// Unconfirmed has the fingerprint of each request for which the cluster file gives none.
+	Unconfirmed map[string]string `json:"unconfirmed"`
+	Fingerprint string            `json:"authority_fingerprint"`
+	KeyID       string            `json:"key_id"`
+	Banks       int               `json:"banks"`
+	Nodes       int               `json:"nodes"`
+	Caps        uint64            `json:"sum_of_caps"`
+	MaxWeight   uint64            `json:"max_total_weight"`
+}
+
+func (f dealFlags) run(cmd *cobra.Command, clusterFile string) error {
+	spec, err := dealer.ReadClusterFile(clusterFile)
+	if err != nil {
+		return err
+	}
+	applicants := slices.DeleteFunc(slices.Clone(spec.Applicants), func(a dealer.Applicant) bool {
+		return f.refound && a.Role != identity.Node || f.add != nil && !slices.Contains(f.add, a.Name)
+	})
+	if err := f.checkRequests(applicants); err != nil {
+		return err
+	}
+	if err := f.deal(cmd, spec); err != nil {
+		return err
+	}
+	d, err := dealer.Open(dealer.AuthorityDir(f.out))
+	if err != nil {
+		return err
+	}
+	r := dealResult{
+		Dir: f.out, Answers: []string{}, Dirs: []string{}, Unconfirmed: map[string]string{},
+		Fingerprint: d.Fingerprint(), KeyID: fmt.Sprintf("%x", d.Key().ID()), Banks: len(spec.Banks), Nodes: len(spec.Nodes),
+		Caps: spec.Roster().Heaviest(), MaxWeight: d.Key().Params().MaxWeight(),
+	}
+	for _, a := range applicants {
+		if a.Fingerprint == "" {
+			r.Dirs = append(r.Dirs, a.KitDir(f.out))
+			continue
+		}
+		r.Answers = append(r.Answers, dealer.AnswerFile(f.out, a.Name))
+		if !a.Confirmed {
+			r.Unconfirmed[a.Name] = a.Fingerprint
+			cmd.PrintErrf("Warning: send %s its answer only once it has confirmed by telephone that its fingerprint is %s.\n",
+				a.Name, a.Fingerprint)
+		}
+	}
+	return printResult(cmd, r, func(w io.Writer) { f.write(w, r, applicants) })
+}
+
+// checkRequests keeps the dealer from making private keys that nobody asked it to.
+func (f dealFlags) checkRequests(applicants []dealer.Applicant) error {
+	for _, role := range f.makeKeys {
+		if err := identity.CheckRole(identity.Role(role)); err != nil {
+			return fmt.Errorf("--make-keys: %w", err)
+		}
+	}
+	var names, roles []string
+	for _, a := range applicants {
+		if a.Fingerprint == "" && !slices.Contains(f.makeKeys, string(a.Role)) {
+			names, roles = append(names, a.Name), append(roles, string(a.Role))
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return fmt.Errorf("there is no request from %s: have each run 'sealedsum join request', and put the files in the "+
+		"folder that federation.requests names; or add --make-keys=%s to make their private keys here",
+		someOf(names), strings.Join(slices.Compact(slices.Concat(f.makeKeys, roles)), ","))
+}
+
+// someOf lists the first few of some names.
+func someOf(names []string) string {
+	const most = 10
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (f dealFlags) deal(cmd *cobra.Command, spec dealer.Spec) error {
+	if f.refound {
+		return dealer.Refound(spec, f.out)
+	}
+	for i, name := range f.add {
+		_, err := dealer.Add(spec, f.out, name)
 		if err != nil && i > 0 {
-			return fmt.Errorf("dealt %s, and then stopped: %w", strings.Join(names[:i], ", "), err)
+			return fmt.Errorf("dealt %s, and then stopped: %w", strings.Join(f.add[:i], ", "), err)
 		}
 		if err != nil {
 			return err
 		}
-		dirs = append(dirs, dir)
 	}
-	return printResult(cmd, map[string]any{"dir": dirs[0], "dirs": dirs}, func(w io.Writer) {
-		fmt.Fprintf(w, "Dealt %s. A new node joins when it is run; do not init it.\n", strings.Join(dirs, ", "))
-		fmt.Fprintln(w, "A new bank has yet to get the secret key ('sealedsum key install') and be enrolled ('sealedsum bank enrol').")
-	})
-}
-
-func dealFounders(cmd *cobra.Command, spec dealer.Spec, out string) error {
-	if err := dealer.Refound(spec, out); err != nil {
-		return err
+	if f.add != nil {
+		return nil
 	}
-	return printResult(cmd, map[string]any{"dir": dealer.NodeDir(out, ""), "nodes": len(spec.Nodes)}, func(w io.Writer) {
-		fmt.Fprintf(w, "Dealt %d kits in %s. On each node, run 'sealedsumd restore' once, then 'sealedsumd run'.\n",
-			len(spec.Nodes), dealer.NodeDir(out, ""))
-		fmt.Fprintf(w, "If the addresses have changed, copy federation.json from %s into every other kit.\n", dealer.AuthorityDir(out))
-	})
-}
-
-func deal(cmd *cobra.Command, spec dealer.Spec, out string) error {
-	key, err := dealer.Deal(spec, out)
-	if err != nil {
+	if _, err := dealer.Deal(spec, f.out); err != nil {
 		return err
 	}
 	if spec.Federation.Key == nil {
-		cmd.PrintErrln(dealer.Notice)
+		cmd.PrintErrln(dealer.DrewSecret)
 	}
 	if advice := spec.ShareAdvice(); advice != "" {
 		cmd.PrintErrln(advice)
@@ -92,22 +162,39 @@ func deal(cmd *cobra.Command, spec dealer.Spec, out string) error {
 	if len(spec.Nodes) < 5 && len(spec.Nodes[0].Config.Ledger.External.Endpoints) == 0 {
 		cmd.PrintErrln(threeVotersNotice)
 	}
-	result := struct {
-		Dir       string `json:"dir"`
-		KeyID     string `json:"key_id"`
-		Banks     int    `json:"banks"`
-		Nodes     int    `json:"nodes"`
-		Caps      uint64 `json:"sum_of_caps"`
-		MaxWeight uint64 `json:"max_total_weight"`
-	}{out, fmt.Sprintf("%x", key.ID()), len(spec.Banks), len(spec.Nodes), 0, key.Params().MaxWeight()}
-	for _, bank := range spec.Banks {
-		result.Caps += bank.Cap
+	return nil
+}
+
+func (f dealFlags) write(w io.Writer, r dealResult, applicants []dealer.Applicant) {
+	founding := f.add == nil && !f.refound
+	if founding {
+		fmt.Fprintf(w, "Dealt %d banks and %d nodes under key %s.\n", r.Banks, r.Nodes, r.KeyID)
+		fmt.Fprintf(w, "The weight caps add up to %d of the %d that this key takes.\n\n", r.Caps, r.MaxWeight)
 	}
-	return printResult(cmd, result, func(w io.Writer) {
-		fmt.Fprintf(w, "Dealt kits for %d banks and %d nodes under key %s.\n", result.Banks, result.Nodes, result.KeyID)
-		fmt.Fprintf(w, "The weight caps add up to %d of the %d that this key takes.\n\nNext:\n", result.Caps, result.MaxWeight)
-		fmt.Fprintf(w, "  copy %s to each node; there, run 'sealedsumd init' once, then 'sealedsumd run'\n", dealer.NodeDir(out, "NAME"))
-		fmt.Fprintf(w, "  hand %s to each bank, and to nobody else: it holds the secret key\n", dealer.BankDir(out, "NAME"))
-		fmt.Fprintf(w, "  keep %s offline: it issues and renews certificates\n", dealer.AuthorityDir(out))
-	})
+	fmt.Fprintln(w, "Next:")
+	if len(r.Answers) > 0 {
+		fmt.Fprintf(w, "  send each member its file in %s, which is not secret, for 'sealedsum join accept'\n", dealer.AnswersDir(f.out))
+		fmt.Fprintf(w, "  read the authority's fingerprint to each by telephone: %s\n", r.Fingerprint)
+	}
+	if len(r.Dirs) > 0 {
+		fmt.Fprintf(w, "  hand each of these kits to its holder, by a channel that is fit for secrets: %s\n", someOf(r.Dirs))
+	}
+	switch {
+	case founding:
+		fmt.Fprintln(w, "  on each node, run 'sealedsumd init' once, and then 'sealedsumd run'")
+		fmt.Fprintf(w, "  keep %s offline, and back it up: it has the banks' secret, and renews certificates\n",
+			dealer.AuthorityDir(f.out))
+	case f.refound:
+		fmt.Fprintln(w, "  on each node, run 'sealedsumd restore' once, and then 'sealedsumd run'")
+		fmt.Fprintf(w, "  if the addresses have changed, copy federation.json from %s into every other kit\n",
+			dealer.AuthorityDir(f.out))
+	default:
+		for _, a := range applicants {
+			if a.Role == identity.Node {
+				fmt.Fprintf(w, "  run %s with 'sealedsumd run', and it joins the cluster; do not init it\n", a.Name)
+			} else if a.Role == identity.Bank {
+				fmt.Fprintf(w, "  if %s is new, have an operator run 'sealedsum bank enrol --cap CAP %[1]s'\n", a.Name)
+			}
+		}
+	}
 }

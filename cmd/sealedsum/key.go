@@ -2,7 +2,7 @@ package main
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -10,12 +10,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
-	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -43,21 +43,23 @@ func publicInfoOf(key *ckks.Key) publicKeyInfo {
 }
 
 func newKeyCommand() *cobra.Command {
-	group := newGroup("key", "Replace the banks' secret key", newKeyNewCommand(), newKeyShowCommand(), newKeyInstallCommand(), newKeyRotateCommand())
-	group.Long = "Replace the banks' secret key, in three steps:\n\n" +
-		"  the ceremony   key new, or a key file made by other means; then key show --json\n" +
-		"  the operator   key rotate, with what key show printed, which is not secret\n" +
-		"  each bank      key install"
+	group := newGroup("key", "Replace the banks' secret key",
+		newKeyRotateCommand(), newKeyAcceptCommand(), newKeyShowCommand(), newKeyNewCommand())
+	group.Long = "Replace the banks' secret key. The authority runs 'key rotate', and an operator gives the file to\n" +
+		"'sealedsum publish'. Banks change over at the right round by themselves."
 	return group
 }
 
 func newKeyNewCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "new (--like OLD.pem | --plan PLAN.json) [--secret FILE] --out KEY.pem", Args: cobra.NoArgs,
+		Use: "new (--like OLD | --plan PLAN.json) [--secret FILE] --out KEY.pem", Args: cobra.NoArgs,
 		Short: "Write a key file, from a ceremony's secret or a random one",
-		Long:  "Write a key file. Whoever runs this sees the banks' secret: never run it on a node\nor an operator's machine.",
+		Long: "Write a key file, for the cluster file's key_file or for 'sealedsum key rotate --key'. Whoever runs\n" +
+			"this sees the banks' secret: never run it on a node or an operator's machine.",
+		Example: "  sealedsum key new --like kits/authority --secret secret.hex --out new.pem\n" +
+			"  sealedsum key new --plan plan.json --out new.pem",
 	}
-	like := cmd.Flags().String("like", "", "take the plan of this key `file`")
+	like := cmd.Flags().String("like", "", "take the plan of this key `file`, or of the newest key in this kit or authority folder")
 	planFile := cmd.Flags().String("plan", "", "take the plan in this `file`, as 'sealedsum plan --json' prints it")
 	secretFile := cmd.Flags().String("secret", "", "`file` with the ceremony's secret, as 64 hexadecimal digits (default: draw one)")
 	cards := cmd.Flags().StringArray("holder", nil, "a key holder's card `file`; give one for each holder (default: the holders of --like)")
@@ -98,7 +100,7 @@ func newKeyNewCommand() *cobra.Command {
 
 func makeKey(cmd *cobra.Command, p plan.Plan, secretFile string) (*ckks.Key, error) {
 	if secretFile == "" {
-		cmd.PrintErrln(dealer.Notice)
+		cmd.PrintErrln(dealer.DrewSecret)
 		return ckks.GenerateKey(p)
 	}
 	text, err := os.ReadFile(secretFile)
@@ -113,46 +115,23 @@ func makeKey(cmd *cobra.Command, p plan.Plan, secretFile string) (*ckks.Key, err
 }
 
 func newKeyShowCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "show KEY.pem", Short: "Check a key file, and show its id and plan, which are not secret", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			facts, err := publicInfoOfKey(args[0])
-			if err != nil {
-				return err
-			}
-			return printPublicInfo(cmd, facts)
-		},
-	}
-}
-
-func newKeyInstallCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "install --kit KIT [--from-round R] KEY.pem", Args: cobra.ExactArgs(1),
-		Short: "Make a key the one that a bank encrypts under; its older keys still open old rounds",
+		Use: "show (--kit KIT | KEY.pem)", Args: cobra.MaximumNArgs(1),
+		Short:   "Show the id, plan and key holders of a kit's newest key, or of a key file",
+		Example: "  sealedsum key show --kit alder",
 	}
-	fromRound := cmd.Flags().Uint64("from-round", 0, "keep encrypting under the old key for rounds before this one (default: never again)")
-	dir := cmd.Flags().String("kit", "", "the bank's kit")
-	withoutHolders := cmd.Flags().Bool("without-holders", false, "install a key that has no key holders, although the present one has")
-	require(cmd, "kit")
+	dir := cmd.Flags().String("kit", "", "a bank's kit, or the authority's folder")
+	stateDir := cmd.Flags().String("state-dir", "", "the state `folder` of a kit that is read-only")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		key, err := readKey(args[0])
+		if (*dir == "") == (len(args) == 0) {
+			return usageError(cmd, errors.New("give either --kit or a key file"))
+		}
+		read := func() (*ckks.Key, error) { return readKey(args[0]) }
+		if *dir != "" {
+			read = func() (*ckks.Key, error) { return newestKey(*dir, *stateDir) }
+		}
+		key, err := read()
 		if err != nil {
-			return err
-		}
-		holder, err := readCert(filepath.Join(*dir, identity.CertFile))
-		if err != nil {
-			return err
-		}
-		if holder.Role != identity.Bank {
-			return fmt.Errorf("%s is the kit of %s, which must never hold the secret key: use a bank's kit", *dir, holder.Identity)
-		}
-		if err := checkFitsModel(*dir, key.Plan()); err != nil {
-			return err
-		}
-		if err := checkKeepsHolders(*dir, key); err != nil && !*withoutHolders {
-			return err
-		}
-		if err := kit.InstallKey(*dir, key.ID(), key.Marshal(), round.Number(*fromRound)); err != nil {
 			return err
 		}
 		return printPublicInfo(cmd, publicInfoOf(key))
@@ -160,42 +139,102 @@ func newKeyInstallCommand() *cobra.Command {
 	return cmd
 }
 
+func newKeyAcceptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "accept --kit KIT ID", Args: cobra.ExactArgs(1),
+		Short: "As a bank, consent to a new key that has other limits or other key holders",
+		Long: "As a bank, consent to a new key that has another profile, bound, norm limit or set of key holders, or\n" +
+			"a coarser tolerance. Any other new key from the authority is taken without asking.",
+		Example: "  sealedsum key accept --kit alder b1a655d3a59e65f6510bcab7c78f9e8c",
+	}
+	dir := cmd.Flags().String("kit", "", "your kit")
+	require(cmd, "kit")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var id round.KeyID
+		if id.UnmarshalText([]byte(args[0])) != nil {
+			return fmt.Errorf("%q is not a key's id, which has 32 hexadecimal digits: see 'sealedsum key show'", args[0])
+		}
+		federation, err := kit.ReadFederation(*dir)
+		if err != nil {
+			return err
+		}
+		federation.AcceptedKeys = slices.Compact(append(federation.AcceptedKeys, id))
+		if err := federation.Write(*dir); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]any{"accepted": id}, func(w io.Writer) {
+			fmt.Fprintf(w, "This kit uses key %s once the authority has sent it and the rounds have moved to it.\n", id)
+		})
+	}
+	return cmd
+}
+
 func newKeyRotateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "rotate --kit KIT FACTS.json", Args: cobra.ExactArgs(1),
-		Short: "Have the rounds from the next one on use another key",
-		Long: "Have the rounds from the next one on use another key, in every model. Each bank must install it.\n" +
-			"FACTS.json is what 'sealedsum key show --json' printed.",
+		Use: "rotate --authority DIR [--without NAME] [--key KEY.pem] --out FILE", Args: cobra.NoArgs,
+		Short: "As the authority, seal a new secret to every bank",
+		Long: "As the authority, seal a new secret to every bank. This needs no network. An operator gives the file\n" +
+			"to 'sealedsum publish', which refuses it if a bank that has been revoked can read it.",
+		Example: "  sealedsum key rotate --authority kits/authority --without birch --out new-key.mail",
 	}
-	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
-		facts, err := readPublicInfo(args[0])
+	var flags mailFlags
+	flags.add(cmd)
+	keyFile := cmd.Flags().String("key", "", "a key `file` from 'sealedsum key new' (default: draw a key like the present one)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		key, err := nextKey(cmd, flags.dir, *keyFile)
 		if err != nil {
 			return err
 		}
-		if facts.ID == (round.KeyID{}) {
-			return fmt.Errorf("%s names no key: ask for the output of 'sealedsum key show --json'", args[0])
-		}
-		if err := checkFitsModel(cmd.Flag("kit").Value.String(), facts.Plan); err != nil {
-			return err
-		}
-		outcome, err := rotateModels(ctx, c, round.Key{ID: facts.ID, Residue: facts.Plan.Residue, Holders: facts.Holders})
+		d, err := flags.open()
 		if err != nil {
 			return err
 		}
-		return printOutcome(cmd, outcome, fmt.Sprintf("Key %s is in use", facts.ID))
-	})
-}
-
-func checkFitsModel(kitDir string, p plan.Plan) error {
-	federation, err := kit.ReadFederation(kitDir)
-	if err == nil && federation.Model.Parameters() != p.Parameters {
-		err = fmt.Errorf("the key is for %d parameters, and the federation's model has %d: have a key made for it",
-			p.Parameters, federation.Model.Parameters())
+		cover, err := d.Rotate(flags.out, key)
+		if err != nil {
+			return err
+		}
+		banks := len(slices.DeleteFunc(cover.To, func(to identity.Identity) bool { return to.Role != identity.Bank }))
+		return printResult(cmd, map[string]any{"file": flags.out, "id": cover.NewKey.ID, "banks": banks}, func(w io.Writer) {
+			fmt.Fprintf(w, "Sealed key %s to %d banks.\nSend %s to an operator, for 'sealedsum publish'. It is not secret.\n",
+				cover.NewKey.ID, banks, flags.out)
+		})
 	}
-	return err
+	return cmd
 }
 
+func nextKey(cmd *cobra.Command, authorityDir, keyFile string) (*ckks.Key, error) {
+	if keyFile != "" {
+		return readKey(keyFile)
+	}
+	present, err := newestKey(authorityDir, "")
+	if err != nil {
+		return nil, err
+	}
+	key, err := makeKey(cmd, present.Plan(), "")
+	if err != nil {
+		return nil, err
+	}
+	return seatHolders(key, authorityDir, nil, 0)
+}
+
+// newestKey reads the newest key of a bank or of the authority. stateDir may be "".
+func newestKey(dir, stateDir string) (*ckks.Key, error) {
+	spare := filepath.Join(cmp.Or(stateDir, filepath.Join(dir, kit.StateDir)), kit.SpareDir)
+	files, err := (&kit.Kit{Dir: dir, Spare: spare}).AllKeyFiles()
+	if err != nil {
+		return nil, err
+	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("%s holds no key: name a bank's kit or the authority's folder", dir)
+	}
+	return ckks.ParseKey(files[len(files)-1].PEM)
+}
+
+// readKey reads a key file, or the newest key in a folder.
 func readKey(path string) (*ckks.Key, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return newestKey(path, "")
+	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -221,7 +260,7 @@ func readPublicInfo(path string) (facts publicKeyInfo, err error) {
 		return facts, err
 	}
 	if _, err := ckks.ParseKey(text); err == nil {
-		return facts, fmt.Errorf("%s is a secret key, which only banks may hold: use the output of 'sealedsum key show --json'", path)
+		return facts, fmt.Errorf("%s is a secret key, and not a plan: give it as --like", path)
 	}
 	if err = json.Unmarshal(text, &facts); err == nil {
 		err = facts.Plan.Check()

@@ -10,7 +10,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 // seatHolders gives a new key the holders whose cards are in some files, or else those of the key that it is like.
@@ -43,19 +42,4 @@ func seatHolders(key *ckks.Key, like string, cardFiles []string, threshold int) 
 		return key, nil
 	}
 	return dealer.SeatHolders(key, cards, threshold)
-}
-
-// checkKeepsHolders keeps a bank from going back to the shared secret without noticing.
-func checkKeepsHolders(kitDir string, next *ckks.Key) error {
-	k, err := kit.Open(kitDir)
-	if err != nil || next.Holders() != nil {
-		return nil // A kit that cannot be opened yet has no key to compare with.
-	}
-	files, _ := k.KeyFiles()
-	if len(files) > 0 {
-		if present, err := ckks.ParseKey(files[len(files)-1].PEM); err == nil && present.Holders() != nil {
-			return errors.New("this key has no key holders, so any bank with one node could read this bank's updates: if the banks have agreed to that, add --without-holders")
-		}
-	}
-	return nil
 }

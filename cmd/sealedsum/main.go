@@ -18,6 +18,7 @@ func main() {
 	// The first signal lets the command clean up. A second one ends it at once.
 	context.AfterFunc(ctx, stop)
 
+	allowPrompts()
 	root := newRootCommand()
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return checkRepeatedFlags(cmd, os.Args[1:]) }
 	if err := root.ExecuteContext(ctx); err != nil {
@@ -36,9 +37,9 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.SetFlagErrorFunc(usageError)
-	addSection(root, "For banks:", newCheckCommand(), newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newStatusCommand())
+	addSection(root, "For banks:", newJoinCommand(), newKitCommand(), newCheckCommand(), newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newStatusCommand())
 	addSection(root, "To set up a federation:", newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand())
-	addSection(root, "For operators:", newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(),
+	addSection(root, "For operators:", newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(), newPublishCommand(),
 		newLogCommand(), newAuditCommand(), newExportCommand(), newBackupCommand())
 	addSection(root, "To try, test and measure:", append(newLabCommands(), newDevCommand())...)
 	return root

@@ -88,12 +88,7 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, pa
 	}
 	// The holders are the same whatever the shape, so they are named apart from any one key.
 	shape.Holders = ledger.Settings.Key.Holders.For(round.KeyID{}, plan.Plan{})
-	var roster residue.Roster
-	for _, m := range ledger.Members {
-		if m.Cap > 0 {
-			roster = append(roster, residue.WeightRange{Least: m.Least, Cap: m.Cap})
-		}
-	}
+	roster := rosterOf(ledger)
 	usual := request.Limits()
 	if request.Summed != shape.Layout.Summed() {
 		// The weights and the screen of an average mean nothing for a sum, and the other way round.
@@ -115,6 +110,16 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, pa
 func addInitialDigestFlag(cmd *cobra.Command, digest *round.Hash) {
 	cmd.Flags().Func("initial-digest", "pin the `SHA-256` of the initial weights, from sealedsum.digest_of in Python",
 		func(text string) error { return digest.UnmarshalText([]byte(text)) })
+}
+
+// rosterOf returns the weights that the active banks may declare.
+func rosterOf(ledger *round.Snapshot) (roster residue.Roster) {
+	for _, m := range ledger.Members {
+		if m.Cap > 0 {
+			roster = append(roster, residue.WeightRange{Least: m.Least, Cap: m.Cap})
+		}
+	}
+	return roster
 }
 
 func newModelAddCommand() *cobra.Command {

@@ -35,6 +35,7 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer flags.collect(cmd.Context(), cluster)
 			stateDir := cmp.Or(flags.stateDir, filepath.Join(flags.dir, kit.StateDir))
 			result := struct {
 				*api.Status

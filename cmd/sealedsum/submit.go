@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -73,6 +74,12 @@ func (f *updateFlags) submitValues(cmd *cobra.Command, bank *client.Bank, path s
 	}
 	if err := warnOfNoise(cmd, bank, f.round, f.previous, values); err != nil {
 		return nil, err
+	}
+	if f.clip {
+		// A new key may have another limit. The upload reports any other refusal, in its proper order.
+		if err := bank.PrepareFor(cmd.Context(), f.round); errors.Is(err, client.ErrUnavailable) {
+			return nil, err
+		}
 	}
 	if limit := bank.NormLimit(f.round); f.clip && limit > 0 {
 		if norm := client.Clip(values, limit); norm > limit {

@@ -5,7 +5,7 @@
 #
 #   docker load -i ../../dist/release/sealedsumd-*-linux-amd64.oci.tar
 #   export IMAGE=localhost/sealedsumd:VERSION OWNER=$(id -u):$(id -g)
-#   sealedsum deal cluster.toml --out kits
+#   sealedsum deal cluster.toml --out kits --make-keys
 #   for n in 1 2 3; do docker compose run --rm node-$n init --kit /etc/sealedsum; done   # once, ever
 #   docker compose up -d
 #   sealedsum status --kit kits/operator

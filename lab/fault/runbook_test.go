@@ -90,18 +90,9 @@ var procedures = map[string]procedure{
 	}},
 	"renew each certificate": {alerts: "CertificateExpiring MemberCertificateExpiring",
 		nodes: 3, follow: func(w *world) {
-			kits := []string{w.cluster.OperatorKit(), w.cluster.BankKit(0), w.cluster.BankKit(3)}
-			for _, node := range w.cluster.Nodes() {
-				kits = append(kits, node.Dir)
-			}
-			for _, kit := range kits {
-				dir := w.TempDir()
-				request, renewed := filepath.Join(dir, "request"), filepath.Join(dir, "renewed")
-				w.command("sealedsum", "cert", "request", "--kit", kit, "--out", request)
-				w.command("sealedsum", "cert", "sign", "--authority", w.cluster.AuthorityDir(),
-					"--renews", filepath.Join(kit, "cert.pem"), "--out", renewed, request)
-				w.command("sealedsum", "cert", "install", "--kit", kit, renewed)
-			}
+			renewal := filepath.Join(w.TempDir(), "renewal.mail")
+			w.command("sealedsum", "cert", "renew", "--authority", w.cluster.AuthorityDir(), "--out", renewal)
+			w.operate("publish", renewal)
 		}},
 	"abandon the round": {alerts: "RoundDelayed RoundMiscounted PiecesLacking",
 		nodes: 3, abandons: true, follow: func(w *world) {

@@ -10,7 +10,7 @@ import pytest
 from sealedsum import Aggregate, Bank, LocalCluster, NotPublished, Receipt, RoundClosed, Status, Unavailable
 from sealedsum._rounds import LeftOut, Rounds
 from sealedsum._waiting import Deadline
-from support import PATIENCE_S, command, make_base
+from support import PATIENCE_S, assert_close, command, make_base
 
 
 class Deceived(Bank):
@@ -74,12 +74,26 @@ def test_a_bank_does_not_go_on_from_an_older_round_than_it_was_told_of(cluster: 
 def test_a_certificate_that_ends_soon_is_logged_once(
     cluster: LocalCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
-    kit, request, cert = cluster.banks()[0].kit, tmp_path / "request.pem", tmp_path / "cert.pem"
-    command("cert", "request", "--kit", kit, "--out", request)
-    renewal = ["--renews", Path(kit) / "cert.pem", "--lifetime", "24h", "--out", cert, request]
-    command("cert", "sign", "--authority", cluster.dir / "authority", *renewal)
-    command("cert", "install", "--kit", kit, cert)
+    kit, renewal = cluster.banks()[0].kit, tmp_path / "renewal.mail"
+    command("cert", "renew", "--authority", cluster.dir / "authority", "--lifetime", "24h", "--out", renewal)
+    command("join", "accept", "--kit", kit, renewal)
     bank = Bank(kit)
     bank.status()
     bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
     assert caplog.text.count("the certificate of bank bank-0001 expires at") == 1
+
+
+def test_an_encrypted_kit_asks_its_vault_once_and_follows_a_rotation(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    asked, letters = tmp_path / "asked", tmp_path / "key.mail"
+    command("kit", "encrypt", "--kit", cluster.kits[0], "--command", f"echo >> {asked}; echo sesame")
+    asked.unlink()
+    banks = cluster.banks()
+    command("key", "rotate", "--authority", cluster.dir / "authority", "--out", letters)
+    command("publish", "--kit", cluster.operator_kit, letters)
+    for round in (1, 2):
+        for bank in banks:
+            bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+        assert_close(banks[0].fetch(round, wait=PATIENCE_S).tensors, make_base(round))
+    assert asked.read_text() == "\n"

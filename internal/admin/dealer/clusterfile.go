@@ -14,6 +14,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -32,25 +33,23 @@ type clusterFile struct {
 	Federation federationTable `toml:"federation"`
 	Defaults   nodeSettings    `toml:"node_defaults"`
 	Nodes      []nodeTable     `toml:"node"`
-	Banks      []struct {
-		Name    string `toml:"name"`
-		Least   uint64 `toml:"min_weight"`
-		Cap     uint64 `toml:"cap"`
-		Request string `toml:"request"`
-	} `toml:"bank"`
-	Operators []struct {
-		Name    string `toml:"name"`
-		Request string `toml:"request"`
-	} `toml:"operator"`
-	Holders []struct {
-		Name    string `toml:"name"`
-		Card    string `toml:"card"`
-		Request string `toml:"request"`
+	Banks      []bankTable     `toml:"bank"`
+	Operators  []operatorTable `toml:"operator"`
+	Holders    []struct {
+		Name string `toml:"name"`
+		Card string `toml:"card"`
+		requestSettings
 	} `toml:"holder"`
 	External kit.ExternalLedger `toml:"external_ledger"`
 
-	dir  string
-	errs []error
+	dir        string
+	errs       []error
+	applicants []Applicant
+}
+
+type operatorTable struct {
+	Name string `toml:"name"`
+	requestSettings
 }
 
 type federationTable struct {
@@ -78,7 +77,10 @@ type federationTable struct {
 
 	InitialDigest round.Hash `toml:"initial_digest"`
 
-	ExposeHeavyBanks bool `toml:"allow_exposing_heavy_banks"`
+	Banks               string `toml:"banks"`
+	Requests            string `toml:"requests"`
+	CertificateLifetime string `toml:"certificate_lifetime"`
+	ExposeHeavyBanks    bool   `toml:"allow_exposing_heavy_banks"`
 }
 
 type nodeSettings struct {
@@ -93,11 +95,11 @@ type nodeSettings struct {
 }
 
 type nodeTable struct {
-	Name    string `toml:"name"`
-	Host    string `toml:"host"`
-	URL     string `toml:"url"`
-	Zone    string `toml:"zone"`
-	Request string `toml:"request"`
+	Name string `toml:"name"`
+	Host string `toml:"host"`
+	URL  string `toml:"url"`
+	Zone string `toml:"zone"`
+	requestSettings
 	nodeSettings
 }
 
@@ -109,27 +111,34 @@ func ReadClusterFile(path string) (Spec, error) {
 		return Spec{}, err
 	}
 	spec := Spec{Federation: file.federation()}
-	for _, bank := range file.Banks {
+	for _, bank := range append(file.Banks, file.readBanks(file.Federation.Banks)...) {
 		// Only the compact profile gains from least weights.
 		if bank.Least == 0 && spec.Federation.Profile == plan.Compact {
 			bank.Least = DefaultLeastWeight(bank.Cap)
 		}
-		spec.Banks = append(spec.Banks, Bank{bank.Name, bank.Least, bank.Cap, file.read(bank.Request)})
+		request := file.request(identity.Bank, bank.Name, bank.requestSettings)
+		spec.Banks = append(spec.Banks, Bank{bank.Name, bank.Least, bank.Cap, request})
+	}
+	if len(file.Operators) == 0 {
+		file.Operators = []operatorTable{{Name: DefaultOperator}}
 	}
 	for _, operator := range file.Operators {
-		spec.Operators = append(spec.Operators, Operator{operator.Name, file.read(operator.Request)})
+		request := file.request(identity.Operator, operator.Name, operator.requestSettings)
+		spec.Operators = append(spec.Operators, Operator{operator.Name, request})
 	}
 	for _, node := range file.Nodes {
-		spec.Nodes = append(spec.Nodes, Node{file.node(node), file.read(node.Request)})
+		spec.Nodes = append(spec.Nodes, Node{file.node(node), file.request(identity.Node, node.Name, node.requestSettings)})
 	}
 	for _, h := range file.Holders {
 		card := new(holders.Card)
 		if json.Unmarshal(file.read(h.Card), card) != nil {
 			file.refuse("holder %q: set card to a file with what 'sealedsum-holder init' printed", h.Name)
 		}
-		spec.Holders = append(spec.Holders, Holder{Name: h.Name, Card: card, Request: file.read(h.Request)})
+		request := file.request(identity.Holder, h.Name, h.requestSettings)
+		spec.Holders = append(spec.Holders, Holder{Name: h.Name, Card: card, Request: request})
 	}
 	spec = spec.withSummedWeights()
+	spec.Applicants = file.applicants
 	file.checkTopology()
 	file.checkShare(spec)
 	if err := errors.Join(file.errs...); err != nil {
@@ -142,14 +151,18 @@ func (c *clusterFile) refuse(format string, args ...any) {
 	c.errs = append(c.errs, fmt.Errorf(format, args...))
 }
 
+func (c *clusterFile) path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(c.dir, name)
+}
+
 func (c *clusterFile) read(name string) []byte {
 	if name == "" {
 		return nil
 	}
-	if !filepath.IsAbs(name) {
-		name = filepath.Join(c.dir, name)
-	}
-	data, err := os.ReadFile(name)
+	data, err := os.ReadFile(c.path(name))
 	c.errs = append(c.errs, err)
 	return data
 }
@@ -174,6 +187,8 @@ func (c *clusterFile) federation() Federation {
 		Deadline:     c.duration("deadline", t.Deadline),
 		Cadence:      c.duration("cadence", t.Cadence),
 		ReplaceAfter: c.duration("replace_after", t.ReplaceAfter),
+
+		CertificateLifetime: c.duration("certificate_lifetime", t.CertificateLifetime),
 	}
 	var err error
 	if (t.Model == "") == (t.Parameters == 0) {

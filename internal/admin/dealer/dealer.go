@@ -6,7 +6,11 @@
 //
 // A deal is one folder:
 //
-//	authority/        the certificate authorities' keys, which are in no kit
+//	authority/        the certificate authorities' keys, the banks' keys, and a register of the members
+//	answers/          NAME.answer for everybody who sent a request; see package mail
+//
+// For anybody who sent none, the dealer makes the private keys and a whole kit:
+//
 //	banks/NAME/       the only kits that hold the secret key
 //	nodes/NAME/
 //	holders/NAME/     key holders, if there are any
@@ -21,6 +25,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,13 +36,16 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// Notice is shown to whoever deals a new key.
+// Notice is shown to whoever deals a cluster for a test.
 const Notice = "The test dealer drew the banks' secret key, standing in for the consortium's key ceremony."
+
+// DrewSecret is shown to whoever draws a secret for a real federation.
+const DrewSecret = "The banks' secret was drawn on this machine, which must be neither a node nor an operator's."
 
 // DefaultOperator is the operator of a federation that names none.
 const DefaultOperator = "operator"
 
-var folders = []string{"authority", "banks", "holders", "nodes", "operator", "operators"}
+var folders = []string{"answers", "authority", "banks", "holders", "nodes", "operator", "operators"}
 
 // AuthorityDir returns the authority's folder in a deal.
 func AuthorityDir(out string) string { return filepath.Join(out, "authority") }
@@ -98,7 +107,8 @@ func deal(spec Spec, out string) (*ckks.Key, error) {
 func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
 	federation := spec.public()
 	federation.Genesis, federation.Plan = genesis.Hash(), key.Plan().Request
-	d, err := create(AuthorityDir(out), federation, genesis)
+	federation.Founding = kit.Founding{Banks: len(spec.Banks), Expires: spec.Federation.notAfter()}
+	d, err := create(AuthorityDir(out), federation, genesis, key)
 	if err != nil {
 		return err
 	}
@@ -112,7 +122,7 @@ func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
 		group.Go(func() error { return d.OperatorKit(OperatorDir(out, operator.Name), operator) })
 	}
 	for _, bank := range spec.Banks {
-		group.Go(func() error { return d.BankKit(BankDir(out, bank.Name), bank, key) })
+		group.Go(func() error { return d.BankKit(BankDir(out, bank.Name), bank) })
 	}
 	for _, h := range spec.Holders {
 		group.Go(func() error { return d.HolderKit(HolderDir(out, h.Name), h) })
@@ -120,9 +130,9 @@ func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
 	return group.Wait()
 }
 
-// Add deals the kit of one bank, node or operator that spec has gained since it
-// was dealt into out, and returns its folder. It needs only the authority's folder.
-// That has no secret key, so a new bank must install the key itself.
+// Add deals one bank, node, operator or key holder that spec has gained since it was dealt
+// into out, or that has sent a new request. It needs only the authority's folder. It returns
+// the kit's folder, which it writes only if there is no request.
 func Add(spec Spec, out, name string) (string, error) {
 	if err := spec.check(); err != nil {
 		return "", err
@@ -131,6 +141,7 @@ func Add(spec Spec, out, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	d.notAfter = spec.Federation.notAfter()
 	for _, node := range spec.Nodes {
 		if node.Config.Name == name {
 			node.Config.Ledger.Seeds = spec.seeds()
@@ -158,19 +169,22 @@ func Add(spec Spec, out, name string) (string, error) {
 	return "", fmt.Errorf("no bank, holder, node or operator is called %q: add it to the cluster file first", name)
 }
 
-// Dealer writes further kits for a federation that exists.
+// Dealer admits further members to a federation that exists, and writes to those that it has.
 type Dealer struct {
+	dir            string
 	authority      *identity.Authority
 	federationJSON []byte
+	federation     round.Hash
 	genesis        round.Genesis // without its founders
+	keys           []generation  // oldest first
+
+	// notAfter is when the certificates of new members expire, and edition is that of their letters.
+	notAfter time.Time
+	edition  func() (uint64, error)
 }
 
-func create(dir string, federation kit.Federation, genesis round.Genesis) (*Dealer, error) {
+func create(dir string, federation kit.Federation, genesis round.Genesis, key *ckks.Key) (*Dealer, error) {
 	authority, err := identity.NewAuthority(federation.Name)
-	if err != nil {
-		return nil, err
-	}
-	text, err := federation.Encode()
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +192,16 @@ func create(dir string, federation kit.Federation, genesis round.Genesis) (*Deal
 		return nil, err
 	}
 	genesis.Nodes = nil
-	return &Dealer{authority, text, genesis}, errors.Join(os.WriteFile(filepath.Join(dir, kit.FederationFile), text, 0o644), kit.WriteGenesis(dir, genesis))
+	err = errors.Join(federation.Write(dir), kit.WriteGenesis(dir, genesis),
+		kit.InstallKey(dir, key.ID(), key.Marshal(), 0), os.Mkdir(filepath.Join(dir, registerDir), 0o700))
+	if err != nil {
+		return nil, err
+	}
+	d, err := Open(dir)
+	if err == nil {
+		d.notAfter = federation.Founding.Expires
+	}
+	return d, err
 }
 
 // Open reads the authority folder of a deal.
@@ -187,41 +210,43 @@ func Open(authorityDir string) (*Dealer, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(filepath.Join(authorityDir, kit.FederationFile))
+	federation, err := kit.ReadFederation(authorityDir)
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := kit.ReadGenesis(authorityDir)
-	return &Dealer{authority, text, genesis}, err
-}
-
-// BankKit writes a bank's kit into dir. It does not enrol the bank.
-func (d *Dealer) BankKit(dir string, bank Bank, keys ...*ckks.Key) error {
-	err := d.writeCommonFiles(dir, identity.Subject{Role: identity.Bank, Name: bank.Name}, bank.Request)
-	for _, key := range keys {
-		if err == nil {
-			err = kit.InstallKey(dir, key.ID(), key.Marshal(), 0)
-		}
+	d := &Dealer{dir: authorityDir, authority: authority, federation: federation.Genesis}
+	d.edition = sync.OnceValues(d.nextEdition)
+	if d.federationJSON, err = federation.Encode(); err != nil {
+		return nil, err
 	}
-	return err
+	if d.genesis, err = kit.ReadGenesis(authorityDir); err != nil {
+		return nil, err
+	}
+	return d, d.readKeys()
 }
 
-// OperatorKit writes an operator's kit into dir.
+// BankKit writes a bank's kit into dir, or answers its request. It does not enrol the bank.
+func (d *Dealer) BankKit(dir string, bank Bank) error {
+	return d.issue(dir, identity.Subject{Role: identity.Bank, Name: bank.Name}, bank.Request, noFiles)
+}
+
+// OperatorKit is BankKit for an operator.
 func (d *Dealer) OperatorKit(dir string, operator Operator) error {
-	return d.writeCommonFiles(dir, identity.Subject{Role: identity.Operator, Name: operator.Name}, operator.Request)
+	return d.issue(dir, identity.Subject{Role: identity.Operator, Name: operator.Name}, operator.Request, noFiles)
 }
 
-// NodeKit writes into dir the kit of a node that joins a running cluster.
-func (d *Dealer) NodeKit(dir string, node Node) error {
+// NodeKit is BankKit for a node that joins a running cluster.
+func (d *Dealer) NodeKit(dir string, node Node) error { return d.nodeKit(dir, node, d.genesis) }
+
+func (d *Dealer) nodeKit(dir string, node Node, genesis round.Genesis) error {
 	config := node.Config
 	if err := config.Check(); err != nil {
 		return fmt.Errorf("node %s: %w", config.Name, err)
 	}
 	subject := identity.Subject{Role: identity.Node, Name: config.Name, Hosts: hostsOf(config)}
-	if err := d.writeCommonFiles(dir, subject, node.Request); err != nil {
-		return err
-	}
-	return errors.Join(config.Write(dir), kit.WriteGenesis(dir, d.genesis))
+	return d.issue(dir, subject, node.Request, func(dir string) error {
+		return errors.Join(config.Write(dir), kit.WriteGenesis(dir, genesis))
+	})
 }
 
 func hostsOf(c kit.NodeConfig) []string {
@@ -232,27 +257,4 @@ func hostsOf(c kit.NodeConfig) []string {
 		}
 	}
 	return hosts
-}
-
-// writeCommonFiles writes what the kits of banks, operators and nodes all have.
-func (d *Dealer) writeCommonFiles(dir string, subject identity.Subject, request []byte) error {
-	if _, err := os.Stat(filepath.Join(dir, identity.CertFile)); err == nil {
-		return fmt.Errorf("%s is already a kit: choose an empty folder", dir)
-	}
-	if err := d.writeCredentials(dir, subject, request); err != nil {
-		return fmt.Errorf("%s %s: %w", subject.Role, subject.Name, err)
-	}
-	return os.WriteFile(filepath.Join(dir, kit.FederationFile), d.federationJSON, 0o644)
-}
-
-// writeCredentials signs the holder's request. If there is none, it makes the private key too.
-func (d *Dealer) writeCredentials(dir string, subject identity.Subject, request []byte) error {
-	if request == nil {
-		return d.authority.Issue(dir, subject)
-	}
-	cert, err := d.authority.SignRequest(request, subject)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.authority.WriteTrust(dir), os.WriteFile(filepath.Join(dir, identity.CertFile), cert, 0o644))
 }

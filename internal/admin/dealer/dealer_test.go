@@ -11,8 +11,10 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -47,7 +49,7 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 	filepath.WalkDir(out, func(path string, entry fs.DirEntry, _ error) error {
 		data, _ := os.ReadFile(path)
 		isSecret, isPrivate := bytes.Contains(data, []byte("SECRET KEY")), bytes.Contains(data, []byte("PRIVATE KEY"))
-		if isSecret && !strings.HasPrefix(path, BankDir(out, "")) {
+		if isSecret && !strings.HasPrefix(path, BankDir(out, "")) && !strings.HasPrefix(path, AuthorityDir(out)) {
 			t.Errorf("%s holds the secret key", path)
 		}
 		if other, seen := privateKeys[string(data)]; seen {
@@ -60,7 +62,7 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 		}
 		return nil
 	})
-	if want := 2 + 3 + 4 + 1; len(privateKeys) != want { // authorities, nodes, banks, operator
+	if want := 2 + 3 + 2*4 + 1; len(privateKeys) != want { // authorities, nodes, two for each bank, operator
 		t.Errorf("%d private keys, want %d", len(privateKeys), want)
 	}
 
@@ -92,7 +94,7 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 
 func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 	const defaults, third = "[node_defaults]", "[[node]]\nname = \"node-3\"\nhost = \"node-3.example.org\"\nzone = \"c\""
-	wrongRequest := save(t, must.Get(identity.NewRequest(t.TempDir(), "birch")))
+	wrongRequest := save(t, must.Get(inbox.NewRequest(t.TempDir(), "birch")))
 	for want, replace := range map[string][]string{
 		`unknown setting "federation.quorom"`: {"quorum", "quorom"},
 		`unknown setting "node.region"`:       {"zone", "region"},
@@ -137,19 +139,34 @@ func TestImportsACeremonysKey(t *testing.T) {
 	}
 }
 
-func TestARequestKeepsThePrivateKeyAtHome(t *testing.T) {
-	home := t.TempDir()
-	request := save(t, must.Get(identity.NewRequest(home, "alder")))
-	out, _, err := dealExample(t, `"alder"`, fmt.Sprintf("'alder'\nrequest = %q", request))
-	if err != nil {
-		t.Fatal(err)
+func TestBanksComeFromASpreadsheetAndRequestsFromAFolder(t *testing.T) {
+	requests := t.TempDir()
+	request := must.Get(inbox.NewRequest(t.TempDir(), "elm"))
+	must.Do(os.WriteFile(filepath.Join(requests, "elm.request"), request, 0o644))
+	deal := func(csv string) (string, error) {
+		settings := fmt.Sprintf("[federation]\nbanks = %q\nrequests = %q", save(t, []byte(csv)), requests)
+		out, _, err := dealExample(t, "[federation]", settings)
+		return out, err
 	}
-	if _, err := os.Stat(filepath.Join(BankDir(out, "alder"), identity.KeyFile)); err == nil {
-		t.Error("the dealer made a private key")
+	fingerprint := must.Get(mail.ParseRequest(request)).Fingerprint
+	out := must.Get(deal("\ufeffName, Cap ,min_weight,fingerprint\r\nelm,2000000,," + fingerprint + "\r\nfir,1_500_000,900000,\r\n"))
+	if _, err := os.Stat(BankDir(out, "elm")); err == nil {
+		t.Error("the dealer made a kit for a bank that sent a request")
 	}
-	if err := os.CopyFS(home, os.DirFS(BankDir(out, "alder"))); err != nil {
-		t.Fatal(err)
+	must.Get(os.Stat(AnswerFile(out, "elm")))
+	members := must.Get(kit.ReadGenesis(AuthorityDir(out))).Members
+	if len(members) != 6 || members[4].Least != 500_000 || members[5].Least != 900_000 {
+		t.Errorf("%+v", members)
 	}
-	must.Get(identity.Install(home, must.Get(os.ReadFile(filepath.Join(home, identity.CertFile)))))
-	must.Get(kit.Open(home))
+	for want, csv := range map[string]string{
+		"does not have the fingerprint that elm gave": "name,cap,fingerprint\nelm,2000000,0000-0000-0000-0000-0000",
+		`has a column "weight"`:                       "name,weight\nelm,5",
+		"must be a whole number":                      "name,cap\nelm,2e6",
+		"wrong number of fields":                      "name,cap\nelm",
+		"used twice":                                  "name,cap\nalder,2000000",
+	} {
+		if _, err := deal(csv); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
 }

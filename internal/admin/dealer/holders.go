@@ -77,9 +77,10 @@ func SeatHolders(key *ckks.Key, cards []holders.Card, threshold int) (*ckks.Key,
 
 // HolderKit writes a key holder's kit into dir. It has none of the banks' keys.
 func (d *Dealer) HolderKit(dir string, h Holder) error {
-	err := d.writeCommonFiles(dir, identity.Subject{Role: identity.Holder, Name: h.Name}, h.Request)
-	if err != nil || h.AdminListen == "" {
-		return err
-	}
-	return os.WriteFile(filepath.Join(dir, kit.HolderFile), fmt.Appendf(nil, "admin_listen = %q\n", h.AdminListen), 0o644)
+	return d.issue(dir, identity.Subject{Role: identity.Holder, Name: h.Name}, h.Request, func(dir string) error {
+		if h.AdminListen == "" {
+			return nil
+		}
+		return os.WriteFile(filepath.Join(dir, kit.HolderFile), fmt.Appendf(nil, "admin_listen = %q\n", h.AdminListen), 0o644)
+	})
 }

@@ -30,6 +30,7 @@ func Refound(spec Spec, out string) error {
 	if d.federationJSON, err = federation.Encode(); err != nil {
 		return err
 	}
+	d.notAfter = spec.Federation.notAfter()
 	genesis := d.genesis
 	genesis.Nodes, genesis.Refounded = spec.founders(), true
 	for _, node := range spec.Nodes {
@@ -43,9 +44,5 @@ func Refound(spec Spec, out string) error {
 
 func (d *Dealer) writeFounderKit(out string, node Node, seeds []kit.LedgerPeer, genesis round.Genesis) error {
 	node.Config.Ledger.Seeds = seeds
-	dir := NodeDir(out, node.Config.Name)
-	if err := d.NodeKit(dir, node); err != nil {
-		return err
-	}
-	return kit.WriteGenesis(dir, genesis)
+	return d.nodeKit(NodeDir(out, node.Config.Name), node, genesis)
 }

@@ -24,6 +24,9 @@ type Spec struct {
 	Nodes      []Node
 	Operators  []Operator // none means DefaultOperator
 	Holders    []Holder   // none means that uploads' keys come from the banks' shared secret
+
+	// Applicants has everybody above, if the Spec is from a cluster file.
+	Applicants []Applicant
 }
 
 // Federation is what the banks average, and the rules of their rounds.
@@ -49,6 +52,8 @@ type Federation struct {
 	HolderThreshold int
 	// Key is a ceremony's key. If it is nil, the dealer draws one.
 	Key *ckks.Key
+	// CertificateLifetime is identity.DefaultLifetime unless it is given.
+	CertificateLifetime time.Duration
 
 	// LeastQuorum and LargestShare are the terms in the banks' kits. The least quorum
 	// is Quorum unless it is given.
@@ -71,8 +76,8 @@ type Bank struct {
 	// Least and Cap are the lowest and the highest weight that it may declare.
 	// A Least of 0 means 1.
 	Least, Cap uint64
-	// Request is the holder's signing request, in PEM. With one, the kit is
-	// dealt without a private key, which never leaves its holder.
+	// Request is what 'sealedsum join request' wrote. With one, the dealer writes an
+	// answer that is not secret. Without, it makes the private keys and a whole kit.
 	Request []byte
 }
 
@@ -211,6 +216,10 @@ func (s Spec) genesis(key *ckks.Key) round.Genesis {
 	}
 	g.Nodes = s.founders()
 	return g
+}
+
+func (f Federation) notAfter() time.Time {
+	return time.Now().Add(cmp.Or(f.CertificateLifetime, identity.DefaultLifetime)).UTC().Truncate(time.Second)
 }
 
 func (f Federation) terms() round.Terms {

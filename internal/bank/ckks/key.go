@@ -139,6 +139,20 @@ func (k *Key) ring() *ring.Ring { return k.scheme.RingQ() }
 // Marshal returns the key file, as PEM.
 func (k *Key) Marshal() []byte { return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.file}) }
 
+// SecretPartBytes is the length of the part of a key file that holds its version and its secret.
+const SecretPartBytes = 1 + secretBytes
+
+// Parts cuts the key file into the part that has the secret, and the rest, which anybody may see.
+func (k *Key) Parts() (secret, public []byte) {
+	return slices.Clone(k.file[:SecretPartBytes]), slices.Clone(k.file[SecretPartBytes:])
+}
+
+// JoinKey undoes [Key.Parts], with the checks of [ParseKey].
+func JoinKey(secret, public []byte) (*Key, error) { return newKey(slices.Concat(secret, public)) }
+
+// HasSecretOf reports whether two keys have one secret, whatever their plans.
+func (k *Key) HasSecretOf(other *Key) bool { return bytes.Equal(k.secret, other.secret) }
+
 // ID names the secret and the plan, and reveals neither.
 func (k *Key) ID() [16]byte { return k.id }
 

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -67,6 +68,13 @@ func NewServerOver(h *Holder, inKit []kit.Address, dial func(kit.Address) Node) 
 
 // Reached is how many nodes answered their last poll.
 func (s *Server) Reached() int { return int(s.reached.Load()) }
+
+// Addresses returns those of the nodes that the holder polls.
+func (s *Server) Addresses() []kit.Address {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.links))
+}
 
 // Run serves until ctx ends. Stopping at any moment is safe, since every answer is durable before it is sent.
 func (s *Server) Run(ctx context.Context) {

@@ -84,10 +84,7 @@ func (c *Cluster) try(ctx context.Context, name round.NodeName, retry *backoff, 
 	}
 	if refused {
 		retry.refused = err
-		others := refusal.From(err).Others
-		for _, other := range others[:min(len(others), refusal.MaxOthers)] {
-			c.nodes.addFallbacks([]api.Address{{Name: round.NodeName(other.Name), URL: other.URL}})
-		}
+		c.learnOthersFrom(err)
 	}
 	if refusal.Is(err, refusal.Overloaded) {
 		retry.discount(c.env.Now().Sub(began))
@@ -98,6 +95,14 @@ func (c *Cluster) try(ctx context.Context, name round.NodeName, retry *backoff, 
 		c.nodes.failed(name, conn, refused)
 	}
 	return false, err
+}
+
+// learnOthersFrom notes the nodes that a refusal suggests instead.
+func (c *Cluster) learnOthersFrom(err error) {
+	others := refusal.From(err).Others
+	for _, other := range others[:min(len(others), refusal.MaxOthers)] {
+		c.nodes.addFallbacks([]api.Address{{Name: round.NodeName(other.Name), URL: other.URL}})
+	}
 }
 
 // onAnyNode makes a call on one node after another, until one gives a final answer.

@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/postbox"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/store"
@@ -56,6 +57,7 @@ type daemon struct {
 	peers  *httpapi.Peers
 
 	admission *admission.Controller
+	postbox   *postbox.Box
 	watcher   *overview.Watcher
 	metrics   *metrics.Metrics
 	api       *httpapi.Server
@@ -138,6 +140,7 @@ func (d *daemon) makeNode() error {
 		Signer: httpapi.TicketSigner{Credentials: d.kit.Credentials}, Log: d.log,
 	})
 	d.peers = httpapi.NewPeers(d.kit.Credentials, d.health, d.admission)
+	d.postbox = postbox.New(d.ledger, d.kit.Credentials, d.kit.Federation.Genesis)
 	d.makeModel()
 	d.metrics.Watch(d.node, d.health, d.kit.Credentials)
 	return nil
@@ -159,7 +162,7 @@ func (d *daemon) makeModel() {
 	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
 	d.api = httpapi.New(httpapi.Config{
 		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
-		Voters: d.voters, Peers: d.peers, Admission: d.admission, ScratchDir: d.config.DataDir,
+		Voters: d.voters, Peers: d.peers, Admission: d.admission, Postbox: d.postbox, ScratchDir: d.config.DataDir,
 	})
 	d.models.add(d)
 }
@@ -186,6 +189,8 @@ func (d *daemon) run(stop context.Context, listener, adminListener net.Listener)
 	g.Go(func() error { return d.createLedger(work) })
 	g.Go(func() error { return d.sendNodesToVoter(work) })
 	g.Go(func() error { d.announceVote(work); return nil })
+	g.Go(func() error { d.postbox.Run(work); return nil })
+	g.Go(func() error { d.renewCertificate(work); return nil })
 	g.Go(func() error { return d.awaitRevocation(work) })
 	g.Go(func() error { d.disk.TakePulse(work); return nil })
 	g.Go(func() error { return served(public.Serve(transport.Listen(listener, d.kit.Credentials.ServerTLS()))) })

@@ -104,6 +104,9 @@ func (d *daemon) connectLedger() (closeLedger func() error, err error) {
 	c := d.config.Ledger
 	var conn *etcdconn.Conn
 	if isExternal(d.config) {
+		if c.External.CertFile == filepath.Join(d.kit.Dir, identity.CertFile) {
+			c.External.CertFile = d.kit.CertificateFile()
+		}
 		if conn, err = etcdconn.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile); err != nil {
 			return nil, err
 		}
@@ -113,7 +116,7 @@ func (d *daemon) connectLedger() (closeLedger func() error, err error) {
 			Self:         voter.Peer{Name: d.config.Name, Zone: d.config.Zone, ClientURL: c.ClientURL, PeerURL: c.PeerURL},
 			ListenClient: c.ListenClient, ListenPeer: c.ListenPeer,
 			Dir: filepath.Join(d.config.DataDir, ledgerDir), Seeds: seeds(d.config), Logger: d.log,
-			CertFile: filepath.Join(d.kit.Dir, identity.CertFile), KeyFile: filepath.Join(d.kit.Dir, identity.KeyFile),
+			CertFile: d.kit.CertificateFile(), KeyFile: filepath.Join(d.kit.Dir, identity.KeyFile),
 			CAFile: filepath.Join(d.kit.Dir, identity.NodeCAFile),
 		})
 		if err != nil {

@@ -40,7 +40,7 @@ import (
 // queries has the values to try for each parameter that a handler reads.
 var queries = map[string][]string{
 	"detail": slices.Sorted(maps.Keys(api.Details)),
-	"stale":  {"1"}, "after": {"0"}, "wait_ms": {"1"}, "pulse": {"1"}, "wait": {"false"},
+	"stale":  {"1"}, "after": {"0"}, "round": {"1"}, "wait_ms": {"1"}, "pulse": {"1"}, "wait": {"false"},
 }
 
 func TestEveryQueryIsSearchedForLeaks(t *testing.T) {
@@ -62,6 +62,10 @@ var opaqueFields = map[string]string{
 	"RoundInfo.Key.Holders.Panel":         "in every kit",
 	"RoundInfo.Key.Holders.Charter":       "in every kit",
 	"RoundInfo.Key.Holders.Seats.SignKey": "in every kit",
+	"Mail.Key":                            "in every kit",
+	"Mail.Bundle.Cover.Signature":         "the authority's, and never sent by a node",
+	"Mail.Bundle.Letters.Signature":       "the authority's, of the caller's own letter",
+	"Mail.Bundle.Plans":                   "in every kit",
 	"Acks.Acks.Signature":                 "of the caller's own piece",
 	"Receipt.Entry.Nonce":                 "the caller's own",
 	"Receipt.Entry.Digest":                "the caller's own",
@@ -92,7 +96,7 @@ func TestEveryOpaqueFieldThatBanksGetIsAccountedFor(t *testing.T) {
 		}
 	}
 	for _, answer := range []any{
-		api.Status{}, api.RoundInfo{}, api.Acks{}, api.Receipt{}, api.Probed{}, api.Problem{}, api.Pulse{},
+		api.Status{}, api.RoundInfo{}, api.Acks{}, api.Receipt{}, api.Probed{}, api.Problem{}, api.Pulse{}, api.Mail{},
 	} {
 		visit(reflect.TypeOf(answer).Name(), reflect.TypeOf(answer))
 	}

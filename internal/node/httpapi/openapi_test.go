@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,11 +17,13 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -121,7 +125,13 @@ func TestTrafficMatchesOpenAPI(t *testing.T) {
 	}
 	must.Get(operator.Snapshot(ctx))
 	must.Get(operator.Log(ctx))
-	const ids = "status overview latest round manifest aggregate begin putPiece ackAgain commit sum tip order snapshot orders"
+	renewal := filepath.Join(t.TempDir(), "renewal.mail")
+	cover := must.Get(must.Get(dealer.Open(c.AuthorityDir())).Renew(renewal, time.Now().Add(time.Hour)))
+	must.Do(operator.PostMail(ctx, must.Get(mail.ParseBundle(must.Get(os.ReadFile(renewal)))), cover.Edition))
+	must.Get(newBank(c, 0, 1, wrap).Conn("node-1").Mail(ctx, 0, 1))
+	must.Get(operator.Certificates(ctx))
+	const ids = "mail postMail certificates " +
+		"status overview latest round manifest aggregate begin putPiece ackAgain commit sum tip order snapshot orders"
 	for _, id := range strings.Fields(ids) {
 		if _, ok := seen.Load(id); !ok {
 			t.Errorf("%s was not exercised", id)

@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/node/postbox"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -37,6 +38,7 @@ type Config struct {
 	Voters    func() []string
 	Peers     *Peers
 	Admission *admission.Controller
+	Postbox   *postbox.Box
 	// ScratchDir takes pieces that arrive slowly. If it is "", they stay in memory.
 	ScratchDir string
 	Log        *slog.Logger
@@ -63,6 +65,7 @@ var (
 	members    = []identity.Role{identity.Bank, identity.Operator}
 	auditors   = []identity.Role{identity.Operator, identity.Node}
 	anyone     = []identity.Role{identity.Bank, identity.Operator, identity.Node, identity.Holder}
+	addressees = []identity.Role{identity.Bank, identity.Operator, identity.Holder}
 	keyHolders = []identity.Role{identity.Holder}
 )
 
@@ -82,6 +85,7 @@ var Routes = []Route{
 	{"GET /v1/status", members, (*Server).status},
 	{"GET /v1/orders", members, (*Server).orders},
 	{"GET /v1/notices", members, (*Server).notices},
+	{"GET /v1/mail", addressees, (*Server).mail},
 	{"GET /v1/latest", members, (*Server).latest},
 	{"GET /v1/rounds/{round}", members, (*Server).round},
 	{"GET /v1/rounds/{round}/manifest", members, (*Server).manifest},
@@ -101,6 +105,8 @@ var Routes = []Route{
 	{"GET /v1/rounds/{round}/consents", auditors, (*Server).consents},
 	{"GET /v1/orders/tip", operators, (*Server).tip},
 	{"POST /v1/orders", operators, (*Server).order},
+	{"POST /v1/mail", operators, (*Server).postMail},
+	{"GET /v1/certificates", operators, (*Server).certificates},
 	{"GET /v1/ledger", operators, (*Server).snapshot},
 
 	{"GET /v1/holder/calls", keyHolders, (*Server).holderCalls},

@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/big"
 	"net"
 	"os"
 	"path/filepath"
@@ -118,7 +119,7 @@ func (a *Authority) Save(dir string) error {
 			}
 			text = append(text, keyPEM...)
 		}
-		if err := durable.WriteFile(filepath.Join(dir, keyFileOf(file)), text, 0o600); err != nil {
+		if err := WriteSecret(dir, filepath.Join(dir, keyFileOf(file)), text); err != nil {
 			return err
 		}
 	}
@@ -136,15 +137,17 @@ func LoadAuthority(dir string) (*Authority, error) {
 			}
 		}
 	}
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a federation's authority folder: %w", dir, err)
+	} else if err != nil {
+		return nil, err
 	}
 	return a, nil
 }
 
 // readKeyOf finds a certificate's key in a file of one or more keys.
 func readKeyOf(cert *x509.Certificate, path string) (*ecdsa.PrivateKey, error) {
-	text, err := ReadProtected(path)
+	text, err := ReadSecret(filepath.Dir(path), path)
 	if err != nil {
 		return nil, err
 	}
@@ -213,6 +216,34 @@ func (a *Authority) SignRequest(requestPEM []byte, s Subject) (certPEM []byte, e
 	return a.certify(s, key)
 }
 
+// Renew returns a certificate that says the same as an earlier one, until another date.
+func (a *Authority) Renew(certPEM []byte, notAfter time.Time) ([]byte, error) {
+	old, err := ParseCertificate(certPEM)
+	if err != nil {
+		return nil, err
+	}
+	id, err := Of(old)
+	if err != nil {
+		return nil, err
+	}
+	s := Subject{Role: id.Role, Name: id.Name, Hosts: old.DNSNames, NotAfter: notAfter}
+	for _, ip := range old.IPAddresses {
+		s.Hosts = append(s.Hosts, ip.String())
+	}
+	key, err := publicKey(old.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	return a.certify(s, key)
+}
+
+// serialOf gives all certificates of one key the same serial number. Revoking it must bar
+// the key for good, and a thief could use any certificate that the key has, or gets later.
+func serialOf(key *ecdsa.PublicKey) (*big.Int, error) {
+	point, err := key.Bytes()
+	return new(big.Int).SetBytes(digest("serial", point)[:19]), err
+}
+
 func (a *Authority) certify(s Subject, key *ecdsa.PublicKey) ([]byte, error) {
 	if err := errors.Join(CheckRole(s.Role), CheckName(s.Name)); err != nil {
 		return nil, err
@@ -220,8 +251,13 @@ func (a *Authority) certify(s Subject, key *ecdsa.PublicKey) ([]byte, error) {
 	if s.NotAfter.IsZero() {
 		s.NotAfter = time.Now().Add(DefaultLifetime)
 	}
+	serial, err := serialOf(key)
+	if err != nil {
+		return nil, err
+	}
 	ca := a.of(s.Role).active[0]
 	template := &x509.Certificate{
+		SerialNumber: serial,
 		Subject: pkix.Name{
 			Organization:       ca.Subject.Organization,
 			OrganizationalUnit: []string{string(s.Role)},

@@ -19,13 +19,14 @@ const resumableSessions = 128
 // Credentials are one holder's certificate and key, and the two authorities
 // that it trusts. They are safe for concurrent use.
 type Credentials struct {
-	dir string
+	dir   string
+	spare string // see LoadWithSpare
 	trust
 	model string // see ForModel
 
 	mu      sync.Mutex
 	pair    *keyPair
-	version [2]os.FileInfo // of the certificate and key files when last read
+	version [3]os.FileInfo // of the certificate and key files when last read
 
 	signers    memo[signer]
 	signatures memo[struct{}]
@@ -43,12 +44,16 @@ type keyPair struct {
 // Load reads the credentials in dir. If the certificate or key file is later
 // replaced by a valid one for the same holder, new connections and signatures
 // use it, with no restart.
-func Load(dir string) (*Credentials, error) {
+func Load(dir string) (*Credentials, error) { return LoadWithSpare(dir, "") }
+
+// LoadWithSpare is Load for a kit that may be read-only. If the folder spare has
+// a certificate for the same key that lasts longer, that is the one in use.
+func LoadWithSpare(dir, spare string) (*Credentials, error) {
 	t, err := readTrust(dir)
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{dir: dir, trust: t}
+	c := &Credentials{dir: dir, spare: spare, trust: t}
 	c.version = c.filesVersion()
 	if c.pair, err = c.readPair(); err != nil {
 		return nil, err
@@ -56,9 +61,12 @@ func Load(dir string) (*Credentials, error) {
 	return c, nil
 }
 
-func (c *Credentials) filesVersion() (version [2]os.FileInfo) {
+func (c *Credentials) filesVersion() (version [3]os.FileInfo) {
 	for i, name := range [...]string{CertFile, KeyFile} {
 		version[i], _ = os.Stat(filepath.Join(c.dir, name)) // nil stands for a file that is missing
+	}
+	if c.spare != "" {
+		version[2], _ = os.Stat(filepath.Join(c.spare, CertFile))
 	}
 	return version
 }
@@ -68,15 +76,27 @@ func sameVersion(a, b os.FileInfo) bool {
 }
 
 func (c *Credentials) readPair() (*keyPair, error) {
-	certPath := filepath.Join(c.dir, CertFile)
+	pair, err := c.readPairWith(filepath.Join(c.dir, CertFile))
+	if c.spare == "" || err != nil {
+		return pair, err
+	}
+	renewed, err := c.readPairWith(filepath.Join(c.spare, CertFile))
+	if err == nil && renewed.cert.Leaf.NotAfter.After(pair.cert.Leaf.NotAfter) {
+		return renewed, nil
+	}
+	return pair, nil
+}
+
+func (c *Credentials) readPairWith(certPath string) (*keyPair, error) {
 	certPEM, certErr := ReadProtected(certPath)
-	keyPEM, keyErr := ReadProtected(filepath.Join(c.dir, KeyFile))
+	keyPEM, keyErr := ReadSecret(c.dir, filepath.Join(c.dir, KeyFile))
 	if err := errors.Join(certErr, keyErr); err != nil {
 		return nil, err
 	}
 	cert, err := tls.X509KeyPair(certPEM, keyPEM)
 	if err != nil {
-		return nil, fmt.Errorf("reading %s and its key: %w", certPath, err)
+		return nil, fmt.Errorf("%s and the %s in %s do not go together (%v): restore both from one copy of the kit, "+
+			"or get new ones with 'sealedsum join request'", certPath, KeyFile, c.dir, err)
 	}
 	key, ok := cert.PrivateKey.(*ecdsa.PrivateKey)
 	if !ok {
@@ -201,17 +221,22 @@ func (c *Credentials) CheckExpiry() error { return checkExpiry(c.Certificate()) 
 const RenewWithin = 21 * 24 * time.Hour
 
 // ExpiryWarning returns a sentence if the holder's own certificate expires soon, and otherwise "".
-func (c *Credentials) ExpiryWarning() string {
-	end := c.Certificate().NotAfter
-	if time.Until(end) > RenewWithin {
+func (c *Credentials) ExpiryWarning() string { return ExpiryWarning(c.Certificate()) }
+
+// ExpiryWarning is [Credentials.ExpiryWarning] for any certificate.
+func ExpiryWarning(cert *x509.Certificate) string {
+	holder, err := Of(cert)
+	if err != nil || time.Until(cert.NotAfter) > RenewWithin {
 		return ""
 	}
-	return fmt.Sprintf("the certificate of %s expires at %s: renew it with 'sealedsum cert request'", c.Self(), end.Format(time.RFC3339))
+	return fmt.Sprintf("the certificate of %s expires at %s: if this warning stays, have the authority run "+
+		"'sealedsum cert renew', and an operator publish the file", holder, cert.NotAfter.Format(time.RFC3339))
 }
 
 func checkExpiry(cert *x509.Certificate) error {
 	if time.Now().After(cert.NotAfter) {
-		return fmt.Errorf("the certificate of %s %w at %s: renew it with 'sealedsum cert request'",
+		return fmt.Errorf("the certificate of %s %w at %s: get the file from the authority's last "+
+			"'sealedsum cert renew', and give it to 'sealedsum join accept'",
 			cert.Subject.CommonName, ErrExpired, cert.NotAfter.Format(time.RFC3339))
 	}
 	return nil

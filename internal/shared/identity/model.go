@@ -6,7 +6,7 @@ package identity
 func (c *Credentials) ForModel(name string) *Credentials {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return &Credentials{dir: c.dir, trust: c.trust, pair: c.pair, version: c.version, model: name}
+	return &Credentials{dir: c.dir, spare: c.spare, trust: c.trust, pair: c.pair, version: c.version, model: name}
 }
 
 // Model is the name that was given to ForModel, or "".

@@ -37,6 +37,9 @@ func ParseCertificate(certPEM []byte) (*x509.Certificate, error) {
 	return x509.ParseCertificate(der)
 }
 
+// EncodeCertificate returns a certificate in PEM form.
+func EncodeCertificate(cert *x509.Certificate) []byte { return encodePEM(certBlock, cert.Raw) }
+
 func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
 func encodeKey(key *ecdsa.PrivateKey) ([]byte, error) {

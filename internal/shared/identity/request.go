@@ -47,7 +47,7 @@ func NewRequest(dir, name string) ([]byte, error) {
 
 func nextKey(dir string) ([]byte, error) {
 	path := filepath.Join(dir, NextKeyFile)
-	if keyPEM, err := ReadProtected(path); !errors.Is(err, fs.ErrNotExist) {
+	if keyPEM, err := ReadSecret(dir, path); !errors.Is(err, fs.ErrNotExist) {
 		return keyPEM, err
 	}
 	key, err := newKey()
@@ -61,35 +61,58 @@ func nextKey(dir string) ([]byte, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	return keyPEM, durable.WriteFile(path, keyPEM, 0o600)
+	return keyPEM, WriteSecret(dir, path, keyPEM)
+}
+
+// Match checks that the holder of the folder dir can use a certificate. It reports whether
+// that is for the key of a request, and not for the key that is in use.
+func (t *trust) Match(dir string, cert *x509.Certificate) (answersRequest bool, err error) {
+	id, err := t.usable(cert)
+	if err != nil {
+		return false, err
+	}
+	if old, err := readCertificates(filepath.Join(dir, CertFile)); err == nil {
+		if was, err := Of(old[0]); err == nil && (was.Role != id.Role || was.Name != id.Name) {
+			return false, fmt.Errorf("it is for %s, but the kit belongs to %s: ask for your own", id, was)
+		}
+	}
+	for _, file := range []string{NextKeyFile, KeyFile} {
+		keyPEM, err := ReadSecret(dir, filepath.Join(dir, file))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		}
+		if _, err := tls.X509KeyPair(EncodeCertificate(cert), keyPEM); err != nil {
+			continue
+		}
+		if time.Now().After(cert.NotAfter) {
+			return false, errors.New("its certificate has expired already: ask the authority for a newer one")
+		}
+		return file == NextKeyFile, nil
+	}
+	return false, fmt.Errorf("it is for %s, and does not answer this kit's request: "+
+		"name the folder in which you made the request, or ask for your own answer", id)
 }
 
 // Install puts into use the certificate that answers a [NewRequest], with the
 // key that was waiting for it. A running program picks both up by itself.
 func Install(dir string, certPEM []byte) (Identity, error) {
-	keyPEM, err := ReadProtected(filepath.Join(dir, NextKeyFile))
+	cert, err := ParseCertificate(certPEM)
 	if err != nil {
-		return Identity{}, fmt.Errorf("no key is waiting for a certificate: make a signing request first: %w", err)
-	}
-	pair, err := tls.X509KeyPair(certPEM, keyPEM)
-	if err != nil {
-		return Identity{}, fmt.Errorf("the certificate does not answer this kit's request: %w", err)
+		return Identity{}, err
 	}
 	t, err := readTrust(dir)
 	if err != nil {
 		return Identity{}, err
 	}
-	id, err := t.usable(pair.Leaf)
+	answersRequest, err := t.Match(dir, cert)
 	if err != nil {
 		return Identity{}, err
+	} else if !answersRequest {
+		return Identity{}, errors.New("no key is waiting for this certificate: make a request first")
 	}
-	if time.Now().After(pair.Leaf.NotAfter) {
-		return Identity{}, errors.New("the certificate has expired already: have the request signed again")
-	}
-	if old, err := readCertificates(filepath.Join(dir, CertFile)); err == nil {
-		if was, err := Of(old[0]); err == nil && (was.Role != id.Role || was.Name != id.Name) {
-			return Identity{}, fmt.Errorf("the certificate is for %s, but the kit belongs to %s: have the request signed again", id, was)
-		}
+	id, err := Of(cert)
+	if err != nil {
+		return Identity{}, err
 	}
 	// A crash between these two steps leaves the key waiting, so installing
 	// again finishes the job.

@@ -128,7 +128,8 @@ func (t *trust) IsFromRetiredAuthority(s Signature) bool {
 func (t *trust) usable(cert *x509.Certificate) (Identity, error) {
 	id, err := t.issued(cert)
 	if err == nil && issuerAmong(cert, t.of(id.Role).active) == nil {
-		return Identity{}, fmt.Errorf("the certificate of %s is from a retired authority: renew it with 'sealedsum cert request'", id)
+		return Identity{}, fmt.Errorf("the certificate of %s is from a retired authority: get the file from "+
+			"the authority's last 'sealedsum cert renew', and give it to 'sealedsum join accept'", id)
 	}
 	return id, err
 }
@@ -192,4 +193,13 @@ func ReadProtected(path string) ([]byte, error) {
 		return nil, fmt.Errorf("other users can write to %s: check that it is the file you were given, and run 'chmod go-w' on it", path)
 	}
 	return os.ReadFile(path)
+}
+
+// ReadHolder returns whom the certificate in a kit names, without verifying it.
+func ReadHolder(dir string) (Identity, error) {
+	certs, err := readCertificates(filepath.Join(dir, CertFile))
+	if err != nil {
+		return Identity{}, err
+	}
+	return Of(certs[0])
 }

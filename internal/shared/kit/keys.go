@@ -19,7 +19,10 @@ import (
 // keyFileName records the order in which a bank installed its keys, and the
 // first round of each. A file that is named in any other way was put there by
 // hand, and counts as the oldest.
-const keyFileName = "%d-from-round-%d-%s"
+const keyFileName, offeredFileName = "%d-from-round-%d-%s", "%d-offered-%s"
+
+// Offered is the first round of a key that the authority has sent, while nothing says when the rounds move to it.
+const Offered = ^round.Number(0)
 
 // KeyFile is one of a bank's secret keys.
 type KeyFile struct {
@@ -27,9 +30,10 @@ type KeyFile struct {
 	// FromRound is the first round for which the bank encrypts under this key. 0
 	// means that the key replaced the older ones when it was installed.
 	FromRound round.Number
+	// Generation orders the keys.
+	Generation int
 
-	name     string
-	sequence int
+	name string
 }
 
 // KeyFiles returns a bank's keys, oldest first. The older ones still open the
@@ -38,10 +42,10 @@ func (k *Kit) KeyFiles() ([]KeyFile, error) {
 	if self := k.Credentials.Self(); self.Role != identity.Bank {
 		return nil, fmt.Errorf("%s is the kit of %s, and only a bank holds the secret key: use a bank's kit", k.Dir, self)
 	}
-	dir := filepath.Join(k.Dir, KeysDir)
-	files, err := readKeyFiles(dir)
+	files, err := k.AllKeyFiles()
 	if err == nil && len(files) == 0 {
-		err = refusal.New(refusal.WrongKey, "%s holds no key: add the federation's with 'sealedsum key install'", dir)
+		err = refusal.New(refusal.WrongKey, "%s holds no key: restore it from a backup, or join again with "+
+			"'sealedsum join request'", filepath.Join(k.Dir, KeysDir))
 	}
 	return files, err
 }
@@ -55,7 +59,64 @@ func (k *Kit) SecretKeys() (keys [][]byte, err error) {
 	return keys, err
 }
 
-func readKeyFiles(dir string) ([]KeyFile, error) {
+// AllKeyFiles is KeyFiles for a folder that may have none, or be the authority's.
+func (k *Kit) AllKeyFiles() (files []KeyFile, err error) {
+	for _, dir := range k.dirs() {
+		more, err := readKeyFiles(k.Dir, filepath.Join(dir, KeysDir))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, more...)
+	}
+	slices.SortStableFunc(files, byGeneration)
+	return slices.CompactFunc(files, func(a, b KeyFile) bool { return slices.Equal(a.PEM, b.PEM) }), nil
+}
+
+func byGeneration(a, b KeyFile) int { return cmp.Compare(a.Generation, b.Generation) }
+
+// NewKey is a key from the authority.
+type NewKey struct {
+	Generation int
+	ID         round.KeyID
+	PEM        []byte
+}
+
+// AddKeys adds those of the authority's keys, oldest first, that are newer than the kit's own.
+// They are only [Offered], unless the kit has none. It refuses a list that contradicts the kit.
+func (k *Kit) AddKeys(keys []NewKey) error {
+	held, err := k.AllKeyFiles()
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	for _, file := range held {
+		last := keys[len(keys)-1]
+		if file.Generation > last.Generation {
+			return fmt.Errorf("its newest key, %s, is older than this kit's, and a bank never goes back to an older key", last.ID)
+		}
+		for _, key := range keys {
+			if (key.Generation == file.Generation) != slices.Equal(key.PEM, file.PEM) {
+				return fmt.Errorf("its key %s does not agree with this kit's %s: tell the authority", key.ID, file.name)
+			}
+		}
+	}
+	dir, err := k.writableDir()
+	if err == nil {
+		err = durable.MkdirAll(filepath.Join(dir, KeysDir), 0o700)
+	}
+	for i, key := range keys {
+		name := fmt.Sprintf(offeredFileName, key.Generation, key.ID.String()+".pem")
+		if len(held) == 0 && i == 0 {
+			name = fmt.Sprintf(keyFileName, key.Generation, 0, key.ID.String()+".pem")
+		}
+		if err == nil && (len(held) == 0 || key.Generation > held[len(held)-1].Generation) {
+			err = identity.WriteSecret(k.Dir, filepath.Join(dir, KeysDir, name), key.PEM)
+		}
+	}
+	return err
+}
+
+// readKeyFiles reads the keys in dir, which belong to the kit in kitDir.
+func readKeyFiles(kitDir, dir string) ([]KeyFile, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -66,32 +127,35 @@ func readKeyFiles(dir string) ([]KeyFile, error) {
 		if !strings.HasSuffix(file.name, ".pem") {
 			continue
 		}
-		if _, err := fmt.Sscanf(file.name, keyFileName, &file.sequence, &file.FromRound, new(string)); err != nil {
-			file.sequence, file.FromRound = 0, 0
+		if _, err := fmt.Sscanf(file.name, offeredFileName, &file.Generation, new(string)); err == nil {
+			file.FromRound = Offered
+		} else if _, err := fmt.Sscanf(file.name, keyFileName, &file.Generation, &file.FromRound, new(string)); err != nil {
+			file.Generation, file.FromRound = 0, 0
 		}
 		// Two keys with the same number are refused, because guessing which is newer could
 		// put the bank back on a key that an expelled bank still holds.
-		if i := slices.IndexFunc(files, func(f KeyFile) bool { return f.sequence == file.sequence }); i >= 0 {
-			return nil, fmt.Errorf("nothing says which of %s and %s in %s is the newer key: move it out, and add it with 'sealedsum key install'",
+		if i := slices.IndexFunc(files, func(f KeyFile) bool { return f.Generation == file.Generation }); i >= 0 {
+			return nil, fmt.Errorf("nothing says which of %s and %s in %s is the newer key: move out the one that was put there by hand",
 				files[i].name, file.name, dir)
 		}
-		if file.PEM, err = identity.ReadProtected(filepath.Join(dir, file.name)); err != nil {
+		if file.PEM, err = identity.ReadSecret(kitDir, filepath.Join(dir, file.name)); err != nil {
 			return nil, err
 		}
 		files = append(files, file)
 	}
-	slices.SortFunc(files, func(a, b KeyFile) int { return cmp.Compare(a.sequence, b.sequence) })
+	slices.SortFunc(files, byGeneration)
 	return files, nil
 }
 
-// InstallKey makes a key the newest in the bank's kit in dir. fromRound is as in
+// InstallKey makes a key the newest in a bank's kit, or in the authority's folder.
+// fromRound is as in
 // [KeyFile]. Installing the newest key again changes only its first round.
-func InstallKey(dir string, id round.KeyID, pem []byte, fromRound round.Number) error {
-	dir = filepath.Join(dir, KeysDir)
+func InstallKey(kitDir string, id round.KeyID, pem []byte, fromRound round.Number) error {
+	dir := filepath.Join(kitDir, KeysDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	files, err := readKeyFiles(dir)
+	files, err := readKeyFiles(kitDir, dir)
 	if err != nil {
 		return err
 	}
@@ -99,14 +163,14 @@ func InstallKey(dir string, id round.KeyID, pem []byte, fromRound round.Number) 
 		return filepath.Join(dir, fmt.Sprintf(keyFileName, sequence, fromRound, id.String()+".pem"))
 	}
 	if len(files) == 0 {
-		return durable.WriteFile(path(1), pem, 0o600)
+		return identity.WriteSecret(kitDir, path(1), pem)
 	}
 	newest := files[len(files)-1]
 	switch slices.IndexFunc(files, func(f KeyFile) bool { return slices.Equal(f.PEM, pem) }) {
 	case -1:
-		return durable.WriteFile(path(newest.sequence+1), pem, 0o600)
+		return identity.WriteSecret(kitDir, path(newest.Generation+1), pem)
 	case len(files) - 1:
-		return durable.Rename(filepath.Join(dir, newest.name), path(newest.sequence))
+		return durable.Rename(filepath.Join(dir, newest.name), path(newest.Generation))
 	}
 	return fmt.Errorf("key %s has been replaced by a newer one in %s, and a bank never goes back to an older key", id, dir)
 }

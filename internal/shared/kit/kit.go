@@ -1,6 +1,7 @@
 // Package kit reads and edits kits. A kit is a folder with all that its holder needs:
 //
 //	cert.pem, key.pem            who the holder is
+//	seal-key.pem                 opens what the authority seals to it
 //	node-ca.pem, member-ca.pem   whom it trusts
 //	federation.json              the model's layout, the terms, and where the nodes are
 //	keys/*.pem                   banks only: the federation's secret keys
@@ -16,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -51,6 +53,16 @@ type Federation struct {
 	Plan plan.Request `json:"plan,omitzero"`
 	// Accepted has, by model, each change of limits that a bank has consented to, oldest first.
 	Accepted map[string][]plan.Limits `json:"accepted_plans,omitempty"`
+	// AcceptedKeys are those to which a bank has consented although they differ from the key before.
+	AcceptedKeys []round.KeyID `json:"accepted_keys,omitempty"`
+	// Founding says how many banks were dealt first, and when their first certificates expire.
+	Founding Founding `json:"founding,omitzero"`
+}
+
+// Founding describes a federation's first deal.
+type Founding struct {
+	Banks   int       `json:"banks"`
+	Expires time.Time `json:"expires"`
 }
 
 // Terms are what the bank has agreed to. It holds the cluster to them, whatever
@@ -79,7 +91,8 @@ func ReadFederation(dir string) (Federation, error) {
 	path := filepath.Join(dir, FederationFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Federation{}, fmt.Errorf("%s is not a kit, since it has no %s: name the folder that you were dealt", dir, FederationFile)
+		return Federation{}, fmt.Errorf("%s is not a kit, since it has no %s: name your kit's folder, or finish 'sealedsum join accept'",
+			dir, FederationFile)
 	} else if err != nil {
 		return Federation{}, err
 	}
@@ -102,22 +115,31 @@ func ReadFederation(dir string) (Federation, error) {
 
 // Kit is an opened kit.
 type Kit struct {
-	Dir         string
+	Dir string
+	// Spare, unless it is "", has the certificates and keys that arrived while Dir was read-only.
+	Spare       string
 	Credentials *identity.Credentials
 	Federation  Federation
 }
 
 // Open reads the kit in dir, whoever holds it.
-func Open(dir string) (*Kit, error) {
+func Open(dir string) (*Kit, error) { return open(dir, "") }
+
+// OpenWithState is Open for a holder that has a folder of its own to write to, such as a bank's state folder.
+func OpenWithState(dir, stateDir string) (*Kit, error) {
+	return open(dir, filepath.Join(stateDir, SpareDir))
+}
+
+func open(dir, spare string) (*Kit, error) {
 	federation, err := ReadFederation(dir)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := identity.Load(dir)
+	credentials, err := identity.LoadWithSpare(dir, spare)
 	if err != nil {
 		return nil, err
 	}
-	return &Kit{Dir: dir, Credentials: credentials, Federation: federation}, nil
+	return &Kit{Dir: dir, Spare: spare, Credentials: credentials, Federation: federation}, nil
 }
 
 // ForModel returns the kit as it would be if an added model were the federation's only one.

@@ -94,8 +94,8 @@ func OpenNode(dir string) (*Kit, NodeConfig, error) {
 	} else if self.Role != identity.Node {
 		return nil, NodeConfig{}, fmt.Errorf("%s is the kit of %s: use a node's kit", dir, self)
 	}
-	if err := k.Credentials.CheckExpiry(); err != nil {
-		return nil, NodeConfig{}, err
+	if identity.IsLocked(dir) {
+		return nil, NodeConfig{}, errors.New("a node's ledger cannot read an encrypted key: run 'sealedsum kit decrypt'")
 	}
 	config, err := ReadNodeConfig(dir)
 	if err != nil {
@@ -105,6 +105,12 @@ func OpenNode(dir string) (*Kit, NodeConfig, error) {
 		return nil, NodeConfig{}, fmt.Errorf("%s names %q, but the certificate is that of %s: do not mix two kits", NodeFile, config.Name, self)
 	}
 	config.resolvePaths(dir)
+	if k, err = OpenWithState(dir, config.DataDir); err != nil {
+		return nil, NodeConfig{}, err
+	}
+	if err := k.Credentials.CheckExpiry(); err != nil {
+		return nil, NodeConfig{}, err
+	}
 	if err := refuseSecretKeys(dir, config.DataDir); err != nil {
 		return nil, NodeConfig{}, err
 	}

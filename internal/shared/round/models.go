@@ -88,8 +88,9 @@ type NewModel struct {
 // AddedModel is how a model starts. A node has the whole list of revocations, and leaves Origin.Revoked empty.
 type AddedModel struct {
 	Origin
-	genesis Genesis
-	revoked []Revocation
+	genesis    Genesis
+	revoked    []Revocation
+	formerKeys []KeyID
 }
 
 // Policy returns the model's policy before any order of its own. The verifier must
@@ -97,6 +98,10 @@ type AddedModel struct {
 func (m *AddedModel) Policy(v Verifier) (Policy, error) {
 	p, err := m.genesis.Policy(v)
 	p.Genesis, p.Model, p.Shape = m.Shape.Order, m.Name, &m.Shape
+	p.FormerKeys = slices.Clone(m.formerKeys)
+	if err == nil {
+		p.eras[0].base = m.Shape.BaseKey
+	}
 	for _, r := range m.revoked {
 		p.Revoked[r] = Moment{}
 	}
@@ -127,7 +132,7 @@ func NoSuchModel(name string) error {
 // checkScope refuses an order that has no meaning in this model's chain.
 func (p *Policy) checkScope(o *Order) error {
 	switch {
-	case p.Model != "" && (o.AddModel != nil || o.Drain != "" || o.Keep != "" || o.Remove != ""):
+	case p.Model != "" && (o.AddModel != nil || o.Mail != 0 || o.Drain != "" || o.Keep != "" || o.Remove != ""):
 		return refusal.New(refusal.BadRequest, "that order concerns the whole federation; give it without naming a model")
 	case p.Shape != nil && o.Amend != nil && o.Amend.Key != nil:
 		return refusal.New(refusal.BadRequest, "this model's key is derived from the one in the banks' kits, so only a new shape can change it")
@@ -163,8 +168,9 @@ func (p *Policy) decideNewModel(o *Order) (effect, error) {
 	for r := range p.Revoked {
 		m.revoked = append(m.revoked, r)
 	}
+	m.formerKeys = slices.Clone(p.FormerKeys)
 	_, errOfPolicy := m.Policy(nil)
-	if err := cmp.Or(p.checkRoomFor(asked.Name), asked.Shape.check(), errOfPolicy); err != nil {
+	if err := cmp.Or(p.checkRoomFor(asked.Name), asked.Shape.check(), p.checkBaseKey(asked.Shape), errOfPolicy); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "cannot add model %q: %v", asked.Name, err)
 	}
 	return func(p *Policy) { p.Models = append(p.Models, m) }, nil
@@ -180,6 +186,14 @@ func (p *Policy) checkRoomFor(name string) error {
 	return identity.CheckName(name)
 }
 
+// checkBaseKey keeps an operator from taking a model back to a key that an expelled bank holds.
+func (p *Policy) checkBaseKey(s Shape) error {
+	if s.BaseKey != p.BaseKeyIn(^Number(0)) && slices.Contains(p.FormerKeys, s.BaseKey) {
+		return fmt.Errorf("key %s has been replaced, and is never used again", s.BaseKey)
+	}
+	return nil
+}
+
 // decideShape gives the rounds that have not opened yet a new shape, and with it a new key.
 func (p *Policy) decideShape(o *Order) (effect, error) {
 	if p.Shape != nil && reflect.DeepEqual(p.Shape.Shape, *o.Reshape) {
@@ -187,7 +201,7 @@ func (p *Policy) decideShape(o *Order) (effect, error) {
 	}
 	shape, set := &OrderedShape{*o.Reshape, o.from(), o.hash}, p.Settings
 	set.Key = shape.Key()
-	err := shape.check()
+	err := cmp.Or(shape.check(), p.checkBaseKey(shape.Shape))
 	if err == nil {
 		err = p.checkWeights(set, Member{})
 	}
@@ -195,6 +209,9 @@ func (p *Policy) decideShape(o *Order) (effect, error) {
 		return nil, refusal.New(refusal.BadRequest, "cannot give the model that shape: %v", err)
 	}
 	return func(p *Policy) {
+		if p.Shape != nil && p.Shape.BaseKey != shape.BaseKey {
+			p.FormerKeys = append(p.FormerKeys, p.Shape.BaseKey)
+		}
 		p.Shape = shape
 		p.setSettings(set, o.from())
 	}, nil

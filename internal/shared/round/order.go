@@ -39,6 +39,8 @@ type Instruction struct {
 	Keep  NodeName `json:"keep,omitempty"`
 	// Remove forgets a drained node, and revokes its name.
 	Remove NodeName `json:"remove,omitempty"`
+	// Mail announces that the ledger has the authority's letters of an edition.
+	Mail uint64 `json:"mail,omitempty"`
 	// Resume lets a cluster that was restored from a backup open rounds again. It
 	// tells the banks that the rounds since the backup are lost.
 	Resume bool `json:"resume,omitempty"`
@@ -173,6 +175,8 @@ func (o *Order) String() string {
 		return fmt.Sprintf("add model %s, with %s and %s", o.AddModel.Name, o.AddModel.Terms, &o.AddModel.Shape)
 	case o.Reshape != nil:
 		return fmt.Sprintf("give the model %s from round %d", o.Reshape, o.from())
+	case o.Mail != 0:
+		return fmt.Sprintf("publish the authority's letters of edition %d", o.Mail)
 	case o.Drain != "":
 		return fmt.Sprintf("drain %s", o.Drain)
 	case o.Keep != "":

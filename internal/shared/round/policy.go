@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -38,9 +39,12 @@ type Policy struct {
 	Gaps Gaps
 	// FormerKeys have been rotated out, and are never used again.
 	FormerKeys []KeyID
+	// NewestMail is the highest edition of the authority's letters that has been announced.
+	NewestMail uint64
 	// ResumedAt is the first round after the last restore that an operator has confirmed.
 	ResumedAt Number
 
+	lastMail uint64 // the edition that was announced last
 	verifier Verifier
 	links    []link
 	// active counts the members whose cap is not 0.
@@ -55,6 +59,8 @@ type era struct {
 	key     Key
 	terms   Terms
 	lowBits int
+	// base is the key in the banks' kits from which key is derived, if it is.
+	base KeyID
 }
 
 // eraOf returns the key and terms that round n must have.
@@ -65,6 +71,9 @@ func (p *Policy) eraOf(n Number) era {
 	}
 	return p.eras[i]
 }
+
+// BaseKeyIn returns the key in the banks' kits that round n has, or from which its key is derived.
+func (p *Policy) BaseKeyIn(n Number) KeyID { return cmp.Or(p.eraOf(n).base, p.eraOf(n).key.ID) }
 
 // roundTerms are the terms of the next round, whose quorum may be above the least.
 func (p *Policy) roundTerms() Terms {
@@ -150,6 +159,11 @@ func (p *Policy) decide(o *Order, by identity.Identity) (effect, error) {
 		return p.decideNewModel(o)
 	case o.Reshape != nil:
 		return p.decideShape(o)
+	case o.Mail != 0 && o.Mail == p.lastMail:
+		return nil, nil
+	case o.Mail != 0:
+		// One operator may announce any number, and must not be able to hide letters by naming a low one.
+		return func(p *Policy) { p.NewestMail, p.lastMail = max(p.NewestMail, o.Mail), o.Mail }, nil
 	case o.Resume:
 		return func(p *Policy) { p.resume(o.At) }, nil
 	}

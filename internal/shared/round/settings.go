@@ -72,7 +72,11 @@ func (p *Policy) setSettings(set Settings, from Number) {
 		p.FormerKeys = append(p.FormerKeys, p.Settings.Key.ID)
 	}
 	p.Settings = set
-	p.eras = append(p.eras, era{from, set.Key, p.roundTerms(), set.lowBits()})
+	next := era{from: from, key: set.Key, terms: p.roundTerms(), lowBits: set.lowBits()}
+	if p.Shape != nil {
+		next.base = p.Shape.BaseKey
+	}
+	p.eras = append(p.eras, next)
 }
 
 // lowBits is the LowBits of a round that opens under these settings.

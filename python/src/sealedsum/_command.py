@@ -32,6 +32,9 @@ os.register_at_fork(
 
 _warned = set[tuple[str, str]]()
 
+# The key of each encrypted kit, by its lock. Without it, every command would ask the bank's vault again.
+_kit_keys: dict[bytes, str] = {}
+
 
 def flags(**values: object) -> list[str]:
     """Turns max_weight=5 into --max-weight=5, and leaves out None."""
@@ -40,6 +43,18 @@ def flags(**values: object) -> list[str]:
 
 def duration(seconds: float | None) -> str | None:
     return None if seconds is None else f"{seconds:.3f}s"
+
+
+def _environment(args: Sequence[str]) -> dict[str, str] | None:
+    """Unlocks the command's kit, if that is encrypted and this process has not done so yet."""
+    kit = next((arg for arg in args if arg.startswith("--kit=")), None)
+    lock_file = Path(kit.removeprefix("--kit="), "lock.json") if kit else None
+    if not kit or not lock_file or args[0] == "kit" or not os.access(lock_file, os.R_OK):
+        return None
+    lock = lock_file.read_bytes()
+    if lock not in _kit_keys:
+        _kit_keys[lock] = run("kit", "unlock", kit)["kit_key"]
+    return {**os.environ, "SEALEDSUM_KIT_KEY": _kit_keys[lock]}
 
 
 class Command:
@@ -51,6 +66,7 @@ class Command:
         self._stdout, self._stderr, self._log = bytearray(), bytearray(), list[str]()
         self._owner = os.getpid()
         self._buffers: dict[int, bytearray] = {}
+        environment = _environment(args)
         with _starting, ExitStack() as theirs, ExitStack() as ours:
             # Unlike closing a pipe, shutting a socket down ends it even if a forked child has a copy.
             self._stdin, stdin = socket.socketpair()
@@ -69,6 +85,7 @@ class Command:
                 stdout=ends[0],
                 stderr=ends[1],
                 pass_fds=ends[2:],
+                env=environment,
                 start_new_session=own_session,
             )
             self._resources = ours.pop_all()

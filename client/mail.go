@@ -1,0 +1,113 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/inbox"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The federation's authority sends renewed certificates and new keys through the cluster.
+// A bank looks for them before each upload, when a result is under a key that it lacks, and
+// while its certificate is near its end.
+
+// mailbox is what a bank needs to take in the authority's letters.
+type mailbox struct {
+	// kit is as it is for the first model, whichever the bank is about.
+	kit *kit.Kit
+
+	mu       sync.Mutex
+	lastLook time.Time
+}
+
+// collect takes in the bank's letter, if there is a new one, and any keys that another process has.
+func (b *Bank) collect(ctx context.Context) error {
+	failure := inbox.Collect(ctx, b.mailbox.kit, b.cluster)
+	if err := b.readKeys(); err != nil {
+		return err
+	}
+	return failure
+}
+
+// collectUnlessHeld looks for a key that the bank lacks. It fails only if it could not look.
+func (b *Bank) collectUnlessHeld(ctx context.Context, key round.KeyID) error {
+	if b.keys().index(key) >= 0 {
+		return nil
+	}
+	err := b.collect(ctx)
+	if err == nil || b.keys().index(key) >= 0 {
+		return nil
+	}
+	if errors.Is(err, inbox.ErrBadLetter) {
+		return refusal.New(refusal.WrongKey, "key %s could not be picked up: %v", key, err)
+	}
+	return refusal.From(err)
+}
+
+// renewIfDue is for the calls of a bank that may not be uploading.
+func (b *Bank) renewIfDue(ctx context.Context) {
+	m := &b.mailbox
+	m.mu.Lock()
+	isDue := m.kit.Credentials.ExpiryWarning() != "" && time.Since(m.lastLook) > inbox.Interval(m.kit)
+	if isDue {
+		m.lastLook = time.Now()
+	}
+	m.mu.Unlock()
+	if isDue {
+		_ = b.collect(ctx) // The certificate is still good, and Check says why it is not renewed.
+	}
+}
+
+// PrepareFor picks up any new key, and finds out which key a round has. Submit does that by itself.
+// Call it before [Bank.NormLimit] if that must be right in the first round after a new key.
+func (b *Bank) PrepareFor(ctx context.Context, number uint64) error {
+	_, err := call(ctx, b, func(ctx context.Context) (any, error) { return nil, b.settleKey(ctx, round.Number(number)) })
+	return err
+}
+
+// settleKey decides under which of its keys the bank encrypts for round n.
+//
+// The authority does not know in which round its key will come into use, and so the cluster has to
+// say. One node must not be able to hold a bank to a key that an expelled bank has, by keeping the
+// letter back or by naming the old key. So a bank uploads only once two nodes have named the same
+// key, and having used a key it never goes back.
+func (b *Bank) settleKey(ctx context.Context, n round.Number) error {
+	id, badLetter, err := inbox.CollectFor(ctx, b.mailbox.kit, b.cluster, n)
+	if err = cmp.Or(err, b.readKeys()); err != nil {
+		return err
+	}
+	keys := b.keys()
+	switch i := keys.index(id); {
+	case i < 0:
+		return b.refuseWithoutKey(ctx, n, refusal.New(refusal.WrongKey, "round %d uses key %s, which this bank lacks (%v); "+
+			"tell the operator", n, id, cmp.Or[any](badLetter, "the cluster has no letter with it for this bank")))
+	case i <= keys.index(keys.forUpload(n).ID()):
+		return nil
+	case keys[i].objection != nil:
+		return refusal.New(refusal.Terms, "round %d is under a new key, and %v; if the banks have agreed to that, "+
+			"run 'sealedsum key accept --kit KIT %s', and otherwise tell them", n, keys[i].objection, id)
+	}
+	b.useKeyFrom(id, n)
+	return nil
+}
+
+// settleKeyFor is settleKey, but does not keep a caller waiting through an outage to hear that its values are bad.
+func (b *Bank) settleKeyFor(ctx context.Context, n round.Number, values plaintext) error {
+	key, err := b.keyFor(n, b.keys().forUpload(n))
+	if err != nil || b.checkValues(n, key, values) == nil {
+		return b.settleKey(ctx, n)
+	}
+	// They may be right for a key that has yet to be picked up.
+	briefly, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if b.settleKey(briefly, n) != nil {
+		return b.checkValues(n, key, values)
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/bank/inbox"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func newPublishCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "publish --kit KIT FILE", Args: cobra.ExactArgs(1),
+		Short: "Have the cluster deliver the authority's renewed certificates, or its new key",
+		Long: "Have the cluster deliver what 'sealedsum cert renew' or 'sealedsum key rotate' wrote. Everybody\n" +
+			"picks up their own letter, with no restart. Those who have been revoked are left out.\n\n" +
+			"A new key is used from the next round on, in every model. If this is interrupted, run it again.",
+		Example: "  sealedsum publish --kit olga renewal.mail",
+	}
+	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+		bundle, err := readBundle(args[0])
+		if err != nil {
+			return err
+		}
+		cover, err := bundle.OpenAll(c.Credentials(), c.Genesis)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		result, err := publish(ctx, c, bundle, cover)
+		if err != nil {
+			return err
+		}
+		if own, err := kit.Open(cmd.Flag("kit").Value.String()); err == nil {
+			if err := inbox.Receive(own, bundle); err != nil && !errors.Is(err, kit.ErrOldLetter) {
+				cmd.PrintErrln("Warning: your own kit has not taken in this file:", err)
+			}
+		}
+		if len(result.Missing) > 0 {
+			cmd.PrintErrf("Warning: the authority has no letter for %s, on the roster.\n", strings.Join(result.Missing, ", "))
+		}
+		return printResult(cmd, result, result.write)
+	})
+}
+
+type publication struct {
+	Letters int `json:"letters"`
+	// LeftOut have been revoked, and Missing are active banks that the authority does not know.
+	LeftOut []string `json:"left_out"`
+	Missing []string `json:"missing"`
+	// NextRound is the first under a new key, if there is one.
+	Key       *round.KeyID `json:"key,omitempty"`
+	NextRound round.Number `json:"next_round,omitempty"`
+}
+
+func (p *publication) write(w io.Writer) {
+	fmt.Fprintf(w, "Published %d letters. 'sealedsum bank list' shows whose certificates are still waiting.\n", p.Letters)
+	if len(p.LeftOut) > 0 {
+		fmt.Fprintf(w, "Left out, because they are revoked: %s.\n", strings.Join(p.LeftOut, ", "))
+	}
+	if p.Key != nil {
+		fmt.Fprintf(w, "Key %s is in use from round %d.\n", p.Key, p.NextRound)
+	}
+}
+
+func publish(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, cover *mail.Cover) (*publication, error) {
+	orders, err := c.Orders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_, revoked, err := round.ReadLog(c.Credentials(), c.Genesis, orders)
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := c.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result, kept := &publication{LeftOut: []string{}, Missing: []string{}}, &mail.Bundle{Plans: bundle.Plans}
+	var revokedBanks []string
+	known := map[string]bool{}
+	for i, to := range cover.To {
+		known[to.Name] = true
+		if !revoked.Has(round.Revocation{Role: string(to.Role), Name: to.Name}) && !revoked.Has(round.Revocation{Serial: to.Serial}) {
+			kept.Letters = append(kept.Letters, bundle.Letters[i])
+			continue
+		}
+		result.LeftOut = append(result.LeftOut, to.Name)
+		if to.Role == identity.Bank {
+			revokedBanks = append(revokedBanks, to.Name)
+		}
+	}
+	for _, m := range ledger.Members {
+		if m.Cap > 0 && !known[string(m.Bank)] {
+			result.Missing = append(result.Missing, string(m.Bank))
+		}
+	}
+	// Leaving their letters out would not do, since the file is no secret and they may have seen it.
+	if cover.NewKey != nil && revokedBanks != nil {
+		return nil, refusal.New(refusal.BadRequest, "this key was sealed to a bank that has been revoked; have the authority "+
+			"make another, with 'sealedsum key rotate --without %s'", strings.Join(revokedBanks, ","))
+	}
+	if cover.NewKey != nil && ledger.Shape == nil {
+		if err := cover.NewKey.Residue.CheckRoster(rosterOf(ledger), ledger.Settings.Quorum); err != nil {
+			return nil, refusal.New(refusal.BadRequest, "nothing was published, because %v", err)
+		}
+	}
+	// The letters come first, so that they are there for whoever finds a round under the new key.
+	result.Letters = len(kept.Letters)
+	if err := c.PostMail(ctx, kept, cover.Edition); err != nil || cover.NewKey == nil {
+		return result, err
+	}
+	outcome, err := rotateModels(ctx, c, *cover.NewKey)
+	if err != nil {
+		return nil, err
+	}
+	result.Key, result.NextRound = &cover.NewKey.ID, outcome.NextRound
+	return result, nil
+}

@@ -1,0 +1,262 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+// year is how long a certificate lasts in TestTwoYearsOfAFederation.
+const year = time.Minute
+
+// consortium is the people of a federation, who type commands, and its banks' training loops.
+type consortium struct {
+	*testing.T
+	ctx      context.Context
+	dir, bin string
+	roster   string // banks.csv
+
+	mu    sync.Mutex
+	typed map[string]int      // by who typed them
+	inIt  map[uint64][]string // the banks of each round
+	loops sync.WaitGroup
+}
+
+// run runs a command as a person would, and returns the fields of what it printed.
+func (c *consortium) run(who string, args ...string) map[string]any {
+	c.typed[who]++
+	return c.look(args...)
+}
+
+// look runs a command that only the test needs.
+func (c *consortium) look(args ...string) (fields map[string]any) {
+	c.Helper()
+	cmd := exec.CommandContext(c.ctx, filepath.Join(c.bin, "sealedsum"), append(args, "--json")...)
+	cmd.Dir = c.dir
+	output, err := cmd.Output()
+	if err != nil || json.Unmarshal(output, &fields) != nil {
+		c.Fatalf("%v: %v: %s", args, err, output)
+	}
+	return fields
+}
+
+func (c *consortium) write(name, text string) {
+	must.Do(os.WriteFile(filepath.Join(c.dir, name), []byte(text), 0o644))
+}
+
+// request has a member make its request, and returns the fingerprint that it reads out.
+func (c *consortium) request(who, kit string) any {
+	name := filepath.Base(kit)
+	return c.run(who, "join", "request", "--kit", kit, name, "--out", "requests/"+name+".request")["fingerprint"]
+}
+
+func (c *consortium) apply(bank string) {
+	c.roster += fmt.Sprintf("%s,100,%s\n", bank, c.request(bank, "banks/"+bank))
+	c.write("banks.csv", c.roster)
+}
+
+func (c *consortium) accept(who, kit string, dealt map[string]any) {
+	answer := dealer.AnswerFile("dealt", filepath.Base(kit))
+	c.run(who, "join", "accept", "--kit", kit, "--fingerprint", dealt["authority_fingerprint"].(string), answer)
+}
+
+// train is a bank's loop, which is never restarted. In each round all banks send the same values.
+func (c *consortium) train(ctx context.Context, name string) error {
+	bank, err := client.Open(filepath.Join(c.dir, "banks", name), client.Options{Patience: clustertest.Patience})
+	if err != nil {
+		return err
+	}
+	defer bank.Close()
+	for {
+		n, err := bank.OpenRound(ctx)
+		if err != nil {
+			return err
+		}
+		value := float32(n) / 1024
+		_, err = bank.Submit(ctx, n, 50, slices.Repeat([]float32{value}, bank.Parameters()))
+		if errors.Is(err, client.ErrForbidden) && name == "latecomer" {
+			time.Sleep(time.Second) // It is enrolled from the next round on.
+			continue
+		} else if err != nil {
+			return fmt.Errorf("submitting to round %d: %w", n, err)
+		}
+		average, err := bank.Fetch(ctx, n, clustertest.Patience)
+		if err != nil {
+			return fmt.Errorf("fetching round %d: %w", n, err)
+		}
+		if math.Abs(float64(average.Values[0]-value)) > 1e-5 {
+			return fmt.Errorf("round %d has %v, want %v", n, average.Values[0], value)
+		}
+		c.mu.Lock()
+		c.inIt[n] = append(c.inIt[n], name)
+		c.mu.Unlock()
+	}
+}
+
+func (c *consortium) start(ctx context.Context, bank string) {
+	c.loops.Go(func() {
+		err := c.train(ctx, bank)
+		if ctx.Err() == nil && !(bank == "bank-20" && errors.Is(err, client.ErrForbidden)) {
+			c.Errorf("the loop of %s stopped: %v", bank, err)
+		}
+	})
+}
+
+// pass waits until a moment has passed, and then for two more rounds. It returns the later of them.
+func (c *consortium) pass(moment time.Time) uint64 {
+	time.Sleep(time.Until(moment))
+	latest := func() uint64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return slices.Max(append(slices.Collect(maps.Keys(c.inIt)), 0))
+	}
+	target := latest() + 2
+	for ; latest() < target; time.Sleep(100 * time.Millisecond) {
+		if c.Failed() || c.ctx.Err() != nil {
+			c.Fatalf("round %d never published", target)
+		}
+	}
+	return target
+}
+
+// found has 20 banks, three nodes and an operator join, and starts the nodes.
+func (c *consortium) found() {
+	must.Do(os.Mkdir(filepath.Join(c.dir, "requests"), 0o755))
+	file := fmt.Sprintf(`[federation]
+name = "years"
+profile = "compact"
+parameters = 1000
+bound = 8.0
+total_weight = 3000
+quorum = 15
+deadline = "1h"
+banks = "banks.csv"
+requests = "requests"
+certificate_lifetime = %q
+[[operator]]
+name = "olga"
+fingerprint = %q
+`, year, c.request("operator", "olga"))
+	for i := range 3 {
+		name := devcluster.NodeName(i)
+		file += fmt.Sprintf("[[node]]\nname = %q\nhost = '127.0.0.1'\nbind = '127.0.0.1'\nport = %d\nfingerprint = %q\n",
+			name, must.Get(devcluster.ReservePorts(c.dir)), c.request(name, "nodes/"+name))
+	}
+	c.write("cluster.toml", file)
+	for i := range 20 {
+		c.apply(fmt.Sprint("bank-", i+1))
+	}
+	dealt := c.run("authority", "deal", "cluster.toml", "--out", "dealt")
+	if len(dealt["dirs"].([]any)) > 0 || len(dealt["unconfirmed"].(map[string]any)) > 0 {
+		c.Fatalf("the dealer made private keys, or took a request on trust: %v", dealt)
+	}
+	c.accept("operator", "olga", dealt)
+	for i := range 20 {
+		c.accept(fmt.Sprint("bank-", i+1), fmt.Sprint("banks/bank-", i+1), dealt)
+	}
+	for i := range 3 {
+		name := devcluster.NodeName(i)
+		c.accept(name, "nodes/"+name, dealt)
+		c.typed[name] += 2 // init, and run
+		must.Do(exec.Command(filepath.Join(c.bin, "sealedsumd"), "init", "--kit", dealer.NodeDir(c.dir, name)).Run())
+	}
+	cluster := must.Get(devcluster.Open(c.dir, devcluster.Options{Binary: filepath.Join(c.bin, "sealedsumd")}))
+	c.Cleanup(func() { clustertest.Finish(c.T, cluster) })
+	must.Do(cluster.Start(c.ctx))
+}
+
+func (c *consortium) renew(until time.Time) {
+	lifetime := time.Until(until).String()
+	c.run("authority", "cert", "renew", "--authority", "dealt/authority", "--lifetime", lifetime, "--out", "renewal.mail")
+	c.run("operator", "publish", "--kit", "olga", "renewal.mail")
+}
+
+// A round closes only when all its banks are in, so one bank that missed one would stop the test.
+func TestTwoYearsOfAFederation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: outlives two sets of certificates")
+	}
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*year+2*clustertest.Patience)
+	defer cancel()
+	c := &consortium{
+		T: t, ctx: ctx, dir: t.TempDir(), bin: clustertest.Binaries(t), roster: "name,cap,fingerprint\n",
+		typed: map[string]int{}, inIt: map[uint64][]string{},
+	}
+	c.found()
+	founded := time.Now()
+	// This only keeps the test from using a whole machine for hundreds of rounds.
+	c.look("settings", "--kit", "olga", "--cadence", "2s")
+	training, stop := context.WithCancel(ctx)
+	defer c.loops.Wait()
+	defer stop()
+	for i := range 20 {
+		c.start(training, fmt.Sprint("bank-", i+1))
+	}
+
+	// The first year: a bank joins late, and everybody's certificate is renewed.
+	c.apply("latecomer")
+	c.accept("latecomer", "banks/latecomer", c.run("authority", "deal", "cluster.toml", "--out", "dealt", "--add", "latecomer"))
+	joined := uint64(c.run("operator", "bank", "enrol", "--kit", "olga", "--cap", "100", "latecomer")["next_round"].(float64))
+	c.start(training, "latecomer")
+	c.renew(founded.Add(2 * year))
+	c.pass(founded.Add(year + 5*time.Second))
+
+	// The second year: a bank is expelled, the others get a new key, and all but it are renewed again.
+	c.run("operator", "revoke", "--kit", "olga", "--bank", "bank-20")
+	expelled := c.pass(time.Time{})
+	c.run("authority", "key", "rotate", "--authority", "dealt/authority", "--without", "bank-20", "--out", "key.mail")
+	rotation := c.run("operator", "publish", "--kit", "olga", "key.mail")
+	c.renew(founded.Add(10 * year))
+	last := c.pass(founded.Add(2*year + 5*time.Second))
+	c.pass(time.Time{})
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for n := uint64(1); n <= last; n++ {
+		want := 19
+		if n >= joined {
+			want++
+		}
+		in := slices.DeleteFunc(slices.Clone(c.inIt[n]), func(bank string) bool { return bank == "bank-20" })
+		if len(in) != want || n > expelled && len(c.inIt[n]) != want {
+			t.Errorf("round %d has %v", n, c.inIt[n])
+		}
+	}
+	for bank, isCurrent := range map[string]bool{"bank-1": true, "latecomer": true, "bank-20": false} {
+		if has := c.look("key", "show", "--kit", "banks/"+bank)["id"] == rotation["key"]; has != isCurrent {
+			t.Errorf("%s has the new key: %v", bank, has)
+		}
+	}
+	for _, listed := range c.look("bank", "list", "--kit", "olga")["banks"].([]any) {
+		bank := listed.(map[string]any)
+		expires := must.Get(time.Parse(time.RFC3339, bank["expires"].(string)))
+		if expires.After(founded.Add(9*year)) != (bank["state"] == "active") || bank["renewed_to"] != nil {
+			t.Errorf("the operator sees %v", bank)
+		}
+	}
+	total := 0
+	for who, count := range c.typed {
+		want := map[string]int{"authority": 5, "operator": 7, "node-1": 4, "node-2": 4, "node-3": 4}[who]
+		if total += count; count != max(want, 2) {
+			t.Errorf("%s typed %d commands, want %d", who, count, max(want, 2))
+		}
+	}
+	t.Logf("%d rounds, under a new key from round %v; people typed %d commands", last, rotation["next_round"], total)
+}

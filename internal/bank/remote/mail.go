@@ -1,0 +1,137 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// askAnotherAfter keeps a node that has stopped from holding up every upload for long.
+	askAnotherAfter = 500 * time.Millisecond
+	// mailTimeout and mailNodes bound one attempt to hear from two nodes.
+	mailTimeout = 5 * time.Second
+	mailNodes   = 8
+)
+
+// ReadMail asks two nodes for the kit's letter, since one could keep it back. It gives receive any
+// letter that is newer than an edition. It makes one attempt, which takes a few seconds at most.
+func (c *Cluster) ReadMail(ctx context.Context, after uint64, receive func(*mail.Bundle)) error {
+	_, err := c.agreeOnMail(ctx, after, 0, receive)
+	return err
+}
+
+// BaseKeyOf returns the key in the banks' kits that round n has, on the word of two nodes. It
+// reads the mail on the way, and keeps trying for as long as the other methods do.
+func (c *Cluster) BaseKeyOf(ctx context.Context, n round.Number, after uint64, receive func(*mail.Bundle)) (round.KeyID, error) {
+	for retry := c.backoff(); ; {
+		key, err := c.agreeOnMail(ctx, after, n, receive)
+		if err == nil || !refusal.From(err).Retry {
+			return key, err
+		}
+		if _, refused := errors.AsType[*refusal.Error](err); refused {
+			retry.refused = err
+		}
+		if err := retry.wait(ctx, err); err != nil {
+			return key, err
+		}
+	}
+}
+
+// agreeOnMail asks nodes, two at a time, until two name the same key for round n.
+func (c *Cluster) agreeOnMail(ctx context.Context, after uint64, n round.Number, receive func(*mail.Bundle)) (round.KeyID, error) {
+	ctx, cancel := context.WithTimeout(ctx, mailTimeout)
+	defer cancel()
+	type answer struct {
+		from round.NodeName
+		mail *api.Mail
+		err  error
+	}
+	names := slices.Collect(c.nodes.healthyFirst(c.nodes.names()))
+	names = names[:min(len(names), mailNodes)]
+	answers, awaited := make(chan answer, mailNodes), map[round.NodeName]bool{}
+	askAnother := func() {
+		if len(names) == 0 {
+			return
+		}
+		name, conn := names[0], c.nodes.conn(names[0])
+		names, awaited[name] = names[1:], true
+		go func() {
+			m, err := conn.(*api.Conn).Mail(ctx, after, n)
+			// The next attempt begins with other nodes. A call that is no longer needed says nothing of its node.
+			_, refused := errors.AsType[*refusal.Error](err)
+			if err != nil && refusal.From(err).Retry && !errors.Is(ctx.Err(), context.Canceled) {
+				c.nodes.failed(name, conn, refused)
+			}
+			answers <- answer{name, m, err}
+		}()
+	}
+	askAnother()
+	askAnother()
+	late := time.NewTicker(askAnotherAfter)
+	defer late.Stop()
+	var failure error
+	var answered round.NodeName
+	for votes := map[round.KeyID]int{}; len(awaited) > 0; {
+		select {
+		case <-late.C:
+			askAnother()
+		case a := <-answers:
+			delete(awaited, a.from)
+			if a.err != nil {
+				c.learnOthersFrom(a.err)
+				// A refusal says more than a failure to reach some node that is gone.
+				if _, refused := errors.AsType[*refusal.Error](a.err); refused || failure == nil {
+					failure = a.err
+				}
+				askAnother()
+				continue
+			}
+			if bundle := a.mail.Bundle; bundle != nil && len(bundle.Letters) > 0 {
+				receive(bundle)
+			}
+			if votes[a.mail.Key]++; votes[a.mail.Key] == round.AcksNeeded {
+				return a.mail.Key, nil
+			}
+			if answered = a.from; len(votes) > 1 {
+				askAnother()
+			}
+		}
+	}
+	if answered == "" {
+		return round.KeyID{}, cmp.Or[error](failure, refusal.New(refusal.BadRequest,
+			"the kit lists no node with an https address; get a new one from the operator"))
+	}
+	// The kit may name only one node that still runs. Its status names the others, for the next attempt.
+	if status, err := c.Conn(answered).Status(ctx); err == nil {
+		for _, node := range status.Nodes {
+			c.nodes.addFallbacks([]api.Address{node.Address})
+		}
+	}
+	return round.KeyID{}, refusal.New(refusal.Unavailable, "no second node confirms what %s says of the round's key (%v)",
+		answered, cmp.Or[any](failure, "no other agrees"))
+}
+
+// PostMail stores letters in the cluster, on the word of two nodes, and then announces their edition.
+func (c *Cluster) PostMail(ctx context.Context, bundle *mail.Bundle, edition uint64) error {
+	for letters := range slices.Chunk(bundle.Letters, api.LettersPerPage) {
+		page := &mail.Bundle{Letters: letters, Plans: bundle.Plans}
+		if err := c.onTwoNodes(ctx, func(conn *api.Conn) error { return conn.PostMail(ctx, page) }); err != nil {
+			return err
+		}
+	}
+	_, err := c.Order(ctx, round.Instruction{Mail: edition})
+	return err
+}
+
+// Certificates returns what the cluster knows of when the members' certificates expire.
+func (c *Cluster) Certificates(ctx context.Context) ([]api.Certificate, error) {
+	return ask(ctx, c.Any, func(conn *api.Conn) ([]api.Certificate, error) { return conn.Certificates(ctx) })
+}

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"strconv"
+
+	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// mail is called by every bank in every round, so it reads a letter only if an operator has announced a newer edition.
+func (s *Server) mail(c *call) error {
+	// An old view could miss a new key, and the bank would encrypt under one that an expelled bank holds.
+	state, err := s.Node.View.Fresh(c.Context())
+	first := state
+	if err == nil && s.Node.View.First != nil {
+		first, err = s.Node.View.First.Fresh(c.Context())
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.checkRevoked(first); err != nil {
+		return err
+	}
+	s.Postbox.Saw(c.caller, c.TLS.PeerCertificates[0].NotAfter)
+	after, _ := strconv.ParseUint(c.URL.Query().Get("after"), 10, 64)
+	n, _ := strconv.ParseUint(c.URL.Query().Get("round"), 10, 64)
+	answer := api.Mail{Key: state.BaseKeyIn(round.Number(n))}
+	if first.NewestMail > after {
+		const letterBytes = 64 << 10 // an estimate, with the plan of a key that has holders
+		if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: letterBytes}); err != nil {
+			return err
+		}
+		answer.Bundle, err = s.Postbox.Get(c.Context(), c.caller, after)
+	}
+	return c.sendJSON(answer, err)
+}
+
+func (s *Server) postMail(c *call) error {
+	page := new(mail.Bundle)
+	if err := c.readJSON(page); err != nil {
+		return err
+	}
+	return c.sendJSON(struct{}{}, s.Postbox.Put(c.Context(), page))
+}
+
+func (s *Server) certificates(c *call) error {
+	if err := s.hold(c, admission.Request{Use: admission.Message, Bytes: maxJSONBytes}); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Postbox.Certificates(c.Context()))
+}

@@ -1,0 +1,217 @@
+// Package postbox keeps the authority's newest letter for each member in the ledger, and
+// remembers when each member's certificate expires. A node can neither read a letter's
+// secrets nor forge one. Its records are:
+//
+//	letter/ROLE/NAME/           a signed letter
+//	plan/HASH/                  the public part of a key, which many letters name
+//	expiry/ROLE/NAME/issued     the end of the certificate in that letter
+//	expiry/ROLE/NAME/seen-TIME  the end of a certificate with which the member has called
+package postbox
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// recordsPerTxn is below etcd's limit of 128.
+const recordsPerTxn = 100
+
+// Box is one node's access to the letters.
+type Box struct {
+	ledger     *ledger.Ledger
+	authority  mail.Verifier
+	federation round.Hash
+
+	mu            sync.Mutex
+	seen, unsaved map[string]time.Time // by the name of the record
+	wake          chan struct{}
+}
+
+// New returns the box in the first model's ledger.
+func New(l *ledger.Ledger, authority mail.Verifier, federation round.Hash) *Box {
+	return &Box{
+		ledger: l, authority: authority, federation: federation,
+		seen: map[string]time.Time{}, unsaved: map[string]time.Time{}, wake: make(chan struct{}, 1),
+	}
+}
+
+func recordOf(kind string, id identity.Identity) string {
+	return fmt.Sprintf("%s/%s/%s/", kind, id.Role, id.Name)
+}
+
+func planRecord(hash round.Hash) string { return fmt.Sprintf("plan/%s/", hash) }
+
+// stored returns a member's letter, or nil, and the revision of its record. Any node can
+// write to the ledger, so a record that is not the authority's letter to that member is no letter.
+func (b *Box) stored(ctx context.Context, to identity.Identity) (mail.Signed, *mail.Letter, int64, error) {
+	var signed mail.Signed
+	entries, err := b.ledger.ReadMail(ctx, recordOf("letter", to))
+	if err != nil || len(entries) == 0 || entries[0].Key != recordOf("letter", to) {
+		return signed, nil, 0, err
+	}
+	_ = json.Unmarshal(entries[0].Value, &signed) // Open refuses what could not be read.
+	letter, err := signed.Open(b.authority, b.federation)
+	if err != nil || letter.To().Role != to.Role || letter.To().Name != to.Name {
+		letter = nil
+	}
+	return signed, letter, entries[0].Revision, nil
+}
+
+// Put stores a page of letters, all or none. It refuses to replace a letter by an older one.
+func (b *Box) Put(ctx context.Context, page *mail.Bundle) error {
+	if len(page.Letters) > api.LettersPerPage {
+		return refusal.New(refusal.BadRequest, "send at most %d letters at once", api.LettersPerPage)
+	}
+	var guards []ledger.Guard
+	records := map[string][]byte{}
+	for _, signed := range page.Letters {
+		letter, plans, err := b.check(page, signed)
+		if err != nil {
+			return refusal.New(refusal.BadRequest, "%v", err)
+		}
+		name := recordOf("letter", letter.To())
+		_, present, revision, err := b.stored(ctx, letter.To())
+		if err != nil {
+			return err
+		}
+		if present != nil && present.Edition > letter.Edition || records[name] != nil {
+			return refusal.New(refusal.BadRequest, "the cluster has a newer letter for %s; publish the authority's newest file",
+				letter.To())
+		}
+		guards = append(guards, ledger.Guard{Key: name, Revision: revision})
+		records[name], _ = json.Marshal(signed) // plain fields, which always encode
+		records[recordOf("expiry", letter.To())+"issued"] = encodeTime(letter.Cert().NotAfter)
+		for hash, plan := range plans {
+			records[planRecord(hash)] = plan
+		}
+	}
+	return b.ledger.WriteMail(ctx, guards, opsOf(records))
+}
+
+func (b *Box) check(page *mail.Bundle, signed mail.Signed) (*mail.Letter, map[round.Hash][]byte, error) {
+	letter, err := signed.Open(b.authority, b.federation)
+	if err != nil {
+		return nil, nil, err
+	}
+	if letter.Files != nil {
+		return nil, nil, fmt.Errorf("the answer to the request of %s must be sent to it, not published", letter.To())
+	}
+	plans, err := page.PlansOf(letter)
+	return letter, plans, err
+}
+
+func opsOf(records map[string][]byte) (ops []ledger.Op) {
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		ops = append(ops, ledger.Op{Key: name, Value: records[name]})
+	}
+	return ops
+}
+
+func encodeTime(t time.Time) []byte { return t.UTC().AppendFormat(nil, time.RFC3339) }
+
+// Get returns a member's letter if it is newer than an edition, and otherwise nil.
+func (b *Box) Get(ctx context.Context, to identity.Identity, after uint64) (*mail.Bundle, error) {
+	signed, letter, _, err := b.stored(ctx, to)
+	if err != nil || letter == nil || letter.Edition <= after {
+		return nil, err
+	}
+	bundle := &mail.Bundle{Letters: []mail.Signed{signed}, Plans: map[round.Hash][]byte{}}
+	for _, key := range letter.Keys {
+		if bundle.Plans[key.Plan] != nil {
+			continue
+		}
+		entries, err := b.ledger.ReadMail(ctx, planRecord(key.Plan))
+		if err != nil {
+			return nil, err
+		}
+		if len(entries) > 0 {
+			bundle.Plans[key.Plan] = entries[0].Value
+		}
+	}
+	return bundle, nil
+}
+
+// Saw notes the end of the certificate with which a member called. Run saves it.
+func (b *Box) Saw(member identity.Identity, expires time.Time) {
+	name := fmt.Sprint(recordOf("expiry", member), "seen-", expires.Unix())
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.seen[name].IsZero() {
+		b.seen[name], b.unsaved[name] = expires, expires
+		select {
+		case b.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Run saves what Saw has noted, in batches, until ctx ends. What a crash loses is noted again at the member's next call.
+func (b *Box) Run(ctx context.Context) {
+	for {
+		select {
+		case <-b.wake:
+		case <-ctx.Done():
+			return
+		}
+		// The pause gathers a batch, and keeps thousands of banks from delaying their own receipts.
+		for clock.Sleep(ctx, time.Second) && b.saveSome(ctx) {
+		}
+	}
+}
+
+// saveSome reports whether more is left to save.
+func (b *Box) saveSome(ctx context.Context) bool {
+	records := map[string][]byte{}
+	b.mu.Lock()
+	for name, expires := range b.unsaved {
+		if len(records) < recordsPerTxn {
+			records[name] = encodeTime(expires)
+		}
+	}
+	b.mu.Unlock()
+	if len(records) > 0 && b.ledger.WriteMail(ctx, nil, opsOf(records)) != nil {
+		return true
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for name := range records {
+		delete(b.unsaved, name)
+	}
+	return len(b.unsaved) > 0
+}
+
+// Certificates returns what is known of each member's certificate, sorted by role and name.
+func (b *Box) Certificates(ctx context.Context) ([]api.Certificate, error) {
+	entries, err := b.ledger.ReadMail(ctx, "expiry/")
+	list := []api.Certificate{}
+	for _, e := range entries {
+		parts := strings.Split(e.Key, "/")
+		expires, err := time.Parse(time.RFC3339, string(e.Value))
+		if err != nil || len(parts) != 4 {
+			continue
+		}
+		if n := len(list); n == 0 || list[n-1].Role != parts[1] || list[n-1].Name != parts[2] {
+			list = append(list, api.Certificate{Role: parts[1], Name: parts[2]})
+		}
+		if c := &list[len(list)-1]; parts[3] == "issued" {
+			c.Issued = expires
+		} else if expires.After(c.Seen) {
+			c.Seen = expires
+		}
+	}
+	return list, err
+}

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// LettersPerPage keeps the letters of one call within one transaction of the ledger.
+const LettersPerPage = 50
+
+// Mail is what a node has for its caller.
+type Mail struct {
+	// Bundle has the caller's letter, unless the caller has that edition already.
+	Bundle *mail.Bundle `json:"bundle,omitempty"`
+	// Key is the key in the banks' kits that the round asked about has, or from which its key is derived.
+	Key round.KeyID `json:"key"`
+}
+
+// Certificate says when a member's certificate expires.
+type Certificate struct {
+	Role string `json:"role"`
+	Name string `json:"name"`
+	// Seen is the end of the longest-lasting certificate with which the member has asked for its mail.
+	Seen time.Time `json:"seen,omitzero"`
+	// Issued is the end of the certificate in the newest letter that was published for it.
+	Issued time.Time `json:"issued,omitzero"`
+}
+
+// Mail asks for the caller's letter if that is newer than an edition, and for the key of round n.
+func (c *Conn) Mail(ctx context.Context, after uint64, n round.Number) (*Mail, error) {
+	return callFor[Mail](ctx, c, http.MethodGet, fmt.Sprintf("/v1/mail?after=%d&round=%d", after, n), nil)
+}
+
+// PostMail has the node store a page of letters in the ledger.
+func (c *Conn) PostMail(ctx context.Context, page *mail.Bundle) error {
+	return c.Call(ctx, http.MethodPost, "/v1/mail", page, nil)
+}
+
+// Certificates asks when the members' certificates expire.
+func (c *Conn) Certificates(ctx context.Context) ([]Certificate, error) {
+	list, err := getLarge[[]Certificate](ctx, c, "/v1/certificates")
+	return *list, err
+}

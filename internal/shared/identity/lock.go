@@ -1,0 +1,235 @@
+package identity
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+
+	"filippo.io/age"
+	"filippo.io/age/armor"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+)
+
+// An encrypted kit keeps each secret as an age file under one key, the kit key. That key
+// is in lock.json, encrypted under the passphrase. So a process pays for the passphrase's
+// slow hash only once, and a secret that arrives later never lies on the disk in the clear.
+
+const (
+	// LockFile is in a kit whose secrets are encrypted.
+	LockFile = "lock.json"
+	// PassphraseVariable and KitKeyVariable are the environment variables that can unlock a kit.
+	PassphraseVariable = "SEALEDSUM_PASSPHRASE"
+	KitKeyVariable     = "SEALEDSUM_KIT_KEY"
+)
+
+type lock struct {
+	Recipient string `json:"recipient"`
+	// KitKey is the recipient's private key, as an age file under the passphrase.
+	KitKey string `json:"kit_key"`
+	// Command prints the passphrase.
+	Command string `json:"command,omitempty"`
+}
+
+// AskPassphrase is set by a program that has a person to ask. It is the last resort.
+var AskPassphrase func(dir string) (string, error)
+
+// unlocked has the key of each kit that this process has unlocked, by its recipient.
+var unlocked = struct {
+	sync.Mutex
+	keys map[string]*age.X25519Identity
+}{keys: map[string]*age.X25519Identity{}}
+
+// readLock returns nil if the kit in dir is not encrypted.
+func readLock(dir string) (*lock, error) {
+	path := filepath.Join(dir, LockFile)
+	text, err := ReadProtected(path) // whoever could write it could have any command run
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	l := new(lock)
+	if err := json.Unmarshal(text, l); err != nil {
+		return nil, fmt.Errorf("%s is damaged (%v): restore it from a backup", path, err)
+	}
+	return l, nil
+}
+
+// IsLocked reports whether the kit in dir keeps its secrets encrypted.
+func IsLocked(dir string) bool {
+	l, _ := readLock(dir)
+	return l != nil
+}
+
+// NewLock has every secret that is written to the kit in dir from now on encrypted under a
+// passphrase. command, unless it is "", is a shell command that prints that passphrase.
+func NewLock(dir, passphrase, command string) error {
+	under, err := age.NewScryptRecipient(passphrase)
+	if err != nil {
+		return err
+	}
+	key, err := age.GenerateX25519Identity()
+	if err != nil {
+		return err
+	}
+	wrapped, err := encrypt([]byte(key.String()), under)
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(lock{key.Recipient().String(), string(wrapped), command}, "", "  ")
+	if err != nil {
+		return err
+	}
+	// Replacing a lock would lose every secret under it.
+	return durable.Create(filepath.Join(dir, LockFile), text, 0o600)
+}
+
+// KitKey unlocks the kit in dir, and returns what [KitKeyVariable] must hold to skip that.
+func KitKey(dir string) (string, error) {
+	key, err := unlock(dir)
+	if err != nil {
+		return "", err
+	}
+	return key.String(), nil
+}
+
+func unlock(dir string) (*age.X25519Identity, error) {
+	l, err := readLock(dir)
+	if err != nil {
+		return nil, err
+	} else if l == nil {
+		return nil, fmt.Errorf("%s has no %s: if its secrets are encrypted, restore that from a backup", dir, LockFile)
+	}
+	unlocked.Lock()
+	defer unlocked.Unlock()
+	if unlocked.keys[l.Recipient] != nil {
+		return unlocked.keys[l.Recipient], nil
+	}
+	key, err := age.ParseX25519Identity(os.Getenv(KitKeyVariable))
+	if err != nil || key.Recipient().String() != l.Recipient {
+		key, err = l.open(dir)
+	}
+	if err == nil {
+		unlocked.keys[l.Recipient] = key
+	}
+	return key, err
+}
+
+func (l *lock) open(dir string) (*age.X25519Identity, error) {
+	passphrase, err := Passphrase(dir, l.Command)
+	if err != nil {
+		return nil, err
+	}
+	under, err := age.NewScryptIdentity(passphrase)
+	if err != nil {
+		return nil, err
+	}
+	key, err := decrypt([]byte(l.KitKey), under)
+	if err != nil {
+		return nil, fmt.Errorf("that is not the passphrase of %s, or its %s is damaged", dir, LockFile)
+	}
+	return age.ParseX25519Identity(string(key))
+}
+
+// Passphrase gets the passphrase of the kit in dir from the environment, or else from a
+// command if one is given, or else from a person.
+func Passphrase(dir, command string) (string, error) {
+	switch {
+	case os.Getenv(PassphraseVariable) != "":
+		return os.Getenv(PassphraseVariable), nil
+	case command != "":
+		return RunPassphraseCommand(command)
+	case AskPassphrase != nil:
+		return AskPassphrase(dir)
+	}
+	return "", fmt.Errorf("the secrets of %s need a passphrase: set %s, or run this in a terminal",
+		dir, PassphraseVariable)
+}
+
+// RunPassphraseCommand returns the line that a shell command prints.
+func RunPassphraseCommand(command string) (string, error) {
+	cmd := exec.Command("/bin/sh", "-c", command)
+	if runtime.GOOS == "windows" {
+		cmd = exec.Command("cmd", "/C", command)
+	}
+	var complaint bytes.Buffer
+	cmd.Stderr = &complaint
+	output, err := cmd.Output()
+	passphrase := strings.TrimRight(string(output), "\r\n")
+	if err == nil && passphrase == "" {
+		err = errors.New("it printed nothing")
+	}
+	if err != nil {
+		return "", fmt.Errorf("the command for the kit's passphrase, %q, failed (%v): %s",
+			command, err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	return passphrase, nil
+}
+
+// IsEncrypted reports whether a file's content is that of an encrypted secret.
+func IsEncrypted(content []byte) bool { return bytes.HasPrefix(content, []byte(armor.Header)) }
+
+// ReadSecret is [ReadProtected] for a secret of the kit in dir, which may be encrypted.
+func ReadSecret(dir, path string) ([]byte, error) {
+	content, err := ReadProtected(path)
+	if err != nil || !IsEncrypted(content) {
+		return content, err
+	}
+	key, err := unlock(dir)
+	if err != nil {
+		return nil, err
+	}
+	content, err = decrypt(content, key)
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged, or is another kit's: restore it from a backup", path)
+	}
+	return content, nil
+}
+
+// WriteSecret replaces a secret of the kit in dir, and encrypts it if the kit has a lock.
+func WriteSecret(dir, path string, secret []byte) error {
+	l, err := readLock(dir)
+	if err != nil {
+		return err
+	}
+	if l != nil {
+		recipient, err := age.ParseX25519Recipient(l.Recipient)
+		if err == nil {
+			secret, err = encrypt(secret, recipient)
+		}
+		if err != nil {
+			return fmt.Errorf("%s of %s is damaged: %w", LockFile, dir, err)
+		}
+	}
+	return durable.WriteFile(path, secret, 0o600)
+}
+
+func encrypt(plaintext []byte, to age.Recipient) ([]byte, error) {
+	var text bytes.Buffer
+	armored := armor.NewWriter(&text)
+	w, err := age.Encrypt(armored, to)
+	if err != nil {
+		return nil, err
+	}
+	_, err = w.Write(plaintext)
+	err = errors.Join(err, w.Close(), armored.Close())
+	return text.Bytes(), err
+}
+
+func decrypt(text []byte, with age.Identity) ([]byte, error) {
+	r, err := age.Decrypt(armor.NewReader(bytes.NewReader(text)), with)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(r)
+}

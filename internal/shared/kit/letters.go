@@ -1,0 +1,118 @@
+package kit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+)
+
+const (
+	// EditionFile has the edition of the newest letter that the kit has taken in.
+	EditionFile = "edition"
+	// SpareDir, in a state or data folder, takes new certificates and keys if the kit is read-only.
+	SpareDir = "kit"
+)
+
+// ErrOldLetter is in the error for a letter that is no newer than the kit.
+var ErrOldLetter = errors.New("the kit already has this letter, or a newer one")
+
+// Edition returns that of the newest letter that the kit has taken in, or 0.
+func (k *Kit) Edition() (newest uint64) {
+	for _, dir := range k.dirs() {
+		text, _ := os.ReadFile(filepath.Join(dir, EditionFile)) // if it is lost, the letter is fetched again
+		edition, _ := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 64)
+		newest = max(newest, edition)
+	}
+	return newest
+}
+
+// WriteEdition replaces the [EditionFile] in dir.
+func WriteEdition(dir string, edition uint64) error {
+	return durable.WriteFile(filepath.Join(dir, EditionFile), fmt.Appendln(nil, edition), 0o644)
+}
+
+func (k *Kit) dirs() []string {
+	if _, err := os.Stat(k.Spare); err != nil {
+		return []string{k.Dir}
+	}
+	return []string{k.Dir, k.Spare}
+}
+
+// writableDir returns the kit's own folder if it can be written, and otherwise the spare.
+func (k *Kit) writableDir() (string, error) {
+	probe, err := os.CreateTemp(k.Dir, "probe")
+	if err == nil {
+		return k.Dir, errors.Join(probe.Close(), os.Remove(probe.Name()))
+	}
+	if k.Spare == "" {
+		return "", fmt.Errorf("a new certificate or key cannot be kept: %w", err)
+	}
+	return k.Spare, durable.MkdirAll(k.Spare, 0o700)
+}
+
+// CheckLetter refuses an opened letter that is old, or whose certificate this kit cannot use.
+// It reports whether the letter answers a request, so that the keys of that request are the ones to use.
+func (k *Kit) CheckLetter(l *mail.Letter) (answersRequest bool, err error) {
+	trust, err := identity.ReadTrust(k.Dir)
+	if err != nil {
+		return false, err
+	}
+	answersRequest, err = trust.Match(k.Dir, l.Cert())
+	if err == nil && l.Edition <= k.Edition() {
+		err = ErrOldLetter
+	}
+	return answersRequest, err
+}
+
+// TakeCertificate puts the certificate of an opened letter into use, and records that the kit
+// has taken the letter in. That comes last, so after a crash the same letter finishes the job.
+func (k *Kit) TakeCertificate(l *mail.Letter) error {
+	answersRequest, err := k.CheckLetter(l)
+	if err != nil {
+		return err
+	}
+	dir, err := k.writableDir()
+	if err != nil {
+		return err
+	}
+	certPEM := identity.EncodeCertificate(l.Cert())
+	if answersRequest {
+		err = durable.Rename(filepath.Join(k.Dir, mail.NextSealKeyFile), filepath.Join(k.Dir, mail.SealKeyFile))
+		if err == nil || errors.Is(err, os.ErrNotExist) {
+			_, err = identity.Install(k.Dir, certPEM)
+		}
+	} else {
+		err = durable.WriteFile(filepath.Join(dir, identity.CertFile), certPEM, 0o644)
+	}
+	if err != nil {
+		return err
+	}
+	return WriteEdition(dir, l.Edition)
+}
+
+// CertificateFile returns a file that has the kit's certificate and will have its renewals. It is
+// for etcd, which reads the file at every handshake. Calling it again brings a spare copy up to date.
+func (k *Kit) CertificateFile() string {
+	own := filepath.Join(k.Dir, identity.CertFile)
+	dir, err := k.writableDir()
+	if err != nil {
+		return own // Even a node with a full disk must start.
+	}
+	path, current := filepath.Join(dir, identity.CertFile), k.Credentials.Certificate()
+	text, _ := os.ReadFile(path)
+	kept, err := identity.ParseCertificate(text)
+	if err == nil && (kept.Equal(current) || path == own && !kept.NotAfter.Before(current.NotAfter)) {
+		return path
+	}
+	if durable.WriteFile(path, identity.EncodeCertificate(current), 0o644) != nil {
+		return own
+	}
+	return path
+}

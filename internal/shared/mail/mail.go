@@ -1,0 +1,183 @@
+// Package mail is what a federation's authority and its members send each other. None of
+// it is secret, and none of it can be forged, so it may travel by e-mail or through the
+// cluster. docs/protocol.md has the formats.
+//
+// A member sends one request. From then on the authority sends it letters: the first has
+// its kit, and each later one has its newest certificate and, for a bank, the banks' keys.
+package mail
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	purposeLetter = "letter"
+	purposeCover  = "cover"
+
+	// MaxKeys is how many of the newest keys a letter repeats, for a bank that has missed some.
+	MaxKeys = 8
+)
+
+// Letter is all that the authority has for one member. A newer edition replaces it.
+type Letter struct {
+	// Federation is the hash of the genesis.
+	Federation round.Hash `json:"federation"`
+	// Edition rises with everything that the authority sends.
+	Edition     uint64 `json:"edition"`
+	Certificate []byte `json:"certificate"` // X.509, DER
+	// Keys are the banks' keys, oldest first, and Sealed has their secrets.
+	Keys   []Key  `json:"keys,omitempty"`
+	Sealed []byte `json:"sealed,omitempty"`
+	// Files are the rest of a kit, by name. Only the answer to a request has them.
+	Files map[string][]byte `json:"files,omitempty"`
+
+	cert *x509.Certificate
+	to   identity.Identity
+}
+
+// Key names one of the banks' keys.
+type Key struct {
+	// Generation counts the federation's keys from 1.
+	Generation int         `json:"generation"`
+	ID         round.KeyID `json:"id"`
+	// Plan is the hash of the part of the key file that is not secret. With key
+	// holders that is tens of kilobytes, so all letters share one copy of it.
+	Plan round.Hash `json:"plan"`
+}
+
+// To returns the member that an opened letter is for.
+func (l *Letter) To() identity.Identity { return l.to }
+
+// Cert returns the certificate of an opened letter.
+func (l *Letter) Cert() *x509.Certificate { return l.cert }
+
+// Cover says what a bundle for the whole federation holds, so that nobody can take a letter out.
+type Cover struct {
+	Federation round.Hash          `json:"federation"`
+	Edition    uint64              `json:"edition"`
+	To         []identity.Identity `json:"to"`
+	// NewKey, if it is set, was sealed to those banks alone, and the rounds are to move to it.
+	NewKey *round.Key `json:"new_key,omitempty"`
+}
+
+// Signed is a letter or a cover as it is stored and sent.
+type Signed struct {
+	// Text is JSON, exactly as it was signed.
+	Text      string `json:"text"`
+	Signature []byte `json:"signature"`
+}
+
+// Bundle is some letters, with the plans that they name. An answer is a bundle with one letter and no cover.
+type Bundle struct {
+	Cover   *Signed               `json:"cover,omitempty"`
+	Letters []Signed              `json:"letters"`
+	Plans   map[round.Hash][]byte `json:"plans,omitempty"`
+}
+
+// Verifier knows a federation's authority.
+type Verifier interface {
+	VerifyAuthority(purpose string, message, signature []byte) error
+}
+
+// Sign returns the letter as the authority sends it.
+func (l *Letter) Sign(a *identity.Authority) (Signed, error) { return sign(a, purposeLetter, l) }
+
+// Sign returns the cover as the authority sends it.
+func (c *Cover) Sign(a *identity.Authority) (Signed, error) { return sign(a, purposeCover, c) }
+
+func sign(a *identity.Authority, purpose string, statement any) (Signed, error) {
+	text, err := json.Marshal(statement)
+	if err != nil {
+		return Signed{}, err
+	}
+	signature, err := a.Sign(purpose, text)
+	return Signed{string(text), signature}, err
+}
+
+// Peek reads a letter without checking who signed it.
+func (s Signed) Peek() (*Letter, error) {
+	l := new(Letter)
+	err := json.Unmarshal([]byte(s.Text), l)
+	if err == nil {
+		l.cert, err = x509.ParseCertificate(l.Certificate)
+	}
+	if err == nil {
+		l.to, err = identity.Of(l.cert)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the letter is damaged: %w", err)
+	}
+	return l, nil
+}
+
+// Open returns a letter that the authority signed for this federation.
+func (s Signed) Open(v Verifier, federation round.Hash) (*Letter, error) {
+	if err := v.VerifyAuthority(purposeLetter, []byte(s.Text), s.Signature); err != nil {
+		return nil, fmt.Errorf("the letter is damaged, or is another federation's: %w", err)
+	}
+	l, err := s.Peek()
+	switch {
+	case err != nil:
+		return nil, err
+	case l.Federation != federation:
+		return nil, errors.New("the letter is for another federation")
+	case len(l.Keys) > MaxKeys || len(l.Keys) > 0 && l.to.Role != identity.Bank:
+		return nil, fmt.Errorf("the letter has keys that %s must not have", l.to)
+	}
+	return l, nil
+}
+
+// ParseBundle reads a file that the authority wrote. It checks no signature.
+func ParseBundle(text []byte) (*Bundle, error) {
+	b := new(Bundle)
+	if json.Unmarshal(text, b) != nil || len(b.Letters) == 0 {
+		return nil, errors.New("it is damaged, or is not a file that the authority wrote: have it sent again")
+	}
+	return b, nil
+}
+
+// PlansOf returns the plans that a letter names, or an error if the bundle lacks one.
+func (b *Bundle) PlansOf(l *Letter) (map[round.Hash][]byte, error) {
+	plans := map[round.Hash][]byte{}
+	for _, key := range l.Keys {
+		plans[key.Plan] = b.Plans[key.Plan]
+		if round.HashOf(plans[key.Plan]) != key.Plan {
+			return nil, fmt.Errorf("the plan of key %s is damaged or missing", key.ID)
+		}
+	}
+	return plans, nil
+}
+
+// OpenAll checks a bundle for the whole federation: its cover, and that it has just the letters that the cover lists.
+func (b *Bundle) OpenAll(v Verifier, federation round.Hash) (*Cover, error) {
+	if b.Cover == nil {
+		return nil, errors.New("it is the answer to one request: send it to whoever asked, for 'sealedsum join accept'")
+	}
+	cover := new(Cover)
+	err := v.VerifyAuthority(purposeCover, []byte(b.Cover.Text), b.Cover.Signature)
+	if err != nil || json.Unmarshal([]byte(b.Cover.Text), cover) != nil || cover.Federation != federation {
+		return nil, errors.New("it is damaged, or is not from this federation's authority: have it sent again")
+	}
+	if len(b.Letters) != len(cover.To) {
+		return nil, fmt.Errorf("it should have %d letters, not %d: have it sent again", len(cover.To), len(b.Letters))
+	}
+	for i, signed := range b.Letters {
+		l, err := signed.Open(v, federation)
+		if err == nil {
+			_, err = b.PlansOf(l)
+		}
+		if err == nil && (l.to != cover.To[i] || l.Edition != cover.Edition) {
+			err = errors.New("another letter is in its place")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w: have the file sent again", cover.To[i], err)
+		}
+	}
+	return cover, nil
+}

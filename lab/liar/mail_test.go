@@ -1,0 +1,224 @@
+package liar
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func (v *victim) dealer() *dealer.Dealer { return must.Get(dealer.Open(v.AuthorityDir())) }
+
+// newKey has the authority seal a new key to the banks, with a change to its plan, and returns the file.
+func (v *victim) newKey(change func(*plan.Request)) (file string, key *ckks.Key) {
+	request := v.dealer().Key().Plan().Request
+	if change != nil {
+		change(&request)
+	}
+	file, key = filepath.Join(v.t.TempDir(), "mail"), must.Get(ckks.GenerateKey(must.Get(plan.New(request))))
+	must.Get(v.dealer().Rotate(file, key))
+	return file, key
+}
+
+func bundleIn(file string) *mail.Bundle {
+	return must.Get(mail.ParseBundle(must.Get(os.ReadFile(file))))
+}
+
+func (v *victim) keysOf(bank int) int {
+	return len(must.Get(must.Get(kit.Open(v.BankKit(bank))).KeyFiles()))
+}
+
+// forgedLetter is the first bank's letter with a key of the attacker's own, signed as well as the attacker can.
+func (v *victim) forgedLetter(attacker *identity.Credentials) (*mail.Bundle, *ckks.Key) {
+	bank := must.Get(kit.Open(v.BankKit(0)))
+	key := must.Get(ckks.GenerateKey(v.dealer().Key().Plan()))
+	secret, public := key.Parts()
+	letter := &mail.Letter{
+		Federation: bank.Federation.Genesis, Edition: 1 << 50, Certificate: bank.Credentials.Certificate().Raw,
+		Keys: []mail.Key{{Generation: 2, ID: key.ID(), Plan: round.HashOf(public)}},
+	}
+	// The bank's public seal key is no secret: it was in its request.
+	var member struct {
+		SealKey []byte `json:"seal_key"`
+	}
+	must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(v.AuthorityDir(), "register", "bank-0001.json"))), &member))
+	must.Do(letter.Seal(member.SealKey, secret))
+	text := must.Get(json.Marshal(letter))
+	signed := mail.Signed{Text: string(text), Signature: must.Get(attacker.Sign("letter", text)).Value}
+	return &mail.Bundle{Letters: []mail.Signed{signed}, Plans: map[round.Hash][]byte{round.HashOf(public): public}}, key
+}
+
+// lyingBank opens the first bank's kit with the first node replaced by a liar, and with or without the honest nodes.
+// The liar answers for the mail, passes other calls on to an honest node, and counts the uploads that it is offered.
+func (v *victim) lyingBank(answer *api.Mail, alone bool) (bank *client.Bank, uploads *atomic.Int64) {
+	uploads = new(atomic.Int64)
+	k, honest := must.Get(kit.Open(v.BankKit(0))), v.Nodes()[1]
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(honest.URL)))
+	proxy.Transport = &http.Transport{TLSClientConfig: k.Credentials.ClientTLS(honest.Name)}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/mail":
+			json.NewEncoder(w).Encode(answer)
+		case strings.HasSuffix(r.URL.Path, "/begin") && alone:
+			uploads.Add(1)
+			http.Error(w, "", http.StatusInternalServerError)
+		case r.URL.Path == "/v1/status" && alone:
+			io.WriteString(w, "{}")
+		default:
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	server.TLS = v.credentials(0).ServerTLS()
+	server.StartTLS()
+	v.t.Cleanup(server.Close)
+	nodes := append([]kit.Address{{Name: v.Nodes()[0].Name, URL: server.URL}}, k.Federation.Nodes[1:]...)
+	patience := clustertest.Patience
+	if alone {
+		nodes, patience = nodes[:1], time.Second
+	}
+	must.Do(kit.SetNodes(k.Dir, nodes))
+	must.Do(os.RemoveAll(filepath.Join(k.Dir, kit.StateDir, "nodes.json")))
+	bank = must.Get(client.Open(k.Dir, client.Options{Patience: patience}))
+	must.Do(kit.SetNodes(k.Dir, k.Federation.Nodes))
+	v.t.Cleanup(func() { bank.Close() })
+	return bank, uploads
+}
+
+func TestOneOperatorOrNodeCannotGiveABankAKey(t *testing.T) {
+	v := newVictim(t, nil)
+	byOperator, key := v.forgedLetter(v.operator.Credentials())
+	v.want("an operator's letter", v.operator.PostMail(v.ctx, byOperator, 1<<50), refusal.BadRequest, "did not sign")
+
+	// A node writes its letter straight into the ledger, and hands it out itself. An operator even orders its key.
+	byNode, _ := v.forgedLetter(v.credentials(0))
+	record := ledger.Op{Key: "sealedsum/v1/mail/letter/bank/bank-0001/", Value: must.Get(json.Marshal(byNode.Letters[0]))}
+	must.Get(v.forger().kv.Txn(v.ctx, nil, []ledger.Op{record}))
+	must.Get(v.operator.Order(v.ctx, round.Instruction{Mail: 1 << 50}))
+	must.Get(v.operator.Amend(v.ctx, round.Amendment{Key: new(sharing.ForNodes(key))}))
+	v.play(1)
+	for _, forged := range []*mail.Bundle{byOperator, byNode} {
+		bank, _ := v.lyingBank(&api.Mail{Bundle: forged, Key: key.ID()}, false)
+		_, err := bank.Submit(v.ctx, 2, 1, make([]float32, bank.Parameters()))
+		v.want("a round under the operator's key", err, refusal.WrongKey, "")
+	}
+	if v.keysOf(0) != 1 {
+		t.Fatal("the bank took a key that was not the authority's")
+	}
+	// Neither the forged record nor the false edition keeps the real letters out.
+	must.Do(v.operator.Abandon(v.ctx, 2, "nobody has its key"))
+	file, _ := v.newKey(nil)
+	v.wantOutput("publish "+file, v.OperatorKit(), `"letters":8`)
+	v.run("check", v.BankKit(0))
+	if v.keysOf(0) != 2 {
+		t.Error("the bank did not get the authority's key")
+	}
+}
+
+func TestOneNodeCannotHoldABankToTheOldKey(t *testing.T) {
+	v := newVictim(t, nil)
+	old := v.dealer().Key()
+	file, _ := v.newKey(nil)
+	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
+	clustertest.Submit(t, v.Cluster, 1, 1, 2, 3)
+	must.Do(v.operator.Abandon(v.ctx, 1, "so that the first bank has never called"))
+	for must.Get(v.operator.Status(v.ctx)).OpenRound != 2 {
+	}
+	// It keeps the letter back, and names the old key. On its word alone the bank sends nothing.
+	lie := &api.Mail{Key: old.ID()}
+	bank, uploads := v.lyingBank(lie, true)
+	_, err := bank.Submit(v.ctx, 2, 1, make([]float32, bank.Parameters()))
+	if v.want("only the liar", err, refusal.Unavailable, "no second node"); uploads.Load() > 0 {
+		t.Error("the bank began an upload under the old key")
+	}
+	// Beside honest nodes it changes nothing, whichever the bank asks first.
+	for range 5 {
+		bank, _ = v.lyingBank(lie, false)
+		if must.Do(bank.PrepareFor(v.ctx, 2)); v.keysOf(0) != 2 {
+			t.Fatal("one node kept the new key from the bank")
+		}
+	}
+	v.play(2)
+}
+
+func TestOneOperatorCannotUndoARotation(t *testing.T) {
+	v := newVictim(t, nil)
+	stale := v.newModel("stale", nil)
+	first, _ := v.newKey(nil)
+	second, _ := v.newKey(nil)
+	v.wantOutput("publish "+second, v.OperatorKit(), `"next_round":2`)
+	v.wantOutput("publish "+first, v.OperatorKit(), "has a newer letter")
+	must.Get(v.operator.Order(v.ctx, round.Instruction{Mail: 1}))
+	v.play(1)
+	if v.keysOf(0) != 3 {
+		t.Error("announcing a low edition hid the letters")
+	}
+	// The old key comes back neither as a new model's, nor as a new shape's.
+	_, err := v.operator.Order(v.ctx, round.Instruction{AddModel: stale})
+	v.want("a model under the old key", err, refusal.BadRequest, "never used again")
+	added := v.addModel(v.newModel("fresh", nil))
+	_, err = added.Order(v.ctx, round.Instruction{Reshape: &stale.Shape})
+	v.want("an added model's shape under the old key", err, refusal.BadRequest, "never used again")
+	_, err = v.operator.Order(v.ctx, round.Instruction{Reshape: &stale.Shape})
+	v.want("a shape under the old key", err, refusal.BadRequest, "never used again")
+}
+
+func TestAnExpelledBankGetsNoNewKey(t *testing.T) {
+	v := newVictim(t, nil)
+	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "bank", Name: "bank-0004"}))
+	file, _ := v.newKey(nil)
+	v.wantOutput("publish "+file, v.OperatorKit(), "--without bank-0004")
+
+	// The bank has seen the file, and takes its own letter out on the way to the operator.
+	bundle := bundleIn(file)
+	bundle.Letters = append(bundle.Letters[:3:3], bundle.Letters[4:]...)
+	must.Do(os.WriteFile(file, must.Get(json.Marshal(bundle)), 0o644))
+	v.wantOutput("publish "+file, v.OperatorKit(), "should have 8 letters")
+
+	// A renewal never moves the rounds to that key, and the bank cannot ask for its letter.
+	must.Get(v.dealer().Renew(file, time.Now().Add(time.Hour)))
+	if output := v.run("publish "+file, v.OperatorKit()); !strings.Contains(output, `"left_out":["bank-0004"]`) || strings.Contains(output, `"key"`) {
+		t.Error(output)
+	}
+	_, err := remoteOf(v.BankKit(3)).Conn("node-1").Mail(v.ctx, 0, 1)
+	v.want("its mail", err, refusal.Forbidden, "revoked")
+}
+
+func TestAKeyWithOtherLimitsNeedsEachBanksConsent(t *testing.T) {
+	v := newVictim(t, nil)
+	file, key := v.newKey(func(r *plan.Request) { r.Bound = 1e-3 })
+	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
+	v.play(1)
+	bank := v.bank(0)
+	submit := func() error {
+		_, err := bank.Submit(v.ctx, 2, 1, make([]float32, bank.Parameters()))
+		return err
+	}
+	if v.want("a tiny bound", submit(), refusal.Terms, "key accept"); bank.Bound() != 8 {
+		t.Errorf("the bank would clip to %g", bank.Bound())
+	}
+	v.wantOutput("key accept "+round.KeyID(key.ID()).String(), v.BankKit(0), "accepted")
+	must.Do(submit())
+}
