@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/postbox"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -53,6 +54,7 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 	n.api = httpapi.New(httpapi.Config{
 		Node: n.Node, Credentials: k.Credentials, Health: health, Metrics: metrics.New(), Peers: peers, Admission: gate, Log: log,
 		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: health, Ask: peers.Activity}},
+		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
 		Voters:  func() []string { return nil },
 	})
 	p.node = n
