@@ -20,6 +20,7 @@ nav:
       - "Example: boosted trees": examples/trees/README.md
   - Operators:
       - Setting up: docs/operations.md
+      - Joining, renewal and new keys: docs/credentials.md
       - Sizing: docs/sizing.md
       - Joining, renewal and new keys: docs/credentials.md
       - Administration: docs/administration.md
