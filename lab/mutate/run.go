@@ -121,7 +121,13 @@ func (w workshop) try(ctx context.Context, s *site, budget time.Duration) {
 			continue
 		}
 		budget -= t.took
-		s.outcome = w.run(ctx, t, 5*t.took+5*time.Second, fmt.Sprint(mutant.Active, "=", s.id))
+		limit, active := 5*t.took+3*time.Second, fmt.Sprint(mutant.Active, "=", s.id)
+		s.outcome = w.run(ctx, t, limit, active)
+		// A busy machine is no evidence. A hang counts only if the test is quick without the mutant just afterwards.
+		for s.outcome == "hangs" && ctx.Err() == nil && limit < time.Minute && w.run(ctx, t, limit/2, mutant.Active+"=0") != "" {
+			limit *= 2
+			s.outcome = w.run(ctx, t, limit, active)
+		}
 		if s.outcome != "" {
 			s.by = t.name
 			return

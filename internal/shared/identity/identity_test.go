@@ -193,3 +193,15 @@ func TestNames(t *testing.T) {
 		}
 	}
 }
+
+func TestASignatureCountsInOnlyOneModel(t *testing.T) {
+	bank := issue(t, must.Get(NewAuthority("test")), Subject{Role: Bank, Name: "alder"})
+	for _, signedIn := range []string{"", "cards"} {
+		signature := must.Get(bank.ForModel(signedIn).Sign("claim", nil))
+		for _, shownIn := range []string{"", "cards", "loans"} {
+			if _, err := bank.ForModel(shownIn).Verify(Bank, "claim", nil, signature); (err == nil) != (shownIn == signedIn) {
+				t.Errorf("promise 12, that an update enters only the sum that it was signed for: from %q to %q: %v", signedIn, shownIn, err)
+			}
+		}
+	}
+}
