@@ -20,6 +20,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,6 +69,19 @@ type memoryNode struct {
 	*aggregator.Node
 	ctx context.Context
 	api http.Handler
+	*breakableDisk
+}
+
+type breakableDisk struct {
+	*store.Store
+	isBroken atomic.Bool
+}
+
+func (d *breakableDisk) Put(name string, data []byte) error {
+	if d.isBroken.Load() {
+		return errors.New("the disk is broken")
+	}
+	return d.Store.Put(name, data)
 }
 
 // exchange is a call and its answer. A tamperer makes the call with deliver, or does not, and may change either.
@@ -159,8 +173,9 @@ func (w *world) start(name string) {
 	_, ackKey, _ := ed25519.GenerateKey(nil) // it cannot fail
 	view := ledger.New(w.store, must.Get(w.genesis.Policy(k.Credentials)), round.NodeName(name), discard)
 	peers := memoryPeers{k.Credentials, w.networkOf(k)}
-	n := &memoryNode{Node: aggregator.New(aggregator.Config{
-		Self: config.Record(), AckKey: ackKey, Signer: k.Credentials, Ledger: view, Disk: must.Get(store.Open(w.diskOf(name), 0)),
+	disk := &breakableDisk{Store: must.Get(store.Open(w.diskOf(name), 0))}
+	n := &memoryNode{breakableDisk: disk, Node: aggregator.New(aggregator.Config{
+		Self: config.Record(), AckKey: ackKey, Signer: k.Credentials, Ledger: view, Disk: disk,
 		Peers: peers, Workers: 2, CacheBytes: 1 << 20, Log: discard,
 	})}
 	n.api = httpapi.New(httpapi.Config{

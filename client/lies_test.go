@@ -120,6 +120,9 @@ func TestABankRefusesEachFalseManifest(t *testing.T) {
 		}
 
 		// One node that lies costs only time, and one that swallows complaints does not keep them from the rest.
+		if err := w.fetch(2, 3); !errors.Is(err, client.ErrNotPublished) || len(w.state().ComplaintsAbout(3)) > 0 {
+			w.Errorf("a bank that only came too early got %v, or has complained", err)
+		}
 		var liar string
 		w.answerWith("/1/manifest", func(e *exchange) {
 			if liar = cmp.Or(liar, e.URL.Host); liar == e.URL.Host {
@@ -270,6 +273,13 @@ func TestABankCountsNoVoucherOfARevokedOrExpiredNode(t *testing.T) {
 		old := must.Get(authority.Credentials(identity.Subject{Role: identity.Node, Name: nodeName(2), NotAfter: m.OpenedAt.Add(time.Minute)}))
 		w.show(roundtest.Vouch(m, w.nodeKit(nodeName(0)).Credentials, old))
 		w.expectRefusal(noForgery, "an expired node's voucher", w.fetch(0, 2), client.ErrVerificationFailed, "had expired")
+
+		w.intercept(nil)
+		must.Get(w.operator.Revoke(w.Context(), round.Revocation{Role: "operator", Name: "mallory"}))
+		w.play(3, 0, 1, 2)
+		if kept := must.Get(os.ReadDir(w.stateOf(0, "notices"))); len(kept) != 2 {
+			w.Errorf("%s: the bank has kept %d of two revocations", noForgery, len(kept))
+		}
 	})
 }
 
@@ -339,6 +349,17 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 		w.expectRefusal(promise, "only forged logs", w.fetch(0, 2), client.ErrVerificationFailed, "is forged")
 		shows(1, chain[0], unused)
 		w.expectRefusal(promise, "an order that was not carried out", w.fetch(0, 2), client.ErrUnavailable, "have not carried out")
+
+		w.answerWith("/v1/", func(e *exchange) {
+			if strings.Contains(e.URL.Path, "/rounds/2") {
+				e.refuse(refusal.New(refusal.Abandoned, "it was given up"))
+			} else if e.URL.Path == "/v1/orders" && e.URL.Query().Get("after") == "0" {
+				e.answer = must.Get(json.Marshal([]*round.SignedOrder{chain[0], unused}))
+			} else if e.URL.Path == "/v1/orders" {
+				e.answer = must.Get(json.Marshal(chain))
+			}
+		})
+		w.expectRefusal(promise, "another order in its place", w.fetch(0, 2), client.ErrUnavailable, "have not carried out")
 
 		// An operator's log must reach the order that the latest manifest names.
 		other := must.Get(round.Tip{Position: round.Position{Hash: w.genesis.Hash()}}.Sign(w.operator.Credentials(), time.Now(), round.Instruction{Open: 1}))

@@ -29,7 +29,7 @@ var (
 	again     = flag.String("again", "", "try only the mutants that this earlier report does not have as caught")
 	reportTo  = flag.String("report", "bin/mutants.tsv", "the file that gets the outcome of every mutant")
 	excuses   = flag.String("excuses", "lab/mutate/survivors.txt", "the checks that may survive, with the reasons")
-	budget    = flag.Duration("budget", 10*time.Second, "the most that the tests of one mutant may take, when they pass")
+	budget    = flag.Duration("budget", 10*time.Second, "the most that the tests of one mutant may take, when they pass; a guard gets three times that")
 	processes = flag.Int("processes", runtime.NumCPU(), "how many tests run at once")
 )
 
@@ -95,6 +95,9 @@ func run(ctx context.Context) error {
 
 // findTests gives each mutant the tests that reach it, the quickest first.
 func findTests(ctx context.Context, w workshop, folders []string, sites []*site) error {
+	if err := w.buildPrograms(); err != nil {
+		return err
+	}
 	var tests []*test
 	for _, folder := range folders {
 		more, err := w.build(folder)

@@ -40,9 +40,9 @@ var topics = []struct {
 	name  string
 	words *regexp.Regexp
 }{
-	{"signature", regexp.MustCompile(`(?i)verif|sign(ed|er|ing|ature)|revoked|NotAfter|Voucher|IsSound|isCurrent\(node|CheckReceipt|\bby\.Name`)},
+	{"signature", regexp.MustCompile(`(?i)\bverify\b|\.verify|sign(ed|er|ing|ature)|revoked|NotAfter|Voucher|IsSound|isCurrent\(node|CheckReceipt|\bby\.Name`)},
 	{"threshold", regexp.MustCompile(`Needed\b|\bReplicas\b|Threshold|Quorum|Corrupt\(|LargestShare|Lopsided`)},
-	{"hash", regexp.MustCompile(`(?i)hash|digest|fingerprint|basis|charter|genesis|\.Entries [!=]=|[!=]= \S*(Manifest|\.Entries)\b`)},
+	{"hash", regexp.MustCompile(`(?i)hash|digest|fingerprint|basis|charter|genesis|\.Entries [!=]=|[!=]= \S*(?-i:Manifest|\.Entries)\b|IsMadeFrom|isVerifiedSince|countUnverified`)},
 }
 
 // deletes matches the functions that decide what is deleted.

@@ -76,6 +76,13 @@ func isProductCode(file string) bool {
 	return strings.HasSuffix(file, ".go") && !strings.HasSuffix(file, "_test.go") && !strings.HasPrefix(file, "lab/")
 }
 
+// buildPrograms does now what package clustertest would do in the first test that starts a cluster.
+func (w workshop) buildPrograms() error {
+	build := exec.Command("go", "build", "-buildvcs=false", "-trimpath", "-o", "bin/test-trimpath/", "./cmd/...")
+	build.Dir, build.Stderr = w.path("tree"), os.Stderr
+	return build.Run()
+}
+
 // build compiles the tests of a package, and lists them.
 func (w workshop) build(folder string) (tests []*test, err error) {
 	build := exec.Command("go", "test", "-c", "-trimpath", "-vet=off", "-o", w.program(folder), "./"+folder)
@@ -116,6 +123,9 @@ func (w workshop) survey(ctx context.Context, t *test, budget time.Duration) err
 
 // try runs the tests that reach a mutant, in order, until one catches it or they have used up the budget.
 func (w workshop) try(ctx context.Context, s *site, budget time.Duration) {
+	if s.guards() {
+		budget *= 3
+	}
 	for _, t := range s.tests {
 		if t.took > budget {
 			continue

@@ -139,3 +139,50 @@ func TestAHolderUsesNoFileThatHasRotted(t *testing.T) {
 		must.Do(os.WriteFile(path, sound, 0o600))
 	}
 }
+
+func TestAHolderTakesOnlySoManySoundSharesFromABank(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	h, spoilt := p.holders[0], p.encrypt(0, 1)
+	spoilt.Sealed[0][9]++
+	expectAnswer(t, "a bad share", h.Answer(checkOf(spoilt, 0)), "is rejected")
+	missed := &holders.Keep{Charter: &spoilt.Charter, Shares: []holders.Share{checkOf(spoilt, 0).Check.Share}}
+	expectAnswer(t, "a bad share that it missed", p.ask(0, holders.Call{Keep: missed}), "is rejected")
+	upload := holders.Upload{Bank: "bank-0", ID: spoilt.Header.ID()}
+	expectAnswer(t, "a sketch of that share", p.ask(0, holders.Call{Part: &upload}), "no share of that upload")
+	expectAnswer(t, "a verdict on that share", p.ask(0, holders.Call{Judge: &holders.Judge{Upload: upload}}), "no share of that upload")
+	for range maxAttempts - 1 {
+		expectAnswer(t, "another upload", h.Answer(checkOf(p.encrypt(0, 1), 0)), "")
+	}
+	expectAnswer(t, "one upload too many", h.Answer(checkOf(p.encrypt(0, 1), 0)), "uploads checked")
+	expectAnswer(t, "an earlier upload again", h.Answer(checkOf(p.envelopes[0], 0)), "")
+	expectAnswer(t, "a model with no name", h.Answer(holders.Call{Scope: holders.Scope{Model: "../x"}}), "no model can be called")
+	expectAnswer(t, "a call for nothing", p.ask(0, holders.Call{}), "asks for nothing")
+	for _, seat := range []int{-1, round.MaxHolders} {
+		expectAnswer(t, "the spares of no holder", p.ask(0, holders.Call{Spares: &holders.Spares{Seat: seat}}), "")
+	}
+	if rejected := h.Counts.Rejected.Load(); rejected != 2 {
+		t.Errorf("%d rejections are counted, and there were 2", rejected)
+	}
+}
+
+func TestAHolderOpensOnlyOneOfTwoRoundsThatABankTakesForOne(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	// The banks believe that no round has published since the start.
+	voteIn := func(seat int, n round.Number) holders.Answer {
+		call := holders.Call{Open: &holders.Open{}}
+		for _, first := range p.envelopes {
+			upload := sharing.Upload{Round: n, Bank: p.kits.Bank(first.Header.Bank), Weight: 1, Terms: first.Header.Terms, Unopened: 1}
+			_, e, err := sharing.NewEncryptor(p.key, p.key.Round(uint64(n)), upload)
+			must.Do(err)
+			p.holders[seat].Answer(checkOf(e, seat))
+			call.Scope, call.Open.Banks = e.Header.Scope, append(call.Open.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
+		}
+		return p.holders[seat].Answer(call)
+	}
+	first := holders.Call{Open: &holders.Open{Banks: p.without(-1)}}
+	expectAnswer(t, "round 1", p.ask(0, first), "")
+	expectAnswer(t, "round 2 after round 1", voteIn(0, 2), "this holder voted to open it")
+	expectAnswer(t, "round 2", voteIn(1, 2), "")
+	expectAnswer(t, "round 1 after round 2", p.ask(1, first), "voted")
+	expectAnswer(t, "a far round", voteIn(2, maxRounds+2), "no round has published since")
+}

@@ -189,3 +189,62 @@ func TestReplicaCopiesNoSumOfOtherReceipts(t *testing.T) {
 		}
 	})
 }
+
+const exactlyOnce = "promise 2, that an update enters its sum exactly once and whole"
+
+func TestReplicaStoresNoSumThatMissesItsFingerprint(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(5, x.a)
+		x.work(x.a)
+		// A fault adds the piece a second time.
+		s := x.state()
+		piece := must.Get(x.a.Files.Load(x.a.files().Piece(s.Receipts[1].All()[0].Pieces[0]), nil))
+		x.a.running.Add(piece[round.HeaderBytes:], 1)
+		x.checkpoint()
+		s = x.state()
+		if _, err := x.a.step(t.Context(), s, s.Rounds[1]); err == nil || x.a.sum().Receipts > 0 {
+			t.Fatalf("%s: a sum with a piece twice was stored", exactlyOnce)
+		}
+		x.work(x.a)
+		x.expectSums(1, x.a)
+		for _, malformed := range [][]byte{piece[:len(piece)-1], append([]byte{0}, piece[1:]...)} {
+			if x.a.add(s.Rounds[1], s.Receipts[1].All()[0], malformed) == nil {
+				t.Errorf("%s: a malformed piece was added", exactlyOnce)
+			}
+		}
+	})
+}
+
+func TestAResultIsMadeOnlyFromASumOfTheRoundsReceipts(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(5, x.a)
+		x.commit(func(s *round.State) (*round.Change, error) { return s.Next(round.Clock{SinceOpening: time.Hour}) })
+		x.work(x.a)
+		sound, data := x.a.sum(), must.Get(x.a.Files.Load(x.a.files().Partial(x.a.sum().Hash), nil))
+		makes := func(change func(*round.PartialSum, *round.Round)) bool {
+			x.a.restart()
+			s, sum := x.state(), sound
+			record := *s.Rounds[1]
+			change(&sum, &record)
+			must.Do(x.a.Files.PutPartial(theShard, sum, data))
+			(&resultReplica{Service: x.a.Service, task: task{GroupShard: theShard}}).step(t.Context(), s, &record)
+			result, made := x.a.Files.Result(x.a.files())
+			if made && (!x.a.Files.IsMadeFrom(x.a.files(), result, s.Basis(&record)) || x.a.Files.IsMadeFrom(x.a.files(), result, round.Hash{})) {
+				t.Error("promise 12, that a node vouches only for what it added up: the result has another basis")
+			}
+			return made
+		}
+		for what, change := range map[string]func(*round.PartialSum, *round.Round){
+			"other receipts":           func(sum *round.PartialSum, _ *round.Round) { sum.Entries[0]++ },
+			"another fingerprint":      func(sum *round.PartialSum, _ *round.Round) { sum.Fingerprint[0] ^= 1 },
+			"another published result": func(_ *round.PartialSum, r *round.Round) { r.Phase, r.Results = round.Published, []round.Result{{}} },
+		} {
+			if makes(change) {
+				t.Errorf("%s: a result was made in spite of %s", exactlyOnce, what)
+			}
+		}
+		if !makes(func(*round.PartialSum, *round.Round) {}) {
+			t.Error("no result was made from a sound sum")
+		}
+	})
+}

@@ -69,3 +69,42 @@ func TestEachModelHasALedgerOfItsOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestRetiringARoundForgetsOnlyThatRound(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, watcher node) {
+		id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1}
+		complaint := must.Get(round.Complain(kits.Bank("bank-0"), watcher.sync().Genesis, 1, round.Forged))
+		watcher.commit(
+			receipt("bank-0"), func(s *round.State) (*round.Change, error) { return s.FileComplaint(&complaint) },
+			func(s *round.State) (*round.Change, error) {
+				return s.ReportPartials(id.GroupID, "a", []round.PartialSum{sum}, kits.Node("a"), time.Now())
+			},
+			func(*round.State) (*round.Change, error) {
+				return &round.Change{Receipt: &round.Receipt{Round: 2}}, nil
+			},
+			abandon,
+		)
+		s := watcher.sync()
+		if len(s.Groups[round.GroupID{Round: 2}].Receipts) != 1 || len(s.Groups) != 1 || len(s.Complaints[1]) > 0 {
+			t.Errorf("promise 1, that a receipted update is saved: after round 1 has gone, the view has %v and %v", s.Groups, s.Complaints)
+		}
+	})
+}
+
+// A node cannot know what such a record would have said, so it must not act on the rest.
+func TestARecordThatCannotBeReadIsNotPassedOver(t *testing.T) {
+	const state, first = "sealedsum/v1/state/", "00000000000000000001"
+	for _, key := range []string{
+		state + "round/" + first, state + "report/" + first + "/a", state + "of-round/" + first + "/summary/0", state + "of-round/" + first + "/partial/x",
+		state + "of-round/" + first + "/receipt/x/", state + "of-round/" + first + "/news", state + "news",
+	} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
+			before := watcher.sync().Revision
+			must.Get(store.Txn(t.Context(), nil, []ledger.Op{{Key: key, Value: []byte("?")}, {Key: state + "tick", Value: []byte("ordinary")}}))
+			time.Sleep(time.Minute)
+			if watcher.view().Revision != before || len(watcher.ended) == 0 {
+				t.Errorf("promise 10, that a damaged record is never acted on: the node went on after %s", key)
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -128,6 +129,14 @@ func TestTermsAtTheirEdges(t *testing.T) {
 	expectRefusal(t, promise, "a genesis below its own terms", err, "below the least quorum")
 }
 
+// impostor signs with its own key, for another's name.
+type impostor struct {
+	round.Signer
+	name string
+}
+
+func (i impostor) Self() identity.Identity { return identity.Identity{Name: i.name} }
+
 func TestAPieceOrAClaimMustFitItsRound(t *testing.T) {
 	const promise = "promise 3, that every shard covers the same banks"
 	f := published(t)
@@ -146,11 +155,12 @@ func TestAPieceOrAClaimMustFitItsRound(t *testing.T) {
 		expectRefusal(t, promise, "a header", err, want)
 	}
 	for want, spoil := range map[string]func(*round.Claim){
-		"":             func(*round.Claim) {},
-		"send one":     func(c *round.Claim) { c.Pieces = c.Pieces[:1] },
-		"did not sign": func(c *round.Claim) { c.Unpublished++ },
-		"agreed to":    func(c *round.Claim) { must.Do(c.Sign(f.kits.Bank("x"), f.Genesis, 2, round.Terms{Quorum: 3})) },
-		"the belief":   func(c *round.Claim) { c.Unpublished++; must.Do(c.Sign(f.kits.Bank("x"), f.Genesis, 2, f.Terms)) },
+		"":               func(*round.Claim) {},
+		"send one":       func(c *round.Claim) { c.Pieces = c.Pieces[:1] },
+		"did not sign":   func(c *round.Claim) { c.Unpublished++ },
+		"x did not sign": func(c *round.Claim) { must.Do(c.Sign(impostor{f.kits.Bank("z"), "x"}, f.Genesis, 2, f.Terms)) },
+		"agreed to":      func(c *round.Claim) { must.Do(c.Sign(f.kits.Bank("x"), f.Genesis, 2, round.Terms{Quorum: 3})) },
+		"the belief":     func(c *round.Claim) { c.Unpublished++; must.Do(c.Sign(f.kits.Bank("x"), f.Genesis, 2, f.Terms)) },
 	} {
 		claim := *f.claims["x"]
 		spoil(&claim)
