@@ -73,8 +73,8 @@ func (b *Box) stored(ctx context.Context, to identity.Identity) (mail.Signed, *m
 
 // Put stores a page of letters, all or none. It refuses to replace a letter by an older one.
 func (b *Box) Put(ctx context.Context, page *mail.Bundle) error {
-	if len(page.Letters) > api.LettersPerPage {
-		return refusal.New(refusal.BadRequest, "send at most %d letters at once", api.LettersPerPage)
+	if len(page.Letters) == 0 || len(page.Letters) > api.LettersPerPage {
+		return refusal.New(refusal.BadRequest, "send from 1 to %d letters at once", api.LettersPerPage)
 	}
 	var guards []ledger.Guard
 	records := map[string][]byte{}
