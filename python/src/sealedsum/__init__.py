@@ -4,7 +4,7 @@
     receipt = bank.submit(base, round=1, weight=n_transactions)
     aggregate = bank.fetch(round=1, wait=600)
 
-The modules `sealedsum.torch`, `sealedsum.flower` and `sealedsum.flare` each need their extra.
+The modules `sealedsum.torch`, `.flower`, `.flare` and `.privacy` each need their extra.
 """
 
 from sealedsum._bank import Bank
@@ -18,6 +18,7 @@ from sealedsum.errors import (
     AlreadySent,
     BadRequest,
     BadUpdate,
+    BudgetSpent,
     CheckpointError,
     Duplicate,
     Expired,
@@ -46,6 +47,7 @@ __all__ = [
     "BadRequest",
     "BadUpdate",
     "Bank",
+    "BudgetSpent",
     "CheckpointError",
     "Duplicate",
     "Expired",

@@ -137,6 +137,10 @@ class CheckpointError(SealedSumError):
     """Going on would lose training: the private head, or the federation's base, is missing or damaged."""
 
 
+class BudgetSpent(SealedSumError):
+    """More training would reveal more of a bank's rows than its privacy budget allows."""
+
+
 class MixedQuestions(SealedSumError):
     """The banks in one round of statistics asked for different things, so its totals mean nothing."""
 

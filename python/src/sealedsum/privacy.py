@@ -1,0 +1,150 @@
+"""Differential privacy at the bank, with Opacus: a budget that outlives the process, and ends the training.
+
+Budget.create(bank, epsilon=3, delta=1e-6)  # once, by hand
+
+for x, y in Budget(bank).batches(loader, optimizer):  # in each round, with what make_private returned
+    ...
+"""
+
+import fcntl
+import itertools
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from opacus.accountants import RDPAccountant
+from opacus.data_loader import DPDataLoader
+from opacus.optimizers import DPOptimizer
+
+from sealedsum import _checkpoint
+from sealedsum._bank import Bank
+from sealedsum._checkpoint import Checkpoint
+from sealedsum.errors import BadRequest, BudgetSpent, CheckpointError
+
+__all__ = ["Budget"]
+
+History = NDArray[np.float64]
+"""A row for each run of steps: their noise multiplier, their sample rate, and how many they were."""
+
+TWISTER_STATE = slice(24, 24 + 624 * 8)
+"""Where the Mersenne Twister's words are in the state of PyTorch's generator for the CPU."""
+
+
+class Budget:
+    """How much a bank's training may reveal of any one of its rows, and how much it has revealed.
+
+    It is a file beside the bank's checkpoint. All models that use one state folder share it, since they
+    are trained on the same customers.
+    """
+
+    def __init__(self, bank: Bank) -> None:
+        self.path = _path(bank)
+        limits, _ = self._read()
+        self.epsilon, self.delta = map(float, limits)
+
+    @classmethod
+    def create(cls, bank: Bank, *, epsilon: float, delta: float) -> "Budget":
+        """Gives a bank its budget. Keep this out of the training program, or a lost file would renew it."""
+        if not (epsilon > 0 and 0 < delta < 1):
+            raise BadRequest("epsilon must be above 0, and delta between 0 and 1")
+        path = _path(bank)
+        with _locked(path):
+            if path.exists():
+                raise BadRequest(f"this bank has a budget already, in {path}: open it with Budget(bank)")
+            _write(path, np.array([epsilon, delta], np.float64), np.zeros((0, 3)))
+        return cls(bank)
+
+    @property
+    def spent(self) -> float:
+        """The epsilon of all the steps so far, in this process or any other."""
+        return self._epsilon_of(self._read()[1])
+
+    def batches(
+        self, loader: DPDataLoader, optimizer: DPOptimizer, steps: int | None = None
+    ) -> Iterator[Any]:
+        """Pays for some steps, by default one epoch, and returns a batch for each. Take one step a batch.
+
+        The payment is on the disk before the first batch. So it counts even if the process dies, or the
+        update is left out of its round. Raises `BudgetSpent`, and takes nothing, if too little is left.
+        """
+        if not isinstance(loader, DPDataLoader) or not isinstance(optimizer, DPOptimizer):
+            raise BadRequest(
+                "give the loader and the optimizer that make_private returned, with Poisson sampling"
+            )
+        steps = len(loader) if steps is None else steps
+        if steps < 1 or optimizer.noise_multiplier <= 0:
+            raise BadRequest("the number of steps and the noise multiplier must be above 0")
+        self._pay(optimizer.noise_multiplier, loader.sample_rate, steps)
+        if not optimizer.secure_mode:
+            optimizer.generator = _unpredictable_generator(optimizer.params[0].device)
+            loader.batch_sampler.generator = _unpredictable_generator(torch.device("cpu"))
+        return itertools.islice(itertools.chain.from_iterable(itertools.repeat(loader)), steps)
+
+    def _pay(self, noise_multiplier: float, sample_rate: float, steps: int) -> None:
+        with _locked(self.path):
+            limits, before = self._read()
+            if len(before) and tuple(before[-1, :2]) == (noise_multiplier, sample_rate):
+                after = before.copy()
+                after[-1, 2] += steps
+            else:
+                after = np.vstack([before, [noise_multiplier, sample_rate, steps]])
+            epsilon = self._epsilon_of(after)
+            if not epsilon <= self.epsilon:
+                raise BudgetSpent(
+                    f"{steps} more steps would bring epsilon to {epsilon:.3f}, and the budget is "
+                    f"{self.epsilon:g}: stop training on these rows. The bank can still fetch the model."
+                )
+            _write(self.path, limits, after)
+
+    def _epsilon_of(self, history: History) -> float:
+        accountant = RDPAccountant()
+        accountant.history = [(noise, rate, int(steps)) for noise, rate, steps in history.tolist()]
+        return float(accountant.get_epsilon(self.delta))
+
+    def _read(self) -> tuple[NDArray[np.float64], History]:
+        remedy = "Put back a copy that is up to date, since an older one has forgotten what was spent."
+        try:
+            saved = _checkpoint.read(self.path)
+        except CheckpointError as error:
+            raise CheckpointError(f"the privacy budget in {self.path} is damaged. {remedy}") from error
+        if saved is None:
+            raise CheckpointError(
+                f"there is no privacy budget in {self.path}. If this bank has never trained on these rows, "
+                f"call Budget.create. Otherwise the file is lost. {remedy}"
+            )
+        return saved.tensors["limits"], saved.tensors["history"]
+
+
+def _path(bank: Bank) -> Path:
+    return bank.checkpoint.with_name("privacy.budget")
+
+
+def _write(path: Path, limits: NDArray[np.float64], history: History) -> None:
+    _checkpoint.write(path, Checkpoint(0, {"limits": limits, "history": history}))
+
+
+@contextmanager
+def _locked(path: Path) -> Iterator[None]:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with path.with_suffix(".lock").open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+def _unpredictable_generator(device: torch.device) -> torch.Generator:
+    """Opacus draws from the global generator, which banks often seed alike to get the same initial weights.
+
+    The other banks could then work out the noise and subtract it, and a restart would repeat it.
+    """
+    generator = torch.Generator(device).manual_seed(secrets.randbits(63))
+    if device.type == "cpu":  # That generator uses only 32 bits of a seed, few enough to try them all.
+        state = generator.get_state()
+        words = bytearray(secrets.token_bytes(TWISTER_STATE.stop - TWISTER_STATE.start))
+        state[TWISTER_STATE] = torch.frombuffer(words, dtype=torch.uint8)
+        generator.set_state(state)
+    return generator

@@ -1,0 +1,99 @@
+"""A bank's privacy budget counts every step that it has ever taken."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import torch
+from opacus.accountants import RDPAccountant
+
+import private_bank
+import sealedsum
+from private_bank import BATCH, NOISE, ROWS, STEPS, make_private, step
+from sealedsum.privacy import Budget, _unpredictable_generator
+from support import run_guide
+
+DELTA = 1e-5
+
+
+def epsilon_of(steps: int) -> float:
+    accountant = RDPAccountant()
+    for _ in range(steps):
+        accountant.step(noise_multiplier=NOISE, sample_rate=BATCH / ROWS)
+    return float(accountant.get_epsilon(DELTA))
+
+
+@pytest.fixture(scope="module")
+def federation() -> Iterator[sealedsum.LocalCluster]:
+    with sealedsum.local_cluster(make_private()[0].state_dict(), banks=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def bank(federation: sealedsum.LocalCluster, tmp_path: Path) -> sealedsum.Bank:
+    return sealedsum.Bank(federation.kits[0], state_dir=tmp_path)
+
+
+def test_the_budget_survives_a_kill_and_a_repeated_round_and_ends_the_training(
+    federation: sealedsum.LocalCluster,
+) -> None:
+    bank = federation.banks()[0]
+    budget = Budget.create(bank, epsilon=epsilon_of(5 * STEPS + 1), delta=DELTA)
+
+    def run(dies_at_step: int) -> tuple[int, bool]:
+        program = [sys.executable, private_bank.__file__, str(bank.kit), str(dies_at_step)]
+        done = subprocess.run(program, capture_output=True, text=True)
+        return done.stdout.count("step"), "BudgetSpent" in done.stderr
+
+    assert run(dies_at_step=STEPS + 3) == (STEPS + 3, False)
+    assert budget.spent == pytest.approx(epsilon_of(2 * STEPS))
+    # Round 2 is trained a second time, and is paid for a second time.
+    assert run(dies_at_step=0) == (3 * STEPS, True)
+    assert bank.status().latest_published == 4
+    assert budget.spent == pytest.approx(epsilon_of(5 * STEPS))
+    _, optimizer, loader = make_private()
+    with pytest.raises(sealedsum.BudgetSpent):
+        Budget(bank).batches(loader, optimizer)
+
+
+def test_a_lost_or_damaged_budget_is_not_a_fresh_one(bank: sealedsum.Bank) -> None:
+    with pytest.raises(sealedsum.CheckpointError, match="no privacy budget"):
+        Budget(bank)
+    path = Budget.create(bank, epsilon=1, delta=DELTA).path
+    with pytest.raises(sealedsum.BadRequest, match="has a budget already"):
+        Budget.create(bank, epsilon=100, delta=DELTA)
+    path.write_bytes(path.read_bytes()[:-1] + b"x")
+    with pytest.raises(sealedsum.CheckpointError, match="is damaged"):
+        Budget(bank)
+
+
+def test_steps_with_other_settings_add_up(bank: sealedsum.Bank) -> None:
+    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    assert len(list(budget.batches(loader, optimizer, steps=25))) == 25
+    optimizer.noise_multiplier = 3
+    budget.batches(loader, optimizer)
+    assert epsilon_of(25) < budget.spent < epsilon_of(25 + STEPS)
+    with pytest.raises(sealedsum.BadRequest, match="make_private"):
+        budget.batches(loader, optimizer.original_optimizer)
+
+
+def test_a_seed_that_other_banks_know_decides_neither_the_noise_nor_the_batches(bank: sealedsum.Bank) -> None:
+    budget, batches, noises = Budget.create(bank, epsilon=9, delta=DELTA), [], []
+    for _ in range(2):
+        model, optimizer, loader = make_private()
+        batches.append(next(budget.batches(loader, optimizer))[0].tolist())
+        step(model, optimizer, torch.zeros(1, 4), torch.zeros(1, 1))
+        noises.append(model.state_dict()["weight"].tolist())
+    assert batches[0] != batches[1] and noises[0] != noises[1]
+
+    generator = _unpredictable_generator(torch.device("cpu"))
+    guess = torch.Generator().manual_seed(generator.initial_seed())
+    noise = torch.randn(100_000, generator=generator)
+    assert not torch.equal(noise, torch.randn(100_000, generator=guess))
+    assert float(noise.std()) == pytest.approx(1, abs=0.02)
+
+
+def test_the_guides_recipe() -> None:
+    run_guide("docs/privacy.md")
