@@ -1,6 +1,7 @@
 package dealer
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strings"
@@ -73,4 +74,18 @@ func TestThreeHundredBanksWithZipfCapsUploadAtMost21MBByDefault(t *testing.T) {
 		t.Errorf("the dealer says %q", advice)
 	}
 	t.Log(bytes)
+}
+
+func TestInASummedModelEveryBankWeighsOne(t *testing.T) {
+	header := `{"counts":{"dtype":"I64","shape":[3],"data_offsets":[0,24]}}`
+	file := save(t, append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...))
+	text := fmt.Sprintf("[federation]\nname = 'test'\nprofile = 'compact'\nmodel = %q\ndeadline = '1m'\nquorum = 4\n", file)
+	for i, limit := range []int{1_000_000, 100, 100, 0} {
+		text += fmt.Sprintf("[[bank]]\nname = 'bank-%d'\ncap = %d\n", i+1, limit)
+	}
+	spec := must.Get(ReadClusterFile(save(t, []byte(text))))
+	p := must.Get(plan.New(spec.Request()))
+	if err := p.Residue.CheckRoster(spec.Roster(), 4); err != nil || !p.Summed || spec.Roster().Heaviest() != 4 {
+		t.Errorf("roster %v, plan %+v: %v", spec.Roster(), p, err)
+	}
 }
