@@ -16,6 +16,7 @@ nav:
       - A bank's guide: docs/bank-guide.md
       - scikit-learn and LoRA: docs/other-models.md
       - Sums and statistics: docs/statistics.md
+      - Differential privacy: docs/privacy.md
       - "Example: a fraud model": examples/fraud/README.md
       - "Example: boosted trees": examples/trees/README.md
   - Operators:
@@ -50,6 +51,7 @@ nav:
           - python/sealedsum.torch.md
           - python/sealedsum.flower.md
           - python/sealedsum.flare.md
+          - python/sealedsum.privacy.md
           - python/sealedsum.errors.md
       - Commands:
           - commands/sealedsum.md

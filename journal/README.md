@@ -76,6 +76,8 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [models](models.md) | several models with the same kits, and new shapes |
 | [exact-sums](exact-sums.md) | whole numbers through the compact profile, with no error |
 | [statistics](statistics.md) | moments and quantiles with no known range, mixed questions, and metrics in Flower and FLARE |
+| [privacy-budget](privacy-budget.md) | an account for Opacus that no restart can reset, and whose noise no shared seed can predict |
+| [personalization](personalization.md) | four ways to split real data among banks, and what private heads gain in each |
 | [newcomer-reading](newcomer-reading.md) | one update and two recoveries, followed through the code by someone new to it |
 | [second-client](second-client.md) | a bank written from the documents alone, and what they left out |
 | [versions](versions.md) | what works together, the upgrade test, and reproducible releases |

@@ -1,7 +1,7 @@
 # make wheel            dist/sealedsum-*.whl, which needs no Go; GOOS and GOARCH choose the platform
 # make test-python      the package with only its core dependencies; lint-python runs ruff and mypy
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
-# make example-fraud    ten banks train together on public credit data; also example-trees, example-poison, example-flower and example-flare
+# make example-fraud    ten banks train together on public credit data; also example-trees, -privacy, -poison, -flower and -flare
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
 #
 # The last two take options in ARGS. Everything is installed in .venv, inside the checkout.
@@ -11,7 +11,7 @@ VENV   := $(CURDIR)/.venv
 PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
 
 .PHONY: wheel python-package python-frameworks lint-python test-python test-frameworks
-.PHONY: example-fraud example-trees example-poison example-flower example-flare compare-flare
+.PHONY: example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare
 
 $(VENV)/pyvenv.cfg:
 	$(PYTHON) -m venv $(VENV)
@@ -46,6 +46,9 @@ example-fraud: python-frameworks
 
 example-trees: python-frameworks
 	@$(VENV)/bin/python examples/trees/run.py $(ARGS)
+
+example-privacy: python-frameworks
+	@$(VENV)/bin/python examples/fraud/private.py $(ARGS)
 
 example-poison: python-frameworks
 	@$(VENV)/bin/python examples/fraud/poison.py $(ARGS)

@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 import sealedsum
+import together
 import transactions
 from sealedsum.torch import shared_tensors
 from training import Learner
@@ -28,7 +29,7 @@ def submit(bank: sealedsum.Bank, learner: Learner, number: int, *, poisons: bool
 
 def train(banks: int, rounds: int, *, holders: int | None, poisoner: int) -> float:
     """Returns the precision-recall area of the honest banks, after the last round."""
-    books = transactions.credit(banks, seed=0)
+    books = together.scaled_books(transactions.by_age(banks, seed=0))
     learners = [Learner(book, WIDTH, seed=0, index=index) for index, book in enumerate(books)]
     with (
         ThreadPoolExecutor(banks) as pool,

@@ -33,13 +33,24 @@ class Settings:
     steps: int
     width: int
     bound: float
+    extra_frauds: int
+
+
+@dataclass(frozen=True)
+class Outcome:
+    areas: NDArray[np.float64]
+    """The held-out precision-recall area within each bank, by round and bank."""
+    probabilities: list[NDArray[np.float32]]
+    """Each bank's predictions for its held-out rows, after the last round."""
 
 
 class Learner:
     """One bank: its data, its model and its optimizer."""
 
-    def __init__(self, book: Book, width: int, seed: int, index: int) -> None:
-        self.book, self.weight = book, len(book.train)
+    def __init__(
+        self, book: Book, width: int, seed: int, index: int, extra_frauds: int = EXTRA_FRAUDS
+    ) -> None:
+        self.book, self.weight, self._extra_frauds = book, len(book.train), extra_frauds
         self._batches = np.random.default_rng([seed, index])
         self._frauds = np.flatnonzero(book.train.fraud)
         torch.manual_seed(seed)  # every bank starts from the same model
@@ -63,16 +74,18 @@ class Learner:
             self._optimizer.step()
 
     def _batch(self) -> Rows:
-        """Fraud is so rare that every batch gets a few extra cases."""
+        """Where fraud is very rare, a few extra cases help the ranking, but inflate the probabilities."""
         rows = self._batches.integers(self.weight, size=BATCH)
         if len(self._frauds):
-            rows[:EXTRA_FRAUDS] = self._batches.choice(self._frauds, EXTRA_FRAUDS)
+            rows[: self._extra_frauds] = self._batches.choice(self._frauds, self._extra_frauds)
         return self.book.train.take(rows)
 
     @torch.no_grad()
+    def predict(self) -> NDArray[np.float32]:
+        return self.model(torch.from_numpy(self.book.held_out.features)).squeeze(1).sigmoid().numpy()
+
     def evaluate(self) -> float:
-        scores = self.model(torch.from_numpy(self.book.held_out.features)).squeeze(1)
-        return average_precision(scores.numpy(), self.book.held_out.fraud)
+        return average_precision(self.predict(), self.book.held_out.fraud)
 
 
 def average_precision(scores: NDArray[np.float32], fraud: NDArray[np.float32]) -> float:
@@ -124,9 +137,8 @@ def between_rounds(case: Case, learners: list[Learner], bound: float) -> Iterato
         yield lambda: average_in_plaintext(learners, "*" if case is Case.SHARED else "base")
 
 
-def run(case: Case, books: list[Book], settings: Settings, seed: int) -> NDArray[np.float64]:
-    """Returns the held-out precision-recall area, by round and bank."""
-    learners = [Learner(book, settings.width, seed, index) for index, book in enumerate(books)]
+def run(case: Case, books: list[Book], settings: Settings, seed: int) -> Outcome:
+    learners = [Learner(book, settings.width, seed, i, settings.extra_frauds) for i, book in enumerate(books)]
     areas = []
     with between_rounds(case, learners, settings.bound) as exchange:
         for _ in range(settings.rounds):
@@ -137,4 +149,4 @@ def run(case: Case, books: list[Book], settings: Settings, seed: int) -> NDArray
                 for learner in learners:
                     learner.train(settings.steps, head_only=True)
             areas.append([learner.evaluate() for learner in learners])
-    return np.array(areas)
+    return Outcome(np.array(areas), [learner.predict() for learner in learners])
