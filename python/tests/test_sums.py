@@ -43,8 +43,15 @@ def test_a_federation_that_is_dealt_for_a_sum(holders: int | None) -> None:
 
 @pytest.mark.parametrize("holders", [None, 4])
 def test_a_sum_beside_an_average_needs_no_step_at_the_banks(holders: int | None) -> None:
-    with sealedsum.local_cluster(make_base(0), min_weight=1000, holders=holders) as cluster:
+    screen = 1000 if holders else None
+    with sealedsum.local_cluster(
+        make_base(0), min_weight=1000, holders=holders, norm_limit=screen
+    ) as cluster:
         cluster.add_model("counts", COUNTS)
+        assert (cluster.banks("counts")[0].holders, cluster.banks("counts")[0].norm_limit) == (
+            holders or 0,
+            None,
+        )
         check_a_round(cluster.banks("counts"))
         check_a_round(cluster.banks("counts"), round=2)
 
