@@ -18,7 +18,7 @@ for half a second, the follower tells Raft to forget it, and then stands for ele
 so nothing changes unless a majority has lost the leader and hears no heartbeat either.
 
 A node's connection now probes its member four times a second instead of twice, and tries the others after half a second
-of silence instead of one. Under load that wait grows back to a second. An idle node asks less often.
+of silence instead of one. Under load that wait grows back to a second. An idle node [asks less often](idle-nodes.md).
 
 ## Figures
 
