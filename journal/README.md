@@ -19,6 +19,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |
 | [paused-at-the-close](paused-at-the-close.md) | why the slowest banks lost two seconds more than the election took |
 | [catching-up](catching-up.md) | shortcuts in the chain of manifests, and limits on what a node may send a bank |
+| [low-bits](low-bits.md) | a bank downloads only the bits that it cannot work out from the last average |
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [structure](structure.md) | the restructuring as a whole, and why the code did not shrink |
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |

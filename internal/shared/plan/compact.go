@@ -53,8 +53,20 @@ func newCompact(req Request) (Plan, error) {
 		return Plan{}, req.tooHeavy(uint64(p.room() * float64(req.TotalWeight)))
 	}
 	best.leaveRoom()
+	best.Residue.HighBits = highBitsFor(req.Bound)
 	best.ErrorBound = best.errorBound()
 	return best, nil
+}
+
+// highBitsFor widens the window of a model with a small bound. How far training moves a weight in a
+// round depends on the learning rate and not on the bound, so the window should not shrink with it.
+func highBitsFor(bound float64) int {
+	const leastWindow = 1.0 / 32
+	bits := max(int(math.Floor(math.Log2(bound/leastWindow))), residue.MinLowBits)
+	if bits >= residue.DefaultHighBits {
+		return 0
+	}
+	return bits
 }
 
 // fullWeightNeeded is the least total weight at which a sum may fill the modulus.

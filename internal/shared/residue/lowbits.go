@@ -1,19 +1,22 @@
 package residue
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // A coefficient of a compact aggregate is the value plus the key's part, modulo a power of two.
 // A bank knows the key's part, and from the last round it roughly knows the value. So it needs
 // only the low bits of each coefficient, and a node can cut those off without any key.
 
-// defaultHighBits leaves a window of at least a 256th of the bound on either side of the last value.
-const defaultHighBits = 8
+// DefaultHighBits leaves a window of at least a 256th of the bound on either side of the last value.
+const DefaultHighBits = 8
 
 // LowBitsFor returns how many low bits of each coefficient banks are offered, given the federation's
 // setting, in which 0 asks for the default. It returns 0 if banks must download whole coefficients.
 func (lit Literal) LowBitsFor(setting int) int {
 	if setting == 0 {
-		setting = lit.BodyBits - defaultHighBits
+		setting = lit.BodyBits - cmp.Or(lit.HighBits, DefaultHighBits)
 	}
 	if !lit.CommonMask || setting < MinLowBits || lit.BodyBits-setting < minShrunkBits {
 		return 0

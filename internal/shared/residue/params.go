@@ -49,6 +49,9 @@ type Literal struct {
 	// A common mask is not downloaded, so its width is zero.
 	BodyBits int `json:"body_bits"`
 	MaskBits int `json:"mask_bits"`
+	// HighBits is how many of BodyBits a bank that has the last average leaves out, unless
+	// the operator says otherwise. Zero means DefaultHighBits.
+	HighBits int `json:"high_bits,omitempty"`
 	// Ciphertexts is the length of an update.
 	Ciphertexts int `json:"ciphertexts"`
 	// MaxWeight is the largest total weight that a sum may have.
