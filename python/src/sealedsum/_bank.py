@@ -5,12 +5,10 @@ import os
 from pathlib import Path
 from typing import Any
 
-import safetensors.numpy
-
-from sealedsum import _initial, _tensors
+from sealedsum import _initial, _stream, _tensors
 from sealedsum._command import Command, duration, flags, run
 from sealedsum._progress import Progress, reporter
-from sealedsum._records import Aggregate, Manifest, Receipt, Status
+from sealedsum._records import Aggregate, Manifest, Model, Receipt, Status
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import Deadline
 from sealedsum.errors import BadRequest, BadUpdate, NotPublished, RoundNotOpen
@@ -111,13 +109,12 @@ class Bank:
         arrays = convert(self._to_layout_of(_checked(round), tensors))
         if clip and not self.summed:
             arrays = _tensors.clip(arrays, self.bound, self.name)
-        update = safetensors.numpy.save(arrays)
         terms = flags(round=_checked(round), weight=operator.index(weight), after=after)
         args = ["submit", "-", *self._transfer, *self._uplink, *terms, *(["--clip"] if clip else [])]
 
         def attempt() -> Receipt:
             with reporter(self._progress, self.name, "uploading") as report, Command(args) as command:
-                receipt = Receipt.from_json(command.result(update, report)["receipt"])
+                receipt = Receipt.from_json(command.result(_stream.to_send(arrays), report)["receipt"])
             command.log_warnings()
             return receipt
 
@@ -133,14 +130,16 @@ class Bank:
 
     def _fetch(self, round: int | None, wait: float) -> Aggregate:
         args = ["fetch", *self._transfer, *flags(round=round, wait=duration(min(wait, LONGEST_COMMAND_S)))]
+        tensors: Model = {}
         with (
             reporter(self._progress, self.name, "downloading") as report,
-            Command(args, output=True) as command,
+            Command(args, output=_stream.to_fill(tensors)) as command,
         ):
-            manifest = Manifest.from_json(command.result(progress=report)["manifest"])
+            answer = command.result(progress=report)
         command.log_warnings()
-        tensors = safetensors.numpy.load(bytes(command.output))
-        return Aggregate(manifest, dict(sorted(tensors.items())))
+        return Aggregate(
+            Manifest.from_json(answer["manifest"]), dict(sorted(tensors.items())), answer["bytes"]
+        )
 
     def check_initial(self, base: Tensors) -> None:
         """Raises `BadUpdate` if the federation has pinned its initial weights, and these are others."""

@@ -4,6 +4,7 @@ Each call is one short-lived process. Plaintext reaches it and leaves it through
 sockets and pipes, never through a file.
 """
 
+import fcntl
 import json
 import os
 import selectors
@@ -11,16 +12,18 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 from sealedsum import errors
+from sealedsum._stream import Buffers
 from sealedsum._waiting import log
 
 EXECUTABLE = str(Path(__file__).parent / "bin" / "sealedsum")
 CHUNK_BYTES = 1 << 20
+TEXT_BYTES = 1 << 16
 STOP_GRACE_S = 10
 
 # A data loader that forked while a process was being started would inherit that
@@ -57,28 +60,38 @@ def _environment(args: Sequence[str]) -> dict[str, str] | None:
     return {**os.environ, "SEALEDSUM_KIT_KEY": _kit_keys[lock]}
 
 
+def _widen(pipe: int) -> None:
+    """With the usual 64 kB, the two processes would spend their time waking each other."""
+    if hasattr(fcntl, "F_SETPIPE_SZ"):
+        with suppress(OSError):  # The system may limit the size of a user's pipes.
+            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, CHUNK_BYTES)
+
+
 class Command:
     """A running command. Leaving its `with` block, for whatever reason, ends it."""
 
-    def __init__(self, args: Sequence[str], *, output: bool = False, own_session: bool = False) -> None:
-        """With output, the command's --out is a pipe whose bytes end up in self.output."""
-        self.output = bytearray()
+    def __init__(
+        self, args: Sequence[str], *, output: Iterator[memoryview] | None = None, own_session: bool = False
+    ) -> None:
+        """With output, the command's --out is a pipe that is read straight into those buffers."""
+        self._unfilled = Buffers(output or iter([]))
         self._stdout, self._stderr, self._log = bytearray(), bytearray(), list[str]()
         self._owner = os.getpid()
-        self._buffers: dict[int, bytearray] = {}
         environment = _environment(args)
         with _starting, ExitStack() as theirs, ExitStack() as ours:
             # Unlike closing a pipe, shutting a socket down ends it even if a forked child has a copy.
             self._stdin, stdin = socket.socketpair()
             ours.enter_context(self._stdin)
             theirs.enter_context(stdin)
-            ends = []
-            for buffer in [self._stdout, self._stderr, self.output][: 2 + output]:
+            self._pipes, ends = [], []
+            for _ in range(2 if output is None else 3):
                 read_end, write_end = os.pipe()
                 ours.callback(os.close, read_end)
                 theirs.callback(os.close, write_end)
-                self._buffers[read_end] = buffer
+                self._pipes.append(read_end)
                 ends.append(write_end)
+            if output is not None:
+                _widen(ends[2])
             self._process = subprocess.Popen(
                 [EXECUTABLE, *args, "--json", *(f"--out=/dev/fd/{fd}" for fd in ends[2:])],
                 stdin=stdin.fileno(),
@@ -110,24 +123,21 @@ class Command:
             self._process.kill()
             self._process.wait()
 
-    def result(self, stdin: bytes | None = None, progress: Callable[[int, int], None] | None = None) -> Any:
+    def result(
+        self, stdin: Iterator[memoryview] | None = None, progress: Callable[[int, int], None] | None = None
+    ) -> Any:
         """Feeds the command, and returns the JSON object that it prints or raises its refusal."""
-        unsent = memoryview(stdin or b"")
+        unsent = Buffers(stdin or iter([]))
         with selectors.DefaultSelector() as selector:
-            for fd in self._buffers:
+            for fd in self._pipes:
                 selector.register(fd, selectors.EVENT_READ)
             if stdin is not None:
                 self._stdin.setblocking(False)
+                self._stdin.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHUNK_BYTES)
                 selector.register(self._stdin, selectors.EVENT_WRITE)
             while ready := selector.get_map() and selector.select(0 if self._answered() else None):
                 for key, _ in ready:
-                    if key.fileobj is self._stdin:
-                        unsent = self._send(unsent)
-                        more = bool(unsent)
-                    else:
-                        chunk = os.read(key.fd, CHUNK_BYTES)
-                        self._buffers[key.fd] += chunk
-                        more = bool(chunk)
+                    more = self._send(unsent) if key.fileobj is self._stdin else self._receive(key.fd)
                     if not more:
                         selector.unregister(key.fileobj)
                 self._read_log(progress)
@@ -137,6 +147,8 @@ class Command:
         answer = json.loads(self._stdout)
         if "error" in answer:
             raise errors.from_json(answer["error"])
+        if self._unfilled.rest:
+            raise errors.Unavailable("sealedsum's output was cut short; try again")
         return answer
 
     def log_warnings(self) -> None:
@@ -153,14 +165,26 @@ class Command:
         """The answer is one line, and the last thing that a command writes."""
         return self._stdout.endswith(b"\n")
 
-    def _send(self, unsent: memoryview) -> memoryview:
+    def _send(self, unsent: Buffers) -> bool:
+        """Returns whether there is more to send."""
         try:
-            unsent = unsent[self._stdin.send(unsent[:CHUNK_BYTES]) :]
-            if not unsent:
+            unsent.advance(self._stdin.send(unsent.rest[:CHUNK_BYTES]))
+            if not unsent.rest:
                 self._stdin.shutdown(socket.SHUT_WR)
         except OSError:  # it has stopped reading, and its answer says why
-            return unsent[:0]
-        return unsent
+            return False
+        return bool(unsent.rest)
+
+    def _receive(self, pipe: int) -> bool:
+        """Returns whether more may come."""
+        for text, text_pipe in zip([self._stdout, self._stderr], self._pipes[:2], strict=True):
+            if pipe == text_pipe:
+                chunk = os.read(pipe, TEXT_BYTES)
+                text.extend(chunk)
+                return bool(chunk)
+        count = os.readv(pipe, [self._unfilled.rest[:CHUNK_BYTES]])
+        self._unfilled.advance(count)
+        return count > 0 and bool(self._unfilled.rest)
 
     def _read_log(self, progress: Callable[[int, int], None] | None) -> None:
         *lines, self._stderr[:] = self._stderr.split(b"\n")

@@ -48,6 +48,8 @@ class Aggregate:
 
     manifest: Manifest
     tensors: Model = field(repr=False)
+    downloaded_bytes: int = 0
+    """How much ciphertext the bank downloaded. That is less when the low bits were enough."""
 
     @property
     def digest(self) -> str:
