@@ -57,7 +57,9 @@ func budgetOf(w work, r Round) budget {
 // meter is one bank's spending at this node.
 type meter struct {
 	// paidAt is when each budget will have made up for all that was spent from it.
-	paidAt   [kindsOfWork]time.Time
+	paidAt [kindsOfWork]time.Time
+	// newest is the highest round for which each budget has been used.
+	newest   [kindsOfWork]round.Number
 	slowed   int
 	slowedAt time.Time
 }
@@ -138,6 +140,10 @@ func (a *Controller) charge(ctx context.Context, bank round.Bank, w work, r Roun
 	cost, burst := seconds(float64(bytes)/b.perSecond), seconds(b.burst/b.perSecond)
 	a.mu.Lock()
 	m := &a.account(bankCaller(bank)).meter
+	// A budget is for one round, so that an honest bank is not slowed when rounds are quick.
+	if r.Number > m.newest[w] {
+		m.newest[w], m.paidAt[w] = r.Number, time.Time{}
+	}
 	debt := max(time.Until(m.paidAt[w]), 0)
 	wait := debt - burst
 	if wait <= timing.QueueWait {
