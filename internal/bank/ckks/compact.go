@@ -11,7 +11,9 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
@@ -31,10 +33,29 @@ func (sum UploadKey) Add(key UploadKey) {
 	}
 }
 
+// fewestKeysForACore take a few milliseconds. Fewer are not worth waking a core for.
+const fewestKeysForACore = 128
+
 // keySum derives the keys of these uploads from the federation's secret, and adds
-// them up. A key depends on its bank's weight, so that a manifest which misstates
-// a weight fails the check slots too.
+// them up on all cores. A key depends on its bank's weight, so that a manifest which
+// misstates a weight fails the check slots too.
 func (r *Round) keySum(banks []Contributor) UploadKey {
+	total := make(UploadKey, r.key.ring().N())
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	for share := range slices.Chunk(banks, max(len(banks)/runtime.GOMAXPROCS(0)+1, fewestKeysForACore)) {
+		workers.Go(func() {
+			sum := r.keySumOnOneCore(share)
+			mu.Lock()
+			defer mu.Unlock()
+			total.Add(sum)
+		})
+	}
+	workers.Wait()
+	return total
+}
+
+func (r *Round) keySumOnOneCore(banks []Contributor) UploadKey {
 	n := r.key.ring().N()
 	sum, key, scratch := make(UploadKey, n), make(UploadKey, n), make([]byte, 8*n)
 	for _, b := range banks {
@@ -84,13 +105,15 @@ func (r *Round) WithMasksKept() *Round {
 
 // mask returns the public mask of a ciphertext, transformed. Each bank derives
 // it for itself, because a mask that a server had chosen could expose the key.
+//
+// The transform is one to one, so values that are drawn uniformly are the transform of a
+// uniform mask. docs/ciphertexts.md names the points at which Lattigo takes them.
 func (r *Round) mask(w *workspace, index int) ring.Poly {
 	if r.masks != nil {
 		return r.masks[index]
 	}
 	seed := sha256.Sum256(slices.Concat([]byte(maskLabel), r.context, bigEndian(uint64(index))))
 	sampleUniform(w.mask.Coeffs[0], newKeystream(seed[:]), w.random)
-	r.key.ring().NTT(w.mask, w.mask)
 	return w.mask
 }
 
@@ -144,11 +167,12 @@ func (d *Decryptor) keyPart(w *workspace, index int) []uint64 {
 func (d *Decryptor) decodeCompact(w *workspace, keyPart []uint64) error {
 	k := d.round.key
 	width := k.plan.Residue.BodyBits + plan.GuardBits
-	unit := math.Ldexp(d.turn, -width)
+	unit, toTop := math.Ldexp(d.turn, -width), shiftToTop(width)
+	body, values := w.body[:len(keyPart)], w.values[:len(keyPart)]
 	for i, part := range keyPart {
 		// At the top of a word, arithmetic wraps as the download's modulus does.
-		top := (w.body[i]<<plan.GuardBits + part) << (64 - width)
-		w.values[i] = float64(int64(top)>>(64-width)) * unit
+		top := (body[i]<<plan.GuardBits + part) << toTop
+		values[i] = float64(int64(top)>>toTop) * unit
 	}
 	for _, slot := range w.values[k.plan.ValuesPerCiphertext:] {
 		if !(math.Abs(slot) <= d.slack) {
@@ -157,6 +181,10 @@ func (d *Decryptor) decodeCompact(w *workspace, keyPart []uint64) error {
 	}
 	return nil
 }
+
+// shiftToTop is the shift that moves the low bits of a word to its top. The mask
+// changes nothing, but spares every such shift a test of its range.
+func shiftToTop(width int) uint { return uint(64-width) & 63 }
 
 // rescaler switches residues from plan.CompactPrime to a smaller modulus.
 type rescaler struct {
@@ -188,7 +216,7 @@ func reduceOnce(x, q uint64) uint64 { return min(x, x-q) }
 func sampleUniform(coefficients []uint64, random keystream, scratch []byte) {
 	random.fill(scratch[:8*len(coefficients)])
 	for i := range coefficients {
-		coefficients[i] = reduceOnce(binary.LittleEndian.Uint64(scratch[8*i:])&(1<<61-1), plan.CompactPrime)
+		coefficients[i] = reduceOnce(binary.LittleEndian.Uint64(scratch[8*i:8*i+8])&(1<<61-1), plan.CompactPrime)
 	}
 }
 
@@ -201,7 +229,7 @@ const wideNoiseBytes = 2 * plan.CompactNoiseBound / 8
 func sampleWideNoise(noise []int64, random keystream, scratch []byte) {
 	random.fill(scratch[:wideNoiseBytes*len(noise)])
 	for i := range noise {
-		coins := (*[wideNoiseBytes]byte)(scratch[wideNoiseBytes*i:])
+		coins := (*[wideNoiseBytes]byte)(scratch[wideNoiseBytes*i : wideNoiseBytes*(i+1)])
 		heads := bits.OnesCount64(binary.LittleEndian.Uint64(coins[:])) +
 			bits.OnesCount64(binary.LittleEndian.Uint64(coins[8:])) +
 			bits.OnesCount64(binary.LittleEndian.Uint64(coins[16:]))

@@ -3,6 +3,7 @@ package ckks
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
@@ -94,8 +95,11 @@ func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
 // error. It also makes the result a legal update for the next round.
 func (k *Key) clamp(dst []float32, averages []float64) {
 	bound := k.plan.Bound
-	for i := range dst {
-		dst[i] = float32(max(-bound, min(averages[i], bound)))
+	for i, v := range averages[:len(dst)] {
+		if math.Abs(v) > bound { // This is rare, and min and max of floats are slow.
+			v = math.Copysign(bound, v)
+		}
+		dst[i] = float32(v)
 	}
 }
 

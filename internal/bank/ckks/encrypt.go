@@ -3,7 +3,6 @@ package ckks
 import (
 	"crypto/rand"
 	"fmt"
-	"math"
 	"sync/atomic"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
@@ -95,9 +94,11 @@ func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T)
 	}
 	w := k.workspace()
 	defer k.workspaces.Put(w)
-	bound := float64(float32(k.plan.Bound))
+	bound, widened := float64(float32(k.plan.Bound)), w.values[:len(values)]
 	for i, v := range values {
-		if w.values[i] = float64(v); !(math.Abs(float64(v)) <= bound) {
+		wide := float64(v)
+		widened[i] = wide
+		if !(wide >= -bound && wide <= bound) {
 			return fmt.Errorf("parameter %d is %v, which is not within the bound of %v: clip the update",
 				index*k.plan.ValuesPerCiphertext+i, v, float32(bound))
 		}

@@ -29,7 +29,7 @@ import (
 
 const (
 	pemType     = "SEALEDSUM SECRET KEY"
-	keyVersion  = 2
+	keyVersion  = 3
 	secretBytes = 32
 
 	// liftPrime is so much larger than a downloaded mask that multiplying the

@@ -32,6 +32,7 @@ func (d *Decryptor) Restore(shrunk []byte, values []float32, index int, low []by
 	k.params.UnpackLowBits(w.body, low, lowBits)
 	keyPart, bodyBits := d.keyPart(w, index), k.plan.Residue.BodyBits
 	perValue := math.Ldexp(1/d.turn, bodyBits+plan.GuardBits)
+	body, toTop, bodyMask := w.body[:len(keyPart)], shiftToTop(lowBits), uint64(1)<<bodyBits-1
 	for i, part := range keyPart {
 		var message uint64 // The padding and the check slots are zero.
 		if i < len(values) {
@@ -39,8 +40,8 @@ func (d *Decryptor) Restore(shrunk []byte, values []float32, index int, low []by
 		}
 		expected := (message - part + 1<<(plan.GuardBits-1)) >> plan.GuardBits
 		// At the top of a word, the difference wraps as the low bits do, and keeps its sign.
-		moved := int64((w.body[i]-expected)<<(64-lowBits)) >> (64 - lowBits)
-		w.body[i] = (expected + uint64(moved)) & (1<<bodyBits - 1)
+		moved := int64((body[i]-expected)<<toTop) >> toTop
+		body[i] = (expected + uint64(moved)) & bodyMask
 	}
 	k.params.PackShrunkBody(shrunk, w.body)
 	err := d.decodeCompact(w, keyPart)

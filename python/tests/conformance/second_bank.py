@@ -83,7 +83,7 @@ class Kit:
     @staticmethod
     def _read_key(path: Path) -> tuple[int, int, Key]:
         data = base64.b64decode(path.read_text().split("-----")[2])
-        require(data[0] == 2, "the key file has an unknown version")
+        require(data[0] == 3, "the key file has an unknown version")
         name = re.fullmatch(r"(\d+)-from-round-(\d+)-\w+\.pem", path.name)
         serial, first_round = map(int, name.groups()) if name else (0, 0)
         return serial, first_round, Key(data[1:33], data[33:])

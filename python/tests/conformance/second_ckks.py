@@ -222,10 +222,27 @@ def uniform(data: bytes) -> Polynomial:
     return [int(x) % 2**61 % BANK_MODULUS for x in np.frombuffer(data, "<u8")]
 
 
+def interpolate(values: list[int], root: int) -> Polynomial:
+    """Return the polynomial that has values[j] at root^(2·rev(j) + 1), where root^len(values) is -1."""
+    q, half = BANK_MODULUS, len(values) // 2
+    if not half:
+        return values
+    # Neighbours in that order are at x and -x, and f(x) = even(x²) + x·odd(x²).
+    powers = [pow(root, -1, q)]
+    for bit in reversed(range(half.bit_length() - 1)):
+        factor = pow(root, -(2 << bit), q)
+        powers += [power * factor % q for power in powers]
+    pairs, one_half = list(zip(values[::2], values[1::2], powers, strict=True)), (q + 1) // 2
+    even = interpolate([(a + b) * one_half % q for a, b, _ in pairs], root * root % q)
+    odd = interpolate([(a - b) * one_half * inverse % q for a, b, inverse in pairs], root * root % q)
+    return [x for pair in zip(even, odd, strict=True) for x in pair]
+
+
 class Compact(Profile):
     def mask(self, index: int) -> Polynomial:
         seed = hashlib.sha256(b"sealedsum mask" + self.context + u64(index)).digest()
-        return uniform(stream(seed, 8 * self.degree))
+        root = pow(37, (BANK_MODULUS - 1) // (2 * self.degree), BANK_MODULUS)
+        return interpolate(uniform(stream(seed, 8 * self.degree)), root)
 
     def upload_key(self, sender: Contributor) -> Polynomial:
         subject = sender.nonce + u64(sender.weight) + sender.bank.encode()
