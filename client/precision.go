@@ -39,6 +39,8 @@ const nearNoise = 10
 // Values that did not change, such as a frozen layer's, are not counted.
 func (p Precision) Warning(previous, values []float32) string {
 	var squares, changed float64
+	// Once the squares add up to this, the rest of the values cannot change the answer.
+	enough := nearNoise * p.Noise * nearNoise * p.Noise * float64(len(values))
 	for i, v := range values {
 		step := float64(v)
 		if i < len(previous) {
@@ -46,6 +48,9 @@ func (p Precision) Warning(previous, values []float32) string {
 		}
 		if step != 0 {
 			squares, changed = squares+step*step, changed+1
+		}
+		if squares >= enough {
+			return ""
 		}
 	}
 	if changed == 0 || math.Sqrt(squares/changed) >= nearNoise*p.Noise {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/client"
@@ -20,6 +21,16 @@ func TestWarningOnlyForStepsNearTheNoise(t *testing.T) {
 	} {
 		if warning := p.Warning(c.previous, c.values); (warning != "") != c.warned {
 			t.Errorf("%s: got %q", name, warning)
+		}
+	}
+}
+
+func TestOneLargeStepDoesNotHideManySmallOnes(t *testing.T) {
+	p, values := client.Precision{Noise: 1e-6}, slices.Repeat([]float32{1e-7}, 10_000)
+	for first, warns := range map[float32]bool{9e-4: true, 11e-4: false} {
+		values[0] = first
+		if got := p.Warning(nil, values); (got != "") != warns {
+			t.Errorf("after a step of %g: %q", first, got)
 		}
 	}
 }

@@ -54,7 +54,7 @@ type spool struct {
 	file   *os.File
 
 	// The rest is nil in a spool that an earlier run sealed.
-	encrypt []func() error // for each ciphertext; only the first call does the work
+	encrypt []func() error // for each batch; only the first call does the work
 	seal    func() error
 	ahead   sync.Once
 	stop    context.CancelFunc
@@ -64,7 +64,8 @@ type spool struct {
 // It is a keyed hash, so that someone who reads the label cannot test guesses of the values.
 func plaintextTag(key *ckks.Key, values plaintext) round.Hash {
 	mac := hmac.New(sha256.New, key.Marshal())
-	values.writeTo(mac)
+	digest := round.HashOf(values.memory()) // which is quicker than SHA-256
+	mac.Write(digest[:])
 	return round.Hash(mac.Sum(nil))
 }
 
@@ -85,34 +86,45 @@ func (d stateDir) newSpool(l label, key *ckks.Key, encryptor *ckks.Encryptor, va
 	return s, nil
 }
 
+// batch is how many ciphertexts are made and written together. With a write
+// for each, the cores would queue for the file's lock.
+func (s *spool) batch() int { return max(256<<10/s.params.UploadBytes(), 1) }
+
 // prepare sets up the functions that encrypt and seal. It encrypts nothing yet.
 func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values plaintext) {
 	ctx, stop := context.WithCancel(context.Background())
+	size, count := s.params.UploadBytes(), s.params.Ciphertexts()
 	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
 	for range cap(buffers) {
-		buffers <- make([]byte, s.params.UploadBytes())
+		buffers <- make([]byte, s.batch()*size)
 	}
 	each := key.Plan().ValuesPerCiphertext
-	for index := range s.params.Ciphertexts() {
+	for first := 0; first < count; first += s.batch() {
 		s.encrypt = append(s.encrypt, sync.OnceValue(func() (err error) {
 			buf := <-buffers
 			defer func() { buffers <- buf }()
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if err = values.encrypt(encryptor, buf, index, each); err == nil {
-				s.Checksums[index] = crc32.Checksum(buf, castagnoli)
-				s.Fingerprints[index], err = s.params.Check(index, buf)
+			made := min(s.batch(), count-first)
+			for i := range made {
+				index, ciphertext := first+i, buf[i*size:][:size]
+				if err := values.encrypt(encryptor, ciphertext, index, each); err != nil {
+					return err
+				}
+				s.Checksums[index] = crc32.Checksum(ciphertext, castagnoli)
+				s.Fingerprints[index], err = s.params.Check(index, ciphertext)
+				if err != nil {
+					return err
+				}
 			}
-			if err == nil {
-				_, err = s.file.WriteAt(buf, int64(index)*int64(len(buf)))
-			}
+			_, err = s.file.WriteAt(buf[:made*size], int64(first)*int64(size))
 			return err
 		}))
 	}
 	s.stop = stop
 	s.seal = sync.OnceValue(func() error {
-		if err := s.ensure(round.Span{Count: len(s.encrypt)}); err != nil {
+		if err := s.ensure(round.Span{Count: count}); err != nil {
 			return err
 		}
 		if err := s.file.Sync(); err != nil {
@@ -127,7 +139,7 @@ func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values plainte
 func (s *spool) ensure(span round.Span) error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	for _, encrypt := range s.encrypt[span.First:][:span.Count] {
+	for _, encrypt := range s.encrypt[span.First/s.batch() : (span.First+span.Count-1)/s.batch()+1] {
 		g.Go(encrypt)
 	}
 	return g.Wait()

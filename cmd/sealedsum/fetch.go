@@ -29,10 +29,12 @@ func newFetchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			limitGarbage(bank)
 			a, err := bank.Fetch(cmd.Context(), number, wait)
 			if err != nil {
 				return err
 			}
+			dropGarbage(bank)
 			layout := layoutOf(bank, a.Manifest.Round)
 			kind, write := "average", func(w io.Writer) error { return model.Encode(w, layout, a.Values) }
 			if layout.Summed() {

@@ -38,6 +38,7 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			limitGarbage(bank)
 			submit := update.submitValues
 			if bank.Summed() {
 				submit = update.submitIntegers

@@ -65,7 +65,7 @@ func readLabel(dir string) label {
 // Steps returns what a bank knows of its last few rounds, the oldest first.
 func Steps(dir string) []Step { return readLabel(dir).Steps }
 
-// memory reads the last average, and writes the next, one ciphertext's values at a time.
+// memory reads the last average, and writes the next, one shard's values at a time.
 type memory struct {
 	dir        string
 	key        *ckks.Key
@@ -106,41 +106,58 @@ func (mem *memory) offset(index int) int64 {
 	return 2 * int64(index) * int64(mem.key.Plan().ValuesPerCiphertext)
 }
 
-func (mem *memory) read(count, index int) []byte {
-	data := make([]byte, 2*count)
-	_, _ = mem.lastFile.ReadAt(data, mem.offset(index))
-	mem.key.Conceal(data, mem.last.Nonce, index)
+// read returns the last average's values for the shard that starts at ciphertext first, or nil if there are none.
+func (mem *memory) read(room *[]byte, count, first int) []byte {
+	if mem.lastFile == nil {
+		return nil
+	}
+	data := resize(room, 2*count)
+	n, _ := mem.lastFile.ReadAt(data, mem.offset(first))
+	clear(data[n:])
+	mem.conceal(data, mem.last.Nonce, first)
 	return data
 }
 
-// recall sets values to those of one ciphertext of the last average.
-func (mem *memory) recall(values []float32, index int) {
-	data, unit := mem.read(len(values), index), float32(mem.unit())
-	for i := range values {
-		values[i] = float32(int16(binary.LittleEndian.Uint16(data[2*i:]))) * unit
+// conceal goes a ciphertext at a time, because the next round may be cut into other shards.
+func (mem *memory) conceal(data []byte, nonce [16]byte, index int) {
+	for part := range slices.Chunk(data, 2*mem.key.Plan().ValuesPerCiphertext) {
+		mem.key.Conceal(part, nonce, index)
+		index++
 	}
 }
 
-// keep writes the values of one ciphertext of the new average, and notes how far they have moved.
-func (mem *memory) keep(values []float32, index int) {
+// recall sets values to those that read returned.
+func (mem *memory) recall(values []float32, last []byte) {
+	unit := float32(mem.unit())
+	for i := range values {
+		values[i] = float32(keptValue(last, i)) * unit
+	}
+}
+
+func keptValue(data []byte, i int) int {
+	return int(int16(binary.LittleEndian.Uint16(data[2*i : 2*i+2])))
+}
+
+// keep writes one shard's values of the new average, and notes how far they have moved from the last.
+func (mem *memory) keep(room *[]byte, values []float32, first int, last []byte) {
 	if mem.nextFile == nil {
 		return
 	}
-	data, perUnit := make([]byte, 2*len(values)), 1/mem.unit()
+	data, perUnit := resize(room, 2*len(values)), 1/mem.unit()
 	for i, v := range values {
-		binary.LittleEndian.PutUint16(data[2*i:], uint16(int16(math.RoundToEven(float64(v)*perUnit))))
+		binary.LittleEndian.PutUint16(data[2*i:2*i+2], uint16(int16(math.RoundToEven(float64(v)*perUnit))))
 	}
-	if mem.lastFile != nil {
-		mem.noteStep(data, mem.read(len(values), index))
+	if last != nil {
+		mem.noteStep(data, last)
 	}
-	mem.key.Conceal(data, mem.next.Nonce, index)
-	_, _ = mem.nextFile.WriteAt(data, mem.offset(index))
+	mem.conceal(data, mem.next.Nonce, first)
+	_, _ = mem.nextFile.WriteAt(data, mem.offset(first))
 }
 
 func (mem *memory) noteStep(now, before []byte) {
 	largest := 0
-	for i := 0; i < len(now); i += 2 {
-		moved := int(int16(binary.LittleEndian.Uint16(now[i:]))) - int(int16(binary.LittleEndian.Uint16(before[i:])))
+	for i := range len(now) / 2 {
+		moved := keptValue(now, i) - keptValue(before, i)
 		largest = max(largest, moved, -moved)
 	}
 	mem.mu.Lock()

@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -28,6 +29,7 @@ type Receiver struct {
 	Values []float32
 	Totals []int64
 	// Whole, if set, is given each shard of the aggregate as the nodes have it, however it was got.
+	// It must not keep data.
 	Whole func(shard int, data []byte)
 
 	key       *ckks.Key
@@ -38,12 +40,21 @@ type Receiver struct {
 
 	// A node sees when a bank reads and when it hangs up. So the download never waits
 	// for decryption and never stops for it, or the node would learn about the values.
-	work  errgroup.Group
-	cores chan struct{}
+	work errgroup.Group
+	// cores has a scratch for each core that is free.
+	cores chan *scratch
 
 	mu sync.Mutex
 	// missed has the low bits of each shard in which some value has moved too far.
 	missed map[int][]byte
+}
+
+// scratch is the memory for working on one shard. Fresh memory for each would cost a page fault every 4 kB.
+type scratch struct{ whole, last, next []byte }
+
+func resize(room *[]byte, size int) []byte {
+	*room = slices.Grow((*room)[:0], size)[:size]
+	return *room
 }
 
 // New returns the receiver of a round. dir is where the bank keeps its last average. If it
@@ -51,7 +62,10 @@ type Receiver struct {
 func New(key *ckks.Key, m *round.Manifest, dir string) *Receiver {
 	r := &Receiver{
 		key: key, manifest: m, firstPart: api.Aggregate,
-		cores: make(chan struct{}, runtime.GOMAXPROCS(0)), missed: map[int][]byte{},
+		cores: make(chan *scratch, runtime.GOMAXPROCS(0)), missed: map[int][]byte{},
+	}
+	for range cap(r.cores) {
+		r.cores <- new(scratch)
 	}
 	// Adding up the keys of thousands of banks takes a while, so the download does not wait for that either.
 	r.decryptor = sync.OnceValues(func() (*ckks.Decryptor, error) {
@@ -61,12 +75,12 @@ func New(key *ckks.Key, m *round.Manifest, dir string) *Receiver {
 		}
 		return decryptor, nil
 	})
-	r.start(func(*ckks.Decryptor) error { return nil })
+	r.start(func(*ckks.Decryptor, *scratch) error { return nil })
 	if key.Plan().Summed {
 		r.Totals = make([]int64, key.Plan().Parameters)
 		return r
 	}
-	r.Values = make([]float32, key.Plan().Parameters)
+	r.Values = model.NewVector[float32](key.Plan().Parameters)
 	if dir != "" && m.LowBits > 0 {
 		r.memory = openMemory(dir, key, m)
 		if r.memory.isWorthGuessingFrom() {
@@ -85,28 +99,28 @@ func (r *Receiver) Take(part api.Part, shard int, data []byte) error {
 		return refusal.New(refusal.VerificationFailed, "shard %d has the wrong length; tell the operator", shard)
 	}
 	data = bytes.Clone(data)
-	r.start(func(d *ckks.Decryptor) error {
+	r.start(func(d *ckks.Decryptor, s *scratch) error {
 		switch part {
 		case api.Low:
-			r.restore(d, shard, data)
+			r.restore(d, s, shard, data)
 			return nil
 		case api.High:
-			return r.join(d, shard, data)
+			return r.join(d, s, shard, data)
 		}
-		return r.decrypt(d, shard, data)
+		return r.decrypt(d, s, shard, data)
 	})
 	return nil
 }
 
-func (r *Receiver) start(work func(*ckks.Decryptor) error) {
+func (r *Receiver) start(work func(*ckks.Decryptor, *scratch) error) {
 	r.work.Go(func() error {
 		decryptor, err := r.decryptor()
 		if err != nil {
 			return err
 		}
-		r.cores <- struct{}{}
-		defer func() { <-r.cores }()
-		return work(decryptor)
+		s := <-r.cores
+		defer func() { r.cores <- s }()
+		return work(decryptor, s)
 	})
 }
 
@@ -133,20 +147,21 @@ func (r *Receiver) Finish(isComplete bool) error {
 	return err
 }
 
-func (r *Receiver) restore(d *ckks.Decryptor, shard int, low []byte) {
+func (r *Receiver) restore(d *ckks.Decryptor, s *scratch, shard int, low []byte) {
 	span, lowBits := r.manifest.Span(shard), r.manifest.LowBits
 	size, lowSize := r.key.Params().ShrunkBytes(), r.key.Params().LowBytes(lowBits)
-	whole, isRight := make([]byte, span.Count*size), true
+	whole, isRight := resize(&s.whole, span.Count*size), true
+	last := r.memory.read(&s.last, len(r.valuesOf(span)), span.First)
 	for i := range span.Count {
 		values := share(r.Values, r.key, span.First+i)
-		r.memory.recall(values, span.First+i)
+		r.memory.recall(values, last[2*i*r.key.Plan().ValuesPerCiphertext:])
 		// A wrong sum fails here too. Decrypting the whole shard will then say so.
 		if d.Restore(whole[i*size:][:size], values, span.First+i, low[i*lowSize:][:lowSize], lowBits) != nil {
 			isRight = false
 		}
 	}
 	if round.HashOf(whole) == r.manifest.Shards[shard].Aggregate && isRight {
-		r.accept(shard, whole)
+		r.accept(s, shard, whole, last)
 		return
 	}
 	r.mu.Lock()
@@ -154,7 +169,7 @@ func (r *Receiver) restore(d *ckks.Decryptor, shard int, low []byte) {
 	r.missed[shard] = low
 }
 
-func (r *Receiver) join(d *ckks.Decryptor, shard int, high []byte) error {
+func (r *Receiver) join(d *ckks.Decryptor, s *scratch, shard int, high []byte) error {
 	r.mu.Lock()
 	low := r.missed[shard]
 	r.mu.Unlock()
@@ -166,10 +181,10 @@ func (r *Receiver) join(d *ckks.Decryptor, shard int, high []byte) error {
 		return refusal.New(refusal.VerificationFailed,
 			"the low and high bits of shard %d of round %d do not make its aggregate; tell the operator", shard, r.manifest.Round)
 	}
-	return r.decrypt(d, shard, whole)
+	return r.decrypt(d, s, shard, whole)
 }
 
-func (r *Receiver) decrypt(d *ckks.Decryptor, shard int, whole []byte) error {
+func (r *Receiver) decrypt(d *ckks.Decryptor, s *scratch, shard int, whole []byte) error {
 	index := r.manifest.Span(shard).First
 	for ciphertext := range slices.Chunk(whole, r.key.Params().ShrunkBytes()) {
 		var err error
@@ -183,12 +198,13 @@ func (r *Receiver) decrypt(d *ckks.Decryptor, shard int, whole []byte) error {
 		}
 		index++
 	}
-	r.accept(shard, whole)
+	r.accept(s, shard, whole, nil)
 	return nil
 }
 
 // accept is called once a shard's values are known to be right.
-func (r *Receiver) accept(shard int, whole []byte) {
+// last is the shard's part of the last average, if that has been read already.
+func (r *Receiver) accept(s *scratch, shard int, whole, last []byte) {
 	if r.Whole != nil {
 		r.Whole(shard, whole)
 	}
@@ -196,9 +212,16 @@ func (r *Receiver) accept(shard int, whole []byte) {
 		return
 	}
 	span := r.manifest.Span(shard)
-	for index := span.First; index < span.First+span.Count; index++ {
-		r.memory.keep(share(r.Values, r.key, index), index)
+	values := r.valuesOf(span)
+	if last == nil {
+		last = r.memory.read(&s.last, len(values), span.First)
 	}
+	r.memory.keep(&s.next, values, span.First, last)
+}
+
+func (r *Receiver) valuesOf(span round.Span) []float32 {
+	each := r.key.Plan().ValuesPerCiphertext
+	return r.Values[span.First*each : min((span.First+span.Count)*each, len(r.Values))]
 }
 
 // share returns the values of one ciphertext.

@@ -11,6 +11,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"golang.org/x/sys/cpu"
 )
 
 // A safetensors file is the length of its header (8 bytes, little-endian), the
@@ -142,7 +144,7 @@ func (h header) spans(l Layout) ([]span, error) {
 // order and any floating-point type, into one flat vector.
 func Decode(r io.Reader, l Layout) ([]float32, error) { return decode(r, l, false, convert) }
 
-func decode[T any](r io.Reader, l Layout, isIntegers bool, convert func([]T, []byte, string)) ([]T, error) {
+func decode[T Value](r io.Reader, l Layout, isIntegers bool, convert func([]T, []byte, string)) ([]T, error) {
 	if err := l.checkVector(l.Parameters(), isIntegers); err != nil {
 		return nil, err
 	}
@@ -154,15 +156,21 @@ func decode[T any](r io.Reader, l Layout, isIntegers bool, convert func([]T, []b
 	if err != nil {
 		return nil, err
 	}
-	values := make([]T, l.Parameters())
+	values := NewVector[T](l.Parameters())
 	buf := make([]byte, 8*min(len(values), chunkValues))
 	for _, s := range spans {
+		needsConverting := s.Dtype != "F32" || cpu.IsBigEndian
 		for chunk := range slices.Chunk(values[s.start:s.start+s.count], chunkValues) {
-			raw := buf[:len(chunk)*dtypeBytes[s.Dtype]]
+			raw := Memory(chunk)
+			if needsConverting {
+				raw = buf[:len(chunk)*dtypeBytes[s.Dtype]]
+			}
 			if _, err := io.ReadFull(r, raw); err != nil {
 				return nil, fmt.Errorf("tensor %q is cut short: %w", s.name, err)
 			}
-			convert(chunk, raw, s.Dtype)
+			if needsConverting {
+				convert(chunk, raw, s.Dtype)
+			}
 		}
 	}
 	if n, _ := io.CopyN(io.Discard, r, 1); n > 0 {
@@ -208,7 +216,7 @@ func fromHalf(h uint16) float32 {
 // Encode writes a flat vector as a safetensors file of F32 tensors.
 func Encode(w io.Writer, l Layout, values []float32) error { return encode(w, l, values, "F32") }
 
-func encode[T float32 | int64](w io.Writer, l Layout, values []T, dtype string) error {
+func encode[T Value](w io.Writer, l Layout, values []T, dtype string) error {
 	if err := l.checkVector(len(values), dtype == integerDtype); err != nil {
 		return err
 	}
@@ -226,13 +234,12 @@ func encode[T float32 | int64](w io.Writer, l Layout, values []T, dtype string) 
 	for len(text)%8 != 0 { // so that a reader can map the tensors in place
 		text = append(text, ' ')
 	}
-	buf := append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)
-	for chunk := range slices.Chunk(values, chunkValues) {
-		buf, _ = binary.Append(buf, binary.LittleEndian, chunk) // It fails only for a type of no fixed size.
-		if _, err := w.Write(buf); err != nil {
-			return err
-		}
-		buf = buf[:0]
+	if _, err := w.Write(append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)); err != nil {
+		return err
 	}
-	return nil
+	if cpu.IsBigEndian {
+		return binary.Write(w, binary.LittleEndian, values)
+	}
+	_, err = w.Write(Memory(values))
+	return err
 }
