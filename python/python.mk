@@ -3,15 +3,16 @@
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
 # make example-fraud    ten banks train together on public credit data; also example-trees, -privacy, -poison, -flower and -flare
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
+# make compare-flower   time whole rounds of Flower, with SecAgg+ and with no encryption, against SealedSum
 #
-# The last two take options in ARGS. Everything is installed in .venv, inside the checkout.
+# The last three take options in ARGS. Everything is installed in .venv, inside the checkout.
 
 PYTHON ?= python3
 VENV   := $(CURDIR)/.venv
 PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
 
 .PHONY: wheel python-package python-frameworks lint-python test-python test-frameworks
-.PHONY: example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare
+.PHONY: example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
 
 $(VENV)/pyvenv.cfg:
 	$(PYTHON) -m venv $(VENV)
@@ -61,3 +62,6 @@ example-flare: python-frameworks
 
 compare-flare: python-frameworks
 	@$(VENV)/bin/python benchmarks/flare/compare.py $(ARGS)
+
+compare-flower: python-frameworks
+	@$(VENV)/bin/python benchmarks/flower/compare.py $(ARGS)
