@@ -56,6 +56,13 @@ func (c *pieceCache) take(hash round.Hash) (cachedPiece, bool) {
 	return piece, held
 }
 
+// free is how many more bytes fit.
+func (c *pieceCache) free() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.room
+}
+
 // dropRounds forgets the pieces of the rounds that are over.
 func (c *pieceCache) dropRounds(isOver func(round.Number) bool) {
 	c.mu.Lock()

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/view"
@@ -48,6 +49,7 @@ type Service struct {
 	fetched chan struct{}
 	cache   *pieceCache
 	prober  *prober
+	news    news
 
 	mu    sync.Mutex
 	lacks map[task][]api.Lack // the pieces that no node could send
@@ -125,6 +127,7 @@ func (s *Service) tasks(state *round.State) (tasks []task) {
 func (s *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	wg.Go(func() { s.spreadNews(ctx) })
 	running := map[task]context.CancelFunc{}
 	for ctx.Err() == nil {
 		state, headChanged := s.View.Head()
@@ -147,18 +150,20 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// runTask takes one step after another, whenever the ledger or this node's partial sums change.
+// runTask takes one step after another, whenever there is news for it.
 func (s *Service) runTask(ctx context.Context, t task) {
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.lacks, t)
 	}()
-	step := (&replica{Service: s, id: t.GroupShard}).step
+	replica := &replica{Service: s, id: t.GroupShard}
+	step := replica.step
 	if t.isResult {
 		step = (&resultReplica{Service: s, task: t}).step
 	}
 	for ctx.Err() == nil {
+		news := s.news.await()
 		state, changed := s.View.State()
 		stored := s.Files.PartialsChanged()
 		r := state.Rounds[t.Round]
@@ -166,6 +171,13 @@ func (s *Service) runTask(ctx context.Context, t task) {
 			return
 		}
 		pause, err := step(ctx, state, r)
+		if !t.isResult {
+			// A replica stores its shard's sums itself, and need not hear of the others'.
+			stored = nil
+			if time.Since(replica.lackedAt) > lackMemory {
+				changed = news
+			}
+		}
 		if err != nil && ctx.Err() == nil {
 			s.Log.Warn("shard is held up", "round", t.Round, "group", t.Group, "shard", t.Shard, "result", t.isResult, "error", err)
 			clock.Sleep(ctx, timing.SlowRetry)

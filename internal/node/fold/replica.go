@@ -37,6 +37,8 @@ type replica struct {
 	// copyAfter is set when no node could send an agreed sum. Until that time the replica
 	// does not ask again, and adds up the pieces itself.
 	copyAfter time.Time
+	// lackedAt is when it last had a receipt whose piece was not on this node.
+	lackedAt time.Time
 }
 
 // runningSum covers the group's first receipts, except for those that are still missing.
@@ -64,7 +66,7 @@ func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, In
 // It compares two counts of the group's receipts: those that the partial sum on this
 // node's disk covers (held), and those that the newest checkpoint or the close asks a
 // sum of (due). While held is behind, it adds pieces up to exactly the due count, so
-// that every replica stores the same bytes. Otherwise it adds each receipt as it comes.
+// that every replica stores the same bytes. Otherwise it adds the receipts that have come.
 func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (pause time.Duration, err error) {
 	if !state.Follows(r.id.Group) {
 		return timing.Idle, nil
@@ -185,6 +187,9 @@ func (r *replica) foldUpTo(ctx context.Context, state *round.State, record *roun
 		if sum.entries = append(sum.entries, receipt.Entry); !r.foldLocal(ctx, record, receipt) {
 			sum.missing = append(sum.missing, missingPiece{Receipt: receipt})
 		}
+	}
+	if len(sum.missing) > 0 {
+		r.lackedAt = time.Now()
 	}
 	// A bank may have sent a lost piece again.
 	sum.missing = slices.DeleteFunc(sum.missing, func(m missingPiece) bool {

@@ -29,7 +29,7 @@ type PartialSum struct {
 // key, the terms, the previous round and the number of shards. It never changes unless a node lies.
 func (r *Round) Rules() Hash {
 	b := binary.BigEndian.AppendUint64(r.Terms().appendTo(nil), uint64(r.Previous))
-	return HashOf(r.Key.ID[:], binary.BigEndian.AppendUint32(b, uint32(len(r.Placement))))
+	return HashOf(slices.Concat(r.Key.ID[:], binary.BigEndian.AppendUint32(b, uint32(len(r.Placement)))))
 }
 
 // HashEntries names a list of receipts that passed under some Rules. A node in another

@@ -1,0 +1,86 @@
+package fold
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A node has dozens of replicas, and to wake them all for each receipt is dear. So is reading a
+// whole sum from memory to add one piece to it. Receipts are therefore folded a few at a time.
+const (
+	// foldWithin is the longest that a receipt waits for others.
+	foldWithin = 2 * time.Second
+	// Nothing waits once the cache is one part in so many full. That bounds what is left to fold at the close.
+	waitingShare = 8
+	// A replica that has lately lacked a piece folds each receipt at once, since it may have to fetch the next too.
+	lackMemory = 10 * time.Second
+)
+
+// news tells the replicas when to look at the ledger again.
+type news struct {
+	mu   sync.Mutex
+	next chan struct{}
+}
+
+// await returns a channel that the next news closes.
+func (n *news) await() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.next == nil {
+		n.next = make(chan struct{})
+	}
+	return n.next
+}
+
+func (n *news) tell() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.next != nil {
+		close(n.next)
+		n.next = nil
+	}
+}
+
+// urgency changes with whatever a replica must act on at once: the head, a checkpoint or a reported sum.
+type urgency struct {
+	head, checkpoints int64
+	groups, sums      int
+}
+
+func urgencyOf(state *round.State) urgency {
+	u := urgency{head: state.HeadRevision, groups: len(state.Followed)}
+	for _, g := range state.Groups {
+		u.checkpoints += g.CheckpointRevision
+		for _, holders := range g.Holders {
+			u.sums += len(holders)
+		}
+	}
+	return u
+}
+
+// spreadNews passes on each change of the view, at once or within foldWithin.
+func (s *Service) spreadNews(ctx context.Context) {
+	var told *round.State
+	var dueAt time.Time
+	for ctx.Err() == nil {
+		state, changed := s.View.State()
+		if state != told && dueAt.IsZero() {
+			dueAt = time.Now().Add(foldWithin)
+		}
+		isUrgent := told == nil || urgencyOf(state) != urgencyOf(told) || s.CacheBytes-s.cache.free() >= s.CacheBytes/waitingShare
+		if state != told && (isUrgent || !time.Now().Before(dueAt)) {
+			told, dueAt = state, time.Time{}
+			s.news.tell()
+		}
+		pause := timing.Idle
+		if !dueAt.IsZero() {
+			pause = time.Until(dueAt)
+		}
+		clock.Await(ctx, changed, nil, pause)
+	}
+}
