@@ -80,6 +80,9 @@ func (v *Voter) probeLeader(ctx context.Context, leader Peer) (pause time.Durati
 	if err == nil && hold > 0 {
 		return leaderProbeEvery - took, nil
 	}
+	if err == nil {
+		return clock.UntilTick(leaderProbeEvery), nil
+	}
 	return leaderProbeEvery, err
 }
 

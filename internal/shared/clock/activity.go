@@ -35,12 +35,13 @@ func (a *Activity) IsQuiet() bool {
 	return !time.Now().Before(a.busyEnd)
 }
 
-// Pause chooses between two pauses. With the quiet one comes a channel that the next event closes.
+// Pause chooses between two pauses. The busy one is cut short as UntilTick says.
+// With the quiet one comes a channel that the next event closes.
 func (a *Activity) Pause(busy, quiet time.Duration) (time.Duration, <-chan struct{}) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if time.Now().Before(a.busyEnd) {
-		return busy, nil
+		return UntilTick(busy), nil
 	}
 	if a.wake == nil {
 		a.wake = make(chan struct{})

@@ -26,3 +26,19 @@ func TestAnEventEndsAQuietSleepAndShortensTheNext(t *testing.T) {
 		sleeps(time.Minute)
 	})
 }
+
+func TestBusyLoopsWakeTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a Activity
+		a.Note()
+		began := time.Now()
+		time.Sleep(130 * time.Millisecond)
+		a.Sleep(t.Context(), 250*time.Millisecond, time.Minute)
+		first := time.Since(began)
+		time.Sleep(7 * time.Millisecond)
+		a.Sleep(t.Context(), 250*time.Millisecond, time.Minute)
+		if second := time.Since(began); first != 250*time.Millisecond || second != 2*first {
+			t.Errorf("woke after %v and %v", first, second)
+		}
+	})
+}

@@ -17,6 +17,15 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// UntilTick returns the time until the clock next shows a multiple of period, which is never longer than
+// period. Loops that poll in this way wake together, and to wake a process costs more than most of them do.
+func UntilTick(period time.Duration) time.Duration {
+	if period <= 0 {
+		return 0
+	}
+	return period - time.Duration(uint64(time.Now().UnixNano())%uint64(period))
+}
+
 // Signal wakes one loop. Wake-ups that come while it is busy merge into one.
 type Signal chan struct{}
 
