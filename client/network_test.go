@@ -161,6 +161,9 @@ func readdress(c *devcluster.Cluster, url func(i int) string) {
 }
 
 func TestOneAddressThatRoutesByNodeName(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	c := behindHAProxy(t, "")
 	playRound(t, c, 1)
 	// A node's failure must not be held against the others at its address.

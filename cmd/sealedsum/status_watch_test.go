@@ -44,6 +44,9 @@ func startWatch(t *testing.T, args ...string) (await func(pattern string)) {
 }
 
 func TestWatchOutlastsAnOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	c := clustertest.Up(t, clustertest.Small())
 	operator, script, bank := startWatch(t, "--kit", c.OperatorKit()), startWatch(t, "--json", "--kit", c.OperatorKit()), startWatch(t, "--kit", c.BankKit(0))

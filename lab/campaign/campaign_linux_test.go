@@ -92,6 +92,9 @@ func TestOperatorsOrdersUnderFaults(t *testing.T) {
 }
 
 func TestTwoModelsUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	o := options(t, 30*time.Second)
 	o.Seed, o.SecondModel, o.AbandonOneIn = 4, true, 6

@@ -30,6 +30,9 @@ func TestRottenLedgerIsMended(t *testing.T) {
 
 // Many of these bits are unused, so the test does not wait for a repair.
 func TestRotAnywhereInTheDatabaseIsSurvived(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorld(t, 3, fault.LedgerPageRot)
 	w.submit(1, 0, 1)
 	for range 8 {

@@ -359,6 +359,9 @@ func TestEveryCopyOfAPieceIsGone(t *testing.T) {
 
 // The leader's heartbeats still arrive, but it can commit nothing, not even the mark that says it is slow.
 func TestLeaderWithAVerySlowLinkIsReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorld(t, 9, workload.SlowLink)
 	leader := w.leader()
 	w.submit(1, 0)

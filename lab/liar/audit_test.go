@@ -37,6 +37,9 @@ func (v *victim) consentsOf(node devcluster.Node) string {
 }
 
 func TestAuditChecksEachBanksSignature(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, nil)
 	m := v.play(1).Manifest
 	v.awaitAudit(1)

@@ -308,6 +308,9 @@ func (e *escrow) withBadShare(bank, seat int) *sharedUpload {
 }
 
 func TestTwoBanksCannotDisableDifferentHoldersWhileTheyAreAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	e := newEscrow(t, 4)
 	ctx := clustertest.Context(t)
 	must.Do(e.Start(ctx))

@@ -79,6 +79,9 @@ func (i *installed) launch(node string, cmd *exec.Cmd) error {
 // The previous build founds the cluster. One bank keeps the previous client throughout,
 // and the others have the current one from the start. Each round needs all of them.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	previous, current, builds := buildPrevious(t), clustertest.Binaries(t), new(installed)
 	spec := clustertest.Small()
 	spec.Dir, spec.Binary, spec.Launch = t.TempDir(), filepath.Join(previous, "sealedsumd"), builds.launch

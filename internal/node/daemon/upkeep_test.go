@@ -204,6 +204,9 @@ func renew(c *devcluster.Cluster, kits map[string]identity.Role, notAfter time.T
 // Every connection is made under certificates that are then renewed, and then
 // really expire, while rounds go on and no process restarts.
 func TestRenewalWithoutDowntime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	spec := clustertest.Small()
 	c := clustertest.Create(t, spec)
 	kits := map[string]identity.Role{}
