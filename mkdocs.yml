@@ -18,6 +18,7 @@ nav:
       - Sums and statistics: docs/statistics.md
       - Differential privacy: docs/privacy.md
       - "Example: a fraud model": examples/fraud/README.md
+      - "The same as a notebook": examples/fraud/fraud.ipynb.md
       - "Example: boosted trees": examples/trees/README.md
   - Operators:
       - Setting up: docs/operations.md
@@ -58,9 +59,6 @@ nav:
           - commands/sealedsumd.md
           - commands/sealedsum-holder.md
           - commands/sealedsum-lab.md
-
-# The journal's first page lists its entries.
-not_in_nav: /journal/*.md
 
 validation:
   omitted_files: warn

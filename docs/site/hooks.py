@@ -3,6 +3,7 @@
 It also makes a page for each program's help, each public Python module, and each linked source file.
 """
 
+import json
 import posixpath
 import re
 import subprocess
@@ -14,7 +15,7 @@ from mkdocs.structure.files import File, Files, InclusionLevel
 from mkdocs.structure.pages import Page
 
 REPOSITORY = Path(__file__).parents[2]
-DOCUMENTS = ["*.md", "docs/*.md", "journal/*.md", "examples/*/README.md"]
+DOCUMENTS = ["*.md", "docs/**/*.md", "journal/*.md", "examples/*/README.md"]
 IMAGES = (".png", ".svg")
 LINK = re.compile(r"(?<=\]\()[\w./-]+(?=[)#])")
 FENCE_OR_ITEM = re.compile(r"^```(?s:.*?)^```|^(?P<marker>- |\d+\. ).*\n(?:\n*  .*\n)*", re.MULTILINE)
@@ -23,17 +24,22 @@ PROGRAMS = ["sealedsum", "sealedsumd", "sealedsum-holder", "sealedsum-lab"]
 
 def on_files(files: Files, config: MkDocsConfig) -> Files:
     linked = set()
+    journal = (REPOSITORY / "journal/README.md").read_text("utf-8")
     for pattern in DOCUMENTS:
         for path in REPOSITORY.glob(pattern):
             name = path.relative_to(REPOSITORY).as_posix()
-            files.append(File.generated(config, name, abs_src_path=str(path)))
+            page = File.generated(config, name, abs_src_path=str(path))
+            if name.startswith("journal/") and f"]({path.name})" in journal:
+                page.inclusion = InclusionLevel.NOT_IN_NAV  # The journal's first page is its navigation.
+            files.append(page)
             linked |= {resolve(name, link) for link in LINK.findall(path.read_text("utf-8"))}
 
     for name in sorted(linked):
         if name.endswith(IMAGES) and (REPOSITORY / name).exists():
             files.append(File.generated(config, name, abs_src_path=str(REPOSITORY / name)))
         elif is_source(name):
-            page = File.generated(config, source_page(name), content=listing(name))
+            content = "\n\n".join(notebook(name)) if name.endswith(".ipynb") else listing(name)
+            page = File.generated(config, source_page(name), content=content)
             page.inclusion = InclusionLevel.NOT_IN_NAV
             files.append(page)
 
@@ -83,7 +89,20 @@ def is_source(name: str) -> bool:
 
 
 def source_page(name: str) -> str:
-    return f"source/{name}.md"
+    """A notebook's page stays beside the notebook, since it has relative links of its own."""
+    return f"{name}.md" if name.endswith(".ipynb") else f"source/{name}.md"
+
+
+def notebook(name: str) -> Iterator[str]:
+    """Yields a notebook's cells as Markdown, with the text and the plots that were saved in it."""
+    for cell in json.loads((REPOSITORY / name).read_text("utf-8"))["cells"]:
+        source = "".join(cell["source"])
+        yield source if cell["cell_type"] == "markdown" else f"```python\n{source}\n```"
+        for result in cell.get("outputs", []):
+            if plot := result.get("data", {}).get("image/png"):
+                yield f"![A plot](data:image/png;base64,{plot.strip()})"
+            elif "text" in result:
+                yield f"```text\n{''.join(result['text']).rstrip()}\n```"
 
 
 def listing(name: str) -> str:
