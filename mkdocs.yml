@@ -60,6 +60,8 @@ nav:
           - commands/sealedsum-holder.md
           - commands/sealedsum-lab.md
 
+# A broken link or anchor, or a page that is missing from the navigation, fails the build.
+strict: true
 validation:
   omitted_files: warn
   absolute_links: warn

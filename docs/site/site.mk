@@ -1,4 +1,4 @@
-# make docs        the documentation site, in dist/site
+# make docs        the documentation site, in dist/site; a broken link fails it
 # make docs-serve  the same at http://127.0.0.1:8000, rebuilt whenever a page changes
 #
 # The tools have an environment of their own, so that they cannot disturb what the tests install.
