@@ -84,5 +84,6 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [second-client](second-client.md) | a bank written from the documents alone, and what they left out |
 | [versions](versions.md) | what works together, the upgrade test, and reproducible releases |
 | [status-page](status-page.md) | the page and the metrics |
+| [documentation-site](documentation-site.md) | what building the site found, and why plainer pages are not shorter |
 | **The end** | |
 | [targets](targets.md) | every target, met or missed, and what is known to be weak |
