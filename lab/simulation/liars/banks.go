@@ -135,7 +135,7 @@ func (b *bank) submit(u *update, staleAfter uint64) (uint64, error) {
 		}
 		b.w.oracle.sends(u, b.sentTo)
 		_, err := callClient(b, fmt.Sprint("submit to ", b.sentTo), func(ctx context.Context) (*client.Submission, error) {
-			return b.client.SubmitAfter(ctx, b.sentTo, staleAfter, b.weight, u.values(b.client.Parameters()))
+			return b.client.SubmitAfter(ctx, b.sentTo, staleAfter, b.weight, u.values(b.client.Parameters(), b.w.Step))
 		}, client.ErrRoundNotOpen)
 		if err == nil || errors.Is(err, client.ErrDuplicate) {
 			return b.sentTo, nil

@@ -3,6 +3,7 @@ package liars
 import (
 	"bytes"
 	"crypto"
+	"crypto/x509"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -157,7 +158,7 @@ func (m memory) invent(d dice, v reflect.Value, depth int) {
 		for _, field := range fields {
 			m.invent(d, v.FieldByIndex(field.Index), depth+1)
 		}
-	case t.Kind() == reflect.Slice && !isBytes(t):
+	case isList(t):
 		v.Set(reflect.MakeSlice(t, 1, 1))
 		m.invent(d, v.Index(0), depth+1)
 	case t.Kind() == reflect.Map:
@@ -235,12 +236,13 @@ func (l *liar) seal(d dice, m message, original []byte) (sealed []byte) {
 	return m.encode()
 }
 
-// choosePath prefers the outer fields, since there are so many more inner ones, and numbers, since they have so many boundaries.
+// choosePath prefers the outer fields, since there are so many more inner ones. It also prefers numbers
+// and lists, since they have so many boundaries.
 func choosePath(d dice, v reflect.Value) string {
 	var paths []string
 	walk(d, v, "", func(path string, part reflect.Value) bool {
 		if !slices.Contains(paths, path) && !strings.HasSuffix(path, "*") && !strings.HasSuffix(path, "{}") {
-			if paths = append(paths, path); part.CanInt() || part.CanUint() {
+			if paths = append(paths, path); part.CanInt() || part.CanUint() || isList(part.Type()) {
 				paths = append(paths, path, path)
 			}
 		}
@@ -258,7 +260,7 @@ func choosePath(d dice, v reflect.Value) string {
 // of the liar's. That is no more than the holder of the key could do, and works for any format.
 type pen struct {
 	keys         []crypto.PublicKey
-	certificates [][]byte
+	certificates []*x509.Certificate
 	// signed has the message of each blank, once it has one.
 	signed [][]byte
 }
@@ -286,16 +288,23 @@ func (p *pen) alsoValid(key any, message, signature []byte) bool {
 	return bytes.Equal(*signed, message)
 }
 
+// owns knows the liar's certificates by their keys, which a renewal keeps.
+func (p *pen) owns(certificate []byte) bool {
+	return slices.ContainsFunc(p.certificates, func(own *x509.Certificate) bool {
+		return bytes.Contains(certificate, own.RawSubjectPublicKeyInfo)
+	})
+}
+
 // sign renews the liar's signatures in a message, and now and then puts its own in place of another's.
 // A bare signature, such as an ack or a holder's vote, is known only by its length.
 func (p *pen) sign(d dice, v reflect.Value, everyBare bool) {
 	takesOver, bare := d.chance(0.15), d.chance(0.3) || everyBare
 	walk(d, v, "", func(_ string, part reflect.Value) bool {
 		switch s, isSignature := part.Addr().Interface().(*identity.Signature); {
-		case isSignature && slices.ContainsFunc(p.certificates, func(own []byte) bool { return bytes.Equal(own, s.Certificate) }):
+		case isSignature && p.owns(s.Certificate):
 			s.Value = p.blank()
 		case isSignature && takesOver:
-			s.Certificate, s.Value = p.certificates[0], p.blank()
+			s.Certificate, s.Value = p.certificates[0].Raw, p.blank()
 		case bare && part.Type() == reflect.TypeFor[[]byte]() && part.Len() == blankBytes:
 			part.SetBytes(p.blank())
 		default:

@@ -60,6 +60,7 @@ func TestWhatABankCanIsolate(t *testing.T) {
 func TestOnlyTheTrueAverageIsRight(t *testing.T) {
 	const parameters = 4000
 	o := newOracle(&world{Scenario: NewScenario(1)})
+	o.w.Step = 1
 	a, b := o.newUpdate(&party{name: "a"}, true), o.newUpdate(&party{name: "b"}, true)
 	late := o.newUpdate(b.bank, true)
 	a.sentTo, b.sentTo, late.sentTo = []uint64{7}, []uint64{7}, []uint64{8}

@@ -60,8 +60,13 @@ type lie struct {
 	// varies has it choose anew in each call.
 	varies bool
 
-	replayed *answer
-	twin     *process
+	// replayed is the answer that it last gave, to lastTold in a call of lastRoute.
+	replayed  *answer
+	lastTold  *party
+	lastRoute string
+	lastAt    time.Time
+
+	twin *process
 }
 
 // next passes a request on: to the liar's own node, or to the node that the liar is calling.
@@ -114,7 +119,7 @@ func newLiar(w *world) *liar {
 func (l *liar) recruit(p *party) {
 	p.lies, l.parties = true, append(l.parties, p)
 	certificate := p.kit.Credentials.Certificate()
-	l.pen.keys, l.pen.certificates = append(l.pen.keys, certificate.PublicKey), append(l.pen.certificates, certificate.Raw)
+	l.pen.keys, l.pen.certificates = append(l.pen.keys, certificate.PublicKey), append(l.pen.certificates, certificate)
 	if holders := l.w.ledger.genesis.Settings.Key.Holders; holders != nil {
 		for _, seat := range holders.Seats {
 			if seat.Name == p.name {
@@ -179,6 +184,7 @@ func (l *liar) handle(q *request, deliver next) *answer {
 					lie.edit = edit{seed: l.w.Uint64()}
 				}
 				l.w.count("told: " + lie.name)
+				l.w.count("lied in: " + q.route)
 				return lie.tell(l, lie, q, inner)
 			}
 		}
@@ -270,9 +276,10 @@ func (l *liar) learn(data []byte) {
 	}
 }
 
-// changeAnswer may go on to give that one answer to every question of its kind.
+// changeAnswer gives a caller that asks again at once the same answer again, since that seems to be what it likes.
 func (l *liar) changeAnswer(lie *lie, q *request, next next) *answer {
-	if lie.replayed != nil {
+	if lie.lastTold == q.from && lie.lastRoute == q.route && time.Since(lie.lastAt) < 3*latency {
+		lie.lastAt = time.Now()
 		return lie.replayed
 	}
 	changed := *q
@@ -281,11 +288,9 @@ func (l *liar) changeAnswer(lie *lie, q *request, next next) *answer {
 	if a == nil {
 		return nil
 	}
-	a = &answer{a.status, a.header, l.apply(&lie.edit, a.body)}
-	if !lie.varies && newDice(lie.seed, 3).chance(0.4) {
-		lie.replayed = a
-	}
-	return a
+	lie.replayed = &answer{a.status, a.header, l.apply(&lie.edit, a.body)}
+	lie.lastTold, lie.lastRoute, lie.lastAt = q.from, q.route, time.Now()
+	return lie.replayed
 }
 
 // tryChanges sends one changed request after another, until a node takes one. A refusal costs a caller nothing.

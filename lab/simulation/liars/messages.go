@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -47,7 +48,7 @@ var knownTypes = sync.OnceValue(func() (types []reflect.Type) {
 		}
 	}
 	// The rest travel without being named in a method's signature.
-	for _, v := range []any{round.Change{}, round.Tip{}, round.Order{}, api.Problem{}, holders.Envelope{}} {
+	for _, v := range []any{round.Change{}, round.Tip{}, round.Order{}, api.Problem{}, holders.Envelope{}, mail.Letter{}} {
 		add(reflect.TypeOf(v))
 	}
 	return types
@@ -111,7 +112,7 @@ func decode(d dice, data []byte) (message, bool) {
 		}
 	case bytes.HasPrefix(data, []byte("[")):
 		for method := range reflect.TypeFor[*api.Conn]().Methods() {
-			if t := method.Type; t.NumOut() == 2 && t.Out(0).Kind() == reflect.Slice && !isBytes(t.Out(0)) {
+			if t := method.Type; t.NumOut() == 2 && isList(t.Out(0)) {
 				fitting = append(fitting, t.Out(0))
 			}
 		}
@@ -162,6 +163,8 @@ func decodeBinary(data []byte) (message, bool) {
 func isBytes(t reflect.Type) bool {
 	return (t.Kind() == reflect.Slice || t.Kind() == reflect.Array) && t.Elem().Kind() == reflect.Uint8
 }
+
+func isList(t reflect.Type) bool { return t.Kind() == reflect.Slice && !isBytes(t) }
 
 // walk shows visit every part of a value, outermost first, with a path such as ".Nodes[].URL". It goes
 // on into JSON that a field holds as text. Visit reports whether it has changed the part, and so does walk.

@@ -13,6 +13,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -165,6 +166,9 @@ func (w *world) serve(p *process, q *request) *answer {
 	}()
 	if <-ctx.Done(); p.ctx.Err() != nil || q.ctx.Err() != nil {
 		return nil
+	}
+	if strings.Contains(q.target, ",") && recorder.Code == http.StatusOK {
+		w.count("a run of pieces is taken")
 	}
 	a := &answer{recorder.Code, recorder.Header(), recorder.Body.Bytes()}
 	w.oracle.checkServed(q, a)

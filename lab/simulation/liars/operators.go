@@ -2,12 +2,19 @@ package liars
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -49,7 +56,7 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 			_, err := c.Revoke(ctx, round.Revocation{Role: string(identity.Operator), Name: "one-who-has-left"})
 			return err
 		}
-	case chore == 2:
+	case chore == 2, chore == 5:
 		return "log", func(ctx context.Context) error { _, err := c.Log(ctx); return err }
 	case chore == 3:
 		return "audit", func(ctx context.Context) error {
@@ -62,10 +69,29 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 		}
 	case chore == 4:
 		return "snapshot", func(ctx context.Context) error { _, err := c.Snapshot(ctx); return err }
+	case chore > 9 && w.Mails && !p.lies:
+		return "publish", func(ctx context.Context) error { return w.publish(ctx, c) }
 	case p.lies && w.liar.isLying:
 		var what round.Instruction
 		w.liar.inventOneField(&what)
 		return "invented order", order(what)
 	}
 	return "nothing", func(context.Context) error { return nil }
+}
+
+// publish has the authority write to every member, with a new key or a new certificate, and posts the letters.
+func (w *world) publish(ctx context.Context, c *remote.Cluster) error {
+	authority, file := must.Get(dealer.Open(dealer.AuthorityDir(w.dir))), filepath.Join(w.dir, fmt.Sprint(w.Uint64()))
+	var cover *mail.Cover
+	if w.Holders == 0 && w.chance(0.7) {
+		key := must.Get(ckks.GenerateKey(authority.Key().Plan()))
+		cover, w.oracle.keys = must.Get(authority.Rotate(file, key)), append(w.oracle.keys, key.ID())
+	} else {
+		cover = must.Get(authority.Renew(file, time.Now().AddDate(1, 0, 0)))
+	}
+	err := c.PostMail(ctx, must.Get(mail.ParseBundle(must.Get(os.ReadFile(file)))), cover.Edition)
+	if err == nil && cover.NewKey != nil {
+		_, err = c.Amend(ctx, round.Amendment{Key: cover.NewKey})
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -37,18 +39,20 @@ type oracle struct {
 	sums []*sum
 	// accepted has the results in each state folder.
 	accepted map[string][]*sum
-	// fingerprints has the start of each receipted update's fingerprint, by bank.
-	fingerprints map[string][][]byte
+	// traces has the fingerprint and the digest of each receipted update, by bank.
+	traces map[string][][]byte
+	// keys are those that the authority has made.
+	keys []round.KeyID
 	// isSpoilt is set once a lying bank has made a round that does not decrypt, which only key holders prevent.
 	isSpoilt bool
 	isOver   bool
 }
 
 func newOracle(w *world) *oracle {
-	return &oracle{w: w, accepted: map[string][]*sum{}, fingerprints: map[string][][]byte{}}
+	return &oracle{w: w, accepted: map[string][]*sum{}, traces: map[string][][]byte{}}
 }
 
-// update is one result of a bank's training. It is 1 in a place of its own and 0 elsewhere, so
+// update is one result of a bank's training. It is 0 but for one place of its own, so
 // a decrypted sum spells out which updates are in it, and with which weights.
 type update struct {
 	number int
@@ -63,9 +67,9 @@ type update struct {
 // place spreads the updates over all the ciphertexts. The stride is a prime that divides no model's size.
 func (u *update) place(parameters int) int { return u.number * 1009 % parameters }
 
-func (u *update) values(parameters int) []float32 {
+func (u *update) values(parameters int, step float32) []float32 {
 	values := make([]float32, parameters)
-	values[u.place(parameters)] = 1
+	values[u.place(parameters)] = step
 	return values
 }
 
@@ -122,7 +126,7 @@ func (o *oracle) readSum(a *client.Aggregate) (*sum, error) {
 	for _, c := range s.Banks {
 		i := slices.IndexFunc(o.updates, func(u *update) bool {
 			wasSent := u.bank.name == c.Bank && (slices.Contains(u.sentTo, s.Round) || u.bank.lies)
-			return wasSent && math.Abs(float64(rest[u.place(len(rest))])-float64(c.Weight)/total) < tolerance
+			return wasSent && math.Abs(float64(rest[u.place(len(rest))])-float64(o.w.Step)*float64(c.Weight)/total) < tolerance
 		})
 		if i < 0 {
 			return nil, fmt.Errorf("it has nothing that %s sent to that round with weight %d", c.Bank, c.Weight)
@@ -167,6 +171,19 @@ func (o *oracle) readTheRest() {
 	})
 	defer time.AfterFunc(patience, reader.kill).Stop()
 	<-reader.ctx.Done()
+}
+
+// checkKeys makes sure that nobody but the authority has got a key into a bank's kit.
+func (o *oracle) checkKeys() {
+	for _, bank := range o.w.having(identity.Bank) {
+		files := must.Get(bank.kit.KeyFiles())
+		for _, file := range files[1:] {
+			o.w.count("checked: a key that came by mail")
+			if id := must.Get(ckks.ParseKey(file.PEM)).ID(); !slices.Contains(o.keys, id) && !bank.lies {
+				o.w.violate("exposed: %s has taken key %s, which the authority did not make", bank.name, id)
+			}
+		}
+	}
 }
 
 // watch makes one call of a client, which must neither hang nor grow without bound.
@@ -301,16 +318,19 @@ func (o *oracle) awaitProgress() {
 	o.w.count("checked: progress")
 }
 
-// checkWritten notes the fingerprints that go into the ledger.
+// checkWritten notes the traces of uploads that go into the ledger.
 func (o *oracle) checkWritten(ops []ledger.Op) {
 	for _, op := range ops {
 		if r, err := round.ParseReceipt(op.Value); err == nil && o.w.Liar == identity.Bank {
-			o.fingerprints[string(r.Bank)] = append(o.fingerprints[string(r.Bank)], binary.BigEndian.AppendUint64(nil, r.Fingerprint[0]))
+			fingerprint := must.Get(binary.Append(nil, binary.BigEndian, r.Fingerprint))
+			for _, trace := range [][]byte{fingerprint, r.Digest[:]} {
+				o.traces[string(r.Bank)] = append(o.traces[string(r.Bank)], trace, hex.AppendEncode(nil, trace))
+			}
 		}
 	}
 }
 
-// checkServed refuses an answer that gives a lying bank something of one other bank's upload: a piece, or its fingerprint.
+// checkServed refuses an answer that gives a lying bank a piece of another bank's upload, or a trace of it.
 func (o *oracle) checkServed(q *request, a *answer) {
 	if !q.from.lies || q.from.role != identity.Bank {
 		return
@@ -318,8 +338,8 @@ func (o *oracle) checkServed(q *request, a *answer) {
 	o.w.count("checked: an answer to a lying bank")
 	header, err := round.ParseHeader(a.body)
 	for _, other := range o.w.having(identity.Bank) {
-		has := func(fingerprint []byte) bool { return bytes.Contains(a.body, fingerprint) }
-		if !other.lies && (err == nil && string(header.Bank) == other.name || slices.ContainsFunc(o.fingerprints[other.name], has)) {
+		has := func(trace []byte) bool { return bytes.Contains(a.body, trace) }
+		if !other.lies && (err == nil && string(header.Bank) == other.name || slices.ContainsFunc(o.traces[other.name], has)) {
 			o.w.violate("exposed: %s was served part of the upload of %s, by %s %s", q.from.name, other.name, q.method, q.target)
 		}
 	}

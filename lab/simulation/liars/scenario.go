@@ -25,6 +25,10 @@ type Scenario struct {
 	Nodes, Banks, Holders int
 	Federation            dealer.Federation
 
+	// Step is the size of an update. The smallest keeps each average within the low bits of the one before.
+	Step float32
+	// Mails has the authority send out a new key or new certificates now and then.
+	Mails bool
 	// Repeats has a bank that trains twice from one base get the same update, or so nearly that the difference hides nothing.
 	Repeats bool
 	// KnownStart has the banks send something that all know, such as zeros, while no round has published.
@@ -57,13 +61,14 @@ func NewScenario(seed uint64) Scenario {
 	s := Scenario{
 		Seed: seed, Liar: pick(d, node, node, node, node, node, node, bank, bank, operator, holder),
 		Nodes: pick(d, 3, 3, 3, 4), Banks: pick(d, 4, 4, 5),
+		Step: pick[float32](d, 1, 0.03, 0.015), Mails: d.chance(0.25),
 		KnownStart: d.chance(0.5), MaxLag: pick[uint64](d, 0, 0, 1), Training: pick[time.Duration](d, 2, 3, 5) * time.Second, Reopens: pick(d, 0, 0.3, 0.3, 1),
 		RestartGap: pick[time.Duration](d, 0, 3, 10) * time.Second, Amnesia: pick(d, 0, 0.3, 1),
 		Peace: d.upTo(8 * time.Second), Lying: 15 * time.Second, Aftermath: 6 * time.Second,
 		LieGap: pick[time.Duration](d, 3, 10, 30) * time.Second,
 	}
 	s.Federation = dealer.Federation{
-		Name: "simulated", Model: model.Flat(pick(d, 4000, 4000, 4000, 8000, 24000)), Profile: plan.Compact, Bound: 2, Tolerance: 1e-3,
+		Name: "simulated", Model: model.Flat(pick(d, 4000, 4000, 8000, 56000)), Profile: plan.Compact, Bound: 2, Tolerance: 1e-5,
 		Quorum: 3, Deadline: pick[time.Duration](d, 2, 4) * time.Second, RetainRounds: pick(d, 2, 12, 12, 12),
 	}
 	// A bank that allows a lag signs that its update may go to either of two rounds.
@@ -128,7 +133,7 @@ func (w *world) deal() {
 	if w.Holders > 0 {
 		spec.Federation.HolderThreshold = w.Holders - w.corruptHolders()
 	}
-	must.Get(dealer.Deal(spec, w.dir))
+	w.oracle.keys = append(w.oracle.keys, must.Get(dealer.Deal(spec, w.dir)).ID())
 	for _, p := range w.parties {
 		p.kit = must.Get(kit.Open(p.kit.Dir))
 		p.tls = connectionOf(p.kit)

@@ -141,6 +141,13 @@ func (k kv) Revision(ctx context.Context, key string) (int64, error) {
 	return k.store.Revision(ctx, key)
 }
 
+func (k kv) List(ctx context.Context, prefix string) ([]ledger.Entry, error) {
+	if err := k.travel(ctx); err != nil {
+		return nil, err
+	}
+	return k.store.List(ctx, prefix)
+}
+
 func (k kv) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
 	if err := k.travel(ctx); err != nil {
 		return false, err

@@ -147,6 +147,7 @@ func (w *world) direct() {
 	}
 	w.oracle.isOver = true
 	w.sleep(2 * hangsAfter)
+	w.oracle.checkKeys()
 	w.oracle.checkSecrecy()
 }
 
