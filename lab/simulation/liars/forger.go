@@ -129,8 +129,11 @@ func (s *store) forge(key string, value []byte) {
 
 // changeOwnWrite may change one record of a transaction that the liar's node is making.
 func (l *liar) changeOwnWrite(ops []ledger.Op) []ledger.Op {
+	if !l.uses(changeWrites) || len(ops) == 0 {
+		return ops
+	}
 	i := l.w.IntN(len(ops))
-	if !l.uses(changeWrites) || ops[i].Value == nil || isTick(ops[i].Key) || !l.w.chance(float64(time.Second)/float64(l.w.LieGap)) {
+	if ops[i].Value == nil || isTick(ops[i].Key) || !l.w.chance(float64(time.Second)/float64(l.w.LieGap)) {
 		return ops
 	}
 	l.w.note("lie: "+changeWrites, "liar", ops[i].Key)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -298,10 +299,12 @@ func (o *oracle) checkStatus(p *process, s *api.Status) {
 	}
 }
 
-func (o *oracle) state() *round.State {
-	genesis := o.w.ledger.genesis
-	base := &round.State{Policy: must.Get(genesis.Policy(o.w.parties[0].kit.Credentials))}
-	return must.Get(ledger.Apply(base, o.w.ledger.entries("")))
+// head is only for runs in which the nodes are honest.
+func (o *oracle) head() (head round.Head) {
+	entries := o.w.ledger.entries("")
+	i := slices.IndexFunc(entries, func(e ledger.Entry) bool { return strings.HasSuffix(e.Key, "/head") })
+	must.Do(json.Unmarshal(entries[i].Value, &head))
+	return head
 }
 
 // awaitProgress waits, while the lies go on, for the round under way to publish.
@@ -309,8 +312,8 @@ func (o *oracle) awaitProgress() {
 	if !o.mustGoOn() || o.w.ctx.Err() != nil {
 		return
 	}
-	n, until := o.state().Newest, time.Now().Add(stoppedAfter)
-	for o.state().Latest < n && !o.isSpoilt && o.w.sleep(time.Second) {
+	n, until := o.head().Newest, time.Now().Add(stoppedAfter)
+	for o.head().Latest < n && !o.isSpoilt && o.w.sleep(time.Second) {
 		if time.Now().After(until) {
 			o.w.violate("a round is stopped: round %d has not published in %s", n, stoppedAfter)
 		}

@@ -68,7 +68,7 @@ func NewScenario(seed uint64) Scenario {
 		LieGap: pick[time.Duration](d, 3, 10, 30) * time.Second,
 	}
 	s.Federation = dealer.Federation{
-		Name: "simulated", Model: model.Flat(pick(d, 4000, 4000, 8000, 56000)), Profile: plan.Compact, Bound: 2, Tolerance: 1e-5,
+		Name: "simulated", Model: model.Flat(pick(d, 4000, 4000, 8000, 48000)), Profile: plan.Compact, Bound: 2, Tolerance: 1e-5,
 		Quorum: 3, Deadline: pick[time.Duration](d, 2, 4) * time.Second, RetainRounds: pick(d, 2, 12, 12, 12),
 	}
 	// A bank that allows a lag signs that its update may go to either of two rounds.

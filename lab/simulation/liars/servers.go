@@ -156,7 +156,7 @@ func (k kv) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bo
 		ops = k.w.liar.changeOwnWrite(ops)
 	}
 	done, _ := k.store.Txn(ctx, guards, ops)
-	if done && k.store == k.w.ledger {
+	if done && k.store == k.w.ledger && len(ops) > 0 {
 		k.w.note("ledger txn", k.p.name, ops[0].Key)
 		k.w.oracle.checkWritten(ops)
 	}

@@ -208,25 +208,26 @@ func (w *world) having(role identity.Role) (parties []*party) {
 func (w *world) onPanic(reason any) {
 	stack := string(debug.Stack())
 	p, _ := patched.Owner().(*process)
-	if p == nil {
+	place := placeOfPanic(stack)
+	if p == nil || strings.HasPrefix(place, "lab/") {
 		w.violate("the simulation itself panicked: %v\n%s", reason, stack)
 		return
 	}
 	w.print(p.name, stack)
 	if p.ctx.Err() == nil || p.isClient() { // a caller may cancel a client's call, but a node that is killed is gone
-		w.oracle.panicked(p, fmt.Sprintf("%v, at %s", reason, firstFrameOfProduct(stack)))
+		w.oracle.panicked(p, fmt.Sprintf("%v, at %s", reason, place))
 	}
 	p.kill()
 }
 
-func firstFrameOfProduct(stack string) string {
-	for line := range strings.Lines(stack) {
-		_, path, found := strings.Cut(line, "\tgithub.com/sealedsum/sealedsum")
-		if found && !strings.Contains(path, "/lab") {
-			return strings.Fields(path[strings.Index(path, "/")+1:])[0]
-		}
+// placeOfPanic returns the innermost file and line of this repository.
+func placeOfPanic(stack string) string {
+	_, stack, _ = strings.Cut(stack, "\npanic(")
+	_, rest, found := strings.Cut(stack, "\tgithub.com/sealedsum/sealedsum")
+	if !found {
+		return "a place outside the repository"
 	}
-	return "a place outside the product"
+	return strings.Fields(rest[strings.Index(rest, "/")+1:])[0]
 }
 
 // sleep reports whether the world goes on.
