@@ -128,7 +128,9 @@ type liarsWorker struct {
 
 func startLiarsWorker(ctx context.Context, binary, bugs string) *liarsWorker {
 	w := &liarsWorker{cmd: exec.CommandContext(ctx, binary, "-test.run=^TestLiarsWorker$", "-test.timeout=0")}
-	w.cmd.Env, w.cmd.Stderr = append(w.cmd.Environ(), "SEALEDSUM_LIARS_WORKER=1", plantedVariable+"="+cmp.Or(bugs, os.Getenv(plantedVariable))), &w.errors
+	bugs = cmp.Or(bugs, os.Getenv(plantedVariable))
+	w.cmd.Env = append(w.cmd.Environ(), "SEALEDSUM_LIARS_WORKER=1", plantedVariable+"="+bugs)
+	w.cmd.Stderr = &w.errors
 	w.in, w.out = must.Get(w.cmd.StdinPipe()), bufio.NewReader(must.Get(w.cmd.StdoutPipe()))
 	must.Do(w.cmd.Start())
 	return w
@@ -142,11 +144,15 @@ func (w *liarsWorker) play(seed uint64) (o liars.Outcome, alive bool) {
 	}
 	w.close()
 	reason, _, _ := strings.Cut(w.errors.String(), "\n")
-	return liars.Outcome{Seed: seed, Violation: fmt.Sprintf("the process died: %s%s\n%.3000s", line, reason, stackAtWork.Find(w.errors.Bytes()))}, false
+	return liars.Outcome{
+		Seed:      seed,
+		Violation: fmt.Sprintf("the process died: %s%s\n%.3000s", line, reason, stackAtWork.Find(w.errors.Bytes())),
+	}, false
 }
 
 // stackAtWork finds the goroutine that had the turn, among all those of a crash.
-var stackAtWork = regexp.MustCompile(`goroutine [^\n]*\[(run|GC|sync\.[RW]*Mutex)[^\n]*synctest bubble[^\n]*(\n[^\n]+)+`)
+var stackAtWork = regexp.MustCompile(
+	`goroutine [^\n]*\[(run|GC|sync\.[RW]*Mutex)[^\n]*synctest bubble[^\n]*(\n[^\n]+)+`)
 
 func (w *liarsWorker) close() {
 	w.in.Close()
@@ -176,7 +182,8 @@ func TestLiars(t *testing.T) {
 	runLiars(t, liarsBinary(t), "", seedsOfLiars(*first, *liarSeeds, *liarRole), func(o liars.Outcome) bool {
 		role := liars.NewScenario(o.Seed).Liar
 		if o.Violation != "" {
-			t.Errorf("seed %d, in which a %s lies: %s\nto see why: go test ./lab/simulation -v -run TestLiarsReplay -first %d -replay %016x",
+			t.Errorf("seed %d, in which a %s lies: %s\n"+
+				"to see why: go test ./lab/simulation -v -run TestLiarsReplay -first %d -replay %016x",
 				o.Seed, role, o.Violation, o.Seed, o.Trace)
 		}
 		counts[fmt.Sprintf("seeds in which a %s lies", role)]++
@@ -191,7 +198,9 @@ func TestLiars(t *testing.T) {
 		t.Logf("%10d  %s", counts[kind], kind)
 	}
 	// A check that never applies checks nothing.
-	for _, kind := range []string{"checked: an accepted sum", "checked: one bank's secrecy from another", "checked: progress", "field changed"} {
+	for _, kind := range []string{
+		"checked: an accepted sum", "checked: one bank's secrecy from another", "checked: progress", "field changed",
+	} {
 		if counts[kind] == 0 && *liarRole == "" && *liarSeeds >= 40 {
 			t.Errorf("no run has %q", kind)
 		}
@@ -205,7 +214,8 @@ func TestLiarsReplay(t *testing.T) {
 	}
 	fmt.Printf("%+v\n", liars.NewScenario(*first))
 	if got := fmt.Sprintf("%016x", playLiars(t, *first, os.Stdout).Trace); got != *trace {
-		t.Errorf("this run has trace %s, not %s; replay it with the code and the version of Go that it failed on", got, *trace)
+		t.Errorf("this run has trace %s, not %s; replay it with the code and the version of Go that it failed on", got,
+			*trace)
 	}
 }
 

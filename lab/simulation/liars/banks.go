@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 // This file is the Python package's loop over the real client, in Go: _rounds.py, under the
@@ -49,7 +50,8 @@ func (w *world) runBank(p *process) error {
 		b.deadline = time.Now().Add(waitFor)
 		next, failure := b.exchange(b.train(base, trainsOn), staleAfter)
 		// Key holders let no values go to a second round, so the bank trains on from its last update.
-		if trainsOn = errors.Is(failure, client.ErrTerms) && w.Holders > 0; trainsOn {
+		trainsOn = errors.Is(failure, client.ErrTerms) && w.Holders > 0
+		if trainsOn {
 			b.sentTo = 0
 		} else {
 			base, err = next, failure
@@ -95,7 +97,8 @@ func (b *bank) exchange(u *update, staleAfter uint64) (*client.Aggregate, error)
 			return nil, err
 		}
 		aggregate, err := b.fetchOrLatest(n)
-		if b.sentTo = 0; !errors.Is(err, client.ErrAbandoned) || !b.pause() {
+		b.sentTo = 0
+		if !errors.Is(err, client.ErrAbandoned) || !b.pause() {
 			return aggregate, err
 		}
 		u.wasGivenUp = true
@@ -134,9 +137,14 @@ func (b *bank) submit(u *update, staleAfter uint64) (uint64, error) {
 			b.sentTo, b.refusedBy = status.OpenRound, 0
 		}
 		b.w.oracle.sends(u, b.sentTo)
-		_, err := callClient(b, fmt.Sprint("submit to ", b.sentTo), func(ctx context.Context) (*client.Submission, error) {
-			return b.client.SubmitAfter(ctx, b.sentTo, staleAfter, b.weight, u.values(b.client.Parameters(), b.w.Step))
-		}, client.ErrRoundNotOpen)
+		send := func(ctx context.Context) (*client.Submission, error) {
+			s := submission{b.kit.Federation, b.sentTo, staleAfter, b.weight}
+			if b.lies && b.w.liar.uses(misleadClient) && b.w.chance(0.6) {
+				b.w.liar.misleadClient(ctx, b, s, u)
+			}
+			return s.send(ctx, b.client, u, b.w.Step)
+		}
+		_, err := callClient(b, fmt.Sprint("submit to ", b.sentTo), send, client.ErrRoundNotOpen)
 		if err == nil || errors.Is(err, client.ErrDuplicate) {
 			return b.sentTo, nil
 		}
@@ -148,6 +156,16 @@ func (b *bank) submit(u *update, staleAfter uint64) (uint64, error) {
 	return 0, client.ErrNotPublished
 }
 
+// submission is all that goes into an upload, apart from its values.
+type submission struct {
+	Kit                  kit.Federation
+	Round, After, Weight uint64
+}
+
+func (s submission) send(ctx context.Context, c *client.Bank, u *update, step float32) (*client.Submission, error) {
+	return c.SubmitAfter(ctx, s.Round, s.After, s.Weight, u.values(c.Parameters(), step))
+}
+
 func (b *bank) mayBeIn(n uint64) (bool, error) {
 	if n == 0 {
 		return false, nil
@@ -156,7 +174,8 @@ func (b *bank) mayBeIn(n uint64) (bool, error) {
 	if isAny(err, client.ErrAbandoned, client.ErrExpired) {
 		return errors.Is(err, client.ErrExpired), nil
 	}
-	return err == nil && slices.ContainsFunc(aggregate.Manifest.Banks, func(c client.Contribution) bool { return c.Bank == b.name }), err
+	isOwn := func(c client.Contribution) bool { return c.Bank == b.name }
+	return err == nil && slices.ContainsFunc(aggregate.Manifest.Banks, isOwn), err
 }
 
 func (b *bank) status() (*client.Status, error) {
@@ -183,7 +202,8 @@ func (b *bank) fetch(n uint64, waits bool) (*client.Aggregate, error) {
 func callClient[T any](b *bank, what string, call func(context.Context) (T, error), expected ...error) (T, error) {
 	return persist(b, func() (result T, err error) {
 		if b.client == nil {
-			if b.client, err = client.Open(b.kit.Dir, client.Options{StateDir: b.stateDir, Patience: patience}); err != nil {
+			b.client, err = client.Open(b.kit.Dir, client.Options{StateDir: b.stateDir, Patience: patience})
+			if err != nil {
 				return result, err
 			}
 		}

@@ -72,7 +72,8 @@ func (m memory) push(d dice, v reflect.Value) {
 	case v.CanFloat():
 		v.SetFloat(pick(d, -1, 1e-9, 1e30, 2*v.Float(), v.Float()/2))
 	case t.Kind() == reflect.String:
-		v.SetString(pick(d, v.String()+"x", v.String()[:v.Len()/2], "../x", strings.Repeat("x", 300), "\x00/", "https://"+v.String()))
+		old := v.String()
+		v.SetString(pick(d, old+"x", old[:len(old)/2], "../x", strings.Repeat("x", 300), "\x00/", "https://"+old))
 	case isBytes(t) && t.Kind() == reflect.Array:
 		copy(v.Bytes(), flipped(d, v.Bytes()))
 	case isBytes(t):
@@ -93,7 +94,8 @@ func (m memory) push(d dice, v reflect.Value) {
 }
 
 func boundary(d dice, old int64) int64 {
-	return pick(d, old-1, old+1, old-1, old+1, old+2, 2*old, -1, -1, 1, 100, old+1<<8, old+1<<16, old+1<<32, 1<<31, math.MaxInt64, math.MinInt64)
+	return pick(d, old-1, old+1, old-1, old+1, old+2, 2*old, -1, -1, 1, 100, old+1<<8, old+1<<16, old+1<<32, 1<<31,
+		math.MaxInt64, math.MinInt64)
 }
 
 func flipped(d dice, data []byte) []byte {
@@ -105,7 +107,8 @@ func flipped(d dice, data []byte) []byte {
 }
 
 func damaged(d dice, data []byte) []byte {
-	return pick(d, flipped(d, data), flipped(d, data), data[:d.IntN(len(data)+1)], slices.Concat(data, []byte{0}), slices.Concat(data, data))
+	return pick(d, flipped(d, data), flipped(d, data), data[:d.IntN(len(data)+1)], slices.Concat(data, []byte{0}),
+		slices.Concat(data, data))
 }
 
 // pushList shortens a list, reorders it, or adds one element or very many.
@@ -135,7 +138,8 @@ func (m memory) pushList(d dice, v reflect.Value) {
 
 func sizeOf(d dice, v reflect.Value) (size int) {
 	walk(d, v, "", func(_ string, part reflect.Value) bool {
-		if size += 8; part.Kind() == reflect.String || part.Kind() == reflect.Slice {
+		size += 8
+		if part.Kind() == reflect.String || part.Kind() == reflect.Slice {
 			size += part.Len()
 		}
 		return false
@@ -187,35 +191,40 @@ type edit struct {
 }
 
 // apply returns data with the edit made and signed anew, or as it is if it has no such field.
-func (l *liar) apply(e *edit, data []byte) (changed []byte) {
+func (l *liar) apply(e *edit, data []byte) []byte {
 	d := newDice(e.seed, 0)
 	m, ok := decode(l.w.dice, data)
-	if !ok {
+	switch {
+	case !ok:
 		return damaged(d, data)
+	case !l.changeField(e, m.value):
+		return data
 	}
+	return l.seal(d, m, data)
+}
+
+// changeField reports whether the value has the edit's field. In a list it changes one element, or all from there on.
+func (l *liar) changeField(e *edit, value reflect.Value) bool {
 	if !e.chosen {
-		e.path, e.chosen = choosePath(l.w.dice, m.value), true
+		e.path, e.chosen = choosePath(l.w.dice, value), true
 	}
-	skip, rest := pick(d, 0, 0, 0, 1, 2), pick(d, 1, math.MaxInt) // in a list it changes one element, or all from there on
-	before := ""
-	if !walk(l.w.dice, m.value, "", func(path string, v reflect.Value) bool {
+	d, name := newDice(e.seed, 3), value.Type().String()+e.path
+	skip, rest := pick(d, 0, 0, 0, 1, 2), pick(d, 1, math.MaxInt)
+	return walk(l.w.dice, value, "", func(path string, v reflect.Value) bool {
 		if path != e.path || rest == 0 {
 			return false
 		}
-		if skip--; skip >= 0 && strings.Contains(path, "[]") {
+		if skip > 0 && strings.Contains(path, "[]") {
+			skip--
 			return false
 		}
-		before, rest = fmt.Sprintf("%.60v", show(v)), rest-1
+		before := show(v)
 		l.memory.change(newDice(e.seed, 1), v)
-		before += fmt.Sprintf(" becomes %.60v", show(v))
+		rest, l.w.Fields[name] = rest-1, true
+		l.w.count("field changed")
+		l.w.print("liar", fmt.Sprintf("%s: %.60s becomes %.60s", name, before, show(v)))
 		return true
-	}) {
-		return data
-	}
-	l.w.count("field changed")
-	l.w.Fields[m.value.Type().String()+e.path] = true
-	l.w.print("liar", fmt.Sprintf("%s%s: %s", m.value.Type(), e.path, before))
-	return l.seal(d, m, data)
+	})
 }
 
 func show(v reflect.Value) string {
@@ -242,14 +251,17 @@ func choosePath(d dice, v reflect.Value) string {
 	var paths []string
 	walk(d, v, "", func(path string, part reflect.Value) bool {
 		if !slices.Contains(paths, path) && !strings.HasSuffix(path, "*") && !strings.HasSuffix(path, "{}") {
-			if paths = append(paths, path); part.CanInt() || part.CanUint() || isList(part.Type()) {
+			paths = append(paths, path)
+			if part.CanInt() || part.CanUint() || isList(part.Type()) {
 				paths = append(paths, path, path)
 			}
 		}
 		return false
 	})
 	for {
-		if path := pick(d, paths...); d.chance(math.Pow(0.5, float64(max(strings.Count(path, ".")+strings.Count(path, "["), 1)))) {
+		path := pick(d, paths...)
+		depth := max(strings.Count(path, ".")+strings.Count(path, "["), 1)
+		if d.chance(math.Pow(0.5, float64(depth))) {
 			return path
 		}
 	}

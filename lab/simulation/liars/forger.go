@@ -72,13 +72,15 @@ func (l *liar) forgeRecord(s *store) (again, undo func()) {
 	write := func() {
 		truth = s.value(target.Key)
 		forgery = forge(truth)
-		w.note("lie: "+forgeLedger, "liar", fmt.Sprintf("%s; in its own copy: %t; deleted: %t", target.Key, s != w.ledger, forgery == nil))
+		w.note("lie: "+forgeLedger, "liar",
+			fmt.Sprintf("%s; in its own copy: %t; deleted: %t", target.Key, s != w.ledger, forgery == nil))
 		s.forge(target.Key, forgery)
 	}
 	write()
 	stands := func() bool { return bytes.Equal(s.value(target.Key), forgery) }
 	again = func() {
-		if !stands() && s.value(target.Key) != nil && repeats < 8 { // two forgeries of one record would take turns for ever
+		// Without a limit, two forgeries of one record would take turns for ever.
+		if !stands() && s.value(target.Key) != nil && repeats < 8 {
 			repeats++
 			write()
 		}
@@ -116,7 +118,7 @@ func (s *store) value(key string) []byte {
 	return nil
 }
 
-// forge writes or deletes a record, and ends the transaction as a change of the head does, so that every node takes it in.
+// forge writes or deletes a record. It ends the transaction as a change of the head does, so that all nodes read it.
 func (s *store) forge(key string, value []byte) {
 	ops := []ledger.Op{{Key: key, Value: value}}
 	for _, e := range s.entries("") {

@@ -22,7 +22,10 @@ func TestWhatABankCanIsolate(t *testing.T) {
 	for i, u := range []struct {
 		name rune
 		bank *party
-	}{{'r', reader}, {'v', victim}, {'w', victim}, {'a', third}, {'b', third}, {'c', fourth}, {'d', fourth}, {'0', third}} {
+	}{
+		{'r', reader}, {'v', victim}, {'w', victim}, {'a', third}, {'b', third}, {'c', fourth}, {'d', fourth},
+		{'0', third},
+	} {
 		updates[u.name] = &update{number: i, bank: u.bank, isSecret: u.name != '0'}
 	}
 	// Each letter of a sum is one unit of weight.
@@ -116,7 +119,12 @@ func TestABlankSignsOneMessageUnderTheLiarsKey(t *testing.T) {
 	p := &pen{}
 	p.keys = append(p.keys, own)
 	blank, first, second := p.blank(), []byte("first"), []byte("second")
-	got := []bool{p.alsoValid(other, first, blank), p.alsoValid(own, first, blank), p.alsoValid(own, second, blank), p.alsoValid(own, first, blank)}
+	got := []bool{
+		p.alsoValid(other, first, blank),
+		p.alsoValid(own, first, blank),
+		p.alsoValid(own, second, blank),
+		p.alsoValid(own, first, blank),
+	}
 	if !slices.Equal(got, []bool{false, true, false, true}) {
 		t.Errorf("under another's key, the liar's, for a second message, and again, it is valid: %v", got)
 	}

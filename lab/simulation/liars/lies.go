@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -14,11 +16,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -79,11 +83,18 @@ type way struct {
 	tell  func(l *liar, lie *lie, q *request, next next) *answer
 	// serves is set if it makes sense only when the liar answers, and calls if only when it asks.
 	serves, calls bool
+	// isTotal is set if it convinces only when told in every call. The others are mostly told in one kind.
+	isTotal bool
 }
 
 var onlyNodes = []identity.Role{identity.Node}
 
-const inventCalls, forgeLedger, changeWrites = "invent calls", "forge the ledger", "change its own writes"
+const (
+	inventCalls   = "invent calls"
+	forgeLedger   = "forge the ledger"
+	changeWrites  = "change its own writes"
+	misleadClient = "mislead its own client"
+)
 
 var ways = []*way{
 	{name: "change an answer", tell: (*liar).changeAnswer},
@@ -92,9 +103,10 @@ var ways = []*way{
 	{name: "drop or delay", tell: (*liar).dropOrDelay},
 	{name: "refuse", roles: onlyNodes, serves: true, tell: (*liar).refuse},
 	{name: "replay an answer", roles: onlyNodes, serves: true, tell: (*liar).replayAnswer},
-	{name: "answer from a twin", roles: onlyNodes, serves: true, tell: (*liar).askTwin},
-	{name: "forge a file", roles: onlyNodes, serves: true, tell: (*liar).forgeFiles},
+	{name: "answer from a twin", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).askTwin},
+	{name: "forge a file", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).forgeFiles},
 	{name: inventCalls},
+	{name: misleadClient, roles: []identity.Role{identity.Bank}},
 	{name: forgeLedger, roles: onlyNodes},
 	{name: changeWrites, roles: onlyNodes},
 }
@@ -156,7 +168,8 @@ func (l *liar) end() {
 // make others work as fast as they can, which would only make a run long.
 func (l *liar) spend(q *request, a *answer) {
 	const budget = 100 << 20
-	if l.spent += 4<<10 + len(q.body); a != nil {
+	l.spent += 4<<10 + len(q.body)
+	if a != nil {
 		l.spent += len(a.body)
 	}
 	if l.spent > budget && len(l.lies) > 0 {
@@ -220,11 +233,14 @@ func (l *liar) considerLying(q *request) {
 		return
 	}
 	lie := &lie{
-		way: pick(w.dice, fitting...), edit: edit{seed: w.Uint64()}, victims: l.chooseVictims(q.other()),
-		until: time.Now().Add(w.upTo(pick[time.Duration](w.dice, 2, 6, 12) * time.Second)), isolates: q.to.lies && w.chance(0.6), varies: w.chance(0.4),
+		way:      pick(w.dice, fitting...),
+		edit:     edit{seed: w.Uint64()},
+		victims:  l.chooseVictims(q.other()),
+		until:    time.Now().Add(w.upTo(pick[time.Duration](w.dice, 2, 6, 12) * time.Second)),
+		isolates: q.to.lies && w.chance(0.6),
+		varies:   w.chance(0.4),
 	}
-	// Most lies are about one kind of call. A second face is convincing only if it is shown in all.
-	route, serves, everywhere := q.route, q.to.lies, w.chance(0.1) || lie.name == "answer from a twin" || lie.name == "forge a file"
+	route, serves, everywhere := q.route, q.to.lies, w.chance(0.1) || lie.isTotal
 	lie.covers = func(q *request) bool { return q.to.lies == serves && (everywhere || q.route == route) }
 	l.lies = append(l.lies, lie)
 	var names []string
@@ -234,7 +250,8 @@ func (l *liar) considerLying(q *request) {
 			p.disconnect()
 		}
 	}
-	w.note("lie: "+lie.name, "liar", fmt.Sprintf("from %s on, for %.1f s, to %s; isolating them: %t", route, time.Until(lie.until).Seconds(), names, lie.isolates))
+	w.note("lie: "+lie.name, "liar", fmt.Sprintf("from %s on, for %.1f s, to %s; isolating them: %t",
+		route, time.Until(lie.until).Seconds(), names, lie.isolates))
 }
 
 // chooseVictims adds to the first victim nobody, or about half or nearly all of the others.
@@ -296,7 +313,8 @@ func (l *liar) changeAnswer(lie *lie, q *request, next next) *answer {
 // tryChanges sends one changed request after another, until a node takes one. A refusal costs a caller nothing.
 func (l *liar) tryChanges(_ *lie, q *request, next next) *answer {
 	for range 20 {
-		if a := l.changeRequest(&lie{edit: edit{seed: l.w.Uint64()}}, q, next); a == nil || a.status < http.StatusMultipleChoices {
+		a := l.changeRequest(&lie{edit: edit{seed: l.w.Uint64()}}, q, next)
+		if a == nil || a.status < http.StatusMultipleChoices {
 			return a
 		}
 	}
@@ -309,7 +327,8 @@ func (l *liar) changeRequest(lie *lie, q *request, next next) *answer {
 	switch {
 	case len(q.body) > 0 && d.chance(0.85):
 		changed.body = l.apply(&lie.edit, q.body)
-		changed.target = strings.ReplaceAll(q.target, round.HashOf(q.body).String(), round.HashOf(changed.body).String())
+		changed.target = strings.ReplaceAll(q.target, round.HashOf(q.body).String(),
+			round.HashOf(changed.body).String())
 	case d.chance(0.8):
 		changed.target = l.changeTarget(d, q.target)
 	default:
@@ -339,7 +358,8 @@ func (l *liar) changeWord(d dice, word string) string {
 		l.memory.change(d, reflect.ValueOf(&hash).Elem())
 		return hash.String()
 	}
-	return pick(d, append(slices.Sorted(maps.Keys(api.Details)), string(api.Aggregate), string(api.Sum), word+"x", "1", "")...)
+	words := []string{string(api.Aggregate), string(api.Sum), string(api.Low), string(api.High), word + "x", "1", ""}
+	return pick(d, slices.Concat(words, slices.Sorted(maps.Keys(api.Details)))...)
 }
 
 func (l *liar) changeHeader(d dice, h http.Header) http.Header {
@@ -407,12 +427,16 @@ func (l *liar) askTwin(told *lie, q *request, _ next) *answer {
 		told.twin = l.twin
 	}
 	if told.twin == nil {
-		history := w.ledger.history
-		own := w.ledger.fork(pick(w.dice, len(history), len(history), len(history), w.ledger.founded+w.IntN(len(history)-w.ledger.founded+1)))
+		moment := len(w.ledger.history)
+		if w.chance(0.25) {
+			moment -= w.IntN(moment - w.ledger.founded + 1)
+		}
+		own := w.ledger.fork(moment)
 		for w.chance(0.4) {
 			l.forgeRecord(own)
 		}
-		copied, twin := len(own.history), &party{name: q.to.name, role: identity.Node, kit: q.to.kit, tls: q.to.tls, lies: true}
+		copied := len(own.history)
+		twin := &party{name: q.to.name, role: identity.Node, kit: q.to.kit, tls: q.to.tls, lies: true}
 		told.twin = w.start(twin, func(p *process) error { return w.runNode(p, own, maps.Clone(q.to.files)) })
 		l.twin = told.twin
 		go func() {
@@ -460,6 +484,33 @@ func (l *liar) forge(node *party, hash round.Hash) []byte {
 		}
 	}
 	return l.forged[hash]
+}
+
+// misleadClient changes a field of a bank's kit, or an argument of its upload. Its client then tells a lie that
+// holds together, in the pieces, the shares and the claim alike.
+func (l *liar) misleadClient(ctx context.Context, b *bank, s submission, u *update) {
+	v := copyOf(reflect.ValueOf(s))
+	l.changeField(&edit{seed: l.w.Uint64()}, v)
+	s = v.Interface().(submission)
+	text, err := s.Kit.Encode()
+	if err != nil {
+		return
+	}
+	path := filepath.Join(b.kit.Dir, kit.FederationFile)
+	truth := must.Get(os.ReadFile(path))
+	must.Do(os.WriteFile(path, text, 0o600))
+	misled, err := client.Open(b.kit.Dir, client.Options{
+		StateDir: fmt.Sprint(b.stateDir, "-", l.w.Uint64()), Patience: time.Second,
+	})
+	must.Do(os.WriteFile(path, truth, 0o600))
+	if err != nil {
+		return
+	}
+	defer misled.Close()
+	l.w.count("told: " + misleadClient)
+	if _, err := s.send(ctx, misled, u, l.w.Step); err == nil {
+		l.w.note("a misled client gets its receipt", b.name, "")
+	}
 }
 
 // inventCalls makes calls that the honest program would not: any method of api.Conn with made-up

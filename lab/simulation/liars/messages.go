@@ -48,7 +48,8 @@ var knownTypes = sync.OnceValue(func() (types []reflect.Type) {
 		}
 	}
 	// The rest travel without being named in a method's signature.
-	for _, v := range []any{round.Change{}, round.Tip{}, round.Order{}, api.Problem{}, holders.Envelope{}, mail.Letter{}} {
+	others := []any{round.Change{}, round.Tip{}, round.Order{}, api.Problem{}, holders.Envelope{}, mail.Letter{}}
+	for _, v := range others {
 		add(reflect.TypeOf(v))
 	}
 	return types
@@ -84,7 +85,8 @@ var jsonShapes = sync.OnceValue(func() (shapes []jsonShape) {
 		shape := jsonShape{of: t}
 		for _, field := range fieldsOf(t) {
 			key, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-			if shape.keys = append(shape.keys, key); !strings.Contains(options, "omit") {
+			shape.keys = append(shape.keys, key)
+			if !strings.Contains(options, "omit") {
 				shape.certain = append(shape.certain, key)
 			}
 		}
@@ -93,7 +95,7 @@ var jsonShapes = sync.OnceValue(func() (shapes []jsonShape) {
 	return shapes
 })
 
-// decode returns false for bytes that are of no known type. Where several types fit, as they do `{}` and `[]`, it picks one.
+// decode returns false for bytes that are of no known type. Where several fit, as with `{}` and `[]`, it picks one.
 func decode(d dice, data []byte) (message, bool) {
 	var fitting []reflect.Type
 	switch {
@@ -106,7 +108,8 @@ func decode(d dice, data []byte) (message, bool) {
 			present := func(keys []string) int {
 				return len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return object[key] == nil }))
 			}
-			if len(shape.keys) > 0 && present(shape.keys) == len(object) && present(shape.certain) == len(shape.certain) {
+			if len(shape.keys) > 0 && present(shape.keys) == len(object) &&
+				present(shape.certain) == len(shape.certain) {
 				fitting = append(fitting, shape.of)
 			}
 		}
@@ -121,7 +124,8 @@ func decode(d dice, data []byte) (message, bool) {
 	}
 	for _, i := range d.Perm(len(fitting)) {
 		v, decoder := reflect.New(fitting[i]), json.NewDecoder(bytes.NewReader(data))
-		if decoder.DisallowUnknownFields(); decoder.Decode(v.Interface()) == nil {
+		decoder.DisallowUnknownFields()
+		if decoder.Decode(v.Interface()) == nil {
 			return message{v.Elem(), func() []byte {
 				encoded, _ := json.Marshal(v.Interface()) // what cannot be encoded is sent as nothing
 				return encoded
@@ -152,7 +156,10 @@ func decodeBinary(data []byte) (message, bool) {
 	}
 	if h, err := round.ParseHeader(data); err == nil {
 		p := &piece{h, data[len(h.Bytes()):]}
-		return message{reflect.ValueOf(p).Elem(), func() []byte { return append(p.Header.Bytes(), p.Ciphertexts...) }}, true
+		return message{
+			reflect.ValueOf(p).Elem(),
+			func() []byte { return append(p.Header.Bytes(), p.Ciphertexts...) },
+		}, true
 	}
 	if g, err := round.ParseGroupSummary(data); err == nil {
 		return message{reflect.ValueOf(&g).Elem(), func() []byte { return g.Bytes() }}, true
@@ -206,7 +213,8 @@ func walk(d dice, v reflect.Value, path string, visit func(path string, v reflec
 }
 
 func sortedKeys(m reflect.Value) []reflect.Value {
-	return slices.SortedFunc(slices.Values(m.MapKeys()), func(a, b reflect.Value) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	return slices.SortedFunc(slices.Values(m.MapKeys()),
+		func(a, b reflect.Value) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
 }
 
 // copyOf returns a copy that can be set, and that shares nothing but bytes with the original.

@@ -72,10 +72,11 @@ func (l link) RoundTrip(r *http.Request) (*http.Response, error) {
 	q := &request{ctx: ctx, from: l.from.party, method: r.Method, target: r.URL.RequestURI(), header: r.Header.Clone()}
 	_, q.route = routes().Handler(r)
 	q.interim = func(h http.Header) {
-		if trace := httptrace.ContextClientTrace(q.ctx); trace != nil && trace.Got1xxResponse != nil && q.ctx.Err() == nil {
+		trace := httptrace.ContextClientTrace(q.ctx)
+		if trace != nil && trace.Got1xxResponse != nil && q.ctx.Err() == nil {
 			defer patched.SetOwner(patched.Owner())
 			patched.SetOwner(l.from)
-			_ = trace.Got1xxResponse(http.StatusProcessing, textproto.MIMEHeader(h)) // package transport returns no error
+			_ = trace.Got1xxResponse(http.StatusProcessing, textproto.MIMEHeader(h)) // it never fails
 		}
 	}
 	if r.Body != nil {
@@ -118,7 +119,8 @@ func (l link) carry(q *request, host string) *answer {
 	if i < 0 || l.from.ctx.Err() != nil || l.config.VerifyConnection(*nodes[i].tls) != nil {
 		return nil
 	}
-	if q.to = nodes[i]; w.liar.cutsOff(q) {
+	q.to = nodes[i]
+	if w.liar.cutsOff(q) {
 		return nil
 	}
 	deliver := func(q *request) *answer { return w.serve(q.to.latest, q) }
@@ -164,7 +166,8 @@ func (w *world) serve(p *process, q *request) *answer {
 		p.node.api.ServeHTTP(recorder, r)
 		cancel()
 	}()
-	if <-ctx.Done(); p.ctx.Err() != nil || q.ctx.Err() != nil {
+	<-ctx.Done()
+	if p.ctx.Err() != nil || q.ctx.Err() != nil {
 		return nil
 	}
 	if strings.Contains(q.target, ",") && recorder.Code == http.StatusOK {

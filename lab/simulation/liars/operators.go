@@ -48,9 +48,10 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 	}
 	switch chore := w.IntN(12); {
 	case status.NewestRound != status.LatestPublished && w.chance(w.Abandons*float64(status.Receipts)):
-		return "abandon", func(ctx context.Context) error { return c.Abandon(ctx, status.NewestRound, "it seems stuck") }
+		return "abandon", func(ctx context.Context) error { return c.Abandon(ctx, status.NewestRound, "stuck") }
 	case chore == 0:
-		return "amend", order(round.Instruction{Amend: &round.Amendment{RetainRounds: new(w.Federation.RetainRounds + w.IntN(3))}})
+		retained := w.Federation.RetainRounds + w.IntN(3)
+		return "amend", order(round.Instruction{Amend: &round.Amendment{RetainRounds: &retained}})
 	case chore == 1:
 		return "revoke", func(ctx context.Context) error {
 			_, err := c.Revoke(ctx, round.Revocation{Role: string(identity.Operator), Name: "one-who-has-left"})

@@ -81,7 +81,8 @@ func (o *oracle) newUpdate(bank *party, isSecret bool) *update {
 
 func (o *oracle) sends(u *update, n uint64) {
 	if !slices.Contains(u.sentTo, n) {
-		if u.sentTo = append(u.sentTo, n); len(u.sentTo) > 1 {
+		u.sentTo = append(u.sentTo, n)
+		if len(u.sentTo) > 1 {
 			o.w.note("update sent again", u.bank.name, fmt.Sprint(u.sentTo))
 		}
 	}
@@ -117,7 +118,7 @@ func (o *oracle) checkAccepted(by *party, stateDir string, asked uint64, a *clie
 	o.accepted[stateDir] = append(o.accepted[stateDir], s)
 }
 
-// readSum refuses values that are not the weighted average of one update from each of the manifest's banks, sent to that round.
+// readSum refuses values that are not the weighted average of what each of the manifest's banks sent to that round.
 func (o *oracle) readSum(a *client.Aggregate) (*sum, error) {
 	s, rest, total := &sum{Manifest: a.Manifest, weights: map[int]uint64{}}, slices.Clone(a.Values), 0.0
 	for _, c := range s.Banks {
@@ -127,7 +128,8 @@ func (o *oracle) readSum(a *client.Aggregate) (*sum, error) {
 	for _, c := range s.Banks {
 		i := slices.IndexFunc(o.updates, func(u *update) bool {
 			wasSent := u.bank.name == c.Bank && (slices.Contains(u.sentTo, s.Round) || u.bank.lies)
-			return wasSent && math.Abs(float64(rest[u.place(len(rest))])-float64(o.w.Step)*float64(c.Weight)/total) < tolerance
+			return wasSent &&
+				math.Abs(float64(rest[u.place(len(rest))])-float64(o.w.Step)*float64(c.Weight)/total) < tolerance
 		})
 		if i < 0 {
 			return nil, fmt.Errorf("it has nothing that %s sent to that round with weight %d", c.Bank, c.Weight)
@@ -147,7 +149,8 @@ func checkTerms(agreed round.Terms, m *client.Manifest) error {
 	for _, c := range m.Banks {
 		heaviest, total, banks[c.Bank] = max(heaviest, c.Weight), total+c.Weight, true
 	}
-	if len(banks) < max(agreed.Quorum, len(m.Banks)) || agreed.LargestShare > 0 && heaviest*100 > total*uint64(agreed.LargestShare) {
+	if len(banks) < max(agreed.Quorum, len(m.Banks)) ||
+		agreed.LargestShare > 0 && heaviest*100 > total*uint64(agreed.LargestShare) {
 		return fmt.Errorf("its banks are %v, and the kit has %s", m.Banks, agreed)
 	}
 	return nil
@@ -227,7 +230,8 @@ type intake struct {
 func (o *oracle) checkIntake(p *process, bytes int) {
 	const every, mayGrowBy = 4 << 20, 24 << 20
 	in := &p.intake
-	if in.bytes += bytes; in.call == "" || p.lies || in.bytes < in.measured+every {
+	in.bytes += bytes
+	if in.call == "" || p.lies || in.bytes < in.measured+every {
 		return
 	}
 	var heap runtime.MemStats
@@ -237,8 +241,10 @@ func (o *oracle) checkIntake(p *process, bytes int) {
 	if in.measured == 0 {
 		in.firstHeap = heap.HeapAlloc
 	}
-	if in.measured = in.bytes; heap.HeapAlloc > in.firstHeap+mayGrowBy {
-		o.w.violate("a client grows without bound: %s's %q keeps over %d MB, and takes in more", p.name, in.call, mayGrowBy>>20)
+	in.measured = in.bytes
+	if heap.HeapAlloc > in.firstHeap+mayGrowBy {
+		o.w.violate("a client grows without bound: %s's %q keeps over %d MB, and takes in more", p.name, in.call,
+			mayGrowBy>>20)
 	}
 }
 
@@ -267,17 +273,19 @@ func (o *oracle) mustGoOn() bool { return o.w.Liar == identity.Bank }
 
 // checkRefusal looks at the error that an honest party got, where the nodes are honest too.
 func (o *oracle) checkRefusal(p *process, what string, err error) {
+	isFaulted := refusal.Is(err, refusal.RejectedUpdate, refusal.BadUpdate, refusal.Forbidden)
 	switch {
-	case o.w.Liar == identity.Holder && o.w.corruptHolders() == 1 && refusal.Is(err, refusal.RejectedUpdate, refusal.BadUpdate, refusal.Forbidden):
+	case o.w.Liar == identity.Holder && o.w.corruptHolders() == 1 && isFaulted:
 		// docs/holders.md admits that one holder can have an honest upload refused, but not without being named.
-		if o.w.count("checked: a refusal names the holder"); !strings.Contains(err.Error(), o.w.liar.parties[0].name) {
+		o.w.count("checked: a refusal names the holder")
+		if !strings.Contains(err.Error(), o.w.liar.parties[0].name) {
 			o.w.violate("a bank is blamed: %s's %q: %v", p.name, what, err)
 		}
 	case !o.mustGoOn():
 	case refusal.Is(err, refusal.VerificationFailed) && o.w.Holders == 0 && strings.HasPrefix(what, "fetch"):
 		o.isSpoilt = true
 		o.w.count("excused: a bank spoils a round")
-	case refusal.Is(err, refusal.VerificationFailed, refusal.RejectedUpdate, refusal.BadUpdate, refusal.Forbidden):
+	case isFaulted, refusal.Is(err, refusal.VerificationFailed):
 		o.w.violate("an honest party is refused: %s's %q: %v", p.name, what, err)
 	}
 }
@@ -290,7 +298,8 @@ func (o *oracle) checkStatus(p *process, s *api.Status) {
 	o.w.count("checked: a status for blame")
 	for _, text := range append(s.Warnings, s.Why) {
 		// A bank may complain of any round, and the status then gives that as the bank's word.
-		if (strings.Contains(text, "forged") || strings.Contains(text, "tampered")) && !strings.Contains(text, "by "+o.w.liar.parties[0].name) {
+		if (strings.Contains(text, "forged") || strings.Contains(text, "tampered")) &&
+			!strings.Contains(text, "by "+o.w.liar.parties[0].name) {
 			o.w.violate("a node is blamed: the status says %q", text)
 		}
 	}
@@ -342,8 +351,10 @@ func (o *oracle) checkServed(q *request, a *answer) {
 	header, err := round.ParseHeader(a.body)
 	for _, other := range o.w.having(identity.Bank) {
 		has := func(trace []byte) bool { return bytes.Contains(a.body, trace) }
-		if !other.lies && (err == nil && string(header.Bank) == other.name || slices.ContainsFunc(o.traces[other.name], has)) {
-			o.w.violate("exposed: %s was served part of the upload of %s, by %s %s", q.from.name, other.name, q.method, q.target)
+		if !other.lies &&
+			(err == nil && string(header.Bank) == other.name || slices.ContainsFunc(o.traces[other.name], has)) {
+			o.w.violate("exposed: %s was served part of the upload of %s, by %s %s", q.from.name, other.name, q.method,
+				q.target)
 		}
 	}
 }

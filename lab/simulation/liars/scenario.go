@@ -29,7 +29,7 @@ type Scenario struct {
 	Step float32
 	// Mails has the authority send out a new key or new certificates now and then.
 	Mails bool
-	// Repeats has a bank that trains twice from one base get the same update, or so nearly that the difference hides nothing.
+	// Repeats has a bank that trains twice from one base get the same update, or nearly so.
 	Repeats bool
 	// KnownStart has the banks send something that all know, such as zeros, while no round has published.
 	KnownStart bool
@@ -38,7 +38,7 @@ type Scenario struct {
 	Training time.Duration
 	// Reopens is the chance that a bank opens its client anew for a call, as the Python package always does.
 	Reopens float64
-	// RestartGap is the usual time between restarts of banks, or 0. Amnesia is the chance that a bank loses its state then.
+	// RestartGap is the usual time between restarts of banks, or 0. Amnesia is the chance that one loses its state.
 	RestartGap time.Duration
 	Amnesia    float64
 	// Abandons, times a round's receipts, is the chance that the operator gives it up when it looks at it.
@@ -59,17 +59,32 @@ func NewScenario(seed uint64) Scenario {
 	d := newDice(seed, 0)
 	const node, bank, operator, holder = identity.Node, identity.Bank, identity.Operator, identity.Holder
 	s := Scenario{
-		Seed: seed, Liar: pick(d, node, node, node, node, node, node, bank, bank, operator, holder),
-		Nodes: pick(d, 3, 3, 3, 4), Banks: pick(d, 4, 4, 5),
-		Step: pick[float32](d, 1, 0.03, 0.015), Mails: d.chance(0.25),
-		KnownStart: d.chance(0.5), MaxLag: pick[uint64](d, 0, 0, 1), Training: pick[time.Duration](d, 2, 3, 5) * time.Second, Reopens: pick(d, 0, 0.3, 0.3, 1),
-		RestartGap: pick[time.Duration](d, 0, 3, 10) * time.Second, Amnesia: pick(d, 0, 0.3, 1),
-		Peace: d.upTo(8 * time.Second), Lying: 15 * time.Second, Aftermath: 6 * time.Second,
-		LieGap: pick[time.Duration](d, 3, 10, 30) * time.Second,
+		Seed:       seed,
+		Liar:       pick(d, node, node, node, node, node, node, bank, bank, operator, holder),
+		Nodes:      pick(d, 3, 3, 3, 4),
+		Banks:      pick(d, 4, 4, 5),
+		Step:       pick[float32](d, 1, 0.03, 0.015),
+		Mails:      d.chance(0.25),
+		KnownStart: d.chance(0.5),
+		MaxLag:     pick[uint64](d, 0, 0, 1),
+		Training:   pick[time.Duration](d, 2, 3, 5) * time.Second,
+		Reopens:    pick(d, 0, 0.3, 0.3, 1),
+		RestartGap: pick[time.Duration](d, 0, 3, 10) * time.Second,
+		Amnesia:    pick(d, 0, 0.3, 1),
+		Peace:      d.upTo(8 * time.Second),
+		Lying:      15 * time.Second,
+		Aftermath:  6 * time.Second,
+		LieGap:     pick[time.Duration](d, 3, 10, 30) * time.Second,
 	}
 	s.Federation = dealer.Federation{
-		Name: "simulated", Model: model.Flat(pick(d, 4000, 4000, 8000, 48000)), Profile: plan.Compact, Bound: 2, Tolerance: 1e-5,
-		Quorum: 3, Deadline: pick[time.Duration](d, 2, 4) * time.Second, RetainRounds: pick(d, 2, 12, 12, 12),
+		Name:         "simulated",
+		Model:        model.Flat(pick(d, 4000, 4000, 8000, 48000)),
+		Profile:      plan.Compact,
+		Bound:        2,
+		Tolerance:    1e-5,
+		Quorum:       3,
+		Deadline:     pick[time.Duration](d, 2, 4) * time.Second,
+		RetainRounds: pick(d, 2, 12, 12, 12),
 	}
 	// A bank that allows a lag signs that its update may go to either of two rounds.
 	s.Repeats = s.MaxLag == 0 && d.chance(0.7)
@@ -78,7 +93,8 @@ func NewScenario(seed uint64) Scenario {
 	}
 	switch {
 	case s.Liar == holder || d.chance(0.15):
-		s.Holders, s.Federation.NormLimit, s.Federation.Model = pick(d, 4, 4, 4, 4, 7), pick(d, 0.0, 10), model.Flat(4000)
+		s.Holders = pick(d, 4, 4, 4, 4, 7)
+		s.Federation.NormLimit, s.Federation.Model = pick(d, 0.0, 10), model.Flat(4000)
 	case d.chance(0.1):
 		s.Federation.Profile, s.Federation.Model = plan.Standard, model.Flat(4000)
 	}
@@ -90,7 +106,8 @@ func NewScenario(seed uint64) Scenario {
 	}
 	s.Audience = []identity.Role{node}
 	if s.Liar == node {
-		s.Audience = pick(d, []identity.Role{bank, operator}, []identity.Role{bank, operator}, []identity.Role{node, holder}, []identity.Role{bank, operator, node, holder})
+		clients, servers := []identity.Role{bank, operator}, []identity.Role{node, holder}
+		s.Audience = pick(d, clients, clients, servers, slices.Concat(clients, servers))
 	}
 	s.Ways = some(d, waysOf(s.Liar)...)
 	if s.Liar != node {
@@ -109,11 +126,14 @@ func weightOf(bank int) uint64 { return 10 + uint64(bank) }
 func (w *world) deal() {
 	spec := dealer.Spec{Federation: w.Federation}
 	add := func(role identity.Role, name, dir string) {
-		w.parties = append(w.parties, &party{name: name, role: role, kit: &kit.Kit{Dir: dir}, files: map[string][]byte{}, trained: map[string]*update{}})
+		p := &party{name: name, role: role, kit: &kit.Kit{Dir: dir}}
+		p.files, p.trained = map[string][]byte{}, map[string]*update{}
+		w.parties = append(w.parties, p)
 	}
 	for i := range w.Nodes {
 		name := fmt.Sprint("node-", i+1)
-		spec.Nodes = append(spec.Nodes, dealer.Node{Config: dealer.NewNodeConfig(name, name, "", dealer.DefaultPort, kit.ExternalLedger{})})
+		config := dealer.NewNodeConfig(name, name, "", dealer.DefaultPort, kit.ExternalLedger{})
+		spec.Nodes = append(spec.Nodes, dealer.Node{Config: config})
 		add(identity.Node, name, dealer.NodeDir(w.dir, name))
 	}
 	for i := range w.Banks {
@@ -158,6 +178,11 @@ func connectionOf(k *kit.Kit) *tls.ConnectionState {
 	for _, file := range []string{identity.NodeCAFile, identity.MemberCAFile} {
 		roots.AppendCertsFromPEM(must.Get(identity.ReadProtected(filepath.Join(k.Dir, file))))
 	}
-	chains := must.Get(leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}))
-	return &tls.ConnectionState{HandshakeComplete: true, PeerCertificates: slices.Clone(chains[0][:1]), VerifiedChains: chains}
+	options := x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	chains := must.Get(leaf.Verify(options))
+	return &tls.ConnectionState{
+		HandshakeComplete: true,
+		PeerCertificates:  slices.Clone(chains[0][:1]),
+		VerifiedChains:    chains,
+	}
 }

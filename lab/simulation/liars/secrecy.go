@@ -73,10 +73,12 @@ func (o *oracle) findExposure(sums []*sum) string {
 	banks := o.w.having(identity.Bank)
 	for _, reader := range banks {
 		for _, victim := range banks {
-			if victim == reader || victim.lies {
+			// A lying bank and another that reads are two parties, and a quorum of three cannot hide from two.
+			if victim == reader || o.w.Liar == identity.Bank && !reader.lies {
 				continue
 			}
-			if o.w.count("checked: one bank's secrecy from another"); !isolates(sums, reader, victim) {
+			o.w.count("checked: one bank's secrecy from another")
+			if !isolates(sums, reader, victim) {
 				continue
 			}
 			for i := len(sums) - 1; i >= 0; i-- { // leave only the sums that it takes

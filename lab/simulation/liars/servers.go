@@ -43,19 +43,35 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 	}
 	view := ledger.New(kv{w, p, s}, must.Get(s.genesis.Policy(k.Credentials)), round.NodeName(p.name), log)
 	gate := admission.New(admission.Config{
-		Self: round.NodeName(p.name), BufferBytes: 256e6, Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: log,
+		Self:        round.NodeName(p.name),
+		BufferBytes: 256e6,
+		Signer:      httpapi.TicketSigner{Credentials: k.Credentials},
+		Log:         log,
 	})
 	health := func() *api.Health { return n.Status.Health() }
 	peers := httpapi.NewPeers(k.Credentials, health, gate)
 	n.Node = aggregator.New(aggregator.Config{
-		Self: config.Record(), AckKey: ackKey, Signer: k.Credentials, Ledger: view, Disk: disk{w, p, files}, Peers: peers,
-		Workers: 4, CacheBytes: 1 << 20, Log: log,
+		Self:       config.Record(),
+		AckKey:     ackKey,
+		Signer:     k.Credentials,
+		Ledger:     view,
+		Disk:       disk{w, p, files},
+		Peers:      peers,
+		Workers:    4,
+		CacheBytes: 1 << 20,
+		Log:        log,
 	})
 	n.api = httpapi.New(httpapi.Config{
-		Node: n.Node, Credentials: k.Credentials, Health: health, Metrics: metrics.New(), Peers: peers, Admission: gate, Log: log,
-		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: health, Ask: peers.Activity}},
-		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
-		Voters:  func() []string { return nil },
+		Node:        n.Node,
+		Credentials: k.Credentials,
+		Health:      health,
+		Metrics:     metrics.New(),
+		Peers:       peers,
+		Admission:   gate,
+		Log:         log,
+		Watcher:     &overview.Watcher{Config: overview.Config{Node: n.Node, Health: health, Ask: peers.Activity}},
+		Postbox:     postbox.New(view, k.Credentials, k.Federation.Genesis),
+		Voters:      func() []string { return nil },
 	})
 	p.node = n
 	go n.Run(p.ctx)
@@ -70,7 +86,10 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 func (w *world) runHolder(p *process) error {
 	k := must.Get(kit.Open(p.kit.Dir))
 	h, err := holder.Open(holder.Config{
-		Dir: must.Get(kit.ReadHolderConfig(k.Dir)).DataDir, Credentials: k.Credentials, Terms: k.Federation.Terms, Log: w.logger(p),
+		Dir:         must.Get(kit.ReadHolderConfig(k.Dir)).DataDir,
+		Credentials: k.Credentials,
+		Terms:       k.Federation.Terms,
+		Log:         w.logger(p),
 	})
 	if err == nil {
 		holder.NewServer(h, k).Run(p.ctx)
@@ -89,7 +108,8 @@ type store struct {
 
 func newStore(genesis round.Genesis, k *kit.Kit) *store {
 	s := &store{Memory: ledgertest.NewMemory(), genesis: genesis}
-	must.Do(ledger.New(s, must.Get(genesis.Policy(k.Credentials)), "", slog.New(slog.DiscardHandler)).Create(context.Background(), genesis))
+	founder := ledger.New(s, must.Get(genesis.Policy(k.Credentials)), "", slog.New(slog.DiscardHandler))
+	must.Do(founder.Create(context.Background(), genesis))
 	s.founded = len(s.history)
 	return s
 }
@@ -218,7 +238,7 @@ func (d disk) List(dir string) (names []string, err error) {
 func (d disk) Remove(path string) error {
 	err := d.wait()
 	if err == nil {
-		maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return name == path || strings.HasPrefix(name, path+"/") })
+		maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return strings.HasPrefix(name+"/", path+"/") })
 	}
 	return err
 }
