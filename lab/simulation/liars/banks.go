@@ -139,7 +139,7 @@ func (b *bank) submit(u *update, staleAfter uint64) (uint64, error) {
 		b.w.oracle.sends(u, b.sentTo)
 		send := func(ctx context.Context) (*client.Submission, error) {
 			s := submission{b.kit.Federation, b.sentTo, staleAfter, b.weight}
-			if b.lies && b.w.liar.uses(misleadClient) && b.w.chance(0.6) {
+			for b.lies && b.w.liar.uses(misleadClient) && b.w.chance(0.8) {
 				b.w.liar.misleadClient(ctx, b, s, u)
 			}
 			return s.send(ctx, b.client, u, b.w.Step)
