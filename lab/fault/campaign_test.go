@@ -80,6 +80,19 @@ func runCampaign(t *testing.T, workloadOf func(seed int) string, mustPublish int
 	}
 }
 
+// The campaigns run only on request, so this notices when the format of workloads leaves them behind.
+func TestEveryRandomWorkloadLoads(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "random.toml")
+	for seed := range 100 {
+		if err := os.WriteFile(path, []byte(randomWorkload(seed)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := workload.Load(path); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 // randomWorkload has a quorum of ordinary banks, so nearly every moment comes. Its
@@ -99,8 +112,11 @@ func randomWorkload(seed int) string {
 	table("[values]; kind = %q; scale = 0.5", pick(r, "gaussian", "student-t", "at-bound", "constant"))
 	table("[arrival]; kind = %q; window_s = 1; link_mb_s = %d", pick(r, "uniform", "front", "back"), pick(r, 0, 5, 10))
 	for range r.IntN(5) {
-		table("[[group]]; count = 1; pick = %q; behaviour = %q; link_mb_s = 1.0; delay_s = 0.5; times = 2",
-			pick(r, "random", "heaviest", "lightest"), pick(r, workload.Behaviours...))
+		banks, behaviour := pick(r, "random", "heaviest", "lightest"), pick(r, workload.Behaviours...)
+		if behaviour == workload.Garbage || behaviour == workload.Oversize {
+			behaviour = workload.Malformed // those two need key holders
+		}
+		table("[[group]]; count = 1; pick = %q; behaviour = %q; link_mb_s = 1.0; delay_s = 0.5; times = 2", banks, behaviour)
 	}
 	forGood := 1 + r.IntN(3*rounds) // the round that loses a node, if there is such a round
 	for n := 1; n <= rounds; n++ {
