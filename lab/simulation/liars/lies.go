@@ -327,8 +327,7 @@ func (l *liar) changeRequest(lie *lie, q *request, next next) *answer {
 	switch {
 	case len(q.body) > 0 && d.chance(0.85):
 		changed.body = l.apply(&lie.edit, q.body)
-		changed.target = strings.ReplaceAll(q.target, round.HashOf(q.body).String(),
-			round.HashOf(changed.body).String())
+		changed.target = q.targetFor(changed.body)
 	case d.chance(0.8):
 		changed.target = l.changeTarget(d, q.target)
 	default:

@@ -174,6 +174,9 @@ func (w *world) serve(p *process, q *request) *answer {
 		w.count("a run of pieces is taken")
 	}
 	a := &answer{recorder.Code, recorder.Header(), recorder.Body.Bytes()}
+	if q.runLength() > 1 {
+		w.count(fmt.Sprint("run of pieces: ", a.status))
+	}
 	w.oracle.checkServed(q, a)
 	return a
 }

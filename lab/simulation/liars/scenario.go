@@ -54,6 +54,9 @@ type Scenario struct {
 	LieGap time.Duration
 }
 
+// FirstRunSeed begins the seeds in which updates are large enough for runs of pieces. Those take much longer.
+const FirstRunSeed = 500_000_000
+
 // NewScenario draws a scenario.
 func NewScenario(seed uint64) Scenario {
 	d := newDice(seed, 0)
@@ -100,6 +103,12 @@ func NewScenario(seed uint64) Scenario {
 	}
 	if d.chance(0.15) {
 		s.Nodes, s.Federation.GroupBanks = 6, 2
+	}
+	if seed >= FirstRunSeed {
+		// Each node gets three pieces of an update, so a bank can send two of them as a run.
+		s.Liar, s.Nodes, s.Holders = pick(d, node, bank), 3, 0
+		s.Federation.Profile, s.Federation.Model = plan.Compact, model.Flat(1_200_000)
+		s.Federation.GroupBanks, s.Federation.NormLimit = 0, 0
 	}
 	if s.Liar == node || s.Liar == operator {
 		s.Abandons = pick(d, 0, 0.05, 0.15)
