@@ -50,6 +50,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [honest-measurement](honest-measurement.md) | how a cluster could flatter itself, and the checks against it |
 | [partial-sums](partial-sums.md) | three full copies, or two and a sum every few seconds |
 | [node-cpu](node-cpu.md) | BLAKE3, shared buffers and the size of a piece; what signatures cost |
+| [runs](runs.md) | fewer requests for a fast bank, and fewer wake-ups |
 | [idle-nodes](idle-nodes.md) | polling rarely while nothing happens, without noticing a failure later |
 | [copies](copies.md) | three at once, or two and a hedge |
 | [fold-on-arrival](fold-on-arrival.md) | folding before the receipt, and subtracting |
