@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -80,11 +81,14 @@ func (c *checker) ping(ctx context.Context, node api.Address) (offset time.Durat
 	return offset, err
 }
 
-// viaProxy names the proxy for a node, without its password.
+// viaProxy names the proxy for a node, without its password, or says why it is not used.
 func viaProxy(node api.Address) string {
 	if address, err := url.Parse(node.URL); err == nil {
 		if proxy, _ := transport.ProxyFromEnvironment(address); proxy != nil {
 			return " through the proxy " + proxy.Host
+		}
+		if os.Getenv("HTTPS_PROXY")+os.Getenv("https_proxy") != "" {
+			return " without the proxy, which is skipped for this machine's own addresses and for those in NO_PROXY"
 		}
 	}
 	return ""

@@ -45,10 +45,12 @@ func newRootCommand() *cobra.Command {
 		Use: "init NAME", Short: "Draw new keys for this holder, and print their card", Args: cobra.ExactArgs(1),
 		Long: "Draw new keys for this holder, and print their card, which is not secret. The banks put\n" +
 			"the card into their key. Earlier keys keep working until you delete their file.",
-		RunE: func(cmd *cobra.Command, args []string) error { return initialise(cmd, *dir, args[0]) },
+		Example: "  sealedsum-holder init --kit /etc/sealedsum-holder alder-holder > alder-holder.json",
+		RunE:    func(cmd *cobra.Command, args []string) error { return initialise(cmd, *dir, args[0]) },
 	}, &cobra.Command{
 		Use: "run", Short: "Run the holder; it may be stopped or killed at any moment", Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return run(cmd.Context(), *dir) },
+		Example: "  sealedsum-holder run --kit /etc/sealedsum-holder",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return run(cmd.Context(), *dir) },
 	})
 	return root
 }

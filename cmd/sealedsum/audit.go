@@ -40,6 +40,8 @@ func newAuditCommand() *cobra.Command {
 			"With --export, check a range of rounds and their hash chain with no network, in a\n" +
 			"folder that 'export' or 'backup' wrote. The kit then says only whose signatures to trust.\n\n" +
 			"With --proof, check what a bank's fetch kept when nodes showed it two histories. Any kit will do.",
+		Example: "  sealedsum audit --kit olga --round 7\n" +
+			"  sealedsum audit --kit olga --export rounds",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("proof") {

@@ -24,6 +24,7 @@ func newCertRetireCommand() *cobra.Command {
 
 func authorityCommand(name, short string, step func(a *identity.Authority, dir string) error, next string) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " --authority DIR --out DIR", Short: short, Args: cobra.NoArgs}
+	cmd.Example = "  sealedsum cert " + name + " --authority kits/authority --out trust"
 	dir := cmd.Flags().String("authority", "", "the authority folder that 'deal' wrote")
 	out := cmd.Flags().String("out", "", "`folder` for the authorities' certificates, which are not secret")
 	require(cmd, "authority", "out")
@@ -51,7 +52,8 @@ func newCertTrustCommand() *cobra.Command {
 		Short: "Put the certificate authorities that 'cert rotate' or 'cert retire' wrote into a kit",
 		Long: "Put the certificate authorities that 'cert rotate' or 'cert retire' wrote into a kit. Whoever holds\n" +
 			"their keys can speak as anyone, so first make sure, by other means, who sent them.",
-		Args: cobra.ExactArgs(1),
+		Example: "  sealedsum cert trust --kit alder trust",
+		Args:    cobra.ExactArgs(1),
 	}
 	dir := cmd.Flags().String("kit", "", "the kit")
 	require(cmd, "kit")

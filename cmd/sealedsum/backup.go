@@ -18,6 +18,7 @@ func newBackupCommand() *cobra.Command {
 		Long: "Copy the ledger, every manifest and the retained rounds into a folder, while rounds go on.\n" +
 			"Run again on the same folder, it fetches only what is new. 'sealedsumd restore' reads it.\n" +
 			"It holds exact sums and each upload's fingerprint, which no bank may see.",
+		Example: "  sealedsum backup --kit olga --out /backups/federation",
 	}
 	out := cmd.Flags().String("out", "", "the folder")
 	require(cmd, "out")

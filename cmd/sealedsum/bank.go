@@ -19,15 +19,31 @@ import (
 )
 
 func newBankCommand() *cobra.Command {
-	return newGroup("bank", "An operator's changes to the roster, each from the next round on",
-		newBankEnrolCommand(), newBankSuspendCommand(), newBankListCommand())
+	cmd := newGroup("bank", "An operator's changes to the roster, each from the next round on",
+		newBankEnrolCommand(), newBankCapCommand(), newBankSuspendCommand(), newBankListCommand())
+	cmd.Long = cmd.Short + ".\nTo expel a bank at once and for good, use 'sealedsum revoke --bank'."
+	return cmd
 }
 
 func newBankEnrolCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "enrol --kit KIT --cap CAP [--min-weight W] NAME", Aliases: []string{"enroll", "cap"}, Args: cobra.ExactArgs(1),
-		Short: "Enrol a bank, change its cap or its least weight, or end its suspension",
-	}
+	return weightsCommand(true, &cobra.Command{
+		Use: "enrol --kit KIT --cap CAP [--min-weight W] NAME", Aliases: []string{"enroll"},
+		Short:   "Put a bank on the roster, or end its suspension",
+		Example: "  sealedsum bank enrol --kit olga --cap 120000 damson",
+	})
+}
+
+func newBankCapCommand() *cobra.Command {
+	return weightsCommand(false, &cobra.Command{
+		Use:     "cap --kit KIT --cap CAP [--min-weight W] NAME",
+		Short:   "Change the weights that a bank may declare",
+		Example: "  sealedsum bank cap --kit olga --cap 90000 --min-weight 30000 damson",
+	})
+}
+
+// weightsCommand has cmd set a bank's range of weights.
+func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
 	limit := cmd.Flags().Uint64("cap", 0, "the highest weight that the bank may declare")
 	least := cmd.Flags().Uint64("min-weight", 0, "the lowest weight that it may declare "+
 		"(default: as it is; for a new bank, a quarter of its cap if the others have least weights)")
@@ -40,21 +56,33 @@ func newBankEnrolCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		bank := round.Bank(args[0])
+		isNew := !slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Bank == bank })
+		if isNew && !mayEnrol {
+			return fmt.Errorf("%q is not on the roster: check its spelling with 'sealedsum bank list', or enrol it", bank)
+		}
 		// The key has little room for a bank that is lighter than those that it was planned for.
-		isNew := !slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Bank == round.Bank(args[0]) })
 		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Least > 1 }) {
 			*least = dealer.DefaultLeastWeight(*limit)
 		}
-		outcome, err := c.SetWeights(ctx, round.Bank(args[0]), *least, *limit)
+		outcome, err := c.SetWeights(ctx, bank, *least, *limit)
 		if err != nil {
 			return err
 		}
-		return printOutcome(cmd, outcome, fmt.Sprintf("%s takes part with a cap of %d", args[0], *limit))
+		if isNew {
+			cmd.PrintErrf("Note: %s is a new name, and the cluster cannot tell whether it has a kit. Until it submits, every round "+
+				"waits for its deadline. If it is misspelt, run 'sealedsum bank suspend %[1]s'.\n", bank)
+		}
+		return printOutcome(cmd, outcome, fmt.Sprintf("%s takes part with a cap of %d", bank, *limit))
 	})
 }
 
 func newBankSuspendCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "suspend --kit KIT NAME", Short: "Stop a bank from submitting; it can still fetch", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{
+		Use: "suspend --kit KIT NAME", Args: cobra.ExactArgs(1),
+		Short:   "Stop a bank from submitting; it can still fetch",
+		Example: "  sealedsum bank suspend --kit olga damson",
+	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.SetCap(ctx, round.Bank(args[0]), 0)
 		if err != nil {
@@ -89,7 +117,11 @@ func (b bankListing) certificate() string {
 }
 
 func newBankListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list --kit KIT", Short: "Show the roster of the next round, and when each bank's certificate expires", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "list --kit KIT", Args: cobra.NoArgs,
+		Short:   "Show the roster of the next round, and when each bank's certificate expires",
+		Example: "  sealedsum bank list --kit olga",
+	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		ledger, err := c.Snapshot(ctx)
 		if err != nil {

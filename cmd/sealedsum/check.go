@@ -20,6 +20,8 @@ func newCheckCommand() *cobra.Command {
 		Short: "Say what stands between a bank and a receipt",
 		Long: "Check a bank's kit, certificate, network, clock, key, model and terms, and an update if one is\n" +
 			"given. Nothing is uploaded. The command fails if any check does; a warning is not a failure.",
+		Example: "  sealedsum check --kit alder\n" +
+			"  sealedsum check --kit alder update.safetensors",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options := client.Options{Model: flags.model, StateDir: flags.stateDir, Patience: flags.patience}

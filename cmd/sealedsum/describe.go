@@ -20,7 +20,9 @@ func newDescribeCommand() *cobra.Command {
 		Use:   "describe --kit KIT",
 		Short: "Show what a bank's updates must look like",
 		Long:  "Show what a bank's updates must look like. It calls the cluster only with --refresh, or\nthe first time that the bank uses an added model.",
-		Args:  cobra.NoArgs,
+		Example: "  sealedsum describe --kit alder\n" +
+			"  sealedsum describe --kit alder --model cards --refresh",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			bank, err := client.Open(dir, options)
 			if err == nil && refresh {

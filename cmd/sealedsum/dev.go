@@ -42,8 +42,9 @@ func newDevUpCommand() *cobra.Command {
 		Short: "Deal test keys, start one process for each node, and open round 1",
 		Long: "Deal test keys, start one process for each node on free loopback ports, and return\n" +
 			"when round 1 is open. The nodes keep running until 'sealedsum dev down'.",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		Example: "  sealedsum dev up --dir trial --nodes 3 --banks 8 --quorum 6 --parameters 100000",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	flags, federation := cmd.Flags(), &f.spec.Federation
 	flags.StringVar(&f.spec.Dir, "dir", "", "folder for the kits, logs and data")
@@ -149,6 +150,7 @@ func newDevStartCommand() *cobra.Command {
 		Short: "Restart nodes or key holders that were stopped or killed (default: all)",
 		Long: "Restart nodes that were stopped or killed, and wait until they have caught up.\n" +
 			"A node that cannot catch up until others are back is left running, and waiting.",
+		Example: "  sealedsum dev start --dir trial node-2",
 	}
 	return newDevClusterCommand(cmd, func(ctx context.Context, cluster *devcluster.Cluster, nodes []string) error {
 		if err := cluster.Launch(nodes...); err != nil {
@@ -172,14 +174,22 @@ func newDevStartCommand() *cobra.Command {
 }
 
 func newDevStopCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "stop --dir DIR NODE...", Short: "Let nodes drain and stop, or stop key holders", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{
+		Use: "stop --dir DIR NODE...", Args: cobra.MinimumNArgs(1),
+		Short:   "Let nodes drain and stop, or stop key holders",
+		Example: "  sealedsum dev stop --dir trial node-2",
+	}
 	return newDevClusterCommand(cmd, func(ctx context.Context, cluster *devcluster.Cluster, nodes []string) error {
 		return cluster.Stop(ctx, nodes...)
 	})
 }
 
 func newDevAddCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "add --dir DIR", Short: "Add a node to the running cluster", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "add --dir DIR", Args: cobra.NoArgs,
+		Short:   "Add a node to the running cluster",
+		Example: "  sealedsum dev add --dir trial",
+	}
 	zone := cmd.Flags().String("zone", "", "the new node's zone")
 	return newDevClusterCommand(cmd, func(ctx context.Context, cluster *devcluster.Cluster, _ []string) error {
 		node, err := cluster.AddNode(*zone)
@@ -191,7 +201,11 @@ func newDevAddCommand() *cobra.Command {
 }
 
 func newDevDownCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "down --dir DIR", Short: "Stop every node, and keep the folder", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "down --dir DIR", Args: cobra.NoArgs,
+		Short:   "Stop every node, and keep the folder",
+		Example: "  sealedsum dev down --dir trial",
+	}
 	return newDevClusterCommand(cmd, func(_ context.Context, cluster *devcluster.Cluster, _ []string) error {
 		return cluster.Down()
 	})

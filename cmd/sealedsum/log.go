@@ -14,7 +14,11 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "log --kit KIT", Short: "Show what operators have done, and check their signatures", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "log --kit KIT", Args: cobra.NoArgs,
+		Short:   "Show what operators have done, and check their signatures",
+		Example: "  sealedsum log --kit alder",
+	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		log, err := c.Log(ctx)
 		if err != nil {

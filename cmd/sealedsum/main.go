@@ -37,19 +37,13 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.SetFlagErrorFunc(usageError)
-	addSection(root, "For banks:", newJoinCommand(), newKitCommand(), newCheckCommand(), newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newStatusCommand())
-	addSection(root, "To set up a federation:", newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand())
-	addSection(root, "For operators:", newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(), newPublishCommand(),
-		newLogCommand(), newAuditCommand(), newExportCommand(), newBackupCommand())
-	addSection(root, "To try, test and measure:", append(newLabCommands(), newDevCommand())...)
+	root.AddCommand(
+		newJoinCommand(), newKitCommand(), newCheckCommand(), newDescribeCommand(), newSubmitCommand(), newFetchCommand(),
+		newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(), newRoundCommand(),
+		newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(),
+		newPublishCommand(), newLogCommand(), newAuditCommand(), newExportCommand(), newBackupCommand(), newDevCommand(),
+	)
+	root.AddCommand(newLabCommands()...)
+	addHelp(root)
 	return root
-}
-
-// addSection adds commands, which the help lists under a heading.
-func addSection(root *cobra.Command, heading string, commands ...*cobra.Command) {
-	root.AddGroup(&cobra.Group{ID: heading, Title: heading})
-	for _, cmd := range commands {
-		cmd.GroupID = heading
-	}
-	root.AddCommand(commands...)
 }

@@ -33,7 +33,11 @@ func newModelCommand() *cobra.Command {
 }
 
 func newModelListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list --kit KIT", Short: "Show each model and its rounds", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "list --kit KIT", Args: cobra.NoArgs,
+		Short:   "Show each model and its rounds",
+		Example: "  sealedsum model list --kit alder",
+	}
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		s, err := c.Status(ctx)
 		if err != nil {
@@ -131,6 +135,7 @@ func newModelAddCommand() *cobra.Command {
 			"planner chooses the bound. Otherwise it is averaged.\n\n" +
 			"The model starts with the first model's roster, and with its plan, terms and settings unless\n" +
 			"flags say otherwise. The terms may only be stricter. Banks need no new kit.",
+		Example: "  sealedsum model add --kit olga cards cards.safetensors --deadline 10m",
 	}
 	flags, limits := cmd.Flags(), limitFlags(cmd)
 	quorum := flags.Int("quorum", 0, "banks needed to publish; it is also the least that one operator can set later")
@@ -193,6 +198,7 @@ func newModelReshapeCommand() *cobra.Command {
 		Short: "As an operator, give a model the tensors of a file from its next round on",
 		Long: "As an operator, give a model the tensors of a file from its next round on. The open round\n" +
 			"keeps its shape, and published rounds stay readable. Banks need no new kit.",
+		Example: "  sealedsum model reshape --kit olga cards wider.safetensors",
 	}
 	limits := limitFlags(cmd)
 	return federationCommand(cmd, func(ctx context.Context, first *remote.Cluster, args []string) error {
@@ -252,6 +258,7 @@ func newModelAcceptCommand() *cobra.Command {
 		Short: "As a bank, consent to a model's new bound, tolerance or norm limit",
 		Long: "As a bank, consent to one model having this bound and norm limit, and at most this tolerance.\n" +
 			"Each that is left out is that of the key that the bank was dealt.",
+		Example: "  sealedsum model accept --kit alder cards --bound 64 --tolerance 1e-4",
 	}
 	limits, dir := limitFlags(cmd), cmd.Flags().String("kit", "", "your kit")
 	require(cmd, "kit")

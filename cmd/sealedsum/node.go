@@ -24,6 +24,7 @@ func newNodeDrainCommand() *cobra.Command {
 		Long: "Move a node's shards, manifests and vote to others, and then remove it for good.\n\n" +
 			"Rounds go on meanwhile, and the node may be dead already. If this is interrupted, the\n" +
 			"node stays draining: run it again, or run 'sealedsum node keep'.",
+		Example: "  sealedsum node drain --kit olga node-1",
 	}
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.Drain(ctx, round.NodeName(args[0]), func(reason string) { cmd.PrintErrln("Waiting:", reason) })
@@ -37,7 +38,11 @@ func newNodeDrainCommand() *cobra.Command {
 }
 
 func newNodeKeepCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "keep --kit KIT NAME", Short: "Call off a drain that has not finished", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{
+		Use: "keep --kit KIT NAME", Args: cobra.ExactArgs(1),
+		Short:   "Call off a drain that has not finished",
+		Example: "  sealedsum node keep --kit olga node-1",
+	}
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		outcome, err := c.SetDraining(ctx, round.NodeName(args[0]), false)
 		if err != nil {
@@ -53,6 +58,7 @@ func newNodeRefreshCommand() *cobra.Command {
 		Short: "Write the cluster's present nodes into a bank's or an operator's kit",
 		Long: "Write the cluster's present nodes into a bank's or an operator's kit. A kit finds the\n" +
 			"cluster only through a node that it names, or that the bank remembers from an earlier round.",
+		Example: "  sealedsum node refresh --kit alder",
 	}
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		status, err := c.Status(ctx)

@@ -139,11 +139,28 @@ func newGroup(use, short string, commands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
 		Use:   use,
 		Short: short,
-		Args:  cobra.NoArgs,
+		Args:  refuseUnknownCommand,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		// The flags are those of the command that was meant, so they are not what is wrong.
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
 	}
 	group.AddCommand(commands...)
 	return group
+}
+
+func refuseUnknownCommand(group *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		return nil
+	}
+	var names []string
+	for _, cmd := range group.Commands() {
+		names = append(names, cmd.Name())
+	}
+	advice := ""
+	if args[0] == "list" || args[0] == "show" || args[0] == "status" {
+		advice = ". 'sealedsum status' shows the rounds and the nodes"
+	}
+	return fmt.Errorf("'%s' has no command %q, only %s%s", group.CommandPath(), args[0], strings.Join(names, ", "), advice)
 }
 
 // require marks flags that a command cannot run without.

@@ -22,6 +22,8 @@ func newRevokeCommand() *cobra.Command {
 			"Use --serial for a private key that has leaked: it bars every certificate of that key, and the\n" +
 			"holder goes on with 'sealedsum join request'. The serial number of a retired authority revokes all that it certified.\n" +
 			"A name that is revoked can never be used again.",
+		Example: "  sealedsum revoke --kit olga --bank birch\n" +
+			"  sealedsum revoke --kit olga --serial 5f3a9c",
 		Args: cobra.NoArgs,
 	}
 	var r round.Revocation

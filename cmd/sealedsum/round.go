@@ -16,7 +16,11 @@ func newRoundCommand() *cobra.Command {
 }
 
 func newRoundOpenCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "open --kit KIT --round R", Short: "Open the next round now", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "open --kit KIT --round R", Args: cobra.NoArgs,
+		Short:   "Open the next round now",
+		Example: "  sealedsum round open --kit olga --round 8",
+	}
 	number := cmd.Flags().Uint64("round", 0, "the round")
 	require(cmd, "round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
@@ -30,7 +34,8 @@ func newRoundOpenCommand() *cobra.Command {
 func newRoundAbandonCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "abandon --kit KIT --round R --reason TEXT", Args: cobra.NoArgs,
-		Short: "Give up a round that cannot publish; its number is never used again",
+		Short:   "Give up a round that cannot publish; its number is never used again",
+		Example: "  sealedsum round abandon --kit olga --round 7 --reason 'too few banks came'",
 	}
 	number := cmd.Flags().Uint64("round", 0, "the round")
 	reason := cmd.Flags().String("reason", "", "why, for the banks and the log")
@@ -50,6 +55,7 @@ func newRoundResumeCommand() *cobra.Command {
 		Long: "Confirm that the cluster was restored from a backup, and let rounds open again.\n\n" +
 			"Banks take this order as proof that the rounds since the backup are lost, so give it only\n" +
 			"after a restore that you know of. First repeat every order that came after the backup.",
+		Example: "  sealedsum round resume --kit olga",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		outcome, err := c.Order(ctx, round.Instruction{Resume: true})

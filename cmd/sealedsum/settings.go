@@ -15,6 +15,8 @@ func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "settings --kit KIT [--quorum N] [--cadence D] ...", Args: cobra.NoArgs,
 		Short: "Show the rules of the next round, or change them",
+		Example: "  sealedsum settings --kit olga\n" +
+			"  sealedsum settings --kit olga --quorum 240 --deadline 150s --cadence 10m",
 	}
 	flags := cmd.Flags()
 	quorum := flags.Int("quorum", 0, "banks needed to publish; at least what the banks agreed to")

@@ -22,7 +22,9 @@ func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status --kit KIT [--watch]",
 		Short: "Show the open round, the latest published one and the nodes",
-		Args:  cobra.NoArgs,
+		Example: "  sealedsum status --kit alder\n" +
+			"  sealedsum status --kit olga --watch",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cluster, err := flags.cluster(cmd.Context())
 			if err != nil {

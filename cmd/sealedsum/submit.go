@@ -32,7 +32,8 @@ func newSubmitCommand() *cobra.Command {
 		Short: "Encrypt an update, upload it and get its receipt",
 		Long: "Encrypt an update, upload it and get its receipt. The file \"-\" is standard input.\n\n" +
 			"After any failure, run the same command again: it resumes, or recovers the receipt.",
-		Args: cobra.ExactArgs(1),
+		Example: "  sealedsum submit --kit alder --round 7 --after 6 --weight 120000 update.safetensors",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			bank, err := flags.bank("uploading")
 			if err != nil {

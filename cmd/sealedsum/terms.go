@@ -33,7 +33,11 @@ func termsFlags(cmd *cobra.Command) *round.Terms {
 }
 
 func newTermsShowCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show --kit KIT", Short: "Show what a bank has accepted, or with an operator's kit what the cluster enforces", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "show --kit KIT", Args: cobra.NoArgs,
+		Short:   "Show what a bank has accepted, or with an operator's kit what the cluster enforces",
+		Example: "  sealedsum terms show --kit olga",
+	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		result := struct {
 			Terms     round.Terms      `json:"terms"`
@@ -58,7 +62,8 @@ func newTermsShowCommand() *cobra.Command {
 func newTermsProposeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "propose --kit KIT --quorum N --largest-share PERCENT", Args: cobra.NoArgs,
-		Short: "As an operator, propose terms; they apply once a second operator has proposed the same",
+		Short:   "As an operator, propose terms; they apply once a second operator has proposed the same",
+		Example: "  sealedsum terms propose --kit olga --quorum 200 --largest-share 30",
 	}
 	terms := termsFlags(cmd)
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
@@ -76,7 +81,8 @@ func newTermsProposeCommand() *cobra.Command {
 func newTermsAcceptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "accept --kit KIT --quorum N --largest-share PERCENT", Args: cobra.NoArgs,
-		Short: "As a bank or a key holder, take part in any round whose terms are at least these",
+		Short:   "As a bank or a key holder, take part in any round whose terms are at least these",
+		Example: "  sealedsum terms accept --kit alder --quorum 200 --largest-share 30",
 	}
 	terms, dir := termsFlags(cmd), cmd.Flags().String("kit", "", "your kit")
 	require(cmd, "kit")

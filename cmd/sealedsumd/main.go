@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 
 	run := &cobra.Command{
 		Use: "run", Short: "Run the node; SIGTERM drains it", Args: cobra.NoArgs,
+		Example: "  sealedsumd run --kit /etc/sealedsum",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var level slog.Level
 			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
@@ -64,13 +65,15 @@ func newRootCommand() *cobra.Command {
 	run.Flags().StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	root.AddCommand(run, newRestoreCommand(&kitDir), &cobra.Command{
 		Use: "init", Short: "Prepare a founding node of a new cluster, once", Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return daemon.Init(kitDir) },
+		Example: "  sealedsumd init --kit /etc/sealedsum",
+		RunE:    func(*cobra.Command, []string) error { return daemon.Init(kitDir) },
 	}, &cobra.Command{
 		Use: "override", Short: "Let this stopped voter restart the ledger without voters that are gone for good", Args: cobra.NoArgs,
 		Long: "Let this stopped voter restart the ledger without voters that are gone for good.\n\n" +
 			"Whatever only the missing voters held is lost, receipts included. They must\nreally be down, not just cut off. Four of five voters with sound disks\n" +
 			"go on by themselves, and need no override.",
-		RunE: func(*cobra.Command, []string) error { return daemon.Override(kitDir) },
+		Example: "  sealedsumd override --kit /etc/sealedsum",
+		RunE:    func(*cobra.Command, []string) error { return daemon.Override(kitDir) },
 	})
 	return root
 }
@@ -83,6 +86,7 @@ func newRestoreCommand(kitDir *string) *cobra.Command {
 			"init, with the same backup and first round on every founder.\n\n" +
 			"A backup cannot know which rounds opened after it, and a round's number must never be\n" +
 			"used twice. Work out the highest from the banks' receipts or the cadence, and add plenty.",
+		Example: "  sealedsumd restore --kit /etc/sealedsum --first-round 5000 /backups/federation",
 		RunE: func(_ *cobra.Command, args []string) error {
 			return daemon.Restore(*kitDir, args[0], round.Number(first))
 		},

@@ -13,6 +13,7 @@ import pytest
 
 import sealedsum
 from sealedsum import LocalCluster, _progress, errors
+from sealedsum._tensors import matching
 from support import PATIENCE_S, REPOSITORY, assert_close, average, command, eventually, make_base, stopped
 
 
@@ -165,3 +166,21 @@ def test_progress(
 def test_the_core_imports_no_framework() -> None:
     check = "import sys, sealedsum; assert not {'torch', 'flwr', 'nvflare'} & sys.modules.keys()"
     subprocess.run([sys.executable, "-c", check], check=True)
+
+
+def test_common_mistakes_get_their_cure(cluster: LocalCluster) -> None:
+    bank, base = cluster.banks()[0], make_base(1)
+    with pytest.raises(BadUpdate, match="a dictionary of tensors by name, not a list"):
+        bank.submit(list(base.values()), round=1, weight=1)  # type: ignore[arg-type]
+    with pytest.raises(BadUpdate, match=r"the weight must be an int, not 10\.5"):
+        bank.submit(base, round=1, weight=10.5)  # type: ignore[arg-type]
+    with pytest.raises(sealedsum.BadRequest, match="the round must be an int"):
+        bank.fetch("1")  # type: ignore[arg-type]
+
+
+def test_a_pattern_that_matches_nothing_gets_a_short_hint() -> None:
+    names = [f"layers.{i}.lora_A.weight" for i in range(100)]
+    with pytest.raises(sealedsum.BadRequest, match=r'"\*lora_A\*" would match layers\.0.* and 94 more$'):
+        matching(names, "lora_A")
+    with pytest.raises(sealedsum.BadRequest, match=r"choose from layers\.42\.lora_A.* and 94 more$"):
+        matching(names, "layer.42.lora_A")

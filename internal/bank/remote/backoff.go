@@ -3,9 +3,12 @@ package remote
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
+	"errors"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -18,9 +21,26 @@ type backoff struct {
 	cause    error
 	// refused is the last refusal. It says more than a later failure to reach some node that is gone.
 	refused error
+	// expired is set once a node has shown an expired certificate, which waiting will not mend.
+	expired error
 }
 
 func (c *Cluster) backoff() *backoff { return &backoff{env: c.env, patience: c.Patience} }
+
+// noteExpiry remembers a failure that is due to a node's certificate.
+func (b *backoff) noteExpiry(name round.NodeName, failure error) {
+	b.expired = cmp.Or(b.expired, expiryOf(name, failure))
+}
+
+func expiryOf(name round.NodeName, failure error) error {
+	invalid, ok := errors.AsType[x509.CertificateInvalidError](failure)
+	if !ok || invalid.Reason != x509.Expired || time.Now().Before(invalid.Cert.NotAfter) {
+		return nil
+	}
+	return refusal.New(refusal.Unavailable, "the certificate of %s expired at %s; if this machine's clock is right, the "+
+		"authority must run 'sealedsum cert renew', and each such node 'sealedsum join accept' with that file",
+		name, invalid.Cert.NotAfter.Format(time.RFC3339))
+}
 
 // discount keeps time in a busy node's queue from counting as an outage. A node that
 // refuses at once, as with a full disk, does use up the caller's patience.
@@ -46,6 +66,9 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 	}
 	if refusal.Is(b.cause, refusal.Overloaded) {
 		return b.cause
+	}
+	if b.expired != nil && b.refused == nil {
+		return b.expired
 	}
 	return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", cmp.Or(b.refused, b.cause))
 }

@@ -82,6 +82,7 @@ func (c *Cluster) try(ctx context.Context, name round.NodeName, retry *backoff, 
 	if err == nil || refused && !refusal.Is(err, refusal.Unavailable, refusal.Overloaded) {
 		return true, err
 	}
+	retry.noteExpiry(name, err)
 	if refused {
 		retry.refused = err
 		c.learnOthersFrom(err)

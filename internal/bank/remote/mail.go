@@ -70,7 +70,7 @@ func (c *Cluster) agreeOnMail(ctx context.Context, after uint64, n round.Number,
 			if err != nil && refusal.From(err).Retry && !errors.Is(ctx.Err(), context.Canceled) {
 				c.nodes.failed(name, conn, refused)
 			}
-			answers <- answer{name, m, err}
+			answers <- answer{name, m, cmp.Or(expiryOf(name, err), err)}
 		}()
 	}
 	askAnother()

@@ -5,11 +5,13 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"math/big"
 	"slices"
+	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -115,6 +117,45 @@ type Plan struct {
 
 // New returns the smallest plan that meets req, or explains why there is none.
 func New(req Request) (Plan, error) {
+	p, err := req.smallestPlan()
+	if errors.Is(err, errOutOfReach) {
+		err = fmt.Errorf("%w%s", err, req.withinReach())
+	}
+	return p, err
+}
+
+var errOutOfReach = errors.New("lower the bound or raise the tolerance")
+
+// withinReach names the nearest round tolerance that can be planned, and the nearest such bound.
+func (req Request) withinReach() string {
+	nearest := func(from, direction float64, set func(*Request, float64)) float64 {
+		// The steps go through 1, 2 and 5 times each power of ten.
+		for i, step := 0, math.Round(3*math.Log10(from)); i < 30; i, step = i+1, step+direction {
+			power := math.Floor(step / 3)
+			value, _ := strconv.ParseFloat(fmt.Sprintf("%de%.0f", []int{1, 2, 5}[int(step-3*power)], power), 64)
+			other := req
+			set(&other, value)
+			if _, err := other.smallestPlan(); err == nil {
+				return value
+			}
+		}
+		return 0
+	}
+	present := cmp.Or(req.Tolerance, DefaultTolerance(req.Bound))
+	tolerance := nearest(present, 1, func(r *Request, v float64) { r.Tolerance = v })
+	bound := nearest(req.Bound, -1, func(r *Request, v float64) { r.Bound = v })
+	switch {
+	case tolerance > 0 && bound > 0:
+		return fmt.Sprintf("; a tolerance of %g would do, and so would a bound of %g", tolerance, bound)
+	case tolerance > 0:
+		return fmt.Sprintf("; a tolerance of %g would do", tolerance)
+	case bound > 0:
+		return fmt.Sprintf("; a bound of %g would do", bound)
+	}
+	return ""
+}
+
+func (req Request) smallestPlan() (Plan, error) {
 	if req.Summed {
 		return newSummed(req)
 	}
@@ -125,7 +166,7 @@ func New(req Request) (Plan, error) {
 		return Plan{}, err
 	}
 	if req.float32Error() >= req.budget() {
-		return Plan{}, fmt.Errorf("float32 cannot hold values up to %g to within %g: lower the bound or raise the tolerance", req.Bound, req.Tolerance)
+		return Plan{}, fmt.Errorf("float32 cannot hold values up to %g to within %g: %w", req.Bound, req.Tolerance, errOutOfReach)
 	}
 	newPlan := newCompact
 	if req.Profile == Standard {
@@ -171,8 +212,8 @@ func (req Request) check() error {
 // tooHeavy is the refusal of a request whose weights no plan can hold.
 func (req Request) tooHeavy(most uint64) error {
 	return fmt.Errorf("the %s profile takes a total weight of at most %d at a bound of %g and a tolerance of %g, not %d: "+
-		"divide the weight caps by a common factor, lower the bound or raise the tolerance",
-		req.Profile, most, req.Bound, req.Tolerance, req.TotalWeight)
+		"divide the weight caps by a common factor, %w",
+		req.Profile, most, req.Bound, req.Tolerance, req.TotalWeight, errOutOfReach)
 }
 
 // target is the largest error that the request allows.

@@ -39,8 +39,8 @@ func newStandard(req Request) (Plan, error) {
 		}
 	}
 	if most == 0 {
-		return Plan{}, fmt.Errorf("the standard profile cannot reach a tolerance of %g at a bound of %g: lower the bound or raise the tolerance",
-			req.Tolerance, req.Bound)
+		return Plan{}, fmt.Errorf("the standard profile cannot reach a tolerance of %g at a bound of %g: %w",
+			req.Tolerance, req.Bound, errOutOfReach)
 	}
 	return Plan{}, req.tooHeavy(most)
 }

@@ -29,8 +29,9 @@ func newBenchCommand() *cobra.Command {
 			"cleans up. With --kits it uses a running cluster that 'sealedsum bench deal' dealt,\n" +
 			"and several generators can share the banks. docs/workloads.md has the file's format,\n" +
 			"the measurements and the checks. It exits non-zero if any check fails.",
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return runBench(cmd, args[0], f) },
+		Example: "  sealedsum bench workloads/one-machine.toml",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return runBench(cmd, args[0], f) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.Dir, "dir", "", "where the run's own cluster keeps its data (default: a temporary folder)")

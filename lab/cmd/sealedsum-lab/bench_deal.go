@@ -29,8 +29,9 @@ func newBenchDealCommand() *cobra.Command {
 			"The first host runs node-1, the second node-2, and so on. A host that is named again\n" +
 			"runs another node, on the next ports. The banks' caps are the workload's weights, and\n" +
 			"rounds open only when the load generator says so.",
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return dealWorkload(cmd, args[0], f) },
+		Example: "  sealedsum bench deal workloads/harrowgate.toml --hosts agg1,agg2,agg3 --out kits",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return dealWorkload(cmd, args[0], f) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "folder for the kits")

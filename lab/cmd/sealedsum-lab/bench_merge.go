@@ -13,10 +13,11 @@ import (
 
 func newBenchMergeCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "merge WORKLOAD.toml RECORD.json...",
-		Short: "Merge and check the records that a run's generators wrote with --out",
-		Args:  cobra.MinimumNArgs(2),
-		RunE:  func(_ *cobra.Command, args []string) error { return mergeRecords(args[0], args[1:]) },
+		Use:     "merge WORKLOAD.toml RECORD.json...",
+		Short:   "Merge and check the records that a run's generators wrote with --out",
+		Example: "  sealedsum bench merge workloads/harrowgate.toml first.json second.json",
+		Args:    cobra.MinimumNArgs(2),
+		RunE:    func(_ *cobra.Command, args []string) error { return mergeRecords(args[0], args[1:]) },
 	}
 }
 

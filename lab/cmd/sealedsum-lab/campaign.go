@@ -30,8 +30,9 @@ func newCampaignCommand() *cobra.Command {
 			"By default it starts a local cluster and injects random faults, which needs Linux. With\n" +
 			"--kits it uses a running test cluster, as all of its banks, and the faults are yours to\n" +
 			"inject. Heal them within --duration: after it, rounds must publish and every node answer.",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		Example: "  sealedsum campaign",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	flags := cmd.Flags()
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "how long faults go on")
@@ -55,6 +56,7 @@ func newCampaignCommand() *cobra.Command {
 	}
 	cmd.AddCommand(&cobra.Command{
 		Use: "check RECORD", Short: "Check the record of an earlier campaign", Args: cobra.ExactArgs(1), RunE: checkRecord,
+		Example: "  sealedsum campaign check record.json",
 	})
 	return cmd
 }

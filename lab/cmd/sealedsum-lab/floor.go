@@ -15,7 +15,8 @@ func newFloorCommand() *cobra.Command {
 		Short: "Take a round's bytes beside a node, for 'sealedsum bench --floor'",
 		Long: "Take a round's bytes beside a node, for 'sealedsum bench --floor', until interrupted.\n" +
 			"It has no TLS and trusts whoever connects: run it only on a private test network.",
-		Args: cobra.NoArgs,
+		Example: "  sealedsum floor serve --dir /srv/floor",
+		Args:    cobra.NoArgs,
 	}
 	listen := serve.Flags().String("listen", fmt.Sprintf(":%d", floor.DefaultPort), "the address to listen on")
 	dir := serve.Flags().String("dir", "", "a folder on the disk that the node uses; nothing is left in it")

@@ -102,14 +102,14 @@ class Bank:
         """
         if weight is None and not self.summed:
             raise BadUpdate("an average needs the update's weight, such as its number of transactions")
-        weight = 1 if weight is None else weight
-        if operator.index(weight) < 1:
+        weight = 1 if weight is None else _whole("weight", weight, BadUpdate)
+        if weight < 1:
             raise BadUpdate(f"the weight must be at least 1, not {weight}")
         convert = _tensors.to_int64 if self.summed else _tensors.to_float32
         arrays = convert(self._to_layout_of(_checked(round), tensors))
         if clip and not self.summed:
             arrays = _tensors.clip(arrays, self.bound, self.name)
-        terms = flags(round=_checked(round), weight=operator.index(weight), after=after)
+        terms = flags(round=_checked(round), weight=weight, after=after)
         args = ["submit", "-", *self._transfer, *self._uplink, *terms, *(["--clip"] if clip else [])]
 
         def attempt() -> Receipt:
@@ -176,7 +176,14 @@ def _layout(about: dict[str, Any]) -> dict[str, tuple[int, ...]]:
     return {tensor["name"]: tuple(tensor["shape"]) for tensor in about["model"]}
 
 
+def _whole(what: str, number: Any, error: type[BadRequest | BadUpdate]) -> int:
+    try:
+        return operator.index(number)
+    except TypeError:
+        raise error(f"the {what} must be an int, not {number!r}: convert it with int() or round()") from None
+
+
 def _checked(round: int) -> int:
-    if operator.index(round) < 1:
+    if _whole("round", round, BadRequest) < 1:
         raise BadRequest(f"there is no round {round}: rounds are numbered from 1")
     return operator.index(round)

@@ -1,6 +1,7 @@
 """Turns the tensors of NumPy or PyTorch into what is encrypted."""
 
 from collections.abc import Iterable, Mapping
+from difflib import get_close_matches
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -69,6 +70,11 @@ def to_int64(tensors: Tensors) -> Model:
 
 def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Tensors:
     """Returns tensors under the layout's names, or raises `BadUpdate` unless they are exactly its own."""
+    if not isinstance(tensors, Mapping):
+        raise BadUpdate(
+            f"an update is a dictionary of tensors by name, not a {type(tensors).__name__}: "
+            "use model.state_dict(), or dict(zip(bank.layout, arrays)) for a list in the layout's order"
+        )
     found = find(layout, tensors, missing="of the federation's base is missing: add it")
     if extra := tensors.keys() - set(found.values()):
         raise BadUpdate(f'tensor "{min(extra)}" is not in the federation\'s base: leave it out')
@@ -158,6 +164,16 @@ def matching(names: Iterable[str], patterns: Patterns) -> set[str]:
     for pattern in [patterns] if isinstance(patterns, str) else patterns:
         matches = {n for n in names if fnmatchcase(n, pattern) or fnmatchcase(n, f"{pattern}.*")}
         if not matches:
-            raise BadRequest(f'"{pattern}" matches no tensor: choose from {", ".join(names)}')
+            raise BadRequest(f'"{pattern}" matches no tensor: {_advice(pattern, names)}')
         found |= matches
     return found
+
+
+def _advice(pattern: str, names: list[str]) -> str:
+    if inside := [name for name in names if fnmatchcase(name, f"*{pattern}*")]:
+        return f'a pattern starts at the start of a name, and "*{pattern}*" would match {_some(inside)}'
+    return f"choose from {_some(get_close_matches(pattern, names, len(names) or 1, cutoff=0))}"
+
+
+def _some(names: list[str], most: int = 6) -> str:
+    return ", ".join(names[:most]) + (f" and {len(names) - most} more" if len(names) > most else "")

@@ -289,12 +289,16 @@ class SharedBase:
 
     def _despite_lockouts(self, call: Callable[[], T]) -> T:
         """Each call reads the kit again, so a renewed certificate or a new key takes effect by itself."""
+        pause = min(1, LOCKED_OUT_PAUSE_S)
         while True:
             try:
                 return call()
             except (Forbidden, Terms, WrongKey) as error:
                 log.warning("%s is left out until somebody mends this: %s", self.bank.name, error)
-            time.sleep(LOCKED_OUT_PAUSE_S)
+            # What is mended at once should cost no round, and the wait must not be reported as training.
+            time.sleep(pause)
+            self._loaded_at += pause
+            pause = min(2 * pause, LOCKED_OUT_PAUSE_S)
 
     def _check_common_start(self, update: Arrays, first: Aggregate) -> None:
         """The average of unrelated random models is far from each, however little they were trained."""
