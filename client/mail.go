@@ -78,6 +78,11 @@ func (b *Bank) PrepareFor(ctx context.Context, number uint64) error {
 // letter back or by naming the old key. So a bank uploads only once two nodes have named the same
 // key, and having used a key it never goes back.
 func (b *Bank) settleKey(ctx context.Context, n round.Number) error {
+	known, err := b.state.notices()
+	if err != nil {
+		return err
+	}
+	b.cluster.Remember(known...)
 	id, badLetter, err := inbox.CollectFor(ctx, b.mailbox.kit, b.cluster, n)
 	if err = cmp.Or(err, b.readKeys()); err != nil {
 		return err

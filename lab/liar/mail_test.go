@@ -16,6 +16,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
@@ -221,4 +222,28 @@ func TestAKeyWithOtherLimitsNeedsEachBanksConsent(t *testing.T) {
 	}
 	v.wantOutput("key accept "+round.KeyID(key.ID()).String(), v.BankKit(0), "accepted")
 	must.Do(submit())
+}
+
+func TestARevokedNodeCannotSecondALiarsKey(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
+	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "node", Name: "node-4"}))
+	v.play(1)
+	v.play(2)
+	must.Get(v.bank(0).Fetch(v.ctx, 2, clustertest.Patience))
+
+	var nodes []kit.Address
+	for _, i := range []int{0, 3} {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(api.Mail{Key: v.dealer().Key().ID()})
+		}))
+		server.TLS = v.credentials(i).ServerTLS()
+		server.StartTLS()
+		defer server.Close()
+		nodes = append(nodes, kit.Address{Name: v.Nodes()[i].Name, URL: server.URL})
+	}
+	must.Do(kit.SetNodes(v.BankKit(0), nodes))
+	must.Do(os.RemoveAll(filepath.Join(v.BankKit(0), kit.StateDir, "nodes.json")))
+	bank := must.Get(client.Open(v.BankKit(0), client.Options{Patience: time.Second}))
+	defer bank.Close()
+	v.want("a liar and a revoked node", bank.PrepareFor(v.ctx, 3), refusal.Unavailable, "no second node")
 }

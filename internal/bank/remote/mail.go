@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -55,6 +56,11 @@ func (c *Cluster) agreeOnMail(ctx context.Context, after uint64, n round.Number,
 		err  error
 	}
 	names := slices.Collect(c.nodes.healthyFirst(c.nodes.names()))
+	// A revoked node can still answer at its old address, and would give one liar its second.
+	revoked := c.Notices().Revoked
+	names = slices.DeleteFunc(names, func(name round.NodeName) bool {
+		return revoked.Has(round.Revocation{Role: string(identity.Node), Name: string(name)})
+	})
 	names = names[:min(len(names), mailNodes)]
 	answers, awaited := make(chan answer, mailNodes), map[round.NodeName]bool{}
 	askAnother := func() {

@@ -46,8 +46,8 @@ var AskPassphrase func(dir string) (string, error)
 // unlocked has the key of each kit that this process has unlocked, by its recipient.
 var unlocked = struct {
 	sync.Mutex
-	keys map[string]*age.X25519Identity
-}{keys: map[string]*age.X25519Identity{}}
+	keys map[string]*age.HybridIdentity
+}{keys: map[string]*age.HybridIdentity{}}
 
 // readLock returns nil if the kit in dir is not encrypted.
 func readLock(dir string) (*lock, error) {
@@ -78,7 +78,7 @@ func NewLock(dir, passphrase, command string) error {
 	if err != nil {
 		return err
 	}
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func KitKey(dir string) (string, error) {
 	return key.String(), nil
 }
 
-func unlock(dir string) (*age.X25519Identity, error) {
+func unlock(dir string) (*age.HybridIdentity, error) {
 	l, err := readLock(dir)
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func unlock(dir string) (*age.X25519Identity, error) {
 	if unlocked.keys[l.Recipient] != nil {
 		return unlocked.keys[l.Recipient], nil
 	}
-	key, err := age.ParseX25519Identity(os.Getenv(KitKeyVariable))
+	key, err := age.ParseHybridIdentity(os.Getenv(KitKeyVariable))
 	if err != nil || key.Recipient().String() != l.Recipient {
 		key, err = l.open(dir)
 	}
@@ -125,7 +125,7 @@ func unlock(dir string) (*age.X25519Identity, error) {
 	return key, err
 }
 
-func (l *lock) open(dir string) (*age.X25519Identity, error) {
+func (l *lock) open(dir string) (*age.HybridIdentity, error) {
 	passphrase, err := Passphrase(dir, l.Command)
 	if err != nil {
 		return nil, err
@@ -138,7 +138,7 @@ func (l *lock) open(dir string) (*age.X25519Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("that is not the passphrase of %s, or its %s is damaged", dir, LockFile)
 	}
-	return age.ParseX25519Identity(string(key))
+	return age.ParseHybridIdentity(string(key))
 }
 
 // Passphrase gets the passphrase of the kit in dir from the environment, or else from a
@@ -203,7 +203,7 @@ func WriteSecret(dir, path string, secret []byte) error {
 		return err
 	}
 	if l != nil {
-		recipient, err := age.ParseX25519Recipient(l.Recipient)
+		recipient, err := age.ParseHybridRecipient(l.Recipient)
 		if err == nil {
 			secret, err = encrypt(secret, recipient)
 		}

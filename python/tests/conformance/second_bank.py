@@ -4,6 +4,7 @@ It checks what it is told, but keeps nothing on disk, and knows no key holders, 
 """
 
 import base64
+import hashlib
 import http.client
 import json
 import math
@@ -20,8 +21,8 @@ from urllib.parse import urlsplit
 
 import numpy as np
 from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives import hashes, hpke, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, mlkem, x25519
 from cryptography.x509.oid import NameOID
 from numpy.typing import NDArray
 
@@ -39,6 +40,7 @@ from second_formats import (
 Json = Any
 Tensors = Mapping[str, NDArray[Any]]
 
+NEVER = 2**64  # the first round of a key that has only been offered
 KIT_VERSION = 2
 PROTOCOL = "2"
 PATIENCE_S = 300
@@ -78,12 +80,15 @@ class Kit:
         self.terms = Terms(**federation["terms"])
         self.certificate = x509.load_pem_x509_certificate((folder / "cert.pem").read_bytes())
         self.name = subject(self.certificate)
+        self.edition = int((folder / "edition").read_text())
         self._keys = sorted(map(self._read_key, (folder / "keys").glob("*.pem")), key=lambda key: key[0])
 
     @staticmethod
     def _read_key(path: Path) -> tuple[int, int, Key]:
         data = base64.b64decode(path.read_text().split("-----")[2])
         require(data[0] == 3, "the key file has an unknown version")
+        if offered := re.fullmatch(r"(\d+)-offered-\w+\.pem", path.name):
+            return int(offered[1]), NEVER, Key(data[1:33], data[33:])
         name = re.fullmatch(r"(\d+)-from-round-(\d+)-\w+\.pem", path.name)
         serial, first_round = map(int, name.groups()) if name else (0, 0)
         return serial, first_round, Key(data[1:33], data[33:])
@@ -91,6 +96,41 @@ class Kit:
     def key_to_encrypt(self, round: int) -> Key:
         usable = [key for _, first_round, key in self._keys if first_round <= round]
         return usable[-1] if usable else self._keys[0][2]
+
+    def use_key_from(self, round: int, named: bytes) -> None:
+        """named is the key of that round, on the word of two nodes."""
+        require(any(key.id == named for _, _, key in self._keys), "the kit lacks the round's key")
+        self._keys = [
+            (s, min(first, round) if key.id == named else first, key) for s, first, key in self._keys
+        ]
+
+    def take_keys(self, bundle: Json) -> None:
+        """Keep the new keys of a letter, in memory. This client leaves its certificate as it is."""
+        signed = bundle["letters"][0]
+        authority = x509.load_pem_x509_certificate((self.folder / "member-ca.pem").read_bytes()).public_key()
+        assert isinstance(authority, ec.EllipticCurvePublicKey)
+        text = signed["text"].encode()
+        authority.verify(base64.b64decode(signed["signature"]), signed_bytes("letter", text), ECDSA)
+        letter = json.loads(text)
+        require(letter["federation"] == self.federation.hex(), "the letter is another federation's")
+        if letter["edition"] <= self.edition:
+            return
+        info = b"sealedsum/v1/letter" + self.federation + letter["edition"].to_bytes(8, "big")
+        suite = hpke.Suite(hpke.KEM.MLKEM768_X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+        sealed, certificate = base64.b64decode(letter["sealed"]), base64.b64decode(letter["certificate"])
+        secrets = suite.decrypt(sealed, self._seal_key(), info=info + certificate)
+        for i, named in enumerate(letter["keys"]):
+            plan = base64.b64decode(bundle["plans"][named["plan"]])
+            require(hash_of(plan).hex() == named["plan"], "a key's plan is damaged")
+            if named["generation"] > self._keys[-1][0]:
+                self._keys.append((named["generation"], NEVER, Key(secrets[33 * i + 1 :][:32], plan)))
+        self.edition = letter["edition"]
+
+    def _seal_key(self) -> hpke.MLKEM768X25519PrivateKey:
+        seed = base64.b64decode((self.folder / "seal-key.pem").read_text().split("-----")[2])
+        both = hashlib.shake_256(seed).digest(96)
+        lattice = mlkem.MLKEM768PrivateKey.from_seed_bytes(both[:64])
+        return hpke.MLKEM768X25519PrivateKey(lattice, x25519.X25519PrivateKey.from_private_bytes(both[64:]))
 
     def key_to_decrypt(self, key_id: bytes) -> Key:
         return {key.id: key for _, _, key in self._keys}[key_id]
@@ -201,7 +241,23 @@ class SecondBank:
                 if refusal.code != "missing_acks":
                     raise
 
+    def _key_of(self, round: int) -> bytes:
+        """Read the mail at one node after another, until two name the same key."""
+        named = []
+        for node in list(self.cluster.urls):
+            path = f"/v1/mail?after={self.kit.edition}&round={round}"
+            mail = json.loads(self.cluster.call("GET", path, at=[node]))
+            if "bundle" in mail:
+                self.kit.take_keys(mail["bundle"])
+            if mail["key"] in named:
+                break
+            named.append(mail["key"])
+        else:
+            require(False, "no two nodes name the same key")
+        return bytes.fromhex(mail["key"])
+
     def _submit_once(self, tensors: Tensors, round: int, weight: int) -> Json:
+        self.kit.use_key_from(round, self._key_of(round))
         kit, key = self.kit, self.kit.key_to_encrypt(round)
         self.began_ms.setdefault(round, 1000 * time.time())
         info = self._begin(round, {"key": key.id.hex(), "weight": weight})

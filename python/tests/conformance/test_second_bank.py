@@ -161,3 +161,11 @@ def test_the_second_bank_sends_runs(tmp_path: Path) -> None:
         np.testing.assert_allclose(federation.fetch(1)["large"], true, rtol=0, atol=1e-3)
     finally:
         federation.run("dev down --dir dev")
+
+
+def test_both_clients_unseal_a_new_key_and_change_over_at_the_same_round(federation: Federation) -> None:
+    bank = SecondBank(federation.folder / "dev/banks/bank-0002")
+    new = federation.run("key rotate --authority dev/authority --out key.mail")["id"]
+    federation.run("publish --kit dev/operator key.mail")
+    assert share_a_round(federation, bank, 1).key_id.hex() != new
+    assert share_a_round(federation, bank, 2).key_id.hex() == new

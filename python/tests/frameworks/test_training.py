@@ -161,3 +161,27 @@ def test_fedprox_pulls_only_the_base_back() -> None:
     gradient = model.get_parameter("base.weight").grad
     torch.testing.assert_close(gradient, torch.full((16, 8), 0.1 * 2))
     assert model.get_parameter("head.weight").grad is None
+
+
+def test_a_running_loop_misses_no_round_to_a_renewal_and_a_new_key(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    models, letters = [make_model(0), make_model(0)], tmp_path / "letters"
+    with sealedsum.local_cluster(base_of(models[0]), banks=2) as cluster, ThreadPoolExecutor() as pool:
+        receipts = []
+
+        def after_round(result: sealedsum_torch.Exchange) -> None:
+            receipts.append(result.receipt is not None)
+            if words := {1: ("cert", "renew"), 2: ("key", "rotate")}.get(result.manifest.round):
+                command(*words, "--authority", cluster.dir / "authority", "--out", letters)
+                command("publish", "--kit", cluster.operator_kit, letters)
+
+        first, second = (
+            SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)
+        )
+        other = pool.submit(second.run, lambda: 1, until_round=5)
+        first.run(lambda: 1, after_round=after_round, until_round=5)
+        other.result(PATIENCE_S)
+        assert [len(list((kit / "keys").iterdir())) for kit in cluster.kits] == [2, 2]
+    assert receipts == [True] * 5
+    assert "left out" not in caplog.text
