@@ -652,6 +652,7 @@ components:
         key: {$ref: '#/components/schemas/Key'}
         placement: {type: array, nullable: true, items: {type: array, minItems: 3, maxItems: 3, items: {type: string}}}
         nodes: {type: array, nullable: true, items: {$ref: '#/components/schemas/Address'}}
+        banks: {type: integer, description: How many banks these nodes serve. In a crowd a bank should keep to one connection to each.}
         lacking: {type: array, items: {type: integer}, description: The shards of the bank's receipted update that this node can get from nowhere. Send them again.}
         groups:
           type: array

@@ -68,6 +68,7 @@ func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer,
 		return nil, refusal.New(refusal.VerificationFailed, "the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
 	}
 	t := c.newTransfer(info, fetchInfo)
+	t.isDownload = true
 	if c.Detail == round.Short {
 		t.pace.lateness = lateDownload // an audit's requests differ in size, and nobody waits for it
 	}
@@ -91,8 +92,9 @@ func (t *transfer) readAll(ctx context.Context, m *round.Manifest, part api.Part
 	})
 }
 
-func (c *Cluster) downloadWindow() window {
-	size := min(forDistance(usualWindow, c.nodes.roundTrip()), api.MaxDownloadsAtOnce)
+func (t *transfer) downloadWindow() window {
+	info := t.info.Load()
+	size := min(forDistance(api.DownloadsAtOnce(info.Banks, max(len(info.Nodes), round.Replicas)), t.nodes.roundTrip()), api.MaxDownloadsAtOnce)
 	return window{size, size}
 }
 
@@ -138,7 +140,7 @@ func (c *Cluster) Audit(ctx context.Context, p *Publication) error {
 	if err != nil {
 		return err
 	}
-	return t.run(ctx, t.allShards(), c.downloadWindow(), func(ctx context.Context, r shardRequest) error {
+	return t.run(ctx, t.allShards(), t.downloadWindow(), func(ctx context.Context, r shardRequest) error {
 		sum, err := t.read(ctx, p.Manifest, r, api.Sum, nil)
 		if err != nil {
 			return err

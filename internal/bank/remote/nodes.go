@@ -196,6 +196,11 @@ func (l *nodeList) health(name round.NodeName) (known, healthy bool) {
 	return n != nil, n != nil && !n.Down && !n.Slow && l.env.Now().After(n.avoidUntil) && (n.conn == nil || !n.conn.Suspect())
 }
 
+func (l *nodeList) isHealthy(name round.NodeName) bool {
+	_, healthy := l.health(name)
+	return healthy
+}
+
 func (l *nodeList) closeIdle(names ...round.NodeName) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

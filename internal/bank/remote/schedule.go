@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -116,6 +117,44 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 	s.running++
 	s.busy[r.node]++
 	return r, true
+}
+
+// favourFreeNode puts first a shard that can be had from a node that has finished its requests. Each
+// connection is then kept busy, so a bank needs few, and a faster node serves more of the shards.
+// Once a round has published, the standby serves its shards as well as the other two.
+func (s *schedule) favourFreeNode(placement []round.ReplicaSet, isHealthy func(round.NodeName) bool) {
+	if s.running >= s.size {
+		return
+	}
+	// Health is looked at only once, because it may change between two looks.
+	var free []round.NodeName
+	for _, name := range slices.Sorted(maps.Keys(s.busy)) {
+		if s.busy[name] == 0 && isHealthy(name) {
+			free = append(free, name)
+		}
+	}
+	isFree := func(name round.NodeName) bool { return slices.Contains(free, name) }
+	i := slices.IndexFunc(s.waiting, func(r shardRequest) bool { return isFree(r.planned) })
+	if i < 0 {
+		i = slices.IndexFunc(s.waiting, func(r shardRequest) bool { return slices.ContainsFunc(placement[r.shard][:], isFree) })
+	}
+	if i < 0 {
+		return
+	}
+	r := s.waiting[i]
+	if !isFree(r.planned) {
+		replicas := placement[r.shard]
+		r.node = replicas[slices.IndexFunc(replicas[:], isFree)]
+		s.left[r.planned]--
+		s.left[r.node]++
+		r.planned = r.node
+	}
+	s.waiting = slices.Insert(slices.Delete(s.waiting, i, i+1), 0, r)
+}
+
+// hasWorkFor reports whether a node is a replica of any shard that is waiting.
+func (s *schedule) hasWorkFor(name round.NodeName, placement []round.ReplicaSet) bool {
+	return slices.ContainsFunc(s.waiting, func(r shardRequest) bool { return placement[r.shard].Has(name) })
 }
 
 func (s *schedule) finished(r shardRequest, took time.Duration) {

@@ -30,6 +30,8 @@ type transfer struct {
 	refreshing  chan struct{}
 	cacheFailed atomic.Bool
 	pace        pace
+	// isDownload lets a node that is free take a shard that was planned for another.
+	isDownload bool
 	// keepsConnections is set if another run may follow at once.
 	keepsConnections bool
 	delivered        sync.Map // the nodes at which a request has succeeded
@@ -68,6 +70,9 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 	s.longestRun = t.longestRun
 	var quickest outcome
 	for done := make(chan outcome); s.running > 0 || len(s.waiting) > 0; {
+		if t.isDownload {
+			s.favourFreeNode(t.info.Load().Placement, t.nodes.isHealthy)
+		}
 		if r, ok := s.next(t.info.Load().Placement); ok {
 			go func() {
 				start := t.env.Now()
@@ -91,7 +96,8 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 		}
 		// A far bank keeps its connections, in case a late request has to be moved to one.
 		for _, name := range []round.NodeName{before, o.node} {
-			if s.left[name] == 0 && name != quickest.node && !t.isFar() && !t.keepsConnections {
+			mayTakeMore := t.isDownload && s.hasWorkFor(name, t.info.Load().Placement)
+			if s.left[name] == 0 && !mayTakeMore && name != quickest.node && !t.isFar() && !t.keepsConnections {
 				t.nodes.closeIdle(name)
 			}
 		}

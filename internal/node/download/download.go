@@ -23,6 +23,7 @@ type Service struct {
 
 	halves halvesCache
 	sent   sentShards
+	stock  stock
 }
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
@@ -107,7 +108,11 @@ func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait t
 		refused.Closed = r != nil && r.Phase == round.Closed
 		return nil, refused
 	}
-	return d.Blobs.Manifest(ctx, state, number)
+	m, err := d.Blobs.Manifest(ctx, state, number)
+	if err == nil {
+		d.stockUp(ctx, state, number)
+	}
+	return m, err
 }
 
 // Shard returns one part of one shard of a published round. Nothing else that

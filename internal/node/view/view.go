@@ -196,6 +196,9 @@ func RoundInfo(s *round.State, r *round.Round, bank round.Bank) *api.RoundInfo {
 	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Terms: r.Terms(), Placement: r.Placement}
 	if bank != "" {
 		info.Placement = s.ReplicasFor(r, bank)
+		if group := s.GroupOf(r, bank).Group; group < len(r.GroupBanks) {
+			info.Banks = r.GroupBanks[group]
+		}
 	} else if len(r.Groups) > 1 {
 		info.Groups = r.Groups
 	}

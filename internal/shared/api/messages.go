@@ -46,6 +46,17 @@ const MaxWait = timing.Stall / 3
 // MaxDownloadsAtOnce is how many shards a bank asks for at a time, from all nodes together.
 const MaxDownloadsAtOnce = 24
 
+// MaxEarlyConnections bounds the connections that waiting banks open at a node before a round publishes.
+const MaxEarlyConnections = 2048
+
+// DownloadsAtOnce is how many shards a nearby bank asks for at a time, if so many banks share so many nodes.
+// A few banks need many requests to fill their links. In a crowd the nodes are the limit, so
+// a second connection to a node would gain nothing and cost a handshake.
+func DownloadsAtOnce(banks, nodes int) int {
+	const most, enoughToFillANode = 12, 128
+	return min(max(enoughToFillANode*nodes/max(banks, 1), nodes), most)
+}
+
 // Problem is a refusal as an RFC 9457 problem document.
 type Problem struct {
 	Type   string `json:"type"`
@@ -87,6 +98,8 @@ type RoundInfo struct {
 	Terms     round.Terms        `json:"terms"`
 	Placement []round.ReplicaSet `json:"placement"`
 	Nodes     []Address          `json:"nodes"`
+	// Banks is how many banks these nodes serve.
+	Banks int `json:"banks,omitempty"`
 	// Lacking lists the shards of the bank's receipted update that the answering node can get from nowhere.
 	Lacking []int `json:"lacking,omitempty"`
 	// Groups is for operators, if the round has several groups of banks. It has the replicas that take each group's pieces.
