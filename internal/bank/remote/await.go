@@ -24,8 +24,6 @@ const (
 	connectEvery = timing.Stall / 3
 	// connectWithin is how long a working node takes to accept one, apart from the network's delay.
 	connectWithin = timing.RoundTrip
-	// crowdPerNode is the number of banks whose handshakes take a node about a tenth of a second.
-	crowdPerNode = 64
 )
 
 // Publication is a published round whose manifest has been verified.
@@ -180,25 +178,22 @@ func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
 	if !p.Connect || info == nil {
 		return
 	}
-	// A bank that is near usually saves too little to be worth the nodes' memory. But in a crowd the
-	// handshakes would add up to much of the wait, and if the round is overdue, any bank should use
-	// the wait to find out whether a node has stopped.
-	saves := w.isFar() || info.Banks >= crowdPerNode*len(info.Nodes) && info.Banks > 0
-	if p.Overdue && !w.wasOverdue || saves && w.env.Now().Sub(w.connectedAt) > connectEvery {
+	// A bank that is near usually saves too little to be worth the nodes' memory. But if the
+	// round is overdue, any bank should use the wait to find out whether a node has stopped.
+	if p.Overdue && !w.wasOverdue || w.isFar() && w.env.Now().Sub(w.connectedAt) > connectEvery {
 		w.connectedAt, w.wasOverdue = w.env.Now(), w.wasOverdue || p.Overdue
-		go w.connectFor(context.WithoutCancel(ctx), info, p.Overdue || w.isFar())
+		go w.connectFor(context.WithoutCancel(ctx), info)
 	}
 }
 
 func (c *Cluster) isFar() bool { return c.nodes.roundTrip() > nearRoundTrip }
 
 // connectFor opens the connections with which a download will start, and one to each other
-// node that it will use. If it judges, and only a few of those nodes stay silent, they are tried last. If
+// node that it will use. If only a few of those nodes stay silent, they are tried last. If
 // many do, the cause is load or the bank's own link, and other replicas would be no quicker.
-func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo, judges bool) {
+func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 	t := c.newTransfer(info, nil)
 	s := t.schedule(t.allShards(), t.downloadWindow())
-	s.size = min(s.size, api.MaxEarlyConnections*max(len(info.Nodes), round.Replicas)/max(info.Banks, 1))
 	var asked []round.NodeName
 	var answered sync.Map
 	for i, r := range s.waiting {
@@ -213,9 +208,6 @@ func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo, judges bo
 			c.nodes.conn(r.node).Connect(ctx)
 			answered.Store(r.node, true)
 		}()
-	}
-	if !judges {
-		return
 	}
 	c.env.Sleep(ctx, connectWithin+callRoundTrips*c.nodes.roundTrip())
 	silent := slices.DeleteFunc(slices.Clone(asked), func(name round.NodeName) bool {

@@ -92,9 +92,14 @@ func (t *transfer) readAll(ctx context.Context, m *round.Manifest, part api.Part
 	})
 }
 
+// downloadWindow is how many shards a bank asks for at a time. A few banks need many requests to fill their links.
+// In a crowd the nodes are the limit, so a second connection to a node would gain nothing and cost a handshake.
 func (t *transfer) downloadWindow() window {
+	const enoughToFillANode = 128
 	info := t.info.Load()
-	size := min(forDistance(api.DownloadsAtOnce(info.Banks, max(len(info.Nodes), round.Replicas)), t.nodes.roundTrip()), api.MaxDownloadsAtOnce)
+	nodes := max(len(info.Nodes), round.Replicas)
+	size := min(max(enoughToFillANode*nodes/max(info.Banks, 1), nodes), usualWindow)
+	size = min(forDistance(size, t.nodes.roundTrip()), api.MaxDownloadsAtOnce)
 	return window{size, size}
 }
 

@@ -23,7 +23,6 @@ type Service struct {
 
 	halves halvesCache
 	sent   sentShards
-	stock  stock
 }
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
@@ -108,11 +107,7 @@ func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait t
 		refused.Closed = r != nil && r.Phase == round.Closed
 		return nil, refused
 	}
-	m, err := d.Blobs.Manifest(ctx, state, number)
-	if err == nil {
-		d.stockUp(ctx, state, number)
-	}
-	return m, err
+	return d.Blobs.Manifest(ctx, state, number)
 }
 
 // Shard returns one part of one shard of a published round. Nothing else that

@@ -16,6 +16,8 @@ const (
 	nearDeadline, lastBanks = slowPulse + 4*timing.RoundTrip, 20
 	// overdueAfter is longer than a healthy round takes from its close to its publication.
 	overdueAfter = timing.RoundTrip
+	// maxEarlyConnections bounds the connections that waiting banks are invited to open at a node.
+	maxEarlyConnections = 2048
 )
 
 // pulse tells a waiting reader that this node is alive, and returns when to do so again.
@@ -27,17 +29,9 @@ func (s *Server) pulse(c *call, state *round.State) time.Duration {
 	}
 	p := api.Pulse{Next: slowPulse}
 	if r := state.Rounds[c.round]; r != nil && s.isNearEnd(state, r) {
-		p.Next = quickPulse
-		hasRoomFor := func(each int) bool {
-			return r.Banks*min(each, len(r.Placement)) <= api.MaxEarlyConnections*len(state.Nodes)
-		}
-		// Thousands of banks may connect too, but not after the close, when their handshakes would delay the publication.
-		isFew := len(r.Groups) == 1 && hasRoomFor(api.MaxDownloadsAtOnce)
-		usual := api.DownloadsAtOnce(r.Banks, len(state.Nodes)/len(r.Groups))
-		ago, ends := s.sinceClose(state, r)
-		p.Connect = isFew || ago < 0 && hasRoomFor(usual)
+		p.Next, p.Connect = quickPulse, r.Banks*min(len(r.Placement), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
 		// Only banks that may connect can act on the news, so the others get no extra pulse.
-		if ends && isFew {
+		if ago, ends := s.sinceClose(state, r); ends && p.Connect {
 			if p.Overdue = ago >= overdueAfter; !p.Overdue {
 				p.Next = min(p.Next, overdueAfter-ago)
 			}

@@ -46,17 +46,6 @@ const MaxWait = timing.Stall / 3
 // MaxDownloadsAtOnce is how many shards a bank asks for at a time, from all nodes together.
 const MaxDownloadsAtOnce = 24
 
-// MaxEarlyConnections bounds the connections that waiting banks open at a node before a round publishes.
-const MaxEarlyConnections = 2048
-
-// DownloadsAtOnce is how many shards a nearby bank asks for at a time, if so many banks share so many nodes.
-// A few banks need many requests to fill their links. In a crowd the nodes are the limit, so
-// a second connection to a node would gain nothing and cost a handshake.
-func DownloadsAtOnce(banks, nodes int) int {
-	const most, enoughToFillANode = 12, 128
-	return min(max(enoughToFillANode*nodes/max(banks, 1), nodes), most)
-}
-
 // Problem is a refusal as an RFC 9457 problem document.
 type Problem struct {
 	Type   string `json:"type"`
