@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +41,8 @@ func (a *Auditor) AwaitManifest(ctx context.Context, n round.Number) (p *remote.
 	outcome = a.Persist(ctx, history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) (err error) {
 		if p, err = a.Operator.Await(ctx, n, time.Second); err == nil {
 			e.Hash, e.Contents = p.Manifest.Hash(), contentsOf(p.Manifest)
+			// Await has checked them. Without a list of the revoked, this names all who signed.
+			e.Contents.Vouchers, _ = p.Manifest.CheckVouchers(a.Kit.Credentials, nil, p.Manifest.OpenedAt)
 		}
 		return err
 	})
@@ -54,8 +57,12 @@ func contentsOf(m *round.Manifest) *history.Contents {
 	for _, entry := range m.Banks {
 		c.Banks, c.Digests[entry.Bank] = append(c.Banks, *UpdateOf(entry)), entry.Digest
 	}
+	var low, high []round.Hash
 	for _, shard := range m.Shards {
-		c.Shards = append(c.Shards, shard.Aggregate)
+		c.Shards, low, high = append(c.Shards, shard.Aggregate), append(low, shard.Low), append(high, shard.High)
+	}
+	if m.LowBits > 0 {
+		c.Parts = map[string][]round.Hash{history.Low: low, history.High: high}
 	}
 	return c
 }
@@ -114,4 +121,16 @@ func WorstError(plaintexts []Plaintext, decrypted []float32, first int) (worst f
 		return math.MaxFloat64
 	}
 	return worst
+}
+
+// WorstTotal is WorstError for a summed model, whose values lie within a bound.
+func WorstTotal(plaintexts []Plaintext, totals []int64, bound int64) (worst float64) {
+	values, errs := make([]int64, len(totals)), slices.Clone(totals)
+	for _, p := range plaintexts {
+		p.Values.FillIntegers(values, 0, bound)
+		for i, v := range values {
+			errs[i] -= v
+		}
+	}
+	return math.Abs(float64(max(slices.Max(errs), -slices.Min(errs))))
 }

@@ -120,6 +120,8 @@ type Turn struct {
 	mu       sync.Mutex
 	traffic  Traffic
 	receipt  *history.Update
+
+	runs, failedRuns atomic.Int64
 }
 
 // Traffic is what passed over one bank's link in one round.
@@ -193,6 +195,7 @@ func (t *Turn) SubmitOnce(ctx context.Context, limit time.Duration, u remote.Upl
 	began, sent := time.Now(), u.Source.(*Update).Update
 	return t.Call(ctx, limit, history.Event{Op: history.Submit, Round: u.Round, Bank: t.Name, Sent: &sent}, func(ctx context.Context, e *history.Event) error {
 		receipt, err := t.Cluster.Send(ctx, u)
+		e.Runs, e.FailedRuns = int(t.runs.Load()), int(t.failedRuns.Load())
 		if err == nil && t.OnReceipt != nil {
 			t.OnReceipt(began)
 		}

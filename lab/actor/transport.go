@@ -85,6 +85,12 @@ func (tr transport) send(req *http.Request) (*http.Response, history.Outcome, er
 	resp, err := tr.next.RoundTrip(wrapBody(req, func(body io.ReadCloser) io.ReadCloser {
 		return &linkReader{body, req.Context(), &t.up, func(n int) { t.countUp(n, isPiece(req)) }}
 	}))
+	if isPiece(req) && isRun(req) {
+		t.runs.Add(1)
+		if err != nil || resp.StatusCode != http.StatusOK {
+			t.failedRuns.Add(1)
+		}
+	}
 	if err != nil {
 		if errors.Is(err, syscall.EMFILE) {
 			t.ShortOfFiles.Store(true)

@@ -159,9 +159,16 @@ func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span ro
 	for index := span.First; index < span.First+span.Count && ctx.Err() == nil && err == nil; index++ {
 		first, ciphertext := index*plan.ValuesPerCiphertext, u.bytes[index*size:][:size]
 		values := buffer[:min(len(buffer), plan.Parameters-first)]
-		u.Values.Fill(values, first)
+		encrypt := func() error { return encryptor.Encrypt(ciphertext, index, values) }
+		if plan.Summed {
+			integers := make([]int64, len(values))
+			u.Values.FillIntegers(integers, first, int64(plan.Bound))
+			encrypt = func() error { return encryptor.EncryptIntegers(ciphertext, index, integers) }
+		} else {
+			u.Values.Fill(values, first)
+		}
 		cpu.Measure(func() {
-			if err = encryptor.Encrypt(ciphertext, index, values); u.IsGarbage {
+			if err = encrypt(); u.IsGarbage {
 				u.fillWithGarbage(ciphertext)
 			}
 			if err == nil {

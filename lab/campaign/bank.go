@@ -132,6 +132,10 @@ func (t *turn) encrypt(n round.Number, changes ...func(*actor.Update)) *actor.Up
 		t.made = append(t.made, u)
 		u.Key, u.Kit, u.Round, u.Values = t.Key, t.bank.Kit, n, workload.SpanningUpdate(t.random.Uint64(), t.key.Plan().Bound)
 		u.Bank, u.Weight = t.bank.Name, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
+		// A cheat keeps the values above, whose norm the screen's limit was set for.
+		if t.training != nil && len(changes) == 0 {
+			u.Values = t.training.Update(int(t.Number-t.terms.First)+1, t.random.Int(), 0)
+		}
 		for _, change := range changes {
 			change(u)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/lab/fault"
@@ -44,8 +45,22 @@ type Options struct {
 	SecondModel bool
 	// Harsh adds slow links, the loss of two disks at once, and banks that cheat the key holders.
 	Harsh bool
+	// Training has the banks' values follow one model, in small steps and now and then a jump, so that
+	// readers can do with the low bits. Some readers are absent, or have lost or damaged their last average.
+	Training bool
+	// Mail has the authority keep renewing certificates and rotating the key, with letters that the nodes carry.
+	// It is for a local campaign. CertificateLifetime, if not 0, is how long each certificate lasts.
+	Mail                bool
+	CertificateLifetime time.Duration
+	// Disasters adds orderly stops, outages after which a voter stays away, revoked nodes and overrides.
+	Disasters bool
+	// Restores has an operator keep a backup, and now and then restore the whole cluster from it.
+	// It goes with none of Administer, SecondModel, Mail and Disasters.
+	Restores bool
 	// Record takes the events, and Log a line now and then.
 	Record, Log io.Writer
+
+	binary string // the cluster's, beside which an operator's commands are
 }
 
 // Cluster describes the cluster of a local campaign.
@@ -57,6 +72,12 @@ type Cluster struct {
 	Holders                  int // key holders, which are killed and paused too
 	// GroupBanks is the setting of that name. A small one gives six nodes or more several groups of banks.
 	GroupBanks int
+	// Summed makes the model one of whole numbers, which are summed exactly.
+	Summed bool
+	// OtherBinary, if set, is another build of sealedsumd. A node changes between the two at every start.
+	OtherBinary string
+	// Etcd, if set, is an empty etcd cluster to use as the ledger. No fault strikes it.
+	Etcd kit.ExternalLedger
 }
 
 // Against runs a campaign on the running cluster that the kits in a folder were
@@ -84,21 +105,23 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 	// the moving of shards and the deleting of old rounds.
 	spec := devcluster.Spec{
 		Dir: c.Dir, Nodes: c.Nodes, Caps: slices.Repeat([]uint64{1_000_000}, max(0, c.Banks)),
-		Options: devcluster.Options{Binary: c.Binary},
+		Options: devcluster.Options{Binary: c.Binary}, External: c.Etcd,
 		Federation: dealer.Federation{
-			Model: model.Flat(c.Parameters), Profile: c.Profile, Bound: 8, Quorum: (2*c.Banks + 2) / 3,
+			Model: layoutOf(c.Parameters, c.Summed), Profile: c.Profile, Bound: 8, Quorum: (2*c.Banks + 2) / 3,
 			Deadline: 1500 * time.Millisecond, RetainRounds: 5, ReplaceAfter: 5 * time.Second, GroupBanks: c.GroupBanks,
+			CertificateLifetime: o.CertificateLifetime,
 		},
 	}
 	// The holders screen uploads, unless the model, or the second one at two thirds of its size, is too small for that.
 	spec.Holders = c.Holders
-	if c.Holders > 0 && c.Parameters*2/3 >= plan.LeastScreened {
+	if c.Holders > 0 && !c.Summed && c.Parameters*2/3 >= plan.LeastScreened {
 		// The banks' values are spread evenly over the bound, so their norm is 0.58 of the largest possible.
 		spec.Federation.NormLimit = 0.6 * spec.Federation.Bound * math.Sqrt(float64(c.Parameters))
 	}
 	rig := fault.NewRig(o.Seed, fault.Actions...)
 	defer rig.Close()
 	rig.Shim(&spec.Options)
+	builds := alternateBuilds(&spec.Options, c.OtherBinary)
 	cluster, err := devcluster.Create(ctx, spec)
 	if err != nil {
 		return nil, err
@@ -110,7 +133,9 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 	if err := cluster.Start(starting); err != nil {
 		return nil, err
 	}
+	o.binary = c.Binary
 	return run(ctx, cluster.Dir, o, func(ctx context.Context, l *load) bool {
+		builds.recorder.Store(l.Recorder)
 		n := newNemesis(l, cluster, rig)
 		defer n.recordExits()
 		recovered := script(n, ctx)
@@ -119,6 +144,14 @@ func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, cont
 		}
 		return recovered
 	})
+}
+
+func layoutOf(parameters int, summed bool) model.Layout {
+	layout := model.Flat(parameters)
+	if summed {
+		layout[0].Dtype = model.Int64
+	}
+	return layout
 }
 
 // run keeps the load going while faults does its work, which ends in a calm and
@@ -131,7 +164,7 @@ func run(ctx context.Context, kits string, o Options, faults func(context.Contex
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
-	l := &load{Options: o, kits: kits, scratch: scratch, abort: abort, receipted: make(chan time.Time)}
+	l := &load{Options: o, kits: kits, scratch: scratch, abort: abort, newKeys: new(sync.Map), receipted: make(chan time.Time)}
 	if err := l.open(kits); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/lab/history"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 func options(t *testing.T, duration time.Duration) Options {
@@ -164,6 +165,41 @@ func TestEveryFounderIsReplaced(t *testing.T) {
 		n.strike(ctx, blackout, n.nodes[:1], 0)
 		return n.settle(ctx)
 	})
+}
+
+func TestLowBitsAndLettersUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	o := options(t, 40*time.Second)
+	o.Seed, o.Training, o.Mail = 6, true, true
+	runLocal(t, o, (*nemesis).strikeAtRandom)
+}
+
+func TestExactSumsUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	o := options(t, 20*time.Second)
+	o.Seed = 7
+	runOn(t, Cluster{Nodes: 3, Summed: true}, o, (*nemesis).strikeAtRandom)
+}
+
+func TestEachDisasterUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	for action, nodes := range map[workload.Action]int{fourOfFive: 5, fourWithAnOldDisk: 5, revokeNode: 3, override: 3, restore: 3} {
+		t.Run(string(action), func(t *testing.T) {
+			t.Parallel()
+			runOn(t, Cluster{Nodes: nodes}, options(t, 0), func(n *nemesis, ctx context.Context) bool {
+				n.must(n.rig.Snapshot())
+				return n.awaitHealth(ctx) && n.bringAbout(ctx, action)
+			})
+		})
+	}
 }
 
 func TestAgainstRunningCluster(t *testing.T) {

@@ -54,8 +54,7 @@ type holdUp struct {
 // the slack, so it keeps one open for that long, and then wipes two replicas of a shard.
 // No bank sends a receipted update again, so the round publishes only if a third disk had them all.
 func (n *nemesis) loseTwoDisks(ctx context.Context) bool {
-	isHealthy := func(s *api.Status) bool { return !n.damaged.Load() && isWhole(s, n.nodes) }
-	if !n.settle(ctx) || !n.expect(ctx, "all damage to be repaired", isHealthy) {
+	if !n.awaitHealth(ctx) {
 		return false
 	}
 	released := make(chan struct{})
@@ -71,6 +70,12 @@ func (n *nemesis) loseTwoDisks(ctx context.Context) bool {
 	n.strike(ctx, twoDisks, targets, time.Duration(n.harshDraws.Int64N(int64(shortFault))))
 	release()
 	return n.settle(ctx) && n.expectWhole(ctx)
+}
+
+// awaitHealth heals every fault, and reports whether all damage is then repaired.
+func (n *nemesis) awaitHealth(ctx context.Context) bool {
+	isHealthy := func(s *api.Status) bool { return !n.damaged.Load() && isWhole(s, n.nodes) }
+	return n.settle(ctx) && n.expect(ctx, "all damage to be repaired", isHealthy)
 }
 
 // holdUpRound returns once the next round has all the receipts that it will get before its release.

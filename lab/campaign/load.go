@@ -42,8 +42,9 @@ type load struct {
 	scratch  string // a folder for the banks' ciphertexts and records
 	terms    history.Terms
 	deadline time.Duration
-	second   *load       // plays the second model, if this plays the first and there is one
-	added    *addedModel // set if this plays the second
+	training *workload.Workload // draws the values, with Options.Training
+	second   *load              // plays the second model, if this plays the first and there is one
+	added    *addedModel        // set if this plays the second
 
 	current    atomic.Uint64              // the round being played
 	published  atomic.Uint64              // the newest round that was played and published
@@ -52,8 +53,11 @@ type load struct {
 	status     atomic.Pointer[api.Status] // the latest answer from any node
 	plaintexts sync.Map                   // the values of each history.Update
 	shards     sync.Map                   // how many each round has, which changes with the nodes that are up
-	newKeys    sync.Map                   // each *ckks.Key that an operator ordered, by its id
-	rotating   sync.Mutex
+	newKeys    *sync.Map                  // each *ckks.Key that an operator ordered, by its id
+	rotating   sync.Mutex                 // held while an operator gives out a key or letters
+	backingUp  sync.Mutex
+	restored   atomic.Bool            // set once the cluster has been restored from a backup
+	renewedTo  atomic.Int64           // when the certificates that were last published expire, in Unix time
 	holdUp     atomic.Pointer[holdUp] // set if the next round is to be held up
 	receipted  chan time.Time         // wakes whoever waits for the next receipt, and says when its upload began
 }
@@ -83,6 +87,9 @@ func (l *load) open(kits string) error {
 		Banks: len(l.banks), Deadline: settings.Deadline,
 		Quorum: settings.Quorum, Tolerance: l.key.Plan().Tolerance, Residue: l.key.Plan().Residue,
 		Retained: cmp.Or(settings.RetainRounds, round.DefaultRetainRounds),
+	}
+	if l.key.Plan().Summed {
+		l.terms.Summed, l.terms.Tolerance = true, 0
 	}
 	return nil
 }
@@ -118,6 +125,7 @@ func (l *load) findRound(ctx context.Context) error {
 	}
 	l.terms.First = status.OpenRound
 	l.terms.Due = l.due()
+	l.planTraining()
 	l.status.Store(status)
 	l.current.Store(uint64(l.terms.First))
 	l.uploadTook.Store(int64(l.deadline / 10))
@@ -132,12 +140,21 @@ func (l *load) due() []string {
 	if l.Duration < 10*l.deadline {
 		return due
 	}
-	due = append(due, "refused", "sealed", "deadline")
+	due = append(due, "refused", "sealed", "deadline", "same-values")
 	if l.abandons(l.terms.First) || l.abandons(l.terms.First+1) || l.AbandonOneIn > 0 && l.Duration >= time.Duration(100*l.AbandonOneIn)*l.deadline {
 		due = append(due, "abandoned")
 	}
 	if l.Administer {
 		due = append(due, "revoked", "rotated")
+	}
+	if l.Training && l.key.Plan().Residue.LowBitsFor(0) > 0 && !l.terms.Summed && l.added == nil {
+		due = append(due, "same-values/low-bits")
+	}
+	if l.Mail {
+		due = append(due, "rotated", "delivered", "delivered/to-a-node")
+	}
+	if l.Restores {
+		due = append(due, "backed-up")
 	}
 	return due
 }
@@ -209,6 +226,12 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 		order = append(order, len(order))
 		turns.Go(func() { (&turn{play: p, random: l.draws(n, "orders")}).administer(ctx) })
 	}
+	if l.Mail {
+		turns.Go(func() { (&turn{play: p, random: l.draws(n, "mail")}).post(ctx) })
+	}
+	if l.Restores && l.published.Load() > 0 && l.backingUp.TryLock() {
+		turns.Go(func() { defer l.backingUp.Unlock(); l.Call(ctx, 0, history.Event{Op: history.Backup}, l.backUp) })
+	}
 	for rank, i := range order {
 		b := l.banks[i]
 		if i == len(l.trusted()) {
@@ -218,6 +241,7 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 		turns.Go(func() {
 			defer t.freeUpdates()
 			held.wait(rank, l.terms.Quorum)
+			t.collect(ctx)
 			t.cheat(ctx)
 			parts := wayward
 			if rank < l.terms.Quorum {

@@ -12,7 +12,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -31,6 +30,8 @@ const (
 type addedModel struct {
 	shape round.Shape
 	base  *ckks.Key
+	// newBases has the keys made since. With Options.Mail they reach this model too.
+	newBases *sync.Map
 }
 
 // addModel has the operator add the second model, and returns the load that plays it.
@@ -43,7 +44,7 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	shape := round.Shape{Layout: model.Flat(p.Parameters), Plan: p, BaseKey: l.key.ID(), Holders: sharing.ForNodes(l.key).Holders}
+	shape := round.Shape{Layout: layoutOf(p.Parameters, p.Summed), Plan: p, BaseKey: l.key.ID(), Holders: sharing.ForNodes(l.key).Holders}
 	// It opens no round until its roster is settled.
 	asked := &round.NewModel{Name: secondModel, Shape: shape, Terms: l.Kit.Federation.Terms, Settings: round.Amendment{Manual: new(true)}}
 	if _, err := l.Operator.Order(ctx, round.Instruction{AddModel: asked}); err != nil {
@@ -54,7 +55,8 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 		return nil, err
 	}
 	second := &load{Options: l.Options, kits: l.kits, scratch: l.scratch, abort: l.abort, receipted: l.receipted, deadline: l.deadline, terms: l.terms}
-	second.Administer, second.Seed, second.added = false, l.Seed+1<<32, &addedModel{shape, l.key}
+	second.Administer, second.Mail, second.Seed = false, false, l.Seed+1<<32
+	second.added = &addedModel{shape, l.key, l.newKeys}
 	recorder := &actor.Recorder{Began: l.Began, CallLimit: callLimit, Out: io.Discard}
 	second.Auditor = &actor.Auditor{Recorder: recorder, Kit: l.Kit.ForModel(origin), Operator: l.Operator.ForOrigin(origin)}
 	if second.key, err = l.key.ForShape(origin.Shape.Order, p); err != nil {
@@ -95,7 +97,8 @@ func (l *load) enrol(ctx context.Context, first *load, origin *round.Origin) err
 func (t *turn) reshape(ctx context.Context) {
 	t.wait(t.deadline)
 	shape := t.added.shape
-	shape.Layout = model.Layout{{Name: fmt.Sprint("from-round-", t.Number), Shape: []int{shape.Plan.Parameters}}}
+	shape.Layout = layoutOf(shape.Plan.Parameters, shape.Plan.Summed)
+	shape.Layout[0].Name = fmt.Sprint("from-round-", t.Number)
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	// Any outcome will do: keyOfShape reads what became of the order.
@@ -124,10 +127,17 @@ func (m *addedModel) keyIn(ctx context.Context, c *remote.Cluster, n round.Numbe
 	shapes, err := c.Shapes(ctx)
 	for i := len(shapes) - 1; i >= 0; i-- {
 		if shapes[i].From <= n {
-			return m.base.ForShape(shapes[i].Order, shapes[i].Plan)
+			return m.baseKey(shapes[i].BaseKey).ForShape(shapes[i].Order, shapes[i].Plan)
 		}
 	}
 	return nil, err
+}
+
+func (m *addedModel) baseKey(id round.KeyID) *ckks.Key {
+	if key, ok := m.newBases.Load(id); ok {
+		return key.(*ckks.Key)
+	}
+	return m.base
 }
 
 // everyModel does something for each model at once, and reports whether it succeeded for all.

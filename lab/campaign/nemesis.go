@@ -62,15 +62,17 @@ const (
 // A nemesis, as Jepsen calls it, draws and injects the faults of a local campaign.
 type nemesis struct {
 	*load
-	cluster     *devcluster.Cluster
-	rig         *fault.Rig
-	draw        *rand.Rand
-	stalls      *rand.Rand
-	holderDraws *rand.Rand
-	harshDraws  *rand.Rand
-	nodes       []string // those not lost for good
-	leaving     []string // those that were ever drained, or are being
-	healing     sync.WaitGroup
+	cluster       *devcluster.Cluster
+	rig           *fault.Rig
+	draw          *rand.Rand
+	stalls        *rand.Rand
+	holderDraws   *rand.Rand
+	harshDraws    *rand.Rand
+	disasterDraws *rand.Rand
+	disasters     int      // so far
+	nodes         []string // those not lost for good
+	leaving       []string // those that were ever drained, or are being
+	healing       sync.WaitGroup
 	// damaged is set from a destructive fault until the cluster has made up for it.
 	damaged  atomic.Bool
 	lastHarm workload.Action
@@ -80,6 +82,7 @@ func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
 	return &nemesis{
 		load: l, cluster: cluster, rig: rig, nodes: l.nodeNames(),
 		draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"), holderDraws: l.draws(0, "holders"), harshDraws: l.draws(0, "harsh"),
+		disasterDraws: l.draws(0, "disasters"),
 	}
 }
 
@@ -108,6 +111,9 @@ func (n *nemesis) strikeUntil(ctx context.Context, done func() bool) bool {
 			n.stall(ctx)
 		}
 		if n.Harsh && !n.strikeHarshly(ctx) {
+			return false
+		}
+		if (n.Disasters || n.Restores) && !n.strikeDisaster(ctx) {
 			return false
 		}
 	}
@@ -139,8 +145,8 @@ func (n *nemesis) strikeOnce(ctx context.Context) bool {
 	if n.draw.IntN(8) == 0 {
 		lasts = n.upTo(longFault)
 	}
-	if action == replace && n.Administer {
-		action = workload.Wipe // nodes leave by draining
+	if action == replace && (n.Administer || n.Restores) {
+		action = workload.Wipe // nodes leave by draining, or must keep their kits for a restore
 	} else if action == replace {
 		return n.replaceNode(ctx, targets[0])
 	}
@@ -177,10 +183,10 @@ func (n *nemesis) aim() []string {
 	return nodes[:1]
 }
 
-// hasVote reports whether any node still counts the named one as a voter.
+// hasVote reports whether any other node still counts the named one as a voter.
 func hasVote(status *api.Status, name string) bool {
 	return slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool {
-		return node.Health != nil && slices.Contains(node.Health.LedgerVoters, name)
+		return string(node.Name) != name && node.Health != nil && slices.Contains(node.Health.LedgerVoters, name)
 	})
 }
 
@@ -283,16 +289,23 @@ func (n *nemesis) awaitStatus(ctx context.Context, good func(*api.Status) bool) 
 // replaceNode loses a node for good. Until its vote has moved, a restart of
 // others may rightly need an operator, so only a passing fault overlaps it.
 func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
-	if !n.settle(ctx) || !n.expectWhole(ctx) {
-		return false
-	}
+	return n.settle(ctx) && n.expectWhole(ctx) && n.loseNode(ctx, replace, lost, func() bool {
+		_, err := n.rig.Apply(workload.Wipe, lost)
+		n.must(err)
+		return true
+	})
+}
+
+// loseNode has lose take a node out of a whole cluster, and then adds another.
+func (n *nemesis) loseNode(ctx context.Context, action workload.Action, lost string, lose func() (ok bool)) bool {
 	voters := len(n.status.Load().WithLedgerRole("leader", "voter"))
 	n.awaitReceipt(n.deadline)
-	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(replace), Nodes: []string{lost}}
-	n.logf("%s %s", replace, lost)
-	_, err := n.rig.Apply(workload.Wipe, lost)
-	n.must(err)
-	n.nodes = slices.DeleteFunc(slices.Clone(n.nodes), func(node string) bool { return node == lost })
+	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: []string{lost}}
+	n.logf("%s %s", action, lost)
+	n.nodes = without(n.nodes, lost)
+	if !lose() {
+		return false
+	}
 	n.strike(ctx, n.pick(passing), n.aim()[:1], n.upTo(shortFault))
 	if !n.addNode() {
 		return false
@@ -303,6 +316,10 @@ func (n *nemesis) replaceNode(ctx context.Context, lost string) bool {
 	})
 	n.must(n.rig.Snapshot(n.nodes[len(n.nodes)-1]))
 	return recovered
+}
+
+func without(nodes []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return node == name })
 }
 
 func (n *nemesis) addNode() bool {
@@ -345,7 +362,11 @@ func (n *nemesis) settle(ctx context.Context) bool {
 			n.must(n.rig.Revive())
 		}
 	})
-	return n.everyModel(func(l *load) bool { return l.calm(ctx, n.staying()) })
+	recovered := n.everyModel(func(l *load) bool { return l.calm(ctx, n.staying()) })
+	if recovered && n.Mail {
+		n.awaitRenewals(ctx)
+	}
+	return recovered
 }
 
 // dumpStacks ends each node with its goroutines' stacks in its log.

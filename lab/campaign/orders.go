@@ -56,7 +56,7 @@ func (t *turn) administer(ctx context.Context) {
 			return err
 		})
 	}
-	if (t.Number-t.terms.First)%rotateOneIn == 0 && t.rotating.TryLock() {
+	if !t.Mail && (t.Number-t.terms.First)%rotateOneIn == 0 && t.rotating.TryLock() {
 		defer t.rotating.Unlock()
 		t.rotate(ctx)
 	}
@@ -88,7 +88,7 @@ func (l *load) keyOf(ctx context.Context, n round.Number) *ckks.Key {
 	if l.added != nil {
 		return l.keyOfShape(ctx, n)
 	}
-	for l.Administer {
+	for l.Administer || l.Mail {
 		info, err := l.Operator.Round(ctx, n)
 		if err == nil {
 			if key, ok := l.newKeys.Load(info.Key.ID); ok {

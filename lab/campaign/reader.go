@@ -1,7 +1,9 @@
 package campaign
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"path/filepath"
 	"sync"
 	"time"
@@ -56,6 +58,9 @@ func (l *load) probe(ctx context.Context, draw int, node string, n round.Number,
 		// The status's latest round is held to the same promise as any other.
 		l.Call(ctx, probeLimit, history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
 			status, err := l.Operator.Conn(round.NodeName(node)).Status(ctx)
+			if err == nil && status.LatestPublished == 0 && l.restored.Load() {
+				return refusal.New(refusal.Unavailable, "a restored cluster does not know its latest round")
+			}
 			if err == nil {
 				e.Round = status.LatestPublished
 				l.status.Store(status)
@@ -65,8 +70,12 @@ func (l *load) probe(ctx context.Context, draw int, node string, n round.Number,
 	case draw < 28:
 		b.AskManifest(ctx, l.Recorder, probeLimit, node, n)
 	case draw < 38:
-		l.Call(ctx, probeLimit, history.Event{Op: history.Shard, Nodes: []string{node}, Round: n, Shard: shard}, func(ctx context.Context, e *history.Event) error {
-			data, err := conn.Shard(ctx, n, shard, api.Aggregate, nil)
+		read := history.Event{Op: history.Shard, Nodes: []string{node}, Round: n, Shard: shard}
+		if l.training != nil && l.key.Plan().Residue.LowBitsFor(0) > 0 {
+			read.What = []string{history.Whole, history.Low, history.High}[draw%3]
+		}
+		l.Call(ctx, probeLimit, read, func(ctx context.Context, e *history.Event) error {
+			data, err := conn.Shard(ctx, n, shard, cmp.Or(api.Part(e.What), api.Aggregate), nil)
 			if err == nil {
 				e.Hash = round.HashOf(data)
 			}
@@ -88,13 +97,13 @@ func (l *load) probeEveryNode(ctx context.Context, n round.Number, probes *sync.
 	}
 }
 
-// verify has the operator audit a published round, and two banks fetch it with
+// verify has the operator audit a published round, and some banks fetch it with
 // package client.
 func (l *load) verify(ctx context.Context, n round.Number) {
 	var readers sync.WaitGroup
-	for _, i := range l.draws(n, "readers").Perm(len(l.trusted()))[:min(2, len(l.trusted()))] {
+	for _, i := range l.readersOf(n) {
 		readers.Go(func() {
-			l.Persist(ctx, history.Event{Op: history.Fetch, Round: n}, func(ctx context.Context, e *history.Event) error { return l.fetch(ctx, l.banks[i], e) })
+			l.Persist(ctx, history.Event{Op: history.Fetch, Round: n, Bank: l.banks[i].Name}, func(ctx context.Context, e *history.Event) error { return l.fetch(ctx, l.banks[i], e) })
 		})
 	}
 	l.Audit(ctx, n, l.key.Params())
@@ -107,7 +116,9 @@ func (l *load) readerOptions(b *actor.Bank) client.Options {
 
 func (l *load) fetch(ctx context.Context, b *actor.Bank, e *history.Event) error {
 	// Opened afresh, as by the command, it finds the nodes that its kit has gained.
-	reader, err := client.Open(b.Kit.Dir, l.readerOptions(b))
+	options, firstBytes := l.readerOptions(b), int64(0)
+	options.Progress = func(_, total int64) { firstBytes = cmp.Or(firstBytes, total) }
+	reader, err := client.Open(b.Kit.Dir, options)
 	if err != nil {
 		l.abort(err)
 		return err
@@ -129,6 +140,21 @@ func (l *load) fetch(ctx context.Context, b *actor.Bank, e *history.Event) error
 		}
 		plaintexts = append(plaintexts, actor.Plaintext{Values: values.(workload.Update), Weight: entry.Weight})
 	}
-	e.Hash, e.MaxError = manifest.Hash(), actor.WorstError(plaintexts, aggregate.Values, 0)
-	return nil
+	var values any = aggregate.Values
+	e.MaxError = actor.WorstError(plaintexts, aggregate.Values, 0)
+	if l.terms.Summed {
+		values, e.MaxError = aggregate.Totals, actor.WorstTotal(plaintexts, aggregate.Totals, int64(l.key.Plan().Bound))
+	}
+	if got := len(aggregate.Values) + len(aggregate.Totals); got != l.key.Plan().Parameters {
+		return refusal.New(refusal.VerificationFailed, "the aggregate has %d values", got)
+	}
+	switch whole := l.key.Params().WholeAggregateBytes(); {
+	case aggregate.Bytes < whole:
+		e.What = history.Low
+	case firstBytes < whole:
+		e.What = history.LowAndHigh
+	}
+	encoded, err := binary.Append(nil, binary.LittleEndian, values)
+	e.Hash, e.Values = manifest.Hash(), round.HashOf(encoded)
+	return err
 }

@@ -52,6 +52,19 @@ func (n *node) kill(damage func() error) (undo func() error, err error) {
 	}, err
 }
 
+// stop gives the node five seconds to end by itself.
+func (n *node) stop() (undo func() error, err error) {
+	n.mu.Lock()
+	n.kills.Add(1) // so that nobody takes its end for a crash
+	n.mu.Unlock()
+	defer n.kills.Add(-1)
+	n.signal(syscall.SIGTERM)
+	for until := time.Now().Add(5 * time.Second); n.Pid() != 0 && time.Now().Before(until); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return n.kill(func() error { return nil })
+}
+
 // start launches the node, paused if it should be. The caller holds n.mu.
 func (n *node) start() error {
 	n.excused = n.diskFaults.Load() > 0

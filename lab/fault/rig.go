@@ -38,13 +38,15 @@ const (
 	Deafen workload.Action = "deafen"
 	// Firewall lets a node call its peers, but not them call it.
 	Firewall workload.Action = "firewall"
+	// Stop asks a node to end, as a service manager does, and kills it if it takes too long.
+	Stop workload.Action = "stop"
 )
 
 // Actions lists all that a Rig can do.
 var Actions = []workload.Action{
 	workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback,
 	workload.Bitrot, workload.DiskFull, workload.SlowDisk, workload.SlowLink, PowerLoss, FailFsync, HungDisk, LateStore, Mute, Deafen, Firewall,
-	workload.LedgerRot, LedgerLogRot, LedgerPageRot,
+	workload.LedgerRot, LedgerLogRot, LedgerPageRot, Stop,
 }
 
 var (
@@ -221,9 +223,21 @@ func (r *Rig) applyAll(fault workload.Fault, nodes []string) (heal func() error,
 	if action := fault.Action; !r.can(action) {
 		return func() error { return nil }, fmt.Errorf("the rig was not made for %s: name it to NewRig", action)
 	}
+	return r.undoable(nodes, func(n *node) (func() error, error) { return r.apply(fault, n) })
+}
+
+// WhileDown kills the named nodes, and then runs an operator's work on each. What that
+// writes counts as synced. heal is as for Apply.
+func (r *Rig) WhileDown(work func(devcluster.Node) error, nodes ...string) (heal func() error, err error) {
+	return r.undoable(nodes, func(n *node) (func() error, error) {
+		return n.kill(func() error { return n.replaceDisk(func(string) error { return work(n.Node) }) })
+	})
+}
+
+func (r *Rig) undoable(nodes []string, do func(*node) (undo func() error, err error)) (heal func() error, err error) {
 	var undo sync.Map
 	err = r.each(nodes, func(n *node) error {
-		f, err := r.apply(fault, n)
+		f, err := do(n)
 		if f != nil {
 			undo.Store(n, f)
 		}
@@ -269,6 +283,8 @@ func (r *Rig) apply(f workload.Fault, n *node) (undo func() error, err error) {
 		return n.kill(func() error { return rotLedgerFile(n.DataDir, "snap/db", n.random) })
 	case workload.Kill:
 		return n.kill(func() error { return nil })
+	case Stop:
+		return n.stop()
 	case workload.Wipe:
 		return n.kill(func() error { return n.replaceDisk(disk.Wipe) })
 	case workload.Rollback:

@@ -24,6 +24,7 @@ var checks = []struct {
 	{"immutable", checkImmutable},
 	{"reads-in-order", checkReadsInOrder},
 	{"accurate", checkAccurate},
+	{"same-values", checkSameValues},
 	{"refused", checkRefused},
 	{"quorum", checkQuorum},
 	{"deadline", checkDeadline},
@@ -32,6 +33,9 @@ var checks = []struct {
 	{"readable", checkReadable},
 	{"revoked", checkRevoked},
 	{"rotated", checkRotated},
+	{"delivered", checkDelivered},
+	{"expelled", checkExpelled},
+	{"backed-up", checkBackedUp},
 	{"one-history", checkOneHistory},
 	{"answered", checkAnswered},
 	{"recovers", checkRecovers},
@@ -56,7 +60,8 @@ type Report struct {
 	Abandoned  int         `json:"abandoned"`
 	Receipts   int         `json:"receipts"`
 	MaxError   float64     `json:"max_error"`
-	// Applied says, for each check, how often it had something to judge.
+	// Applied says, for each check, how often it had something to judge. A name with a slash
+	// counts one kind of case among those.
 	Applied Applied `json:"applied"`
 	// Calls counts by outcome, and Faults by action.
 	Calls  map[Outcome]int `json:"calls"`
@@ -82,6 +87,7 @@ func Check(events []Event) (*Report, error) {
 			report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf("and %d more", count-maxViolations)})
 		}
 	}
+	r.countCases(report.Applied)
 	for _, name := range r.Due {
 		if report.Applied[name] == 0 {
 			report.Violations = append(report.Violations, Violation{name, "it checked nothing, in a run that was meant to show it"})

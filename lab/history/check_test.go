@@ -97,6 +97,28 @@ func (s story) rotate(at time.Duration, from round.Number) {
 	s["rotate"] = &Event{Op: Rotate, Start: at, End: at + 1, Outcome: OK, Round: from, Key: newKey}
 }
 
+var renewed = time.Unix(1000, 0)
+
+// post has a renewal and a key for round 2 published, which birch then picks up.
+func (s story) post() *Event {
+	s.rotate(30, 2)
+	s["fetch 2"].Contents.Key = newKey
+	s["renew"] = &Event{Op: Renew, Start: 32, End: 33, Outcome: OK, Expires: renewed}
+	s["collect"] = &Event{Op: Collect, Start: 59, End: 60, Outcome: OK, Round: 2, Bank: "birch", Key: newKey, Expires: renewed}
+	return s["collect"]
+}
+
+func (s story) expel(vouchers ...round.NodeName) {
+	s["expel"] = &Event{Op: Expel, Start: 50, End: 51, Outcome: OK, Nodes: []string{"node-3"}}
+	s["fetch 2"].Contents.Vouchers = vouchers
+}
+
+func (s story) fetchLowBits(values round.Hash) {
+	low := *s["fetch"]
+	low.What, low.Values, s["fetch"].Values = Low, values, round.Hash{5}
+	s["low"] = &low
+}
+
 func TestSoundRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(story){
 		"as told":                              func(story) {},
@@ -110,6 +132,9 @@ func TestSoundRecordsPass(t *testing.T) {
 			s["birch 2"].Outcome, s["birch 2"].Receipt = refusal.Forbidden, nil
 			s.revoke("birch", 63)
 		},
+		"a bank picks up its letter":         func(s story) { s.post() },
+		"a revoked node vouches no more":     func(s story) { s.expel("node-1", "node-2") },
+		"the low bits give the same values":  func(s story) { s.fetchLowBits(round.Hash{5}) },
 		"the key changes between two rounds": func(s story) { s.rotate(30, 2); s["fetch 2"].Contents.Key = newKey },
 		"an old aggregate expires":           func(s story) { s["shard"].Outcome = refusal.Expired; s.move("shard", 80, 81) },
 	} {
@@ -190,6 +215,14 @@ var badRecords = []struct {
 	{"rotated", "the old key stays in use", func(s story) { s.rotate(30, 2) }},
 	{"rotated", "the new key is put off", func(s story) { s.rotate(30, 9) }},
 	{"rotated", "an open round changes its key", func(s story) { s.rotate(67, 3); s["fetch 2"].Contents.Key = newKey }},
+	{"same-values", "the low bits give other values", func(s story) { s.fetchLowBits(round.Hash{6}) }},
+	{"immutable", "a whole shard is served as its low bits", func(s story) { s["shard"].What = Low }},
+	{"delivered", "a bank keeps its old certificate", func(s story) { s.post().Expires = renewed.Add(-time.Second) }},
+	{"delivered", "a bank lacks the round's key", func(s story) { s.post().Key = round.KeyID{} }},
+	{"delivered", "a bank's letter is refused", func(s story) { s.post().Outcome = refusal.WrongKey }},
+	{"expelled", "a revoked node still vouches", func(s story) { s.expel("node-1", "node-3") }},
+	{"backed-up", "a backup fails its audit", func(s story) { s["backup"] = &Event{Op: Backup, Outcome: refusal.VerificationFailed} }},
+	{"immutable", "a backup has another manifest", func(s story) { s["fetch"].Op, s["fetch"].Hash = Backup, round.Hash{9} }},
 	{"recovers", "nothing publishes in the calm", func(s story) { s.move("calm", 76, 100) }},
 	{"recovers", "a node stays away", func(s story) { s["latest 2"].Outcome = Unknown }},
 	{"readable", "a reader asks for one shard too many", func(s story) { s["shard"].Outcome, s["shard"].Shard = refusal.BadRequest, 2 }},

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // withRevocations returns the events with each upload's outcome unknown if it
@@ -42,6 +43,70 @@ func checkRevoked(r *record, complain complain) (applied int) {
 					complain("the %s counted after the %s", e, order)
 				}
 			}
+		}
+	}
+	return applied
+}
+
+// checkExpelled requires that a revoked node vouches for no round whose uploads all began after the order.
+func checkExpelled(r *record, complain complain) (applied int) {
+	for _, order := range only(r.events, Expel) {
+		if order.Outcome != OK && order.Outcome != Unknown {
+			complain("%s: %s", order, order.Note)
+		}
+	}
+	for _, order := range only(r.events, Expel, OK) {
+		for _, n := range r.published() {
+			if slices.ContainsFunc(only(n.events, Submit), func(e Event) bool { return e.Start < order.End }) {
+				continue
+			}
+			applied++
+			if len(n.manifest.Vouchers) == 0 || slices.Contains(n.manifest.Vouchers, round.NodeName(order.Nodes[0])) {
+				complain("round %d has the vouchers of %v, after the %s", n.number, n.manifest.Vouchers, order)
+			}
+		}
+	}
+	return applied
+}
+
+// checkDelivered requires that the nodes carry the authority's letters. Whoever has looked for theirs
+// holds every certificate that was published before, and a bank also the key of the round that it asked about.
+func checkDelivered(r *record, complain complain) (applied int) {
+	renewals, rotations, keyOfRound := only(r.events, Renew, OK), only(r.events, Rotate), map[round.Number]round.KeyID{}
+	age := func(key round.KeyID) int {
+		return slices.IndexFunc(rotations, func(order Event) bool { return order.Key == key })
+	}
+	for _, n := range r.published() {
+		keyOfRound[n.number] = n.manifest.Key
+	}
+	for _, e := range slices.Concat(only(r.events, Renew), only(r.events, Collect)) {
+		if e.Outcome != OK && e.Outcome != Unknown {
+			complain("%s: %s", e, e.Note)
+		}
+	}
+	for _, e := range only(r.events, Collect, OK) {
+		applied++
+		isMissed := func(renewal Event) bool { return renewal.End < e.Start && e.Expires.Before(renewal.Expires) }
+		if i := slices.IndexFunc(renewals, isMissed); i >= 0 {
+			complain("the %s left a certificate older than that of the %s", e, renewals[i])
+		}
+		if key, published := keyOfRound[e.Round]; published && e.Bank != "" && age(e.Key) < age(key) {
+			complain("the %s left the bank without the round's key", e)
+		}
+	}
+	return applied
+}
+
+// checkBackedUp requires that a backup which was finished passes its audit. That it has the
+// manifests which readers saw is the concern of checkImmutable.
+func checkBackedUp(r *record, complain complain) (applied int) {
+	for _, e := range only(r.events, Backup) {
+		if e.Outcome == Unknown {
+			continue
+		}
+		applied++
+		if e.Outcome != OK {
+			complain("%s: %s", e, e.Note)
 		}
 	}
 	return applied

@@ -101,7 +101,7 @@ func checkImmutable(r *record, complain complain) (applied int) {
 			case e.Outcome != OK || e.Hash == round.Hash{}:
 			case e.Op != Shard && e.Hash != n.hash:
 				complain("the %s gave manifest %s, and an earlier read %s", e, e.Hash, n.hash)
-			case e.Op == Shard && (e.Shard >= len(n.manifest.Shards) || e.Hash != n.manifest.Shards[e.Shard]):
+			case e.Op == Shard && !n.manifest.hasShard(e):
 				complain("the %s gave bytes for shard %d that are not the manifest's", e, e.Shard)
 			}
 		}
@@ -134,6 +134,23 @@ func checkAccurate(r *record, complain complain) (applied int) {
 			complain("%s: %s", e, e.Note)
 		} else if !(e.MaxError <= r.Tolerance) {
 			complain("the %s is off by %g", e, e.MaxError)
+		}
+	}
+	return applied
+}
+
+// checkSameValues requires that all fetches of a round gave the same values to the byte,
+// whether they came from its low bits or from all of it.
+func checkSameValues(r *record, complain complain) (applied int) {
+	for _, n := range r.published() {
+		fetches := only(n.events, Fetch, OK)
+		for _, e := range fetches[min(1, len(fetches)):] {
+			if e.Values != (round.Hash{}) {
+				applied++
+			}
+			if e.Values != fetches[0].Values {
+				complain("the %s gave other values than the %s", e, fetches[0])
+			}
 		}
 	}
 	return applied

@@ -37,6 +37,18 @@ const (
 	Abandon  Op = "abandon"  // an operator gives up a round
 	Revoke   Op = "revoke"   // an operator expels Bank
 	Rotate   Op = "rotate"   // an operator orders Key; the answer, the first round not yet open, is in Round
+	Renew    Op = "renew"    // an operator publishes certificates that last until Expires
+	Collect  Op = "collect"  // Bank or a node has had its chance to pick up its letter; it holds Key and Expires
+	Expel    Op = "expel"    // an operator revokes the node in Nodes
+	Backup   Op = "backup"   // an operator backs up and audits the copy, whose last manifest is Round's
+)
+
+// The parts of an aggregate. What names one in a Shard, and in a Fetch says what was downloaded.
+const (
+	Whole      = ""
+	Low        = "low"
+	High       = "high"
+	LowAndHigh = "low and high"
 )
 
 // What went on around them.
@@ -47,6 +59,7 @@ const (
 	Calm      Op = "calm"      // a time with no fault, long enough for a round
 	Excuse    Op = "excuse"    // the round need not publish or be readable, for the reason in Note
 	Plaintext Op = "plaintext" // a bank was answered without TLS 1.3
+	Upgrade   Op = "upgrade"   // a node was started from another build than before
 	Stall     Op = "stall"     // with every fault healed, the Note was waited for in vain
 )
 
@@ -94,6 +107,14 @@ type Event struct {
 	// MaxError is how far the worst value of a Fetch was from the float64
 	// weighted average.
 	MaxError float64 `json:"max_error,omitempty"`
+	// Values is the hash of the values that a Fetch returned.
+	Values round.Hash `json:"values,omitzero"`
+	// Runs counts the runs of pieces that the bank had sent in this round when a Submit
+	// ended, and FailedRuns those of them that no node acknowledged.
+	Runs       int `json:"runs,omitempty"`
+	FailedRuns int `json:"failed_runs,omitempty"`
+	// Expires is when a certificate does.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // Terms is what the checks need to know of the federation.
@@ -105,6 +126,8 @@ type Terms struct {
 	Deadline  time.Duration   `json:"deadline_ns"`
 	Tolerance float64         `json:"tolerance"`
 	Residue   residue.Literal `json:"residue"`
+	// Summed says that the model is summed exactly, so that its tolerance is 0.
+	Summed bool `json:"summed,omitempty"`
 	// First is the first round that the record covers.
 	First round.Number `json:"first"`
 	// Retained is how many of the newest aggregates must stay readable.
@@ -138,6 +161,19 @@ type Contents struct {
 	Shards           []round.Hash              `json:"shards"`
 	Previous         round.Number              `json:"previous"`
 	PreviousManifest round.Hash                `json:"previous_manifest"`
+	// Parts has the hashes of each shard's Low and High bits, if the round has any.
+	Parts map[string][]round.Hash `json:"parts,omitempty"`
+	// Vouchers names the nodes that signed for the result.
+	Vouchers []round.NodeName `json:"vouchers,omitempty"`
+}
+
+// hasShard reports whether a read of one shard, or of a part of it, got the manifest's bytes.
+func (c *Contents) hasShard(e Event) bool {
+	hashes := c.Shards
+	if e.What != Whole {
+		hashes = c.Parts[e.What]
+	}
+	return e.Shard < len(hashes) && e.Hash == hashes[e.Shard]
 }
 
 func (e Event) String() string {

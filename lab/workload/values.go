@@ -88,6 +88,21 @@ func (u Update) Fill(dst []float32, first int) {
 	}
 }
 
+// FillIntegers is Fill for a summed model. Of every 16 values one is the bound and one its
+// opposite, in every bank's update, so that some totals are as large as they can be.
+func (u Update) FillIntegers(dst []int64, first int, bound int64) {
+	for i := range dst {
+		switch (first + i) % 16 {
+		case 0:
+			dst[i] = bound
+		case 1:
+			dst[i] = -bound
+		default:
+			dst[i] = int64(u.bits(first+i)%uint64(2*bound+1)) - bound
+		}
+	}
+}
+
 // bits is SplitMix64, whose i-th output needs none of the earlier ones.
 func (u Update) bits(i int) uint64 {
 	z := u.key + uint64(i)*0x9e3779b97f4a7c15

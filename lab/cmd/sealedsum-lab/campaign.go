@@ -51,9 +51,23 @@ func newCampaignCommand() *cobra.Command {
 	flags.BoolVar(&f.options.Administer, "administer", false, "have an operator revoke one of its banks, rotate its key and drain its nodes meanwhile")
 	flags.BoolVar(&f.options.SecondModel, "second-model", false, "have the banks also train an added model, which keeps changing its shape")
 	flags.BoolVar(&f.options.Harsh, "harsh", false, "add slow links, the loss of two disks at once, and banks that cheat the key holders")
-	for _, local := range []string{"administer", "harsh", "second-model", "dir", "nodes", "banks", "group-banks", "parameters", "profile", "holders"} {
+	flags.BoolVar(&f.options.Training, "training", false, "have the values move in small steps and jumps, and readers fetch their low bits")
+	flags.BoolVar(&f.cluster.Summed, "summed", false, "make its model one of whole numbers, whose sums must be exact")
+	flags.BoolVar(&f.options.Mail, "mail", false, "keep renewing certificates and rotating the key, with letters that the nodes carry")
+	flags.DurationVar(&f.options.CertificateLifetime, "certificate-lifetime", 0, "with --mail, have certificates expire so soon unless renewed")
+	flags.BoolVar(&f.options.Disasters, "disasters", false, "add orderly stops, outages after which a voter stays away, revoked nodes and overrides")
+	flags.BoolVar(&f.options.Restores, "restores", false, "keep a backup, and now and then destroy the cluster and restore it")
+	flags.StringVar(&f.cluster.OtherBinary, "other-build", "", "another sealedsumd `program`, to and from which a node changes at every start")
+	flags.StringSliceVar(&f.cluster.Etcd.Endpoints, "etcd", nil, "the `endpoints` of an empty etcd cluster to use as its ledger")
+	flags.StringVar(&f.cluster.Etcd.CAFile, "etcd-ca", "", "the absolute path of the `file` with that cluster's certificate authority")
+	for _, local := range []string{"administer", "harsh", "second-model", "dir", "nodes", "banks", "group-banks", "parameters", "profile",
+		"holders", "summed", "mail", "certificate-lifetime", "disasters", "restores", "other-build", "etcd"} {
 		cmd.MarkFlagsMutuallyExclusive("kits", local)
 	}
+	for _, other := range []string{"administer", "second-model", "mail", "disasters", "etcd"} {
+		cmd.MarkFlagsMutuallyExclusive("restores", other)
+	}
+	cmd.MarkFlagsMutuallyExclusive("summed", "training")
 	cmd.AddCommand(&cobra.Command{
 		Use: "check RECORD", Short: "Check the record of an earlier campaign", Args: cobra.ExactArgs(1), RunE: checkRecord,
 		Example: "  sealedsum campaign check record.json",

@@ -1,0 +1,198 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/history"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+// What a campaign with Options.Disasters or Options.Restores adds. It has draws of its own.
+const (
+	// One fault in stopOneIn is followed by an orderly stop, and one in disasterOneIn by a disaster.
+	stopOneIn, disasterOneIn = 4, 15
+
+	// fourOfFive cuts all power, after which one voter stays away until a new round has published.
+	fourOfFive workload.Action = "four-of-five"
+	// fourWithAnOldDisk also gives one of the other four an old disk. The missing voter may then
+	// have the last copy of a piece, so it comes back after a while, whether or not rounds go on.
+	fourWithAnOldDisk workload.Action = "four-with-an-old-disk"
+	// revokeNode revokes a node that goes on running, and adds a new one.
+	revokeNode workload.Action = "revoke-node"
+	// override cuts all power and loses one of three voters for good, so that an operator must step in.
+	override workload.Action = "override"
+	// restore destroys every disk, and goes on from the backup.
+	restore workload.Action = "restore"
+)
+
+// strikeDisaster sometimes adds the next disaster in turn, and reports whether the campaign can go on.
+func (n *nemesis) strikeDisaster(ctx context.Context) bool {
+	draw := n.disasterDraws
+	if draw.IntN(stopOneIn) == 0 {
+		target, lasts := n.nodes[draw.IntN(len(n.nodes))], time.Duration(draw.Int64N(int64(shortFault)))
+		n.healing.Go(func() { n.strike(ctx, fault.Stop, []string{target}, lasts) })
+	}
+	// Each needs a healthy cluster, which one that is being drained is not.
+	if draw.IntN(disasterOneIn) != 0 || n.Administer {
+		return true
+	}
+	if !n.awaitHealth(ctx) {
+		return false
+	}
+	disasters := []workload.Action{revokeNode}
+	switch voters := len(n.status.Load().WithLedgerRole("leader", "voter")); {
+	case n.Restores:
+		disasters = []workload.Action{restore}
+	case voters == 5:
+		disasters = []workload.Action{fourOfFive, fourWithAnOldDisk, revokeNode}
+	case voters == 3:
+		disasters = []workload.Action{override, revokeNode}
+	}
+	n.disasters++
+	return n.bringAbout(ctx, disasters[(n.disasters-1)%len(disasters)])
+}
+
+// bringAbout strikes a healthy cluster, and waits until it is whole again.
+func (n *nemesis) bringAbout(ctx context.Context, action workload.Action) bool {
+	status := n.status.Load()
+	voters := status.WithLedgerRole("leader", "voter")
+	n.disasterDraws.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	if leaders := status.WithLedgerRole("leader"); len(leaders) == 1 && n.disasterDraws.IntN(2) == 0 {
+		voters = append(leaders, without(voters, leaders[0])...)
+	}
+	voters = append(voters, n.nodes...) // an external ledger has none
+	switch action {
+	case restore:
+		return n.restore(ctx)
+	case revokeNode:
+		return n.revokeNode(ctx, voters[0])
+	case override:
+		return n.loseNode(ctx, override, voters[0], func() bool { return n.override(ctx, voters[0], voters[1]) })
+	}
+	return n.goOnWithout(ctx, action, voters[0], voters[1])
+}
+
+func (n *nemesis) goOnWithout(ctx context.Context, action workload.Action, missing, forgetful string) bool {
+	n.awaitReceipt(n.deadline)
+	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: []string{missing}}
+	n.logf("%s %s", action, missing)
+	power, powerErr := n.rig.Apply(fault.PowerLoss, n.nodes...)
+	comeBack, killErr := n.rig.Apply(workload.Kill, missing)
+	n.must(errors.Join(powerErr, killErr))
+	all, recovered := n.nodes, true
+	if action == fourWithAnOldDisk {
+		restart, err := n.rig.Apply(workload.Rollback, forgetful)
+		n.must(errors.Join(err, restart(), power()))
+		clock.Sleep(ctx, longHang)
+	} else {
+		n.must(power())
+		n.nodes = without(all, missing)
+		recovered = n.settle(ctx)
+		n.nodes = all
+	}
+	n.must(comeBack())
+	n.Add(e)
+	hasFiveVoters := func(s *api.Status) bool { return isWhole(s, all) && len(s.WithLedgerRole("leader", "voter")) == 5 }
+	return recovered && n.settle(ctx) && n.expect(ctx, "five voters again", hasFiveVoters)
+}
+
+// revokeNode leaves the node running until the others have done a round without it, and then drains it.
+func (n *nemesis) revokeNode(ctx context.Context, name string) bool {
+	n.leaving = append(n.leaving, name)
+	ordering, cancel := context.WithTimeout(ctx, 3*n.Patience)
+	defer cancel()
+	expel := func() bool {
+		order := history.Event{Op: history.Expel, Nodes: []string{name}}
+		outcome := n.Persist(ordering, order, func(ctx context.Context, _ *history.Event) error {
+			_, err := n.Operator.Revoke(ctx, round.Revocation{Role: string(identity.Node), Name: name})
+			return err
+		})
+		return outcome == history.OK || n.stalled(order.Start, "the revocation of "+name)
+	}
+	if !n.loseNode(ctx, revokeNode, name, expel) {
+		return false
+	}
+	_, err := n.rig.Apply(workload.Wipe, name)
+	n.must(err)
+	began := n.Now()
+	_, err = n.Operator.Drain(ordering, round.NodeName(name), func(why string) { n.logf("drain %s: %s", name, why) })
+	return err == nil || n.stalled(began, fmt.Sprintf("the drain of %s, which was revoked (%v)", name, err))
+}
+
+// stalled records that something was waited for in vain, and returns false.
+func (n *nemesis) stalled(since time.Duration, what string) bool {
+	n.Add(history.Event{Op: history.Stall, Start: since, Note: what})
+	return false
+}
+
+// override must lose nothing, because every write was on two of the three voters.
+func (n *nemesis) override(ctx context.Context, lost, survivor string) bool {
+	power, powerErr := n.rig.Apply(fault.PowerLoss, append(slices.Clone(n.nodes), lost)...)
+	_, wipeErr := n.rig.Apply(workload.Wipe, lost)
+	n.must(errors.Join(powerErr, wipeErr, power()))
+	clock.Sleep(ctx, shortFault) // an operator first sees the others run and wait
+	restart, err := n.rig.WhileDown(n.onNode("override"), survivor)
+	n.must(errors.Join(err, restart()))
+	return n.settle(ctx)
+}
+
+func (l *load) backupDir() string { return filepath.Join(l.scratch, "backup") }
+
+// backUp brings the backup up to date, and audits it. The caller holds l.backingUp.
+func (l *load) backUp(ctx context.Context, e *history.Event) error {
+	var audit struct {
+		Last         round.Number
+		LastManifest round.Hash `json:"last_manifest"`
+	}
+	err := l.command(ctx, new(any), "backup", "--out", l.backupDir())
+	if err == nil {
+		err = l.command(ctx, &audit, "audit", "--export", l.backupDir())
+	}
+	e.Round, e.Hash = audit.Last, audit.LastManifest
+	return err
+}
+
+// restore holds a round open, so that the backup has all that has published. That round and the
+// next are lost, which the record has as an order to abandon them.
+func (n *nemesis) restore(ctx context.Context) bool {
+	released := make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	if !n.holdUpRound(ctx, released) {
+		return false
+	}
+	n.backingUp.Lock()
+	defer n.backingUp.Unlock()
+	limited, cancel := context.WithTimeout(ctx, n.Patience)
+	defer cancel()
+	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(restore), Nodes: n.nodes}
+	if n.Call(limited, 0, history.Event{Op: history.Backup}, n.backUp) != history.OK {
+		return n.stalled(e.Start, "a backup")
+	}
+	lost := round.Number(n.current.Load())
+	n.logf("%s", restore)
+	n.restored.Store(true)
+	start, wipeErr := n.rig.Apply(workload.Wipe, n.nodes...)
+	restart, err := n.rig.WhileDown(n.onNode("restore", "--first-round", fmt.Sprint(lost+2), n.backupDir()), n.nodes...)
+	// A disk of the old cluster must never come back.
+	n.must(errors.Join(wipeErr, err, n.rig.Snapshot(n.nodes...), restart(), start()))
+	release()
+	n.strike(ctx, passing[n.disasterDraws.IntN(len(passing))], n.nodes[:1], shortFault)
+	err = n.command(limited, new(any), "round", "resume")
+	for _, number := range []round.Number{lost, lost + 1} {
+		n.Add(history.Event{Op: history.Abandon, Start: e.Start, Outcome: history.OK, Round: number, Note: string(restore)})
+	}
+	n.Add(e)
+	return (err == nil || n.stalled(e.Start, fmt.Sprintf("the order to resume (%v)", err))) && n.settle(ctx) && n.expectWhole(ctx)
+}
