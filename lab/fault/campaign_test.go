@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -38,11 +39,14 @@ func TestCampaignBeyondTheLimits(t *testing.T) {
 	}, rounds-1)
 }
 
-// neverCame reports whether a violation says only that a fault's moment did not come. In a
-// workload that somebody wrote, that is a mistake. In one that was drawn, it is chance.
-func neverCame(violation string) bool {
-	return strings.HasSuffix(violation, "did not fire: its moment never came")
-}
+// These match a fault whose moment did not come. Whether so many bytes ever pass is chance, in a workload that
+// was drawn. But a round that publishes has had its receipts and its close, and only the last may stay unpublished.
+var (
+	missedByChance = regexp.MustCompile(`^round \d+: the fault "[^"]* at (bytes:\d+%|download:\d+%|time:0\.2)"` + neverCame)
+	afterLastRound = regexp.MustCompile(fmt.Sprintf(`^round %d: the fault "[^"]* at publish"`, rounds) + neverCame)
+)
+
+const neverCame = ` did not fire: its moment never came$`
 
 func runCampaign(t *testing.T, workloadOf func(seed int) string, mustPublish int) {
 	if *campaignRuns == 0 {
@@ -70,9 +74,12 @@ func runCampaign(t *testing.T, workloadOf func(seed int) string, mustPublish int
 			}
 			t.Logf("%d rounds of %d published; %d faults of %d fired; the checks applied so often: %v",
 				published, len(report.Rounds), fired, len(report.Faults), report.Applied)
+			isChance := func(v string) bool {
+				return missedByChance.MatchString(v) || published < rounds && afterLastRound.MatchString(v)
+			}
 			// A run in which most of the faults missed has not shown what it was drawn to show.
 			onlyChance := len(report.Violations) > 0 && 2*fired >= len(report.Faults) &&
-				len(slices.DeleteFunc(slices.Clone(report.Violations), neverCame)) == 0
+				len(slices.DeleteFunc(slices.Clone(report.Violations), isChance)) == 0
 			if !(report.OK || onlyChance) || published < mustPublish {
 				t.Errorf("%s\n%s\n%s", report.Error.Message, strings.Join(report.Violations, "\n"), text)
 			}
