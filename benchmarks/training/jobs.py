@@ -16,6 +16,7 @@ from torch.nn.functional import cross_entropy
 
 sys.path.append(str(Path(__file__).parents[2] / "examples/fraud"))
 
+import together
 import training
 import transactions
 
@@ -41,7 +42,8 @@ def fraud(width: int) -> list[Bank]:
         learner.train(20)
         rounds.append(None)
 
-    learners = [training.Learner(book, width, 0, i) for i, book in enumerate(transactions.credit(10, 0))]
+    books = together.scaled_books(transactions.by_age_and_definition(10, 0))
+    learners = [training.Learner(book, width, 0, i, extra_frauds=0) for i, book in enumerate(books)]
     return [
         Bank(one.model.get_submodule("base"), one.weight, partial(train, one, []), one.evaluate)
         for one in learners

@@ -28,6 +28,11 @@ def test_real_training_downloads_only_low_bits_after_the_first_round() -> None:
     assert (job, whole_rounds, too_narrow) == ("text", "1", "0 of 1")
 
 
+def test_the_fraud_example_can_be_measured() -> None:
+    (row,) = rows_of("training/low_bits.py", "--jobs=fraud", "--rounds=2")
+    assert row[7].endswith("of 1")
+
+
 def test_a_large_model_is_measured_in_both_directions() -> None:
     rows = rows_of("large_model.py", "--parameters=1000000")
     assert [row[0] for row in rows] == ["submit 1", "fetch 1", "submit 2", "fetch 2"]
