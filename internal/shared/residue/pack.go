@@ -71,7 +71,13 @@ func pack(dst []byte, values []uint64, width int) {
 
 // unpack is the inverse of pack.
 func unpack(values []uint64, src []byte, width int) {
-	for i := range values {
+	i, mask := 0, uint64(1)<<(width&63)-1
+	// One load holds two narrow values, wherever in a byte they start.
+	for bit := 0; 2*width <= 56 && i+1 < len(values) && bit>>3+8 <= len(src); i, bit = i+2, bit+2*width {
+		word := binary.LittleEndian.Uint64(src[bit>>3:bit>>3+8]) >> (bit & 7)
+		values[i], values[i+1] = word&mask, word>>(width&63)&mask
+	}
+	for ; i < len(values); i++ {
 		values[i] = field(src, i*width, width)
 	}
 }
