@@ -21,6 +21,7 @@ from processes import Processes
 
 SYSTEMS = {
     "sealedsum": sealedsum_side.launch,
+    "least-weights": sealedsum_side.launch,
     "lean": flower_side.launch_lean,
     "superlink": flower_side.launch_superlink,
     "secagg": flower_side.launch_superlink,
@@ -127,7 +128,8 @@ def parse_arguments() -> argparse.Namespace:
         nargs="+",
         choices=SYSTEMS,
         default=["sealedsum", "lean", "secagg"],
-        help="lean and superlink are Flower with no encryption, and secagg is superlink with SecAgg+",
+        help="least-weights is SealedSum told the smallest weight; "
+        "lean and superlink are Flower with no encryption, and secagg is superlink with SecAgg+",
     )
     args = parser.parse_args()
     if args.parameters % len(TENSORS) or min(args.banks, args.parameters, args.rounds, args.runs) < 1:

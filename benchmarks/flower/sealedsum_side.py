@@ -10,7 +10,10 @@ from processes import Processes
 def launch(processes: Processes) -> None:
     job = processes.job
     base = dict(zip(TENSORS, job.initial(), strict=True))
-    cluster = processes.enter_context(sealedsum.local_cluster(base, banks=job.banks, max_weight=MAX_WEIGHT))
+    # Without least weights, an upload needs enough bits for a round in which every bank weighs 1.
+    least = weight(job.banks - 1) if job.system == "least-weights" else 1
+    cluster = sealedsum.local_cluster(base, banks=job.banks, min_weight=least, max_weight=MAX_WEIGHT)
+    processes.enter_context(cluster)
     for index, kit in enumerate(cluster.kits):
         processes.call(f"bank{index}", run_bank, index, str(kit))
 
