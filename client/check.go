@@ -102,8 +102,8 @@ func (c *checker) checkCertificate() {
 func (c *checker) checkSecrets() {
 	switch exposed := c.kit.ExposedSecrets(); {
 	case len(exposed) > 0:
-		c.warn("protection", "other users can read %s; run 'chmod go-rwx' on each, and if anybody may have copied one, "+
-			"tell the operator", strings.Join(exposed, ", "))
+		c.warn("protection", "other users can read %s; run 'chmod go-rwx' on each, "+
+			"and if anybody may have copied one, tell the operator", strings.Join(exposed, ", "))
 	case identity.IsLocked(c.kit.Dir):
 		c.pass("protection", "they are encrypted")
 	default:

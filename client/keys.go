@@ -71,14 +71,17 @@ func (b *Bank) readKey(file kit.KeyFile) (key installedKey, err error) {
 	known := b.keyring.keys
 	if i := slices.IndexFunc(known, func(k installedKey) bool { return bytes.Equal(k.Marshal(), file.PEM) }); i >= 0 {
 		key = known[i]
-	} else if key.Key, err = ckks.ParseKey(file.PEM); err != nil {
-		return key, fmt.Errorf("a key in %s: %w", b.kit.Dir, err)
 	} else {
 		key.fromRound = file.FromRound
+		key.Key, err = ckks.ParseKey(file.PEM)
+	}
+	if err != nil {
+		return key, fmt.Errorf("a key in %s: %w", b.kit.Dir, err)
 	}
 	if file.FromRound != kit.Offered {
 		// The round in a file's name is the first model's, and means nothing in another.
-		if key.fromRound = file.FromRound; b.cluster.Model() != "" {
+		key.fromRound = file.FromRound
+		if b.cluster.Model() != "" {
 			key.fromRound = 0
 		}
 		return key, nil

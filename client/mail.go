@@ -67,7 +67,9 @@ func (b *Bank) renewIfDue(ctx context.Context) {
 // PrepareFor picks up any new key, and finds out which key a round has. Submit does that by itself.
 // Call it before [Bank.NormLimit] if that must be right in the first round after a new key.
 func (b *Bank) PrepareFor(ctx context.Context, number uint64) error {
-	_, err := call(ctx, b, func(ctx context.Context) (any, error) { return nil, b.settleKey(ctx, round.Number(number)) })
+	_, err := call(ctx, b, func(ctx context.Context) (any, error) {
+		return nil, b.settleKey(ctx, round.Number(number))
+	})
 	return err
 }
 
@@ -90,8 +92,9 @@ func (b *Bank) settleKey(ctx context.Context, n round.Number) error {
 	keys := b.keys()
 	switch i := keys.index(id); {
 	case i < 0:
-		return b.refuseWithoutKey(ctx, n, refusal.New(refusal.WrongKey, "round %d uses key %s, which this bank lacks (%v); "+
-			"tell the operator", n, id, cmp.Or[any](badLetter, "the cluster has no letter with it for this bank")))
+		return b.refuseWithoutKey(ctx, n,
+			refusal.New(refusal.WrongKey, "round %d uses key %s, which this bank lacks (%v); "+
+				"tell the operator", n, id, cmp.Or[any](badLetter, "the cluster has no letter with it for this bank")))
 	case i <= keys.index(keys.forUpload(n).ID()):
 		return nil
 	case keys[i].objection != nil:

@@ -46,13 +46,15 @@ func (f *kitFlags) addKit(cmd *cobra.Command, patience time.Duration) {
 	require(cmd, "kit")
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
 		// The command itself reports a kit that cannot be read.
-		if cert := f.certificate(); cert != nil && time.Now().Before(cert.NotAfter) && identity.ExpiryWarning(cert) != "" {
+		if cert := f.certificate(); cert != nil && time.Now().Before(cert.NotAfter) &&
+			identity.ExpiryWarning(cert) != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", identity.ExpiryWarning(cert))
 		}
 	}
 }
 
-// certificate returns the kit's certificate, or nil. It does not unlock the kit, so a wrong passphrase is tried only once.
+// certificate returns the kit's certificate, or nil. It does not unlock the kit, so a wrong
+// passphrase is tried only once.
 func (f *kitFlags) certificate() (newest *x509.Certificate) {
 	for _, dir := range []string{f.dir, filepath.Join(f.stateFolder(), kit.SpareDir)} {
 		text, _ := os.ReadFile(filepath.Join(dir, identity.CertFile))

@@ -13,7 +13,8 @@ import (
 
 func newCertRotateCommand() *cobra.Command {
 	return authorityCommand("rotate", "Start to replace the certificate authorities: make new ones, and trust both",
-		(*identity.Authority).Rotate, "Once every kit has them and every node has restarted, run 'sealedsum cert renew' and publish its file. When everybody has renewed, run 'sealedsum cert retire'.")
+		(*identity.Authority).Rotate, "Once every kit has them and every node has restarted, run "+
+			"'sealedsum cert renew' and publish its file. When everybody has renewed, run 'sealedsum cert retire'.")
 }
 
 func newCertRetireCommand() *cobra.Command {

@@ -59,10 +59,12 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		bank := round.Bank(args[0])
 		isNew := !slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Bank == bank })
 		if isNew && !mayEnrol {
-			return fmt.Errorf("%q is not on the roster: check its spelling with 'sealedsum bank list', or enrol it", bank)
+			return fmt.Errorf("%q is not on the roster: check its spelling with 'sealedsum bank list', or enrol it",
+				bank)
 		}
 		// The key has little room for a bank that is lighter than those that it was planned for.
-		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Least > 1 }) {
+		hasLeast := func(m round.Member) bool { return m.Least > 1 }
+		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, hasLeast) {
 			*least = dealer.DefaultLeastWeight(*limit)
 		}
 		outcome, err := c.SetWeights(ctx, bank, *least, *limit)
@@ -70,8 +72,9 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 			return err
 		}
 		if isNew {
-			cmd.PrintErrf("Note: %s is a new name, and the cluster cannot tell whether it has a kit. Until it submits, every round "+
-				"waits for its deadline. If it is misspelt, run 'sealedsum bank suspend %[1]s'.\n", bank)
+			cmd.PrintErrf("Note: %s is a new name, and the cluster cannot tell whether it has a kit. "+
+				"Until it submits, every round waits for its deadline. "+
+				"If it is misspelt, run 'sealedsum bank suspend %[1]s'.\n", bank)
 		}
 		return printOutcome(cmd, outcome, fmt.Sprintf("%s takes part with a cap of %d", bank, *limit))
 	})
@@ -97,7 +100,8 @@ type bankListing struct {
 	State string     `json:"state"`
 	Cap   uint64     `json:"cap"`
 	Least uint64     `json:"min_weight"`
-	// Expires is the end of the bank's certificate, if that is known. RenewedTo is that of one that it has yet to pick up.
+	// Expires is the end of the bank's certificate, if that is known. RenewedTo is that of one that
+	// it has yet to pick up.
 	Expires   time.Time `json:"expires,omitzero"`
 	RenewedTo time.Time `json:"renewed_to,omitzero"`
 }

@@ -17,7 +17,8 @@ import (
 
 func newCertCommand() *cobra.Command {
 	return newGroup("cert", "Renew everybody's certificates, or replace the certificate authorities",
-		newCertRenewCommand(), newCertShowCommand(), newCertRotateCommand(), newCertTrustCommand(), newCertRetireCommand())
+		newCertRenewCommand(), newCertShowCommand(), newCertRotateCommand(), newCertTrustCommand(),
+		newCertRetireCommand())
 }
 
 // mailFlags are those of the commands with which the authority writes to everybody.
@@ -29,7 +30,8 @@ type mailFlags struct {
 func (f *mailFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.dir, "authority", "", "the authority `folder` that 'deal' wrote")
 	cmd.Flags().StringVar(&f.out, "out", "", "`file` for the letters, which is not secret")
-	cmd.Flags().StringSliceVar(&f.without, "without", nil, "`names` of members who have been revoked; they are left out from now on")
+	cmd.Flags().StringSliceVar(&f.without, "without", nil,
+		"`names` of members who have been revoked; they are left out from now on")
 	require(cmd, "authority", "out")
 }
 
@@ -70,7 +72,8 @@ func newCertRenewCommand() *cobra.Command {
 		}
 		result := map[string]any{"file": flags.out, "letters": len(cover.To), "expires": expires}
 		return printResult(cmd, result, func(w io.Writer) {
-			fmt.Fprintf(w, "Renewed %d certificates until %s.\nSend %s to an operator, for 'sealedsum publish'. It is not secret.\n",
+			fmt.Fprintf(w, "Renewed %d certificates until %s.\nSend %s to an operator, for 'sealedsum "+
+				"publish'. It is not secret.\n",
 				len(cover.To), expires.Format(time.RFC3339), flags.out)
 		})
 	}

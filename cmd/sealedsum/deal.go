@@ -86,8 +86,8 @@ func (f dealFlags) run(cmd *cobra.Command, clusterFile string) error {
 	}
 	r := dealResult{
 		Dir: f.out, Answers: []string{}, Dirs: []string{}, Unconfirmed: map[string]string{},
-		Fingerprint: d.Fingerprint(), KeyID: fmt.Sprintf("%x", d.Key().ID()), Banks: len(spec.Banks), Nodes: len(spec.Nodes),
-		Caps: spec.Roster().Heaviest(), MaxWeight: d.Key().Params().MaxWeight(),
+		Fingerprint: d.Fingerprint(), KeyID: fmt.Sprintf("%x", d.Key().ID()), Banks: len(spec.Banks),
+		Nodes: len(spec.Nodes), Caps: spec.Roster().Heaviest(), MaxWeight: d.Key().Params().MaxWeight(),
 	}
 	for _, a := range applicants {
 		if a.Fingerprint == "" {
@@ -97,7 +97,8 @@ func (f dealFlags) run(cmd *cobra.Command, clusterFile string) error {
 		r.Answers = append(r.Answers, dealer.AnswerFile(f.out, a.Name))
 		if !a.Confirmed {
 			r.Unconfirmed[a.Name] = a.Fingerprint
-			cmd.PrintErrf("Warning: send %s its answer only once it has confirmed by telephone that its fingerprint is %s.\n",
+			cmd.PrintErrf("Warning: send %s its answer only once it has confirmed by telephone that its "+
+				"fingerprint is %s.\n",
 				a.Name, a.Fingerprint)
 		}
 	}
@@ -173,11 +174,13 @@ func (f dealFlags) write(w io.Writer, r dealResult, applicants []dealer.Applican
 	}
 	fmt.Fprintln(w, "Next:")
 	if len(r.Answers) > 0 {
-		fmt.Fprintf(w, "  send each member its file in %s, which is not secret, for 'sealedsum join accept'\n", dealer.AnswersDir(f.out))
+		fmt.Fprintf(w, "  send each member its file in %s, which is not secret, for 'sealedsum join accept'\n",
+			dealer.AnswersDir(f.out))
 		fmt.Fprintf(w, "  read the authority's fingerprint to each by telephone: %s\n", r.Fingerprint)
 	}
 	if len(r.Dirs) > 0 {
-		fmt.Fprintf(w, "  hand each of these kits to its holder, by a channel that is fit for secrets: %s\n", someOf(r.Dirs))
+		fmt.Fprintf(w, "  hand each of these kits to its holder, by a channel that is fit for secrets: %s\n",
+			someOf(r.Dirs))
 	}
 	switch {
 	case founding:

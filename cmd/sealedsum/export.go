@@ -13,8 +13,9 @@ import (
 func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "export --kit KIT [--from R] [--to R] --out DIR", Args: cobra.NoArgs,
-		Short:   "Copy a range of published rounds into a folder, for 'audit --export'",
-		Long:    "Copy a range of published rounds into a folder, for 'sealedsum audit --export'.\nIt holds exact sums and each upload's fingerprint, which no bank may see.",
+		Short: "Copy a range of published rounds into a folder, for 'audit --export'",
+		Long: "Copy a range of published rounds into a folder, for 'sealedsum audit --export'.\nIt " +
+			"holds exact sums and each upload's fingerprint, which no bank may see.",
 		Example: "  sealedsum export --kit olga --from 100 --to 200 --out rounds",
 	}
 	out := cmd.Flags().String("out", "", "the folder")

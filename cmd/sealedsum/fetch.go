@@ -20,9 +20,10 @@ func newFetchCommand() *cobra.Command {
 	var wait time.Duration
 	var out string
 	cmd := &cobra.Command{
-		Use:     "fetch --kit KIT [--round R] [--wait 60s] --out BASE.safetensors",
-		Short:   "Download a round's aggregate, verify it and decrypt it",
-		Long:    "Download a round's aggregate, verify it and decrypt it. Nothing is written unless every check passes.",
+		Use:   "fetch --kit KIT [--round R] [--wait 60s] --out BASE.safetensors",
+		Short: "Download a round's aggregate, verify it and decrypt it",
+		Long: "Download a round's aggregate, verify it and decrypt it. Nothing is written unless " +
+			"every check passes.",
 		Example: "  sealedsum fetch --kit alder --round 7 --wait 10m --out base.safetensors",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

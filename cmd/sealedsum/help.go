@@ -68,7 +68,9 @@ func addHelp(root *cobra.Command) {
 		for _, a := range audiences[1:] {
 			fmt.Fprintf(w, "  sealedsum help %s\tfor %s\n", a.topic, a.who)
 		}
-		fmt.Fprint(w, "\n'sealedsum COMMAND --help' has a command's flags and an example. With --json, it prints one JSON object.\n")
-		fmt.Fprint(w, "'sealedsum --version' prints the version, and 'sealedsum completion --help' sets up your shell.\n")
+		fmt.Fprint(w, "\n'sealedsum COMMAND --help' has a command's flags and an example. With --json, "+
+			"it prints one JSON object.\n")
+		fmt.Fprint(w, "'sealedsum --version' prints the version, and 'sealedsum completion --help' sets "+
+			"up your shell.\n")
 	})
 }

@@ -37,7 +37,8 @@ func newJoinRequestCommand() *cobra.Command {
 		current, _ := identity.ReadHolder(*dir)
 		name := cmp.Or(append(args, current.Name)...)
 		if name == "" || current.Name != "" && name != current.Name {
-			return usageError(cmd, errors.New("give the name under which you join, and a folder that is nobody else's kit"))
+			return usageError(cmd, errors.New("give the name under which you join, and a folder that is "+
+				"nobody else's kit"))
 		}
 		text, err := inbox.NewRequest(*dir, name)
 		if err != nil {

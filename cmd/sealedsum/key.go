@@ -59,7 +59,8 @@ func newKeyNewCommand() *cobra.Command {
 		Example: "  sealedsum key new --like kits/authority --secret secret.hex --out new.pem\n" +
 			"  sealedsum key new --plan plan.json --out new.pem",
 	}
-	like := cmd.Flags().String("like", "", "take the plan of this key `file`, or of the newest key in this kit or authority folder")
+	like := cmd.Flags().String("like", "",
+		"take the plan of this key `file`, or of the newest key in this kit or authority folder")
 	planFile := cmd.Flags().String("plan", "", "take the plan in this `file`, as 'sealedsum plan --json' prints it")
 	secretFile := cmd.Flags().String("secret", "", "`file` with the ceremony's secret, as 64 hexadecimal digits (default: draw one)")
 	cards := cmd.Flags().StringArray("holder", nil, "a key holder's card `file`; give one for each holder (default: the holders of --like)")
@@ -143,8 +144,8 @@ func newKeyAcceptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "accept --kit KIT ID", Args: cobra.ExactArgs(1),
 		Short: "As a bank, consent to a new key that has other limits or other key holders",
-		Long: "As a bank, consent to a new key that has another profile, bound, norm limit or set of key holders, or\n" +
-			"a coarser tolerance. Any other new key from the authority is taken without asking.",
+		Long: "As a bank, consent to a new key that has another profile, bound, norm limit or set of key\n" +
+			"holders, or a coarser tolerance. Any other new key from the authority is taken without asking.",
 		Example: "  sealedsum key accept --kit alder b1a655d3a59e65f6510bcab7c78f9e8c",
 	}
 	dir := cmd.Flags().String("kit", "", "your kit")
@@ -152,7 +153,8 @@ func newKeyAcceptCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var id round.KeyID
 		if id.UnmarshalText([]byte(args[0])) != nil {
-			return fmt.Errorf("%q is not a key's id, which has 32 hexadecimal digits: see 'sealedsum key show'", args[0])
+			return fmt.Errorf("%q is not a key's id, which has 32 hexadecimal digits: see 'sealedsum key show'",
+				args[0])
 		}
 		federation, err := kit.ReadFederation(*dir)
 		if err != nil {
@@ -179,7 +181,8 @@ func newKeyRotateCommand() *cobra.Command {
 	}
 	var flags mailFlags
 	flags.add(cmd)
-	keyFile := cmd.Flags().String("key", "", "a key `file` from 'sealedsum key new' (default: draw a key like the present one)")
+	keyFile := cmd.Flags().String("key", "",
+		"a key `file` from 'sealedsum key new' (default: draw a key like the present one)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := nextKey(cmd, flags.dir, *keyFile)
 		if err != nil {
@@ -194,10 +197,12 @@ func newKeyRotateCommand() *cobra.Command {
 			return err
 		}
 		banks := len(slices.DeleteFunc(cover.To, func(to identity.Identity) bool { return to.Role != identity.Bank }))
-		return printResult(cmd, map[string]any{"file": flags.out, "id": cover.NewKey.ID, "banks": banks}, func(w io.Writer) {
-			fmt.Fprintf(w, "Sealed key %s to %d banks.\nSend %s to an operator, for 'sealedsum publish'. It is not secret.\n",
-				cover.NewKey.ID, banks, flags.out)
-		})
+		return printResult(cmd, map[string]any{"file": flags.out, "id": cover.NewKey.ID, "banks": banks},
+			func(w io.Writer) {
+				fmt.Fprintf(w, "Sealed key %s to %d banks.\nSend %s to an operator, for 'sealedsum "+
+					"publish'. It is not secret.\n",
+					cover.NewKey.ID, banks, flags.out)
+			})
 	}
 	return cmd
 }

@@ -23,8 +23,9 @@ func newKitEncryptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "encrypt --kit KIT [--command COMMAND]", Args: cobra.NoArgs,
 		Short: "Encrypt a kit's secrets, and those that it gets later, under a passphrase",
-		Long: "Encrypt a kit's secrets, and those that it gets later, under a passphrase. Whatever uses the kit takes\n" +
-			"that from " + identity.PassphraseVariable + ", or from the command that you name here, or asks on the terminal.\n\n" +
+		Long: "Encrypt a kit's secrets, and those that it gets later, under a passphrase. Whatever uses\n" +
+			"the kit takes that from " + identity.PassphraseVariable + ", or from the command that you name\n" +
+			"here, or asks on the terminal.\n\n" +
 			"Run this before 'sealedsum join request', and no secret is ever on the disk in the clear. It also\n" +
 			"works on the authority's folder.",
 		Example: "  sealedsum kit encrypt --kit alder\n" +
@@ -39,7 +40,8 @@ func newKitEncryptCommand() *cobra.Command {
 				"keep it on an encrypted disk")
 		}
 		if identity.IsLocked(*dir) && *command != "" {
-			return errors.New("the kit has a passphrase already: to change that or its command, run 'sealedsum kit decrypt' first")
+			return errors.New("the kit has a passphrase already: to change that or its command, run " +
+				"'sealedsum kit decrypt' first")
 		}
 		if !identity.IsLocked(*dir) {
 			if err := newLock(*dir, *command); err != nil {

@@ -38,10 +38,11 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.SetFlagErrorFunc(usageError)
 	root.AddCommand(
-		newJoinCommand(), newKitCommand(), newCheckCommand(), newDescribeCommand(), newSubmitCommand(), newFetchCommand(),
-		newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(), newRoundCommand(),
-		newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(), newNodeCommand(), newRevokeCommand(),
-		newPublishCommand(), newLogCommand(), newAuditCommand(), newExportCommand(), newBackupCommand(), newDevCommand(),
+		newJoinCommand(), newKitCommand(), newCheckCommand(), newDescribeCommand(), newSubmitCommand(),
+		newFetchCommand(), newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
+		newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(),
+		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
+		newExportCommand(), newBackupCommand(), newDevCommand(),
 	)
 	root.AddCommand(newLabCommands()...)
 	addHelp(root)

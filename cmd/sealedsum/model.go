@@ -62,7 +62,8 @@ func limitFlags(cmd *cobra.Command) *plan.Limits {
 	l := new(plan.Limits)
 	cmd.Flags().Float64Var(&l.Bound, "bound", 0, "the largest magnitude of any value")
 	cmd.Flags().Float64Var(&l.Tolerance, "tolerance", 0, "the largest error in any averaged value")
-	cmd.Flags().Float64Var(&l.NormLimit, "norm-limit", 0, "the largest L2 norm of an update, if uploads are screened; 0 is no screen")
+	cmd.Flags().Float64Var(&l.NormLimit, "norm-limit", 0,
+		"the largest L2 norm of an update, if uploads are screened; 0 is no screen")
 	return l
 }
 
@@ -104,7 +105,8 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, pa
 		return shape, err
 	}
 	if changed := dealt.Admit(shape.Plan); changed != nil {
-		cmd.PrintErrf("Warning: this plan is not the one that the banks were dealt: %v. No bank uses it until it has run\n"+
+		cmd.PrintErrf("Warning: this plan is not the one that the banks were dealt: %v. No bank uses it "+
+			"until it has run\n"+
 			"  sealedsum model accept --kit KIT NAME --bound %g --tolerance %g --norm-limit %g\n",
 			changed, limits.Bound, limits.Tolerance, limits.NormLimit)
 	}
@@ -279,7 +281,8 @@ func newModelAcceptCommand() *cobra.Command {
 			return err
 		}
 		return printResult(cmd, map[string]any{"model": args[0], "accepted": accepted}, func(w io.Writer) {
-			fmt.Fprintf(w, "For model %s, this kit now accepts a bound of %g and a tolerance of up to %g.\n", args[0], accepted.Bound, accepted.Tolerance)
+			fmt.Fprintf(w, "For model %s, this kit now accepts a bound of %g and a tolerance of up to %g.\n", args[0],
+				accepted.Bound, accepted.Tolerance)
 			if accepted.NormLimit > 0 {
 				fmt.Fprintf(w, "It accepts a norm limit of %g.\n", accepted.NormLimit)
 			}

@@ -160,7 +160,8 @@ func refuseUnknownCommand(group *cobra.Command, args []string) error {
 	if args[0] == "list" || args[0] == "show" || args[0] == "status" {
 		advice = ". 'sealedsum status' shows the rounds and the nodes"
 	}
-	return fmt.Errorf("'%s' has no command %q, only %s%s", group.CommandPath(), args[0], strings.Join(names, ", "), advice)
+	return fmt.Errorf("'%s' has no command %q, only %s%s", group.CommandPath(), args[0], strings.Join(names, ", "),
+		advice)
 }
 
 // require marks flags that a command cannot run without.

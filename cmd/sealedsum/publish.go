@@ -46,7 +46,8 @@ func newPublishCommand() *cobra.Command {
 			}
 		}
 		if len(result.Missing) > 0 {
-			cmd.PrintErrf("Warning: the authority has no letter for %s, on the roster.\n", strings.Join(result.Missing, ", "))
+			cmd.PrintErrf("Warning: the authority has no letter for %s, on the roster.\n",
+				strings.Join(result.Missing, ", "))
 		}
 		return printResult(cmd, result, result.write)
 	})
@@ -63,7 +64,8 @@ type publication struct {
 }
 
 func (p *publication) write(w io.Writer) {
-	fmt.Fprintf(w, "Published %d letters. 'sealedsum bank list' shows whose certificates are still waiting.\n", p.Letters)
+	fmt.Fprintf(w, "Published %d letters. 'sealedsum bank list' shows whose certificates are still waiting.\n",
+		p.Letters)
 	if len(p.LeftOut) > 0 {
 		fmt.Fprintf(w, "Left out, because they are revoked: %s.\n", strings.Join(p.LeftOut, ", "))
 	}
@@ -90,7 +92,8 @@ func publish(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, cover 
 	known := map[string]bool{}
 	for i, to := range cover.To {
 		known[to.Name] = true
-		if !revoked.Has(round.Revocation{Role: string(to.Role), Name: to.Name}) && !revoked.Has(round.Revocation{Serial: to.Serial}) {
+		if !revoked.Has(round.Revocation{Role: string(to.Role), Name: to.Name}) &&
+			!revoked.Has(round.Revocation{Serial: to.Serial}) {
 			kept.Letters = append(kept.Letters, bundle.Letters[i])
 			continue
 		}
@@ -106,8 +109,9 @@ func publish(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, cover 
 	}
 	// Leaving their letters out would not do, since the file is no secret and they may have seen it.
 	if cover.NewKey != nil && revokedBanks != nil {
-		return nil, refusal.New(refusal.BadRequest, "this key was sealed to a bank that has been revoked; have the authority "+
-			"make another, with 'sealedsum key rotate --without %s'", strings.Join(revokedBanks, ","))
+		return nil, refusal.New(refusal.BadRequest,
+			"this key was sealed to a bank that has been revoked; have the authority "+
+				"make another, with 'sealedsum key rotate --without %s'", strings.Join(revokedBanks, ","))
 	}
 	if cover.NewKey != nil && ledger.Shape == nil {
 		if err := cover.NewKey.Residue.CheckRoster(rosterOf(ledger), ledger.Settings.Quorum); err != nil {

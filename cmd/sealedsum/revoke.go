@@ -20,7 +20,8 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Refuse a certificate, or all those of one holder, at once and for good",
 		Long: "Refuse a certificate, or all those of one holder, at once and for good.\n\n" +
 			"Use --serial for a private key that has leaked: it bars every certificate of that key, and the\n" +
-			"holder goes on with 'sealedsum join request'. The serial number of a retired authority revokes all that it certified.\n" +
+			"holder goes on with 'sealedsum join request'. The serial number of a retired authority\n" +
+			"revokes all that it certified.\n" +
 			"A name that is revoked can never be used again.",
 		Example: "  sealedsum revoke --kit olga --bank birch\n" +
 			"  sealedsum revoke --kit olga --serial 5f3a9c",
@@ -66,7 +67,8 @@ func printRevocation(cmd *cobra.Command, r round.Revocation, o *api.Outcome, unc
 			fmt.Fprintf(w, "Not confirmed by %v: a node that is cut off still serves what it holds, until it hears of this.\n", unconfirmed)
 		}
 		if r.Role == string(identity.Bank) {
-			fmt.Fprintf(w, "It still knows the secret key: have the authority run 'sealedsum key rotate --without %s'.\n", r.Name)
+			fmt.Fprintf(w, "It still knows the secret key: have the authority run 'sealedsum key rotate "+
+				"--without %s'.\n", r.Name)
 		}
 	})
 }

@@ -155,7 +155,8 @@ fingerprint = %q
 `, year, c.request("operator", "olga"))
 	for i := range 3 {
 		name := devcluster.NodeName(i)
-		file += fmt.Sprintf("[[node]]\nname = %q\nhost = '127.0.0.1'\nbind = '127.0.0.1'\nport = %d\nfingerprint = %q\n",
+		file += fmt.Sprintf("[[node]]\nname = %q\nhost = '127.0.0.1'\nbind = '127.0.0.1'\nport = "+
+			"%d\nfingerprint = %q\n",
 			name, must.Get(devcluster.ReservePorts(c.dir)), c.request(name, "nodes/"+name))
 	}
 	c.write("cluster.toml", file)
@@ -183,7 +184,8 @@ fingerprint = %q
 
 func (c *consortium) renew(until time.Time) {
 	lifetime := time.Until(until).String()
-	c.run("authority", "cert", "renew", "--authority", "dealt/authority", "--lifetime", lifetime, "--out", "renewal.mail")
+	c.run("authority", "cert", "renew", "--authority", "dealt/authority", "--lifetime", lifetime, "--out",
+		"renewal.mail")
 	c.run("operator", "publish", "--kit", "olga", "renewal.mail")
 }
 
@@ -212,8 +214,10 @@ func TestTwoYearsOfAFederation(t *testing.T) {
 
 	// The first year: a bank joins late, and everybody's certificate is renewed.
 	c.apply("latecomer")
-	c.accept("latecomer", "banks/latecomer", c.run("authority", "deal", "cluster.toml", "--out", "dealt", "--add", "latecomer"))
-	joined := uint64(c.run("operator", "bank", "enrol", "--kit", "olga", "--cap", "100", "latecomer")["next_round"].(float64))
+	c.accept("latecomer", "banks/latecomer",
+		c.run("authority", "deal", "cluster.toml", "--out", "dealt", "--add", "latecomer"))
+	joined := uint64(c.run("operator", "bank", "enrol", "--kit", "olga", "--cap", "100",
+		"latecomer")["next_round"].(float64))
 	c.start(training, "latecomer")
 	c.renew(founded.Add(2 * year))
 	c.pass(founded.Add(year + 5*time.Second))
@@ -254,7 +258,8 @@ func TestTwoYearsOfAFederation(t *testing.T) {
 	total := 0
 	for who, count := range c.typed {
 		want := map[string]int{"authority": 5, "operator": 7, "node-1": 4, "node-2": 4, "node-3": 4}[who]
-		if total += count; count != max(want, 2) {
+		total += count
+		if count != max(want, 2) {
 			t.Errorf("%s typed %d commands, want %d", who, count, max(want, 2))
 		}
 	}

@@ -65,7 +65,8 @@ func (v *victim) forgedLetter(attacker *identity.Credentials) (*mail.Bundle, *ck
 	var member struct {
 		SealKey []byte `json:"seal_key"`
 	}
-	must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(v.AuthorityDir(), "register", "bank-0001.json"))), &member))
+	must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(v.AuthorityDir(), "register", "bank-0001.json"))),
+		&member))
 	must.Do(letter.Seal(member.SealKey, secret))
 	text := must.Get(json.Marshal(letter))
 	signed := mail.Signed{Text: string(text), Signature: must.Get(attacker.Sign("letter", text)).Value}
@@ -115,7 +116,8 @@ func TestOneOperatorOrNodeCannotGiveABankAKey(t *testing.T) {
 
 	// A node writes its letter straight into the ledger, and hands it out itself. An operator even orders its key.
 	byNode, _ := v.forgedLetter(v.credentials(0))
-	record := ledger.Op{Key: "sealedsum/v1/mail/letter/bank/bank-0001/", Value: must.Get(json.Marshal(byNode.Letters[0]))}
+	record := ledger.Op{Key: "sealedsum/v1/mail/letter/bank/bank-0001/",
+		Value: must.Get(json.Marshal(byNode.Letters[0]))}
 	must.Get(v.forger().kv.Txn(v.ctx, nil, []ledger.Op{record}))
 	must.Get(v.operator.Order(v.ctx, round.Instruction{Mail: 1 << 50}))
 	must.Get(v.operator.Amend(v.ctx, round.Amendment{Key: new(sharing.ForNodes(key))}))
@@ -200,7 +202,8 @@ func TestAnExpelledBankGetsNoNewKey(t *testing.T) {
 
 	// A renewal never moves the rounds to that key, and the bank cannot ask for its letter.
 	must.Get(v.dealer().Renew(file, time.Now().Add(time.Hour)))
-	if output := v.run("publish "+file, v.OperatorKit()); !strings.Contains(output, `"left_out":["bank-0004"]`) || strings.Contains(output, `"key"`) {
+	if output := v.run("publish "+file, v.OperatorKit()); !strings.Contains(output, `"left_out":["bank-0004"]`) ||
+		strings.Contains(output, `"key"`) {
 		t.Error(output)
 	}
 	_, err := remoteOf(v.BankKit(3)).Conn("node-1").Mail(v.ctx, 0, 1)

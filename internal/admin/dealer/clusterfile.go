@@ -127,7 +127,8 @@ func ReadClusterFile(path string) (Spec, error) {
 		spec.Operators = append(spec.Operators, Operator{operator.Name, request})
 	}
 	for _, node := range file.Nodes {
-		spec.Nodes = append(spec.Nodes, Node{file.node(node), file.request(identity.Node, node.Name, node.requestSettings)})
+		spec.Nodes = append(spec.Nodes, Node{file.node(node),
+			file.request(identity.Node, node.Name, node.requestSettings)})
 	}
 	for _, h := range file.Holders {
 		card := new(holders.Card)

@@ -104,19 +104,20 @@ func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 		"raise federation.cadence":            {"10m", "10s"},
 		"unknown profile":                     {"compact", "tiny"},
 		"one of federation.model and":         {"parameters = 5_000_000", ""},
-		"divide the weight caps":              {"total_weight = 100_000_000", "total_weight = 9_000_000_000_000_000_000"},
-		"has no weight cap":                   {"cap = 1_500_000", ""},
-		"used twice":                          {"birch", "alder"},
-		"not a valid name":                    {"birch", "../birch"},
-		"use three zones, or one":             {`zone = "c"`, `zone = "a"`},
-		"some nodes have no zone":             {`zone = "c"`, ""},
-		"at least 3 nodes":                    {third, "", `zone = "b"`, `zone = "a"`},
-		"at least 4 apart":                    {"node-2.example", "node-1.example"},
-		"do not mix loopback":                 {"node-2.example.org", "localhost"},
-		"without a port":                      {"node-2.example.org", "node-2:7400"},
-		"expose_admin = true":                 {defaults, defaults + "\nadmin_bind = '0.0.0.0'"},
-		"every link uses TLS":                 {defaults, "[external_ledger]\nendpoints = ['http://etcd:2379']\n" + defaults},
-		"check whose request this is":         {`"alder"`, fmt.Sprintf("'alder'\nrequest = %q", wrongRequest)},
+		"divide the weight caps": {"total_weight = 100_000_000",
+			"total_weight = 9_000_000_000_000_000_000"},
+		"has no weight cap":           {"cap = 1_500_000", ""},
+		"used twice":                  {"birch", "alder"},
+		"not a valid name":            {"birch", "../birch"},
+		"use three zones, or one":     {`zone = "c"`, `zone = "a"`},
+		"some nodes have no zone":     {`zone = "c"`, ""},
+		"at least 3 nodes":            {third, "", `zone = "b"`, `zone = "a"`},
+		"at least 4 apart":            {"node-2.example", "node-1.example"},
+		"do not mix loopback":         {"node-2.example.org", "localhost"},
+		"without a port":              {"node-2.example.org", "node-2:7400"},
+		"expose_admin = true":         {defaults, defaults + "\nadmin_bind = '0.0.0.0'"},
+		"every link uses TLS":         {defaults, "[external_ledger]\nendpoints = ['http://etcd:2379']\n" + defaults},
+		"check whose request this is": {`"alder"`, fmt.Sprintf("'alder'\nrequest = %q", wrongRequest)},
 	} {
 		out, _, err := dealExample(t, replace...)
 		if err == nil || !strings.Contains(err.Error(), want) {
@@ -149,7 +150,8 @@ func TestBanksComeFromASpreadsheetAndRequestsFromAFolder(t *testing.T) {
 		return out, err
 	}
 	fingerprint := must.Get(mail.ParseRequest(request)).Fingerprint
-	out := must.Get(deal("\ufeffName, Cap ,min_weight,fingerprint\r\nelm,2000000,," + fingerprint + "\r\nfir,1_500_000,900000,\r\n"))
+	const header = "\ufeffName, Cap ,min_weight,fingerprint\r\n" // as a spreadsheet might write it
+	out := must.Get(deal(header + "elm,2000000,," + fingerprint + "\r\nfir,1_500_000,900000,\r\n"))
 	if _, err := os.Stat(BankDir(out, "elm")); err == nil {
 		t.Error("the dealer made a kit for a bank that sent a request")
 	}

@@ -81,6 +81,7 @@ func (d *Dealer) HolderKit(dir string, h Holder) error {
 		if h.AdminListen == "" {
 			return nil
 		}
-		return os.WriteFile(filepath.Join(dir, kit.HolderFile), fmt.Appendf(nil, "admin_listen = %q\n", h.AdminListen), 0o644)
+		return os.WriteFile(filepath.Join(dir, kit.HolderFile), fmt.Appendf(nil, "admin_listen = %q\n", h.AdminListen),
+			0o644)
 	})
 }

@@ -76,7 +76,8 @@ func (d *Dealer) makeKit(dir string, subject identity.Subject, m *member, writeF
 			keys = append(keys, kit.NewKey{Generation: key.number, ID: key.ID(), PEM: key.Marshal()})
 		}
 	}
-	return errors.Join(os.WriteFile(filepath.Join(dir, mail.SealKeyFile), private, 0o600), (&kit.Kit{Dir: dir}).AddKeys(keys))
+	return errors.Join(os.WriteFile(filepath.Join(dir, mail.SealKeyFile), private, 0o600),
+		(&kit.Kit{Dir: dir}).AddKeys(keys))
 }
 
 func (d *Dealer) answer(text []byte, subject identity.Subject, m *member, writeFiles func(string) error) error {

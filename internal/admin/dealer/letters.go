@@ -87,7 +87,9 @@ func (d *Dealer) nextEdition() (uint64, error) {
 }
 
 // addLetter adds one member's letter to a bundle. files is nil unless the letter answers a request.
-func (d *Dealer) addLetter(b *mail.Bundle, edition uint64, m member, files map[string][]byte) (identity.Identity, error) {
+func (d *Dealer) addLetter(
+	b *mail.Bundle, edition uint64, m member, files map[string][]byte,
+) (identity.Identity, error) {
 	cert, err := identity.ParseCertificate([]byte(m.Certificate))
 	if err != nil {
 		return identity.Identity{}, err
@@ -98,7 +100,8 @@ func (d *Dealer) addLetter(b *mail.Bundle, edition uint64, m member, files map[s
 		if m.SealKey != nil && key.number >= m.FirstKey {
 			secret, public := key.Parts()
 			secrets, b.Plans[round.HashOf(public)] = append(secrets, secret...), public
-			letter.Keys = append(letter.Keys, mail.Key{Generation: key.number, ID: key.ID(), Plan: round.HashOf(public)})
+			letter.Keys = append(letter.Keys,
+				mail.Key{Generation: key.number, ID: key.ID(), Plan: round.HashOf(public)})
 		}
 	}
 	if secrets != nil {
@@ -156,7 +159,8 @@ func (d *Dealer) Renew(out string, notAfter time.Time) (*mail.Cover, error) {
 // Rotate makes a key the banks' newest, seals it to each bank on the register, and writes the letters to a file.
 func (d *Dealer) Rotate(out string, key *ckks.Key) (*mail.Cover, error) {
 	if got, want := key.Plan().Parameters, d.Key().Plan().Parameters; got != want {
-		return nil, fmt.Errorf("the key is for %d parameters, and the federation's model has %d: have a key made for it",
+		return nil, fmt.Errorf("the key is for %d parameters, and the federation's model has %d: have a "+
+			"key made for it",
 			got, want)
 	}
 	// Whoever has been struck off since may hold any key that was sent before, whatever its plan.
@@ -174,7 +178,9 @@ func (d *Dealer) Rotate(out string, key *ckks.Key) (*mail.Cover, error) {
 	return d.writeToAll(out, new(sharing.ForNodes(key)), func(string, *member) error { return nil })
 }
 
-func (d *Dealer) writeToAll(out string, newKey *round.Key, prepare func(name string, m *member) error) (*mail.Cover, error) {
+func (d *Dealer) writeToAll(
+	out string, newKey *round.Key, prepare func(name string, m *member) error,
+) (*mail.Cover, error) {
 	entries, err := os.ReadDir(filepath.Join(d.dir, registerDir))
 	if err != nil {
 		return nil, err

@@ -96,7 +96,8 @@ func (c *clusterFile) readBanks(file string) (banks []bankTable) {
 		for j, cell := range row {
 			column := strings.ToLower(strings.TrimSpace(rows[0][j]))
 			if !slices.Contains(bankColumns, column) {
-				c.refuse("%s has a column %q: its first line may name only %s", file, column, strings.Join(bankColumns, ", "))
+				c.refuse("%s has a column %q: its first line may name only %s", file, column,
+					strings.Join(bankColumns, ", "))
 				return nil
 			}
 			cells[column] = strings.TrimSpace(cell)

@@ -23,7 +23,8 @@ func (c *clusterFile) checkShare(s Spec) {
 	share := s.Federation.LargestShare
 	if share > round.SafeShare && !c.Federation.ExposeHeavyBanks {
 		c.refuse("a largest share of %d%% can let the second heaviest bank read the update of the heaviest: "+
-			"set federation.largest_share to at most %d, or set federation.%s = true", share, round.SafeShare, exposeSetting)
+			"set federation.largest_share to at most %d, or set federation.%s = true", share, round.SafeShare,
+			exposeSetting)
 	}
 	hasNoCap := func(b Bank) bool { return b.Cap == 0 } // which Deal refuses
 	if share < 1 || share > 99 || len(s.Banks) == 0 || slices.ContainsFunc(s.Banks, hasNoCap) {

@@ -27,7 +27,9 @@ func Collect(ctx context.Context, k *kit.Kit, c *remote.Cluster) error {
 
 // CollectFor is Collect that also returns the key in the banks' kits that round n has, on the word of two
 // nodes. If it returns no error but badLetter, the key is right, and the kit may lack it.
-func CollectFor(ctx context.Context, k *kit.Kit, c *remote.Cluster, n round.Number) (key round.KeyID, badLetter, err error) {
+func CollectFor(
+	ctx context.Context, k *kit.Kit, c *remote.Cluster, n round.Number,
+) (key round.KeyID, badLetter, err error) {
 	r := &receiver{kit: k}
 	key, err = c.BaseKeyOf(ctx, n, k.Edition(), r.receive)
 	r.showRenewal(ctx, c)

@@ -39,7 +39,8 @@ func found(t *testing.T, homes string) *founding {
 	for i, name := range []string{"alder", "birch", "cedar"} {
 		request := must.Get(inbox.NewRequest(f.kit(name), name))
 		f.spec.Banks = append(f.spec.Banks, dealer.Bank{Name: name, Cap: 10, Request: request})
-		config := dealer.NewNodeConfig(fmt.Sprint("node-", i), "127.0.0.1", "127.0.0.1", 7400+10*i, kit.ExternalLedger{})
+		config := dealer.NewNodeConfig(fmt.Sprint("node-", i), "127.0.0.1", "127.0.0.1", 7400+10*i,
+			kit.ExternalLedger{})
 		f.spec.Nodes = append(f.spec.Nodes, dealer.Node{Config: config})
 	}
 	must.Get(dealer.Deal(f.spec, f.out))
@@ -124,13 +125,15 @@ func TestABadAnswerGetsAClearErrorAndChangesNothing(t *testing.T) {
 	f.refuses("half of it", answer[:len(answer)/2], fingerprint, "damaged")
 	f.refuses("a renewal", f.renew(time.Hour), fingerprint, "ask for the answer to your request")
 	f.refuses("weaker terms", editLetter(answer, func(l *mail.Letter) {
-		l.Files[kit.FederationFile] = bytes.Replace(l.Files[kit.FederationFile], []byte(`"quorum": 3`), []byte(`"quorum": 1`), 1)
+		l.Files[kit.FederationFile] = bytes.Replace(l.Files[kit.FederationFile], []byte(`"quorum": 3`),
+			[]byte(`"quorum": 1`), 1)
 	}), fingerprint, "did not sign it")
 	f.refuses("a second authority", editLetter(answer, func(l *mail.Letter) {
 		theirs := must.Get(os.ReadFile(filepath.Join(dealer.AuthorityDir(impostor.out), identity.MemberCAFile)))
 		l.Files[identity.MemberCAFile] = append(l.Files[identity.MemberCAFile], theirs...)
 	}), fingerprint, "not from the authority with that fingerprint")
-	f.refuses("a file elsewhere", editLetter(answer, func(l *mail.Letter) { l.Files["../x"] = nil }), fingerprint, "no kit has")
+	f.refuses("a file elsewhere", editLetter(answer, func(l *mail.Letter) { l.Files["../x"] = nil }), fingerprint,
+		"no kit has")
 	f.refuses("another plan", edit(answer, func(b *mail.Bundle) {
 		for hash, public := range b.Plans {
 			b.Plans[hash] = bytes.Replace(public, []byte(`"bound":8`), []byte(`"bound":9`), 1)
@@ -169,7 +172,8 @@ func TestAKitNeverGoesBack(t *testing.T) {
 	second, third := f.rotate(), f.rotate()
 	// A bank that missed a key gets it with the next.
 	must.Do(f.accept("alder", third, ""))
-	if files := must.Get(must.Get(kit.Open(f.kit("alder"))).KeyFiles()); len(files) != 3 || files[2].FromRound != kit.Offered {
+	if files := must.Get(must.Get(kit.Open(f.kit("alder"))).KeyFiles()); len(files) != 3 ||
+		files[2].FromRound != kit.Offered {
 		t.Errorf("alder has %d keys", len(files))
 	}
 	f.refuses("an older letter", second, "", "already has this letter, or a newer one")
@@ -232,7 +236,8 @@ func TestRevokingASerialNumberBarsAKeyThroughItsRenewals(t *testing.T) {
 	}
 	// New private keys have another, and the next secret is sealed only to them.
 	leaked := must.Get(os.ReadFile(filepath.Join(f.kit("alder"), mail.SealKeyFile)))
-	must.Do(f.dealer().BankKit("", dealer.Bank{Name: "alder", Request: must.Get(inbox.NewRequest(f.kit("alder"), "alder"))}))
+	must.Do(f.dealer().BankKit("", dealer.Bank{Name: "alder",
+		Request: must.Get(inbox.NewRequest(f.kit("alder"), "alder"))}))
 	must.Do(f.accept("alder", f.answer("alder"), ""))
 	file := f.rotate()
 	must.Do(f.accept("alder", file, ""))

@@ -37,8 +37,9 @@ func expiryOf(name round.NodeName, failure error) error {
 	if !ok || invalid.Reason != x509.Expired || time.Now().Before(invalid.Cert.NotAfter) {
 		return nil
 	}
-	return refusal.New(refusal.Unavailable, "the certificate of %s expired at %s; if this machine's clock is right, the "+
-		"authority must run 'sealedsum cert renew', and each such node 'sealedsum join accept' with that file",
+	return refusal.New(refusal.Unavailable,
+		"the certificate of %s expired at %s; if this machine's clock is right, the "+
+			"authority must run 'sealedsum cert renew', and each such node 'sealedsum join accept' with that file",
 		name, invalid.Cert.NotAfter.Format(time.RFC3339))
 }
 

@@ -31,7 +31,9 @@ func (c *Cluster) ReadMail(ctx context.Context, after uint64, receive func(*mail
 
 // BaseKeyOf returns the key in the banks' kits that round n has, on the word of two nodes. It
 // reads the mail on the way, and keeps trying for as long as the other methods do.
-func (c *Cluster) BaseKeyOf(ctx context.Context, n round.Number, after uint64, receive func(*mail.Bundle)) (round.KeyID, error) {
+func (c *Cluster) BaseKeyOf(
+	ctx context.Context, n round.Number, after uint64, receive func(*mail.Bundle),
+) (round.KeyID, error) {
 	for retry := c.backoff(); ; {
 		key, err := c.agreeOnMail(ctx, after, n, receive)
 		if err == nil || !refusal.From(err).Retry {
@@ -47,7 +49,9 @@ func (c *Cluster) BaseKeyOf(ctx context.Context, n round.Number, after uint64, r
 }
 
 // agreeOnMail asks nodes, two at a time, until two name the same key for round n.
-func (c *Cluster) agreeOnMail(ctx context.Context, after uint64, n round.Number, receive func(*mail.Bundle)) (round.KeyID, error) {
+func (c *Cluster) agreeOnMail(
+	ctx context.Context, after uint64, n round.Number, receive func(*mail.Bundle),
+) (round.KeyID, error) {
 	ctx, cancel := context.WithTimeout(ctx, mailTimeout)
 	defer cancel()
 	type answer struct {
@@ -103,10 +107,12 @@ func (c *Cluster) agreeOnMail(ctx context.Context, after uint64, n round.Number,
 			if bundle := a.mail.Bundle; bundle != nil && len(bundle.Letters) > 0 {
 				receive(bundle)
 			}
-			if votes[a.mail.Key]++; votes[a.mail.Key] == round.AcksNeeded {
+			votes[a.mail.Key]++
+			if votes[a.mail.Key] == round.AcksNeeded {
 				return a.mail.Key, nil
 			}
-			if answered = a.from; len(votes) > 1 {
+			answered = a.from
+			if len(votes) > 1 {
 				askAnother()
 			}
 		}
@@ -121,7 +127,8 @@ func (c *Cluster) agreeOnMail(ctx context.Context, after uint64, n round.Number,
 			c.nodes.addFallbacks([]api.Address{node.Address})
 		}
 	}
-	return round.KeyID{}, refusal.New(refusal.Unavailable, "no second node confirms what %s says of the round's key (%v)",
+	return round.KeyID{}, refusal.New(refusal.Unavailable,
+		"no second node confirms what %s says of the round's key (%v)",
 		answered, cmp.Or[any](failure, "no other agrees"))
 }
 

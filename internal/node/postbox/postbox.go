@@ -89,7 +89,8 @@ func (b *Box) Put(ctx context.Context, page *mail.Bundle) error {
 			return err
 		}
 		if present != nil && present.Edition > letter.Edition || records[name] != nil {
-			return refusal.New(refusal.BadRequest, "the cluster has a newer letter for %s; publish the authority's newest file",
+			return refusal.New(refusal.BadRequest,
+				"the cluster has a newer letter for %s; publish the authority's newest file",
 				letter.To())
 		}
 		guards = append(guards, ledger.Guard{Key: name, Revision: revision})
@@ -159,7 +160,8 @@ func (b *Box) Saw(member identity.Identity, expires time.Time) {
 	}
 }
 
-// Run saves what Saw has noted, in batches, until ctx ends. What a crash loses is noted again at the member's next call.
+// Run saves what Saw has noted, in batches, until ctx ends. What a crash loses is noted again at
+// the member's next call.
 func (b *Box) Run(ctx context.Context) {
 	for {
 		select {

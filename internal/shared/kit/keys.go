@@ -91,7 +91,8 @@ func (k *Kit) AddKeys(keys []NewKey) error {
 	for _, file := range held {
 		last := keys[len(keys)-1]
 		if file.Generation > last.Generation {
-			return fmt.Errorf("its newest key, %s, is older than this kit's, and a bank never goes back to an older key", last.ID)
+			return fmt.Errorf("its newest key, %s, is older than this kit's, and a bank never goes back "+
+				"to an older key", last.ID)
 		}
 		for _, key := range keys {
 			if (key.Generation == file.Generation) != slices.Equal(key.PEM, file.PEM) {
@@ -135,7 +136,8 @@ func readKeyFiles(kitDir, dir string) ([]KeyFile, error) {
 		// Two keys with the same number are refused, because guessing which is newer could
 		// put the bank back on a key that an expelled bank still holds.
 		if i := slices.IndexFunc(files, func(f KeyFile) bool { return f.Generation == file.Generation }); i >= 0 {
-			return nil, fmt.Errorf("nothing says which of %s and %s in %s is the newer key: move out the one that was put there by hand",
+			return nil, fmt.Errorf("nothing says which of %s and %s in %s is the newer key: move out "+
+				"the one that was put there by hand",
 				files[i].name, file.name, dir)
 		}
 		if file.PEM, err = identity.ReadSecret(kitDir, filepath.Join(dir, file.name)); err != nil {

@@ -91,7 +91,8 @@ func ReadFederation(dir string) (Federation, error) {
 	path := filepath.Join(dir, FederationFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Federation{}, fmt.Errorf("%s is not a kit, since it has no %s: name your kit's folder, or finish 'sealedsum join accept'",
+		return Federation{}, fmt.Errorf("%s is not a kit, since it has no %s: name your kit's folder, "+
+			"or finish 'sealedsum join accept'",
 			dir, FederationFile)
 	} else if err != nil {
 		return Federation{}, err

@@ -95,7 +95,8 @@ func OpenNode(dir string) (*Kit, NodeConfig, error) {
 		return nil, NodeConfig{}, fmt.Errorf("%s is the kit of %s: use a node's kit", dir, self)
 	}
 	if identity.IsLocked(dir) {
-		return nil, NodeConfig{}, errors.New("a node's ledger cannot read an encrypted key: run 'sealedsum kit decrypt'")
+		return nil, NodeConfig{}, errors.New("a node's ledger cannot read an encrypted key: run " +
+			"'sealedsum kit decrypt'")
 	}
 	config, err := ReadNodeConfig(dir)
 	if err != nil {

@@ -29,7 +29,8 @@ func (k *Kit) ExposedSecrets() (paths []string) {
 			info, err := os.Stat(path)
 			content, _ := os.ReadFile(path)
 			// Windows has no such bits.
-			if err == nil && info.Mode().Perm()&0o044 != 0 && !identity.IsEncrypted(content) && runtime.GOOS != "windows" {
+			if err == nil && info.Mode().Perm()&0o044 != 0 && !identity.IsEncrypted(content) &&
+				runtime.GOOS != "windows" {
 				paths = append(paths, path)
 			}
 		}
@@ -39,7 +40,9 @@ func (k *Kit) ExposedSecrets() (paths []string) {
 
 // EncryptSecrets encrypts the secrets in a folder that has a lock. After a crash, calling it again finishes the job.
 func EncryptSecrets(dir string) error {
-	return rewriteSecrets(dir, func(path string, secret []byte) error { return identity.WriteSecret(dir, path, secret) })
+	return rewriteSecrets(dir, func(path string, secret []byte) error {
+		return identity.WriteSecret(dir, path, secret)
+	})
 }
 
 // DecryptSecrets undoes EncryptSecrets, and then removes the lock.

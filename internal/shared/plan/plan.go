@@ -166,7 +166,8 @@ func (req Request) smallestPlan() (Plan, error) {
 		return Plan{}, err
 	}
 	if req.float32Error() >= req.budget() {
-		return Plan{}, fmt.Errorf("float32 cannot hold values up to %g to within %g: %w", req.Bound, req.Tolerance, errOutOfReach)
+		return Plan{}, fmt.Errorf("float32 cannot hold values up to %g to within %g: %w", req.Bound, req.Tolerance,
+			errOutOfReach)
 	}
 	newPlan := newCompact
 	if req.Profile == Standard {

@@ -185,7 +185,8 @@ func (s *State) Shortfall() string {
 			r.Number, r.Quorum, s.reachable(r)))
 	}
 	if r := s.Current(); r != nil && r.Phase == Open && s.ReceiptCount(r) >= s.reachable(r) && s.isLopsided(r) {
-		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than %d%% of its weight and no other can join: "+
+		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than "+
+			"%d%% of its weight and no other can join: "+
 			"abandon it, and lower the heaviest bank's cap.",
 			r.Number, r.LargestShare))
 	}

@@ -170,7 +170,8 @@ func (p *Policy) decideNewModel(o *Order) (effect, error) {
 	}
 	m.formerKeys = slices.Clone(p.FormerKeys)
 	_, errOfPolicy := m.Policy(nil)
-	if err := cmp.Or(p.checkRoomFor(asked.Name), asked.Shape.check(), p.checkBaseKey(asked.Shape), errOfPolicy); err != nil {
+	if err := cmp.Or(p.checkRoomFor(asked.Name), asked.Shape.check(), p.checkBaseKey(asked.Shape),
+		errOfPolicy); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "cannot add model %q: %v", asked.Name, err)
 	}
 	return func(p *Policy) { p.Models = append(p.Models, m) }, nil

@@ -91,7 +91,8 @@ func (s *State) checkKeyAndWeight(r *Round, bank Bank, key KeyID, weight uint64)
 		return refusal.New(refusal.WrongKey, "round %d uses key %s, not %s; get the federation's current key", r.Number, r.Key.ID, key)
 	case weight < least || weight > limit:
 		return refusal.New(refusal.BadUpdate, "weight %d is outside %d to %d, the least weight and the cap of %s; "+
-			"declare a weight in that range, or have an operator change it with 'sealedsum bank cap --cap C --min-weight W %[4]s'",
+			"declare a weight in that range, or have an operator change it with 'sealedsum bank cap "+
+			"--cap C --min-weight W %[4]s'",
 			weight, least, limit, bank)
 	}
 	return nil
