@@ -24,7 +24,8 @@ const (
 )
 
 // checkChain makes sure that m lies on one chain with the rounds that this bank has
-// fetched before. Those have been checked against each other, so the nearest will do.
+// fetched before. Those have been checked against each other, so the nearest on each side will do.
+// One side is not enough, because only a shortcut may have joined the two, and a node can forge that.
 func (b *Bank) checkChain(ctx context.Context, m *round.Manifest) error {
 	notices := b.cluster.Notices()
 	if notices.IsLost(m.Round) {
@@ -35,16 +36,20 @@ func (b *Bank) checkChain(ctx context.Context, m *round.Manifest) error {
 		return err
 	}
 	seen := slices.DeleteFunc(slices.Sorted(maps.Values(files)), notices.IsLost)
-	switch i, isSeen := slices.BinarySearch(seen, m.Round); {
-	case isSeen:
+	i, isSeen := slices.BinarySearch(seen, m.Round)
+	if isSeen {
 		return b.followBack(ctx, m, m.Round, nil)
-	case i < len(seen):
+	}
+	if i < len(seen) {
 		later, err := b.witness(ctx, seen[i])
+		if err == nil {
+			err = b.followBack(ctx, later, m.Round, m)
+		}
 		if err != nil {
 			return err
 		}
-		return b.followBack(ctx, later, m.Round, m)
-	case i > 0:
+	}
+	if i > 0 {
 		return b.followBack(ctx, m, seen[i-1], nil)
 	}
 	return nil

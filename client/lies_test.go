@@ -355,7 +355,7 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 				e.refuse(refusal.New(refusal.Abandoned, "it was given up"))
 			} else if e.URL.Path == "/v1/orders" && e.URL.Query().Get("after") == "0" {
 				e.answer = must.Get(json.Marshal([]*round.SignedOrder{chain[0], unused}))
-			} else if e.URL.Path == "/v1/orders" {
+			} else if e.URL.Path == "/v1/orders" && e.URL.Query().Get("after") == "1" {
 				e.answer = must.Get(json.Marshal(chain))
 			}
 		})
@@ -381,6 +381,32 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 		bank := w.bank(0)
 		_, err := bank.SubmitAfter(w.Context(), 4, 1, 1, constant(bank, 0))
 		w.expectRefusal(promise, "an update from an old base", err, client.ErrStale, "round 3")
+	})
+}
+
+// Shortcuts come from the ledger, so one node can make them up.
+func TestAFalseShortcutDoesNotJoinTwoHistories(t *testing.T) {
+	const promise = "promise 12, that no bank accepts two histories"
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		for n := range uint64(4) {
+			w.submit(n+1, 0, 1, 2)
+		}
+		w.expect(1, 0, 1, 2)
+		second := w.forge(2, func(m *round.Manifest) { m.Previous, m.PreviousManifest = 0, round.Hash{} })
+		w.show(second, w.forge(4, func(m *round.Manifest) {
+			m.Shortcuts = []round.Link{{Round: 2, Manifest: second.Hash()}, {Round: 1, Manifest: w.manifest(1).Hash()}}
+		}))
+		must.Do(w.fetch(0, 4))
+		w.expectRefusal(promise, "the round in between", w.fetch(0, 2), client.ErrVerificationFailed, "leaves out round 1")
+
+		w.intercept(nil)
+		must.Do(w.operator.Abandon(w.Context(), 5, "a test"))
+		w.submit(6, 0, 1, 2)
+		w.within(wait, "round 7", func(s *round.State) bool { return s.Newest == 7 })
+		w.forgeRound(7, func(r *round.Round) { r.Shortcuts = []round.Link{{Round: 5}} })
+		if got := fmt.Sprint(w.node(nodeName(0)).Control.Objection()); !strings.Contains(got, "round 5, which an operator gave up") {
+			w.Errorf("%s: to a shortcut to an abandoned round, a node's objection is %q", promise, got)
+		}
 	})
 }
 

@@ -117,8 +117,10 @@ func (p *Policy) CheckRound(r *Round) error {
 		return fmt.Errorf("the ledger has a record of round %d, which an operator gave up", r.Number)
 	}
 	// Banks send an abandoned round's updates again, so the two sums must never lie on one chain.
-	if _, abandoned := p.Gaps.Of(r.Previous); abandoned {
-		return fmt.Errorf("the ledger's record of round %d follows round %d, which an operator gave up", r.Number, r.Previous)
+	for _, link := range append([]Link{{Round: r.Previous}}, r.Shortcuts...) {
+		if _, abandoned := p.Gaps.Of(link.Round); abandoned {
+			return fmt.Errorf("the ledger's record of round %d follows round %d, which an operator gave up", r.Number, link.Round)
+		}
 	}
 	return nil
 }
