@@ -59,6 +59,8 @@ func (b *Bank) openModel(name string) (err error) {
 			return err
 		}
 	}
+	notices, _ := b.state.notices() // Fetch reads them again, and says if one is damaged.
+	b.cluster.Remember(notices...)
 	// A file that cannot be read is no loss, because the orders say it all again.
 	known, _ := readRecord[[]round.OrderedShape](b.state.path("", shapesFile))
 	if b.shapes.list = b.shapes.first; known != nil {

@@ -223,7 +223,7 @@ paths:
                 required: [key]
                 properties:
                   bundle: {$ref: '#/components/schemas/Bundle'}
-                  key: {type: string, description: The id of the key in the banks' kits that the round has or derives its own from.}
+                  key: {type: string, description: The id of the key in the banks' kits that the round has or derives its own from. All zeros if no upload may use it any more.}
         default: {$ref: '#/components/responses/Refusal'}
     post:
       operationId: postMail

@@ -229,14 +229,22 @@ func newModelReshapeCommand() *cobra.Command {
 
 // rotateModels moves every model to a new key. One whose key is derived keeps its
 // layout and its plan, and gets a new shape that differs only in the base key.
-func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key) (*api.Outcome, error) {
-	ledger, err := c.Snapshot(ctx)
+// No model can be moved to one of the older keys afterwards.
+func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key, older []round.KeyID) (*api.Outcome, error) {
+	// A single older key is the one in use, which the rotation itself bars.
+	if len(older) > 1 {
+		if _, err := c.Order(ctx, round.Instruction{BarKeys: older}); err != nil {
+			return nil, err
+		}
+	}
+	shape, err := c.NewestShape(ctx)
 	if err != nil {
 		return nil, err
 	}
 	order := round.Instruction{Amend: &round.Amendment{Key: &key}}
-	if ledger.Shape != nil {
-		order = round.Instruction{Reshape: &round.Shape{Layout: ledger.Shape.Layout, Plan: ledger.Shape.Plan, BaseKey: key.ID, Holders: key.Holders.For(round.KeyID{}, plan.Plan{})}}
+	if shape != nil {
+		shape.BaseKey, shape.Holders = key.ID, key.Holders.For(round.KeyID{}, plan.Plan{})
+		order = round.Instruction{Reshape: shape}
 	}
 	outcome, err := c.Order(ctx, order)
 	if err != nil {
@@ -245,7 +253,7 @@ func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key) (*api.O
 	for _, name := range outcome.Models {
 		added, err := c.ForModel(ctx, name)
 		if err == nil {
-			_, err = rotateModels(ctx, added, key)
+			_, err = rotateModels(ctx, added, key, older)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("model %s still has the old key, so run this again: %w", name, err)

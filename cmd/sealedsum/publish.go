@@ -123,7 +123,7 @@ func publish(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, cover 
 	if err := c.PostMail(ctx, kept, cover.Edition); err != nil || cover.NewKey == nil {
 		return result, err
 	}
-	outcome, err := rotateModels(ctx, c, *cover.NewKey)
+	outcome, err := rotateModels(ctx, c, *cover.NewKey, bundle.KeysBesides(cover.NewKey.ID))
 	if err != nil {
 		return nil, err
 	}

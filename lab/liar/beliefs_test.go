@@ -43,7 +43,13 @@ func (f *forger) keepOrders(node int, meanwhile func()) *orderKeeper {
 		meanwhile()
 		json.NewEncoder(w).Encode(api.Outcome{})
 	})
-	mux.HandleFunc("GET /v1/orders", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode([]any{k.kept.Load()}) })
+	mux.HandleFunc("GET /v1/orders", func(w http.ResponseWriter, r *http.Request) {
+		page := []any{}
+		if r.URL.Query().Get("after") == "0" {
+			page = append(page, k.kept.Load())
+		}
+		json.NewEncoder(w).Encode(page)
+	})
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(api.Status{}) })
 	mux.HandleFunc("GET /v1/rounds/", func(w http.ResponseWriter, _ *http.Request) {
 		problem := api.ProblemOf(refusal.New(refusal.Abandoned, "so says this node"))

@@ -2,6 +2,8 @@ package remote
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -54,10 +56,20 @@ type network struct {
 	*identity.Credentials
 	federation kit.Federation
 	dialer     transport.Dialer
+	notices    func() round.Notices
 }
 
 func (n *network) Dial(a api.Address) Node {
-	return &api.Conn{Conn: n.dialer.Dial(a.URL, n.ClientTLS(string(a.Name))), Model: n.Model()}
+	// Much rests on the unsigned word of two nodes, so a node that is known to be revoked must not be one of them.
+	config := n.ClientTLS(string(a.Name))
+	isThatNode := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if peer, err := n.Peer(&state); err == nil && n.notices().Revoked.Bars(peer) {
+			return fmt.Errorf("%s has been revoked", peer)
+		}
+		return isThatNode(state)
+	}
+	return &api.Conn{Conn: n.dialer.Dial(a.URL, config), Model: n.Model()}
 }
 
 func (*network) Now() time.Time                                  { return time.Now() }
@@ -71,8 +83,10 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	for _, n := range k.Federation.Nodes {
 		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
 	}
-	env := &network{k.Credentials, k.Federation, transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}}
+	env := &network{Credentials: k.Credentials, federation: k.Federation}
+	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}
 	c := NewIn(env, Pinned{k.Federation.Genesis, k.Federation.Terms}, addresses)
+	env.notices = c.Notices
 	if k.Credentials.Self().Role != identity.Bank {
 		c.Detail = round.Full
 	} else if url := k.Federation.CacheURL; url != "" {

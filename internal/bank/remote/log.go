@@ -14,9 +14,10 @@ func (c *Cluster) Federation() kit.Federation { return c.env.(*network).federati
 
 // Orders returns the chain of operators' orders, once two nodes say that they were carried out. It checks
 // each page before it asks for the next, so a node can make it hold nothing that an operator has not signed.
+// A second node is asked to go on where the first stopped, since one could leave out the newest orders.
 func (c *Cluster) Orders(ctx context.Context) (orders []*round.SignedOrder, err error) {
 	log, forged := round.NewLog(c.Genesis), 0
-	err = c.Any(ctx, func(conn *api.Conn) error {
+	err = c.onTwoNodes(ctx, func(conn *api.Conn) error {
 		for {
 			page, err := conn.Orders(ctx, len(orders))
 			if err != nil {

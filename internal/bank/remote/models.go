@@ -28,6 +28,23 @@ func (c *Cluster) Shapes(ctx context.Context) ([]round.OrderedShape, error) {
 	return round.ShapesIn(orders)
 }
 
+// NewestShape returns the model's shape by the signed orders, or nil if it is still the one in the kits.
+// An operator that signs a shape again must not take it from one node's snapshot.
+func (c *Cluster) NewestShape(ctx context.Context) (*round.Shape, error) {
+	shapes, err := c.Shapes(ctx)
+	if len(shapes) > 0 {
+		return &shapes[len(shapes)-1].Shape, err
+	}
+	if err != nil || c.First == nil {
+		return nil, err
+	}
+	origin, err := c.First.Origin(ctx, c.Model())
+	if err != nil {
+		return nil, err
+	}
+	return &origin.Shape.Shape, nil
+}
+
 // Origin reads how a model began from the signed orders. c must be the first model's.
 func (c *Cluster) Origin(ctx context.Context, name string) (*round.Origin, error) {
 	orders, err := c.Orders(ctx)

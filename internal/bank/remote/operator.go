@@ -53,6 +53,10 @@ func (c *Cluster) Order(ctx context.Context, what round.Instruction) (*api.Outco
 			return nil
 		}
 		outcome.Revision, outcome.Models = answer.Revision, slices.Concat(outcome.Models, answer.Models)
+		// The first may have had the order dated far ahead, and would not say so.
+		if what.Reshape != nil || what.Amend != nil && what.Amend.Key != nil {
+			outcome.NextRound = max(outcome.NextRound, answer.NextRound)
+		}
 		outcome.Waiting, outcome.Warning = cmp.Or(outcome.Waiting, answer.Waiting), cmp.Or(outcome.Warning, answer.Warning)
 		return nil
 	})

@@ -26,7 +26,7 @@ func (s *Server) mail(c *call) error {
 	s.Postbox.Saw(c.caller, c.TLS.PeerCertificates[0].NotAfter)
 	after, _ := strconv.ParseUint(c.URL.Query().Get("after"), 10, 64)
 	n, _ := strconv.ParseUint(c.URL.Query().Get("round"), 10, 64)
-	answer := api.Mail{Key: state.BaseKeyIn(round.Number(n))}
+	answer := api.Mail{Key: state.KeyForUploads(round.Number(n))}
 	if first.NewestMail > after {
 		const letterBytes = 64 << 10 // an estimate, with the plan of a key that has holders
 		if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: letterBytes}); err != nil {

@@ -18,6 +18,7 @@ type Mail struct {
 	// Bundle has the caller's letter, unless the caller has that edition already.
 	Bundle *mail.Bundle `json:"bundle,omitempty"`
 	// Key is the key in the banks' kits that the round asked about has, or from which its key is derived.
+	// It is 0 if that key has been replaced, and no upload may use it any more.
 	Key round.KeyID `json:"key"`
 }
 

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -152,6 +153,19 @@ func (b *Bundle) PlansOf(l *Letter) (map[round.Hash][]byte, error) {
 		}
 	}
 	return plans, nil
+}
+
+// KeysBesides lists the other keys that the letters of an opened bundle repeat.
+func (b *Bundle) KeysBesides(newest round.KeyID) (others []round.KeyID) {
+	for _, signed := range b.Letters {
+		l, _ := signed.Peek() // OpenAll has read it
+		for _, key := range l.Keys {
+			if key.ID != newest && !slices.Contains(others, key.ID) {
+				others = append(others, key.ID)
+			}
+		}
+	}
+	return others
 }
 
 // OpenAll checks a bundle for the whole federation: its cover, and that it has just the letters that the cover lists.

@@ -41,6 +41,8 @@ type Instruction struct {
 	Remove NodeName `json:"remove,omitempty"`
 	// Mail announces that the ledger has the authority's letters of an edition.
 	Mail uint64 `json:"mail,omitempty"`
+	// BarKeys names keys that the authority has replaced, so that no later order can move the rounds to one.
+	BarKeys []KeyID `json:"bar_keys,omitempty"`
 	// Resume lets a cluster that was restored from a backup open rounds again. It
 	// tells the banks that the rounds since the backup are lost.
 	Resume bool `json:"resume,omitempty"`
@@ -177,6 +179,8 @@ func (o *Order) String() string {
 		return fmt.Sprintf("give the model %s from round %d", o.Reshape, o.from())
 	case o.Mail != 0:
 		return fmt.Sprintf("publish the authority's letters of edition %d", o.Mail)
+	case o.BarKeys != nil:
+		return fmt.Sprintf("let no round move to any of the keys %s", o.BarKeys)
 	case o.Drain != "":
 		return fmt.Sprintf("drain %s", o.Drain)
 	case o.Keep != "":

@@ -37,7 +37,7 @@ type Policy struct {
 	Revoked   Revocations
 	// Gaps are the rounds that will never have a manifest.
 	Gaps Gaps
-	// FormerKeys have been rotated out, and are never used again.
+	// FormerKeys have been rotated out or barred, and are never used again.
 	FormerKeys []KeyID
 	// NewestMail is the highest edition of the authority's letters that has been announced.
 	NewestMail uint64
@@ -74,6 +74,19 @@ func (p *Policy) eraOf(n Number) era {
 
 // BaseKeyIn returns the key in the banks' kits that round n has, or from which its key is derived.
 func (p *Policy) BaseKeyIn(n Number) KeyID { return cmp.Or(p.eraOf(n).base, p.eraOf(n).key.ID) }
+
+// KeyForUploads is BaseKeyIn for a bank that is about to encrypt, or 0 if the bank must not. An expelled bank
+// may hold a key that has been replaced, so that is good only for the round that was under way at the time.
+// A lying node could otherwise call an earlier round open, or have an operator date the change far ahead.
+func (s *State) KeyForUploads(n Number) KeyID {
+	key, newest := s.BaseKeyIn(n), s.BaseKeyIn(^Number(0))
+	_, isGivenUp := s.Gaps.Of(n)
+	isUnderWay := n == s.Newest && s.Current() != nil && !isGivenUp
+	if key == newest || isUnderWay && s.BaseKeyIn(n+1) == newest {
+		return key
+	}
+	return KeyID{}
+}
 
 // roundTerms are the terms of the next round, whose quorum may be above the least.
 func (p *Policy) roundTerms() Terms {
@@ -159,6 +172,8 @@ func (p *Policy) decide(o *Order, by identity.Identity) (effect, error) {
 		return p.decideNewModel(o)
 	case o.Reshape != nil:
 		return p.decideShape(o)
+	case o.BarKeys != nil:
+		return p.barKeys(o.BarKeys), nil
 	case o.Mail != 0 && o.Mail == p.lastMail:
 		return nil, nil
 	case o.Mail != 0:

@@ -55,7 +55,7 @@ func (p *Policy) decideAmendment(o *Order) (effect, error) {
 	}
 	// A revoked bank may hold any key that has been in use.
 	if !set.Key.Equal(p.Settings.Key) && (set.Key.ID == p.Settings.Key.ID || slices.Contains(p.FormerKeys, set.Key.ID)) {
-		return nil, refusal.New(refusal.BadRequest, "key %s has been in use before; have a new one made", set.Key.ID)
+		return nil, refusal.New(refusal.BadRequest, "key %s has been in use before, or was passed over; have a new one made", set.Key.ID)
 	}
 	if set.Quorum < p.Terms.Quorum {
 		return nil, refusal.New(refusal.Terms, "the banks agreed to a quorum of at least %d, not %d; lowering that takes two operators and each bank's consent: "+
@@ -65,6 +65,16 @@ func (p *Policy) decideAmendment(o *Order) (effect, error) {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
 	return func(p *Policy) { p.setSettings(set, o.from()) }, nil
+}
+
+// barKeys is for a key that was sealed to the banks and never came into use. The usual reason is that a
+// revoked bank could read it. Every later letter repeats that key, so the other banks would accept it.
+func (p *Policy) barKeys(keys []KeyID) effect {
+	more := slices.DeleteFunc(slices.Clone(keys), func(id KeyID) bool { return slices.Contains(p.FormerKeys, id) })
+	if len(more) == 0 {
+		return nil
+	}
+	return func(p *Policy) { p.FormerKeys = append(p.FormerKeys, more...) }
 }
 
 func (p *Policy) setSettings(set Settings, from Number) {

@@ -69,6 +69,9 @@ func (all Revocations) check(id identity.Identity, counts func(Moment) bool) err
 	return nil
 }
 
+// Bars reports whether a certificate or its holder has been revoked, at whatever moment.
+func (all Revocations) Bars(id identity.Identity) bool { return all.check(id, always) != nil }
+
 func always(Moment) bool { return true }
 
 // CheckRevoked refuses a certificate that is revoked, or whose holder is.

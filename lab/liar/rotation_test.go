@@ -1,0 +1,169 @@
+package liar
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// standIn answers with a node's kit. lie reports whether it has answered a call. If not, the
+// call goes on to the second node, in the name of the owner of a kit.
+func (v *victim) standIn(node int, kitDir string, lie func(http.ResponseWriter, *http.Request) bool) kit.Address {
+	honest := v.Nodes()[1]
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(honest.URL)))
+	proxy.Transport = &http.Transport{TLSClientConfig: must.Get(kit.Open(kitDir)).Credentials.ClientTLS(honest.Name)}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !lie(w, r) {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	server.TLS = v.credentials(node).ServerTLS()
+	server.StartTLS()
+	v.t.Cleanup(server.Close)
+	return kit.Address{Name: devcluster.NodeName(node), URL: server.URL}
+}
+
+// uploadTrap is a node that names a key, and notes whether a bank offers it an upload under that key.
+func (v *victim) uploadTrap(node int, key round.KeyID, sprung *atomic.Bool) kit.Address {
+	return v.standIn(node, v.BankKit(0), func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.URL.Path == "/v1/mail":
+			json.NewEncoder(w).Encode(api.Mail{Key: key})
+		case r.URL.Path == "/v1/status":
+			json.NewEncoder(w).Encode(api.Status{})
+		case strings.HasSuffix(r.URL.Path, "/begin"):
+			var begin api.Begin
+			if json.NewDecoder(r.Body).Decode(&begin) == nil && begin.Key == key {
+				sprung.Store(true)
+			}
+			http.Error(w, "", http.StatusInternalServerError)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// publish reads the orders to learn who has been revoked.
+func TestOneNodeCannotHideTheNewestOrders(t *testing.T) {
+	v := newVictim(t, nil)
+	for shown := range 2 {
+		must.Get(v.operator.SetCap(v.ctx, "bank-0001", 999-uint64(shown)))
+		orders := must.Get(v.operator.Orders(v.ctx))
+		liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
+			isFromStart := r.URL.RequestURI() == "/v1/orders?after=0"
+			return isFromStart && json.NewEncoder(w).Encode(orders[:shown]) == nil
+		})
+		if got := must.Get(v.operatorAskingFirst(liar).Orders(v.ctx)); len(got) != len(orders) {
+			t.Errorf("a reader took %d of the %d orders for the whole chain", len(got), len(orders))
+		}
+	}
+}
+
+// The authority seals one key to everybody, is told that a bank has been revoked, and makes another. The
+// letters have both.
+func TestOneOperatorCannotUseAKeyThatWasPassedOver(t *testing.T) {
+	v := newVictim(t, nil)
+	added := v.addModel(v.newModel("early", nil))
+	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "bank", Name: "bank-0004"}))
+	_, leaked := v.newKey(nil)
+	must.Do(v.dealer().Forget("bank-0004"))
+	file, _ := v.newKey(nil)
+	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
+
+	late := v.newModel("late", nil)
+	late.Shape.BaseKey = leaked.ID()
+	_, err := v.operator.Order(v.ctx, round.Instruction{AddModel: late})
+	v.want("a new model", err, refusal.BadRequest, "never used again")
+	_, err = added.Order(v.ctx, round.Instruction{Reshape: &late.Shape})
+	v.want("an added model's shape", err, refusal.BadRequest, "never used again")
+	_, err = v.operator.Amend(v.ctx, round.Amendment{Key: new(sharing.ForNodes(leaked))})
+	v.want("the first model", err, refusal.BadRequest, "have a new one made")
+}
+
+// An operator signs the round that its node says is the newest, and the new key counts from the next.
+func TestOneNodeCannotPutARotationOff(t *testing.T) {
+	v := newVictim(t, nil)
+	f, old := v.forger(), sharing.ForNodes(v.dealer().Key())
+	v.play(1)
+	f.await("round 2", func(s *round.State) bool { return s.Newest == 2 })
+	file, key := v.newKey(nil)
+	must.Do(v.operator.PostMail(v.ctx, bundleIn(file), 1<<50))
+	liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
+		switch r.Method + r.URL.Path {
+		case "GET/v1/orders/tip":
+			json.NewEncoder(w).Encode(round.Tip{Position: f.state().Position(), Moment: round.Moment{Newest: 1000, Latest: 1}})
+		case "POST/v1/orders":
+			order := new(round.SignedOrder)
+			must.Do(json.NewDecoder(r.Body).Decode(order))
+			f.write(func(_ *round.State, c *round.Change) {
+				c.Orders, c.FirstOrder = []*round.SignedOrder{order}, order.Peek().Sequence()
+			})
+			json.NewEncoder(w).Encode(api.Outcome{NextRound: 3})
+		default:
+			return false
+		}
+		return true
+	})
+	outcome := must.Get(v.operatorAskingFirst(liar).Amend(v.ctx, round.Amendment{Key: new(sharing.ForNodes(key))}))
+	if outcome.NextRound != 1001 {
+		t.Errorf("the operator was told that the key counts from round %d", outcome.NextRound)
+	}
+	must.Do(v.operator.Abandon(v.ctx, 2, "it has the old key"))
+	f.await("round 3", func(s *round.State) bool { return s.Newest == 3 })
+	f.editRound(3, func(r *round.Round) { r.Key = old })
+	v.want("an upload to round 3, under the old key", v.submit(0, 3, 1), refusal.WrongKey, "has been replaced")
+}
+
+// Which round is open is one node's word.
+func TestOneNodeCannotReviveARoundForItsOldKey(t *testing.T) {
+	v := newVictim(t, nil)
+	old := v.dealer().Key().ID()
+	file, _ := v.newKey(nil)
+	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
+	must.Do(v.operator.Abandon(v.ctx, 1, "it has the old key"))
+	var sprung atomic.Bool
+	nodes := must.Get(kit.Open(v.BankKit(0))).Federation.Nodes
+	nodes[0] = v.uploadTrap(0, old, &sprung)
+	for range 20 {
+		bank := v.bankReaching(0, nodes...)
+		_, err := bank.Submit(v.ctx, 1, 1, make([]float32, bank.Parameters()))
+		v.want("an upload to the abandoned round", err, refusal.RoundClosed, "")
+		bank.Close()
+	}
+	if sprung.Load() {
+		t.Error("the bank began an upload under the old key")
+	}
+}
+
+func TestARevokedNodeIsNotASecondNode(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
+	old := v.dealer().Key().ID()
+	var sprung atomic.Bool
+	liar, stolen := v.uploadTrap(0, old, &sprung), v.uploadTrap(3, old, &sprung)
+	v.play(1)
+	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "node", Name: "node-4"}))
+	v.play(2)
+	must.Get(v.bank(0).Fetch(v.ctx, 2, clustertest.Patience))
+	file, _ := v.newKey(nil)
+	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round"`)
+	bank := v.bankReaching(0, liar, stolen)
+	_, err := bank.Submit(v.ctx, 4, 1, make([]float32, bank.Parameters()))
+	if v.want("a node and a revoked one", err, refusal.Unavailable, "no second node"); sprung.Load() {
+		t.Error("the bank began an upload under the old key")
+	}
+}
