@@ -254,6 +254,7 @@ func TestLiarsFindPlantedHoles(t *testing.T) {
 		{"claim out of range", "claim is not read back", "bank", `^a node is blamed|^a round is stopped`},
 		{"null order", "null order", "node", `^a client panics`},
 		{"endless orders", "pages are checked last", "node", `^a client grows without bound`},
+		{"hidden order", "one node ends the chain", "node", `^an order is hidden`},
 		{"no nodes", "empty list of nodes", "node", `^a client hangs`},
 		{"fingerprints", "banks get fingerprints", "bank", `^exposed: .*was served`},
 		{"one voucher", "one voucher is enough", "node", `^wrong sum`},

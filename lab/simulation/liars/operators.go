@@ -58,7 +58,13 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 			return err
 		}
 	case chore == 2, chore == 5:
-		return "log", func(ctx context.Context) error { _, err := c.Log(ctx); return err }
+		return "log", func(ctx context.Context) error {
+			log, err := c.Log(ctx)
+			if err == nil {
+				w.oracle.checkLog(p, len(log))
+			}
+			return err
+		}
 	case chore == 3:
 		return "audit", func(ctx context.Context) error {
 			publication, err := c.Await(ctx, 0, 0)

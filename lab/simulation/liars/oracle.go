@@ -44,6 +44,8 @@ type oracle struct {
 	traces map[string][][]byte
 	// keys are those that the authority has made.
 	keys []round.KeyID
+	// longestLog is the most orders that an honest operator has read.
+	longestLog int
 	// isSpoilt is set once a lying bank has made a round that does not decrypt, which only key holders prevent.
 	isSpoilt bool
 	isOver   bool
@@ -306,6 +308,19 @@ func (o *oracle) checkStatus(p *process, s *api.Status) {
 	if s.Blocked && o.mustGoOn() {
 		o.w.violate("a round is stopped: the status says %q", s.Why)
 	}
+}
+
+// checkLog makes sure that no node hides the newest orders, which may be revocations.
+func (o *oracle) checkLog(p *process, orders int) {
+	// An honest node that restarts has only the ledger to learn the orders from.
+	if p.lies || slices.Contains(o.w.Ways, forgeLedger) || slices.Contains(o.w.Ways, changeWrites) {
+		return
+	}
+	o.w.count("checked: the end of the log")
+	if orders < o.longestLog {
+		o.w.violate("an order is hidden: %s reads %d orders, and had read %d", p.name, orders, o.longestLog)
+	}
+	o.longestLog = max(o.longestLog, orders)
 }
 
 // head is only for runs in which the nodes are honest.
