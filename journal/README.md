@@ -75,6 +75,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [administration](administration.md) | membership, rotation, backup |
 | [next-disk](next-disk.md) | when it is safe to take a disk away, and the banks' signatures as an ordinary file |
 | [default-terms](default-terms.md) | a largest share of a third, least weights, and consent to a new bound |
+| [second-attack](second-attack.md) | an independent attack on letters, low bits, runs and beliefs: five ways back to an expelled bank's key |
 | [letters](letters.md) | joining, renewal and new keys with no secret carried by hand; encrypted kits |
 | [models](models.md) | several models with the same kits, and new shapes |
 | [exact-sums](exact-sums.md) | whole numbers through the compact profile, with no error |
