@@ -151,12 +151,22 @@ func TestOneNodeCannotReviveARoundForItsOldKey(t *testing.T) {
 }
 
 func TestARevokedNodeIsNotASecondNode(t *testing.T) {
+	t.Parallel()
+	t.Run("by name", func(t *testing.T) { useRevokedNode(t, false) })
+	t.Run("by serial number", func(t *testing.T) { useRevokedNode(t, true) })
+}
+
+func useRevokedNode(t *testing.T, bySerial bool) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
+	revocation := round.Revocation{Role: "node", Name: "node-4"}
+	if bySerial {
+		revocation = round.Revocation{Serial: v.credentials(3).Self().Serial}
+	}
 	old := v.dealer().Key().ID()
 	var sprung atomic.Bool
 	liar, stolen := v.uploadTrap(0, old, &sprung), v.uploadTrap(3, old, &sprung)
 	v.play(1)
-	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "node", Name: "node-4"}))
+	must.Get(v.operator.Revoke(v.ctx, revocation))
 	v.play(2)
 	must.Get(v.bank(0).Fetch(v.ctx, 2, clustertest.Patience))
 	file, _ := v.newKey(nil)
