@@ -25,12 +25,13 @@ def run_bank(kit: Path, cores: list[int], rounds: int, keep_model: bool, driver:
     os.sched_setaffinity(0, cores)
     rng, sizes = np.random.default_rng(1), list[int]()
     bank = sealedsum.Bank(kit, progress=lambda *report: sizes.append(report[-1]))
-    model = {name: SCALE * rng.standard_normal(shape, np.float32) for name, shape in bank.layout.items()}
+    initial = rng.standard_normal((len(bank.layout), *bank.layout["layer0"]), np.float32)
+    initial *= SCALE
+    model = dict(zip(bank.layout, initial, strict=True))
+    del initial
     for round in range(1, rounds + 1):
-        model = {
-            name: model.pop(name) + STEP * rng.standard_normal(shape, np.float32)
-            for name, shape in bank.layout.items()
-        }
+        for name, shape in bank.layout.items():
+            model[name] += STEP * rng.standard_normal(shape, np.float32)
         driver.send(f"submit {round}")
         started = time.monotonic()
         bank.submit(model, round=round, weight=WEIGHT, wait=60)

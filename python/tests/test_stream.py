@@ -41,7 +41,7 @@ def test_what_the_library_wrote_can_arrive_in_any_steps(step: int) -> None:
         buffers.advance(count)
     assert not buffers.rest
     assert_same(arrays, AWKWARD)
-    assert all(array.flags.owndata and array.flags.writeable for array in arrays.values())
+    assert all(array.flags.aligned and array.flags.writeable for array in arrays.values())
 
 
 def test_a_round_makes_no_copy_of_the_model_in_python() -> None:

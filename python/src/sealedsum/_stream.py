@@ -29,7 +29,7 @@ def to_send(arrays: Model) -> Iterator[memoryview]:
 
 
 def to_fill(arrays: Model) -> Iterator[memoryview]:
-    """Yields buffers for the command's output, and adds each array to arrays once it is full.
+    """Yields buffers for the command's output, and then adds its tensors to arrays.
 
     Each buffer must be full before the next is asked for.
     """
@@ -37,10 +37,13 @@ def to_fill(arrays: Model) -> Iterator[memoryview]:
     yield memoryview(length)
     text = bytearray(int.from_bytes(length, "little"))
     yield memoryview(text)
-    for name, entry in sorted(json.loads(text).items(), key=lambda item: item[1]["data_offsets"]):
-        array = np.empty(entry["shape"], DTYPES[entry["dtype"]])
-        yield _memory_of(array)
-        arrays[name] = array
+    header = json.loads(text)
+    # One large block goes back to the system when it is dropped. Many small ones may not.
+    block = np.empty(max(entry["data_offsets"][1] for entry in header.values()), np.uint8)
+    yield block.data
+    for name, entry in header.items():
+        start, end = entry["data_offsets"]
+        arrays[name] = block[start:end].view(DTYPES[entry["dtype"]]).reshape(entry["shape"])
 
 
 def _memory_of(array: NDArray[Any]) -> memoryview:
