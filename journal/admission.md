@@ -47,6 +47,10 @@ fails through the cluster's fault costs only the call, so that an outage names n
 At first a bank could make 50 calls a second. The waits were fine, but five flooders tripled the nodes' processor time, from 200 to 613 s. A
 profile suggested that much of it was the ledger confirming its leader for each read. At 20 calls a second it is 372 to 382 s.
 
+The budgets were at first not renewed when a round began. They are sized for one round and refill over minutes, so an honest bank whose rounds
+took a second was slowed to 8 s an upload after a dozen or so. No test ran that many quick rounds of a large model, and a profile of the client found it. A budget
+is now full again the first time that it is used for a higher round. Going back to an older round renews nothing.
+
 ## What was measured
 
 All on one machine of 32 cores, which other work held at a load average of up to 140, with the nodes' data in memory. Each run has two rounds.
