@@ -37,6 +37,7 @@ nav:
       - Architecture and glossary: docs/architecture.md
       - Performance: docs/performance.md
       - Against FLARE: docs/flare-comparison.md
+      - Against Flower: docs/flower-comparison.md
   - Developers:
       - Contributing: CONTRIBUTING.md
       - Workloads: docs/workloads.md

@@ -38,6 +38,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [key-recovery](key-recovery.md) | two attacks on decrypted output, and a key for each ciphertext |
 | [download-size](download-size.md), [upload-size](upload-size.md) | how small each can be |
 | [encryption-speed](encryption-speed.md) | a bank's processor time |
+| [bank-speed](bank-speed.md) | a large model from Python, and the race against Flower |
 | **Faults** | |
 | [fault-injection](fault-injection.md) | harming real processes without root |
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |

@@ -1,0 +1,55 @@
+# A bank's time and memory
+
+## The problem
+
+A model of 100 million parameters took 1.7 GB and over 5 s to submit from Python. In a race with Flower's leanest server, the banks and not the nodes used two thirds of SealedSum's processor time.
+The aims were 1.2 GB and 5 s each way on 2 cores, and 0.6 of Flower's time at 2.4 times its CPU. `benchmarks/large_model.py` and `make compare-flower` measure them.
+
+## What the profile showed
+
+Shares are of all processor time in the race before these changes, on a busy machine.
+
+| cost | share | what was done |
+| --- | --- | --- |
+| the transform of each mask | 9% | Masks are now drawn already transformed. The specification must then name a transform, which it used to avoid, and the second bank needed 15 more lines. |
+| Python, its pipes and its page faults | 16%, with the script's own work | The arrays' own memory is sent, and the average is read straight into its final block, through a pipe of 1 MB. |
+| page faults in the command | 5.5% | The model's vector asks for huge pages, and a fetch has one scratch for each core. |
+| turning floats into bytes and back | 2.6% | The command reads and writes the vector's memory. |
+| the spool's writes and reads | 3.1%, much of it waiting for the file's lock | It is written 256 kB at a time, and an upload of up to 32 MB is sent from memory. |
+| the tag of the plaintext | 1.3% | It is an HMAC of a BLAKE3 hash. |
+| the warning about small steps | 0.7% | It stops once the rest of the values cannot change its answer. |
+
+The sum of the keys is made on all cores, and beside the download. With a large model the command collects garbage early, and gives the ciphertext's memory back before it writes the average.
+
+What is left is flat. The inverse transform, which is Lattigo's, is 9% with its products another 2%. Rebuilding from low bits saves a bank no processor time, and costs it about 5% of the race.
+
+## What did not pay, and wrong guesses
+
+- We expected process starts to matter. Opening the kit and the handshakes are each under 1%, so each call is still one process.
+- Collecting garbage at 15% of the heap for every model made a transfer of 5 million parameters cost 13 to 21% more. It is now done only for models of over 48 MB.
+- Holding the command to two cores cut its processor time by a fifth, and made a lone bank's fetch twice as slow. That would suit only a race in which banks share a machine.
+- Packing two narrow values in one step gained nothing, and halved the speed for wide ones. Unpacking two with one load was kept.
+- Giving each tensor of an average its own array left hundreds of MB in the allocator after they were dropped. They now share one block.
+- The whole heap can be given huge pages, by advising a large vector and dropping it. That cut the page faults by four fifths, but on a busy machine showed no gain in time.
+- Profiling many rounds in a row showed that [nodes throttled an honest bank](admission.md#meters) after a dozen quick rounds. A race of five rounds would never have shown it.
+
+## Every run
+
+These were timed alternately on 14 cores of an idle AMD EPYC virtual machine. A race has five rounds, and each cell has one figure for each of three runs.
+
+| the race | round, s | nodes' or server's CPU, s | banks' CPU, s | time against Flower | CPU against Flower |
+| --- | --- | --- | --- | --- | --- |
+| 69fb31e | 1.57, 1.42, 1.40 | 5.16, 4.97, 5.29 | 13.13, 10.58, 10.19 | 0.66, 0.83, 0.87 | 2.91, 3.43, 3.78 |
+| Flower beside it | 2.39, 1.71, 1.62 | 2.44, 1.77, 1.69 | 3.84, 2.77, 2.40 | | |
+| 65114a8 | 1.26, 1.17, 1.15 | 4.73, 4.38, 4.64 | 8.35, 7.75, 7.34 | 0.74, 0.66, 0.62 | 2.94, 2.63, 2.50 |
+| Flower beside it | 1.70, 1.76, 1.85 | 1.73, 1.84, 1.98 | 2.71, 2.77, 2.81 | | |
+
+| 100 million parameters, 2 cores | 69fb31e, s | MB | 65114a8, s | MB |
+| --- | --- | --- | --- | --- |
+| first submit | 5.29, 5.24, 5.07 | 1,673, 1,672, 1,667 | 2.77, 2.91, 2.69 | 1,003, 1,007, 994 |
+| first fetch | 3.67, 3.92, 3.56 | 1,234, 1,241, 1,239 | 2.41, 2.24, 2.09 | 860, 856, 859 |
+| second submit | 5.35, 5.28, 5.34 | 1,665, 1,666, 1,662 | 2.85, 2.83, 3.02 | 987, 997, 999 |
+| second fetch, now of low bits | 3.71, 3.61, 3.39 | 1,573, 1,370, 1,573 | 2.43, 2.33, 2.56 | 1,104, 1,090, 1,097 |
+
+Memory is the most that Python and the command had resident at one moment, so it is less than the sum of their peaks. It includes the update during a submit, and the average during a fetch.
+**A caller that also keeps its update while it fetches needs 1.26 GB** (`--keep-model`), because three copies of the model exist as the command writes the last of its own.
