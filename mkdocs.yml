@@ -28,7 +28,6 @@ nav:
       - Administration: docs/administration.md
       - Key holders: docs/holders.md
       - Several models: docs/models.md
-      - A cache for downloads: docs/download-cache.md
       - Monitoring: docs/monitoring.md
       - Runbook: docs/runbook.md
       - Versions: docs/compatibility.md

@@ -20,6 +20,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [paused-at-the-close](paused-at-the-close.md) | why the slowest banks lost two seconds more than the election took |
 | [catching-up](catching-up.md) | shortcuts in the chain of manifests, and limits on what a node may send a bank |
 | [low-bits](low-bits.md) | a bank downloads only the bits that it cannot work out from the last average |
+| [orderly-download](orderly-download.md) | one connection to a node in a crowd, two ideas that did not pay, and the end of the cache |
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [structure](structure.md) | the restructuring as a whole, and why the code did not shrink |
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |

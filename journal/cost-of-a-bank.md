@@ -42,7 +42,7 @@ Applying the ledger's changes took 3.6% of their time, against 1.6% of all nodes
 - **A bank begins at its own group**, once two nodes have told it the same list. That saves a handshake and a read of the ledger, and the gate that admits it is then the one that feels its load.
   We did not measure it apart. In its first round, a bank is still admitted by a random node.
 - **The list of 30,000 banks** is 494 KB beside an aggregate of 2,007 KB, which is 20% of the download. Checking it took 3.4 to 3.8 ms, and takes 2.8 to 3.2 with the names in one allocation.
-- **[A cache](../docs/download-cache.md) may serve the downloads.** Its origin asks for no certificate, since the only kit that could have been given to
+- **A cache may serve the downloads** ([since removed](orderly-download.md#the-cache)). Its origin asks for no certificate, since the only kit that could have been given to
   nginx was an operator's, which can give orders. A job that copies files to a store would finish after the rush that it is meant for.
 
 ## What we left alone

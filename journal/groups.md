@@ -72,4 +72,4 @@ So even without TLS these machines gave the slowest readers only 180 MB/s a node
 
 Of our 11.1 s, then, about 5.9 s is the network, and 1.2 s is adding the groups' sums and publishing. The other 2 to 4 s, depending on the round, are ours.
 TLS, hashing, the manifest and 36 requests for each bank are the candidates, and we have not measured them apart. An operator who needs a shorter wait can add
-nodes, or put [a cache](../docs/download-cache.md) in front of them.
+nodes, or put a cache in front of them, which we [later removed](orderly-download.md#the-cache).

@@ -71,7 +71,6 @@ type federationTable struct {
 	Manual         bool         `toml:"manual"`
 	RetainRounds   int          `toml:"retain_rounds"`
 	ReplaceAfter   string       `toml:"replace_after"`
-	CacheURL       string       `toml:"cache_url"`
 	LowBits        int          `toml:"low_bits"`
 	WholeDownloads bool         `toml:"whole_downloads"`
 
@@ -91,7 +90,6 @@ type nodeSettings struct {
 	DataDir     string `toml:"data_dir"`
 	BufferMB    int    `toml:"buffer_mb"`
 	ReserveMB   int    `toml:"reserve_mb"`
-	CacheListen string `toml:"cache_listen"`
 }
 
 type nodeTable struct {
@@ -182,7 +180,7 @@ func (c *clusterFile) federation() Federation {
 		t.LargestShare = round.SafeShare
 	}
 	f := Federation{
-		Name: t.Name, Model: model.Flat(t.Parameters), CacheURL: t.CacheURL, LowBits: t.LowBits, WholeDownloads: t.WholeDownloads, InitialDigest: t.InitialDigest,
+		Name: t.Name, Model: model.Flat(t.Parameters), LowBits: t.LowBits, WholeDownloads: t.WholeDownloads, InitialDigest: t.InitialDigest,
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
 		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare, Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),
@@ -213,9 +211,6 @@ func (c *clusterFile) federation() Federation {
 	if f.Cadence > 0 && f.Cadence < f.Deadline {
 		c.refuse("rounds cannot open every %v if each takes %v: raise federation.cadence or lower federation.deadline", f.Cadence, f.Deadline)
 	}
-	if u, err := url.Parse(t.CacheURL); t.CacheURL != "" && (err != nil || u.Scheme != "https" || u.Host == "") {
-		c.refuse("federation.cache_url is %q: give an https address, since whoever sees a request to the cache can repeat it", t.CacheURL)
-	}
 	if f.Cadence > 0 && f.Manual {
 		c.refuse("rounds open either on a cadence or by hand: remove federation.cadence or federation.manual")
 	}
@@ -232,7 +227,6 @@ func (c *clusterFile) node(t nodeTable) kit.NodeConfig {
 	config.URL = cmp.Or(t.URL, config.URL)
 	config.AdminListen = net.JoinHostPort(adminBind, strconv.Itoa(port+1))
 	config.DataDir = cmp.Or(t.DataDir, d.DataDir, config.DataDir)
-	config.CacheListen = cmp.Or(t.CacheListen, d.CacheListen)
 	config.BufferMB, config.ReserveMB = cmp.Or(t.BufferMB, d.BufferMB), cmp.Or(t.ReserveMB, d.ReserveMB)
 
 	if _, _, err := net.SplitHostPort(t.Host); t.Host == "" || err == nil || net.ParseIP(t.Host).IsUnspecified() {

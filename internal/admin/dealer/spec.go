@@ -33,8 +33,6 @@ type Spec struct {
 type Federation struct {
 	Name  string
 	Model model.Layout
-	// CacheURL is the one in kit.Federation.
-	CacheURL string
 	// WholeDownloads is the one in kit.Federation.
 	WholeDownloads bool
 	// InitialDigest is the one in kit.Federation.
@@ -234,7 +232,7 @@ func (s Spec) founders() (nodes []round.Node) {
 }
 
 func (s Spec) public() kit.Federation {
-	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms(), CacheURL: s.Federation.CacheURL}
+	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms()}
 	f.WholeDownloads = s.Federation.WholeDownloads
 	f.InitialDigest = s.Federation.InitialDigest
 	for _, node := range s.Nodes {

@@ -37,8 +37,6 @@ type Cluster struct {
 	bank   round.Bank
 	nodes  nodeList
 	memory Memory // may be nil
-	// cache, if not nil, reads a shard of an aggregate by its hash from somewhere other than a node.
-	cache func(ctx context.Context, hash round.Hash, buf []byte) ([]byte, error)
 	// firstReplica says which of each shard's replicas is asked first. It stays the
 	// same, so that a download resumes the TLS sessions of the upload.
 	firstReplica int

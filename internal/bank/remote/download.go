@@ -106,13 +106,6 @@ func (t *transfer) downloadWindow() window {
 // read returns one file of a shard, from the first replica whose copy is right.
 func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, part api.Part, buf []byte) (data []byte, err error) {
 	want := part.HashIn(m.Shards[r.shard])
-	if part != api.Sum && t.cache != nil && !t.cacheFailed.Load() {
-		if data, err := t.cache(ctx, want, buf); err == nil && round.HashOf(data) == want {
-			return data, nil
-		}
-		// The cache is not trusted, and a bad one must not cost its timeout for every shard.
-		t.cacheFailed.Store(true)
-	}
 	damaged := 0
 	err = t.onReplica(ctx, r, func(ctx context.Context, node Node) error {
 		if data, err = node.Shard(ctx, m.Round, r.shard, part, buf); err != nil || round.HashOf(data) == want {

@@ -89,11 +89,6 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	env.notices = c.Notices
 	if k.Credentials.Self().Role != identity.Bank {
 		c.Detail = round.Full
-	} else if url := k.Federation.CacheURL; url != "" {
-		cache := transport.NewCache(url)
-		c.cache = func(ctx context.Context, hash round.Hash, buf []byte) ([]byte, error) {
-			return cache.Get(ctx, api.CachePath+hash.String(), buf)
-		}
 	}
 	return c
 }

@@ -27,9 +27,8 @@ type transfer struct {
 	longestRun int
 	// refreshing is a lock. It is held across a call, which a mutex must not be: the
 	// simulation's time stands still while anything waits for one.
-	refreshing  chan struct{}
-	cacheFailed atomic.Bool
-	pace        pace
+	refreshing chan struct{}
+	pace       pace
 	// isDownload lets a node that is free take a shard that was planned for another.
 	isDownload bool
 	// keepsConnections is set if another run may follow at once.

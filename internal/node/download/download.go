@@ -137,30 +137,6 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 	return data, err
 }
 
-// AggregateByHash returns the shard of a retained aggregate that has this hash, from
-// whichever node keeps it. It says NotPublished if the view shows no such shard.
-func (d *Service) AggregateByHash(ctx context.Context, hash round.Hash) ([]byte, error) {
-	var r *round.Round
-	var index int
-	var part api.Part
-	// A bank may have heard of the publication before this node.
-	err := d.View.Check(ctx, func(s *round.State) error {
-		for _, r = range s.SortedRounds() {
-			for _, part = range []api.Part{api.Aggregate, api.Low, api.High} {
-				index = slices.IndexFunc(r.Results, func(result round.Result) bool { return part.HashIn(result) == hash })
-				if index >= 0 && hash != (round.Hash{}) && s.Readable(r.Number) == nil {
-					return nil
-				}
-			}
-		}
-		return refusal.New(refusal.NotPublished, "no retained aggregate has that hash")
-	})
-	if err != nil {
-		return nil, err
-	}
-	return d.read(ctx, r, index, part)
-}
-
 func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.Part) ([]byte, error) {
 	number := r.Number
 	// The ledger's word is not enough, since any node could name any file there.

@@ -102,8 +102,6 @@ func TestNothingLeavesBeforePublication(t *testing.T) {
 	withNode(t, func(t *testing.T, x fixture) {
 		_, err := x.Shard(t.Context(), 1, 0, api.Aggregate)
 		wantRefusal(t, "a shard of an open round", err, refusal.NotPublished)
-		_, err = x.AggregateByHash(t.Context(), result.Aggregate)
-		wantRefusal(t, "the same by its hash", err, refusal.NotPublished)
 		_, err = x.Manifest(t.Context(), 1, time.Second)
 		wantRefusal(t, "its manifest", err, refusal.NotPublished)
 
@@ -113,11 +111,6 @@ func TestNothingLeavesBeforePublication(t *testing.T) {
 				t.Errorf("got %q and %v, not %q", got, err, want)
 			}
 		}
-		if got, err := x.AggregateByHash(t.Context(), result.Aggregate); !bytes.Equal(got, aggregate) {
-			t.Errorf("the aggregate by its hash gave %q and %v", got, err)
-		}
-		_, err = x.AggregateByHash(t.Context(), result.Sum)
-		wantRefusal(t, "the sum by its hash", err, refusal.NotPublished)
 		_, err = x.Shard(t.Context(), 1, 1, api.Aggregate)
 		wantRefusal(t, "a shard beyond the last", err, refusal.BadRequest)
 	})

@@ -195,10 +195,6 @@ func (s *snoop) askForEverything() {
 			}
 		}
 	}
-	feed := "http://" + node.CacheListen + api.CachePath + s.piece.String()
-	if string(s.ask(http.DefaultTransport, http.MethodGet, feed)) != "Not Found\n" {
-		s.t.Error("the feed of the download cache knows a piece")
-	}
 	s.askAdminPort()
 }
 
@@ -211,13 +207,7 @@ func (s *snoop) askAdminPort() {
 
 func TestABankGetsNothingThatIsComputedFromAnothersUpload(t *testing.T) {
 	t.Parallel()
-	spec := clustertest.Small()
-	owner := t.TempDir()
-	t.Cleanup(func() { must.Do(devcluster.ReleasePorts(owner)) })
-	spec.Configure = func(c *kit.NodeConfig) {
-		c.CacheListen = fmt.Sprint("127.0.0.1:", must.Get(devcluster.ReservePorts(owner)))
-	}
-	ctx, c := clustertest.Context(t), clustertest.Up(t, spec)
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	operator, victim := clustertest.Operator(t, c), remote.New(must.Get(kit.Open(c.BankKit(1))), nil)
 	s := &snoop{t: t, ctx: ctx, cluster: c, secrets: map[string][]byte{}}
 

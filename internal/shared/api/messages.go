@@ -36,9 +36,6 @@ const (
 // PingPath is answered at once by any node whose process runs.
 const PingPath = transport.PingPath
 
-// CachePath and the hash of a shard of an aggregate make its path at a cache of downloads.
-const CachePath = "/aggregates/"
-
 // MaxWait bounds how long a node holds a request for a manifest. It is well short
 // of the time after which a silent connection is closed.
 const MaxWait = timing.Stall / 3

@@ -45,8 +45,6 @@ type Federation struct {
 	Nodes   []Address    `json:"nodes"`
 	// InitialDigest, if set, is the SHA-256 of the weights from which every bank must start.
 	InitialDigest round.Hash `json:"initial_digest,omitzero"`
-	// CacheURL, if set, is an HTTP cache or object store that banks ask for aggregates before the nodes.
-	CacheURL string `json:"cache_url,omitempty"`
 	// WholeDownloads keeps a bank from asking for low bits, which tells nodes whether the average has moved far.
 	WholeDownloads bool `json:"whole_downloads,omitempty"`
 	// Plan is what the dealt key was planned for. An operator plans further models like it.

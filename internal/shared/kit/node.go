@@ -25,7 +25,6 @@ type NodeConfig struct {
 	PeerURL     string       `toml:"peer_url" comment:"Where other nodes reach it."`
 	AdminListen string       `toml:"admin_listen" comment:"Status page, metrics and health. No authentication, so the page is served only over loopback."`
 	Profiling   bool         `toml:"profiling" comment:"Serve /debug/pprof/ there too, over loopback."`
-	CacheListen string       `toml:"cache_listen,omitempty" comment:"Plain HTTP for a cache of downloads: published aggregates by their hashes, with no authentication."`
 	DataDir     string       `toml:"data_dir" comment:"Absolute, or relative to this file."`
 	BufferMB    int          `toml:"buffer_mb" comment:"Memory for pieces in flight. 0 is the default."`
 	ReserveMB   int          `toml:"reserve_mb" comment:"Disk space that pieces never take. 0 is the default."`
