@@ -51,5 +51,5 @@ can bring a key that is never published, and a bank that was away would then ref
 - **Runs.** An ack signs every header and hash of its run, and a claim is checked shard by shard against that shard's own replicas. A piece counts as held only
   after its fsync, and a restart syncs what it finds. No power was cut.
 
-The key holders' changes were read only on the bank's side. The generated liars now check that the log never gets shorter. They do not rotate keys,
-so they cannot find the other holes.
+The key holders' changes were read only on the bank's side. The generated liars now check that the log never gets shorter. With that hole put
+back, they found it at seed 677, after 416 runs in which a node lies. They were not taught to find the others, most of which need a rotation.
