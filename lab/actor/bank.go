@@ -24,6 +24,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -178,6 +179,12 @@ func (t *Turn) Upload(u *Update) remote.Upload {
 		t.Acked.Add(int64(bytes))
 		t.note(func(traffic *Traffic) { traffic.AckedBytes += int64(bytes) })
 	}}
+}
+
+// AskForKey makes the calls with which a real bank finds out, before it uploads, which key the round has.
+// These banks know it already, so only the calls' cost matters, and not their answer.
+func (t *Turn) AskForKey(ctx context.Context) {
+	_, _ = t.Cluster.BaseKeyOf(ctx, t.Number, 0, func(*mail.Bundle) {})
 }
 
 // Submit uploads until the answer is final.

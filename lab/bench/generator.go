@@ -284,7 +284,10 @@ func (p *playing) playBank(t *actor.Turn, deadline time.Duration) {
 	}
 	// Only ordinary banks take turns: the others might keep a place for the whole round.
 	if clock.Sleep(p.Over, p.opened+t.Part.Start-p.Now()); t.Part.Behaviour == workload.Ordinary {
-		p.withSockets(t, p.transfers, func() { t.Behave(p.Over) })
+		p.withSockets(t, p.transfers, func() {
+			t.AskForKey(p.Over)
+			t.Behave(p.Over)
+		})
 	} else {
 		t.Behave(p.Over)
 	}
