@@ -79,18 +79,17 @@ func run(ctx context.Context) error {
 		return err
 	}
 	untried := slices.DeleteFunc(slices.Clone(sites), func(s *site) bool { return s.outcome != "" })
+	slices.SortStableFunc(untried, func(a, b *site) int { return a.urgency() - b.urgency() })
 	log.Printf("trying %d mutants", len(untried))
 	err = inParallel(ctx, untried, func(s *site) error {
 		w.try(ctx, s, *budget)
 		if s.id%500 == 0 {
-			log.Printf("at %s", s.file)
+			log.Printf("at %s (%s)", s.file, s.topic)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return report(sites)
+	// A run that was interrupted still writes its report, from which -again carries on.
+	return cmp.Or(err, report(sites))
 }
 
 // findTests gives each mutant the tests that reach it, the quickest first.

@@ -16,6 +16,13 @@ func (s *site) guards() bool {
 	return s.topic != "other" && s.topic != "error" && s.change != "boundary"
 }
 
+func (s *site) urgency() int {
+	if s.guards() {
+		return 0
+	}
+	return 1
+}
+
 // verdict is "fails" or "hangs" for a mutant that is caught. It is "unreached" if no
 // test ever comes to a point where the mutant would make a difference.
 func (s *site) verdict() string {

@@ -138,6 +138,10 @@ func (w workshop) try(ctx context.Context, s *site, budget time.Duration) {
 			limit *= 2
 			s.outcome = w.run(ctx, t, limit, active)
 		}
+		if ctx.Err() != nil {
+			s.outcome = ""
+			return
+		}
 		if s.outcome != "" {
 			s.by = t.name
 			return
