@@ -12,3 +12,5 @@ func ConnectThrough(b *Bank, network api.Wrap) *Bank {
 	b.cluster.Patience = patience
 	return b
 }
+
+var HaveSameHolders = haveSameHolders

@@ -307,3 +307,16 @@ func TestANodeObjectsToALedgerThatTakesSomethingBack(t *testing.T) {
 		expect("order 1, which this node has seen, is gone")
 	})
 }
+
+func TestANewKeyNeedsConsentIfAnythingAboutItsHoldersDiffers(t *testing.T) {
+	panel := func(threshold int, sealKey, signKey byte) *holders.Panel {
+		card := holders.Card{Name: "holder-1", SealKey: []byte{sealKey}, SignKey: []byte{signKey}}
+		return &holders.Panel{Threshold: threshold, Seats: []holders.Seat{{Card: card}}}
+	}
+	present := panel(3, 1, 1)
+	for next, same := range map[*holders.Panel]bool{panel(3, 1, 1): true, panel(2, 1, 1): false, panel(3, 2, 1): false, panel(3, 1, 2): false, nil: false} {
+		if client.HaveSameHolders(present, next) != same {
+			t.Errorf("promise 13, that whoever makes a key cannot choose who holds it: %+v", next)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"bytes"
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"strings"
@@ -185,4 +186,20 @@ func TestAHolderOpensOnlyOneOfTwoRoundsThatABankTakesForOne(t *testing.T) {
 	expectAnswer(t, "round 2", voteIn(1, 2), "")
 	expectAnswer(t, "round 1 after round 2", p.ask(1, first), "voted")
 	expectAnswer(t, "a far round", voteIn(2, maxRounds+2), "no round has published since")
+}
+
+// A holder cannot open another's share, so only the checksum keeps it from passing on rot, for which the bank would be blamed.
+func TestAHolderPassesOnNoSpareShareThatHasRotted(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	e := p.envelopes[0]
+	judge := &holders.Judge{Upload: holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}, Spares: map[int][]byte{1: []byte("spare")}}
+	expectAnswer(t, "a spare share", p.ask(0, holders.Call{Judge: judge}), "")
+	encode := base64.StdEncoding.EncodeToString
+	for _, path := range must.Get(filepath.Glob(filepath.Join(p.holders[0].Dir, "shares", "*", "*.json"))) {
+		rotten := strings.Replace(string(must.Get(os.ReadFile(path))), encode([]byte("spare")), encode([]byte("spore")), 1)
+		must.Do(os.WriteFile(path, []byte(rotten), 0o600))
+	}
+	if missed := p.ask(0, holders.Call{Spares: &holders.Spares{Seat: 1}}).Missed; len(missed.Shares) > 0 {
+		t.Error("promise 13, that only a bank that cheats is named: a rotten share was passed on")
+	}
 }
