@@ -79,7 +79,7 @@ MUTATED ?= internal/shared/round internal/node/ledger internal/node/fold interna
 	$(addprefix internal/bank/remote/,trust.go confirm.go log.go download.go)
 MUTATE_TESTS ?= internal/node/httpapi internal/admin/backup lab/liar
 
-# MUTATE_FLAGS='-only voucher.go' tries fewer. bin/mutants.tsv gets every outcome.
+# MUTATE_FLAGS=-guards, or '-only voucher.go', tries fewer. bin/mutants.tsv gets every outcome.
 mutate:
 	@mkdir -p bin
 	$(GO) run -trimpath ./lab/mutate -mutated '$(MUTATED)' -tested '$(MUTATE_TESTS)' -processes $(PROCESSES) $(MUTATE_FLAGS)

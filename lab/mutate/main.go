@@ -23,14 +23,15 @@ import (
 )
 
 var (
-	mutated   = flag.String("mutated", "", "the folders of the packages to mutate, or single files, with spaces between")
-	tested    = flag.String("tested", "", "more packages whose short tests may catch a mutant")
-	only      = flag.String("only", "", "try only the mutants whose file or name matches this regular expression")
-	again     = flag.String("again", "", "try only the mutants that this earlier report does not have as caught")
-	reportTo  = flag.String("report", "bin/mutants.tsv", "the file that gets the outcome of every mutant")
-	excuses   = flag.String("excuses", "lab/mutate/survivors.txt", "the checks that may survive, with the reasons")
-	budget    = flag.Duration("budget", 10*time.Second, "the most that the tests of one mutant may take, when they pass; a guard gets three times that")
-	processes = flag.Int("processes", runtime.NumCPU(), "how many tests run at once")
+	mutated    = flag.String("mutated", "", "the folders of the packages to mutate, or single files, with spaces between")
+	tested     = flag.String("tested", "", "more packages whose short tests may catch a mutant")
+	only       = flag.String("only", "", "try only the mutants whose file or name matches this regular expression")
+	onlyGuards = flag.Bool("guards", false, "try only the checks of a signature, a threshold, a hash or a deletion")
+	again      = flag.String("again", "", "try only the mutants that this earlier report does not have as caught")
+	reportTo   = flag.String("report", "bin/mutants.tsv", "the file that gets the outcome of every mutant")
+	excuses    = flag.String("excuses", "lab/mutate/survivors.txt", "the checks that may survive, with the reasons")
+	budget     = flag.Duration("budget", 10*time.Second, "the most that the tests of one mutant may take, when they pass; a guard gets three times that")
+	processes  = flag.Int("processes", runtime.NumCPU(), "how many tests run at once")
 )
 
 func main() {
@@ -74,7 +75,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 
-	sites = slices.DeleteFunc(sites, func(s *site) bool { return !filter.MatchString(s.file + " " + s.name()) })
+	sites = slices.DeleteFunc(sites, func(s *site) bool { return !filter.MatchString(s.file+" "+s.name()) || *onlyGuards && !s.guards() })
 	if err := recall(*again, sites); err != nil {
 		return err
 	}

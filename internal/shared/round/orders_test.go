@@ -323,3 +323,12 @@ func TestARestoredClusterReusesNoRoundAndWaitsForAnOperator(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddedModelNamesTheKeyThatItsOwnIsDerivedFrom(t *testing.T) {
+	f, shape := play(t, ""), shapeOf(100)
+	shape.BaseKey = testKey.ID
+	f.order(round.Instruction{AddModel: &round.NewModel{Name: "cards", Shape: shape, Terms: f.Terms}})
+	if f.do("model", []string{"cards"}); f.BaseKeyIn(1) != testKey.ID {
+		t.Errorf("promise 4, that a bank encrypts only under the current key: it is told to use %s", f.BaseKeyIn(1))
+	}
+}
