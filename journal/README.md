@@ -45,6 +45,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |
 | [one-lab](one-lab.md) | one set of banks, faults and checks, outside the product |
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
+| [mutation-tests](mutation-tests.md) | breaking each check in turn, and checks that checked nothing |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |
 | [baseline](baseline.md) | the two commits that later ones are measured against |
