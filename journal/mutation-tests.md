@@ -43,7 +43,7 @@ The 1,249 survivors were:
 
 | kind | mutants | what they are |
 | --- | --- | --- |
-| guards | 51 | Some have since got a test. `survivors.txt` has the others: second lines of defence, checks that only save work, and three that are not tested yet. |
+| guards | 51 | Eight have since been caught, which makes 504 of 547. `survivors.txt` has the other 43: second lines of defence, checks that only save work, and three that are not tested yet. |
 | an error that is passed on | 256 | Mostly a disk, a call or an encoding that no short test makes fail at just that point. |
 | a boundary | 137 | `<` for `<=`, often on a time or a generous limit. |
 | others that no test makes matter | 296 | Rare branches and defensive conditions. Some are real gaps, such as restoring added models in the ledger. |
