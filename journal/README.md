@@ -49,7 +49,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |
 | [baseline](baseline.md) | the two commits that later ones are measured against |
-| [load-generator](load-generator.md), [floor](floor.md) | the instrument and its yardstick |
+| [load-generator](load-generator.md), [floor](floor.md) | the instrument, and a yardstick that has since been deleted |
 | [honest-measurement](honest-measurement.md) | how a cluster could flatter itself, and the checks against it |
 | [partial-sums](partial-sums.md) | three full copies, or two and a sum every few seconds |
 | [node-cpu](node-cpu.md) | BLAKE3, shared buffers and the size of a piece; what signatures cost |

@@ -1,5 +1,9 @@
 # The floor: what the machines do when they only move bytes
 
+**The floor has been deleted**, with 747 lines. It wrote three copies where the product now writes two, so rounds reached
+110% and 128% of it, and it knew nothing of groups. Keeping it true meant building each design twice. Where the limit of a
+machine is needed, use iperf3 and fio. The rest of this entry describes it as it was.
+
 A figure in MB/s says more about the disk than about SealedSum, and on a shared machine it changes from
 minute to minute. So speed is reported as a ratio to a floor measured in the same run. That is only worth
 something if the floor is fast: a lazy one flatters the system.

@@ -68,7 +68,7 @@ These have not been done on the present code:
 - **The download is now most of the added wait**, and it has not been tuned. On one machine, the steady workload's added wait was longer than the first
   version's in two pairs of three. We suspect the 36 requests in which an aggregate now comes.
 - **Losing a voter for good, and then a majority before its vote has moved, stops the cluster until an operator overrides.** Five of 392 random workloads did that.
-- **`bench --floor` ignores groups**, and failed with 10,000 banks on 100 nodes.
+- **`bench --floor` ignores groups**, and failed with 10,000 banks on 100 nodes. It has since been [deleted](floor.md).
 - **The ledger barely advances when fsync takes a second**; see [ledger-under-load.md](ledger-under-load.md#when-every-fsync-takes-a-second).
 - **A disk must hold its share of a whole round.** Partial sums would let pieces be deleted early, but that is not built.
 - **A receipt in the ledger has its pieces' hashes and the bank's signature**, and so far more than 100 bytes. Only its group's nodes read it.

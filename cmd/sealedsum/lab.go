@@ -18,7 +18,6 @@ func newLabCommands() (commands []*cobra.Command) {
 	for _, c := range []struct{ name, short string }{
 		{"bench", "Run a workload of synthetic banks, measure it and check it"},
 		{"campaign", "Play rounds while nodes fail, and check every answer against the guarantees"},
-		{"floor", "Measure what the machines can do when they only move bytes"},
 	} {
 		commands = append(commands, &cobra.Command{
 			Use: c.name, Short: c.short, DisableFlagParsing: true,

@@ -40,10 +40,6 @@ type Options struct {
 	Coordinator string
 	// Stalled is how many stalled connections all generators add together.
 	Stalled int
-	// Floor also measures the floor, after the last round. A running cluster
-	// needs a floor server on each node's host, at FloorPort.
-	Floor     bool
-	FloorPort int
 	// Log takes a line for each step of the run. It may be nil.
 	Log io.Writer
 }

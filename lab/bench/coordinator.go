@@ -116,7 +116,7 @@ func (c *coordinator) coordinate(ctx context.Context) (_ []*Record, err error) {
 	}
 	c.conclude()
 	c.records[0].Cluster = &c.cluster
-	return c.records, c.measureFloor(ctx)
+	return c.records, nil
 }
 
 // join waits for the generators and the nodes.

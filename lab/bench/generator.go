@@ -118,7 +118,7 @@ func (r *run) generate(ctx context.Context) ([]*Record, error) {
 			record.Rounds = append(record.Rounds, played)
 		}
 	}
-	return []*Record{record}, g.playFloor(ctx)
+	return []*Record{record}, nil
 }
 
 func (g *generator) openKits() (err error) {

@@ -24,7 +24,6 @@ const (
 	stepReady   = "ready"   // nothing; when the round opened
 	stepPlayed  = "played"  // the banks whose second plaintext got the receipt; all of those, or nil if unpublished
 	stepChecked = "checked" // a RoundRecord; whether another round follows
-	stepFloor   = "floor"   // nothing; a floor.Job or nothing
 )
 
 const (

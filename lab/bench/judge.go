@@ -64,7 +64,7 @@ func Judge(w *workload.Workload, records []*Record) (*Report, error) {
 	if last := len(cluster.Rounds) - 1; last+1 < w.Rounds && report.Rounds[last].Published && cluster.Rounds[last].Doomed == "" {
 		report.Violations = append(report.Violations, fmt.Sprintf("progress: the run ended after %d of its %d rounds", last+1, w.Rounds))
 	}
-	report.Floor, report.OK = compareWithFloor(w, cluster.Floor, report.Rounds), len(report.Violations) == 0
+	report.OK = len(report.Violations) == 0
 	return report, nil
 }
 

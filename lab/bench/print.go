@@ -25,9 +25,6 @@ func (r *Report) Print(w io.Writer) {
 			fmt.Fprintf(w, "Fault in round %d: %s struck %s after %.2f s.\n", f.Round, f.Fault, strings.Join(f.Nodes, ", "), f.AfterS)
 		}
 	}
-	if r.Floor != nil {
-		r.Floor.print(w)
-	}
 	fmt.Fprintf(w, "Nodes: %.1f s of CPU in all, and at most %.0f MB resident in any one.\n", r.NodeCPUS, r.PeakNodeRSSMB)
 	fmt.Fprintf(w, "One bank: %.3f core-seconds to encrypt, %.3f to decrypt.\n", r.EncryptCoreS, r.DecryptCoreS)
 	fmt.Fprintf(w, "Times that each check applied: %v.\n", r.Applied)

@@ -7,7 +7,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/fault"
-	"github.com/sealedsum/sealedsum/lab/floor"
 	"github.com/sealedsum/sealedsum/lab/history"
 )
 
@@ -82,7 +81,6 @@ type ClusterRecord struct {
 	Throttled    []round.Bank   `json:"throttled,omitempty"`
 	PeakRSSBytes int64          `json:"peak_rss_bytes"`
 	Faults       []fault.Strike `json:"faults,omitempty"`
-	Floor        *floor.Result  `json:"floor,omitempty"`
 	// Violations are those that only the coordinator can see, such as a fault
 	// that did not happen.
 	Violations []string `json:"violations,omitempty"`

@@ -41,7 +41,6 @@ type Report struct {
 	DecryptCoreS float64 `json:"decrypt_core_s"`
 
 	Faults []fault.Strike `json:"faults,omitempty"`
-	Floor  *FloorReport   `json:"floor,omitempty"`
 	Rounds []RoundReport  `json:"rounds"`
 }
 

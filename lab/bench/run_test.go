@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -20,7 +19,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/lab/floor"
 	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
@@ -207,20 +205,12 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 	}
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
 
-	floorServer, stop, err := floor.ServeLocally([]string{t.TempDir()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stop()
-	floorPort := int(netip.MustParseAddrPort(floorServer[0]).Port())
-
 	var results [3][]*Record
 	all, ctx := errgroup.WithContext(t.Context())
 	all.Go(func() error { return operate(ctx, address, cluster) })
 	for i := range results {
 		all.Go(func() (err error) {
-			results[i], err = Run(ctx, w, Options{Kits: cluster.Dir, Share: Share{i, len(results)}, Coordinator: address, Log: io.Discard,
-				Floor: i == 0, FloorPort: floorPort})
+			results[i], err = Run(ctx, w, Options{Kits: cluster.Dir, Share: Share{i, len(results)}, Coordinator: address, Log: io.Discard})
 			return err
 		})
 	}
@@ -234,9 +224,6 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 		}
 		if v := report.Violations; !report.Faults[0].Fired || len(v) != 1 || !strings.Contains(v[0], `"bitrot aggregator at close" did not fire: it fell due`) {
 			t.Errorf("faults %+v, violations %q", report.Faults, v)
-		}
-		if report.Floor == nil || report.Floor.IngestRatio <= 0 {
-			t.Errorf("the floor is %+v", report.Floor)
 		}
 	}
 	if _, err := Judge(w, results[0][:2]); err == nil {

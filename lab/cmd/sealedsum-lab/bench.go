@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/lab/bench"
-	"github.com/sealedsum/sealedsum/lab/floor"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -40,8 +39,6 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.share, "share", "0/1", "this generator's number and how many there are")
 	flags.StringVar(&f.Coordinator, "coordinator", "", "host:port where generator 0 meets the others and announces faults")
 	flags.IntVar(&f.Stalled, "stalled", 0, "stalled connections to add, over all generators")
-	flags.BoolVar(&f.Floor, "floor", false, "also measure the floor: the same bytes, with copies and fsync and nothing else")
-	flags.IntVar(&f.FloorPort, "floor-port", floor.DefaultPort, "with --kits, the port of 'sealedsum floor serve' on each node's host")
 	flags.StringVar(&f.out, "out", "", "write this generator's record here, for 'sealedsum bench merge'")
 	cmd.MarkFlagsMutuallyExclusive("kits", "dir")
 	cmd.AddCommand(newBenchDealCommand(), newBenchMergeCommand())

@@ -1,5 +1,5 @@
 // Command sealedsum-lab is the load generator and the fault campaign. The
-// commands "sealedsum bench", "sealedsum campaign" and "sealedsum floor" run it.
+// commands "sealedsum bench" and "sealedsum campaign" run it.
 package main
 
 import (
@@ -29,7 +29,7 @@ func main() {
 
 	root := &cobra.Command{Use: "sealedsum-lab", Short: "Test and measure SealedSum", Version: version.String(), SilenceErrors: true, SilenceUsage: true}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
-	root.AddCommand(newBenchCommand(), newCampaignCommand(), newFloorCommand())
+	root.AddCommand(newBenchCommand(), newCampaignCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		code := refusal.BadRequest
 		if _, refused := errors.AsType[*refusal.Error](err); refused || ctx.Err() != nil {
