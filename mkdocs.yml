@@ -34,6 +34,7 @@ nav:
   - Reviewers:
       - Guarantees: docs/guarantees.md
       - Architecture and glossary: docs/architecture.md
+      - Who suspects whom: docs/failures.md
       - Performance: docs/performance.md
       - Against FLARE: docs/flare-comparison.md
       - Against Flower: docs/flower-comparison.md
