@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -27,7 +28,7 @@ type disk struct {
 // diskHealth is shared by all the models of a node.
 type diskHealth struct {
 	written atomic.Int64 // bytes
-	reads   reads
+	reads   clock.Silence
 
 	mu          sync.Mutex
 	failure     error

@@ -3,7 +3,6 @@ package blobs
 import (
 	"bytes"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -31,38 +30,14 @@ func (s *Store) Trial(data []byte) error {
 	return nil
 }
 
-// reads tells a disk that has stopped answering reads from one that is busy,
-// on which some read or other is always ending.
-type reads struct {
-	mu       sync.Mutex
-	underWay int
-	// owedSince is when a read last ended or, if none was under way then, when the next began.
-	owedSince time.Time
-}
-
-func (r *reads) add(delta int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.underWay == 0 || delta < 0 {
-		r.owedSince = time.Now()
-	}
-	r.underWay += delta
-}
-
 func (d *disk) Get(name string, buf []byte) ([]byte, error) {
-	d.reads.add(1)
-	defer d.reads.add(-1)
+	d.reads.Begin()
+	defer d.reads.End()
 	return d.Disk.Get(name, buf)
 }
 
 // ReadSilence is how long the disk has had something to read, and finished nothing.
 // The scrub keeps reading on an idle node.
 func (s *Store) ReadSilence() time.Duration {
-	r := &s.disk.reads
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.underWay == 0 {
-		return 0
-	}
-	return time.Since(r.owedSince)
+	return s.disk.reads.Length()
 }

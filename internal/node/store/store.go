@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 )
 
@@ -36,7 +37,7 @@ type Store struct {
 	writingBytes atomic.Int64
 	fsyncs       atomic.Int64
 	folders      singleflight.Group
-	pulse        pulse
+	silence      clock.Silence
 }
 
 // Open opens or creates the store at root. Put will leave reserveBytes of the
@@ -118,7 +119,7 @@ func (s *Store) withRoom(name string, bytes int, write func() error) error {
 	} else if err != nil {
 		return fmt.Errorf("storing %s: %w", name, err)
 	}
-	s.pulse.beat()
+	s.silence.Break()
 	return nil
 }
 

@@ -129,9 +129,10 @@ func (v *Voter) allocateAhead(ctx context.Context, s *server) {
 
 // syncTimer holds the times of a member's latest syncs.
 type syncTimer struct {
+	silence clock.Silence
+
 	mu    sync.Mutex
 	times []time.Duration
-	began time.Time // of the sync under way, if any
 }
 
 // A busy disk is slow now and then and a failing one always, so it takes many
@@ -141,16 +142,15 @@ const manySyncs, fewSyncs = 15, 3
 func (v *Voter) timeSyncs(ctx context.Context, s *server) {
 	t := &s.syncs
 	every(ctx, timing.ProbeEvery, func() {
-		t.mu.Lock()
-		t.began = time.Now()
-		t.mu.Unlock()
+		began := time.Now()
+		t.silence.Begin()
 		err := v.folder.Sync() // If the disk is failing, etcd's own writes say so.
+		t.silence.End()
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if err == nil {
-			t.times = append(t.times[max(len(t.times)+1-manySyncs, 0):], time.Since(t.began))
+			t.times = append(t.times[max(len(t.times)+1-manySyncs, 0):], time.Since(began))
 		}
-		t.began = time.Time{}
 	})
 }
 
@@ -167,7 +167,5 @@ func (t *syncTimer) recent() (fastest, slowest time.Duration) {
 }
 
 func (t *syncTimer) hung() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return !t.began.IsZero() && time.Since(t.began) > timing.DiskHung
+	return t.silence.Length() > timing.DiskHung
 }
