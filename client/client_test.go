@@ -2,10 +2,8 @@ package client_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -16,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -94,8 +93,7 @@ func TestFetchHoldsTheClusterToWhatItSaidBefore(t *testing.T) {
 		"a later round than the latest": {"results/2.json", round.Hash{}},
 	} {
 		path := stateFile(c, memory.file)
-		value := must.Get(json.Marshal(memory.value))
-		record := must.Get(json.Marshal(map[string]any{"value": json.RawMessage(value), "sha256": fmt.Sprintf("%x", sha256.Sum256(value))}))
+		record := must.Get(durable.EncodeRecord(memory.value))
 		must.Do(os.WriteFile(path, record, 0o600))
 		if a, err := bank.Fetch(ctx, client.Latest, 0); a != nil || !refusal.Is(err, refusal.VerificationFailed) {
 			t.Errorf("remembering %s: %v", name, err)

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -244,18 +245,12 @@ type savedShares struct {
 	Sealed map[int][]byte       `json:"sealed"` // by seat
 }
 
-// checkedFile keeps a spare share that has rotted from being blamed on its bank.
-type checkedFile struct {
-	Content json.RawMessage `json:"content"`
-	Hash    round.Hash      `json:"hash"`
-}
-
+// writeShares adds a checksum, which keeps a spare share that has rotted from being blamed on its bank.
 func (d disk) writeShares(scope holders.Scope, id round.Hash, saved savedShares) error {
-	text, err := json.Marshal(saved)
+	text, err := durable.EncodeRecord(saved)
 	if err != nil {
 		return err
 	}
-	text = fmt.Appendf(nil, `{"content":%s,"hash":"%s"}`, text, round.HashOf(text))
 	return d.Replace(d.roundPath(scope, id.String()+".json"), text)
 }
 
@@ -284,9 +279,8 @@ func (d disk) readSharesFile(path string) (saved savedShares, err error) {
 	if err != nil {
 		return saved, err
 	}
-	var file checkedFile
-	if json.Unmarshal(text, &file) != nil || round.HashOf(file.Content) != file.Hash {
+	if !durable.DecodeRecord(text, &saved) {
 		return saved, fmt.Errorf("%s does not match its checksum", path)
 	}
-	return saved, json.Unmarshal(file.Content, &saved)
+	return saved, nil
 }

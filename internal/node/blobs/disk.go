@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -16,6 +17,8 @@ const (
 	probeFile     = "probe"
 	maxProbeBytes = 4 << 20
 )
+
+var errChecksum = errors.New("its checksum is wrong")
 
 // disk is a Disk that remembers whether its last write worked.
 type disk struct {
@@ -103,20 +106,25 @@ func (s *Store) ProbeDisk() {
 }
 
 // WriteNote replaces a small file that is the node's own, and is never repaired.
-func (s *Store) WriteNote(name string, data []byte) error {
-	return s.disk.write(name, withChecksum(data))
-}
-
-// ReadNote returns what WriteNote wrote.
-func (s *Store) ReadNote(name string) ([]byte, error) {
-	data, err := s.disk.Get(name, nil)
+func (s *Store) WriteNote(name string, value any) error {
+	data, err := durable.EncodeRecord(value)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return stripChecksum(data)
+	return s.disk.write(name, data)
 }
 
-// withChecksum puts the hash of data before it. It is for files that are not named by their hashes.
+// ReadNote reads what WriteNote wrote into value.
+func (s *Store) ReadNote(name string, value any) error {
+	data, err := s.disk.Get(name, nil)
+	if err == nil && !durable.DecodeRecord(data, value) {
+		return errChecksum
+	}
+	return err
+}
+
+// withChecksum puts the hash of data before it. It is for manifests and the banks' signatures,
+// which are binary, may be large, and are not named by their hashes.
 func withChecksum(data []byte) []byte {
 	hash := round.HashOf(data)
 	return append(hash[:], data...)
@@ -125,7 +133,7 @@ func withChecksum(data []byte) []byte {
 func stripChecksum(stored []byte) ([]byte, error) {
 	const size = len(round.Hash{})
 	if len(stored) < size || round.Hash(stored) != round.HashOf(stored[size:]) {
-		return nil, errors.New("its checksum is wrong")
+		return nil, errChecksum
 	}
 	return stored[size:], nil
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"sync"
@@ -71,9 +70,8 @@ func (c *Controller) NewestSeen() (round.Number, time.Duration) {
 // RoundAge returns how long ago this node saw the newest round of s open.
 func (c *Controller) RoundAge(s *round.State) time.Duration {
 	if o := (opening{s.Newest, time.Now()}); c.timer.advance(o) {
-		data, _ := json.Marshal(o) // a number and a time always encode
 		// A failure shows in the node's health, and losing the file can only delay a close.
-		go c.Blobs.WriteNote(openingFile, data)
+		go c.Blobs.WriteNote(openingFile, o)
 	}
 	_, age := c.NewestSeen()
 	return age
@@ -83,10 +81,7 @@ func (c *Controller) RoundAge(s *round.State) time.Duration {
 // believe the wall clock for that, which may have been stepped in the meantime.
 func (c *Controller) RecallOpening(s *round.State) {
 	var o opening
-	data, err := c.Blobs.ReadNote(openingFile)
-	if err == nil {
-		err = json.Unmarshal(data, &o)
-	}
+	err := c.Blobs.ReadNote(openingFile, &o)
 	if err == nil && o.Round == s.Newest {
 		// From here on the clock is monotonic.
 		c.timer.advance(opening{o.Round, time.Now().Add(-max(time.Since(o.At), 0))})

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,10 +44,7 @@ type vouching struct {
 
 func (c *Controller) loadCommitment() {
 	v := &c.vouching
-	data, err := c.Blobs.ReadNote(commitmentFile)
-	if err == nil {
-		err = json.Unmarshal(data, &v.durable)
-	}
+	err := c.Blobs.ReadNote(commitmentFile, &v.durable)
 	if v.wanted = v.durable; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.Log.Warn("cannot recall what this node vouched for last, so taking the ledger's word", "error", err)
 	}
@@ -65,8 +61,7 @@ func (c *Controller) extendCommitment(state *round.State) error {
 	if v.wanted == v.durable {
 		return nil
 	}
-	data, _ := json.Marshal(v.wanted) // numbers and hashes always encode
-	err := c.Blobs.WriteNote(commitmentFile, data)
+	err := c.Blobs.WriteNote(commitmentFile, v.wanted)
 	if err == nil {
 		v.durable = v.wanted
 	}

@@ -276,14 +276,14 @@ func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 		sum := make(ckks.UploadKey, key.Plan().Residue.Degree)
 		for _, file := range must.Get(filepath.Glob(holder.DataDir + "/shares/*/*.json")) {
 			var saved struct {
-				Content struct {
+				Value struct {
 					Header holders.Header
 					Sealed map[int][]byte
 				}
 			}
 			must.Do(json.Unmarshal(must.Get(os.ReadFile(file)), &saved))
-			header := saved.Content.Header
-			share, challenge := must.Get(seat.OpenShare(header, saved.Content.Sealed[seat.Index])), seat.Challenge(header.ID())
+			header := saved.Value.Header
+			share, challenge := must.Get(seat.OpenShare(header, saved.Value.Sealed[seat.Index])), seat.Challenge(header.ID())
 			sum.Add(share)
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s share for ", header.Bank), share)
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s part for ", header.Bank), sketchOfMasks(key, challenge, share))

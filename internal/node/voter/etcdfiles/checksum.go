@@ -1,14 +1,13 @@
 package etcdfiles
 
 import (
-	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 )
 
 // ErrDamaged marks bytes that were read and are wrong. Any other error means
@@ -82,18 +81,17 @@ func checkRecord(key, stored []byte) (record []byte, checksum uint32, err error)
 	return nil, 0, damaged("a record fails its checksum")
 }
 
-// encodeChecked returns a line of JSON that is led by its checksum.
+// encodeChecked returns a record, which is one line.
 func encodeChecked(value any) []byte {
-	data, err := json.Marshal(value)
+	data, err := durable.EncodeRecord(value)
 	if err != nil {
 		panic(err) // only plain data is ever passed
 	}
-	return fmt.Appendf(nil, "%08x %s\n", crc32.Checksum(data, castagnoli), data)
+	return data
 }
 
 func decodeChecked(what string, line []byte, value any) error {
-	checksum, data, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
-	if string(checksum) != fmt.Sprintf("%08x", crc32.Checksum(data, castagnoli)) || json.Unmarshal(data, value) != nil {
+	if !durable.DecodeRecord(line, value) {
 		return damaged("%s fails its checksum", what)
 	}
 	return nil

@@ -163,7 +163,7 @@ func TestDamagedCopyIsRefusedAndLeavesTheOwnAlone(t *testing.T) {
 		t.Errorf("the sound copy: %v", err)
 	}
 	note, _ := os.ReadFile(d.path("note"))
-	must(t, os.WriteFile(d.path("note"), bytes.Replace(note, []byte(" 12"), []byte(" 13"), 1), 0o600))
+	must(t, os.WriteFile(d.path("note"), bytes.Replace(note, []byte(":12"), []byte(":13"), 1), 0o600))
 	if err := d.ReadNote("note", new(int)); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a note with a bit flipped: %v", err)
 	}
