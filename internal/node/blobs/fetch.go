@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -60,50 +60,20 @@ func (x *fetcher) fetchFromAny(ctx context.Context, state *round.State, names []
 }
 
 // request asks one node for a file, and checks what it sends.
-type request func(ctx context.Context, peer round.Node) ([]byte, error)
+type request = peers.Call[[]byte]
 
 // askInTurn asks some nodes in turn, until one sends the right content. It asks
 // a second beside one that is late, so that a slow or stopped node holds nothing up.
 func (x *fetcher) askInTurn(
 	ctx context.Context, state *round.State, names []round.NodeName, f File, ask request,
 ) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		from round.NodeName
-		data []byte
-		err  error
+	hedge := peers.Hedge{LateAfter: lateAfter, AtOnce: 2, Late: x.late, Overtaken: x.noteOvertaken}
+	data, err := peers.First(ctx, hedge, x.responsiveFirst(state, names),
+		func(ctx context.Context, peer round.Node) ([]byte, error) { return x.fetchFrom(ctx, peer, ask) })
+	if err != nil {
+		return nil, fmt.Errorf("no node that answers holds %s (%w)", f.name(), err)
 	}
-	untried := x.responsiveFirst(state, names)
-	answers := make(chan answer, len(untried))
-	var asked []round.NodeName
-	var failures []string
-	for len(untried)+len(asked) > 0 {
-		var late <-chan time.Time
-		if len(untried) > 0 && len(asked) < 2 {
-			peer := untried[0]
-			untried, asked, late = untried[1:], append(asked, peer.Name), time.After(lateAfter)
-			go func() {
-				data, err := x.fetchFrom(ctx, peer, ask)
-				answers <- answer{peer.Name, data, err}
-			}()
-		}
-		select {
-		case <-late:
-			if x.late != nil {
-				x.late(asked[len(asked)-1])
-			}
-		case a := <-answers:
-			i := slices.Index(asked, a.from)
-			if a.err == nil {
-				x.noteOvertaken(asked[:i])
-				return a.data, nil
-			}
-			asked, failures = slices.Delete(asked, i, i+1), append(failures, fmt.Sprintf("%s: %v", a.from, a.err))
-		}
-	}
-	const maxShown = 4
-	return nil, fmt.Errorf("no node that answers holds %s (%s)", f.name(), strings.Join(failures[:min(len(failures), maxShown)], "; "))
+	return data, nil
 }
 
 func (x *fetcher) fetchFrom(ctx context.Context, peer round.Node, ask request) ([]byte, error) {

@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -92,32 +91,15 @@ func (c *Controller) pauseProbes(ctx context.Context, replaceAfter time.Duration
 }
 
 // findUnfit returns the nodes that do not answer, or that report a problem.
-func (c *Controller) findUnfit(ctx context.Context, peers []round.Node) (unfit []round.Node) {
-	for i, health := range Survey(ctx, c.Peers, peers, timing.ProbeTimeout) {
+func (c *Controller) findUnfit(ctx context.Context, nodes []round.Node) (unfit []round.Node) {
+	for i, health := range peers.Survey(ctx, nodes, timing.ProbeTimeout, c.Peers.Health) {
 		if health == nil || health.Problem != "" {
-			unfit = append(unfit, peers[i])
+			unfit = append(unfit, nodes[i])
 		} else if c.Heard != nil {
 			c.Heard(health.FindsSlow)
 		}
 	}
 	return unfit
-}
-
-// Survey asks some nodes at once how they are. One that does not answer in time gets nil.
-func Survey(ctx context.Context, peers Peers, nodes []round.Node, timeout time.Duration) []*api.Health {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	answers := make([]*api.Health, len(nodes))
-	var wg sync.WaitGroup
-	for i, node := range nodes {
-		wg.Go(func() {
-			if health, err := peers.Health(ctx, node); err == nil {
-				answers[i] = health
-			}
-		})
-	}
-	wg.Wait()
-	return answers
 }
 
 func (c *Controller) mark(ctx context.Context, node round.Node, down bool) {

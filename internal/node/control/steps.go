@@ -4,17 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Nodes take turns at trying a step, so that usually only the first live one does.
-const (
-	// The last node's turn comes after a second, however large the cluster is.
-	turnLength = 4 * timing.RoundTrip / maxTurns
-	maxTurns   = 25
-)
+// The last node's turn comes after a second, however large the cluster is.
+var stepTurns = peers.Turns{Length: 40 * time.Millisecond, Most: 25}
 
 // takeSteps opens, closes, publishes, replaces and retires, as round.State.Next says.
 func (c *Controller) takeSteps(ctx context.Context) {
@@ -44,13 +42,7 @@ func (c *Controller) takeSteps(ctx context.Context) {
 
 // turn is how long this node leaves a step to the nodes before it.
 func (c *Controller) turn(s *round.State) time.Duration {
-	ahead := 0
-	for _, node := range s.Nodes {
-		if node.Name < c.self && !node.Down && !node.Slow {
-			ahead++
-		}
-	}
-	return time.Duration(min(ahead, maxTurns)) * turnLength
+	return stepTurns.Wait(s.Nodes, c.self)
 }
 
 // Miscount returns why the closed round must not publish, or nil.

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -83,23 +84,14 @@ func outcomeOf(signed *round.SignedOrder, after *round.State, handover round.Han
 
 // handover asks every usable node what it holds.
 func (s *Server) handover(ctx context.Context) round.Handover {
-	ctx, cancel := context.WithTimeout(ctx, holdingTimeout)
-	defer cancel()
 	state, _ := s.Node.View.State()
 	h := round.Handover{Holdings: map[round.NodeName]round.Holding{}}
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	for _, name := range state.UsableNodes() {
-		wg.Go(func() {
-			node, _ := state.Node(name)
-			if holding, err := s.Peers.Holding(ctx, node); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				h.Holdings[name] = *holding
-			}
-		})
+	usable := slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool { return !node.Usable() })
+	for i, holding := range peers.Survey(ctx, usable, holdingTimeout, s.Peers.Holding) {
+		if holding != nil {
+			h.Holdings[usable[i].Name] = *holding
+		}
 	}
-	wg.Wait()
 	for _, name := range s.Voters() {
 		h.Voters = append(h.Voters, round.NodeName(name))
 	}

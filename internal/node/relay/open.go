@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -14,7 +15,7 @@ import (
 )
 
 // Nodes take turns at opening a round, so that usually only the first live one does.
-const turnLength, maxTurns = timing.RoundTrip, 12
+var openTurns = peers.Turns{Length: timing.RoundTrip, Most: 12}
 
 // Run has the holders open each round that closes, until ctx ends. Every step may be
 // repeated, by any node, so a crash at any point loses only time.
@@ -29,7 +30,7 @@ func (r *Relay) Run(ctx context.Context) {
 			continue
 		}
 		if closed != record.Number {
-			closed, turnAt = record.Number, time.Now().Add(r.turn(state))
+			closed, turnAt = record.Number, time.Now().Add(openTurns.Wait(state.Nodes, r.View.Self.Name))
 		}
 		if state, changed = r.View.State(); time.Now().Before(turnAt) {
 			clock.Await(ctx, changed, nil, time.Until(turnAt))
@@ -42,16 +43,6 @@ func (r *Relay) Run(ctx context.Context) {
 			r.View.AwaitHead(ctx, state, timing.Retry)
 		}
 	}
-}
-
-func (r *Relay) turn(s *round.State) time.Duration {
-	ahead := 0
-	for _, node := range s.Nodes {
-		if node.Name < r.View.Self.Name && !node.Down {
-			ahead++
-		}
-	}
-	return time.Duration(min(ahead, maxTurns)) * turnLength
 }
 
 // open collects the holders' votes for a closed round's banks, then their sums, and records those.

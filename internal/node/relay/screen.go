@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
@@ -237,37 +238,12 @@ func (s *screening) sketchPiece(ctx context.Context, shard int, challenge sketch
 
 // firstSketch asks one replica, and the next as soon as that one has failed or is late. An upload always
 // starts with the same replica, so without this one whose disk hangs would block every retry too.
-func firstSketch(ctx context.Context, replicas []round.Node, ask func(context.Context, round.Node) ([]uint64, error)) ([]uint64, error) {
+func firstSketch(ctx context.Context, replicas []round.Node, ask peers.Call[[]uint64]) ([]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, sketchTimeout)
 	defer cancel()
-	type answer struct {
-		part []uint64
-		err  error
+	part, err := peers.First(ctx, peers.Hedge{LateAfter: sketchLateAfter, AtOnce: len(replicas)}, replicas, ask)
+	if err != nil {
+		return nil, fmt.Errorf("no replica gave a sketch: %w", err)
 	}
-	answers, failures := make(chan answer, len(replicas)), errors.New("no replica gave a sketch")
-	for asked, failed := 0, 0; failed < len(replicas); {
-		var late <-chan time.Time
-		if asked < len(replicas) {
-			node := replicas[asked]
-			asked, late = asked+1, time.After(sketchLateAfter)
-			go func() {
-				part, err := ask(ctx, node)
-				if err != nil {
-					err = fmt.Errorf("%s: %v", node.Name, err)
-				}
-				answers <- answer{part, err}
-			}()
-		}
-		select {
-		case a := <-answers:
-			if a.err == nil {
-				return a.part, nil
-			}
-			failed, failures = failed+1, errors.Join(failures, a.err)
-		case <-late:
-		case <-ctx.Done():
-			return nil, errors.Join(failures, ctx.Err())
-		}
-	}
-	return nil, failures
+	return part, nil
 }

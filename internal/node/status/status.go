@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/download"
 	"github.com/sealedsum/sealedsum/internal/node/fold"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
 	"github.com/sealedsum/sealedsum/internal/node/speed"
 	"github.com/sealedsum/sealedsum/internal/node/view"
@@ -188,7 +189,7 @@ func receiptCount(state *round.State, r *round.Round, nodes []api.NodeStatus) (t
 func (s *Service) survey(ctx context.Context, state *round.State) []api.NodeStatus {
 	nodes, _, _ := s.surveys.Do("", func() (any, error) {
 		nodes := Unsurveyed(state.Nodes)
-		for i, health := range control.Survey(context.WithoutCancel(ctx), s.Peers, state.Nodes, timing.ProbeEvery) {
+		for i, health := range peers.Survey(context.WithoutCancel(ctx), state.Nodes, timing.ProbeEvery, s.Peers.Health) {
 			nodes[i].Health = health
 		}
 		return nodes, nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -104,20 +105,18 @@ func (w *Watcher) build() *api.Overview {
 
 // survey gives an empty Activity for a node that does not answer.
 func (w *Watcher) survey(nodes []round.Node) []api.Activity {
-	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
-	defer cancel()
-	activities := make([]api.Activity, len(nodes))
-	var wg sync.WaitGroup
-	for i, node := range nodes {
-		wg.Go(func() {
-			if node.Name == w.Node.View.Self.Name {
-				activities[i] = *w.Activity()
-			} else if a, err := w.Ask(ctx, node); err == nil {
-				activities[i] = *a
-			}
-		})
+	ask := func(ctx context.Context, node round.Node) (*api.Activity, error) {
+		if node.Name == w.Node.View.Self.Name {
+			return w.Activity(), nil
+		}
+		return w.Ask(ctx, node)
 	}
-	wg.Wait()
+	activities := make([]api.Activity, len(nodes))
+	for i, activity := range peers.Survey(context.Background(), nodes, surveyTimeout, ask) {
+		if activity != nil {
+			activities[i] = *activity
+		}
+	}
 	return activities
 }
 

@@ -1,0 +1,128 @@
+// Package peers has the three ways in which a node deals with several others. It asks them all at once,
+// or it asks one after another until one succeeds, or it takes turns with them at a step that any could take.
+//
+// docs/failures.md says who suspects whom, after how long, and what follows.
+package peers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Call asks one node something. It must return soon after ctx ends.
+type Call[T any] func(ctx context.Context, node round.Node) (T, error)
+
+// Survey asks some nodes at once, and returns their answers in the same order.
+// One that fails, or does not answer in time, gets nil.
+func Survey[T any](ctx context.Context, nodes []round.Node, timeout time.Duration, ask Call[*T]) []*T {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers := make([]*T, len(nodes))
+	var wg sync.WaitGroup
+	for i, node := range nodes {
+		wg.Go(func() {
+			if answer, err := ask(ctx, node); err == nil {
+				answers[i] = answer
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+// Hedge says when [First] asks a further node beside those that have not answered.
+type Hedge struct {
+	// LateAfter is how long a node may take before the next is asked as well.
+	LateAfter time.Duration
+	// AtOnce is the most calls that may be under way. It is at least 1.
+	AtOnce int
+	// Late, if set, is told of a node that has taken LateAfter, while its call is still under way.
+	Late func(round.NodeName)
+	// Overtaken, if set, is told of the nodes that were asked before the one that succeeded, and had not answered.
+	Overtaken func([]round.NodeName)
+}
+
+// maxShown is how many nodes' failures an error names.
+const maxShown = 4
+
+// First asks some nodes in order, and returns the first success. It asks the next as soon
+// as one has failed or is late, so that a slow or stopped node holds nothing up.
+//
+// The error only describes the failures. It wraps none, so one node's refusal is never taken for that of all.
+func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Call[T]) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		from  round.NodeName
+		value T
+		err   error
+	}
+	answers := make(chan answer, len(untried))
+	var underWay []round.NodeName
+	var failures []string
+	for len(untried)+len(underWay) > 0 && ctx.Err() == nil {
+		var late <-chan time.Time
+		if len(untried) > 0 && len(underWay) < hedge.AtOnce {
+			node := untried[0]
+			untried = untried[1:]
+			underWay = append(underWay, node.Name)
+			late = time.After(hedge.LateAfter)
+			go func() {
+				value, err := ask(ctx, node)
+				answers <- answer{node.Name, value, err}
+			}()
+		}
+		select {
+		case <-ctx.Done():
+		case <-late:
+			if hedge.Late != nil {
+				hedge.Late(underWay[len(underWay)-1])
+			}
+		case a := <-answers:
+			i := slices.Index(underWay, a.from)
+			if a.err == nil {
+				if hedge.Overtaken != nil {
+					hedge.Overtaken(underWay[:i])
+				}
+				return a.value, nil
+			}
+			underWay = slices.Delete(underWay, i, i+1)
+			failures = append(failures, fmt.Sprintf("%s: %v", a.from, a.err))
+		}
+	}
+	var none T
+	failures = failures[:min(len(failures), maxShown)]
+	if ctx.Err() != nil {
+		failures = append(failures, ctx.Err().Error())
+	}
+	if len(failures) == 0 {
+		return none, errors.New("there is no node to ask")
+	}
+	return none, errors.New(strings.Join(failures, "; "))
+}
+
+// Turns spreads out the nodes' attempts at a step that any of them could take, so that usually only one is made.
+type Turns struct {
+	// Length is how long each node has before the next one tries too.
+	Length time.Duration
+	// Most is how many turns a node waits at most, however large the cluster is.
+	Most int
+}
+
+// Wait is how long a node leaves a step to those before it by name. It waits for none that is down or slow.
+func (t Turns) Wait(nodes []round.Node, self round.NodeName) time.Duration {
+	ahead := 0
+	for _, node := range nodes {
+		if node.Name < self && !node.Down && !node.Slow {
+			ahead++
+		}
+	}
+	return time.Duration(min(ahead, t.Most)) * t.Length
+}
