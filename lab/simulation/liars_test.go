@@ -249,7 +249,7 @@ func TestLiarsFindPlantedHoles(t *testing.T) {
 	}
 	binary := must.Get(sources.build(t.Context(), t.TempDir()))
 	for _, c := range []struct{ name, bugs, role, verdict string }{
-		{"kept order", "no belief, one node's word", "node", `^exposed: .*once given up`},
+		{"kept order", "no belief, one node's word", "node", `^exposed: .*said to be abandoned`},
 		{"nothing has published", "no belief", "node", `^exposed: .*\(after [1-9].*that all know`},
 		{"claim out of range", "claim is not read back", "bank", `^a node is blamed|^a round is stopped`},
 		{"null order", "null order", "node", `^a client panics`},

@@ -101,7 +101,7 @@ func (b *bank) exchange(u *update, staleAfter uint64) (*client.Aggregate, error)
 		if !errors.Is(err, client.ErrAbandoned) || !b.pause() {
 			return aggregate, err
 		}
-		u.wasGivenUp = true
+		u.givenUp = append(u.givenUp, n)
 	}
 }
 

@@ -63,8 +63,8 @@ type update struct {
 	// isSecret is false for one that the other banks know.
 	isSecret bool
 	sentTo   []uint64
-	// wasGivenUp is set once its bank has been told that its round was abandoned.
-	wasGivenUp bool
+	// givenUp has those of them that its bank was told had been abandoned.
+	givenUp []uint64
 }
 
 // place spreads the updates over all the ciphertexts. The stride is a prime that divides no model's size.
@@ -111,6 +111,7 @@ func (o *oracle) checkAccepted(by *party, stateDir string, asked uint64, a *clie
 	if i := slices.IndexFunc(o.sums, func(known *sum) bool { return known.Hash == m.Hash }); i >= 0 {
 		s = o.sums[i]
 	} else {
+		o.checkNewSum(s)
 		o.sums = append(o.sums, s)
 		o.w.note("sum accepted", by.name, s.String())
 	}

@@ -20,8 +20,8 @@ type sum struct {
 func (s *sum) String() string {
 	var terms []string
 	for _, u := range s.updates {
-		if u.isSecret && u.wasGivenUp {
-			terms = append(terms, fmt.Sprintf("%s's #%d (once given up)", u.bank.name, u.number))
+		if u.isSecret && slices.Contains(u.givenUp, s.Round) {
+			terms = append(terms, fmt.Sprintf("%s's #%d (said to be abandoned)", u.bank.name, u.number))
 		} else if u.isSecret {
 			terms = append(terms, fmt.Sprintf("%s's #%d", u.bank.name, u.number))
 		}
@@ -41,6 +41,16 @@ func (s *sum) contradicts(other *sum) bool {
 		return other.contradicts(s)
 	}
 	return s.Previous < other.Round || s.Previous == other.Round && s.PreviousHash != other.Hash
+}
+
+// checkNewSum allows a fork only where a node lies, and even then key holders open one set of updates a round.
+func (o *oracle) checkNewSum(s *sum) {
+	for _, other := range o.sums {
+		isSecondSet := o.w.Holders > 0 && s.Round == other.Round && !slices.Equal(s.updates, other.updates)
+		if isSecondSet || s.contradicts(other) && o.w.Liar != identity.Node {
+			o.w.violate("two histories: banks have accepted %s and %s", other, s)
+		}
+	}
 }
 
 // checkSecrecy lets each bank combine every result that any bank has accepted, on one chain.
