@@ -30,7 +30,11 @@ func (l *liar) forgeLedger() {
 	w := l.w
 	for w.sleep(w.upTo(w.LieGap/3)) && l.isLying {
 		again, undo := l.forgeRecord(w.ledger)
-		until, insists := time.Now().Add(w.upTo(6*time.Second)), w.chance(0.5)
+		until, insists := time.Now().Add(w.upTo(10*time.Second)), w.chance(0.5)
+		// A node can end a bank's program when it likes, with a refusal, and a bank is easiest to deceive as it starts.
+		if w.chance(w.Provokes) {
+			w.restartBanks()
+		}
 		go func() {
 			for time.Now().Before(until) && w.sleep(5*latency) {
 				if insists {
@@ -94,7 +98,7 @@ func (l *liar) forgeRecord(s *store) (again, undo func()) {
 
 func kindOf(key string) string { return namesInKey.ReplaceAllString(key, "") }
 
-// chooseRecord gives each kind of record the same chance, and prefers the newest of a kind.
+// chooseRecord takes a kind of record, with a leaning to those that are written most, and prefers its newest.
 func (l *liar) chooseRecord(s *store) ledger.Entry {
 	kinds := map[string][]ledger.Entry{}
 	for _, e := range s.entries("") {
@@ -107,7 +111,10 @@ func (l *liar) chooseRecord(s *store) ledger.Entry {
 		op := s.history[0][0]
 		return ledger.Entry{Key: op.Key, Value: op.Value}
 	}
-	entries := kinds[pick(l.w.dice, slices.Sorted(maps.Keys(kinds))...)]
+	entries := kinds[kindOf(pick(l.w.dice, s.history...)[0].Key)]
+	if entries == nil || l.w.chance(0.5) {
+		entries = kinds[pick(l.w.dice, slices.Sorted(maps.Keys(kinds))...)]
+	}
 	return pick(l.w.dice, entries[len(entries)-1], pick(l.w.dice, entries...))
 }
 

@@ -41,6 +41,8 @@ type Scenario struct {
 	// RestartGap is the usual time between restarts of banks, or 0. Amnesia is the chance that one loses its state.
 	RestartGap time.Duration
 	Amnesia    float64
+	// Provokes is the chance that banks restart just when the ledger has been forged.
+	Provokes float64
 	// Abandons, times a round's receipts, is the chance that the operator gives it up when it looks at it.
 	Abandons float64
 
@@ -73,6 +75,7 @@ func NewScenario(seed uint64) Scenario {
 		Training:   pick[time.Duration](d, 2, 3, 5) * time.Second,
 		Reopens:    pick(d, 0, 0.3, 0.3, 1),
 		RestartGap: pick[time.Duration](d, 0, 3, 10) * time.Second,
+		Provokes:   pick(d, 0, 0.3, 0.6),
 		Amnesia:    pick(d, 0, 0.3, 1),
 		Peace:      d.upTo(8 * time.Second),
 		Lying:      15 * time.Second,

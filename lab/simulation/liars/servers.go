@@ -116,7 +116,7 @@ func newStore(genesis round.Genesis, k *kit.Kit) *store {
 
 func (s *store) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
 	done, err := s.Memory.Txn(ctx, guards, ops)
-	if done {
+	if done && len(ops) > 0 {
 		s.history = append(s.history, ops)
 	}
 	return done, err

@@ -183,14 +183,18 @@ func (w *world) start(of *party, program func(*process) error) *process {
 // restartAtRandom is the world's own mischief. Banks often restart together, as when a job is started again.
 func (w *world) restartAtRandom() {
 	for w.RestartGap > 0 && w.sleep(w.upTo(2*w.RestartGap)) && !w.oracle.isOver {
-		share := pick(w.dice, 0.2, 0.5, 0.9)
-		for _, p := range w.having(identity.Bank) {
-			if w.chance(share) {
-				p.latest.kill()
-			}
-		}
+		w.restartBanks()
 		if w.chance(0.1) {
 			pick(w.dice, w.parties...).latest.kill()
+		}
+	}
+}
+
+func (w *world) restartBanks() {
+	share := pick(w.dice, 0.2, 0.5, 0.9)
+	for _, p := range w.having(identity.Bank) {
+		if w.chance(share) {
+			p.latest.kill()
 		}
 	}
 }
