@@ -19,6 +19,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -37,8 +39,8 @@ var (
 
 const (
 	outcomePrefix = "outcome: "
-	// A seed takes about a second. One that takes this long, or this much memory, is stuck in a loop.
-	maxSeedTime, maxSeedBytes = 2 * time.Minute, 2 << 30
+	// A seed takes about a second. One that takes this much processor time or memory is stuck in a loop.
+	maxSeedWork, maxSeedBytes = 2 * time.Minute, 2 << 30
 	// seedsPerWorker is small, since what a panic leaves waiting is never freed.
 	seedsPerWorker = 25
 )
@@ -66,12 +68,14 @@ func TestLiarsWorker(t *testing.T) {
 	if os.Getenv("SEALEDSUM_LIARS_WORKER") == "" {
 		t.Skip("TestLiars runs this")
 	}
+	var seedBegan atomic.Int64
 	go func() {
 		debug.SetTraceback("all")
 		debug.SetMemoryLimit(maxSeedBytes / 2)
 		for heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}; ; time.Sleep(time.Second) {
-			if metrics.Read(heap); heap[0].Value.Uint64() > maxSeedBytes {
-				panic("out of memory")
+			metrics.Read(heap)
+			if heap[0].Value.Uint64() > maxSeedBytes || processorTime()-seedBegan.Load() > int64(maxSeedWork) {
+				panic("the seed takes too much memory or processor time")
 			}
 		}
 	}()
@@ -80,10 +84,18 @@ func TestLiarsWorker(t *testing.T) {
 		if _, err := fmt.Scan(&seed); err != nil {
 			return
 		}
-		limit := time.AfterFunc(maxSeedTime, func() { panic("out of time") })
+		seedBegan.Store(processorTime())
+		deadlock := time.AfterFunc(15*time.Minute, func() { panic("the seed waits for a lock") })
 		fmt.Printf("%s%s\n", outcomePrefix, must.Get(json.Marshal(playLiars(t, seed, nil))))
-		limit.Stop()
+		deadlock.Stop()
 	}
+}
+
+// processorTime is what this process has used, in nanoseconds. A busy machine does not change it.
+func processorTime() int64 {
+	var usage syscall.Rusage
+	must.Do(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
 // runLiars spreads seeds over processes of a test binary, until judge returns false.
