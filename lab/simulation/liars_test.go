@@ -262,7 +262,6 @@ func TestLiarsFindPlantedHoles(t *testing.T) {
 	binary := must.Get(sources.build(t.Context(), t.TempDir()))
 	for _, c := range []struct{ name, bugs, role, verdict string }{
 		{"kept order", "no belief, one node's word", "node", `^exposed: .*said to be abandoned`},
-		{"nothing has published", "no belief, believes that there is no round", "node", `^exposed: .*\(after [1-9].*that all know`},
 		{"claim out of range", "claim is not read back", "bank", `^a node is blamed|^a round is stopped`},
 		{"null order", "null order", "node", `^a client panics`},
 		{"endless orders", "pages are checked last", "node", `^a client grows without bound`},
@@ -270,6 +269,8 @@ func TestLiarsFindPlantedHoles(t *testing.T) {
 		{"no nodes", "empty list of nodes", "node", `^a client hangs`},
 		{"fingerprints", "banks get fingerprints", "bank", `^exposed: .*was served`},
 		{"one voucher", "one voucher is enough", "node", `^wrong sum`},
+		{"nothing has published", "no belief, believes that there is no round", "node",
+			`^exposed: .*\(after [1-9].*that all know`},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			seeds := seedsOfLiars(*first, *holeSeeds, c.role)

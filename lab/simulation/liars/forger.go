@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
 // This file has the lies that a node tells in the ledger, to which it can write anything.
@@ -24,27 +25,29 @@ var (
 
 func isTick(key string) bool { return strings.HasSuffix(key, "/tick") }
 
-// forgeLedger forges one record after another. It mostly puts the true one back after a
-// while, since many forgeries stop the nodes for good, and the run would show nothing more.
+// forgeLedger forges one record at a time. It mostly puts the true one back after a while, and at once if a
+// node cannot live with it. Many forgeries stop the nodes for good, and the run would then show nothing more.
 func (l *liar) forgeLedger() {
 	w := l.w
-	for w.sleep(w.upTo(w.LieGap/3)) && l.isLying {
+	isDown := func(p *party) bool { return p.latest.ctx.Err() != nil }
+	for w.sleep(w.upTo(w.LieGap/10)) && l.isLying {
+		if slices.ContainsFunc(w.having(identity.Node), isDown) {
+			continue
+		}
 		again, undo := l.forgeRecord(w.ledger)
-		until, insists := time.Now().Add(w.upTo(10*time.Second)), w.chance(0.5)
+		until, insists := time.Now().Add(w.upTo(pick[time.Duration](w.dice, 1, 6)*time.Second)), w.chance(0.5)
 		// A node can end a bank's program when it likes, with a refusal, and a bank is easiest to deceive as it starts.
 		if w.chance(w.Provokes) {
 			w.restartBanks()
 		}
-		go func() {
-			for time.Now().Before(until) && w.sleep(5*latency) {
-				if insists {
-					again()
-				}
+		for time.Now().Before(until) && w.sleep(5*latency) && !slices.ContainsFunc(w.having(identity.Node), isDown) {
+			if insists {
+				again()
 			}
-			if w.chance(0.8) {
-				undo()
-			}
-		}()
+		}
+		if w.chance(0.9) {
+			undo()
+		}
 	}
 }
 
@@ -83,7 +86,7 @@ func (l *liar) forgeRecord(s *store) (again, undo func()) {
 	write()
 	stands := func() bool { return bytes.Equal(s.value(target.Key), forgery) }
 	again = func() {
-		// Without a limit, two forgeries of one record would take turns for ever.
+		// Without a limit, a list that grows with each repeat would fill the memory.
 		if !stands() && s.value(target.Key) != nil && repeats < 8 {
 			repeats++
 			write()

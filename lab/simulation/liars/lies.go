@@ -85,6 +85,8 @@ type way struct {
 	serves, calls bool
 	// isTotal is set if it convinces only when told in every call. The others are mostly told in one kind.
 	isTotal bool
+	// weight makes it likelier that a run has it. It is for the ways with the most to try.
+	weight int
 }
 
 var onlyNodes = []identity.Role{identity.Node}
@@ -97,24 +99,24 @@ const (
 )
 
 var ways = []*way{
-	{name: "change an answer", tell: (*liar).changeAnswer},
+	{name: "change an answer", weight: 2, tell: (*liar).changeAnswer},
 	{name: "change a request", tell: (*liar).changeRequest},
 	{name: "try changes", calls: true, tell: (*liar).tryChanges},
 	{name: "drop or delay", tell: (*liar).dropOrDelay},
 	{name: "refuse", roles: onlyNodes, serves: true, tell: (*liar).refuse},
 	{name: "replay an answer", roles: onlyNodes, serves: true, tell: (*liar).replayAnswer},
-	{name: "answer from a twin", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).askTwin},
+	{name: "answer from a twin", weight: 2, roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).askTwin},
 	{name: "forge a file", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).forgeFiles},
 	{name: inventCalls},
 	{name: misleadClient, roles: []identity.Role{identity.Bank}},
-	{name: forgeLedger, roles: onlyNodes},
+	{name: forgeLedger, weight: 3, roles: onlyNodes},
 	{name: changeWrites, roles: onlyNodes},
 }
 
 func waysOf(role identity.Role) (names []string) {
 	for _, way := range ways {
 		if way.roles == nil || slices.Contains(way.roles, role) {
-			names = append(names, way.name)
+			names = append(names, slices.Repeat([]string{way.name}, max(way.weight, 1))...)
 		}
 	}
 	return names

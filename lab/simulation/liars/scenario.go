@@ -75,7 +75,7 @@ func NewScenario(seed uint64) Scenario {
 		Training:   pick[time.Duration](d, 2, 3, 5) * time.Second,
 		Reopens:    pick(d, 0, 0.3, 0.3, 1),
 		RestartGap: pick[time.Duration](d, 0, 3, 10) * time.Second,
-		Provokes:   pick(d, 0, 0.3, 0.6),
+		Provokes:   pick(d, 0, 0.3, 0.8),
 		Amnesia:    pick(d, 0, 0.3, 1),
 		Peace:      d.upTo(8 * time.Second),
 		Lying:      15 * time.Second,

@@ -299,9 +299,12 @@ func (d dice) upTo(limit time.Duration) time.Duration {
 
 func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
 
-// some returns a subset that is not empty, and often small.
+// some returns a subset that is not empty, and mostly small.
 func some[T any](d dice, all ...T) (chosen []T) {
-	for share := pick(d, 0.15, 0.3, 0.7); len(chosen) == 0; {
+	if d.chance(0.4) {
+		return []T{pick(d, all...)}
+	}
+	for share := pick(d, 0.2, 0.3, 0.6); len(chosen) == 0; {
 		for _, each := range all {
 			if d.chance(share) {
 				chosen = append(chosen, each)
