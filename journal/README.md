@@ -47,6 +47,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [one-lab](one-lab.md) | one set of banks, faults and checks, outside the product |
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
 | [mutation-tests](mutation-tests.md) | breaking each check in turn, and checks that checked nothing |
+| [liars](liars.md) | one party lies at random against the real client, and linear algebra says who is exposed |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |
 | [baseline](baseline.md) | the two commits that later ones are measured against |

@@ -230,7 +230,7 @@ has been through all of that node's shards. Neither wait is mended.
 
 ## What it does not cover
 
-etcd itself, the voters, the store, HTTP, TLS and the real client are outside it. The simulated ledger is held to etcd's
+etcd itself, the voters, the store, HTTP, TLS and the real client are outside it; [the liars](liars.md) run HTTP and the client. The simulated ledger is held to etcd's
 behaviour by one conformance suite; the simulated disk follows the store's documented contract only. Clocks jump,
 but do not drift. A pause stops a node's I/O and not its timers. Rosters and keys do not change, and nothing is restored from a
 backup. The oracle takes `Shrink`, the packing and the ledger's decoding from the real code. Faults never take the last copy of

@@ -1,0 +1,114 @@
+# Liars that nobody wrote
+
+Two reviews in a row each found, within an hour, new ways for one party to break promises 12 and 13. Our tests of those
+promises were a list of attacks that somebody had thought of. So `lab/simulation/liars` has one party lie at random, and
+an oracle that knows only what is promised.
+
+```sh
+go test -short ./lab/simulation                                       # 40 seeds; part of make test
+go test ./lab/simulation -v -run 'TestLiars$' -liars 2000 -processes 8 # a failing seed prints how to replay it
+make simulate                                                         # a long run, and the planted holes
+```
+
+## What a run is
+
+The real dealer writes kits for 3 to 6 nodes, 4 or 5 banks, two operators and sometimes 4 or 7 key holders. The banks
+run the Python package's loop, ported to Go, on package `client` with real encryption. They restart, often without their
+state. An operator looks at the status, audits, publishes new keys and abandons rounds. After a few seconds one party
+begins to lie, for 15 simulated seconds: a node in six runs of ten, and otherwise a bank, an operator, or as many holders
+as may be corrupt. A run takes about a second of processor time.
+
+The liar runs the honest program of its role, and stands between that and everybody else. A lie lasts a few seconds, and
+is told to some parties in some calls. Its victims may meanwhile reach no other node.
+
+| way | what it does |
+| --- | --- |
+| change an answer or a request | sets one field to nothing, to a boundary, or to a value of that type seen elsewhere, and signs again |
+| try changes | does that up to 20 times with one request, until a node takes it |
+| drop, delay, refuse, replay | with any code, before or after doing what was asked; an old answer says "done" |
+| invent calls | any method of `api.Conn` with made-up arguments, or an old request to another node |
+| answer from a twin | a second real node with the liar's kit and a private copy of the ledger, as it is or was |
+| forge a file | alters a stored file, and names the new hash wherever the old one stood |
+| forge the ledger, change its own writes | changes, deletes, brings back or renumbers any record |
+| mislead its own client | a bank changes a field of its kit or an argument of its upload |
+
+The oracle checks the following.
+
+- **No wrong sum.** Each update is zero but for one place of its own, so what a bank decrypts spells out which updates
+  are in it, and with which weights. That must be one update from each bank in the manifest, sent to that round, and meet the kit's terms.
+- **No bank is isolated.** Each accepted sum is a linear equation in the updates. A reader knows its own. It can isolate a
+  victim exactly when the victim's updates add to the rank of the equations in everybody else's. A bank that trains twice
+  from one base often gets the same update. A lying bank must also never be served another's piece, digest or fingerprint.
+- **One bank stops no round and gets no node blamed**, and no honest bank is refused because of it. A holder that has an
+  honest upload refused is named. Nobody but the authority gets a key into a kit.
+- **No client panics, hangs or grows.** A call must return within 20 s of being cancelled, and may keep 24 MB of what it
+  is sent. No node may panic unless a node lies.
+
+## Decisions
+
+**Where to cut.** The older simulation stands in for HTTP by calling the node's methods, one adapter for each call.
+
+| option | |
+| --- | --- |
+| put the real client on those adapters | not built: each new call needs an adapter, and the client also uses `api.Conn` directly |
+| real TLS over pipes in memory | not built: a handshake for each connection, and the liar would need a proxy |
+| **replace the pool of connections with a function** | one line, patched in at build time. `api.Conn`, the routes and the handlers are real |
+
+So the product has no seam for this. While the liars were being written, the product gained low bits, runs of pieces and
+the mail. The liars attacked their calls with no new code. What did need code was having the honest parties make those
+calls: smaller steps, more pieces, an operator who publishes letters, and a postbox for the simulated node.
+
+**Types, not JSON trees.** A mutator of JSON cannot set a field that the honest sender left out, and `shape_order` was such a
+field. So a body is matched by its keys to one of the types that `api.Conn`'s methods and `round.Change` are made of. Four binary
+formats are named by hand. Bytes of any other format are only damaged.
+
+**Signing without knowing the formats.** Calling each format's `Sign` would have been one more list to keep. Instead the
+liar writes a blank, and a patch to Go's `ecdsa` and `ed25519` makes a blank valid for the first message that it is checked
+against, under the liar's keys only. One blank never signs two messages, so a signature that breaks when its message is
+stored differently still breaks.
+
+**A twin, for lies that must hold together.** To keep an order and show it later, a liar must answer five kinds of call
+consistently. Independent changes of fields will not do that. A real node on a forked ledger does it by itself. The idea is
+from *Twins* (Bano and others, 2020).
+
+**A panic ends one simulated process.** The patched runtime knows whose each goroutine is. It also turns 256 MB of allocation
+without a pause into a panic, because a forged `latest` of 2^63 makes honest nodes list that many manifests.
+
+## Does it find holes?
+
+Each hole is put back by a patch in `liars/testdata/planted.txtar`, alone. `TestLiarsFindPlantedHoles` runs seeds from 1 until the
+oracle reports it, and skips those in which another role lies. The liars are the same for all.
+
+HOLES
+
+These are first hits, so they are only rough rates, and any change to the code reshuffles them. We did tune the liars until
+they found these holes, as the next section says. Every change was to a general way of lying, and none names a field or a
+call. But the figures flatter what it would do for a hole of a kind that we have never seen.
+
+An earlier version also ran on the real holes, at `69fb31e`. It found the zeros of a start in seed 140 of its first 200. In a
+run of 1,500 seeds it found those once, the null order 6 times and the fingerprints 27 times. Other runs there found the
+hang. We did not see it find the other three there.
+
+## What went wrong
+
+- **More lies find less.** At first a third of the runs had every way of lying, and forgeries overlapped. The cluster was then
+  dead within seconds. With the right field forced on it, in 104 runs, the liar still never got zeros into a sum. Now it forges one record at a
+  time and undoes what kills a node, a call gets one or two lies, and 40% of runs have a single way.
+- **The oracle was blind to panics for its first 2,000 seeds.** A deferred call marked the process as killed before the panic
+  was reported, and panics of dead processes were ignored. We noticed only because a known hole was not found.
+- **Small models hid two things.** They are cut into 3 or 4 pieces, so no upload had a run of pieces or outgrew its first window. The
+  nodes now cut an update as if it were 32 times as large.
+- **Banks that wait were never deceived.** They sat in a long poll at an honest node. A lie that isolates its victims now breaks their calls.
+- **We guessed that a lying holder could not have an honest bank refused.** It can, and `docs/holders.md` says so. The check is now that it is named.
+- **Two things outlived a seed**, and so broke replays: random bytes that a node draws once in a process, and the size of a pooled buffer.
+
+## The wide run
+
+WIDE
+
+## What it does not cover
+
+Only one party lies, so promise 13's all nodes with three holders is left to `lab/liar`. Nothing else fails much: the older simulation has the
+disks and the network. Added models, exact sums, drains, restores, the cache and the command line are not run. The loop is a port, and can drift from the Python.
+The secrecy check sees only whole updates in sums that a client accepted: not a sketch, not the noise, and not a sum that the liar could assemble but never served.
+A lying bank cannot encrypt garbage. It mostly fails to keep a changed piece consistent with its claim. A node that trickles bytes is not simulated.
