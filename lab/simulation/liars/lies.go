@@ -231,7 +231,7 @@ func (l *liar) considerLying(q *request) {
 	fitting := slices.DeleteFunc(slices.Clone(ways), func(way *way) bool {
 		return !l.uses(way.name) || way.tell == nil || way.serves && !q.to.lies || way.calls && q.to.lies
 	})
-	if len(fitting) == 0 || !w.chance(min(since, 5*time.Second).Seconds()/w.LieGap.Seconds()) {
+	if len(fitting) == 0 || since < atOnce || !w.chance(min(since, 5*time.Second).Seconds()/w.LieGap.Seconds()) {
 		return
 	}
 	lie := &lie{
@@ -295,10 +295,16 @@ func (l *liar) learn(data []byte) {
 	}
 }
 
-// changeAnswer gives a caller that asks again at once the same answer again, since that seems to be what it likes.
+// atOnce is the longest from one call to the next, for a caller that does not pause.
+const atOnce = 3 * latency
+
+// changeAnswer gives the same answer for as long as a caller asks again at once, since that seems to be what it likes.
 func (l *liar) changeAnswer(lie *lie, q *request, next next) *answer {
-	if lie.lastTold == q.from && lie.lastRoute == q.route && time.Since(lie.lastAt) < 3*latency {
+	if lie.lastTold == q.from && lie.lastRoute == q.route && time.Since(lie.lastAt) < atOnce {
 		lie.lastAt = time.Now()
+		if time.Until(lie.until) < atOnce && l.isLying {
+			lie.until = time.Now().Add(atOnce)
+		}
 		return lie.replayed
 	}
 	changed := *q

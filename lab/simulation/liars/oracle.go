@@ -233,7 +233,7 @@ type intake struct {
 func (o *oracle) checkIntake(p *process, bytes int) {
 	const every, mayGrowBy = 4 << 20, 24 << 20
 	in := &p.intake
-	in.bytes += bytes
+	in.bytes += max(bytes, 16<<10) // a small answer may grow when it is decoded
 	if in.call == "" || p.lies || in.bytes < in.measured+every {
 		return
 	}
