@@ -130,7 +130,7 @@ func (m memory) pushList(d dice, v reflect.Value) {
 		case source < 2:
 			m.invent(d, element, 0)
 		}
-		for range min(pick(d, 1, many), 1+manyBytes/sizeOf(d, element)) {
+		for range min(pick(d, 1, many, many), 1+manyBytes/sizeOf(d, element)) {
 			v.Set(reflect.Append(v, element))
 		}
 	}

@@ -64,13 +64,16 @@ type lie struct {
 	// varies has it choose anew in each call.
 	varies bool
 
-	// replayed is the answer that it last gave, to lastTold in a call of lastRoute.
-	replayed  *answer
-	lastTold  *party
-	lastRoute string
-	lastAt    time.Time
+	// said has the last answer that it changed for each caller.
+	said     map[*party]*said
+	replayed *answer
+	twin     *process
+}
 
-	twin *process
+type said struct {
+	*answer
+	route string
+	at    time.Time
 }
 
 // next passes a request on: to the liar's own node, or to the node that the liar is calling.
@@ -241,6 +244,7 @@ func (l *liar) considerLying(q *request) {
 		until:    time.Now().Add(w.upTo(pick[time.Duration](w.dice, 2, 6, 12) * time.Second)),
 		isolates: q.to.lies && w.chance(0.6),
 		varies:   w.chance(0.4),
+		said:     map[*party]*said{},
 	}
 	route, serves, everywhere := q.route, q.to.lies, w.chance(0.1) || lie.isTotal
 	lie.covers = func(q *request) bool { return q.to.lies == serves && (everywhere || q.route == route) }
@@ -300,12 +304,12 @@ const atOnce = 3 * latency
 
 // changeAnswer gives the same answer for as long as a caller asks again at once, since that seems to be what it likes.
 func (l *liar) changeAnswer(lie *lie, q *request, next next) *answer {
-	if lie.lastTold == q.from && lie.lastRoute == q.route && time.Since(lie.lastAt) < atOnce {
-		lie.lastAt = time.Now()
+	if last := lie.said[q.from]; last != nil && last.route == q.route && time.Since(last.at) < atOnce {
+		last.at = time.Now()
 		if time.Until(lie.until) < atOnce && l.isLying {
 			lie.until = time.Now().Add(atOnce)
 		}
-		return lie.replayed
+		return last.answer
 	}
 	changed := *q
 	changed.interim = func(h http.Header) { q.interim(l.changeHeader(newDice(lie.seed, 2), h)) }
@@ -313,9 +317,16 @@ func (l *liar) changeAnswer(lie *lie, q *request, next next) *answer {
 	if a == nil {
 		return nil
 	}
-	lie.replayed = &answer{a.status, a.header, l.apply(&lie.edit, a.body)}
-	lie.lastTold, lie.lastRoute, lie.lastAt = q.from, q.route, time.Now()
-	return lie.replayed
+	// An empty list does not show its type, so the liar starts from an earlier answer if it has one.
+	body := a.body
+	for _, earlier := range l.answers[q.route] {
+		if string(body) == "[]" && bytes.HasPrefix(earlier.body, []byte("[")) {
+			body = earlier.body
+		}
+	}
+	a = &answer{a.status, a.header, l.apply(&lie.edit, body)}
+	lie.said[q.from] = &said{a, q.route, time.Now()}
+	return a
 }
 
 // tryChanges sends one changed request after another, until a node takes one. A refusal costs a caller nothing.

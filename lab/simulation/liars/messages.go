@@ -115,7 +115,7 @@ func decode(d dice, data []byte) (message, bool) {
 		}
 	case bytes.HasPrefix(data, []byte("[")):
 		for method := range reflect.TypeFor[*api.Conn]().Methods() {
-			if t := method.Type; t.NumOut() == 2 && isList(t.Out(0)) {
+			if t := method.Type; t.NumOut() == 2 && isList(t.Out(0)) && !slices.Contains(fitting, t.Out(0)) {
 				fitting = append(fitting, t.Out(0))
 			}
 		}
