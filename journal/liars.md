@@ -79,32 +79,24 @@ without a pause into a panic, because a forged `latest` of 2^63 makes honest nod
 Each hole is put back by a patch in `liars/testdata/planted.txtar`, alone. `TestLiarsFindPlantedHoles` runs seeds from 1 until the
 oracle reports it, and skips those in which another role lies. The liars are the same for all.
 
-HOLES
-
-These are first hits, so they are only rough rates, and any change to the code reshuffles them. We did tune the liars until
-they found these holes, as the next section says. Every change was to a general way of lying, and none names a field or a
-call. But the figures flatter what it would do for a hole of a kind that we have never seen.
-
 An earlier version also ran on the real holes, at `69fb31e`. It found the zeros of a start in seed 140 of its first 200. In a
-run of 1,500 seeds it found those once, the null order 6 times and the fingerprints 27 times. Other runs there found the
-hang. We did not see it find the other three there.
+run of 1,500 seeds it found those once, the null order 6 times and the fingerprints 27 times. We did not see
+that version find the other four, which is why the liars were tuned further.
 
 ## What went wrong
 
 - **More lies find less.** At first a third of the runs had every way of lying, and forgeries overlapped. The cluster was then
   dead within seconds. With the right field forced on it, in 104 runs, the liar still never got zeros into a sum. Now it forges one record at a
   time and undoes what kills a node, a call gets one or two lies, and 40% of runs have a single way.
-- **The oracle was blind to panics for its first 2,000 seeds.** A deferred call marked the process as killed before the panic
+- **The oracle was blind to panics for nearly 2,000 seeds.** A deferred call marked the process as killed before the panic
   was reported, and panics of dead processes were ignored. We noticed only because a known hole was not found.
 - **Small models hid two things.** They are cut into 3 or 4 pieces, so no upload had a run of pieces or outgrew its first window. The
   nodes now cut an update as if it were 32 times as large.
+- **An endless list was hard to serve.** `[]` does not show its type, and a changed answer was given only once. A caller that asks again at once now
+  gets the same answer for as long as it asks.
 - **Banks that wait were never deceived.** They sat in a long poll at an honest node. A lie that isolates its victims now breaks their calls.
 - **We guessed that a lying holder could not have an honest bank refused.** It can, and `docs/holders.md` says so. The check is now that it is named.
 - **Two things outlived a seed**, and so broke replays: random bytes that a node draws once in a process, and the size of a pooled buffer.
-
-## The wide run
-
-WIDE
 
 ## What it does not cover
 
