@@ -22,13 +22,28 @@ const (
 	bookingsPrefix = "sealedsum-ports-"
 	loopback       = "127.0.0.1"
 	firstPort      = 10_000
-	blocks         = (32_768 - firstPort) / dealer.PortsPerNode
+	usualOutgoing  = 32_768 // where that range begins, unless it was changed
+	fewestPorts    = 2_000
 )
+
+// blocksBelow returns how many blocks fit below the outgoing ports, given the
+// kernel's setting for their range. If that is unknown or leaves too few ports,
+// a rare clash is better than no cluster, so it assumes the usual range.
+func blocksBelow(setting string) int {
+	var outgoing int
+	_, err := fmt.Sscan(setting, &outgoing)
+	if err != nil || outgoing < firstPort+fewestPorts {
+		outgoing = usualOutgoing
+	}
+	return (min(outgoing, usualOutgoing) - firstPort) / dealer.PortsPerNode
+}
 
 // ReservePorts returns the first of dealer.PortsPerNode free loopback ports in a
 // row. They stay booked until [ReleasePorts], or until owner, the absolute path
 // of a folder, is gone.
 func ReservePorts(owner string) (port int, err error) {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it
+	blocks := blocksBelow(string(setting))
 	err = withBookings(func(dir string) error {
 		start := rand.IntN(blocks)
 		for i := range blocks {
