@@ -26,11 +26,9 @@ func (c *Controller) report(ctx context.Context) {
 			pause = timing.Retry // the failure shows in the node's health
 		}
 		for _, r := range slices.Backward(state.SortedRounds()) {
-			if r.Phase != round.Closed && r.Phase != round.Published {
-				continue
-			}
-			if !state.HasAllEntries(r) || r.AwaitsKeySums() {
-				continue // there is nothing to vouch for until every group has listed its banks, and any key holders have answered
+			stage := state.Stage(r)
+			if stage < round.AwaitingResults || stage == round.AwaitingNothing {
+				continue // there is nothing to vouch for yet, or no more use for a report
 			}
 			report, complete := c.reportOf(r)
 			if c.vouch(&report); state.Report(report) == nil {

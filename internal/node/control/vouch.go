@@ -85,7 +85,7 @@ func (v *vouching) examine(state *round.State) error {
 	if v.checked = nil; r == nil {
 		return nil
 	}
-	if r.Phase != round.Closed || !state.HasAllEntries(r) || r.AwaitsKeySums() {
+	if state.Stage(r) < round.AwaitingResults {
 		return state.CheckRound(r)
 	}
 	statement, err := state.CheckedStatement(r)

@@ -25,7 +25,7 @@ func (r *Relay) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, changed := r.View.Head()
 		record := state.Current()
-		if record == nil || !record.AwaitsKeySums() {
+		if record == nil || !record.LacksKeySums() {
 			clock.Await(ctx, changed, nil, timing.Idle)
 			continue
 		}
@@ -34,7 +34,7 @@ func (r *Relay) Run(ctx context.Context) {
 		}
 		if state, changed = r.View.State(); time.Now().Before(turnAt) {
 			clock.Await(ctx, changed, nil, time.Until(turnAt))
-		} else if !r.View.Joined() || !state.HasAllEntries(record) {
+		} else if !r.View.Joined() || state.Stage(record) != round.AwaitingKeySums {
 			clock.Await(ctx, changed, nil, timing.Retry)
 		} else {
 			if err := r.panelOf(record).open(ctx, state, record); err != nil {

@@ -269,22 +269,28 @@ func lostPieces(state *round.State, r *round.Round, nodes []api.NodeStatus) stri
 	return ""
 }
 
+// whyUnpublished describes the stage of a closed round. The groups add up their last sums
+// during several stages, so one that is late is named whatever the stage.
 func whyUnpublished(state *round.State, r *round.Round) string {
 	for group := range r.Groups {
 		if replicas, waiting := awaitedInGroup(state, r, group); waiting {
 			return fmt.Sprintf("Round %d is closed. Group %d has yet to add up its banks' updates, on %s, %s and %s.", r.Number, group, replicas[0], replicas[1], replicas[2])
 		}
 	}
-	if r.AwaitsKeySums() {
+	switch state.Stage(r) {
+	case round.AwaitingLists:
+		return fmt.Sprintf("Round %d is closed, and not every group has listed its banks yet.", r.Number)
+	case round.AwaitingKeySums:
 		return fmt.Sprintf("Round %d is closed, and its key holders are opening it.", r.Number)
+	case round.AwaitingResults:
+		shard, _ := state.UnagreedShard(r)
+		_, agreeing := state.Agreement(r, shard)
+		replicas := r.Placement[shard]
+		return fmt.Sprintf("Round %d is closed. Shard %d needs the same result from %d of %s, %s and %s, and has it from %d.",
+			r.Number, shard, round.AcksNeeded, replicas[0], replicas[1], replicas[2], agreeing)
+	default:
+		return fmt.Sprintf("Round %d is closed, and about to publish.", r.Number)
 	}
-	for shard, replicas := range r.Placement {
-		if _, holders := state.Agreement(r, shard); holders < round.AcksNeeded {
-			return fmt.Sprintf("Round %d is closed. Shard %d needs the same result from %d of %s, %s and %s, and has it from %d.",
-				r.Number, shard, round.AcksNeeded, replicas[0], replicas[1], replicas[2], holders)
-		}
-	}
-	return fmt.Sprintf("Round %d is closed, and about to publish.", r.Number)
 }
 
 // awaitedInGroup returns the replicas of a shard whose last sum the other groups still wait for.

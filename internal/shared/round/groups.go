@@ -202,10 +202,10 @@ func (s *State) GroupEntries(id GroupID) ([]Entry, bool) {
 	return EntriesOf(g.Receipts), true
 }
 
-// HasAllEntries reports whether every group of a closed round has listed its banks.
+// hasAllEntries reports whether every group of a closed round has listed its banks.
 // Other nodes can rebuild the manifest only from those lists, so a round waits for
 // them even on a node that follows every group.
-func (s *State) HasAllEntries(r *Round) bool {
+func (s *State) hasAllEntries(r *Round) bool {
 	for group := range r.Groups {
 		if len(r.Groups) > 1 && !s.Groups[GroupID{r.Number, group}].Summary.Final {
 			return false
@@ -214,7 +214,7 @@ func (s *State) HasAllEntries(r *Round) bool {
 	return true
 }
 
-// Entries returns the entries of every group of a closed round, once HasAllEntries holds.
+// Entries returns the entries of every group of a round that is past AwaitingLists.
 func (s *State) Entries(r *Round) (all []Entry) {
 	for group := range r.Groups {
 		entries, _ := s.GroupEntries(GroupID{r.Number, group})

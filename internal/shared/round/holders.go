@@ -127,18 +127,18 @@ func (h *Holders) CheckSums(n Number, entries []Entry, sums []KeySum) error {
 	return nil
 }
 
-// AwaitsKeySums reports whether the round has closed, and its holders have not opened it yet.
-func (r *Round) AwaitsKeySums() bool {
+// LacksKeySums reports whether the round has closed, and its holders have not opened it yet.
+func (r *Round) LacksKeySums() bool {
 	return r.Key.Holders != nil && r.Phase == Closed && r.KeySums == nil
 }
 
 // RecordKeySums is the rule that gives a closed round its holders' sums, once.
 func (s *State) RecordKeySums(n Number, sums []KeySum) (*Change, error) {
 	r := s.Rounds[n]
-	if r == nil || !r.AwaitsKeySums() {
+	if r == nil || !r.LacksKeySums() {
 		return nil, nil
 	}
-	if !s.HasAllEntries(r) {
+	if s.Stage(r) == AwaitingLists {
 		return nil, errors.New("not every group has listed its banks yet")
 	}
 	if err := r.Key.Holders.CheckSums(n, s.Entries(r), sums); err != nil {

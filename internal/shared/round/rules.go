@@ -90,15 +90,12 @@ func (s *State) open(c *Change, now time.Time) error {
 // publish needs two replicas of every shard to hold the same result and vouch
 // for it, and the results to match the receipts.
 func (s *State) publish(r *Round, clock Clock) (*Change, error) {
+	if s.Stage(r) != AwaitingPublication {
+		return nil, nil
+	}
 	results := make([]Result, len(r.Placement))
 	for shard := range results {
-		var holders int
-		if results[shard], holders = s.Agreement(r, shard); holders < AcksNeeded {
-			return nil, nil
-		}
-	}
-	if !s.HasAllEntries(r) || r.AwaitsKeySums() {
-		return nil, nil
+		results[shard], _ = s.Agreement(r, shard)
 	}
 	c := s.edit()
 	published := c.editRound(r)

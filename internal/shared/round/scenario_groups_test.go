@@ -42,6 +42,8 @@ func (f *federation) sumInGroups(command string, args []string) string {
 		return f.do(args[1], args[2:])
 	case "knows": // BANK: whether the node would have seen its receipt
 		return fmt.Sprint(f.view().KnowsReceiptOf(f.Newest, round.Bank(args[0])))
+	case "stage": // ROUND
+		return f.view().Stage(f.Rounds[round.Number(atoi(args[0]))]).String()
 	case "count":
 		return fmt.Sprint(f.view().ReceiptCount(f.Rounds[f.Newest]))
 	case "summarize": // GROUP, and perhaps: overdue
