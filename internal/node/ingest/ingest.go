@@ -281,32 +281,48 @@ func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard
 	return s.Blobs.FetchFrom(ctx, id.Piece(hash), state.ReplicasFor(r, bank)[id.Index][:])
 }
 
-// Commit turns a bank's acks into its receipt, in one ledger transaction. If the round has
-// key holders, they screen the upload first, once nothing else stands in its way.
+// Commit turns a bank's acks into its receipt, in three steps: check, screen and commit.
+// Only a round with key holders needs the first two.
 func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Bank, claim round.Claim) (round.Entry, error) {
-	var screenFirst *round.Round
-	screened := false
-	rule := func(state *round.State) (*round.Change, error) {
-		change, err := state.Commit(number, bank, claim)
-		if r := state.Rounds[number]; err == nil && r.Key.Holders != nil && !screened {
-			screenFirst = r
-			return nil, nil
-		}
-		return change, err
+	toScreen, err := s.checkBeforeScreen(ctx, number, bank, claim)
+	if err != nil {
+		return round.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
 	}
-	change, err := s.View.Update(ctx, rule)
-	if err == nil && change == nil {
-		if err := s.Screen(ctx, screenFirst, bank, claim); err != nil {
+	if toScreen != nil {
+		if err := s.Screen(ctx, toScreen, bank, claim); err != nil {
 			return round.Entry{}, err
 		}
-		screened = true
-		change, err = s.View.Update(ctx, rule)
 	}
+	change, err := s.View.Update(ctx, func(state *round.State) (*round.Change, error) {
+		if toScreen == nil && hasKeyHolders(state.Rounds[number]) {
+			return nil, refusal.New(refusal.Unavailable, "the record of round %d has changed; commit again", number)
+		}
+		return state.Commit(number, bank, claim)
+	})
 	if err != nil {
 		return round.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
 	}
 	return change.Receipt.Entry, nil
 }
+
+// checkBeforeScreen returns the round if it has key holders, and nil if it has none. They are
+// asked only about a claim that nothing else stands in the way of.
+func (s *Service) checkBeforeScreen(
+	ctx context.Context, number round.Number, bank round.Bank, claim round.Claim,
+) (toScreen *round.Round, err error) {
+	err = s.View.Check(ctx, func(state *round.State) error {
+		r := state.Rounds[number]
+		if r != nil && !hasKeyHolders(r) {
+			return nil // the commit makes the same checks, and their signatures are costly
+		}
+		toScreen = r
+		_, err := state.Commit(number, bank, claim)
+		return err
+	})
+	return toScreen, err
+}
+
+func hasKeyHolders(r *round.Round) bool { return r != nil && r.Key.Holders != nil }
 
 // DuplicateError is the refusal Duplicate together with the first receipt.
 type DuplicateError struct {
