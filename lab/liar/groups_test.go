@@ -27,7 +27,8 @@ func TestNodeCannotAddABankToAGroupsSummary(t *testing.T) {
 	}
 	f.write(func(s *round.State, c *round.Change) {
 		id := round.GroupID{Round: 1, Group: 1}
-		entries := append(round.EntriesOf(s.Groups[id].Receipts), round.Entry{Bank: "bank-0004", Weight: 1})
+		receipts, _ := s.ReceiptsOf(id)
+		entries := append(round.EntriesOf(receipts), round.Entry{Bank: "bank-0004", Weight: 1})
 		c.Summary = &round.GroupSummary{GroupID: id, Weights: round.Weights{Banks: 2, Heaviest: 1, Total: 2}, Final: true, Entries: entries, Revision: s.Groups[id].Summary.Revision}
 		c.Rounds = []*round.Round{new(*s.Rounds[1])}
 		c.Rounds[0].Phase = round.Closed

@@ -114,7 +114,7 @@ func (o *oracle) checkManifestCopies(r *round.Round, event string, want int) {
 // expectConsents works out each group's file of signatures, when a round publishes.
 func (o *oracle) expectConsents(r *round.Round) {
 	for group := range r.Groups {
-		if receipts := o.state.Groups[round.GroupID{Round: r.Number, Group: group}].Receipts; len(receipts) > 0 {
+		if receipts, _ := o.state.ReceiptsOf(round.GroupID{Round: r.Number, Group: group}); len(receipts) > 0 {
 			hash := round.HashOf(round.ConsentsOf(receipts).Bytes())
 			o.register(item{hash: hash, kind: aConsent, round: r.Number})
 			o.history(r.Number).consents[group] = hash

@@ -65,7 +65,7 @@ func (w *world) forgePartialSum(m *machine, d dice, _ time.Duration) {
 		return
 	}
 	id := pick(d, r.GroupShardsOf(m.record.Name)...)
-	receipts := w.oracle.state.Groups[id.GroupID].Receipts
+	receipts, _ := w.oracle.state.ReceiptsOf(id.GroupID)
 	if len(receipts) == 0 {
 		return
 	}
@@ -100,8 +100,9 @@ func (o *oracle) checkView(p *process) {
 	view, _ := p.node.View.State()
 	for _, r := range view.SortedRounds() {
 		for group := range r.Groups {
-			has, want := len(view.Groups[round.GroupID{Round: r.Number, Group: group}].Receipts), len(o.history(r.Number).groups[group])
-			if (r.Phase == round.Closed || r.Phase == round.Published) && view.Follows(group) && has != want {
+			receipts, known := view.ReceiptsOf(round.GroupID{Round: r.Number, Group: group})
+			has, want := len(receipts), len(o.history(r.Number).groups[group])
+			if (r.Phase == round.Closed || r.Phase == round.Published) && known && has != want {
 				o.w.violate("torn view: %s sees round %d %s, with %d of the %d receipts of group %d", p.name, r.Number, r.Phase, has, want, group)
 			}
 		}

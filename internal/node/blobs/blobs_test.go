@@ -105,8 +105,9 @@ func newFixture(t *testing.T, phase round.Phase) *fixture {
 			Number: 1, Phase: phase, Placement: []round.ReplicaSet{{"self", "other", "gone"}}, Former: []round.NodeName{"leaving"},
 			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: must.Get(round.ParseManifest(manifestContent)).Hash(),
 		}},
-		Groups: map[round.GroupID]round.Group{{Round: 1}: {Receipts: []*round.Receipt{{}}}},
+		Groups: map[round.GroupID]round.Group{}, Receipts: map[round.Number]round.Receipts{},
 	}
+	x.ledger.AddReceipt(&round.Receipt{Round: 1})
 	x.ledger.Policy = kits.Policy(genesis)
 	if phase == round.Retired {
 		x.ledger.Latest = 1

@@ -34,7 +34,8 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 			id := round.GroupID{Round: n, Group: group}
 			data, err := s.Load(consentsFile(id), nil)
 			if err != nil {
-				data = round.ConsentsOf(state.Groups[id].Receipts).Bytes()
+				receipts, _ := state.ReceiptsOf(id) // the caller asks other nodes for the groups that are left out
+				data = round.ConsentsOf(receipts).Bytes()
 			}
 			all = append(all, data...)
 		}
@@ -58,7 +59,8 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 		return nil, err
 	}
 	pick := func(encoded []byte) ([]byte, error) { return state.ConsentsOfGroup(r, id, m.Manifest, encoded) }
-	if data, err := pick(round.ConsentsOf(state.Groups[id].Receipts).Bytes()); err == nil {
+	receipts, _ := state.ReceiptsOf(id) // pick refuses a list that lacks any of the manifest's banks
+	if data, err := pick(round.ConsentsOf(receipts).Bytes()); err == nil {
 		return data, nil
 	}
 	var sources []round.NodeName

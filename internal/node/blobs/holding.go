@@ -31,11 +31,12 @@ func (s *Store) unfinishedIn(state *round.State, r *round.Round, revision int64,
 	// Until publication, filesOf can name only the files that this node has already made or copied.
 	count := 0
 	for _, id := range r.GroupShardsOf(s.self) {
-		sum, receipts := s.Partial(id), state.Groups[id.GroupID].Receipts
+		sum := s.Partial(id)
+		receipts, known := state.ReceiptsOf(id.GroupID)
 		isBehind := sum.Receipts < len(receipts) && receipts[sum.Receipts].Revision <= revision
 		// A leaving node's reports lapse with its name, so a sum counts only once this node's own is in the ledger.
 		isUnreported := sum.Receipts > 0 && !slices.Contains(state.HoldersOf(id, sum), s.self)
-		if !state.Follows(id.Group) || isBehind || isUnreported {
+		if !known || isBehind || isUnreported {
 			count++
 		}
 	}

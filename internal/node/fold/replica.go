@@ -68,10 +68,11 @@ func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, In
 // sum of (due). While held is behind, it adds pieces up to exactly the due count, so
 // that every replica stores the same bytes. Otherwise it adds the receipts that have come.
 func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (pause time.Duration, err error) {
-	if !state.Follows(r.id.Group) {
+	receipts, known := state.ReceiptsOf(r.id.GroupID)
+	if !known {
 		return timing.Idle, nil
 	}
-	receipts, due := state.Groups[r.id.GroupID].Receipts, state.DueSum(r.id.GroupID)
+	due := state.DueSum(r.id.GroupID)
 	held, err := r.copyAgreed(ctx, state, record)
 	if err != nil {
 		return 0, err
@@ -122,7 +123,7 @@ func (r *replica) copyAgreed(ctx context.Context, state *round.State, record *ro
 		return held, nil
 	}
 	r.copyAfter = time.Time{}
-	receipts := state.Groups[r.id.GroupID].Receipts
+	receipts, _ := state.ReceiptsOf(r.id.GroupID)
 	for _, sum := range agreed {
 		if sum.Receipts > len(receipts) || sum.Entries != round.HashEntries(record.Rules(), round.EntriesOf(receipts[:sum.Receipts])) {
 			continue // only a forged ledger has such a sum

@@ -168,15 +168,16 @@ func TestReplicaCopiesNoSumOfOtherReceipts(t *testing.T) {
 		x.upload(5, x.a, x.b)
 		x.checkpoint()
 		x.work(x.a, x.b)
-		for what, forge := range map[string]func(*round.Group){
-			"another bank's": func(g *round.Group) { g.Receipts[0].Bank = bankName(1) },
-			"fewer":          func(g *round.Group) { g.Receipts = nil },
-		} {
+		another := *x.state().Receipts[1].All()[0]
+		another.Bank = bankName(1)
+		for what, forged := range map[string][]*round.Receipt{"another bank's": {&another}, "fewer": nil} {
 			s := *x.state()
 			g := s.Groups[theShard.GroupID]
-			g.Receipts = []*round.Receipt{new(*g.Receipts[0])}
-			forge(&g)
-			s.Groups = map[round.GroupID]round.Group{theShard.GroupID: g}
+			s.Groups = map[round.GroupID]round.Group{theShard.GroupID: {Checkpoint: g.Checkpoint, Holders: g.Holders}}
+			s.Receipts = map[round.Number]round.Receipts{}
+			for _, receipt := range forged {
+				s.AddReceipt(receipt)
+			}
 			x.c.step(t.Context(), &s, s.Rounds[1])
 			if x.c.sum().Receipts > 0 {
 				t.Fatalf("promise 2, that a sum is of just the receipted updates: it was copied for %s receipts", what)

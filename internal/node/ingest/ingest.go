@@ -129,7 +129,8 @@ func (s *Service) Expect(ctx context.Context, number round.Number, run []round.A
 			if r, err = state.Wants(number, p.Header, p.Hash); err != nil {
 				return err
 			}
-			if !state.ReplicasFor(r, bank)[p.Shard].Has(s.self) || !state.KnowsReceiptOf(number, bank) {
+			_, isFollowed := state.ReceiptOf(number, bank)
+			if !state.ReplicasFor(r, bank)[p.Shard].Has(s.self) || !isFollowed {
 				return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", s.self, p.Shard)
 			}
 		}
@@ -344,7 +345,7 @@ func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number 
 	if err := s.refuseDuplicate(ctx, state, number, bank); err != nil {
 		return err
 	}
-	if !state.KnowsReceiptOf(number, bank) {
+	if _, known := state.ReceiptOf(number, bank); !known {
 		// The round may have retired, and its receipts been deleted, just before that read.
 		var err error
 		if state, err = s.View.Fresh(ctx); err != nil {
@@ -367,8 +368,8 @@ func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number 
 // refuseDuplicate refuses a bank whose receipt is in the ledger. It asks the ledger
 // itself if the view does not follow the bank's group.
 func (s *Service) refuseDuplicate(ctx context.Context, state *round.State, number round.Number, bank round.Bank) (err error) {
-	receipt := state.Receipts[number].Of(bank)
-	if !state.KnowsReceiptOf(number, bank) {
+	receipt, known := state.ReceiptOf(number, bank)
+	if !known {
 		receipt, err = s.View.Ledger.Receipt(ctx, state.GroupOf(state.Rounds[number], bank), bank)
 	}
 	if err == nil && receipt != nil {

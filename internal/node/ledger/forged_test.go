@@ -85,7 +85,8 @@ func TestRetiringARoundForgetsOnlyThatRound(t *testing.T) {
 			abandon,
 		)
 		s := watcher.sync()
-		if len(s.Groups[round.GroupID{Round: 2}].Receipts) != 1 || len(s.Groups) != 1 || len(s.Complaints[1]) > 0 {
+		receipts, _ := s.ReceiptsOf(round.GroupID{Round: 2})
+		if len(receipts) != 1 || len(s.Groups) != 1 || len(s.Complaints[1]) > 0 {
 			t.Errorf("promise 1, that a receipted update is saved: after round 1 has gone, the view has %v and %v", s.Groups, s.Complaints)
 		}
 	})

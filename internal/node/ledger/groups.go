@@ -128,7 +128,8 @@ func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
 		}
 	case "checkpoint":
 		g := b.Groups[id]
-		g.Checkpoint, g.CheckpointRevision = len(g.Receipts), e.Revision
+		receipts, _ := b.ReceiptsOf(id) // a view reads only the checkpoints of the groups that it follows
+		g.Checkpoint, g.CheckpointRevision = len(receipts), e.Revision
 		b.Groups[id] = g
 	case "summary":
 		summary, err := round.ParseGroupSummary(e.Value)

@@ -67,9 +67,10 @@ func (s *Service) Health() *api.Health {
 	h.Rejected, h.ShardsSent = s.Relay.Rejections(state), s.Download.ShardsSent()
 	h.Round, h.RoundAge = s.Control.NewestSeen()
 	h.Receipts = map[int]int{}
-	for id, group := range state.Groups {
-		if id.Round == h.Round && len(group.Receipts) > 0 {
-			h.Receipts[id.Group] = len(group.Receipts)
+	for id := range state.Groups {
+		receipts, _ := state.ReceiptsOf(id) // a group that is left out is counted by its own nodes
+		if id.Round == h.Round && len(receipts) > 0 {
+			h.Receipts[id.Group] = len(receipts)
 		}
 	}
 	h.Unfinished, h.Lacking = s.Blobs.Unfinished(state), s.Fold.Lacks(state)
@@ -173,10 +174,11 @@ func receiptCount(state *round.State, r *round.Round, nodes []api.NodeStatus) (t
 		return r.BanksIn
 	}
 	for group := range r.Groups {
-		g := state.Groups[round.GroupID{Round: r.Number, Group: group}]
-		count := max(len(g.Receipts), g.Summary.Banks)
+		id := round.GroupID{Round: r.Number, Group: group}
+		receipts, known := state.ReceiptsOf(id)
+		count := max(len(receipts), state.Groups[id].Summary.Banks)
 		for _, node := range nodes {
-			if h := node.Health; h != nil && h.Round == r.Number && !state.Follows(group) {
+			if h := node.Health; h != nil && h.Round == r.Number && !known {
 				count = max(count, h.Receipts[group])
 			}
 		}

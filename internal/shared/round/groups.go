@@ -40,8 +40,8 @@ type GroupShard struct {
 // Group is what a view knows of one group in one round. A node that does not
 // follow the group knows only its summary and its final partial sums.
 type Group struct {
-	// Receipts are in the order of their commits.
-	Receipts []*Receipt
+	// receipts is empty in such a node's view, so it is read through State.ReceiptsOf, which says so.
+	receipts []*Receipt
 	// Checkpoint is how many receipts the newest checkpoint covers.
 	Checkpoint int
 	// CheckpointRevision guards the next checkpoint.
@@ -141,7 +141,7 @@ func (s *State) GroupsFor(node NodeName) []int {
 				continue
 			}
 			// A view that has some of a group's receipts keeps up with them, so that it never holds half a list.
-			hasBegun := len(s.Groups[GroupID{r.Number, group}].Receipts) > 0
+			hasBegun := len(s.Groups[GroupID{r.Number, group}].receipts) > 0
 			wanted = wanted || hasBegun || len(r.Groups) == 1 || slices.ContainsFunc(r.Groups[group], isReplica)
 		}
 		if wanted {
@@ -155,15 +155,21 @@ func (s *State) GroupsFor(node NodeName) []int {
 func (s *State) AddReceipt(r *Receipt) {
 	id := GroupID{r.Round, r.Group}
 	g := s.Groups[id]
-	g.Receipts = append(g.Receipts, r)
+	g.receipts = append(g.receipts, r)
 	s.Groups[id], s.Receipts[r.Round] = g, s.Receipts[r.Round].With(r)
 }
 
-// KnowsReceiptOf reports whether the view would show the bank's receipt for
-// round n if the ledger had one.
-func (s *State) KnowsReceiptOf(n Number, bank Bank) bool {
+// ReceiptsOf returns a group's receipts, in the order of their commits. If the view does
+// not follow the group, known is false, and the group may have any number of them.
+func (s *State) ReceiptsOf(id GroupID) (receipts []*Receipt, known bool) {
+	return s.Groups[id].receipts, s.Follows(id.Group)
+}
+
+// ReceiptOf returns a bank's receipt for round n, or nil. That means that the
+// ledger has none only if known is true, since the view may not follow the bank's group.
+func (s *State) ReceiptOf(n Number, bank Bank) (receipt *Receipt, known bool) {
 	r := s.Rounds[n]
-	return r == nil || r.Phase == Retired || s.Follows(s.GroupOf(r, bank).Group)
+	return s.Receipts[n].Of(bank), r == nil || r.Phase == Retired || s.Follows(s.GroupOf(r, bank).Group)
 }
 
 // ReceiptCount is how many receipts a round is known to have. It may be too low
@@ -175,18 +181,18 @@ func (s *State) ReceiptCount(r *Round) int {
 	count := 0
 	for group := range r.Groups {
 		g := s.Groups[GroupID{r.Number, group}]
-		count += max(len(g.Receipts), g.Summary.Banks)
+		count += max(len(g.receipts), g.Summary.Banks)
 	}
 	return count
 }
 
 // groupWeights sums up a group's receipts, as far as the view knows them.
 func (s *State) groupWeights(id GroupID) (w Weights) {
-	g := s.Groups[id]
-	if !s.Follows(id.Group) {
-		return g.Summary.Weights
+	receipts, known := s.ReceiptsOf(id)
+	if !known {
+		return s.Groups[id].Summary.Weights
 	}
-	for _, receipt := range g.Receipts {
+	for _, receipt := range receipts {
 		w.Add(receipt.Weight)
 	}
 	return w
@@ -199,7 +205,7 @@ func (s *State) GroupEntries(id GroupID) ([]Entry, bool) {
 	if !s.Follows(id.Group) {
 		return g.Summary.Entries, g.Summary.Final
 	}
-	return EntriesOf(g.Receipts), true
+	return EntriesOf(g.receipts), true
 }
 
 // hasAllEntries reports whether every group of a closed round has listed its banks.
@@ -253,7 +259,7 @@ func (s *State) Summarize(id GroupID, overdue bool) *Change {
 	if r == nil || r.IsPublished() || !s.Follows(id.Group) {
 		return nil
 	}
-	isAwaited := len(g.Receipts) == r.GroupBanks[id.Group] || overdue
+	isAwaited := len(g.receipts) == r.GroupBanks[id.Group] || overdue
 	if summary := s.newSummary(r, id); summary != nil && (summary.Final || isAwaited) {
 		return &Change{Summary: summary}
 	}
@@ -263,13 +269,13 @@ func (s *State) Summarize(id GroupID, overdue bool) *Change {
 // newSummary returns nil if there is nothing new to say, or nobody to say it to.
 func (s *State) newSummary(r *Round, id GroupID) *GroupSummary {
 	g := s.Groups[id]
-	summary := &GroupSummary{GroupID: id, Weights: Weights{Banks: len(g.Receipts)}, Final: r.Phase != Open, Revision: g.Summary.Revision}
+	summary := &GroupSummary{GroupID: id, Weights: Weights{Banks: len(g.receipts)}, Final: r.Phase != Open, Revision: g.Summary.Revision}
 	if len(r.Groups) == 1 || g.Summary.Final || !summary.Final && summary.Banks <= g.Summary.Banks {
 		return nil
 	}
 	summary.Weights = s.groupWeights(id)
 	if summary.Final {
-		summary.Entries = EntriesOf(g.Receipts)
+		summary.Entries = EntriesOf(g.receipts)
 	}
 	return summary
 }

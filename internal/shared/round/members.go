@@ -169,7 +169,8 @@ func (s *State) reachable(r *Round) int {
 	banks := r.Banks
 	for _, bank := range r.Barred {
 		// A bank of a group that this view does not follow may have its receipt.
-		if s.KnowsReceiptOf(r.Number, bank) && s.Receipts[r.Number].Of(bank) == nil {
+		receipt, known := s.ReceiptOf(r.Number, bank)
+		if known && receipt == nil {
 			banks--
 		}
 	}

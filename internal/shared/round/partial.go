@@ -167,10 +167,11 @@ func (s *State) IsReported(id GroupShard, receipts int) bool {
 }
 
 // DueSum is how many of a group's receipts its replicas should now have a partial
-// sum of. The close is the last checkpoint.
+// sum of. The close is the last checkpoint. Only a view that follows the group can tell, so
+// the caller must have had the group's receipts from ReceiptsOf.
 func (s *State) DueSum(id GroupID) int {
 	if r := s.Rounds[id.Round]; r != nil && r.Phase != Open {
-		return len(s.Groups[id].Receipts)
+		return len(s.Groups[id].receipts)
 	}
 	return s.Groups[id].Checkpoint
 }
@@ -192,7 +193,7 @@ func (s *State) IsCheckpointAgreed(id GroupID) bool {
 // it, so a replica always learns of a checkpoint before it can fold past it.
 func (s *State) Checkpoint(id GroupID) *Change {
 	r, g := s.Rounds[id.Round], s.Groups[id]
-	if r == nil || r.Phase != Open || !s.Follows(id.Group) || len(g.Receipts) == g.Checkpoint {
+	if r == nil || r.Phase != Open || !s.Follows(id.Group) || len(g.receipts) == g.Checkpoint {
 		return nil
 	}
 	return &Change{Checkpoint: &id, Summary: s.newSummary(r, id)}

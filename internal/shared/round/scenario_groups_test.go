@@ -41,7 +41,8 @@ func (f *federation) sumInGroups(command string, args []string) string {
 		defer func() { f.following = nil }()
 		return f.do(args[1], args[2:])
 	case "knows": // BANK: whether the node would have seen its receipt
-		return fmt.Sprint(f.view().KnowsReceiptOf(f.Newest, round.Bank(args[0])))
+		_, known := f.view().ReceiptOf(f.Newest, round.Bank(args[0]))
+		return fmt.Sprint(known)
 	case "stage": // ROUND
 		return f.view().Stage(f.Rounds[round.Number(atoi(args[0]))]).String()
 	case "count":
@@ -85,7 +86,8 @@ func (f *federation) view() *round.State {
 	s.Followed, s.Groups, s.Receipts = f.following, maps.Clone(s.Groups), map[round.Number]round.Receipts{}
 	for id, g := range f.Groups {
 		s.Groups[id] = round.Group{Summary: g.Summary, Checkpoint: g.Checkpoint, Holders: g.Holders}
-		for _, receipt := range g.Receipts {
+		receipts, _ := f.ReceiptsOf(id)
+		for _, receipt := range receipts {
 			if slices.Contains(f.following, id.Group) {
 				s.AddReceipt(receipt)
 			}
@@ -133,7 +135,8 @@ func (f *federation) tamperWithReport(group round.GroupID, what string) string {
 func (f *federation) applyToGroups(c *round.Change) (did []string) {
 	if id := c.Checkpoint; id != nil {
 		g := f.Groups[*id]
-		g.Checkpoint = len(g.Receipts)
+		receipts, _ := f.ReceiptsOf(*id)
+		g.Checkpoint = len(receipts)
 		f.Groups[*id], did = g, append(did, fmt.Sprint("checkpoint at ", g.Checkpoint))
 	}
 	if c.Summary != nil {

@@ -98,11 +98,14 @@ func (f *federation) forged(n round.Number, what string) *round.State {
 		},
 	}
 	forgeries[what]()
-	id := round.GroupID{Round: n}
-	s.Rounds, s.Groups, s.Receipts = map[round.Number]*round.Round{n: &r}, map[round.GroupID]round.Group{id: {Receipts: receipts}}, map[round.Number]round.Receipts{}
+	s.Rounds, s.Groups, s.Receipts = map[round.Number]*round.Round{n: &r}, map[round.GroupID]round.Group{}, map[round.Number]round.Receipts{}
+	// The first receipt lies among those of round n, whichever round it names.
+	named := first.Round
+	first.Round = n
 	for _, receipt := range receipts {
-		s.Receipts[n] = s.Receipts[n].With(receipt)
+		s.AddReceipt(receipt)
 	}
+	first.Round = named
 	return &s
 }
 

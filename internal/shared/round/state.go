@@ -23,7 +23,8 @@ type State struct {
 	// Rounds has every round that is not yet past retention.
 	Rounds map[Number]*Round
 	// Receipts, Groups and Reports cover the rounds that are not yet retired.
-	// Receipts has only those of the groups in Followed, where nil means all.
+	// Receipts has only those of the groups in Followed, where nil means all. To learn
+	// that a receipt does not exist, ask ReceiptOf or ReceiptsOf, which know the difference.
 	Followed []int
 	Groups   map[GroupID]Group
 	Receipts map[Number]Receipts
