@@ -62,68 +62,82 @@ type missingPiece struct {
 func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, Index: r.id.Shard} }
 
 // step does what can be done now, and says how long it may be until the next.
-//
-// It compares two counts of the group's receipts: those that the partial sum on this
-// node's disk covers (held), and those that the newest checkpoint or the close asks a
-// sum of (due). While held is behind, it adds pieces up to exactly the due count, so
-// that every replica stores the same bytes. Otherwise it adds the receipts that have come.
+// It only gathers the facts and acts. situation.next, in choice.go, decides.
 func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (pause time.Duration, err error) {
 	receipts, known := state.ReceiptsOf(r.id.GroupID)
 	if !known {
 		return timing.Idle, nil
 	}
-	due := state.DueSum(r.id.GroupID)
-	held, err := r.copyAgreed(ctx, state, record)
-	if err != nil {
-		return 0, err
+	held := r.Files.Partial(r.id)
+	agreed := state.AgreedSums(r.id, held.Receipts+1)
+	if len(agreed) == 0 {
+		r.copyAfter = time.Time{}
+	}
+	s := situation{
+		held: held.Receipts, due: state.DueSum(r.id.GroupID), isClosed: record.Phase != round.Open,
+		canCopy: len(agreed) > 0 && !time.Now().Before(r.copyAfter),
+	}
+	if s.next() == copySum {
+		held, err = r.copyAgreed(ctx, state, record, receipts, agreed)
+		if err != nil {
+			return 0, err
+		}
+		s.held, s.canCopy = held.Receipts, false
 	}
 	r.deleteSuperseded(state, held)
 	defer r.showLacks()
 
-	folds, pause := r.shouldFold(ctx, state, record)
-	if !r.copyAfter.IsZero() {
-		folds, pause = true, timing.SlowRetry
+	s.isOnDuty, pause = r.shouldFold(ctx, state, record)
+	s.copyFailed = !r.copyAfter.IsZero()
+	if s.copyFailed {
+		pause = timing.SlowRetry
 	}
-	if !folds || record.Phase != round.Open && held.Receipts == due {
-		r.running = nil
-		return min(pause, recheckEvery), nil
-	}
-	isDue := held.Receipts < due
-	if r.running == nil || r.running.rules != record.Rules() || isDue && r.running.receipts > due {
-		if err := state.CheckRound(record); err != nil {
-			return 0, err
+	pause = min(pause, recheckEvery)
+	for rules := record.Rules(); ; {
+		s.running = r.running.progress(rules)
+		switch s.next() {
+		case rest:
+			r.running = nil
+			return pause, nil
+		case startSum:
+			if err := state.CheckRound(record); err != nil {
+				return 0, err
+			}
+			if err := r.startFrom(ctx, record, held, receipts); err != nil {
+				return 0, err
+			}
+		case foldPieces:
+			if err := r.foldUpTo(ctx, state, record, receipts[:s.foldLimit(len(receipts))]); err != nil {
+				r.running = nil
+				return 0, err
+			}
+			s.hasFolded = true
+		case awaitPieces:
+			return time.Until(r.running.missing[0].failedAt.Add(timing.SlowRetry)), nil
+		case storeSum:
+			return 0, r.storeRunningSum(ctx, record)
+		default:
+			return pause, nil
 		}
-		if err := r.startFrom(ctx, record, held, receipts); err != nil {
-			return 0, err
-		}
 	}
-	if isDue {
-		receipts = receipts[:due]
-	}
-	if err := r.foldUpTo(ctx, state, record, receipts); err != nil {
-		r.running = nil
-		return 0, err
-	}
-	switch {
-	case len(r.running.missing) > 0:
-		return time.Until(r.running.missing[0].failedAt.Add(timing.SlowRetry)), nil
-	case isDue:
-		return 0, r.storeRunningSum(ctx, record)
-	}
-	return min(pause, recheckEvery), nil
 }
 
-// copyAgreed copies the newest partial sum that two nodes have reported, if it is newer
-// than this node's own. That is how a standby gets the third copy, and how a node with an
-// empty disk catches up. It returns the sum that the node holds afterwards, which may be empty.
-func (r *replica) copyAgreed(ctx context.Context, state *round.State, record *round.Round) (round.PartialSum, error) {
-	held := r.Files.Partial(r.id)
-	agreed := state.AgreedSums(r.id, held.Receipts+1)
-	if len(agreed) > 0 && time.Now().Before(r.copyAfter) {
-		return held, nil
+// progress describes a running sum. It is nil if there is none that was made under these rules.
+func (sum *runningSum) progress(rules round.Hash) *progress {
+	if sum == nil || sum.rules != rules {
+		return nil
 	}
+	return &progress{receipts: sum.receipts, missing: len(sum.missing)}
+}
+
+// copyAgreed copies the first that it can get of some partial sums that two nodes have reported.
+// That is how a standby gets the third copy, and how a node with an empty disk catches up.
+// It returns the sum that the node holds afterwards, which may be empty.
+func (r *replica) copyAgreed(
+	ctx context.Context, state *round.State, record *round.Round, receipts []*round.Receipt, agreed []round.PartialSum,
+) (round.PartialSum, error) {
+	held := r.Files.Partial(r.id)
 	r.copyAfter = time.Time{}
-	receipts, _ := state.ReceiptsOf(r.id.GroupID)
 	for _, sum := range agreed {
 		if sum.Receipts > len(receipts) || sum.Entries != round.HashEntries(record.Rules(), round.EntriesOf(receipts[:sum.Receipts])) {
 			continue // only a forged ledger has such a sum
