@@ -78,17 +78,18 @@ type Node struct {
 func New(c Config) *Node {
 	c.Self.AckKey = c.AckKey.Public().(ed25519.PublicKey)
 	n := &Node{View: view.New(c.Self, c.Ledger, c.Log)}
-	n.Speed = speed.New(speed.Config{Self: c.Self.Name, View: n.View, Peers: c.Peers, Log: c.Log})
-	if c.First != nil {
-		n.Speed = c.First.Speed // a machine is slow for all models alike
+	// A machine is slow for all models alike, and a key holder polls it once for all of them.
+	var mailboxes *relay.Mailboxes
+	if c.First == nil {
+		n.Speed = speed.New(speed.Config{Self: c.Self.Name, View: n.View, Peers: c.Peers, Log: c.Log})
+		mailboxes = new(relay.Mailboxes)
+	} else {
+		n.Speed, mailboxes = c.First.Speed, c.First.Relay.Mailboxes
 	}
 	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, MayStore: c.MayStore, Peers: c.Peers, Late: n.Speed.Suspect, Log: c.Log})
 	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Heard: n.Speed.Hear, Log: c.Log})
 	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log})
-	n.Relay = relay.New(relay.Config{View: n.View, Peers: c.Peers, Log: c.Log})
-	if c.First != nil {
-		n.Relay.First = c.First.Relay
-	}
+	n.Relay = relay.New(relay.Config{View: n.View, Peers: c.Peers, Mailboxes: mailboxes, Log: c.Log})
 	n.Ingest = ingest.New(ingest.Config{
 		Screen: n.Relay.Screen,
 		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.CachePiece, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,

@@ -18,15 +18,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
-func (d *daemon) adminHandler() http.Handler {
+func (m *machine) adminHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /", page.New(d.watcher.Overview, d.manifest))
-	mux.HandleFunc("GET /models/{name}/", d.modelPage)
+	mux.Handle("GET /", page.New(m.first().watcher.Overview, m.first().manifest))
+	mux.HandleFunc("GET /models/{name}/", m.modelPage)
 	mux.Handle("GET /models/{name}/metrics", http.RedirectHandler("../../metrics", http.StatusFound))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", d.ready)
-	mux.Handle("GET /metrics", d.metrics.Handler())
-	if d.config.Profiling {
+	mux.HandleFunc("GET /readyz", m.ready)
+	mux.Handle("GET /metrics", m.metrics.Handler())
+	if m.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 			mux.Handle("GET /debug/pprof/"+path, page.LocalOnly(handler))
 		}
@@ -34,12 +34,12 @@ func (d *daemon) adminHandler() http.Handler {
 	return mux
 }
 
-func (d *daemon) manifest(ctx context.Context, n round.Number) (*round.Manifest, error) {
-	m, err := d.node.Download.Manifest(ctx, n, 0)
+func (md *model) manifest(ctx context.Context, n round.Number) (*round.Manifest, error) {
+	manifest, err := md.node.Download.Manifest(ctx, n, 0)
 	if err != nil {
 		return nil, err
 	}
-	return m.Manifest, nil
+	return manifest.Manifest, nil
 }
 
 // timedDisk times the store's writes.
@@ -62,41 +62,45 @@ func (d timedDisk) PutAll(names []string, data [][]byte) error {
 	return err
 }
 
-func (d *daemon) ready(w http.ResponseWriter, _ *http.Request) {
-	state, _ := d.ledger.State()
-	problem, expired := d.health().Problem, d.kit.Credentials.CheckExpiry()
+func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
+	state, _ := m.ledger.State()
+	problem, expired := m.health().Problem, m.kit.Credentials.CheckExpiry()
 	switch {
 	case expired != nil:
 		// The connections that it has may last, but nobody can open another.
 		http.Error(w, "not ready: "+expired.Error(), http.StatusServiceUnavailable)
 	case problem != "":
 		http.Error(w, "not ready: "+problem, http.StatusServiceUnavailable)
-	case d.voter != nil && d.voter.AwaitsVote():
+	case m.voter != nil && m.voter.AwaitsVote():
 		// Whoever restarts nodes in turn would otherwise take the ledger's quorum.
 		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
 	case state.Newest == 0 && !state.Settings.Manual:
 		http.Error(w, "not ready: round 1 has not opened", http.StatusServiceUnavailable)
-	case !d.hasJoinedAll(state):
+	case !m.hasJoinedAll(state):
 		http.Error(w, "not ready: a model is starting", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}
 }
 
-// health adds what the aggregator cannot know: the voter and the process.
-func (d *daemon) health() *api.Health {
-	h := d.node.Status.Health()
+// health is that of the whole machine, which the first model answers with.
+func (m *machine) health() *api.Health {
+	h := m.healthOf(m.first())
+	m.addModelsHealth(h)
+	return h
+}
+
+// healthOf adds to a model's health what its aggregator cannot know: the voter and the process.
+func (m *machine) healthOf(md *model) *api.Health {
+	h := md.node.Status.Health()
 	h.Version, h.Formats = version.Program, version.Formats()
-	h.LedgerRole, h.Fsyncs = voter.RoleNone, d.disk.Fsyncs()
-	h.Throttled, h.BufferBytes = d.admission.Throttled(), d.admission.HeldBytes()
-	if d.first == nil {
-		d.addModelsHealth(h)
-	}
-	if d.voter != nil {
-		status := d.voter.Status()
+	h.LedgerRole, h.Fsyncs = voter.RoleNone, m.disk.Fsyncs()
+	h.Throttled, h.BufferBytes = md.admission.Throttled(), md.admission.HeldBytes()
+	if m.voter != nil {
+		status := m.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes
 		h.LedgerVoters, h.Repairs = status.Voters, h.Repairs+status.Repairs
-		if d.voter.LacksCopies() {
+		if m.voter.LacksCopies() {
 			h.Unfinished++
 		}
 		if h.Problem != "" && status.Reason != "" {

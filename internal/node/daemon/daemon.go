@@ -1,4 +1,5 @@
-// Package daemon wires one node together from its kit, and runs it.
+// Package daemon wires one node together from its kit, and runs it. A node is a machine
+// (daemon.go) that runs one or more models (models.go).
 package daemon
 
 import (
@@ -11,23 +12,17 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"runtime"
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sealedsum/sealedsum/internal/node/admission"
-	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
-	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/postbox"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
-	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
@@ -45,29 +40,24 @@ const (
 	storeDir  = "store"
 )
 
-// daemon is a running node.
-type daemon struct {
-	kit    *kit.Kit
-	disk   *store.Store
-	config kit.NodeConfig
-	log    *slog.Logger
-	voter  *voter.Voter // nil with an existing etcd cluster
-	ledger *ledger.Ledger
-	node   *aggregator.Node
-	peers  *httpapi.Peers
-
-	admission *admission.Controller
-	postbox   *postbox.Box
-	watcher   *overview.Watcher
-	metrics   *metrics.Metrics
-	api       *httpapi.Server
-
-	// These are for the added models; see models.go.
-	first   *daemon // nil in the first model's
-	models  *models
-	diskUse *diskMeter
-	files   blobs.Disk
+// machine is a running node: what a process has once, however many models it runs.
+type machine struct {
+	kit     *kit.Kit
+	config  kit.NodeConfig
+	log     *slog.Logger
+	metrics *metrics.Metrics
 	ackKey  ed25519.PrivateKey
+
+	voter *voter.Voter // nil with an existing etcd cluster
+	// ledger is the first model's, which also lists the federation's nodes and its other models.
+	ledger  *ledger.Ledger
+	postbox *postbox.Box
+
+	disk    *store.Store
+	files   blobs.Disk
+	diskUse diskMeter
+
+	models modelList
 }
 
 // Run runs the node of a kit until ctx ends, and then lets the requests under way finish.
@@ -76,7 +66,7 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	d := &daemon{kit: k, config: config, log: log.With("node", config.Name), metrics: metrics.New(), models: new(models), diskUse: new(diskMeter)}
+	m := &machine{kit: k, config: config, log: log.With("node", config.Name), metrics: metrics.New()}
 	if err := errors.Join(checkDataFormat(config.DataDir), checkPeers(ctx, k)); err != nil {
 		return err
 	}
@@ -93,26 +83,26 @@ func Run(ctx context.Context, kitDir string, log *slog.Logger) error {
 	defer adminListener.Close()
 	if err := markDataFormat(config.DataDir); err != nil {
 		// A node with a full disk can still serve what it has, and marks the folder next time.
-		d.log.Warn("cannot record the data folder's format", "error", err)
+		m.log.Warn("cannot record the data folder's format", "error", err)
 	}
-	closeLedger, err := d.connectLedger()
+	closeLedger, err := m.connectLedger()
 	if err != nil {
 		return err
 	}
-	return d.unlessLedgerFails(func() error {
+	return m.unlessLedgerFails(func() error {
 		defer closeLedger()
-		if err := d.makeNode(); err != nil {
+		if err := m.makeParts(); err != nil {
 			return err
 		}
-		return d.run(ctx, netutil.LimitListener(listener, maxConnections), adminListener)
+		return m.run(ctx, netutil.LimitListener(listener, maxConnections), adminListener)
 	})
 }
 
 // unlessLedgerFails waits for run, but not once the embedded ledger has failed:
 // starting the process again is its way to recover. There is no orderly stop
 // then, because etcd halts with its locks held, and a stop could wait for ever.
-func (d *daemon) unlessLedgerFails(run func() error) error {
-	if d.voter == nil {
+func (m *machine) unlessLedgerFails(run func() error) error {
+	if m.voter == nil {
 		return run()
 	}
 	ended := make(chan error, 1)
@@ -120,85 +110,50 @@ func (d *daemon) unlessLedgerFails(run func() error) error {
 	select {
 	case err := <-ended:
 		return err
-	case err := <-d.voter.Failed():
+	case err := <-m.voter.Failed():
 		return fmt.Errorf("the ledger failed; start the node again: %w", err)
 	}
 }
 
-func (d *daemon) makeNode() error {
+func (m *machine) makeParts() error {
 	var err error
-	d.disk, err = store.Open(filepath.Join(d.config.DataDir, storeDir), int64(cmp.Or(d.config.ReserveMB, defaultReserveMB))*1e6)
+	m.disk, err = store.Open(filepath.Join(m.config.DataDir, storeDir), int64(cmp.Or(m.config.ReserveMB, defaultReserveMB))*1e6)
 	if err != nil {
 		return err
 	}
-	d.files = timedDisk{d.disk.Pack(blobs.PiecesFolder), d.metrics}
-	if _, d.ackKey, err = ed25519.GenerateKey(nil); err != nil {
+	m.files = timedDisk{m.disk.Pack(blobs.PiecesFolder), m.metrics}
+	if _, m.ackKey, err = ed25519.GenerateKey(nil); err != nil {
 		return err
 	}
-	d.admission = admission.New(admission.Config{
-		Self: round.NodeName(d.config.Name), BufferBytes: cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6,
-		Signer: httpapi.TicketSigner{Credentials: d.kit.Credentials}, Log: d.log,
-	})
-	d.peers = httpapi.NewPeers(d.kit.Credentials, d.health, d.admission)
-	d.postbox = postbox.New(d.ledger, d.kit.Credentials, d.kit.Federation.Genesis)
-	d.makeModel()
-	d.metrics.Watch(d.node, d.health, d.kit.Credentials)
+	m.postbox = postbox.New(m.ledger, m.kit.Credentials, m.kit.Federation.Genesis)
+	m.makeFirstModel()
 	return nil
 }
 
-// makeModel makes the parts that each model has for itself.
-func (d *daemon) makeModel() {
-	var first *aggregator.Node
-	cacheBytes := cmp.Or(d.config.BufferMB, defaultBufferMB) * 1e6
-	if d.first != nil {
-		// The cache only saves reading the disk, so added models get less, which bounds the memory of many.
-		first, cacheBytes = d.first.node, cacheBytes/4
-	}
-	d.node = aggregator.New(aggregator.Config{
-		Self: d.config.Record(), AckKey: d.ackKey, Signer: d.kit.Credentials, Ledger: d.ledger, RetiredAuthorities: d.kit.Credentials.RetiredAuthorities(),
-		Disk: blobs.ModelDisk(d.files, d.model()), MayStore: d.mayStore, First: first, Peers: d.peers,
-		Workers: min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), CacheBytes: cacheBytes, Log: d.log,
-	})
-	d.watcher = &overview.Watcher{Config: overview.Config{Node: d.node, Health: d.health, Ask: d.peers.Activity}}
-	d.api = httpapi.New(httpapi.Config{
-		Node: d.node, Credentials: d.kit.Credentials, Health: d.health, Watcher: d.watcher, Metrics: d.metrics, Log: d.log,
-		Voters: d.voters, Peers: d.peers, Admission: d.admission, Postbox: d.postbox, ScratchDir: d.config.DataDir,
-	})
-	d.models.add(d)
-}
-
-// runModel starts the loops that each model has for itself.
-func (d *daemon) runModel(ctx context.Context, g *errgroup.Group) {
-	g.Go(func() error { return d.ledger.Run(ctx) })
-	g.Go(func() error { d.node.Run(ctx); return nil })
-	g.Go(func() error { d.watcher.Run(ctx); return nil })
-	g.Go(func() error { d.metrics.TimeRounds(ctx, d.ledger); return nil })
-}
-
-func (d *daemon) run(stop context.Context, listener, adminListener net.Listener) error {
-	public := d.httpServer(d.api)
-	admin := d.httpServer(d.adminHandler())
+func (m *machine) run(stop context.Context, listener, adminListener net.Listener) error {
+	public := m.httpServer(m.first().api)
+	admin := m.httpServer(m.adminHandler())
 
 	// The work outlives stop, because the requests that are still finishing depend on it.
 	work, endWork := context.WithCancel(context.WithoutCancel(stop))
 	defer endWork()
 	g, work := errgroup.WithContext(work)
-	d.runModel(work, g)
-	g.Go(func() error { return d.runModels(work, g) })
-	g.Go(func() error { return d.createLedger(work) })
-	g.Go(func() error { return d.sendNodesToVoter(work) })
-	g.Go(func() error { d.announceVote(work); return nil })
-	g.Go(func() error { d.postbox.Run(work); return nil })
-	g.Go(func() error { d.renewCertificate(work); return nil })
-	g.Go(func() error { return d.awaitRevocation(work) })
-	g.Go(func() error { d.disk.TakePulse(work); return nil })
-	g.Go(func() error { return served(public.Serve(transport.Listen(listener, d.kit.Credentials.ServerTLS()))) })
+	m.first().start(work, g, m.metrics)
+	g.Go(func() error { return m.startAddedModels(work, g) })
+	g.Go(func() error { return m.createLedger(work) })
+	g.Go(func() error { return m.sendNodesToVoter(work) })
+	g.Go(func() error { m.announceVote(work); return nil })
+	g.Go(func() error { m.postbox.Run(work); return nil })
+	g.Go(func() error { m.renewCertificate(work); return nil })
+	g.Go(func() error { return m.awaitRevocation(work) })
+	g.Go(func() error { m.disk.TakePulse(work); return nil })
+	g.Go(func() error { return served(public.Serve(transport.Listen(listener, m.kit.Credentials.ServerTLS()))) })
 	g.Go(func() error { return served(admin.Serve(adminListener)) })
-	d.log.Info("started", "version", version.Program, "formats", version.Formats(), "url", d.config.URL, "admin", d.config.AdminListen)
+	m.log.Info("started", "version", version.Program, "formats", version.Formats(), "url", m.config.URL, "admin", m.config.AdminListen)
 
 	select {
 	case <-stop.Done():
-		d.log.Info("draining")
+		m.log.Info("draining")
 		finishing, cancel := context.WithTimeout(work, timing.Shutdown)
 		defer cancel()
 		_ = public.Shutdown(finishing) // what is still under way is cut off below, and its client retries
@@ -215,9 +170,9 @@ func served(err error) error {
 	return err
 }
 
-func (d *daemon) httpServer(h http.Handler) *http.Server {
+func (m *machine) httpServer(h http.Handler) *http.Server {
 	return &http.Server{
 		Handler: h, ReadHeaderTimeout: timing.Handshake, IdleTimeout: timing.Stall, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
 	}
 }

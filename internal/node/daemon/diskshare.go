@@ -35,16 +35,17 @@ func allowance(free int64, uses []diskUse, i int) int64 {
 	return max(unclaimed, keptFor(uses[i]))
 }
 
-// mayStore reports whether this model may take so many of the disk's free bytes.
-func (d *daemon) mayStore(bytes, free int64) bool {
-	all := d.models.all()
+// mayStore reports whether a model may take so many of the disk's free bytes.
+func (m *machine) mayStore(asker *model, bytes, free int64) bool {
+	all := m.models.all()
 	if len(all) == 1 {
 		return true
 	}
 	uses, self, othersNeed := make([]diskUse, len(all)), 0, int64(0)
-	for i, m := range all {
-		state, _ := m.ledger.State()
-		if uses[i].needs = roundBytes(state, round.NodeName(d.config.Name)); m == d {
+	for i, md := range all {
+		state, _ := md.ledger.State()
+		uses[i].needs = roundBytes(state, round.NodeName(m.config.Name))
+		if md == asker {
 			self = i
 		} else {
 			othersNeed += uses[i].needs
@@ -54,7 +55,7 @@ func (d *daemon) mayStore(bytes, free int64) bool {
 	if bytes <= free-othersNeed {
 		return true
 	}
-	for i, holds := range d.diskUse.recent(len(all), func() []int64 { return measure(all) }) {
+	for i, holds := range m.diskUse.recent(len(all), func() []int64 { return m.measure(all) }) {
 		uses[i].holds = holds
 	}
 	return bytes <= allowance(free, uses, self)
@@ -102,10 +103,11 @@ func (m *diskMeter) recent(models int, measure func() []int64) []int64 {
 	return last.holds
 }
 
-func measure(all []*daemon) []int64 {
-	holds := []int64{all[0].disk.Bytes(".")}
+// measure returns how many bytes each model holds. The added models' folders lie within the first's.
+func (m *machine) measure(all []*model) []int64 {
+	holds := []int64{m.disk.Bytes(".")}
 	for _, added := range all[1:] {
-		its := added.disk.Bytes(blobs.ModelFolder(added.model()))
+		its := m.disk.Bytes(blobs.ModelFolder(added.name()))
 		holds[0] -= its
 		holds = append(holds, its)
 	}

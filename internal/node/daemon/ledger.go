@@ -92,64 +92,64 @@ func seeds(c kit.NodeConfig) []voter.Peer {
 }
 
 // connectLedger starts the embedded ledger or dials the existing one.
-func (d *daemon) connectLedger() (closeLedger func() error, err error) {
-	genesis, err := d.kit.Genesis()
+func (m *machine) connectLedger() (closeLedger func() error, err error) {
+	genesis, err := m.kit.Genesis()
 	if err != nil {
 		return nil, err
 	}
-	policy, err := genesis.Policy(d.kit.Credentials)
+	policy, err := genesis.Policy(m.kit.Credentials)
 	if err != nil {
 		return nil, err
 	}
-	c := d.config.Ledger
+	c := m.config.Ledger
 	var conn *etcdconn.Conn
-	if isExternal(d.config) {
-		if c.External.CertFile == filepath.Join(d.kit.Dir, identity.CertFile) {
-			c.External.CertFile = d.kit.CertificateFile()
+	if isExternal(m.config) {
+		if c.External.CertFile == filepath.Join(m.kit.Dir, identity.CertFile) {
+			c.External.CertFile = m.kit.CertificateFile()
 		}
 		if conn, err = etcdconn.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile); err != nil {
 			return nil, err
 		}
 		closeLedger = conn.Close
 	} else {
-		d.voter, err = voter.Start(voter.Config{
-			Self:         voter.Peer{Name: d.config.Name, Zone: d.config.Zone, ClientURL: c.ClientURL, PeerURL: c.PeerURL},
+		m.voter, err = voter.Start(voter.Config{
+			Self:         voter.Peer{Name: m.config.Name, Zone: m.config.Zone, ClientURL: c.ClientURL, PeerURL: c.PeerURL},
 			ListenClient: c.ListenClient, ListenPeer: c.ListenPeer,
-			Dir: filepath.Join(d.config.DataDir, ledgerDir), Seeds: seeds(d.config), Logger: d.log,
-			CertFile: d.kit.CertificateFile(), KeyFile: filepath.Join(d.kit.Dir, identity.KeyFile),
-			CAFile: filepath.Join(d.kit.Dir, identity.NodeCAFile),
+			Dir: filepath.Join(m.config.DataDir, ledgerDir), Seeds: seeds(m.config), Logger: m.log,
+			CertFile: m.kit.CertificateFile(), KeyFile: filepath.Join(m.kit.Dir, identity.KeyFile),
+			CAFile: filepath.Join(m.kit.Dir, identity.NodeCAFile),
 		})
 		if err != nil {
 			return nil, err
 		}
-		conn, closeLedger = d.voter.Conn(), d.voter.Close
+		conn, closeLedger = m.voter.Conn(), m.voter.Close
 	}
-	d.ledger = ledger.New(ledger.Etcd{Connection: conn}, policy, round.NodeName(d.config.Name), d.log)
+	m.ledger = ledger.New(ledger.Etcd{Connection: conn}, policy, round.NodeName(m.config.Name), m.log)
 	return closeLedger, nil
 }
 
 // createLedger writes the genesis that Init left, if it is still there.
-func (d *daemon) createLedger(ctx context.Context) error {
-	genesis, err := kit.ReadGenesis(d.config.DataDir)
+func (m *machine) createLedger(ctx context.Context) error {
+	genesis, err := kit.ReadGenesis(m.config.DataDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	// Every founder could write it. They take turns, so that usually one does.
-	turn := time.Duration(max(slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == d.config.Name }), 0)) * timing.SlowRetry
+	turn := time.Duration(max(slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == m.config.Name }), 0)) * timing.SlowRetry
 	for due := time.After(turn); ctx.Err() == nil; {
-		state, changed := d.ledger.State()
+		state, changed := m.ledger.State()
 		if state.HeadRevision != 0 {
 			if err := checkFounded(genesis, state); err != nil {
 				return err
 			}
-			return os.Remove(filepath.Join(d.config.DataDir, kit.GenesisFile))
+			return os.Remove(filepath.Join(m.config.DataDir, kit.GenesisFile))
 		}
 		select {
 		case <-due:
-			if err := d.ledger.Create(ctx, genesis); err != nil && ctx.Err() == nil {
-				d.log.Warn("cannot create the ledger yet", "error", err)
+			if err := m.ledger.Create(ctx, genesis); err != nil && ctx.Err() == nil {
+				m.log.Warn("cannot create the ledger yet", "error", err)
 			}
 			due = time.After(timing.SlowRetry)
 		case <-changed:
@@ -160,17 +160,17 @@ func (d *daemon) createLedger(ctx context.Context) error {
 }
 
 // sendNodesToVoter tells the embedded ledger which nodes may vote, and which are revoked.
-func (d *daemon) sendNodesToVoter(ctx context.Context) error {
-	for told := int64(0); d.voter != nil && ctx.Err() == nil; {
-		state, changed := d.ledger.Head()
+func (m *machine) sendNodesToVoter(ctx context.Context) error {
+	for told := int64(0); m.voter != nil && ctx.Err() == nil; {
+		state, changed := m.ledger.Head()
 		if state.HeadRevision != told {
 			var nodes []voter.Node
 			for _, n := range state.Nodes {
 				peer := voter.Peer{Name: string(n.Name), Zone: n.Zone, ClientURL: n.LedgerClientURL, PeerURL: n.LedgerPeerURL}
 				nodes = append(nodes, voter.Node{Peer: peer, Down: n.Down, Draining: n.Draining, Slow: n.Slow})
 			}
-			d.voter.SetNodes(nodes)
-			d.voter.SetPeerCheck(func(cert *x509.Certificate) error {
+			m.voter.SetNodes(nodes)
+			m.voter.SetPeerCheck(func(cert *x509.Certificate) error {
 				id, err := identity.Of(cert)
 				return cmp.Or(err, state.CheckRevoked(string(id.Role), id.Name, id.Serial))
 			})
@@ -185,30 +185,30 @@ func (d *daemon) sendNodesToVoter(ctx context.Context) error {
 }
 
 // announceVote keeps the ledger's record of whether this node has a vote up to date.
-func (d *daemon) announceVote(ctx context.Context) {
-	for d.voter != nil && d.ledger.Activity().Sleep(ctx, timing.ProbeEvery, 5*time.Second) {
-		votes := slices.Contains(d.voters(), d.config.Name)
+func (m *machine) announceVote(ctx context.Context) {
+	for m.voter != nil && m.ledger.Activity().Sleep(ctx, timing.ProbeEvery, 5*time.Second) {
+		votes := slices.Contains(m.voters(), m.config.Name)
 		// A failure only leaves the load less even until the next attempt.
-		_, _ = d.node.View.Update(ctx, func(s *round.State) (*round.Change, error) {
-			return s.MarkVoter(round.NodeName(d.config.Name), votes), nil
+		_, _ = m.first().node.View.Update(ctx, func(s *round.State) (*round.Change, error) {
+			return s.MarkVoter(round.NodeName(m.config.Name), votes), nil
 		})
 	}
 }
 
-func (d *daemon) voters() []string {
-	if d.voter == nil {
+func (m *machine) voters() []string {
+	if m.voter == nil {
 		return nil
 	}
-	return d.voter.Status().Voters
+	return m.voter.Status().Voters
 }
 
 // awaitRevocation ends the node if it hears that the others no longer listen to
 // it. Otherwise it would take them for dead.
-func (d *daemon) awaitRevocation(ctx context.Context) error {
+func (m *machine) awaitRevocation(ctx context.Context) error {
 	for checked := int64(0); ctx.Err() == nil; {
-		state, changed := d.ledger.State()
+		state, changed := m.ledger.State()
 		if state.HeadRevision != checked {
-			self := d.kit.Credentials.Self()
+			self := m.kit.Credentials.Self()
 			if err := state.CheckRevoked(string(self.Role), self.Name, self.Serial); err != nil {
 				return fmt.Errorf("this node is no longer part of the cluster: %w", err)
 			}

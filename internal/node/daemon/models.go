@@ -1,82 +1,154 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
+	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/status/page"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// An added model is run by a copy of the daemon, with its own ledger, aggregator and
-// API. The copies share the process's ports, connections, voter, disk and memory.
+// model has the parts that each model has for itself. All models share the machine's
+// ports, connections, voter, disk and memory.
+type model struct {
+	// credentials sign for this model only.
+	credentials *identity.Credentials
+	log         *slog.Logger
+	ledger      *ledger.Ledger
+	admission   *admission.Controller
+	peers       *httpapi.Peers
+	// health is what the node answers when it is asked about this model.
+	health func() *api.Health
 
-// models lists the daemons of all the models that run here, the first model's first.
-type models struct {
+	node    *aggregator.Node
+	watcher *overview.Watcher
+	api     *httpapi.Server
+}
+
+// name is "" for the first model.
+func (md *model) name() string { return md.credentials.Model() }
+
+// start starts the model's loops.
+func (md *model) start(ctx context.Context, g *errgroup.Group, timer *metrics.Metrics) {
+	g.Go(func() error { return md.ledger.Run(ctx) })
+	g.Go(func() error { md.node.Run(ctx); return nil })
+	g.Go(func() error { md.watcher.Run(ctx); return nil })
+	g.Go(func() error { timer.TimeRounds(ctx, md.ledger); return nil })
+}
+
+// modelList has the models that run here, in the order in which they were added.
+type modelList struct {
 	mu   sync.Mutex
-	list []*daemon
+	list []*model
 }
 
-func (m *models) all() []*daemon {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.list
+func (l *modelList) all() []*model {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.list
 }
 
-func (m *models) add(d *daemon) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.list = append(m.list, d)
+func (l *modelList) add(md *model) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.list = append(l.list, md)
 }
 
-func (d *daemon) model() string { return d.kit.Credentials.Model() }
+// first returns the model that the federation was founded with. It runs like any other, but
+// the protocol gives it what concerns them all: the list of nodes, and the paths without a name.
+func (m *machine) first() *model { return m.models.all()[0] }
 
-// runModels starts each model that an order adds.
-func (d *daemon) runModels(ctx context.Context, g *errgroup.Group) error {
+func (m *machine) bufferBytes() int { return cmp.Or(m.config.BufferMB, defaultBufferMB) * 1e6 }
+
+func (m *machine) makeFirstModel() {
+	md := &model{credentials: m.kit.Credentials, log: m.log, ledger: m.ledger, health: m.health}
+	md.admission = admission.New(admission.Config{
+		Self: round.NodeName(m.config.Name), BufferBytes: m.bufferBytes(),
+		Signer: httpapi.TicketSigner{Credentials: md.credentials}, Log: md.log,
+	})
+	md.peers = httpapi.NewPeers(md.credentials, md.health, md.admission)
+	m.addModel(md, nil, m.bufferBytes())
+	m.metrics.Watch(md.node, md.health, md.credentials)
+}
+
+// makeAddedModel makes a model whose ledger, admission and peers use the first model's
+// connections and memory.
+func (m *machine) makeAddedModel(added *round.AddedModel) (*model, error) {
+	md := &model{credentials: m.kit.ForModel(&added.Origin).Credentials, log: m.log.With("model", added.Name)}
+	md.health = func() *api.Health { return m.healthOf(md) }
+	policy, err := added.Policy(md.credentials)
+	if err != nil {
+		return nil, err
+	}
+	first := m.first()
+	md.ledger = first.ledger.ForModel(policy, md.log)
+	md.admission = first.admission.ForModel(httpapi.TicketSigner{Credentials: md.credentials}, md.log)
+	md.peers = first.peers.ForModel(added.Name, md.health, md.admission)
+	// The cache only saves reading the disk, so added models get less, which bounds the memory of many.
+	m.addModel(md, first.node, m.bufferBytes()/4)
+	m.metrics.WatchModel(added.Name, md.node)
+	first.api.AddModel(added.Name, md.api)
+	return md, nil
+}
+
+// addModel makes the parts that are the same for every model, and lists it.
+func (m *machine) addModel(md *model, first *aggregator.Node, cacheBytes int) {
+	md.node = aggregator.New(aggregator.Config{
+		Self: m.config.Record(), AckKey: m.ackKey, Signer: md.credentials, Ledger: md.ledger, Peers: md.peers,
+		RetiredAuthorities: md.credentials.RetiredAuthorities(), First: first, Log: md.log,
+		Disk:     blobs.ModelDisk(m.files, md.name()),
+		MayStore: func(bytes, free int64) bool { return m.mayStore(md, bytes, free) },
+		Workers:  min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), CacheBytes: cacheBytes,
+	})
+	md.watcher = &overview.Watcher{Config: overview.Config{Node: md.node, Health: md.health, Ask: md.peers.Activity}}
+	md.api = httpapi.New(httpapi.Config{
+		Node: md.node, Credentials: md.credentials, Health: md.health, Watcher: md.watcher, Log: md.log,
+		Peers: md.peers, Admission: md.admission,
+		Metrics: m.metrics, Voters: m.voters, Postbox: m.postbox, ScratchDir: m.config.DataDir,
+	})
+	m.models.add(md)
+}
+
+// startAddedModels starts each model that an order adds.
+func (m *machine) startAddedModels(ctx context.Context, g *errgroup.Group) error {
 	for started := 0; ctx.Err() == nil; {
-		state, changed := d.ledger.Head()
+		state, changed := m.ledger.Head()
 		// While a restore is being written, orders come before the head.
 		for ; state.HeadRevision != 0 && started < len(state.Models); started++ {
-			other, err := d.forModel(state.Models[started])
+			md, err := m.makeAddedModel(state.Models[started])
 			if err != nil {
 				return fmt.Errorf("starting model %s: %w", state.Models[started].Name, err)
 			}
-			d.api.AddModel(other.model(), other.api)
-			other.runModel(ctx, g)
+			md.start(ctx, g, m.metrics)
 		}
 		clock.Await(ctx, changed, nil, timing.Idle)
 	}
 	return nil
 }
 
-func (d *daemon) forModel(m *round.AddedModel) (*daemon, error) {
-	other := *d
-	other.first, other.kit, other.log = d, d.kit.ForModel(&m.Origin), d.log.With("model", m.Name)
-	policy, err := m.Policy(other.kit.Credentials)
-	if err != nil {
-		return nil, err
-	}
-	other.ledger = d.ledger.ForModel(policy, other.log)
-	other.admission = d.admission.ForModel(httpapi.TicketSigner{Credentials: other.kit.Credentials}, other.log)
-	other.peers = d.peers.ForModel(m.Name, other.health, other.admission)
-	other.makeModel()
-	d.metrics.WatchModel(m.Name, other.node)
-	return &other, nil
-}
-
 // modelPage serves an added model's status page, under /models/NAME/.
-func (d *daemon) modelPage(w http.ResponseWriter, r *http.Request) {
-	all, name := d.models.all(), r.PathValue("name")
-	i := slices.IndexFunc(all, func(other *daemon) bool { return other.model() == name })
+func (m *machine) modelPage(w http.ResponseWriter, r *http.Request) {
+	all, name := m.models.all(), r.PathValue("name")
+	i := slices.IndexFunc(all, func(md *model) bool { return md.name() == name })
 	if i < 0 {
 		http.NotFound(w, r)
 		return
@@ -85,20 +157,20 @@ func (d *daemon) modelPage(w http.ResponseWriter, r *http.Request) {
 }
 
 // hasJoinedAll reports whether every model that the ledger names is being served.
-func (d *daemon) hasJoinedAll(state *round.State) bool {
-	all := d.models.all()
-	return len(all) > len(state.Models) && !slices.ContainsFunc(all, func(m *daemon) bool { return !m.node.View.Joined() })
+func (m *machine) hasJoinedAll(state *round.State) bool {
+	all := m.models.all()
+	return len(all) > len(state.Models) && !slices.ContainsFunc(all, func(md *model) bool { return !md.node.View.Joined() })
 }
 
 // addModelsHealth counts the added models' work as the node's. Otherwise an operator could
 // take a node for caught up, and restart the next, while it still lacked their files.
-func (d *daemon) addModelsHealth(h *api.Health) {
-	state, _ := d.ledger.State()
-	if state.Models != nil && !d.hasJoinedAll(state) {
+func (m *machine) addModelsHealth(h *api.Health) {
+	state, _ := m.ledger.State()
+	if state.Models != nil && !m.hasJoinedAll(state) {
 		h.Unfinished++
 	}
-	for _, m := range d.models.all()[1:] {
-		its := m.node.Status.Health()
+	for _, md := range m.models.all()[1:] {
+		its := md.node.Status.Health()
 		h.Unfinished, h.IngestBytes, h.Repairs = h.Unfinished+its.Unfinished, h.IngestBytes+its.IngestBytes, h.Repairs+its.Repairs
 	}
 }

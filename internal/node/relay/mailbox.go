@@ -33,16 +33,23 @@ type mailbox struct {
 	waiting  map[uint64]chan holders.Answer
 }
 
+// Mailboxes has a node's mailbox for each key holder. Its zero value is ready for use.
+type Mailboxes struct {
+	mu       sync.Mutex
+	byHolder map[string]*mailbox
+}
+
 func (r *Relay) mailbox(holder string) *mailbox {
-	if r.First != nil {
-		return r.First.mailbox(holder)
+	all := r.Mailboxes
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byHolder == nil {
+		all.byHolder = map[string]*mailbox{}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.mailboxes[holder] == nil {
-		r.mailboxes[holder] = &mailbox{posted: clock.NewSignal(), waiting: map[uint64]chan holders.Answer{}}
+	if all.byHolder[holder] == nil {
+		all.byHolder[holder] = &mailbox{posted: clock.NewSignal(), waiting: map[uint64]chan holders.Answer{}}
 	}
-	return r.mailboxes[holder]
+	return all.byHolder[holder]
 }
 
 // Poll returns the calls for a holder, and waits a while if there are none.

@@ -38,8 +38,8 @@ type Config struct {
 	View  *view.View
 	Peers Peers
 	Log   *slog.Logger
-	// First is the first model's relay, if this is an added model's. Holders poll only that one.
-	First *Relay
+	// Mailboxes are shared by all the models of a node, since a holder polls each node just once.
+	Mailboxes *Mailboxes
 }
 
 // Relay has the holders screen uploads and open rounds.
@@ -48,7 +48,6 @@ type Relay struct {
 	catchUps singleflight.Group
 
 	mu         sync.Mutex
-	mailboxes  map[string]*mailbox
 	rejections []api.Rejection
 	// troubles says, by seat, what is wrong with the holders in round troubled.
 	troubled round.Number
@@ -62,7 +61,7 @@ type trouble struct {
 }
 
 // New returns a relay. Until Run is called it opens no round.
-func New(c Config) *Relay { return &Relay{Config: c, mailboxes: map[string]*mailbox{}} }
+func New(c Config) *Relay { return &Relay{Config: c} }
 
 // panel is the holders of one round.
 type panel struct {
