@@ -78,7 +78,11 @@ func TestAPieceIsLostOnlyIfTwoReplicasLackOne(t *testing.T) {
 
 func TestReceiptsOfOtherGroupsAreCountedByTheirOwnNodes(t *testing.T) {
 	r := &round.Round{Number: 2, Phase: round.Open, Groups: make([][]round.ReplicaSet, 2)}
-	state := &round.State{Followed: []int{0}, Groups: map[round.GroupID]round.Group{{Round: 2}: {Receipts: make([]*round.Receipt, 3)}}}
+	state := &round.State{Followed: []int{0}, Groups: map[round.GroupID]round.Group{}}
+	state.Receipts = map[round.Number]round.Receipts{}
+	for _, bank := range []round.Bank{"x", "y", "z"} {
+		state.AddReceipt(&round.Receipt{Round: 2, Entry: round.Entry{Bank: bank}})
+	}
 	nodes := surveyed(
 		&api.Health{Round: 2, Receipts: map[int]int{0: 50, 1: 4}}, // The view itself knows group 0.
 		&api.Health{Round: 2, Receipts: map[int]int{1: 5}},
