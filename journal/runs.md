@@ -54,6 +54,26 @@ one piece. Now receipts wait for up to 2 s, or until 32 MB are waiting. A checkp
   write over a file that somebody may be reading.
 - **Polling less during a round.** That is what finds a dead leader in under a second.
 
+## The result
+
+**We reached 0.63, which is a miss.** One whole round of `harrowgate-compact.toml`, with no kill, was timed alternately with 69fb31e on an idle
+machine with 32 AMD EPYC cores. All runs passed their checks. The new commit also has that day's other changes, such as nodes that sleep when idle.
+
+| | 69fb31e | 75975a1 |
+| --- | --- | --- |
+| nodes' CPU, s | 158.5, 159.8, 157.6 | 96.4, 108.0, 99.7 |
+| fsyncs | 24,096, 24,106, 23,993 | 8,415, 8,309, 8,310 |
+| p99 receipt wait, s | 0.34, 0.28, 0.28 | 0.29, 0.31, 0.29 |
+| median receipt wait, ms | 20, 20, 20 | 25, 27, 26 |
+| p99 added wait, s | 1.92, 1.63, 1.27 | 1.21, 2.28, 1.54 |
+| most memory of a node, MB | 332, 331, 322 | 335, 320, 324 |
+
+The median wait for a receipt rose by 6 ms, probably because a node checks and copies a run only once all of it has arrived. In the worst new run the
+machine's cores waited 25 s for their host, against 2 to 8 s in the others. Half a round, side by side on the busy machine, took 33.6 s against 52.8.
+
+In the last profile about 30% was the ledger's heartbeats and the probes that run throughout a round, with their wake-ups. About 28% was the passes over
+the uploaded bytes, 17% the close and the download, and 10% partial sums. Few requests are left to save. To reach 0.55, one of those must shrink.
+
 ## Under load and faults
 
 These ran once, side by side with 69fb31e, on the busy machine. They have four nodes and compact updates. The new build also had [low bits](low-bits.md), which these values cannot use.
