@@ -24,6 +24,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [structure](structure.md) | the restructuring as a whole, and why the code did not shrink |
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |
+| [stages](stages.md) | names for the stages of a close, a replica's choice as a pure function, and a daemon that runs models |
 | [one-of-each](one-of-each.md) | one way to ask peers, one timer for a hung disk, one format for small files, and what was left apart |
 | [identity](identity.md) | two certificate authorities |
 | [corporate-networks](corporate-networks.md) | proxies, one address, and the real retries in the simulation |
