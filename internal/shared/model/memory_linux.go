@@ -1,7 +1,6 @@
 package model
 
 import (
-	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +12,6 @@ func preferHugePages(memory []byte) {
 	if len(memory) < 2*hugePage {
 		return
 	}
-	toNextPage := -uintptr(unsafe.Pointer(&memory[0])) % uintptr(os.Getpagesize())
+	toNextPage := -uintptr(unsafe.Pointer(&memory[0])) % uintptr(unix.Getpagesize())
 	_ = unix.Madvise(memory[toNextPage:], unix.MADV_HUGEPAGE)
 }
