@@ -10,14 +10,12 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -39,8 +37,6 @@ type label struct {
 	Unopened round.Number `json:"unopened,omitempty"`
 }
 
-const maxSpoolInMemory = 32 << 20
-
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (l label) name() string { return fmt.Sprintf("%d-%s", l.Round, l.Nonce) }
@@ -59,11 +55,9 @@ type spool struct {
 
 	// The rest is nil in a spool that an earlier run sealed.
 	encrypt []func() error // for each batch; only the first call does the work
-	// inMemory is a copy of the file, if that is small. It spares the upload reading it back.
-	inMemory []byte
-	seal     func() error
-	ahead    sync.Once
-	stop     context.CancelFunc
+	seal    func() error
+	ahead   sync.Once
+	stop    context.CancelFunc
 }
 
 // plaintextTag lets a second Submit tell whether it has the same values as a kept spool.
@@ -100,13 +94,9 @@ func (s *spool) batch() int { return max(256<<10/s.params.UploadBytes(), 1) }
 func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values plaintext) {
 	ctx, stop := context.WithCancel(context.Background())
 	size, count := s.params.UploadBytes(), s.params.Ciphertexts()
-	if s.size() <= maxSpoolInMemory {
-		s.inMemory = model.NewVector[byte](count * size)
-	}
-	// Only a core that holds one of these buffers may encrypt. They are made when they are first needed.
 	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
 	for range cap(buffers) {
-		buffers <- nil
+		buffers <- make([]byte, s.batch()*size)
 	}
 	each := key.Plan().ValuesPerCiphertext
 	for first := 0; first < count; first += s.batch() {
@@ -115,11 +105,6 @@ func (s *spool) prepare(key *ckks.Key, encryptor *ckks.Encryptor, values plainte
 			defer func() { buffers <- buf }()
 			if ctx.Err() != nil {
 				return ctx.Err()
-			}
-			if s.inMemory != nil {
-				buf = s.inMemory[first*size:]
-			} else if buf == nil {
-				buf = make([]byte, s.batch()*size)
 			}
 			made := min(s.batch(), count-first)
 			for i := range made {
@@ -236,9 +221,6 @@ func (s *spool) Ciphertexts(_ context.Context, span round.Span) (data []byte, to
 // read returns errDamaged unless the file gives back what was written to it.
 func (s *spool) read(span round.Span) ([]byte, error) {
 	size := s.params.UploadBytes()
-	if s.inMemory != nil {
-		return slices.Clip(s.inMemory[span.First*size:][:span.Count*size]), nil
-	}
 	data := make([]byte, span.Count*size)
 	_, err := s.file.ReadAt(data, int64(span.First)*int64(size))
 	for i := 0; err == nil && i < span.Count; i++ {
