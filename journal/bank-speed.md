@@ -15,7 +15,7 @@ Shares are of all processor time in the race before these changes, on a busy mac
 | Python, its pipes and its page faults | 16%, with the script's own work | The arrays' own memory is sent, and the average is read straight into its final block, through a pipe of 1 MB. |
 | page faults in the command | 5.5% | The model's vector asks for huge pages, and a fetch has one scratch for each core. |
 | turning floats into bytes and back | 2.6% | The command reads and writes the vector's memory. |
-| the spool's writes and reads | 3.1%, much of it waiting for the file's lock | It is written 256 kB at a time, and an upload of up to 32 MB is sent from memory. |
+| the spool's writes and reads | 3.1%, much of it waiting for the file's lock | It is written 256 kB at a time. |
 | the tag of the plaintext | 1.3% | It is an HMAC of a BLAKE3 hash. |
 | the warning about small steps | 0.7% | It stops once the rest of the values cannot change its answer. |
 
@@ -30,7 +30,9 @@ What is left is flat. The inverse transform, which is Lattigo's, is 9% with its 
 - Holding the command to two cores cut its processor time by a fifth, and made a lone bank's fetch twice as slow. That would suit only a race in which banks share a machine.
 - Packing two narrow values in one step gained nothing, and halved the speed for wide ones. Unpacking two with one load was kept.
 - Giving each tensor of an average its own array left hundreds of MB in the allocator after they were dropped. They now share one block.
-- The whole heap can be given huge pages, by advising a large vector and dropping it. That cut the page faults by four fifths, but on a busy machine showed no gain in time.
+- The whole heap can be given huge pages, by advising a large vector and dropping it. That cut the page faults by four fifths, but saved only about 3% of the time and 4% of the CPU,
+  with ranges that overlap. It leans on how Go reuses memory, so it was not kept.
+- Sending an upload of up to 32 MB from memory (8d40366) should have saved 5% by the profile. The banks' CPU went from 7.75 to 7.71 s, so it was removed. The runs at 5efcca9 have it.
 - Profiling many rounds in a row showed that [nodes throttled an honest bank](admission.md#meters) after a dozen quick rounds. A race of five rounds would never have shown it.
 
 ## Every run
@@ -43,6 +45,16 @@ These were timed alternately on 14 cores of an idle AMD EPYC virtual machine. A 
 | Flower beside it | 2.39, 1.71, 1.62 | 2.44, 1.77, 1.69 | 3.84, 2.77, 2.40 | | |
 | 65114a8 | 1.26, 1.17, 1.15 | 4.73, 4.38, 4.64 | 8.35, 7.75, 7.34 | 0.74, 0.66, 0.62 | 2.94, 2.63, 2.50 |
 | Flower beside it | 1.70, 1.76, 1.85 | 1.73, 1.84, 1.98 | 2.71, 2.77, 2.81 | | |
+| 69fb31e, a second time | 1.62, 1.42, 1.46 | 5.38, 5.27, 5.10 | 13.39, 10.77, 10.75 | | |
+| 5efcca9 | 1.11, 1.15, 1.20 | 4.33, 4.27, 4.58 | 7.94, 7.34, 7.71 | 0.44, 0.68, 0.70 | 1.90, 2.62, 2.73 |
+| with least weights | 1.04, 1.00, 0.97 | 3.78, 3.59, 3.72 | 7.56, 7.09, 7.08 | 0.41, 0.60, 0.57 | 1.76, 2.41, 2.40 |
+| with a heap of huge pages | 1.12, 1.12, 1.14 | 4.53, 4.57, 4.36 | 7.49, 7.17, 7.10 | 0.44, 0.67, 0.67 | 1.86, 2.65, 2.55 |
+| with fresh values | 1.25, 1.18, 1.18 | 4.74, 4.22, 4.40 | 8.53, 7.84, 8.26 | | |
+| Flower beside those, on steps | 2.54, 1.68, 1.71 | 2.49, 1.72, 1.77 | 3.97, 2.71, 2.73 | | |
+
+Flower's first run on each fresh machine was slow, which flatters the first ratios. **The race's aims are missed**, at 0.67 and 2.7 by the medians, unless the federation has least weights.
+A round keeps 10 of the 14 cores busy, so its time follows its CPU. The banks' part fell by 30%, and the nodes' by about a sixth. What remains at a bank is two inverse transforms, the keystreams, and about ten
+passes over the values in portable Go. Vector instructions for those would be the next step.
 
 | 100 million parameters, 2 cores | 69fb31e, s | MB | 65114a8, s | MB |
 | --- | --- | --- | --- | --- |
