@@ -33,7 +33,7 @@ const (
 	ErrBadRequest = Code(refusal.BadRequest)
 	// ErrWrongKey means that the round uses a key that the kit lacks or has replaced.
 	ErrWrongKey = Code(refusal.WrongKey)
-	// ErrForbidden means that the kit's holder is not an enrolled bank, or that its certificate has expired.
+	// ErrForbidden means that the kit's owner is not an enrolled bank, or that its certificate has expired.
 	ErrForbidden = Code(refusal.Forbidden)
 	// ErrNotHeld means that a node lacked a file. Call again.
 	ErrNotHeld = Code(refusal.NotHeld)

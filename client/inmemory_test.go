@@ -268,7 +268,7 @@ func (w *world) intercept(tamper func(*exchange)) {
 	w.tamper = tamper
 }
 
-// handshake is what the other end of a connection learns of a kit's holder.
+// handshake is what the other end of a connection learns of a kit's owner.
 func (w *world) handshake(k *kit.Kit) *tls.ConnectionState {
 	roots, leaf := x509.NewCertPool(), k.Credentials.Certificate()
 	for _, path := range must.Get(filepath.Glob(filepath.Join(dealer.AuthorityDir(w.dir), "*.pem"))) {

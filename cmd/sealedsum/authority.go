@@ -41,7 +41,7 @@ func authorityCommand(name, short string, step func(a *identity.Authority, dir s
 			return err
 		}
 		return printResult(cmd, map[string]string{"trust": *out}, func(w io.Writer) {
-			fmt.Fprintf(w, "Send the certificates in %s to every holder, for 'sealedsum cert trust'. %s\n", *out, next)
+			fmt.Fprintf(w, "Send the certificates in %s to every owner, for 'sealedsum cert trust'. %s\n", *out, next)
 		})
 	}
 	return cmd

@@ -83,7 +83,7 @@ func newCertRenewCommand() *cobra.Command {
 func newCertShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "show --kit KIT", Args: cobra.NoArgs,
-		Short:   "Show a kit's holder, serial number and expiry, and its authority's fingerprint",
+		Short:   "Show a kit's owner, serial number and expiry, and its authority's fingerprint",
 		Example: "  sealedsum cert show --kit alder",
 	}
 	var flags kitFlags

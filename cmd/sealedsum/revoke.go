@@ -17,10 +17,10 @@ import (
 func newRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke --kit KIT (--bank NAME | --operator NAME | --node NAME | --serial HEX)",
-		Short: "Refuse a certificate, or all those of one holder, at once and for good",
-		Long: "Refuse a certificate, or all those of one holder, at once and for good.\n\n" +
+		Short: "Refuse a certificate, or all those of one owner, at once and for good",
+		Long: "Refuse a certificate, or all those of one owner, at once and for good.\n\n" +
 			"Use --serial for a private key that has leaked: it bars every certificate of that key, and the\n" +
-			"holder goes on with 'sealedsum join request'. The serial number of a retired authority\n" +
+			"owner goes on with 'sealedsum join request'. The serial number of a retired authority\n" +
 			"revokes all that it certified.\n" +
 			"A name that is revoked can never be used again.",
 		Example: "  sealedsum revoke --kit olga --bank birch\n" +

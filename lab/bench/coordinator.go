@@ -343,7 +343,7 @@ func (c *coordinator) conclude() {
 		}
 	}
 	c.cluster.Throttled = c.monitor.everThrottled()
-	for _, m := range []*meter{&c.monitor.reported, &c.monitor.measured} {
+	for _, m := range []*processUsage{&c.monitor.reported, &c.monitor.measured} {
 		cpuS, peakRSS := m.read()
 		c.cluster.NodeCPUS, c.cluster.PeakRSSBytes = max(c.cluster.NodeCPUS, cpuS), max(c.cluster.PeakRSSBytes, peakRSS)
 	}

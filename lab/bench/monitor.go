@@ -27,7 +27,7 @@ type monitor struct {
 	operator *remote.Cluster
 	status   atomic.Pointer[api.Status] // the latest
 	// reported has the nodes' own figures, and measured the kernel's.
-	reported, measured meter
+	reported, measured processUsage
 
 	mu sync.Mutex
 	// health is the last that was heard of each node, however long ago.
@@ -124,8 +124,8 @@ func every(ctx context.Context, pause time.Duration, do func(context.Context)) (
 	return func() { cancel(); loop.Wait() }
 }
 
-// A meter adds up what the nodes' processes used, the killed ones too.
-type meter struct {
+// A processUsage adds up what the nodes' processes used, the killed ones too.
+type processUsage struct {
 	mu      sync.Mutex
 	cpu     map[life]float64
 	before  float64
@@ -138,7 +138,7 @@ type life struct {
 	id   uint64
 }
 
-func (m *meter) add(node string, id uint64, cpuS float64, peakRSS int64) {
+func (m *processUsage) add(node string, id uint64, cpuS float64, peakRSS int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.cpu == nil {
@@ -149,14 +149,14 @@ func (m *meter) add(node string, id uint64, cpuS float64, peakRSS int64) {
 }
 
 // zero leaves out the CPU time so far.
-func (m *meter) zero() {
+func (m *processUsage) zero() {
 	cpuS, _ := m.read()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.before += cpuS
 }
 
-func (m *meter) read() (cpuS float64, peakRSS int64) {
+func (m *processUsage) read() (cpuS float64, peakRSS int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, s := range m.cpu {

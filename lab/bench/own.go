@@ -99,7 +99,7 @@ func (o *ownCluster) close() error {
 
 // measure reads the kernel's account of each node's process, which unlike the
 // node's own is there while it is starting, paused or cut off.
-func (o *ownCluster) measure(m *meter) {
+func (o *ownCluster) measure(m *processUsage) {
 	for _, n := range o.Nodes() {
 		process, err := procfs.NewProc(n.Pid())
 		if err != nil {

@@ -104,7 +104,7 @@ func (z zeros) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.
 
 // A disk is lost between the last ack and the commit, which voids that node's acks.
 func TestLostDiskMakesNoBankSendAgainWhatAnotherReplicaHolds(t *testing.T) {
-	for seat := range round.AcksNeeded {
+	for seat := range round.ActiveReplicas {
 		t.Run(fmt.Sprint("replica ", seat), func(t *testing.T) {
 			w := newWorldWith(t, 3, time.Hour, workload.Wipe)
 			w.settled()

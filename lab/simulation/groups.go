@@ -129,8 +129,8 @@ func (o *oracle) noteCoverage(before *round.State) {
 		}
 		for shard, replicas := range placement {
 			for _, h := range is.Holders[shard][len(was.Holders[shard]):] {
-				holders := before.HoldersOf(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum)
-				if h.Report.Node == replicas[round.AcksNeeded] && len(holders) < round.AcksNeeded && o.forged[h.Hash] == nil {
+				signers := before.HoldersOf(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum)
+				if h.Report.Node == replicas.Standby() && len(signers) < round.VouchersNeeded && o.forged[h.Hash] == nil {
 					o.w.Counts["standby made a sum"]++
 				}
 			}

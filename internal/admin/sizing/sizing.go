@@ -97,17 +97,17 @@ func (l Load) on(nodes int) Cluster {
 	groups, results := l.place(nodes)
 	banks := math.Ceil(float64(l.Banks) / float64(len(groups)))
 	// Only the first two replicas of a shard take its pieces, and each serves half of its readers.
-	taken, kept := fullest(p, round.AcksNeeded, groups...), fullest(p, round.Replicas, results)
+	taken, kept := fullest(p, round.ActiveReplicas, groups...), fullest(p, round.Replicas, results)
 	stored := banks * taken * float64(p.UploadBytes())
 	manifest := float64(l.Banks) * entryBytes
 	in := stored / l.UploadWindow.Seconds()
-	served := (banks*taken*float64(p.ShrunkBytes())/round.AcksNeeded + float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
-	work := in / round.AcksNeeded * (1 + bankCost/float64(p.WholeUpdateBytes()))
+	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas + float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
+	work := in / round.ActiveReplicas * (1 + bankCost/float64(p.WholeUpdateBytes()))
 	return Cluster{
 		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: work <= uploadRate && served <= downloadRate,
 		DiskBytes:    roundsOnDisk*stored + round.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
-		InRate:       in, OutRate: max(in/round.AcksNeeded, served),
+		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}
 }
 

@@ -52,7 +52,7 @@ const triesPerPause = round.Replicas
 func NewIn(env Environment, pinned Pinned, addresses []api.Address) *Cluster {
 	c := &Cluster{
 		Detail: round.Short, Pinned: pinned,
-		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.AcksNeeded), firstShard: env.IntN(1 << 20),
+		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.ActiveReplicas), firstShard: env.IntN(1 << 20),
 		nodes: nodeList{env: env, byName: map[round.NodeName]*knownNode{}},
 	}
 	c.nodes.learn(addresses)

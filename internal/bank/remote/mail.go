@@ -108,7 +108,7 @@ func (c *Cluster) agreeOnMail(
 				receive(bundle)
 			}
 			votes[a.mail.Key]++
-			if votes[a.mail.Key] == round.AcksNeeded {
+			if votes[a.mail.Key] == round.VouchersNeeded {
 				return a.mail.Key, nil
 			}
 			answered = a.from

@@ -79,7 +79,7 @@ func (c *Cluster) ForOrigin(origin *round.Origin) *Cluster {
 }
 
 // revokeInModels repeats a revocation in the chain of each added model. Nodes refuse
-// the holder's calls without that, but would still count its signatures there.
+// the owner's calls without that, but would still count its signatures there.
 func (c *Cluster) revokeInModels(ctx context.Context, r round.Revocation, first *api.Outcome) error {
 	for _, name := range first.Models {
 		model, err := c.ForModel(ctx, name)

@@ -94,7 +94,7 @@ func (c *Cluster) Amend(ctx context.Context, a round.Amendment) (*api.Outcome, e
 	return c.Order(ctx, round.Instruction{Amend: &a})
 }
 
-// Revoke bars a certificate or a holder. Each node refuses it as soon as it
+// Revoke bars a certificate or an owner. Each node refuses it as soon as it
 // has the outcome's revision, which Spread waits for.
 func (c *Cluster) Revoke(ctx context.Context, r round.Revocation) (*api.Outcome, error) {
 	outcome, err := c.revoke(ctx, r)

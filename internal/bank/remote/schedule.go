@@ -108,7 +108,7 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 	// A node that has more than its share is passed over. Otherwise the whole window
 	// would soon be waiting for the slowest node.
 	if share := s.size / min(len(s.left), usualWindow); s.busy[r.planned] > max(share, 1) || r.run != nil {
-		for _, name := range placement[r.shard][:round.AcksNeeded] {
+		for _, name := range placement[r.shard].Active() {
 			if s.busy[name] < s.busy[r.node] {
 				r.node = name
 			}
@@ -175,9 +175,9 @@ func alignReplicas(placement []round.ReplicaSet) []round.ReplicaSet {
 	ordered := make([]round.ReplicaSet, len(placement))
 	for shard, replicas := range placement {
 		set := &ordered[shard]
-		set[round.AcksNeeded] = replicas[round.AcksNeeded]
+		set[round.ActiveReplicas] = replicas.Standby()
 		var rest []round.NodeName
-		for _, name := range replicas[:round.AcksNeeded] {
+		for _, name := range replicas.Active() {
 			if position, ok := positions[name]; ok && set[position] == "" {
 				set[position] = name
 			} else {

@@ -29,7 +29,7 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 			for _, ciphertexts := range []int{1, 41, 77, 611, 1526} {
 				info := infoFor(nodes, zones, ciphertexts)
 				requests, meetings := map[string]int{}, 0
-				for position := range round.AcksNeeded {
+				for position := range round.ActiveReplicas {
 					met := map[round.NodeName]bool{}
 					for _, s := range newSchedule(info, scripted(nil).newTransfer(info, nil).allShards(), position, window{}).waiting {
 						requests[fmt.Sprint(s.shard, s.node, s.planned)]++
@@ -42,7 +42,7 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 					t.Errorf("%d nodes, %d zones, %d ciphertexts: 2 banks meet %d nodes", nodes, zones, ciphertexts, meetings)
 				}
 				for shard, replicas := range info.Placement {
-					for _, node := range replicas[:round.AcksNeeded] {
+					for _, node := range replicas.Active() {
 						if got := requests[fmt.Sprint(shard, node, node)]; got != 1 {
 							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 2 banks", nodes, zones, ciphertexts, node, shard, got)
 						}

@@ -130,7 +130,7 @@ func (c *Cluster) Complain(ctx context.Context, n round.Number, fault round.Faul
 		if err = c.nodes.conn(name).Complain(ctx, complaint); err == nil {
 			told++
 		}
-		if told == round.AcksNeeded || ctx.Err() != nil {
+		if told == round.VouchersNeeded || ctx.Err() != nil {
 			break
 		}
 	}

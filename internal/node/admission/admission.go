@@ -53,7 +53,7 @@ type Controller struct {
 	spares        *spareBuffers
 
 	mu       sync.Mutex
-	accounts map[Caller]*account // only holders of a certificate get one, which bounds the map
+	accounts map[Caller]*account // only owners of a certificate get one, which bounds the map
 	measured census
 }
 

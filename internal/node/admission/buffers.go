@@ -13,22 +13,22 @@ type spareBuffers struct {
 	list []*buffer
 }
 
-// buffer goes back to the spares when the last of its holders has released it.
+// buffer goes back to the spares when the last of its users has released it.
 type buffer struct {
-	data    []byte
-	free    func()
-	holders atomic.Int32
-	spares  *spareBuffers
+	data   []byte
+	free   func()
+	users  atomic.Int32
+	spares *spareBuffers
 }
 
-// get returns a buffer of at least some size, with one holder.
+// get returns a buffer of at least some size, with one user.
 func (s *spareBuffers) get(bytes int) *buffer {
 	b := s.take(bytes)
 	if b == nil {
 		b = &buffer{spares: s}
 		b.data, b.free = allocate(bytes)
 	}
-	b.holders.Store(1)
+	b.users.Store(1)
 	return b
 }
 
@@ -51,7 +51,7 @@ func (s *spareBuffers) take(bytes int) *buffer {
 }
 
 func (b *buffer) release() {
-	if b.holders.Add(-1) == 0 {
+	if b.users.Add(-1) == 0 {
 		b.spares.mu.Lock()
 		defer b.spares.mu.Unlock()
 		b.spares.list = append(b.spares.list, b)

@@ -2,7 +2,7 @@ package admission
 
 import "testing"
 
-func TestSharedBufferIsUsedAgainOnlyAfterItsLastHolder(t *testing.T) {
+func TestSharedBufferIsUsedAgainOnlyAfterItsLastUser(t *testing.T) {
 	for _, bytes := range []int{100, 300 << 10, 4<<20 + 1} {
 		var spares spareBuffers
 		first := spares.get(bytes)

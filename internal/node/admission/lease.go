@@ -67,7 +67,7 @@ type Request struct {
 	Place Place
 }
 
-// Lease is the right to hold some memory. Its holder must call Done when the
+// Lease is the right to hold some memory. Its owner must call Done when the
 // request is answered, and Release when the memory is no longer in use.
 type Lease struct {
 	// Place is where the request stood in the queue.
@@ -182,7 +182,7 @@ func (l *Lease) Buffer() []byte { return l.Buffers()[0] }
 // Share keeps buffer i from being used again until release is called, even if the
 // lease ends first. From then on the caller must count it against a limit of its own.
 func (l *Lease) Share(i int) (release func()) {
-	l.bufs[i].holders.Add(1)
+	l.bufs[i].users.Add(1)
 	return l.bufs[i].release
 }
 

@@ -153,7 +153,7 @@ func (c *Controller) newPartialReports(state *round.State) (reports []*round.Par
 				older[id.Group] = append(older[id.Group], sum)
 				fallthrough
 			default:
-				complete = complete && (isDue || r.ReplicasOf(id)[round.AcksNeeded] == c.self)
+				complete = complete && (isDue || r.ReplicasOf(id).Standby() == c.self)
 			}
 		}
 		for i, sums := range slices.Concat(due, older) {

@@ -86,7 +86,7 @@ func (x *cluster) checkpoint() {
 }
 
 // upload gives the next bank a receipt for a piece whose residues all have one value, and stores that on two nodes.
-func (x *cluster) upload(value uint64, holders ...*testNode) {
+func (x *cluster) upload(value uint64, replicas ...*testNode) {
 	s := x.state()
 	r, bank := s.Rounds[1], bankName(len(s.Receipts[1].All()))
 	body, row := make([]byte, r.Params.UploadBytes()), slices.Repeat([]uint64{value}, r.Key.Residue.Degree)
@@ -94,7 +94,7 @@ func (x *cluster) upload(value uint64, holders ...*testNode) {
 	h := round.Header{Round: 1, Bank: bank, Weight: 1, Span: r.Span(0), Fingerprint: must.Get(r.Params.Check(0, body))}
 	piece := append(h.Bytes(), body...)
 	hash := round.HashOf(piece)
-	for _, n := range holders {
+	for _, n := range replicas {
 		must.Do(n.Files.Put(n.files().Piece(hash), piece))
 	}
 	claim := round.Claim{Weight: 1, Pieces: []round.PieceClaim{{Hash: hash}}}

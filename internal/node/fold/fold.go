@@ -215,9 +215,9 @@ func (s *Service) fetch(ctx context.Context, f blobs.File, from []round.NodeName
 
 // sources lists the nodes that may have a file of a group's shard: first those
 // that said so, then its replicas, then the nodes that were replaced.
-func sources(r *round.Round, id round.GroupShard, holders ...round.NodeName) (nodes []round.NodeName) {
+func sources(r *round.Round, id round.GroupShard, signers ...round.NodeName) (nodes []round.NodeName) {
 	replicas := r.ReplicasOf(id)
-	for _, name := range slices.Concat(holders, replicas[:], r.Former) {
+	for _, name := range slices.Concat(signers, replicas[:], r.Former) {
 		if !slices.Contains(nodes, name) {
 			nodes = append(nodes, name)
 		}

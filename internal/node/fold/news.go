@@ -56,8 +56,8 @@ func urgencyOf(state *round.State) urgency {
 	u := urgency{head: state.HeadRevision, groups: len(state.Followed)}
 	for _, g := range state.Groups {
 		u.checkpoints += g.CheckpointRevision
-		for _, holders := range g.Holders {
-			u.sums += len(holders)
+		for _, sums := range g.Holders {
+			u.sums += len(sums)
 		}
 	}
 	return u

@@ -161,7 +161,7 @@ func (r *replica) copyAgreed(
 // deleteSuperseded deletes this node's earlier sums once two nodes agree on a later
 // one that it holds. Until then an earlier one may be all that a new replica can start from.
 func (r *replica) deleteSuperseded(state *round.State, held round.PartialSum) {
-	if held.Receipts > 0 && len(state.HoldersOf(r.id, held)) >= round.AcksNeeded {
+	if held.Receipts > 0 && len(state.HoldersOf(r.id, held)) >= round.VouchersNeeded {
 		r.Files.DeleteEarlierPartials(r.id)
 	}
 }

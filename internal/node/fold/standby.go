@@ -41,7 +41,7 @@ type standby struct {
 // The first two always do. The third does only while one of them fails to.
 func (r *replica) shouldFold(ctx context.Context, state *round.State, record *round.Round) (bool, time.Duration) {
 	replicas := record.ReplicasOf(r.id)
-	first, s := replicas[:round.AcksNeeded], &r.standby
+	first, s := replicas.Active(), &r.standby
 	if slices.Contains(first, r.self) {
 		return true, timing.Idle
 	}

@@ -43,7 +43,7 @@ type Service struct {
 	Config
 	self     round.NodeName
 	bytes    atomic.Int64
-	rate     meter // of pieces made durable
+	rate     recentRate // of pieces made durable
 	versions versions
 	copies   copyStats
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// meterMemory is about how far back a meter looks.
-	meterMemory = 2 * timing.DiskSync
+	// rateMemory is about how far back the recent rate looks.
+	rateMemory = 2 * timing.DiskSync
 	// ampleTime is a wide margin because a disk's first burst can be several times its real speed.
 	ampleTime = 4
 	// nearlyThrough is as much work as may be let in at once. More would wait in
@@ -19,20 +19,20 @@ const (
 	nearlyThrough = timing.QueueWait * 5 / 2
 )
 
-// meter gives a recent rate. After a rest it starts from zero, so it errs low.
-type meter struct {
+// recentRate is the bytes a second of late. After a rest it starts from zero, so it errs low.
+type recentRate struct {
 	mu    sync.Mutex
 	bytes float64
 	at    time.Time
 }
 
 // add counts some bytes, and returns the bytes a second.
-func (m *meter) add(bytes int) float64 {
+func (m *recentRate) add(bytes int) float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	m.bytes, m.at = m.bytes*math.Exp(-now.Sub(m.at).Seconds()/meterMemory.Seconds())+float64(bytes), now
-	return m.bytes / meterMemory.Seconds()
+	m.bytes, m.at = m.bytes*math.Exp(-now.Sub(m.at).Seconds()/rateMemory.Seconds())+float64(bytes), now
+	return m.bytes / rateMemory.Seconds()
 }
 
 // HasTimeForAll reports whether this node, at the rate at which it has lately been
@@ -45,7 +45,7 @@ func (s *Service) HasTimeForAll(number round.Number) bool {
 	}
 	// A node serves one group, and stores two of every three pieces of its shards.
 	share, _ := r.ShareOf(s.self)
-	missing := float64(r.Banks-state.ReceiptCount(r)) * float64(share) * round.AcksNeeded / float64(round.Replicas*len(r.Groups))
+	missing := float64(r.Banks-state.ReceiptCount(r)) * float64(share) * round.ActiveReplicas / float64(round.Replicas*len(r.Groups))
 	return isAmple(r.Deadline-s.RoundAge(state), missing, s.rate.add(0))
 }
 

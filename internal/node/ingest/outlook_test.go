@@ -8,7 +8,7 @@ import (
 
 func TestMeterRisesToTheRateFromBelowAndForgetsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var m meter
+		var m recentRate
 		for range 1000 {
 			m.add(1e6)
 			if time.Sleep(10 * time.Millisecond); m.add(0) > 100e6 {

@@ -42,7 +42,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
 	untried := s.copies.choose(state, s.self, replicas)
-	late := time.NewTimer(s.copies.lateAfter(s.self, untried[:round.AcksNeeded]))
+	late := time.NewTimer(s.copies.lateAfter(s.self, untried[:round.ActiveReplicas]))
 	defer late.Stop()
 	var pending []round.NodeName
 	startNext := func() {

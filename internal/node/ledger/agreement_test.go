@@ -54,11 +54,11 @@ func TestWatchersAndNewcomersAgreeOnPartialReports(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
-				want := func(when string, holders ...round.NodeName) {
+				want := func(when string, signers ...round.NodeName) {
 					t.Helper()
 					watched, listed := watcher.sync().HoldersOf(id, sum), start(t, store).sync().HoldersOf(id, sum)
-					if !slices.Equal(watched, holders) || !slices.Equal(listed, holders) {
-						t.Fatalf("%s, a watcher counts %v and a newcomer %v; want %v", when, watched, listed, holders)
+					if !slices.Equal(watched, signers) || !slices.Equal(listed, signers) {
+						t.Fatalf("%s, a watcher counts %v and a newcomer %v; want %v", when, watched, listed, signers)
 					}
 				}
 				soon := time.Now().Add(time.Minute)

@@ -289,7 +289,7 @@ func whyUnpublished(state *round.State, r *round.Round) string {
 		_, agreeing := state.Agreement(r, shard)
 		replicas := r.Placement[shard]
 		return fmt.Sprintf("Round %d is closed. Shard %d needs the same result from %d of %s, %s and %s, and has it from %d.",
-			r.Number, shard, round.AcksNeeded, replicas[0], replicas[1], replicas[2], agreeing)
+			r.Number, shard, round.VouchersNeeded, replicas[0], replicas[1], replicas[2], agreeing)
 	default:
 		return fmt.Sprintf("Round %d is closed, and about to publish.", r.Number)
 	}

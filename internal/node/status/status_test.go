@@ -25,10 +25,10 @@ func TestACertificateIsReportedUntilItIsRenewedOrLongUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Config{Log: slog.New(slog.DiscardHandler)})
 		north, south := identity.Identity{Role: identity.Bank, Name: "north"}, identity.Identity{Role: identity.Bank, Name: "south"}
-		want := func(when string, holders ...identity.Identity) {
+		want := func(when string, owners ...identity.Identity) {
 			t.Helper()
 			got := s.expiries.list()
-			if !slices.EqualFunc(got, holders, func(e api.Expiry, h identity.Identity) bool { return e.Holder == h.String() }) {
+			if !slices.EqualFunc(got, owners, func(e api.Expiry, h identity.Identity) bool { return e.Holder == h.String() }) {
 				t.Errorf("%s the list is %v", when, got)
 			}
 		}

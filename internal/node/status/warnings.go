@@ -15,23 +15,23 @@ import (
 
 const (
 	// expiryMemory is how long a certificate is reported after its last use here. Its
-	// holder may have renewed it and called only other nodes since.
+	// owner may have renewed it and called only other nodes since.
 	expiryMemory = 24 * time.Hour
 	maxNamed     = 20
 )
 
 // expiries remembers the banks and operators whose certificates end soon. A node sees
-// a certificate only when its holder calls.
+// a certificate only when its owner calls.
 type expiries struct {
 	mu   sync.Mutex
-	seen map[string]sighting // by holder
+	seen map[string]sighting // by owner
 }
 
 type sighting struct{ at, expires time.Time }
 
 // SawCertificate notes the end of the certificate with which a bank or an operator called.
-func (s *Service) SawCertificate(holder identity.Identity, expires time.Time) {
-	e, name := &s.expiries, holder.String()
+func (s *Service) SawCertificate(owner identity.Identity, expires time.Time) {
+	e, name := &s.expiries, owner.String()
 	e.mu.Lock()
 	_, known := e.seen[name]
 	soon := time.Until(expires) < identity.RenewWithin
@@ -51,8 +51,8 @@ func (e *expiries) list() (list []api.Expiry) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	maps.DeleteFunc(e.seen, func(_ string, s sighting) bool { return time.Since(s.at) > expiryMemory })
-	for holder, s := range e.seen {
-		list = append(list, api.Expiry{Holder: holder, At: s.expires})
+	for owner, s := range e.seen {
+		list = append(list, api.Expiry{Holder: owner, At: s.expires})
 	}
 	slices.SortFunc(list, func(a, b api.Expiry) int { return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Holder, b.Holder)) })
 	return list[:min(len(list), maxNamed+1)]

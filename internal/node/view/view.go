@@ -176,7 +176,7 @@ func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
 	if err := state.CheckRevoked(string(caller.Role), caller.Name, caller.Serial); err != nil {
 		return err
 	}
-	// One order shuts a holder out of every model, even before their own chains have it.
+	// One order shuts an owner out of every model, even before their own chains have it.
 	if v.First != nil {
 		first, _ := v.First.State()
 		if err := first.CheckRevoked(string(caller.Role), caller.Name, caller.Serial); err != nil {

@@ -34,7 +34,7 @@ const (
 // again, and Raft's pre-vote lets it win only if a majority has lost the leader too.
 func (v *Voter) watchLeader(ctx context.Context, s *server) {
 	var answered uint64 // the leader that answered the previous probe
-	var late lateness
+	var late leaderTimeouts
 	for pause := leaderProbeEvery; clock.Sleep(ctx, pause); {
 		leader, before := s.leader(), answered
 		answered, pause = 0, leaderProbeEvery
@@ -97,16 +97,16 @@ func (v *Voter) serveHold(_ http.ResponseWriter, req *http.Request) error {
 	return nil
 }
 
-// lateness counts how many more of one leader's recent probes have timed out than not.
-type lateness struct {
+// leaderTimeouts counts how many more of one leader's recent probes have timed out than not.
+type leaderTimeouts struct {
 	leader   uint64
 	timeouts int
 }
 
 // note returns the leader's id if it is late, and otherwise 0.
-func (l *lateness) note(leader uint64, timedOut bool) uint64 {
+func (l *leaderTimeouts) note(leader uint64, timedOut bool) uint64 {
 	if l.leader != leader {
-		*l = lateness{leader: leader}
+		*l = leaderTimeouts{leader: leader}
 	}
 	if !timedOut {
 		l.timeouts = max(l.timeouts-1, 0)

@@ -26,7 +26,7 @@ func TestWriteOnBareMajoritySurvivesLostDisk(t *testing.T) {
 		t.Run(fmt.Sprintf("%d voters, %s disk", tc.voters, tc.disk), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, tc.voters)
-			forgetful, holders, ignorant := c.nodes[0], c.nodes[1:tc.voters/2+1], c.nodes[tc.voters/2+1:]
+			forgetful, informed, ignorant := c.nodes[0], c.nodes[1:tc.voters/2+1], c.nodes[tc.voters/2+1:]
 			c.write(forgetful)
 			old := ""
 			if tc.disk == "old" {
@@ -40,13 +40,13 @@ func TestWriteOnBareMajoritySurvivesLostDisk(t *testing.T) {
 			c.write(forgetful)
 			kill(forgetful)
 			forgetful.restoreDisk(old)
-			c.isolate(holders...)
+			c.isolate(informed...)
 			for _, n := range ignorant {
 				c.network.mend(forgetful.name, n.name)
 			}
 			start(forgetful)
 
-			c.awaitReason(forgetful, "no answer from "+holders[0].name)
+			c.awaitReason(forgetful, "no answer from "+informed[0].name)
 			c.refuses(ignorant[0])
 			c.heal()
 			c.awaitVoters(c.nodes...)
@@ -59,17 +59,17 @@ func TestWriteOnBareMajoritySurvivesLostDisk(t *testing.T) {
 func TestOnlyTheNewestLogLeads(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	wiped, holder, ignorant := c.nodes[0], c.nodes[1], c.nodes[2]
+	wiped, informed, ignorant := c.nodes[0], c.nodes[1], c.nodes[2]
 	kill(ignorant)
-	c.write(holder)
-	kill(wiped, holder)
+	c.write(informed)
+	kill(wiped, informed)
 	wiped.restoreDisk("")
 	start(wiped, ignorant)
-	c.awaitReason(ignorant, "no answer from "+holder.name)
+	c.awaitReason(ignorant, "no answer from "+informed.name)
 	c.refuses(ignorant)
-	start(holder)
+	start(informed)
 	c.awaitVoters(c.nodes...)
-	kill(holder)
+	kill(informed)
 	c.verify(wiped, ignorant)
 }
 
@@ -278,13 +278,13 @@ func TestOldMembershipDoesNotComeBack(t *testing.T) {
 func TestOverride(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	behind, holder, missing := c.nodes[0], c.nodes[1], c.nodes[2]
+	behind, informed, missing := c.nodes[0], c.nodes[1], c.nodes[2]
 	kill(behind)
-	c.write(holder)
+	c.write(informed)
 	kill(c.nodes...)
 	must(t, Override(behind.cfg.Dir))
-	start(holder, c.nodes[3], behind)
-	c.verify(behind, holder)
+	start(informed, c.nodes[3], behind)
+	c.verify(behind, informed)
 	if last := c.written["key1"]; last < etcdfiles.RevisionLeap {
 		t.Errorf("revision %d could be one that the missing voter has used", last)
 	}

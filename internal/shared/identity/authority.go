@@ -193,7 +193,7 @@ func (a *Authority) Issue(dir string, s Subject) error {
 }
 
 // SignRequest certifies the key in a PEM signing request as s. Only the key is
-// taken from the request: who its holder is, is the authority's to say.
+// taken from the request: who its owner is, is the authority's to say.
 func (a *Authority) SignRequest(requestPEM []byte, s Subject) (certPEM []byte, err error) {
 	der, err := decodePEM(requestBlock, requestPEM)
 	if err != nil {

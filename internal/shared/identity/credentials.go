@@ -16,7 +16,7 @@ import (
 // resumableSessions bounds the TLS sessions kept for resumption: one per node.
 const resumableSessions = 128
 
-// Credentials are one holder's certificate and key, and the two authorities
+// Credentials are one owner's certificate and key, and the two authorities
 // that it trusts. They are safe for concurrent use.
 type Credentials struct {
 	dir   string
@@ -42,7 +42,7 @@ type keyPair struct {
 }
 
 // Load reads the credentials in dir. If the certificate or key file is later
-// replaced by a valid one for the same holder, new connections and signatures
+// replaced by a valid one for the same owner, new connections and signatures
 // use it, with no restart.
 func Load(dir string) (*Credentials, error) { return LoadWithSpare(dir, "") }
 
@@ -128,10 +128,10 @@ func (c *Credentials) current() *keyPair {
 	return c.pair
 }
 
-// Self returns the holder of the credentials.
+// Self returns the owner of the credentials.
 func (c *Credentials) Self() Identity { return c.current().self }
 
-// Certificate returns the holder's current certificate. It must not be changed.
+// Certificate returns the owner's current certificate. It must not be changed.
 func (c *Credentials) Certificate() *x509.Certificate { return c.current().cert.Leaf }
 
 func baseTLS() *tls.Config {
@@ -213,24 +213,24 @@ func (c *Credentials) Peer(state *tls.ConnectionState) (Identity, error) {
 // ErrExpired is in the error for a certificate that is good but for its age.
 var ErrExpired = errors.New("expired")
 
-// CheckExpiry reports whether the holder's own certificate has expired, which
+// CheckExpiry reports whether the owner's own certificate has expired, which
 // would otherwise show only as a failed handshake with every node.
 func (c *Credentials) CheckExpiry() error { return checkExpiry(c.Certificate()) }
 
-// RenewWithin is how long before its end a certificate's holder and the operators are warned.
+// RenewWithin is how long before its end a certificate's owner and the operators are warned.
 const RenewWithin = 21 * 24 * time.Hour
 
-// ExpiryWarning returns a sentence if the holder's own certificate expires soon, and otherwise "".
+// ExpiryWarning returns a sentence if the owner's own certificate expires soon, and otherwise "".
 func (c *Credentials) ExpiryWarning() string { return ExpiryWarning(c.Certificate()) }
 
 // ExpiryWarning is [Credentials.ExpiryWarning] for any certificate.
 func ExpiryWarning(cert *x509.Certificate) string {
-	holder, err := Of(cert)
+	owner, err := Of(cert)
 	if err != nil || time.Until(cert.NotAfter) > RenewWithin {
 		return ""
 	}
 	return fmt.Sprintf("the certificate of %s expires at %s: if this warning stays, have the authority run "+
-		"'sealedsum cert renew', and an operator publish the file", holder, cert.NotAfter.Format(time.RFC3339))
+		"'sealedsum cert renew', and an operator publish the file", owner, cert.NotAfter.Format(time.RFC3339))
 }
 
 func checkExpiry(cert *x509.Certificate) error {

@@ -4,8 +4,8 @@
 // A federation has two certificate authorities. The node CA signs only nodes,
 // and is the only one that the ledger trusts, so a bank's certificate can never
 // open a ledger connection. The member CA signs banks and operators. Keys are
-// ECDSA P-256; a certificate's common name is its holder's name and its
-// organisational unit is the holder's role.
+// ECDSA P-256; a certificate's common name is its owner's name and its
+// organisational unit is the owner's role.
 package identity
 
 import (
@@ -14,7 +14,7 @@ import (
 	"fmt"
 )
 
-// Role is what a certificate's holder may do.
+// Role is what a certificate's owner may do.
 type Role string
 
 // The roles of a federation.
@@ -37,7 +37,7 @@ const (
 // MaxNameBytes is the length of the longest name.
 const MaxNameBytes = 48
 
-// Identity is the holder of a certificate.
+// Identity is the owner of a certificate.
 type Identity struct {
 	Role   Role   `json:"role"`
 	Name   string `json:"name"`

@@ -1,6 +1,6 @@
 package identity
 
-// ForModel returns the same holder's credentials for one of the federation's added
+// ForModel returns the same owner's credentials for one of the federation's added
 // models. The model's name goes into everything that they sign and verify, so no
 // signature that was made for one model is valid in another. "" is the first model.
 func (c *Credentials) ForModel(name string) *Credentials {

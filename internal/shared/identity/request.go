@@ -64,7 +64,7 @@ func nextKey(dir string) ([]byte, error) {
 	return keyPEM, WriteSecret(dir, path, keyPEM)
 }
 
-// Match checks that the holder of the folder dir can use a certificate. It reports whether
+// Match checks that the owner of the folder dir can use a certificate. It reports whether
 // that is for the key of a request, and not for the key that is in use.
 func (t *trust) Match(dir string, cert *x509.Certificate) (answersRequest bool, err error) {
 	id, err := t.usable(cert)

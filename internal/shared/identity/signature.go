@@ -17,7 +17,7 @@ type Signature struct {
 	Value       []byte `json:"value"`       // ECDSA, ASN.1 DER
 }
 
-// Signer is the holder of the certificate that made a signature.
+// Signer is the owner of the certificate that made a signature.
 type Signer struct {
 	Identity
 	// NotAfter is when that certificate expires.
@@ -48,7 +48,7 @@ func (c *Credentials) Sign(purpose string, message []byte) (Signature, error) {
 	return Signature{Certificate: pair.cert.Leaf.Raw, Value: value}, nil
 }
 
-// Verify checks that a holder of one role in this federation signed message for
+// Verify checks that an owner of one role in this federation signed message for
 // purpose, and returns which. Whether the certificate has expired or been revoked
 // is the caller's to judge: a manifest has to stay verifiable for longer than any
 // certificate lives.

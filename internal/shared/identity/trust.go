@@ -14,7 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 )
 
-// trust is the authorities that a holder accepts.
+// trust is the authorities that an owner accepts.
 type trust struct{ nodes, members generations }
 
 // generations are the certificates that one authority has had, newest first.
@@ -153,7 +153,7 @@ func poolOf(certs ...*x509.Certificate) *x509.CertPool {
 }
 
 // InstallTrust makes the kit in dir accept the authorities in the folder from, which
-// [Authority.WriteTrust] wrote. It refuses any that would lock the holder out, that
+// [Authority.WriteTrust] wrote. It refuses any that would lock the owner out, that
 // belong to another federation, or that would undo a rotation.
 func InstallTrust(dir, from string) error {
 	old, err := readTrust(dir)

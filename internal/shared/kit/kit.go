@@ -1,6 +1,6 @@
-// Package kit reads and edits kits. A kit is a folder with all that its holder needs:
+// Package kit reads and edits kits. A kit is a folder with all that its owner needs:
 //
-//	cert.pem, key.pem            who the holder is
+//	cert.pem, key.pem            who the owner is
 //	seal-key.pem                 opens what the authority seals to it
 //	node-ca.pem, member-ca.pem   whom it trusts
 //	federation.json              the model's layout, the terms, and where the nodes are
@@ -35,7 +35,7 @@ const (
 	KeysDir        = "keys"
 )
 
-// Federation is what every holder knows before it reaches a node.
+// Federation is what every owner knows before it reaches a node.
 type Federation struct {
 	Name string `json:"name"`
 	// Genesis is the hash of genesis.json, where the chain of operators' orders starts.
@@ -124,7 +124,7 @@ type Kit struct {
 // Open reads the kit in dir, whoever holds it.
 func Open(dir string) (*Kit, error) { return open(dir, "") }
 
-// OpenWithState is Open for a holder that has a folder of its own to write to, such as a bank's state folder.
+// OpenWithState is Open for an owner that has a folder of its own to write to, such as a bank's state folder.
 func OpenWithState(dir, stateDir string) (*Kit, error) {
 	return open(dir, filepath.Join(stateDir, SpareDir))
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// SealKeyFile, in a kit, has the private key that opens what is sealed to its holder.
+	// SealKeyFile, in a kit, has the private key that opens what is sealed to its owner.
 	SealKeyFile = "seal-key.pem"
 	// NextSealKeyFile has that of a request that has not been answered.
 	NextSealKeyFile = "next-seal-key.pem"

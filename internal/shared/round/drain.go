@@ -57,8 +57,8 @@ type Holding struct {
 	// Finished lists the rounds of which it has every file that it should, each with the revision of
 	// the round's record that it went by. Its partial sums cover every receipt up to that revision.
 	Finished map[Number]int64 `json:"finished"`
-	// ArchivedAmong is the usable nodes as they were when it last had every
-	// manifest that it should. They alone decide who keeps which.
+	// The list of usable nodes decides which manifests a node must keep. ArchivedAmong
+	// is the list for which this node has them all, or nil if it lacks one.
 	ArchivedAmong []NodeName `json:"archived_among"`
 	// RereadFor is an order to drain. It has since read its manifests, and the files of Finished.
 	RereadFor uint64 `json:"reread_for"`

@@ -17,9 +17,13 @@ import (
 const (
 	// Replicas is the number of nodes that hold each shard.
 	Replicas = 3
-	// AcksNeeded is the number of replicas that must hold a piece before its
-	// receipt, and that must agree on a result before it is published.
+	// ActiveReplicas is how many of them take the shard's pieces and sum them. The other stands by.
+	ActiveReplicas = 2
+	// AcksNeeded is the number of replicas that must hold a piece before its receipt.
 	AcksNeeded = 2
+	// VouchersNeeded is the number of different nodes that must say the same before it is believed,
+	// since one may lie. That goes for a result, a partial sum and a round's key alike.
+	VouchersNeeded = 2
 	// MaxNameBytes bounds the name of a bank or a node.
 	MaxNameBytes = 48
 )

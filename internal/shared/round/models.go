@@ -240,7 +240,7 @@ func (s *State) FederationOrders() uint64 {
 }
 
 // UnheededRevocations lists what the first model's chain has revoked and this model's
-// has not. Nodes refuse those holders' calls all the same, but their signatures still count here.
+// has not. Nodes refuse those owners' calls all the same, but their signatures still count here.
 func (p *Policy) UnheededRevocations(first *Policy) (missing []Revocation) {
 	for r := range first.Revoked {
 		_, enrolled := p.Members[Bank(r.Name)]

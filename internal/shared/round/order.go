@@ -32,7 +32,7 @@ type Instruction struct {
 	// AddModel starts another model, and Reshape gives this one a new shape.
 	AddModel *NewModel `json:"add_model,omitempty"`
 	Reshape  *Shape    `json:"reshape,omitempty"`
-	// Revoke bars a certificate or a holder at once.
+	// Revoke bars a certificate or an owner at once.
 	Revoke *Revocation `json:"revoke,omitempty"`
 	// Drain starts to take a node out of service, and Keep calls that off.
 	Drain NodeName `json:"drain,omitempty"`

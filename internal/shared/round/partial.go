@@ -151,7 +151,7 @@ func (s *State) HoldersOf(id GroupShard, sum PartialSum) []NodeName {
 func (s *State) AgreedSums(id GroupShard, leastReceipts int) []PartialSum {
 	var agreed []PartialSum
 	for _, h := range s.partialHolders(id) {
-		if h.Receipts >= leastReceipts && !slices.Contains(agreed, h.PartialSum) && len(s.HoldersOf(id, h.PartialSum)) >= AcksNeeded {
+		if h.Receipts >= leastReceipts && !slices.Contains(agreed, h.PartialSum) && len(s.HoldersOf(id, h.PartialSum)) >= VouchersNeeded {
 			agreed = append(agreed, h.PartialSum)
 		}
 	}

@@ -41,6 +41,15 @@ type ReplicaSet [Replicas]NodeName
 // Has reports whether node is in the set.
 func (rs ReplicaSet) Has(node NodeName) bool { return slices.Contains(rs[:], node) }
 
+// Active returns the replicas that take the pieces and sum them.
+func (rs ReplicaSet) Active() []NodeName { return rs[:ActiveReplicas] }
+
+// Standby returns the replica that is sent no pieces, and copies the others' partial sums.
+func (rs ReplicaSet) Standby() NodeName { return rs[ActiveReplicas] }
+
+// MakeStandby has the replica at position i change places with the standby.
+func (rs *ReplicaSet) MakeStandby(i int) { rs[i], rs[ActiveReplicas] = rs[ActiveReplicas], rs[i] }
+
 // PlaceGroups divides the nodes among the groups of banks, and cuts an update into shards.
 // In each group, and once more for the results, a shard gets a node of the ring and its
 // next neighbours in other zones. The nodes get equal shares, and each is the standby for a
@@ -173,7 +182,7 @@ func (h *Head) replaceUnfit(isFit func(Node) bool, placements ...[]ReplicaSet) (
 // loadAt weighs a replica's work. The first two take every piece and serve every
 // download, so to count the standby's alike would let some spares get far too much.
 func loadAt(position int) int {
-	if position < AcksNeeded {
+	if position < ActiveReplicas {
 		return 10
 	}
 	return 1

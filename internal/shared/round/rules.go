@@ -122,16 +122,16 @@ func (s *State) publish(r *Round, clock Clock) (*Change, error) {
 
 // Agreement returns the result of a shard that most of its replicas report,
 // and how many do.
-func (s *State) Agreement(r *Round, shard int) (best Result, holders int) {
+func (s *State) Agreement(r *Round, shard int) (best Result, agreeing int) {
 	votes := map[Result]int{}
 	for _, name := range r.Placement[shard] {
 		if result, ok := s.CurrentReport(r.Number, name).Results[shard]; ok {
-			if votes[result]++; votes[result] > holders {
-				best, holders = result, votes[result]
+			if votes[result]++; votes[result] > agreeing {
+				best, agreeing = result, votes[result]
 			}
 		}
 	}
-	return best, holders
+	return best, agreeing
 }
 
 // CurrentReport returns a node's report, or an empty one if the node has
@@ -182,8 +182,8 @@ func (s *State) retire() *Change {
 		}
 		whole := true
 		for shard := 0; whole && shard < len(r.Results); shard++ {
-			result, holders := s.Agreement(r, shard)
-			whole = holders == Replicas && result == r.Results[shard]
+			result, agreeing := s.Agreement(r, shard)
+			whole = agreeing == Replicas && result == r.Results[shard]
 		}
 		if whole && s.areConsentsKept(r) {
 			c := s.edit()
@@ -226,7 +226,7 @@ func (s *State) expire() *Change {
 		return nil
 	}
 	oldest := published[0]
-	if oldest.Phase != Retired && s.manifestCopies(oldest) < AcksNeeded {
+	if oldest.Phase != Retired && s.manifestCopies(oldest) < VouchersNeeded {
 		return nil
 	}
 	c := s.edit()

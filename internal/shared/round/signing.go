@@ -12,7 +12,7 @@ import (
 // which order things happened. Whether they were allowed to happen is decided
 // by signatures, which every reader checks for itself.
 
-// Signer signs as the holder of a kit. *identity.Credentials is one.
+// Signer signs as the owner of a kit. *identity.Credentials is one.
 type Signer interface {
 	Self() identity.Identity
 	Sign(purpose string, message []byte) (identity.Signature, error)
@@ -24,7 +24,7 @@ type Verifier interface {
 }
 
 // Revocation bars, for good, either one certificate, by Serial, or every
-// certificate of one holder, by Role and Name. The serial number of an authority
+// certificate of one owner, by Role and Name. The serial number of an authority
 // bars all that it has certified, or ever will.
 type Revocation struct {
 	Role   string `json:"role,omitempty"`
@@ -69,12 +69,12 @@ func (all Revocations) check(id identity.Identity, counts func(Moment) bool) err
 	return nil
 }
 
-// Bars reports whether a certificate or its holder has been revoked, at whatever moment.
+// Bars reports whether a certificate or its owner has been revoked, at whatever moment.
 func (all Revocations) Bars(id identity.Identity) bool { return all.check(id, always) != nil }
 
 func always(Moment) bool { return true }
 
-// CheckRevoked refuses a certificate that is revoked, or whose holder is.
+// CheckRevoked refuses a certificate that is revoked, or whose owner is.
 func (p *Policy) CheckRevoked(role, name, serial string) error {
 	return p.Revoked.check(identity.Identity{Role: identity.Role(role), Name: name, Serial: serial}, always)
 }

@@ -27,10 +27,10 @@ func (s *State) MarkSlow(name NodeName, incarnation uint64, slow bool) *Change {
 // standSlowBy makes a slow replica that has no spare the standby, which is sent no
 // pieces. It reports whether it changed anything.
 func (h *Head) standSlowBy(replicas *ReplicaSet) bool {
-	i := slices.IndexFunc(replicas[:AcksNeeded], func(name NodeName) bool { n, _ := h.Node(name); return n.Slow })
-	if standby, known := h.Node(replicas[AcksNeeded]); i < 0 || !known || !standby.TakesWork() {
+	i := slices.IndexFunc(replicas.Active(), func(name NodeName) bool { n, _ := h.Node(name); return n.Slow })
+	if standby, known := h.Node(replicas.Standby()); i < 0 || !known || !standby.TakesWork() {
 		return false
 	}
-	replicas[i], replicas[AcksNeeded] = replicas[AcksNeeded], replicas[i]
+	replicas.MakeStandby(i)
 	return true
 }

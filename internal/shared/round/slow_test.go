@@ -43,7 +43,7 @@ func TestOnlyRoundsUnderWayMoveOffASlowNode(t *testing.T) {
 			t.Errorf("%d nodes: round %d moved, and then %v", nodes, moved.Number, s.replace())
 		}
 		for _, replicas := range slices.Concat(moved.Groups[0], moved.Placement) {
-			if i := slices.Index(replicas[:], s.Nodes[1].Name); i >= 0 && (nodes > Replicas || i < AcksNeeded) {
+			if i := slices.Index(replicas[:], s.Nodes[1].Name); i >= 0 && (nodes > Replicas || i < ActiveReplicas) {
 				t.Errorf("%d nodes: a shard is still on %v", nodes, replicas)
 			}
 		}

@@ -53,7 +53,7 @@ func (s *State) Stage(r *Round) Stage {
 func (s *State) UnagreedShard(r *Round) (shard int, found bool) {
 	for shard := range r.Placement {
 		_, replicas := s.Agreement(r, shard)
-		if replicas < AcksNeeded {
+		if replicas < VouchersNeeded {
 			return shard, true
 		}
 	}

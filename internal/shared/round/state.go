@@ -187,6 +187,9 @@ type Round struct {
 // IsPublished reports whether the round's results may be read.
 func (r *Round) IsPublished() bool { return r.Phase == Published || r.Phase == Retired }
 
+// Shards returns how many shards an update is cut into.
+func (r *Round) Shards() int { return len(r.Placement) }
+
 // Span returns the ciphertexts of a shard.
 func (r *Round) Span(shard int) Span {
 	return SpanOf(shard, len(r.Placement), r.Key.Residue.Ciphertexts)

@@ -91,7 +91,7 @@ func (s *State) vouchersFor(r *Round, m *Manifest, now time.Time) ([]Voucher, bo
 	for shard, replicas := range r.Placement {
 		for _, name := range replicas {
 			report := s.CurrentReport(r.Number, name)
-			if counts[shard] >= AcksNeeded || tried[name] || report.Results[shard] != m.Shards[shard] {
+			if counts[shard] >= VouchersNeeded || tried[name] || report.Results[shard] != m.Shards[shard] {
 				continue
 			}
 			tried[name] = true
@@ -103,7 +103,7 @@ func (s *State) vouchersFor(r *Round, m *Manifest, now time.Time) ([]Voucher, bo
 				}
 			}
 		}
-		if counts[shard] < AcksNeeded {
+		if counts[shard] < VouchersNeeded {
 			return nil, false
 		}
 	}
@@ -145,8 +145,8 @@ func (m *Manifest) CheckVouchers(v Verifier, revoked Revocations, unpublishedAt 
 			counts[shard]++
 		}
 	}
-	if shard := slices.IndexFunc(counts, func(count int) bool { return count < AcksNeeded }); shard >= 0 {
-		return nil, errors.Join(fmt.Errorf("fewer than %d different nodes vouch for shard %d of round %d", AcksNeeded, shard, m.Round), refused)
+	if shard := slices.IndexFunc(counts, func(count int) bool { return count < VouchersNeeded }); shard >= 0 {
+		return nil, errors.Join(fmt.Errorf("fewer than %d different nodes vouch for shard %d of round %d", VouchersNeeded, shard, m.Round), refused)
 	}
 	slices.Sort(nodes)
 	return nodes, nil

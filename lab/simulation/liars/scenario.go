@@ -184,7 +184,7 @@ func (w *world) deal() {
 	}
 }
 
-// connectionOf returns what a TLS handshake would tell of a kit's holder.
+// connectionOf returns what a TLS handshake would tell of a kit's owner.
 func connectionOf(k *kit.Kit) *tls.ConnectionState {
 	roots, leaf := x509.NewCertPool(), k.Credentials.Certificate()
 	for _, file := range []string{identity.NodeCAFile, identity.MemberCAFile} {

@@ -16,13 +16,13 @@ import (
 type Federation struct {
 	authority *identity.Authority
 
-	mu      sync.Mutex
-	holders map[identity.Identity]*identity.Credentials
+	mu     sync.Mutex
+	owners map[identity.Identity]*identity.Credentials
 }
 
 // New returns a federation with authorities of its own.
 func New() *Federation {
-	return &Federation{authority: succeed(identity.NewAuthority("test")), holders: map[identity.Identity]*identity.Credentials{}}
+	return &Federation{authority: succeed(identity.NewAuthority("test")), owners: map[identity.Identity]*identity.Credentials{}}
 }
 
 // succeed is for steps that fail only if the test is wrong.
@@ -38,29 +38,29 @@ func (f *Federation) Issue(s identity.Subject) *identity.Credentials {
 	return succeed(f.authority.Credentials(s))
 }
 
-func (f *Federation) holder(role identity.Role, name string) *identity.Credentials {
+func (f *Federation) owner(role identity.Role, name string) *identity.Credentials {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	id := identity.Identity{Role: role, Name: name}
-	if f.holders[id] == nil {
-		f.holders[id] = f.Issue(identity.Subject{Role: role, Name: name})
+	if f.owners[id] == nil {
+		f.owners[id] = f.Issue(identity.Subject{Role: role, Name: name})
 	}
-	return f.holders[id]
+	return f.owners[id]
 }
 
 // Operator returns an operator's credentials, the same each time.
 func (f *Federation) Operator(name string) *identity.Credentials {
-	return f.holder(identity.Operator, name)
+	return f.owner(identity.Operator, name)
 }
 
 // Node returns a node's credentials, the same each time.
 func (f *Federation) Node(name round.NodeName) *identity.Credentials {
-	return f.holder(identity.Node, string(name))
+	return f.owner(identity.Node, string(name))
 }
 
 // Bank returns a bank's credentials, the same each time.
 func (f *Federation) Bank(name round.Bank) *identity.Credentials {
-	return f.holder(identity.Bank, string(name))
+	return f.owner(identity.Bank, string(name))
 }
 
 // Policy returns the first policy of a genesis.
