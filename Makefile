@@ -73,7 +73,8 @@ simulate:
 	$(GO) test -trimpath ./lab/simulation/voters -run TestSeeds -v -timeout 0 -first $(FIRST_SEED) -seeds $(SEEDS)
 
 # The packages and files that get mutants. Their own short tests try to catch them, and so do those of MUTATE_TESTS.
-MUTATED ?= internal/shared/round internal/node/ledger internal/node/fold internal/node/control internal/node/blobs \
+MUTATED ?= $(addprefix internal/shared/,round record policy) internal/node/place internal/node/rules \
+	internal/node/ledger internal/node/fold internal/node/control internal/node/blobs \
 	internal/node/relay internal/bank/holder internal/bank/receive \
 	$(addprefix client/,belief.go chain.go consent.go fetch.go keys.go offers.go shapes.go state.go submit.go) \
 	$(addprefix internal/bank/remote/,trust.go confirm.go log.go download.go)

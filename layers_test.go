@@ -21,7 +21,8 @@ var mayImport = map[string][]string{
 	"internal/shared": {},
 	"internal/bank":   {"internal/shared"},
 	"client":          {"internal/shared", "internal/bank"},
-	"internal/admin":  {"internal/shared", "internal/bank", "client"},
+	// An operator sizes a cluster by placing a round on it.
+	"internal/admin": {"internal/shared", "internal/bank", "client", "internal/node/place"},
 	// A node reads a backup when it is restored from one.
 	"internal/node": {"internal/shared", "internal/admin/backup"},
 }
@@ -39,7 +40,10 @@ var onlyImporters = map[string][]string{
 }
 
 // pure packages touch no socket or disk.
-var pure = []string{"round", "plan", "residue", "ckks", "model", "sizing", "admission", "sharing", "sketch", "holders", "relay", "recovery", "placement"}
+var pure = []string{
+	"round", "record", "policy", "place", "rules",
+	"plan", "residue", "ckks", "model", "sizing", "admission", "sharing", "sketch", "holders", "relay", "recovery", "placement",
+}
 
 func goList(t *testing.T, args ...string) []string {
 	t.Helper()
@@ -106,6 +110,21 @@ func TestNodeLinksNoDecryption(t *testing.T) {
 			if imported != decrypts || linked != decrypts {
 				t.Errorf("%s and %s: imported %v, in the binary %v", program, code, imported, linked)
 			}
+		}
+	}
+}
+
+// Whoever audits a bank's program need not read how nodes decide, or what operators can call.
+// The node is searched too, to show that the search finds what is there.
+func TestABankLinksNeitherTheRulesNorOperatorsCalls(t *testing.T) {
+	bank := goList(t, "-deps", "./client", "./internal/bank/...", "./cmd/sealedsum-holder")
+	others := goList(t, "-deps", "./cmd/sealedsumd", "./cmd/sealedsum")
+	for _, name := range []string{"internal/node/rules", "internal/node/place", "internal/admin/operate"} {
+		if slices.Contains(bank, module+name) {
+			t.Errorf("a bank's code depends on %s", name)
+		}
+		if !slices.Contains(others, module+name) {
+			t.Errorf("no program depends on %s; if it has moved, mend this test", name)
 		}
 	}
 }

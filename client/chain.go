@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -26,7 +28,7 @@ const (
 // checkChain makes sure that m lies on one chain with the rounds that this bank has
 // fetched before. Those have been checked against each other, so the nearest on each side will do.
 // One side is not enough, because only a shortcut may have joined the two, and a node can forge that.
-func (b *Bank) checkChain(ctx context.Context, m *round.Manifest) error {
+func (b *Bank) checkChain(ctx context.Context, m *record.Manifest) error {
 	notices := b.cluster.Notices()
 	if notices.IsLost(m.Round) {
 		return refusal.New(refusal.Abandoned, "round %d was lost when the cluster was restored from a backup; use a later round", m.Round)
@@ -56,11 +58,11 @@ func (b *Bank) checkChain(ctx context.Context, m *round.Manifest) error {
 }
 
 // witness returns the manifest of a round that this bank has fetched.
-func (b *Bank) witness(ctx context.Context, n round.Number) (*round.Manifest, error) {
+func (b *Bank) witness(ctx context.Context, n round.Number) (*record.Manifest, error) {
 	if m, err := b.state.witness(n); m != nil || err != nil {
 		return m, err
 	}
-	m, err := b.cluster.Manifest(ctx, n, round.Bare, 0)
+	m, err := b.cluster.Manifest(ctx, n, record.Bare, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -69,13 +71,13 @@ func (b *Bank) witness(ctx context.Context, n round.Number) (*round.Manifest, er
 
 // followBack follows the chain from later back to round n, whose manifest is earlier
 // or, if that is nil, the one on record.
-func (b *Bank) followBack(ctx context.Context, later *round.Manifest, n round.Number, earlier *round.Manifest) error {
+func (b *Bank) followBack(ctx context.Context, later *record.Manifest, n round.Number, earlier *record.Manifest) error {
 	for {
 		link, ok := later.LinkTowards(n)
 		if !ok || link.Round == n {
 			break
 		}
-		linked, err := b.cluster.Manifest(ctx, link.Round, round.Bare, 0)
+		linked, err := b.cluster.Manifest(ctx, link.Round, record.Bare, 0)
 		if refusal.Is(err, refusal.Abandoned, refusal.NotPublished) {
 			return refusal.New(refusal.VerificationFailed,
 				"the chain of manifests leads to round %d, which the cluster denies (%v); tell the operator", link.Round, err)
@@ -99,7 +101,7 @@ func (b *Bank) followBack(ctx context.Context, later *round.Manifest, n round.Nu
 }
 
 // compare refuses a manifest that contradicts an earlier round, and keeps the proof.
-func (b *Bank) compare(later *round.Manifest, n round.Number, hash round.Hash, earlier *round.Manifest) (err error) {
+func (b *Bank) compare(later *record.Manifest, n round.Number, hash round.Hash, earlier *record.Manifest) (err error) {
 	if earlier == nil {
 		earlier, err = b.state.witness(n)
 	}
@@ -113,20 +115,20 @@ func (b *Bank) compare(later *round.Manifest, n round.Number, hash round.Hash, e
 	proof := "This bank no longer has the earlier manifest to prove it"
 	if earlier != nil {
 		path := b.state.path(forksDir, fmt.Sprintf("%d-%.16s.json", later.Round, later.Hash()))
-		if err = keepProof(path, round.Fork{Earlier: bare(earlier), Later: bare(later)}); err == nil {
+		if err = keepProof(path, record.Fork{Earlier: bare(earlier), Later: bare(later)}); err == nil {
 			proof = fmt.Sprintf("The nodes' signatures prove it: run 'sealedsum audit --proof %s'", path)
 		}
 	}
 	return errors.Join(refusal.New(refusal.VerificationFailed, "the cluster has shown this bank two histories: %s. %s, and tell the other banks", contradiction, proof), err)
 }
 
-func bare(m *round.Manifest) []byte {
+func bare(m *record.Manifest) []byte {
 	shortened := *m
-	shortened.Detail = round.Bare
+	shortened.Detail = record.Bare
 	return shortened.Bytes()
 }
 
-func keepProof(path string, fork round.Fork) error {
+func keepProof(path string, fork record.Fork) error {
 	text, _ := json.Marshal(fork) // bytes always encode
 	if err := makeFolderFor(path); err != nil {
 		return err
@@ -135,16 +137,16 @@ func keepProof(path string, fork round.Fork) error {
 }
 
 // witness returns nil if the manifest of round n is no longer kept.
-func (d stateDir) witness(n round.Number) (*round.Manifest, error) {
+func (d stateDir) witness(n round.Number) (*record.Manifest, error) {
 	encoded, err := readRecord[[]byte](d.recordPath(witnessesDir, n))
 	if encoded == nil {
 		return nil, err
 	}
-	return round.ParseManifest(*encoded)
+	return record.ParseManifest(*encoded)
 }
 
 // keepManifest records a manifest that has passed every check, and refuses a second for its round.
-func (d stateDir) keepManifest(m *round.Manifest) error {
+func (d stateDir) keepManifest(m *record.Manifest) error {
 	if err := d.keepResult(m.Round, m.Hash()); err != nil {
 		return err
 	}
@@ -155,10 +157,10 @@ func (d stateDir) keepManifest(m *round.Manifest) error {
 }
 
 // notices returns every notice that this bank has ever accepted.
-func (d stateDir) notices() (all []round.Notice, err error) {
+func (d stateDir) notices() (all []policy.Notice, err error) {
 	files, err := d.files(noticesDir, ".json")
 	for name := range files {
-		notice, err := readRecord[round.Notice](d.path(noticesDir, name))
+		notice, err := readRecord[policy.Notice](d.path(noticesDir, name))
 		if err != nil {
 			return nil, err
 		}
@@ -169,9 +171,9 @@ func (d stateDir) notices() (all []round.Notice, err error) {
 	return all, err
 }
 
-func (d stateDir) keepNotices(all, kept []round.Notice) error {
+func (d stateDir) keepNotices(all, kept []policy.Notice) error {
 	for _, notice := range all {
-		if slices.ContainsFunc(kept, func(n round.Notice) bool { return n.Hash == notice.Hash }) {
+		if slices.ContainsFunc(kept, func(n policy.Notice) bool { return n.Hash == notice.Hash }) {
 			continue
 		}
 		if _, err := writeOnce(d.recordPath(noticesDir, fmt.Sprint(notice.At.Latest, "-", notice.Hash)), &notice); err != nil {

@@ -10,15 +10,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 // checkConsent refuses a shape whose limits the bank has not agreed to. The bank began
 // with those of its key, and may since have accepted others. A model may only move
 // forward through that list: the rounds before a change stay readable, but an operator
 // cannot go back to a bound that the model has outgrown.
-func (b *Bank) checkConsent(shape *round.OrderedShape) error {
-	accepted := b.kit.Federation.Accepted[cmp.Or(b.cluster.Model(), round.FirstModel)]
+func (b *Bank) checkConsent(shape *policy.OrderedShape) error {
+	accepted := b.kit.Federation.Accepted[cmp.Or(b.cluster.Model(), policy.FirstModel)]
 	// A model keeps its plan through a rotation, so the key that counts is that of its first shape.
 	first, shapes := b.kit.Federation.Plan.Limits(), b.shapes.all()
 	for _, key := range b.keys() {
@@ -41,7 +41,7 @@ func (b *Bank) checkConsent(shape *round.OrderedShape) error {
 }
 
 // newestAgreedShape returns the newest shape that the bank would encrypt for, or nil.
-func (b *Bank) newestAgreedShape() *round.OrderedShape {
+func (b *Bank) newestAgreedShape() *policy.OrderedShape {
 	for _, shape := range slices.Backward(b.shapes.all()) {
 		if b.checkConsent(&shape) == nil {
 			return &shape

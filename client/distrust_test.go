@@ -11,12 +11,13 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // The tests in this file give a bank a cluster or a disk that it must not believe.
@@ -133,13 +134,13 @@ func TestRoundBelowTheKitsQuorumIsRefused(t *testing.T) {
 	federation.Terms.Quorum = 4
 	must.Do(federation.Write(c.BankKit(0)))
 	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
-	must.Get(operator.Amend(ctx, round.Amendment{Quorum: new(3)}))
+	must.Get(operate.Amend(ctx, operator, policy.Amendment{Quorum: new(3)}))
 	playForgetfully(t, c, 1)
 	bank := clustertest.Bank(t, c, 0)
 	_, err := bank.Submit(ctx, 2, 1, constant(bank, 1))
 	wantCode(t, "submitting", err, "terms")
-	must.Get(operator.SetCap(ctx, "bank-0001", 0))
-	must.Do(operator.Abandon(ctx, 2, "one bank stays out"))
+	must.Get(operate.SetCap(ctx, operator, "bank-0001", 0))
+	must.Do(operate.Abandon(ctx, operator, 2, "one bank stays out"))
 	clustertest.Submit(t, c, 3, 1, 2, 3)
 	_, err = bank.Fetch(ctx, 3, clustertest.Patience)
 	wantCode(t, "fetching", err, "terms")

@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -51,12 +52,12 @@ func (b *Bank) Fetch(ctx context.Context, number uint64, wait time.Duration) (*A
 func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duration) (*Aggregate, error) {
 	publication, err := b.await(ctx, number, wait)
 	if err != nil {
-		return nil, b.complain(ctx, number, round.Forged, err)
+		return nil, b.complain(ctx, number, record.Forged, err)
 	}
 	m := publication.Manifest
 	key, err := b.accept(ctx, m)
 	if err != nil {
-		return nil, b.complain(ctx, m.Round, round.Forged, err)
+		return nil, b.complain(ctx, m.Round, record.Forged, err)
 	}
 	memory := b.lastAverage
 	if b.kit.Federation.WholeDownloads {
@@ -66,10 +67,10 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	err = b.cluster.Receive(ctx, publication, receiver)
 	undecryptable := receiver.Finish(err == nil)
 	if err != nil {
-		return nil, b.complain(ctx, m.Round, round.Forged, err)
+		return nil, b.complain(ctx, m.Round, record.Forged, err)
 	}
 	if undecryptable != nil {
-		return nil, b.complain(ctx, m.Round, round.Undecryptable, undecryptable)
+		return nil, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
 	}
 	a := &Aggregate{
 		Manifest: manifestOf(m, publication.Encoded),
@@ -113,7 +114,7 @@ func (b *Bank) await(ctx context.Context, number round.Number, wait time.Duratio
 // accept compares a manifest with the bank's terms and with its records, and returns
 // the round's key. It records the manifest before anything is decrypted, so that a bank
 // only ever decrypts one aggregate for a round, whether or not that succeeds.
-func (b *Bank) accept(ctx context.Context, m *round.Manifest) (*ckks.Key, error) {
+func (b *Bank) accept(ctx context.Context, m *record.Manifest) (*ckks.Key, error) {
 	if err := b.checkChain(ctx, m); err != nil {
 		return nil, err
 	}
@@ -138,7 +139,7 @@ func (b *Bank) accept(ctx context.Context, m *round.Manifest) (*ckks.Key, error)
 
 // checkReceipt refuses a manifest that leaves out an update for which this bank has a receipt.
 // Comparing nonces is enough, because the bank signs only one update with each nonce.
-func (b *Bank) checkReceipt(m *round.Manifest) error {
+func (b *Bank) checkReceipt(m *record.Manifest) error {
 	receipt, err := b.state.receipt(m.Round)
 	if receipt == nil {
 		return err
@@ -150,7 +151,7 @@ func (b *Bank) checkReceipt(m *round.Manifest) error {
 }
 
 // complain reports a failed verification to the cluster, and returns the failure.
-func (b *Bank) complain(ctx context.Context, n round.Number, fault round.Fault, failure error) error {
+func (b *Bank) complain(ctx context.Context, n round.Number, fault record.Fault, failure error) error {
 	if !refusal.Is(failure, refusal.VerificationFailed) {
 		return failure
 	}
@@ -174,7 +175,7 @@ type meteredReceiver struct {
 	wholeBytes int64
 }
 
-func newMeteredReceiver(r *receive.Receiver, key *ckks.Key, m *round.Manifest, report func(done, total int64)) meteredReceiver {
+func newMeteredReceiver(r *receive.Receiver, key *ckks.Key, m *record.Manifest, report func(done, total int64)) meteredReceiver {
 	params := key.Params()
 	first := int64(params.Ciphertexts()) * int64(r.FirstPart().BytesEach(params, m.LowBits))
 	return meteredReceiver{r, &progressMeter{total: first, report: report}, params.WholeAggregateBytes()}

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -21,7 +22,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 func withHolders(t *testing.T, count int) *devcluster.Cluster {
@@ -197,7 +198,7 @@ func TestOneOperatorCannotReshapeTheHoldersAway(t *testing.T) {
 	c := withHolders(t, 4)
 	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
 	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
-	must.Get(operator.Order(ctx, round.Instruction{Reshape: &round.Shape{Layout: operator.Federation().Model, Plan: key.Plan(), BaseKey: key.ID()}}))
+	must.Get(operate.Order(ctx, operator, policy.Instruction{Reshape: &policy.Shape{Layout: operator.Federation().Model, Plan: key.Plan(), BaseKey: key.ID()}}))
 	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
 	wantAverage(t, c, 1, 0)
 	bank := clustertest.Bank(t, c, 0)
@@ -215,11 +216,11 @@ func TestOneOperatorCannotTurnTheScreenOn(t *testing.T) {
 	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
 	request := key.Plan().Request
 	request.NormLimit = 100
-	must.Get(operator.Order(ctx, round.Instruction{Reshape: &round.Shape{
+	must.Get(operate.Order(ctx, operator, policy.Instruction{Reshape: &policy.Shape{
 		Layout: operator.Federation().Model, Plan: must.Get(plan.New(request)), BaseKey: key.ID(),
 		Holders: sharing.ForNodes(key).Holders,
 	}}))
-	must.Do(operator.Abandon(ctx, 1, "so that the new shape takes effect"))
+	must.Do(operate.Abandon(ctx, operator, 1, "so that the new shape takes effect"))
 	bank := clustertest.Bank(t, c, 0)
 	_, err := bank.Submit(ctx, 2, 1, constant(bank, 0))
 	if !errors.Is(err, client.ErrTerms) || !strings.Contains(err.Error(), "norm limit") {

@@ -36,6 +36,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/postbox"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/store"
@@ -45,6 +46,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -54,7 +57,7 @@ import (
 type world struct {
 	*testing.T
 	dir      string
-	genesis  round.Genesis
+	genesis  policy.Genesis
 	store    *ledgertest.Memory
 	ledger   *ledger.Ledger // for a test to read, or to forge
 	operator *remote.Cluster
@@ -249,10 +252,10 @@ func (w *world) play(n uint64, banks ...int) {
 	w.expect(n, banks...)
 }
 
-func (w *world) state() *round.State { return must.Get(w.ledger.Sync(w.Context())) }
+func (w *world) state() *rules.State { return must.Get(w.ledger.Sync(w.Context())) }
 
 // within fails unless something comes true in time.
-func (w *world) within(limit time.Duration, what string, holds func(*round.State) bool) {
+func (w *world) within(limit time.Duration, what string, holds func(*rules.State) bool) {
 	w.Helper()
 	for until := time.Now().Add(limit); !holds(w.state()); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(until) {
@@ -351,10 +354,10 @@ func (p memoryPeers) to(n round.Node) *api.Conn {
 	return api.Dial(n.PeerURL, p.ClientTLS(string(n.Name)), p.network)
 }
 
-func (p memoryPeers) KeepCopy(ctx context.Context, n round.Node, run ingest.Run) (round.Ack, error) {
+func (p memoryPeers) KeepCopy(ctx context.Context, n round.Node, run ingest.Run) (record.Ack, error) {
 	answer, err := p.to(n).CopyRun(ctx, run.Round, run.QueuePlace, run.ToSend())
 	if err != nil {
-		return round.Ack{}, err
+		return record.Ack{}, err
 	}
 	return answer.Acks[0], nil
 }

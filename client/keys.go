@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -123,7 +124,7 @@ func (keys keyring) forUpload(n round.Number) *ckks.Key {
 
 // keyOf returns the key that decrypts a published round. It refuses a key that
 // had been replaced by then, because whoever still holds it could forge a result.
-func (b *Bank) keyOf(m *round.Manifest) (*ckks.Key, error) {
+func (b *Bank) keyOf(m *record.Manifest) (*ckks.Key, error) {
 	base := b.baseKeyID(m.Round, m.Key.ID)
 	i := b.keys().index(base)
 	if i < 0 {

@@ -18,11 +18,15 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -60,23 +64,23 @@ func (e *exchange) refuse(err *refusal.Error) {
 }
 
 // manifest returns a published round's manifest as a bank gets it.
-func (w *world) manifest(n round.Number) *round.Manifest {
-	return must.Get(round.ParseManifest(round.Shorten(must.Get(w.operator.Manifest(w.Context(), n, round.Full, wait)).Bytes(), round.Short)))
+func (w *world) manifest(n round.Number) *record.Manifest {
+	return must.Get(record.ParseManifest(record.Shorten(must.Get(w.operator.Manifest(w.Context(), n, record.Full, wait)).Bytes(), record.Short)))
 }
 
 // forge returns a changed manifest for which two nodes vouch.
-func (w *world) forge(n round.Number, change func(*round.Manifest)) *round.Manifest {
-	m := must.Get(w.operator.Manifest(w.Context(), n, round.Full, wait))
+func (w *world) forge(n round.Number, change func(*record.Manifest)) *record.Manifest {
+	m := must.Get(w.operator.Manifest(w.Context(), n, record.Full, wait))
 	change(m)
 	return roundtest.Vouch(m, w.nodeKit(nodeName(0)).Credentials, w.nodeKit(nodeName(1)).Credentials)
 }
 
 // show has every node give out these manifests, in place of those of their rounds.
-func (w *world) show(manifests ...*round.Manifest) {
+func (w *world) show(manifests ...*record.Manifest) {
 	w.answerWith("/manifest", func(e *exchange) {
 		for _, m := range manifests {
 			if strings.Contains(e.URL.Path, fmt.Sprintf("/%d/", m.Round)) {
-				e.status, e.answer = http.StatusOK, round.Shorten(m.Bytes(), round.Short)
+				e.status, e.answer = http.StatusOK, record.Shorten(m.Bytes(), record.Short)
 			}
 		}
 	})
@@ -91,10 +95,10 @@ func TestABankRefusesEachFalseManifest(t *testing.T) {
 		w.submit(1, 0, 1, 2, 3)
 		w.submit(2, 0, 1, 2, 3)
 		oneVoucher, unlisted := w.manifest(1), w.manifest(1)
-		oneVoucher.Vouchers, unlisted.Detail = oneVoucher.Vouchers[:1], round.Bare
+		oneVoucher.Vouchers, unlisted.Detail = oneVoucher.Vouchers[:1], record.Bare
 		otherList := w.manifest(1).Bytes()
 		otherList[len(otherList)-1]++
-		forged := func(change func(*round.Manifest)) []byte { return w.forge(1, change).Bytes() }
+		forged := func(change func(*record.Manifest)) []byte { return w.forge(1, change).Bytes() }
 		for words, c := range map[string]struct {
 			manifest []byte
 			code     client.Code
@@ -104,18 +108,18 @@ func TestABankRefusesEachFalseManifest(t *testing.T) {
 			"the list of banks is not":     {manifest: otherList},
 			"unknown format":               {manifest: []byte("hello")},
 			"got another's manifest":       {manifest: w.manifest(2).Bytes()},
-			"another's manifest":           {manifest: forged(func(m *round.Manifest) { m.Federation[0]++ })},
-			"notices are not those":        {manifest: forged(func(m *round.Manifest) { m.Notices[0]++ })},
-			"that is not in its manifest":  {manifest: forged(func(m *round.Manifest) { m.Banks[0].Nonce[0]++ })},
-			"is not in its manifest":       {manifest: forged(func(m *round.Manifest) { m.Banks[0].Weight++; m.TotalWeight++ })},
-			"are not those of its key":     {manifest: forged(func(m *round.Manifest) { m.Key.Residue.MaxWeight++ })},
-			"not in this kit":              {forged(func(m *round.Manifest) { m.Key.ID[0]++ }), client.ErrWrongKey},
-			"this bank agreed to":          {forged(func(m *round.Manifest) { m.Quorum-- }), client.ErrTerms},
+			"another's manifest":           {manifest: forged(func(m *record.Manifest) { m.Federation[0]++ })},
+			"notices are not those":        {manifest: forged(func(m *record.Manifest) { m.Notices[0]++ })},
+			"that is not in its manifest":  {manifest: forged(func(m *record.Manifest) { m.Banks[0].Nonce[0]++ })},
+			"is not in its manifest":       {manifest: forged(func(m *record.Manifest) { m.Banks[0].Weight++; m.TotalWeight++ })},
+			"are not those of its key":     {manifest: forged(func(m *record.Manifest) { m.Key.Residue.MaxWeight++ })},
+			"not in this kit":              {forged(func(m *record.Manifest) { m.Key.ID[0]++ }), client.ErrWrongKey},
+			"this bank agreed to":          {forged(func(m *record.Manifest) { m.Quorum-- }), client.ErrTerms},
 		} {
 			w.answerWith("/1/manifest", func(e *exchange) { e.answer = c.manifest })
 			w.expectRefusal(noForgery, "a false manifest", w.fetch(0, 1), cmp.Or(c.code, client.ErrVerificationFailed), words)
 		}
-		if complaints := w.state().ComplaintsAbout(1); len(complaints) != 1 || complaints[0].Fault != round.Forged {
+		if complaints := w.state().ComplaintsAbout(1); len(complaints) != 1 || complaints[0].Fault != record.Forged {
 			w.Errorf("the bank has not told the cluster: %v", complaints)
 		}
 
@@ -161,7 +165,7 @@ func TestABankAndAnAuditorRefuseEachFalseShard(t *testing.T) {
 
 		// Two nodes can vouch for any bytes, but cannot make them decrypt or add up.
 		for i, data := range [][]byte{bytes.Repeat([]byte{7}, len(aggregate)), aggregate[1:]} {
-			m := w.forge(1, func(m *round.Manifest) { m.Shards[0].Aggregate = round.HashOf(data) })
+			m := w.forge(1, func(m *record.Manifest) { m.Shards[0].Aggregate = round.HashOf(data) })
 			w.answerWith("/rounds/1/", func(e *exchange) {
 				if strings.HasSuffix(e.URL.Path, "/manifest") {
 					e.answer = m.Bytes()
@@ -175,7 +179,7 @@ func TestABankAndAnAuditorRefuseEachFalseShard(t *testing.T) {
 			}
 			w.intercept(nil)
 		}
-		m := w.forge(1, func(m *round.Manifest) { m.Banks[0].Fingerprint[0] ^= 1 })
+		m := w.forge(1, func(m *record.Manifest) { m.Banks[0].Fingerprint[0] ^= 1 })
 		w.answerWith("/manifest", func(e *exchange) { e.answer = m.Bytes() })
 		if err := w.audit(1); !strings.Contains(fmt.Sprint(err), "not the weighted sum of its receipts") {
 			w.Errorf("promise 2, that each update is in the sum once: an audit of a miscount gave %v", err)
@@ -190,17 +194,17 @@ func TestABankHoldsEveryRoundToThoseThatItHasSeen(t *testing.T) {
 			w.submit(n+1, 0, 1, 2)
 		}
 		w.expect(2, 0, 1, 2)
-		later := func(m *round.Manifest) { m.ClosedAt = m.ClosedAt.Add(time.Second) }
+		later := func(m *record.Manifest) { m.ClosedAt = m.ClosedAt.Add(time.Second) }
 		first, second := w.forge(1, later), w.forge(2, later)
-		third := w.forge(3, func(m *round.Manifest) { m.PreviousManifest = second.Hash() })
-		fourth := w.forge(4, func(m *round.Manifest) {
-			m.PreviousManifest, m.Shortcuts = third.Hash(), round.ShortcutsOf(4, 3, third.Links())
+		third := w.forge(3, func(m *record.Manifest) { m.PreviousManifest = second.Hash() })
+		fourth := w.forge(4, func(m *record.Manifest) {
+			m.PreviousManifest, m.Shortcuts = third.Hash(), record.ShortcutsOf(4, 3, third.Links())
 		})
-		skipping := w.forge(3, func(m *round.Manifest) { m.Previous, m.PreviousManifest, m.Shortcuts = 1, w.manifest(1).Hash(), nil })
-		unlinked := w.forge(4, func(m *round.Manifest) { m.PreviousManifest, m.Shortcuts = round.Hash{1}, nil })
+		skipping := w.forge(3, func(m *record.Manifest) { m.Previous, m.PreviousManifest, m.Shortcuts = 1, w.manifest(1).Hash(), nil })
+		unlinked := w.forge(4, func(m *record.Manifest) { m.PreviousManifest, m.Shortcuts = round.Hash{1}, nil })
 		refuses := func(proof string) {
 			w.Helper()
-			for words, shown := range map[string][]*round.Manifest{
+			for words, shown := range map[string][]*record.Manifest{
 				"round 2 has two different results":          {second},
 				"round 3 follows another result for round 2": {third},
 				"round 3 leaves out round 2":                 {skipping},
@@ -222,7 +226,7 @@ func TestABankHoldsEveryRoundToThoseThatItHasSeen(t *testing.T) {
 		must.Do(os.RemoveAll(w.stateOf(0, "witnesses")))
 		refuses("no longer has the earlier manifest")
 		w.intercept(nil)
-		w.show(first, w.forge(2, func(m *round.Manifest) { m.PreviousManifest = first.Hash() }))
+		w.show(first, w.forge(2, func(m *record.Manifest) { m.PreviousManifest = first.Hash() }))
 		w.expectRefusal(promise, "a second past", w.fetch(0, 1), client.ErrVerificationFailed, "not the one that this bank fetched before")
 
 		w.answerWith("/rounds/", func(e *exchange) {
@@ -253,29 +257,29 @@ func TestABankHoldsEveryRoundToThoseThatItHasSeen(t *testing.T) {
 
 func TestABankCountsNoVoucherOfARevokedOrExpiredNode(t *testing.T) {
 	inMemory(t, specOf(4, 3, 0), func(w *world) {
-		must.Get(w.operator.Revoke(w.Context(), round.Revocation{Role: "node", Name: nodeName(1)}))
+		must.Get(operate.Revoke(w.Context(), w.operator, round.Revocation{Role: "node", Name: nodeName(1)}))
 		w.stop(nodeName(1))
 		w.submit(1, 0, 1, 2)
-		w.show(w.forge(1, func(*round.Manifest) {}))
+		w.show(w.forge(1, func(*record.Manifest) {}))
 		w.expectRefusal(noForgery, "a revoked node's voucher", w.fetch(0, 1), client.ErrVerificationFailed, "had been revoked")
 		w.intercept(nil)
 		w.expect(1, 0, 1, 2)
 
 		// The bank remembers, so it is no use to leave the revocation out of a later manifest.
 		w.submit(2, 0, 1, 2)
-		w.show(w.forge(2, func(m *round.Manifest) { m.Notices = m.Federation }))
+		w.show(w.forge(2, func(m *record.Manifest) { m.Notices = m.Federation }))
 		w.expectRefusal(noForgery, "a forgotten revocation", w.fetch(0, 2), client.ErrVerificationFailed, "had been revoked")
 
 		// Nor is it to date a round back to when a certificate was good: the bank knows when it sent its update.
 		w.intercept(nil)
-		m := w.forge(2, func(m *round.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour) })
+		m := w.forge(2, func(m *record.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour) })
 		authority := must.Get(identity.LoadAuthority(dealer.AuthorityDir(w.dir)))
 		old := must.Get(authority.Credentials(identity.Subject{Role: identity.Node, Name: nodeName(2), NotAfter: m.OpenedAt.Add(time.Minute)}))
 		w.show(roundtest.Vouch(m, w.nodeKit(nodeName(0)).Credentials, old))
 		w.expectRefusal(noForgery, "an expired node's voucher", w.fetch(0, 2), client.ErrVerificationFailed, "had expired")
 
 		w.intercept(nil)
-		must.Get(w.operator.Revoke(w.Context(), round.Revocation{Role: "operator", Name: "mallory"}))
+		must.Get(operate.Revoke(w.Context(), w.operator, round.Revocation{Role: "operator", Name: "mallory"}))
 		w.play(3, 0, 1, 2)
 		if kept := must.Get(os.ReadDir(w.stateOf(0, "notices"))); len(kept) != 2 {
 			w.Errorf("%s: the bank has kept %d of two revocations", noForgery, len(kept))
@@ -298,7 +302,7 @@ func TestABankBelievesOnlyItsOwnSignedReceipt(t *testing.T) {
 		changed.Weight++
 		showsDuplicate := func(receipt []byte) error {
 			w.answerWith("/begin", func(e *exchange) {
-				duplicate := round.Duplicate(2, "bank-0")
+				duplicate := record.Duplicate(2, "bank-0")
 				duplicate.Receipt = receipt
 				e.refuse(duplicate)
 			})
@@ -307,7 +311,7 @@ func TestABankBelievesOnlyItsOwnSignedReceipt(t *testing.T) {
 		}
 		w.expectRefusal(promise, "its own receipt", showsDuplicate(own), client.ErrDuplicate, "")
 		signedAgain := changed
-		signedAgain.Signature = must.Get(w.nodeKit(nodeName(0)).Credentials.Sign(api.PurposeReceipt, changed.Statement(2)))
+		signedAgain.Signature = must.Get(w.nodeKit(nodeName(0)).Credentials.Sign(api.PurposeReceipt, changed.ReceiptMessage(2)))
 		w.expectRefusal(promise, "a second receipt", showsDuplicate(must.Get(json.Marshal(signedAgain))), client.ErrVerificationFailed, "two different receipts")
 		must.Do(os.Remove(w.stateOf(0, "receipts/2.json")))
 		for what, receipt := range map[string][]byte{
@@ -321,12 +325,12 @@ func TestABankBelievesOnlyItsOwnSignedReceipt(t *testing.T) {
 func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 	const promise = "promise 12, that no node can have a bank send its update to two sums"
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
-		must.Get(w.operator.SetCap(w.Context(), "bank-0", 9))
+		must.Get(operate.SetCap(w.Context(), w.operator, "bank-0", 9))
 		w.play(1, 0, 1, 2)
 		chain := w.state().Orders
-		unused := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(), round.Instruction{Abandon: &round.Abandonment{Round: 2, Reason: "a test"}}))
-		forged := &round.SignedOrder{Text: unused.Text, Signature: chain[0].Signature}
-		shows := func(liars int, orders ...*round.SignedOrder) {
+		unused := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(), policy.Instruction{Abandon: &policy.Abandonment{Round: 2, Reason: "a test"}}))
+		forged := &policy.SignedOrder{Text: unused.Text, Signature: chain[0].Signature}
+		shows := func(liars int, orders ...*policy.SignedOrder) {
 			var lying []string
 			w.answerWith("/v1/", func(e *exchange) {
 				if strings.Contains(e.URL.Path, "/rounds/2") {
@@ -354,7 +358,7 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 			if strings.Contains(e.URL.Path, "/rounds/2") {
 				e.refuse(refusal.New(refusal.Abandoned, "it was given up"))
 			} else if e.URL.Path == "/v1/orders" && e.URL.Query().Get("after") == "0" {
-				e.answer = must.Get(json.Marshal([]*round.SignedOrder{chain[0], unused}))
+				e.answer = must.Get(json.Marshal([]*policy.SignedOrder{chain[0], unused}))
 			} else if e.URL.Path == "/v1/orders" && e.URL.Query().Get("after") == "1" {
 				e.answer = must.Get(json.Marshal(chain))
 			}
@@ -362,15 +366,15 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 		w.expectRefusal(promise, "another order in its place", w.fetch(0, 2), client.ErrUnavailable, "have not carried out")
 
 		// An operator's log must reach the order that the latest manifest names.
-		other := must.Get(round.Tip{Position: round.Position{Hash: w.genesis.Hash()}}.Sign(w.operator.Credentials(), time.Now(), round.Instruction{Open: 1}))
-		for _, log := range [][]*round.SignedOrder{nil, {other}} {
+		other := must.Get(policy.Tip{Position: round.Position{Hash: w.genesis.Hash()}}.Sign(w.operator.Credentials(), time.Now(), policy.Instruction{Open: 1}))
+		for _, log := range [][]*policy.SignedOrder{nil, {other}} {
 			shows(3, log...)
 			if _, err := w.operator.Log(w.Context()); !strings.Contains(fmt.Sprint(err), "lacks order 1") {
 				w.Errorf("promise 12, that no node can hide an order: %v", err)
 			}
 		}
 		w.intercept(nil)
-		must.Do(w.operator.Abandon(w.Context(), 2, "for real"))
+		must.Do(operate.Abandon(w.Context(), w.operator, 2, "for real"))
 		w.expectRefusal(promise, "a real order", w.fetch(0, 2), client.ErrAbandoned, "for real")
 		if log := must.Get(w.operator.Log(w.Context())); len(log) != 2 {
 			w.Errorf("the log is %v", log)
@@ -392,17 +396,17 @@ func TestAFalseShortcutDoesNotJoinTwoHistories(t *testing.T) {
 			w.submit(n+1, 0, 1, 2)
 		}
 		w.expect(1, 0, 1, 2)
-		second := w.forge(2, func(m *round.Manifest) { m.Previous, m.PreviousManifest = 0, round.Hash{} })
-		w.show(second, w.forge(4, func(m *round.Manifest) {
+		second := w.forge(2, func(m *record.Manifest) { m.Previous, m.PreviousManifest = 0, round.Hash{} })
+		w.show(second, w.forge(4, func(m *record.Manifest) {
 			m.Shortcuts = []round.Link{{Round: 2, Manifest: second.Hash()}, {Round: 1, Manifest: w.manifest(1).Hash()}}
 		}))
 		must.Do(w.fetch(0, 4))
 		w.expectRefusal(promise, "the round in between", w.fetch(0, 2), client.ErrVerificationFailed, "leaves out round 1")
 
 		w.intercept(nil)
-		must.Do(w.operator.Abandon(w.Context(), 5, "a test"))
+		must.Do(operate.Abandon(w.Context(), w.operator, 5, "a test"))
 		w.submit(6, 0, 1, 2)
-		w.within(wait, "round 7", func(s *round.State) bool { return s.Newest == 7 })
+		w.within(wait, "round 7", func(s *rules.State) bool { return s.Newest == 7 })
 		w.forgeRound(7, func(r *round.Round) { r.Shortcuts = []round.Link{{Round: 5}} })
 		if got := fmt.Sprint(w.node(nodeName(0)).Control.Objection()); !strings.Contains(got, "round 5, which an operator gave up") {
 			w.Errorf("%s: to a shortcut to an abandoned round, a node's objection is %q", promise, got)
@@ -412,10 +416,10 @@ func TestAFalseShortcutDoesNotJoinTwoHistories(t *testing.T) {
 
 // forgeRound rewrites a round's record, as any node can.
 func (w *world) forgeRound(n round.Number, change func(*round.Round)) {
-	must.Get(w.ledger.Update(w.Context(), func(s *round.State) (*round.Change, error) {
+	must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
 		r, head := *s.Rounds[n], s.Head
 		change(&r)
-		return &round.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+		return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
 	}))
 	time.Sleep(2 * time.Second)
 }
@@ -432,8 +436,8 @@ func TestANodeVouchesForOneStatementARoundEvenAfterARestart(t *testing.T) {
 			s := w.state()
 			report := s.CurrentReport(1, round.NodeName(honest))
 			m := s.ManifestOf(s.Rounds[1])
-			m.Shards[0], m.Vouchers = report.Results[0], []round.Voucher{{Results: report.Results, Signature: report.Signature}}
-			m.Vouchers = append(m.Vouchers, must.Get(round.Vouch(w.nodeKit(nodeName(1)).Credentials, m.Statement(), report.Results)))
+			m.Shards[0], m.Vouchers = report.Results[0], []record.Voucher{{Results: report.Results, Signature: report.Signature}}
+			m.Vouchers = append(m.Vouchers, must.Get(record.Vouch(w.nodeKit(nodeName(1)).Credentials, m.Statement(), report.Results)))
 			if vouches := s.CheckVouchers(m) == nil; vouches != (m.Statement() == statement) {
 				w.Errorf("%s: that the node vouches for this statement is %v", noForgery, vouches)
 			}
@@ -456,10 +460,10 @@ func TestANodeVouchesForOneStatementARoundEvenAfterARestart(t *testing.T) {
 func TestNodesNeitherFoldNorVouchForAForgedReceipt(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		w.submit(1, 0, 1, 2)
-		must.Get(w.ledger.Update(w.Context(), func(s *round.State) (*round.Change, error) {
+		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
 			copied := *s.Receipts[1].Of("bank-0")
 			copied.Bank = "bank-3"
-			return &round.Change{Receipt: &copied}, nil
+			return &rules.Change{Receipt: &copied}, nil
 		}))
 		time.Sleep(wait)
 		s := w.state()
@@ -518,7 +522,7 @@ func TestWithHoldersTheSameValuesGoToOnlyOneSum(t *testing.T) {
 		w.expectRefusal(promise, "values that are in a sum", submit(2), client.ErrTerms, "were sent to round 1")
 
 		// Only the holders' own signatures can show that it was left out.
-		w.show(w.forge(1, func(m *round.Manifest) {
+		w.show(w.forge(1, func(m *record.Manifest) {
 			m.Banks[2].Bank, m.Key.Holders, m.KeySums = "bank-2", nil, nil
 		}))
 		w.expectRefusal(promise, "a list that no holder signed", submit(2), client.ErrTerms, "were sent to round 1")

@@ -14,11 +14,13 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -32,7 +34,7 @@ func TestBankOutlivesEveryNodeInItsKit(t *testing.T) {
 	must.Do(dealt.Write(c.BankKit(0)))
 	playRound(t, c, 1)
 	for _, founder := range dealt.Nodes {
-		must.Get(clustertest.Operator(t, c).Drain(clustertest.Context(t), round.NodeName(founder.Name), func(string) {}))
+		must.Get(operate.Drain(clustertest.Context(t), clustertest.Operator(t, c), round.NodeName(founder.Name), func(string) {}))
 		must.Do(c.Kill(founder.Name))
 	}
 	playRound(t, c, 2)
@@ -56,7 +58,7 @@ func TestBankOutlivesEveryNodeInItsKit(t *testing.T) {
 func TestReceiptForAFarRoundDoesNotBlockTheBank(t *testing.T) {
 	const far = 1_000_000_000
 	c := clustertest.Up(t, clustertest.Small())
-	receipt := api.Receipt{Round: far, Entry: round.Entry{Bank: "bank-0001", Weight: 1}}
+	receipt := api.Receipt{Round: far, Entry: record.Entry{Bank: "bank-0001", Weight: 1}}
 	must.Do(os.MkdirAll(stateFile(c, "receipts"), 0o700))
 	must.Do(os.WriteFile(stateFile(c, "receipts/1000000000.json"), must.Get(durable.EncodeRecord(receipt)), 0o600))
 	if n := must.Get(clustertest.Bank(t, c, 0).OpenRound(clustertest.Context(t))); n != 1 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -54,11 +55,11 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 	if panel == nil {
 		return err
 	}
-	m, err := b.cluster.Manifest(ctx, n, round.Short, 0)
+	m, err := b.cluster.Manifest(ctx, n, record.Short, 0)
 	if err != nil && !refusal.Is(err, refusal.Abandoned, refusal.Expired) {
 		return fmt.Errorf("these same values were sent to round %d, so they can go nowhere else until it publishes: %w", n, err)
 	}
-	if err == nil && panel.CheckSums(n, m.Banks, m.KeySums) == nil {
+	if err == nil && record.CheckKeySums(panel, n, m.Banks, m.KeySums) == nil {
 		if _, isIn := m.Entry(b.cluster.Bank()); !isIn {
 			return nil
 		}

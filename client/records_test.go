@@ -11,16 +11,20 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -38,7 +42,7 @@ func (w *world) firstKey() *ckks.Key {
 // A bank's records are what it holds the cluster to, so it must not go on without one.
 func TestABankStopsIfItCannotReadOrKeepARecord(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
-		must.Get(w.operator.Revoke(w.Context(), round.Revocation{Role: "operator", Name: "mallory"}))
+		must.Get(operate.Revoke(w.Context(), w.operator, round.Revocation{Role: "operator", Name: "mallory"}))
 		w.play(1, 0, 1, 2)
 		w.submit(2, 0, 1, 2)
 		state, saved := w.stateOf(0, ""), filepath.Join(w.TempDir(), "state")
@@ -81,7 +85,7 @@ func TestARetrySendsTheKeptCiphertextOnlyForTheSameUpdate(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		var nonces []round.Nonce
 		w.intercept(func(e *exchange) {
-			var claim round.Claim
+			var claim record.Claim
 			if !strings.HasSuffix(e.URL.Path, "/commit") || json.Unmarshal(e.body, &claim) != nil {
 				e.deliver()
 				return
@@ -108,7 +112,7 @@ func TestABankNeverGoesBackToAnOlderKey(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		old := w.firstKey()
 		next := must.Get(ckks.GenerateKey(old.Plan()))
-		must.Get(w.operator.Amend(w.Context(), round.Amendment{Key: new(sharing.ForNodes(next))}))
+		must.Get(operate.Amend(w.Context(), w.operator, policy.Amendment{Key: new(sharing.ForNodes(next))}))
 		w.submit(1, 2)
 		// The last bank is not told from which round, and learns that by using the key.
 		for i, from := range []round.Number{2, 2, 0} {
@@ -118,7 +122,7 @@ func TestABankNeverGoesBackToAnOlderKey(t *testing.T) {
 		w.expect(1, 0, 1, 2)
 		must.Do(w.fetch(2, 1))
 		w.submit(2, 0, 1, 2)
-		w.show(w.forge(2, func(m *round.Manifest) { m.Key = sharing.ForNodes(old) }))
+		w.show(w.forge(2, func(m *record.Manifest) { m.Key = sharing.ForNodes(old) }))
 		for _, bank := range []int{0, 2} {
 			w.expectRefusal(promise, "a result under the old key", w.fetch(bank, 2), client.ErrVerificationFailed, "replaced in round 2")
 		}
@@ -135,7 +139,7 @@ func TestABankFollowsANewShapeOnlyWithinWhatItAgreedTo(t *testing.T) {
 		reshape := func(parameters int, bound float64, base round.KeyID) {
 			request := key.Plan().Request
 			request.Parameters, request.Bound = parameters, bound
-			must.Get(w.operator.Order(w.Context(), round.Instruction{Reshape: &round.Shape{Layout: model.Flat(parameters), Plan: must.Get(plan.New(request)), BaseKey: base}}))
+			must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Reshape: &policy.Shape{Layout: model.Flat(parameters), Plan: must.Get(plan.New(request)), BaseKey: base}}))
 		}
 		reshape(200, 8, key.ID())
 		w.play(1, 0, 1, 2)
@@ -154,7 +158,7 @@ func TestABankFollowsANewShapeOnlyWithinWhatItAgreedTo(t *testing.T) {
 		w.expectRefusal(promise, "a round that has closed", w.offer(1, 2, 0), client.ErrDuplicate, "")
 
 		reshape(200, 8, round.KeyID{1})
-		must.Do(w.operator.Abandon(w.Context(), 3, "a test"))
+		must.Do(operate.Abandon(w.Context(), w.operator, 3, "a test"))
 		time.Sleep(time.Second)
 		w.expectRefusal(promise, "another base key", w.offer(1, 4, 0), client.ErrWrongKey, "")
 	})
@@ -163,7 +167,7 @@ func TestABankFollowsANewShapeOnlyWithinWhatItAgreedTo(t *testing.T) {
 // changeShares has a bank cheat with the shares in its claim.
 func (w *world) changeShares(cheat func(*holders.Envelope)) {
 	w.intercept(func(e *exchange) {
-		var claim round.Claim
+		var claim record.Claim
 		var envelope holders.Envelope
 		if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.body, &claim) == nil && json.Unmarshal(claim.Envelope, &envelope) == nil {
 			cheat(&envelope)
@@ -239,7 +243,7 @@ func TestWithHoldersValuesMoveOnOnlyFromARoundThatLeftThemOut(t *testing.T) {
 		w.intercept(nil)
 		w.play(1, 0, 1, 2)
 		must.Do(w.offer(3, 2, 1))
-		must.Do(w.operator.Abandon(w.Context(), 2, "a test"))
+		must.Do(operate.Abandon(w.Context(), w.operator, 2, "a test"))
 		w.expectRefusal(promise, "an abandoned round", w.fetch(3, 2), client.ErrAbandoned, "")
 		w.expectRefusal(promise, "its values", w.offer(3, 3, 1), client.ErrTerms, "were sent to round 2")
 		w.play(3, 0, 1, 2, 3)
@@ -252,8 +256,8 @@ func TestWithHoldersValuesMoveOnOnlyFromARoundThatLeftThemOut(t *testing.T) {
 func TestABankRefusesAPlacementThatDoesNotFitTheManifest(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		w.submit(1, 0, 1, 2)
-		w.show(w.forge(1, func(m *round.Manifest) { m.Key.Residue.Ciphertexts++; m.Shards = append(m.Shards, m.Shards[0]) }))
-		err := w.operator.Download(w.Context(), &remote.Publication{Manifest: must.Get(w.operator.Manifest(w.Context(), 1, round.Short, wait))}, api.Aggregate, nil)
+		w.show(w.forge(1, func(m *record.Manifest) { m.Key.Residue.Ciphertexts++; m.Shards = append(m.Shards, m.Shards[0]) }))
+		err := w.operator.Download(w.Context(), &remote.Publication{Manifest: must.Get(w.operator.Manifest(w.Context(), 1, record.Short, wait))}, api.Aggregate, nil)
 		if !strings.Contains(fmt.Sprint(err), "the placement and the manifest of round 1 disagree") {
 			w.Errorf("%s: %v", noForgery, err)
 		}
@@ -263,11 +267,11 @@ func TestABankRefusesAPlacementThatDoesNotFitTheManifest(t *testing.T) {
 func TestANodeWhoseDiskFailsSignsNothingAndComesBack(t *testing.T) {
 	inMemory(t, specOf(4, 3, 0), func(w *world) {
 		w.submit(1, 0, 1)
-		name := w.state().Rounds[1].Placement[0][0]
+		name := w.state().Rounds[1].ResultReplicas[0][0]
 		node := w.node(string(name))
 		node.isBroken.Store(true)
 		w.submit(1, 2)
-		w.within(20*time.Second, "promise 10, that a node whose disk fails is replaced", func(s *round.State) bool {
+		w.within(20*time.Second, "promise 10, that a node whose disk fails is replaced", func(s *rules.State) bool {
 			if s.CurrentReport(1, name).Signature.Value != nil {
 				w.Fatal("promise 1: a node vouched for what it could not store")
 			}
@@ -275,7 +279,7 @@ func TestANodeWhoseDiskFailsSignsNothingAndComesBack(t *testing.T) {
 		})
 		w.expect(1, 0, 1, 2)
 		node.isBroken.Store(false)
-		w.within(20*time.Second, "a node whose disk works again is used again", func(s *round.State) bool { return len(s.UsableNodes()) == 4 })
+		w.within(20*time.Second, "a node whose disk works again is used again", func(s *rules.State) bool { return len(s.UsableNodes()) == 4 })
 	})
 }
 
@@ -299,7 +303,7 @@ func TestANodeObjectsToALedgerThatTakesSomethingBack(t *testing.T) {
 		w.submit(2, 0, 1)
 		expect("bank-2 believes that round 1 did not publish")
 
-		must.Get(w.operator.SetCap(w.Context(), "bank-0", 9))
+		must.Get(operate.SetCap(w.Context(), w.operator, "bank-0", 9))
 		time.Sleep(5 * time.Second)
 		w.stop(nodeName(0))
 		must.Get(w.store.Txn(w.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}, {Key: "sealedsum/v1/state/tick", Value: []byte("ordinary")}}))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -22,8 +23,8 @@ import (
 
 // These tests play whole rounds in memory, with nobody lying.
 
-func isRetired(n round.Number) func(*round.State) bool {
-	return func(s *round.State) bool { return s.Rounds[n] != nil && s.Rounds[n].Phase == round.Retired }
+func isRetired(n round.Number) func(*rules.State) bool {
+	return func(s *rules.State) bool { return s.Rounds[n] != nil && s.Rounds[n].Phase == round.Retired }
 }
 
 // files lists a node's files under a folder of its store.
@@ -57,20 +58,20 @@ func TestARoundClosesOnTimeRetiresAndExpires(t *testing.T) {
 	inMemory(t, spec, func(w *world) {
 		w.submit(1, 0, 1, 2)
 		id := round.GroupShard{GroupID: round.GroupID{Round: 1}}
-		w.within(5*time.Second, "promise 11, that three nodes soon have a sum of every receipt", func(s *round.State) bool {
+		w.within(5*time.Second, "promise 11, that three nodes soon have a sum of every receipt", func(s *rules.State) bool {
 			agreed := s.AgreedSums(id, 3)
-			return len(agreed) > 0 && len(s.HoldersOf(id, agreed[0])) == round.Replicas
+			return len(agreed) > 0 && len(s.SignersOf(id, agreed[0])) == round.Replicas
 		})
 		if phase := w.state().Rounds[1].Phase; phase != round.Open {
 			w.Fatalf("a round that lacks a bank is %s before its deadline", phase)
 		}
-		w.within(10*time.Second, "the close at the deadline", func(s *round.State) bool { return s.Latest == 1 })
+		w.within(10*time.Second, "the close at the deadline", func(s *rules.State) bool { return s.Latest == 1 })
 		w.expect(1, 0, 1, 2)
 		w.within(5*time.Second, "the retirement", isRetired(1))
 		must.Do(w.audit(1))
 
 		w.submit(2, 0, 1, 2, 3)
-		w.within(2*time.Second, "the close of a round that every bank is in", func(s *round.State) bool { return s.Latest == 2 })
+		w.within(2*time.Second, "the close of a round that every bank is in", func(s *rules.State) bool { return s.Latest == 2 })
 		w.expect(2, 0, 1, 2, 3)
 		time.Sleep(wait)
 		for i := range 3 {
@@ -109,13 +110,13 @@ func TestGroupsOutliveADeadNode(t *testing.T) {
 		w.stop(string(dead))
 		w.submit(1, 4)
 		w.expect(1, 0, 1, 2, 4)
-		w.within(20*time.Second, "promise 10, that a dead node's shards move", func(s *round.State) bool {
+		w.within(20*time.Second, "promise 10, that a dead node's shards move", func(s *rules.State) bool {
 			node, _ := s.Node(dead)
 			return node.Down && isRetired(1)(s) && !s.Rounds[2].Involves(dead)
 		})
 		must.Do(w.audit(1))
 		w.start(string(dead))
-		w.within(5*time.Second, "a node that is back is used again", func(s *round.State) bool { return len(s.UsableNodes()) == 7 })
+		w.within(5*time.Second, "a node that is back is used again", func(s *rules.State) bool { return len(s.UsableNodes()) == 7 })
 
 		// A group may have no bank at all.
 		w.play(2, 0, 2, 4)

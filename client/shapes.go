@@ -12,6 +12,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -27,22 +29,22 @@ const newest = ^round.Number(0)
 
 // shapes is what the bank knows of its model's shapes.
 type shapes struct {
-	first []round.OrderedShape // the one that an added model began with
+	first []policy.OrderedShape // the one that an added model began with
 
 	mu sync.Mutex
 	// list has the oldest first. It is empty while the first model has the shape in the kit.
-	list []round.OrderedShape
+	list []policy.OrderedShape
 	keys map[round.Hash]*ckks.Key // those derived so far, by their order
 }
 
-func (s *shapes) all() []round.OrderedShape {
+func (s *shapes) all() []policy.OrderedShape {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.list
 }
 
 // in returns the shape of round n, or nil if that is the one in the kit.
-func (s *shapes) in(n round.Number) *round.OrderedShape {
+func (s *shapes) in(n round.Number) *policy.OrderedShape {
 	for _, shape := range slices.Backward(s.all()) {
 		if shape.From <= max(n, 1) {
 			return &shape
@@ -54,7 +56,7 @@ func (s *shapes) in(n round.Number) *round.OrderedShape {
 // openModel makes b the bank of a named model, and reads what it knows of that model's shapes.
 func (b *Bank) openModel(name string) (err error) {
 	b.shapes.keys = map[round.Hash]*ckks.Key{}
-	if name != "" && name != round.FirstModel {
+	if name != "" && name != policy.FirstModel {
 		if err := b.openAddedModel(name); err != nil {
 			return err
 		}
@@ -62,7 +64,7 @@ func (b *Bank) openModel(name string) (err error) {
 	notices, _ := b.state.notices() // Fetch reads them again, and says if one is damaged.
 	b.cluster.Remember(notices...)
 	// A file that cannot be read is no loss, because the orders say it all again.
-	known, _ := readRecord[[]round.OrderedShape](b.state.path("", shapesFile))
+	known, _ := readRecord[[]policy.OrderedShape](b.state.path("", shapesFile))
 	if b.shapes.list = b.shapes.first; known != nil {
 		b.shapes.list = *known
 	} else if b.shapes.first != nil {
@@ -78,7 +80,7 @@ func (b *Bank) openAddedModel(name string) error {
 	}
 	b.state = stateDir(b.state.path(modelsDir, name))
 	path := b.state.path("", originFile)
-	origin, err := readRecord[round.Origin](path)
+	origin, err := readRecord[policy.Origin](path)
 	if origin == nil && err == nil {
 		defer b.cluster.CloseIdle()
 		if origin, err = b.cluster.Origin(b.lifetime, name); err == nil {
@@ -88,7 +90,7 @@ func (b *Bank) openAddedModel(name string) error {
 	if err != nil {
 		return err
 	}
-	b.kit, b.cluster, b.shapes.first = b.kit.ForModel(origin), b.cluster.ForOrigin(origin), []round.OrderedShape{origin.Shape}
+	b.kit, b.cluster, b.shapes.first = b.kit.ForModel(origin), b.cluster.ForOrigin(origin), []policy.OrderedShape{origin.Shape}
 	return nil
 }
 
@@ -111,12 +113,12 @@ func (b *Bank) refresh(ctx context.Context) (changed bool, err error) {
 	b.shapes.mu.Lock()
 	defer b.shapes.mu.Unlock()
 	b.shapes.list = list
-	return !slices.EqualFunc(before, list, func(a, b round.OrderedShape) bool { return a.Order == b.Order }), nil
+	return !slices.EqualFunc(before, list, func(a, b policy.OrderedShape) bool { return a.Order == b.Order }), nil
 }
 
 // refreshUnlessKnown reads the orders again if the newest shape is not that of the given order.
 func (b *Bank) refreshUnlessKnown(ctx context.Context, order round.Hash) (err error) {
-	if known := cmp.Or(b.shapes.in(newest), &round.OrderedShape{}); known.Order != order {
+	if known := cmp.Or(b.shapes.in(newest), &policy.OrderedShape{}); known.Order != order {
 		_, err = b.refresh(ctx)
 	}
 	return err
@@ -124,7 +126,7 @@ func (b *Bank) refreshUnlessKnown(ctx context.Context, order round.Hash) (err er
 
 // keepShapes replaces its file. If two processes race, the older list may win, and
 // that only costs another reading of the orders.
-func (d stateDir) keepShapes(list []round.OrderedShape) error {
+func (d stateDir) keepShapes(list []policy.OrderedShape) error {
 	path := d.path("", shapesFile)
 	text, err := durable.EncodeRecord(list)
 	if err = cmp.Or(err, makeFolderFor(path)); err != nil {
@@ -151,7 +153,7 @@ func (b *Bank) baseKeyID(n round.Number, key round.KeyID) round.KeyID {
 // keyFor returns the key of round n, given the key in the kit that the bank would use
 // for it. The plan is one operator's word, so it needs the bank's consent.
 func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
-	shape, name := b.shapes.in(n), cmp.Or(b.cluster.Model(), round.FirstModel)
+	shape, name := b.shapes.in(n), cmp.Or(b.cluster.Model(), policy.FirstModel)
 	if shape == nil {
 		return base, nil
 	}
@@ -217,7 +219,7 @@ func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight
 }
 
 // keyOfRound is keyOf for a bank that may not have heard of the round's shape yet.
-func (b *Bank) keyOfRound(ctx context.Context, m *round.Manifest) (*ckks.Key, error) {
+func (b *Bank) keyOfRound(ctx context.Context, m *record.Manifest) (*ckks.Key, error) {
 	shape := b.shapes.in(m.Round)
 	if shape == nil && b.keys().index(m.Key.ID) < 0 || shape != nil && shape.Key().ID != m.Key.ID {
 		if _, err := b.refresh(ctx); err != nil {

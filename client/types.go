@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 )
 
 // Tensor is the name and shape of one of the model's tensors.
@@ -61,7 +61,7 @@ type Contribution struct {
 	Weight uint64 `json:"weight"`
 }
 
-func manifestOf(m *round.Manifest, encoded []byte) *Manifest {
+func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
 	public := &Manifest{
 		Round: uint64(m.Round), Hash: m.Hash().String(), Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
 		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt, Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded,

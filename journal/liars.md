@@ -59,7 +59,7 @@ the mail. The liars attacked their calls with no new code. What did need code wa
 calls: smaller steps, more pieces, an operator who publishes letters, and a postbox for the simulated node.
 
 **Types, not JSON trees.** A mutator of JSON cannot set a field that the honest sender left out, and `shape_order` was such a
-field. So a body is matched by its keys to one of the types that `api.Conn`'s methods and `round.Change` are made of. Four binary
+field. So a body is matched by its keys to one of the types that `api.Conn`'s methods and `rules.Change` are made of. Four binary
 formats are named by hand. Bytes of any other format are only damaged.
 
 **Signing without knowing the formats.** Calling each format's `Sign` would have been one more list to keep. Instead the

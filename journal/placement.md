@@ -6,12 +6,12 @@ how often that happens, how even the load is, and how many nodes share a repair.
 
 ## Three placements on 100 nodes
 
-- **Ring** (`round.Place`): a node and its next neighbours in other zones.
+- **Ring** (`place.Groups`): a node and its next neighbours in other zones.
 - **Random**: one node drawn from each zone for each shard.
 - **Triples**: 33 fixed, disjoint sets, with one node left over.
 
 All are counted exactly, with three zones and the real choice of successors, by
-`go test ./internal/shared/round -run TwoFailures -v`. Random is one seeded draw. The first rows are 5 million compact
+`go test ./internal/node/place -run TwoFailures -v`. Random is one seeded draw. The first rows are 5 million compact
 parameters, the second the same in the standard profile, the third 100 million compact, and the last is the most shards
 that a round can have.
 

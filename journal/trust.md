@@ -40,7 +40,7 @@ is that vouchers exist before the publication, and a lying node can show a round
 
 ## What it costs
 
-From the benchmarks in `internal/shared/round/scale_test.go`, one run on a very busy machine:
+From the benchmarks in `internal/node/rules/scale_test.go`, one run on a very busy machine:
 
 | | |
 | --- | --- |

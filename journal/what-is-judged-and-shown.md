@@ -55,7 +55,7 @@ went on counting a report which a node that had just started left out. The check
 Our first plan was to judge expiry by the round's opening, as for receipts, which needs no clock. But a node can backdate that, and
 SECURITY.md promises that an expired node's key is of no use. Letting reports from before a revocation stand was rejected too, since a
 node can rewrite an order to move its revision. So a view now keeps every report that its node signed, which never changes, and asks at
-each use whether the certificate still counts. That is the one place where package `round` reads the clock. Two nodes can still differ
+each use whether the certificate still counts. That is the one place where package `rules` reads the clock. Two nodes can still differ
 by as much as their clocks do. A node whose report has lapsed sees that, and reports again under its new certificate.
 
 ## Limits that held only one caller at a time

@@ -12,8 +12,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -63,7 +65,7 @@ func newAuditCommand() *cobra.Command {
 			if err := cluster.Audit(cmd.Context(), p); err != nil {
 				return failedResult{err, result}
 			}
-			if result.Unproven = cluster.Consents(cmd.Context(), p.Manifest).Lacking(p.Manifest); result.Unproven != nil {
+			if result.Unproven = operate.Consents(cmd.Context(), cluster, p.Manifest).Lacking(p.Manifest); result.Unproven != nil {
 				return failedResult{refusal.New(refusal.VerificationFailed, "no node that answers can show that %d of the banks in round %d signed their updates, %s for one; "+
 					"try again once every node is up, and then ask those banks (--json lists them)", len(result.Unproven), result.Round, result.Unproven[0]), result}
 			}
@@ -132,7 +134,7 @@ func auditProof(cmd *cobra.Command, flags kitFlags, path string) error {
 	if err != nil {
 		return err
 	}
-	var fork round.Fork
+	var fork record.Fork
 	if err := json.Unmarshal(text, &fork); err != nil {
 		return fmt.Errorf("%s is not the proof of a fork: %w", path, err)
 	}

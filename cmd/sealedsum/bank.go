@@ -12,9 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -52,22 +54,22 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		if *limit == 0 {
 			return errors.New("--cap must be at least 1; to keep a bank out, use 'sealedsum bank suspend'")
 		}
-		ledger, err := c.Snapshot(ctx)
+		ledger, err := operate.Snapshot(ctx, c)
 		if err != nil {
 			return err
 		}
 		bank := round.Bank(args[0])
-		isNew := !slices.ContainsFunc(ledger.Members, func(m round.Member) bool { return m.Bank == bank })
+		isNew := !slices.ContainsFunc(ledger.Members, func(m policy.Member) bool { return m.Bank == bank })
 		if isNew && !mayEnrol {
 			return fmt.Errorf("%q is not on the roster: check its spelling with 'sealedsum bank list', or enrol it",
 				bank)
 		}
 		// The key has little room for a bank that is lighter than those that it was planned for.
-		hasLeast := func(m round.Member) bool { return m.Least > 1 }
+		hasLeast := func(m policy.Member) bool { return m.Least > 1 }
 		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, hasLeast) {
 			*least = dealer.DefaultLeastWeight(*limit)
 		}
-		outcome, err := c.SetWeights(ctx, bank, *least, *limit)
+		outcome, err := operate.SetWeights(ctx, c, bank, *least, *limit)
 		if err != nil {
 			return err
 		}
@@ -87,7 +89,7 @@ func newBankSuspendCommand() *cobra.Command {
 		Example: "  sealedsum bank suspend --kit olga damson",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
-		outcome, err := c.SetCap(ctx, round.Bank(args[0]), 0)
+		outcome, err := operate.SetCap(ctx, c, round.Bank(args[0]), 0)
 		if err != nil {
 			return err
 		}
@@ -127,11 +129,11 @@ func newBankListCommand() *cobra.Command {
 		Example: "  sealedsum bank list --kit olga",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		ledger, err := c.Snapshot(ctx)
+		ledger, err := operate.Snapshot(ctx, c)
 		if err != nil {
 			return err
 		}
-		known, err := c.Certificates(ctx)
+		known, err := operate.Certificates(ctx, c)
 		if err != nil {
 			return err
 		}

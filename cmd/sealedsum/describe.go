@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 func newDescribeCommand() *cobra.Command {
@@ -35,7 +35,7 @@ func newDescribeCommand() *cobra.Command {
 			precision := bank.Precision()
 			holders, normLimit := bank.Holders(cmp.Or(number, newestRound)), bank.NormLimit(cmp.Or(number, newestRound))
 			result := map[string]any{
-				"bank": bank.Name(), "name": cmp.Or(options.Model, round.FirstModel), "bound": bank.Bound(), "model": layout,
+				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bank.Bound(), "model": layout,
 				"error_bound": precision.ErrorBound, "noise": precision.Noise, "summed": bank.Summed(),
 				"holders": holders, "norm_limit": normLimit,
 			}

@@ -34,7 +34,7 @@ func newJoinRequestCommand() *cobra.Command {
 	out := cmd.Flags().String("out", "", "`file` for the request (default: NAME.request)")
 	require(cmd, "kit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		current, _ := identity.ReadHolder(*dir)
+		current, _ := identity.ReadOwner(*dir)
 		name := cmp.Or(append(args, current.Name)...)
 		if name == "" || current.Name != "" && name != current.Name {
 			return usageError(cmd, errors.New("give the name under which you join, and a folder that is "+

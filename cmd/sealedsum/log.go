@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 func newLogCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func newLogCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(cmd, map[string][]round.Action{"actions": log}, func(w io.Writer) {
+		return printResult(cmd, map[string][]policy.Action{"actions": log}, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 			for _, a := range log {
 				fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", a.Sequence, a.Time.Format(time.RFC3339), a.Operator, a.What)

@@ -12,11 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -28,7 +30,7 @@ func newModelCommand() *cobra.Command {
 		newModelListCommand(), newModelAddCommand(), newModelReshapeCommand(), newModelAcceptCommand())
 	cmd.Long = cmd.Short + ".\n\n" +
 		"Each model has its own rounds, roster, settings, terms and plan. Other commands choose one\n" +
-		"with --model NAME. The model that the federation was dealt with is called \"" + round.FirstModel + "\"."
+		"with --model NAME. The model that the federation was dealt with is called \"" + policy.FirstModel + "\"."
 	return cmd
 }
 
@@ -43,7 +45,7 @@ func newModelListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		models := append([]api.ModelSummary{{Name: round.FirstModel, OpenRound: s.OpenRound, LatestPublished: s.LatestPublished, Why: s.Why}}, s.Models...)
+		models := append([]api.ModelSummary{{Name: policy.FirstModel, OpenRound: s.OpenRound, LatestPublished: s.LatestPublished, Why: s.Why}}, s.Models...)
 		return printResult(cmd, map[string]any{"models": models}, func(w io.Writer) { printModels(w, models) })
 	})
 }
@@ -78,7 +80,7 @@ func withDefaults(cmd *cobra.Command, l, defaults plan.Limits) plan.Limits {
 
 // planShape plans for the tensors of a file. What the limits leave out is as in the
 // model that c and its ledger are about.
-func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *round.Snapshot, path string, limits plan.Limits, quorum int) (shape round.Shape, err error) {
+func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *policy.Snapshot, path string, limits plan.Limits, quorum int) (shape policy.Shape, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return shape, err
@@ -119,7 +121,7 @@ func addInitialDigestFlag(cmd *cobra.Command, digest *round.Hash) {
 }
 
 // rosterOf returns the weights that the active banks may declare.
-func rosterOf(ledger *round.Snapshot) (roster residue.Roster) {
+func rosterOf(ledger *policy.Snapshot) (roster residue.Roster) {
 	for _, m := range ledger.Members {
 		if m.Cap > 0 {
 			roster = append(roster, residue.WeightRange{Least: m.Least, Cap: m.Cap})
@@ -148,13 +150,13 @@ func newModelAddCommand() *cobra.Command {
 	var initialDigest round.Hash
 	addInitialDigestFlag(cmd, &initialDigest)
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
-		ledger, err := c.Snapshot(ctx)
+		ledger, err := operate.Snapshot(ctx, c)
 		if err != nil {
 			return err
 		}
-		m := round.NewModel{
+		m := policy.NewModel{
 			Name: args[0], Terms: round.Terms{Quorum: cmp.Or(*quorum, ledger.Terms.Quorum), LargestShare: cmp.Or(*share, ledger.Terms.LargestShare)},
-			Settings: round.Amendment{
+			Settings: policy.Amendment{
 				Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline),
 				Cadence: valueIfSet(cmd, "cadence", cadence), Manual: valueIfSet(cmd, "manual", manual),
 			},
@@ -163,7 +165,7 @@ func newModelAddCommand() *cobra.Command {
 		if m.Shape, err = planShape(cmd, c, ledger, args[1], *limits, m.Terms.Quorum); err != nil {
 			return err
 		}
-		if _, err := c.Order(ctx, round.Instruction{AddModel: &m}); err != nil {
+		if _, err := operate.Order(ctx, c, policy.Instruction{AddModel: &m}); err != nil {
 			return err
 		}
 		status, err := awaitModel(ctx, c, m.Name)
@@ -182,7 +184,7 @@ func awaitModel(ctx context.Context, first *remote.Cluster, name string) (*api.S
 	if err != nil {
 		return nil, err
 	}
-	ledger, err := c.Snapshot(ctx)
+	ledger, err := operate.Snapshot(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +210,7 @@ func newModelReshapeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ledger, err := c.Snapshot(ctx)
+		ledger, err := operate.Snapshot(ctx, c)
 		if err != nil {
 			return err
 		}
@@ -219,7 +221,7 @@ func newModelReshapeCommand() *cobra.Command {
 		if shape.Layout.Summed() != c.Federation().Model.Summed() {
 			return refusal.New(refusal.BadRequest, "a model cannot change between a sum of int64 tensors and an average: add another model")
 		}
-		outcome, err := c.Order(ctx, round.Instruction{Reshape: &shape})
+		outcome, err := operate.Order(ctx, c, policy.Instruction{Reshape: &shape})
 		if err != nil {
 			return err
 		}
@@ -233,20 +235,20 @@ func newModelReshapeCommand() *cobra.Command {
 func rotateModels(ctx context.Context, c *remote.Cluster, key round.Key, older []round.KeyID) (*api.Outcome, error) {
 	// A single older key is the one in use, which the rotation itself bars.
 	if len(older) > 1 {
-		if _, err := c.Order(ctx, round.Instruction{BarKeys: older}); err != nil {
+		if _, err := operate.Order(ctx, c, policy.Instruction{BarKeys: older}); err != nil {
 			return nil, err
 		}
 	}
-	shape, err := c.NewestShape(ctx)
+	shape, err := operate.NewestShape(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	order := round.Instruction{Amend: &round.Amendment{Key: &key}}
+	order := policy.Instruction{Amend: &policy.Amendment{Key: &key}}
 	if shape != nil {
 		shape.BaseKey, shape.Holders = key.ID, key.Holders.For(round.KeyID{}, plan.Plan{})
-		order = round.Instruction{Reshape: shape}
+		order = policy.Instruction{Reshape: shape}
 	}
-	outcome, err := c.Order(ctx, order)
+	outcome, err := operate.Order(ctx, c, order)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -27,7 +28,7 @@ func newNodeDrainCommand() *cobra.Command {
 		Example: "  sealedsum node drain --kit olga node-1",
 	}
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
-		outcome, err := c.Drain(ctx, round.NodeName(args[0]), func(reason string) { cmd.PrintErrln("Waiting:", reason) })
+		outcome, err := operate.Drain(ctx, c, round.NodeName(args[0]), func(reason string) { cmd.PrintErrln("Waiting:", reason) })
 		if err != nil {
 			return err
 		}
@@ -44,7 +45,7 @@ func newNodeKeepCommand() *cobra.Command {
 		Example: "  sealedsum node keep --kit olga node-1",
 	}
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
-		outcome, err := c.SetDraining(ctx, round.NodeName(args[0]), false)
+		outcome, err := operate.SetDraining(ctx, c, round.NodeName(args[0]), false)
 		if err != nil {
 			return err
 		}

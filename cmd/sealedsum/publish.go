@@ -9,11 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -79,11 +81,11 @@ func publish(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, cover 
 	if err != nil {
 		return nil, err
 	}
-	_, revoked, err := round.ReadLog(c.Credentials(), c.Genesis, orders)
+	_, revoked, err := policy.ReadLog(c.Credentials(), c.Genesis, orders)
 	if err != nil {
 		return nil, err
 	}
-	ledger, err := c.Snapshot(ctx)
+	ledger, err := operate.Snapshot(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +122,7 @@ func publish(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, cover 
 	}
 	// The letters come first, so that they are there for whoever finds a round under the new key.
 	result.Letters = len(kept.Letters)
-	if err := c.PostMail(ctx, kept, cover.Edition); err != nil || cover.NewKey == nil {
+	if err := operate.PostMail(ctx, c, kept, cover.Edition); err != nil || cover.NewKey == nil {
 		return result, err
 	}
 	outcome, err := rotateModels(ctx, c, *cover.NewKey, bundle.KeysBesides(cover.NewKey.ID))

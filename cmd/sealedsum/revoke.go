@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -43,12 +44,12 @@ func newRevokeCommand() *cobra.Command {
 				r.Role = role
 			}
 		}
-		outcome, err := c.Revoke(ctx, r)
+		outcome, err := operate.Revoke(ctx, c, r)
 		if err != nil {
 			return err
 		}
 		warn(cmd, outcome)
-		unconfirmed, err := c.Spread(ctx, outcome.Revision, *wait)
+		unconfirmed, err := operate.Spread(ctx, c, outcome.Revision, *wait)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -24,7 +26,7 @@ func newRoundOpenCommand() *cobra.Command {
 	number := cmd.Flags().Uint64("round", 0, "the round")
 	require(cmd, "round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		if err := c.OpenRound(ctx, round.Number(*number)); err != nil {
+		if err := operate.OpenRound(ctx, c, round.Number(*number)); err != nil {
 			return err
 		}
 		return printRoundState(cmd, *number, "open")
@@ -41,7 +43,7 @@ func newRoundAbandonCommand() *cobra.Command {
 	reason := cmd.Flags().String("reason", "", "why, for the banks and the log")
 	require(cmd, "round", "reason")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		if err := c.Abandon(ctx, round.Number(*number), *reason); err != nil {
+		if err := operate.Abandon(ctx, c, round.Number(*number), *reason); err != nil {
 			return err
 		}
 		return printRoundState(cmd, *number, "abandoned")
@@ -58,7 +60,7 @@ func newRoundResumeCommand() *cobra.Command {
 		Example: "  sealedsum round resume --kit olga",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		outcome, err := c.Order(ctx, round.Instruction{Resume: true})
+		outcome, err := operate.Order(ctx, c, policy.Instruction{Resume: true})
 		if err != nil {
 			return err
 		}

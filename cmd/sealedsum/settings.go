@@ -7,8 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 func newSettingsCommand() *cobra.Command {
@@ -28,15 +29,15 @@ func newSettingsCommand() *cobra.Command {
 	lowBits := flags.Int("low-bits", 0, "bits of each value that a bank with the last average downloads; 0 is the default, and 64 is all")
 	replaceAfter := flags.Duration("replace-after", 0, "how long a node may be silent before its shards move")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		a := round.Amendment{
+		a := policy.Amendment{
 			Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline), Cadence: valueIfSet(cmd, "cadence", cadence),
 			Manual: valueIfSet(cmd, "manual", manual), RetainRounds: valueIfSet(cmd, "retain-rounds", retain), GroupBanks: valueIfSet(cmd, "group-banks", groupBanks),
 			ReplaceAfter: valueIfSet(cmd, "replace-after", replaceAfter), LowBits: valueIfSet(cmd, "low-bits", lowBits),
 		}
-		if a == (round.Amendment{}) {
+		if a == (policy.Amendment{}) {
 			return showSettings(cmd, c)
 		}
-		outcome, err := c.Amend(ctx, a)
+		outcome, err := operate.Amend(ctx, c, a)
 		if err != nil {
 			return err
 		}
@@ -53,7 +54,7 @@ func valueIfSet[T any](cmd *cobra.Command, flag string, value *T) *T {
 }
 
 func showSettings(cmd *cobra.Command, c *remote.Cluster) error {
-	ledger, err := c.Snapshot(cmd.Context())
+	ledger, err := operate.Snapshot(cmd.Context(), c)
 	if err != nil {
 		return err
 	}

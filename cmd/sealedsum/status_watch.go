@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -63,7 +64,7 @@ func watch(cmd *cobra.Command, cluster *remote.Cluster) error {
 
 // fetchFrame gets the overview if the kit is an operator's, and otherwise the status.
 func fetchFrame(ctx context.Context, cluster *remote.Cluster) (frame any, text func(io.Writer), err error) {
-	o, err := cluster.Overview(ctx)
+	o, err := operate.Overview(ctx, cluster)
 	if !refusal.Is(err, refusal.Forbidden) {
 		return o, func(w io.Writer) { printOverview(w, o) }, err
 	}

@@ -7,9 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -40,11 +42,11 @@ func newTermsShowCommand() *cobra.Command {
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		result := struct {
-			Terms     round.Terms      `json:"terms"`
-			Proposals []round.Proposal `json:"proposals,omitempty"`
+			Terms     round.Terms       `json:"terms"`
+			Proposals []policy.Proposal `json:"proposals,omitempty"`
 		}{Terms: c.Federation().Terms}
 		if c.Credentials().Self().Role == identity.Operator {
-			ledger, err := c.Snapshot(ctx)
+			ledger, err := operate.Snapshot(ctx, c)
 			if err != nil {
 				return err
 			}
@@ -67,7 +69,7 @@ func newTermsProposeCommand() *cobra.Command {
 	}
 	terms := termsFlags(cmd)
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		outcome, err := c.Order(ctx, round.Instruction{Terms: terms})
+		outcome, err := operate.Order(ctx, c, policy.Instruction{Terms: terms})
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -46,7 +47,7 @@ func (t *Turn) attackUpload(ctx context.Context, what string, want refusal.Code,
 type forgery struct {
 	what   string
 	want   refusal.Code
-	change func(h *round.Header, ciphertexts []byte) []byte
+	change func(h *record.Header, ciphertexts []byte) []byte
 }
 
 // sendForgeries starts an upload, and sends forgeries in place of its first piece and
@@ -94,14 +95,14 @@ func inRun(req *http.Request, what string) string {
 
 // replay sends the pieces of an earlier round's update as they were then.
 func (t *Turn) replay(ctx context.Context) {
-	t.sendForgeries(ctx, true, forgery{"a replayed piece", refusal.BadUpdate, func(h *round.Header, c []byte) []byte { h.Round = t.First.Round; return c }})
+	t.sendForgeries(ctx, true, forgery{"a replayed piece", refusal.BadUpdate, func(h *record.Header, c []byte) []byte { h.Round = t.First.Round; return c }})
 }
 
 // useWrongKey is refused before it sends any bytes. A client that names the right
 // key when it asks to begin must be refused too.
 func (t *Turn) useWrongKey(ctx context.Context) {
 	t.attackUpload(ctx, "an upload under another key", refusal.WrongKey, t.Upload(t.First))
-	t.sendForgeries(ctx, false, forgery{"a piece under another key", refusal.WrongKey, func(h *round.Header, c []byte) []byte { h.Key = t.First.Key.ID(); return c }})
+	t.sendForgeries(ctx, false, forgery{"a piece under another key", refusal.WrongKey, func(h *record.Header, c []byte) []byte { h.Key = t.First.Key.ID(); return c }})
 }
 
 func (t *Turn) impersonate(ctx context.Context) {
@@ -109,7 +110,7 @@ func (t *Turn) impersonate(ctx context.Context) {
 	if victim == t.Name {
 		victim = round.Bank(devcluster.BankName(1))
 	}
-	t.sendForgeries(ctx, false, forgery{"a piece in another bank's name", refusal.Forbidden, func(h *round.Header, c []byte) []byte { h.Bank = victim; return c }})
+	t.sendForgeries(ctx, false, forgery{"a piece in another bank's name", refusal.Forbidden, func(h *record.Header, c []byte) []byte { h.Bank = victim; return c }})
 	// Where it can, the bank is even told the hash of another's real piece.
 	for _, piece := range []*round.Hash{cmp.Or(t.overheard.Load(), new(round.Hash)), nil} {
 		e, ask := t.Pry(t.Number, 0, piece)
@@ -135,10 +136,10 @@ func (b *Bank) Pry(n round.Number, shard int, piece *round.Hash) (history.Event,
 func (t *Turn) sendMalformed(ctx context.Context) {
 	ones := bytes.Repeat([]byte{math.MaxUint8}, 16) // covers a whole residue of any width
 	t.sendForgeries(ctx, false,
-		forgery{"a short piece", refusal.BadUpdate, func(_ *round.Header, c []byte) []byte { return c[:len(c)-1] }},
-		forgery{"a long piece", refusal.BadUpdate, func(_ *round.Header, c []byte) []byte { return append(c, ones...) }},
-		forgery{"a residue beyond the modulus", refusal.BadUpdate, func(_ *round.Header, c []byte) []byte { return append(c[:len(c)-len(ones)], ones...) }},
-		forgery{"a piece above the weight cap", refusal.BadUpdate, func(h *round.Header, c []byte) []byte { h.Weight = t.Cap + 1; return c }})
+		forgery{"a short piece", refusal.BadUpdate, func(_ *record.Header, c []byte) []byte { return c[:len(c)-1] }},
+		forgery{"a long piece", refusal.BadUpdate, func(_ *record.Header, c []byte) []byte { return append(c, ones...) }},
+		forgery{"a residue beyond the modulus", refusal.BadUpdate, func(_ *record.Header, c []byte) []byte { return append(c[:len(c)-len(ones)], ones...) }},
+		forgery{"a piece above the weight cap", refusal.BadUpdate, func(h *record.Header, c []byte) []byte { h.Weight = t.Cap + 1; return c }})
 	u := t.Upload(t.First)
 	u.Weight = t.Cap + 1
 	t.attackUpload(ctx, "an upload above the weight cap", refusal.BadUpdate, u)

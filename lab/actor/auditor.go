@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -49,7 +50,7 @@ func (a *Auditor) AwaitManifest(ctx context.Context, n round.Number) (p *remote.
 	return p, outcome
 }
 
-func contentsOf(m *round.Manifest) *history.Contents {
+func contentsOf(m *record.Manifest) *history.Contents {
 	c := &history.Contents{
 		Key: m.Key.ID, Quorum: m.Quorum, TotalWeight: m.TotalWeight, ClosedAt: m.ClosedAt,
 		Previous: m.Previous, PreviousManifest: m.PreviousManifest, Digests: map[round.Bank]round.Hash{},

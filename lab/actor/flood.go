@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -56,15 +57,15 @@ func (t *Turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundI
 	if early, err := conn.Begin(ctx, t.Number, begin); err == nil {
 		ticket = early.Ticket
 	}
-	falseAck := round.Ack{Node: node, Signature: make([]byte, 64)}
-	claim := round.Claim{Key: u.Key.ID(), Nonce: u.Nonce, Weight: u.Weight}
+	falseAck := record.Ack{Node: node, Signature: make([]byte, 64)}
+	claim := record.Claim{Key: u.Key.ID(), Nonce: u.Nonce, Weight: u.Weight}
 	var shards []int
 	var pieces [][][]byte
-	for shard, replicas := range info.Placement {
+	for shard, replicas := range info.PieceReplicas {
 		ciphertexts, fingerprint, _ := u.Ciphertexts(ctx, info.Span(shard))
-		header := round.Header{Key: u.Key.ID(), Round: t.Number, Bank: t.Name, Nonce: u.Nonce, Weight: u.Weight, Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint}
+		header := record.Header{Key: u.Key.ID(), Round: t.Number, Bank: t.Name, Nonce: u.Nonce, Weight: u.Weight, Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint}
 		piece := [][]byte{header.Bytes(), ciphertexts}
-		pieces, claim.Pieces = append(pieces, piece), append(claim.Pieces, round.PieceClaim{Hash: round.HashOf(slices.Concat(piece...)), Acks: []round.Ack{falseAck, falseAck}})
+		pieces, claim.Pieces = append(pieces, piece), append(claim.Pieces, record.PieceClaim{Hash: round.HashOf(slices.Concat(piece...)), Acks: []record.Ack{falseAck, falseAck}})
 		if replicas.Has(node) {
 			shards = append(shards, shard)
 		}
@@ -78,7 +79,7 @@ func (t *Turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundI
 		func(int) error { return errorOf(conn.Begin(ctx, t.Number, begin)) },
 		func(int) error { return errorOf(conn.Commit(ctx, t.Number, claim)) },
 		func(int) error { return errorOf(conn.Status(ctx)) },
-		func(int) error { return errorOf(conn.Manifest(ctx, max(t.Number-1, 1), round.Short, 0)) },
+		func(int) error { return errorOf(conn.Manifest(ctx, max(t.Number-1, 1), record.Short, 0)) },
 		func(i int) error { return errorOf(conn.Shard(ctx, max(t.Number-1, 1), shard(i), api.Aggregate, nil)) },
 		func(i int) error {
 			return errorOf(conn.PutPiece(ctx, t.Number, claim.Pieces[shard(i)].Hash, ticket, pieces[shard(i)]...))

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -23,7 +24,7 @@ import (
 type Result struct {
 	once     sync.Once
 	hash     round.Hash
-	Manifest *round.Manifest
+	Manifest *record.Manifest
 	shards   []keptShard
 	// Memory is the folder in which the process's banks share their last average.
 	Memory string
@@ -227,11 +228,11 @@ func (b *Bank) AskLatest(ctx context.Context, r *Recorder, limit time.Duration, 
 // AskManifest asks one node for a manifest, and verifies it.
 func (b *Bank) AskManifest(ctx context.Context, r *Recorder, limit time.Duration, node string, n round.Number) history.Outcome {
 	return r.Call(ctx, limit, history.Event{Op: history.Manifest, Round: n, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
-		encoded, err := b.Cluster.Conn(round.NodeName(node)).Manifest(ctx, n, round.Short, 0)
+		encoded, err := b.Cluster.Conn(round.NodeName(node)).Manifest(ctx, n, record.Short, 0)
 		if err != nil {
 			return err
 		}
-		m, err := round.ParseManifest(encoded)
+		m, err := record.ParseManifest(encoded)
 		if err == nil {
 			e.Hash = m.Hash()
 			_, err = m.CheckVouchers(b.Kit.Credentials, nil, m.OpenedAt)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -107,6 +108,6 @@ func outcomeOf(err error) history.Outcome {
 }
 
 // UpdateOf returns the update that a receipt or a manifest names.
-func UpdateOf(e round.Entry) *history.Update {
+func UpdateOf(e record.Entry) *history.Update {
 	return &history.Update{Bank: e.Bank, Weight: e.Weight, Fingerprint: e.Fingerprint, Nonce: e.Nonce}
 }

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -197,12 +198,12 @@ func rewrite(req *http.Request, change func(body []byte) []byte) *http.Request {
 
 // forge changes the last piece in a request, and names it by its new hash, so that the node has
 // to find the lie in its contents. In a run, the lie then comes after pieces that are sound.
-func forge(req *http.Request, ciphertextBytes int, change func(h *round.Header, ciphertexts []byte) []byte) *http.Request {
+func forge(req *http.Request, ciphertextBytes int, change func(h *record.Header, ciphertexts []byte) []byte) *http.Request {
 	hashes := strings.Split(path.Base(req.URL.Path), ",")
 	last := len(hashes) - 1
 	forged := rewrite(req, func(body []byte) []byte {
 		encoded := body[last*round.HeaderBytes:][:round.HeaderBytes]
-		header, _ := round.ParseHeader(encoded) // the client wrote it
+		header, _ := record.ParseHeader(encoded) // the client wrote it
 		start := len(body) - header.Count*ciphertextBytes
 		ciphertexts := change(&header, body[start:])
 		copy(encoded, header.Bytes())

@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -36,7 +37,7 @@ type comparison struct {
 // newComparison prepares for round n of w. second lists the banks whose second
 // plaintext got the receipt. The decryptor goes by the manifest, as a bank's
 // would, and the average by the workload's own weights.
-func newComparison(key *ckks.Key, manifest *round.Manifest, w *workload.Workload, n int, second []int) *comparison {
+func newComparison(key *ckks.Key, manifest *record.Manifest, w *workload.Workload, n int, second []int) *comparison {
 	c := &comparison{key: key}
 	for bank, weight := range w.WeightsIn(n) {
 		if _, in := manifest.Entry(round.Bank(devcluster.BankName(bank))); in {

@@ -7,6 +7,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
 )
@@ -15,7 +16,7 @@ func TestComparisonSeesAWrongAggregate(t *testing.T) {
 	w := parse(t, 1, 2, 2, 1, "")
 	key := must.Get(ckks.GenerateKey(must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: w.Federation.Parameters, Bound: 8, TotalWeight: 2}))))
 	params := key.Params()
-	sum, manifest := params.NewSum(0, params.Ciphertexts()), &round.Manifest{Round: 1}
+	sum, manifest := params.NewSum(0, params.Ciphertexts()), &record.Manifest{Round: 1}
 	for bank := range 2 {
 		u := must.Get(actor.NewUpdate(params, t.TempDir()))
 		defer u.Free()
@@ -23,7 +24,7 @@ func TestComparisonSeesAWrongAggregate(t *testing.T) {
 		must.Get(actor.Encrypt(t.Context(), u))
 		ciphertexts, _, _ := u.Ciphertexts(t.Context(), round.Span{Count: params.Ciphertexts()})
 		sum.Add(ciphertexts, 1)
-		manifest.Banks = append(manifest.Banks, round.Entry{Bank: u.Bank, Weight: 1, Nonce: u.Nonce})
+		manifest.Banks = append(manifest.Banks, record.Entry{Bank: u.Bank, Weight: 1, Nonce: u.Nonce})
 	}
 	aggregate := must.Get(params.Shrink(sum.Bytes(), 2))
 

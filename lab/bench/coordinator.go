@@ -12,9 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -150,7 +152,7 @@ func (c *coordinator) join(ctx context.Context) error {
 		c.logf("abandoning round %d, which an earlier run left unfinished", status.NewestRound)
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if err := c.Operator.Abandon(ctx, status.NewestRound, "left unfinished by a load test"); err != nil {
+		if err := operate.Abandon(ctx, c.Operator, status.NewestRound, "left unfinished by a load test"); err != nil {
 			return err
 		}
 	}
@@ -229,7 +231,7 @@ func (c *coordinator) open(ctx context.Context, number round.Number) (opened tim
 				}
 			}
 			opened, e.Start = now, now
-			_, err := conn.Order(ctx, c.Operator.Credentials(), round.Instruction{Open: number})
+			_, err := conn.Order(ctx, c.Operator.Credentials(), policy.Instruction{Open: number})
 			return err
 		})
 	}) != history.OK {
@@ -258,7 +260,7 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) (publi
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		if info, err := c.Operator.Round(waiting, r.Number); err == nil {
-			r.Placement, r.Groups = info.Placement, info.PieceReplicas()
+			r.Placement, r.Groups = info.PieceReplicas, info.PieceReplicasByGroup()
 		}
 		if p, _ := c.AwaitManifest(waiting, r.Number); p != nil {
 			publication.Store(p)

@@ -173,8 +173,8 @@ func TestInterruptionCleansUp(t *testing.T) {
 	}
 }
 
-// operate is an operator's loop: it kills each node that the run asks it to.
-func operate(ctx context.Context, address string, cluster *devcluster.Cluster) error {
+// asOperator is an operator's loop: it kills each node that the run asks it to.
+func asOperator(ctx context.Context, address string, cluster *devcluster.Cluster) error {
 	resp, err := http.Get("http://" + address + "/faults?follow")
 	for ; err != nil && clock.Sleep(ctx, retryPause); resp, err = http.Get("http://" + address + "/faults?follow") {
 	}
@@ -207,7 +207,7 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 
 	var results [3][]*Record
 	all, ctx := errgroup.WithContext(t.Context())
-	all.Go(func() error { return operate(ctx, address, cluster) })
+	all.Go(func() error { return asOperator(ctx, address, cluster) })
 	for i := range results {
 		all.Go(func() (err error) {
 			results[i], err = Run(ctx, w, Options{Kits: cluster.Dir, Share: Share{i, len(results)}, Coordinator: address, Log: io.Discard})

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -108,7 +109,7 @@ func (t *turn) abandon(ctx context.Context) {
 		t.wait(time.Duration(t.uploadTook.Load()))
 	}
 	t.Persist(ctx, history.Event{Op: history.Abandon, Round: t.Number}, func(ctx context.Context, _ *history.Event) error {
-		return t.Operator.Abandon(ctx, t.Number, "a drill")
+		return operate.Abandon(ctx, t.Operator, t.Number, "a drill")
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -115,7 +116,7 @@ func (n *nemesis) revokeNode(ctx context.Context, name string) bool {
 	expel := func() bool {
 		order := history.Event{Op: history.Expel, Nodes: []string{name}}
 		outcome := n.Persist(ordering, order, func(ctx context.Context, _ *history.Event) error {
-			_, err := n.Operator.Revoke(ctx, round.Revocation{Role: string(identity.Node), Name: name})
+			_, err := operate.Revoke(ctx, n.Operator, round.Revocation{Role: string(identity.Node), Name: name})
 			return err
 		})
 		return outcome == history.OK || n.stalled(order.Start, "the revocation of "+name)
@@ -126,7 +127,7 @@ func (n *nemesis) revokeNode(ctx context.Context, name string) bool {
 	_, err := n.rig.Apply(workload.Wipe, name)
 	n.must(err)
 	began := n.Now()
-	_, err = n.Operator.Drain(ordering, round.NodeName(name), func(why string) { n.logf("drain %s: %s", name, why) })
+	_, err = operate.Drain(ordering, n.Operator, round.NodeName(name), func(why string) { n.logf("drain %s: %s", name, why) })
 	return err == nil || n.stalled(began, fmt.Sprintf("the drain of %s, which was revoked (%v)", name, err))
 }
 

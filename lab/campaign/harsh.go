@@ -111,7 +111,7 @@ func (n *nemesis) twoReplicas(ctx context.Context) (nodes []string, err error) {
 	if err != nil {
 		return nil, errors.Join(errors.New("a healthy cluster did not give the round's placement"), err)
 	}
-	shards := info.Placement
+	shards := info.PieceReplicas
 	if len(info.Groups) > 0 {
 		shards = slices.Concat(info.Groups...)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -86,7 +87,7 @@ func (l *load) open(kits string) error {
 	l.terms = history.Terms{
 		Banks: len(l.banks), Deadline: settings.Deadline,
 		Quorum: settings.Quorum, Tolerance: l.key.Plan().Tolerance, Residue: l.key.Plan().Residue,
-		Retained: cmp.Or(settings.RetainRounds, round.DefaultRetainRounds),
+		Retained: cmp.Or(settings.RetainRounds, policy.DefaultRetainRounds),
 	}
 	if l.key.Plan().Summed {
 		l.terms.Summed, l.terms.Tolerance = true, 0
@@ -94,7 +95,7 @@ func (l *load) open(kits string) error {
 	return nil
 }
 
-func readGenesis(kits string) (genesis round.Genesis, err error) {
+func readGenesis(kits string) (genesis policy.Genesis, err error) {
 	paths, _ := filepath.Glob(filepath.Join(dealer.NodeDir(kits, "*"), kit.GenesisFile))
 	if len(paths) == 0 {
 		return genesis, fmt.Errorf("%s has no founding node's kit: name the folder that 'sealedsum deal' wrote", kits)
@@ -260,7 +261,7 @@ func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGr
 	}
 	turns.Go(func() {
 		if info, err := l.Operator.Round(over, n); err == nil {
-			l.shards.Store(n, len(info.Placement))
+			l.shards.Store(n, len(info.PieceReplicas))
 		}
 	})
 	publication, outcome := l.AwaitManifest(ctx, n)

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -28,7 +30,7 @@ const (
 
 // addedModel is what a load needs if it plays an added model.
 type addedModel struct {
-	shape round.Shape
+	shape policy.Shape
 	base  *ckks.Key
 	// newBases has the keys made since. With Options.Mail they reach this model too.
 	newBases *sync.Map
@@ -44,10 +46,10 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	shape := round.Shape{Layout: layoutOf(p.Parameters, p.Summed), Plan: p, BaseKey: l.key.ID(), Holders: sharing.ForNodes(l.key).Holders}
+	shape := policy.Shape{Layout: layoutOf(p.Parameters, p.Summed), Plan: p, BaseKey: l.key.ID(), Holders: sharing.ForNodes(l.key).Holders}
 	// It opens no round until its roster is settled.
-	asked := &round.NewModel{Name: secondModel, Shape: shape, Terms: l.Kit.Federation.Terms, Settings: round.Amendment{Manual: new(true)}}
-	if _, err := l.Operator.Order(ctx, round.Instruction{AddModel: asked}); err != nil {
+	asked := &policy.NewModel{Name: secondModel, Shape: shape, Terms: l.Kit.Federation.Terms, Settings: policy.Amendment{Manual: new(true)}}
+	if _, err := operate.Order(ctx, l.Operator, policy.Instruction{AddModel: asked}); err != nil {
 		return nil, err
 	}
 	origin, err := l.Operator.Origin(ctx, secondModel)
@@ -66,16 +68,16 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 		return nil, err
 	}
 	second.terms.Banks, second.terms.Residue = len(second.banks), p.Residue
-	if _, err := second.Operator.Amend(ctx, round.Amendment{Manual: new(false)}); err != nil {
+	if _, err := operate.Amend(ctx, second.Operator, policy.Amendment{Manual: new(false)}); err != nil {
 		return nil, err
 	}
 	return second, second.findRound(ctx)
 }
 
 // enrol takes over the first model's banks, but for one that is going to be revoked.
-func (l *load) enrol(ctx context.Context, first *load, origin *round.Origin) error {
+func (l *load) enrol(ctx context.Context, first *load, origin *policy.Origin) error {
 	for _, b := range first.banks[len(first.trusted()):] {
-		if _, err := l.Operator.SetCap(ctx, b.Name, 0); err != nil {
+		if _, err := operate.SetCap(ctx, l.Operator, b.Name, 0); err != nil {
 			return err
 		}
 	}
@@ -102,7 +104,7 @@ func (t *turn) reshape(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	// Any outcome will do: keyOfShape reads what became of the order.
-	_, _ = t.Operator.Order(ctx, round.Instruction{Reshape: &shape})
+	_, _ = operate.Order(ctx, t.Operator, policy.Instruction{Reshape: &shape})
 }
 
 // keyOfShape waits for round n to open, and derives its key from the signed orders.

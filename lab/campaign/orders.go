@@ -6,12 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -52,7 +54,7 @@ func (t *turn) administer(ctx context.Context) {
 	if t.Number == t.terms.First+revokeAfter {
 		expelled := t.banks[len(t.banks)-1].Name
 		t.Persist(ctx, history.Event{Op: history.Revoke, Round: t.Number, Bank: expelled}, func(ctx context.Context, _ *history.Event) error {
-			_, err := t.Operator.Revoke(ctx, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
+			_, err := operate.Revoke(ctx, t.Operator, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
 			return err
 		})
 	}
@@ -75,7 +77,7 @@ func (l *load) rotate(ctx context.Context) {
 	}
 	l.newKeys.Store(round.KeyID(key.ID()), key)
 	l.Persist(ctx, history.Event{Op: history.Rotate, Key: key.ID()}, func(ctx context.Context, e *history.Event) error {
-		outcome, err := l.Operator.Amend(ctx, round.Amendment{Key: new(sharing.ForNodes(key))})
+		outcome, err := operate.Amend(ctx, l.Operator, policy.Amendment{Key: new(sharing.ForNodes(key))})
 		if err == nil {
 			e.Round = outcome.NextRound
 		}
@@ -128,7 +130,7 @@ func (n *nemesis) drainNode(ctx context.Context) bool {
 	go func() {
 		// A drain is rightly refused while too few other nodes work.
 		for pause := head; !gone.Load() && clock.Sleep(ctx, pause); pause = time.Second {
-			if _, err := n.Operator.Drain(ctx, round.NodeName(leaving), func(why string) { n.logf("drain %s: %s", leaving, why) }); err == nil {
+			if _, err := operate.Drain(ctx, n.Operator, round.NodeName(leaving), func(why string) { n.logf("drain %s: %s", leaving, why) }); err == nil {
 				_, err = n.rig.Apply(workload.Wipe, leaving)
 				n.must(err)
 				n.Add(e)

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
@@ -128,7 +129,7 @@ func (l *load) fetch(ctx context.Context, b *actor.Bank, e *history.Event) error
 	if err != nil {
 		return err
 	}
-	manifest, err := round.ParseManifest(aggregate.Manifest.Encoded)
+	manifest, err := record.ParseManifest(aggregate.Manifest.Encoded)
 	if err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v", err)
 	}

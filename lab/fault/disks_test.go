@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
@@ -147,9 +149,9 @@ func TestDrainWaitsForAnAddedModel(t *testing.T) {
 	inTheWay := filepath.Join(successor.DataDir, "store/model-cards/rounds/1/consents-0")
 	w.must(w.cluster.Start(w.ctx, successor.Name))
 	w.must(os.MkdirAll(filepath.Join(inTheWay, "x"), 0o700))
-	must.Get(w.operator.SetDraining(w.ctx, "node-1", true))
+	must.Get(operate.SetDraining(w.ctx, w.operator, "node-1", true))
 	w.poll("only the added model needs node-1", func() bool {
-		outcome := must.Get(w.operator.Order(w.ctx, round.Instruction{Remove: "node-1"}))
+		outcome := must.Get(operate.Order(w.ctx, w.operator, policy.Instruction{Remove: "node-1"}))
 		if outcome.Waiting == "" {
 			t.Fatal("node-1 was removed, and its successor lacks a file of the added model")
 		}

@@ -24,7 +24,7 @@ func (w *world) groups(n round.Number) [][]round.ReplicaSet {
 	w.Helper()
 	info, err := w.operator.Round(w.ctx, n)
 	w.must(err)
-	return info.PieceReplicas()
+	return info.PieceReplicasByGroup()
 }
 
 // finished waits until the replicas of each group have the same view, and nothing left to do.

@@ -195,7 +195,7 @@ func (o *Outside) servesSlowly(ctx context.Context, node round.NodeName, linkMBs
 	if err != nil {
 		return false
 	}
-	shard, start := slices.IndexFunc(info.Placement, func(replicas round.ReplicaSet) bool { return replicas.Has(node) }), time.Now()
+	shard, start := slices.IndexFunc(info.PieceReplicas, func(replicas round.ReplicaSet) bool { return replicas.Has(node) }), time.Now()
 	data, err := o.Operator.Conn(node).Shard(ctx, info.Round, max(shard, 0), api.Aggregate, nil)
 	return err == nil && float64(len(data))/time.Since(start).Seconds() < slack*linkMBs*workload.MB
 }

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault"
@@ -213,8 +215,8 @@ func TestFullDisksRefuseEarlyAndTheLedgerLives(t *testing.T) {
 	}
 	const last = 30
 	for n := round.Number(1); n < last; n++ {
-		w.must(w.operator.Abandon(w.ctx, n, "to make the ledger write"))
-		w.must(w.operator.OpenRound(w.ctx, n+1))
+		w.must(operate.Abandon(w.ctx, w.operator, n, "to make the ledger write"))
+		w.must(operate.OpenRound(w.ctx, w.operator, n+1))
 	}
 	mend()
 	if exits := w.rig.Exits(); len(exits) > 0 {
@@ -249,17 +251,17 @@ func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
 	bank, key := remote.New(bankKit, nil), must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0]))
 	n, heldBy := round.Number(1), func(rs round.ReplicaSet) bool { return rs.Has(failing) }
 	for ; !slices.ContainsFunc(w.placement(n), heldBy); n++ {
-		w.must(w.operator.Abandon(w.ctx, n, "to get another placement"))
+		w.must(operate.Abandon(w.ctx, w.operator, n, "to get another placement"))
 		w.until("the next round is open", func(s *api.Status) bool { return s.OpenRound == n+1 })
 	}
 	info := must.Get(w.operator.Round(w.ctx, n))
-	h := round.Header{Key: key.ID(), Round: n, Bank: bank.Bank(), Weight: 1, Shard: slices.IndexFunc(info.Placement, heldBy)}
+	h := record.Header{Key: key.ID(), Round: n, Bank: bank.Bank(), Weight: 1, Shard: slices.IndexFunc(info.PieceReplicas, heldBy)}
 	h.Span = info.Span(h.Shard)
 	zeros := make([]byte, h.Count*key.Params().UploadBytes())
 	h.Fingerprint = must.Get(key.Params().Check(h.First, zeros))
 
 	w.apply(fault.FailFsync, string(failing))
-	healthy := slices.DeleteFunc(slices.Clone(info.Placement[h.Shard][:]), func(name round.NodeName) bool { return name == failing })
+	healthy := slices.DeleteFunc(slices.Clone(info.PieceReplicas[h.Shard][:]), func(name round.NodeName) bool { return name == failing })
 	w.apply(workload.Kill, string(healthy[0]))
 	w.until("the ledger has a leader", func(s *api.Status) bool { return len(s.WithLedgerRole("leader")) == 1 })
 	piece := append(h.Bytes(), zeros...)
@@ -330,7 +332,7 @@ func TestEveryCopyOfAPieceIsGone(t *testing.T) {
 		},
 		"the bank waits for the result": func(w *world) { w.check(1) },
 		"an operator abandons": func(w *world) {
-			w.must(w.operator.Abandon(w.ctx, 1, "a piece is lost"))
+			w.must(operate.Abandon(w.ctx, w.operator, 1, "a piece is lost"))
 			if _, err := w.banks[1].Fetch(w.ctx, 1, 0); !refusal.Is(err, refusal.Abandoned) {
 				w.Fatalf("got %v", err)
 			}

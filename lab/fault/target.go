@@ -164,7 +164,7 @@ func (t *targeter) askRound(ctx context.Context, place *int) round.Phase {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.placement = append(slices.Concat(info.Groups...), info.Placement...)
+	t.placement = append(slices.Concat(info.Groups...), info.PieceReplicas...)
 	return info.Phase
 }
 

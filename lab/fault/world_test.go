@@ -209,7 +209,7 @@ func (w *world) placement(n round.Number) []round.ReplicaSet {
 	w.Helper()
 	info, err := w.operator.Round(w.ctx, n)
 	w.must(err)
-	return info.Placement
+	return info.PieceReplicas
 }
 
 // briefly is for what must not happen: a longer wait is only stricter.

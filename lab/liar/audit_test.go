@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -44,7 +45,7 @@ func TestAuditChecksEachBanksSignature(t *testing.T) {
 	m := v.play(1).Manifest
 	v.awaitAudit(1)
 	m.Banks[2].Digest[0]++
-	if unproven := v.operator.Consents(v.ctx, m).Lacking(m); !slices.Equal(unproven, []round.Bank{"bank-0003"}) {
+	if unproven := operate.Consents(v.ctx, v.operator, m).Lacking(m); !slices.Equal(unproven, []round.Bank{"bank-0003"}) {
 		t.Errorf("with the update of bank-0003 replaced, the audit doubts %v", unproven)
 	}
 

@@ -15,12 +15,16 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -28,7 +32,7 @@ import (
 // orderKeeper is a node that takes an operator's order and says "done", and then shows it to banks.
 type orderKeeper struct {
 	kit.Address
-	kept atomic.Pointer[round.SignedOrder]
+	kept atomic.Pointer[policy.SignedOrder]
 }
 
 // keepOrders answers with one node's kit. meanwhile runs before it says that an order is done.
@@ -37,7 +41,7 @@ func (f *forger) keepOrders(node int, meanwhile func()) *orderKeeper {
 	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	mux.HandleFunc("GET /v1/orders/tip", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(f.state().Tip()) })
 	mux.HandleFunc("POST /v1/orders", func(w http.ResponseWriter, r *http.Request) {
-		order := new(round.SignedOrder)
+		order := new(policy.SignedOrder)
 		must.Do(json.NewDecoder(r.Body).Decode(order))
 		k.kept.Store(order)
 		meanwhile()
@@ -93,9 +97,9 @@ func (f *forger) abandonTooLate() (*orderKeeper, error) {
 	clustertest.Submit(f.t, f.Cluster, 1, 0, 1, 2)
 	liar := f.keepOrders(0, func() {
 		clustertest.Submit(f.t, f.Cluster, 1, 3)
-		f.await("round 1 published", func(s *round.State) bool { return s.Latest == 1 })
+		f.await("round 1 published", func(s *rules.State) bool { return s.Latest == 1 })
 	})
-	return liar, f.operatorAskingFirst(liar.Address).Abandon(f.ctx, 1, "it is stuck")
+	return liar, operate.Abandon(f.ctx, f.operatorAskingFirst(liar.Address), 1, "it is stuck")
 }
 
 func TestAnOrderThatWasNeverCarriedOutAbandonsNothing(t *testing.T) {
@@ -114,7 +118,7 @@ func TestOneNodeCannotPretendToCarryOutAnOrder(t *testing.T) {
 	v := newVictim(t, nil)
 	f := v.forger()
 	liar := f.keepOrders(0, func() {})
-	must.Get(v.operatorAskingFirst(liar.Address).SetCap(v.ctx, "bank-0001", 999))
+	must.Get(operate.SetCap(v.ctx, v.operatorAskingFirst(liar.Address), "bank-0001", 999))
 	if got := f.state().Members["bank-0001"].Cap; got != 999 {
 		t.Errorf("the operator was told that the cap is 999, and it is %d", got)
 	}
@@ -141,8 +145,8 @@ func TestBankThatHasSeenARoundDoesNotBelieveThatThereIsNone(t *testing.T) {
 	v.play(2)
 	must.Get(v.bank(0).Fetch(v.ctx, 2, 0))
 	f := v.forger()
-	f.await("round 3", func(s *round.State) bool { return s.Newest == 3 })
-	f.write(func(_ *round.State, c *round.Change) { c.Head.Latest = 0 })
+	f.await("round 3", func(s *rules.State) bool { return s.Newest == 3 })
+	f.write(func(_ *rules.State, c *rules.Change) { c.Head.Latest = 0 })
 	_, err := v.bank(0).Fetch(v.ctx, client.Latest, 0)
 	v.want("the latest round", err, refusal.VerificationFailed, "this bank has seen round 2")
 	if status := must.Get(v.bank(0).Status(v.ctx)); status.LatestPublished != 2 {
@@ -172,7 +176,7 @@ func TestUpdateFromAnOldBaseEntersNoSum(t *testing.T) {
 			_, err = v.bank(1).SubmitAfter(v.ctx, 2, 5, 1, values)
 			v.want("after a round that it never fetched", err, refusal.Stale, "round 1 had not published")
 
-			must.Do(v.operator.Abandon(v.ctx, 2, "a test"))
+			must.Do(operate.Abandon(v.ctx, v.operator, 2, "a test"))
 			v.until(1, "Round 3 is open")
 			must.Get(bank.SubmitAfter(v.ctx, 3, 1, 1, values))
 		})
@@ -182,13 +186,13 @@ func TestUpdateFromAnOldBaseEntersNoSum(t *testing.T) {
 // staleUpload files an update for round 2 whose bank believes that round 1 did not publish.
 func (f *forger) staleUpload() {
 	own, receipt := remoteOf(f.BankKit(3)), f.upload(2, "bank-0004")
-	claim := round.Claim{Key: f.state().Settings.Key.ID, Weight: 1, Consent: round.Consent{Unpublished: 1}}
+	claim := record.Claim{Key: f.state().Settings.Key.ID, Weight: 1, Consent: record.Consent{Unpublished: 1}}
 	for _, hash := range receipt.Pieces {
-		claim.Pieces = append(claim.Pieces, round.PieceClaim{Hash: hash})
+		claim.Pieces = append(claim.Pieces, record.PieceClaim{Hash: hash})
 	}
 	must.Do(claim.Sign(own.Credentials(), own.Genesis, 2, own.Terms))
 	receipt.Consent = claim.Consent
-	f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+	f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 }
 
 func TestNodeCannotFileAnUpdateAgainstItsBanksBelief(t *testing.T) {
@@ -198,7 +202,7 @@ func TestNodeCannotFileAnUpdateAgainstItsBanksBelief(t *testing.T) {
 	f := v.forger()
 	f.staleUpload()
 	f.wantNoVouchers(2, "round 1 had not published")
-	if sums := f.state().Groups[round.GroupID{Round: 2}].Holders[0]; slices.ContainsFunc(sums, func(h round.PartialHolder) bool { return h.Receipts == 4 }) {
+	if sums := f.state().Groups[round.GroupID{Round: 2}].Sums[0]; slices.ContainsFunc(sums, func(h rules.SignedSum) bool { return h.Receipts == 4 }) {
 		t.Error("a node has added the update to its sum")
 	}
 }
@@ -207,13 +211,13 @@ func TestNodeCannotTakeARoundOutOfTheChainToFitABelief(t *testing.T) {
 	v := newVictim(t, nil)
 	v.play(1)
 	f := v.forger()
-	f.await("round 1 retired", func(s *round.State) bool { return s.Rounds[1].Phase == round.Retired })
+	f.await("round 1 retired", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
 	// It even waits until the others have restarted, one at a time.
 	for _, node := range v.Nodes()[1:] {
 		must.Do(v.Stop(v.ctx, node.Name))
 		must.Do(v.Start(v.ctx, node.Name))
 	}
-	f.write(func(s *round.State, c *round.Change) {
+	f.write(func(s *rules.State, c *rules.Change) {
 		c.Rounds, c.Head.Latest, c.Head.LatestManifest = []*round.Round{new(*s.Rounds[2])}, 0, round.Hash{}
 		c.Rounds[0].Previous, c.Rounds[0].PreviousManifest = 0, round.Hash{}
 	})

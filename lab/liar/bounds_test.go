@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -21,7 +22,7 @@ import (
 // One node names a shape that the bank does not know, which makes the bank read the orders.
 func TestOneNodeCannotCrashOrFloodABankWithOrders(t *testing.T) {
 	t.Parallel()
-	unsigned := slices.Repeat([]*round.SignedOrder{{Text: strings.Repeat("x", 50_000)}}, api.OrdersPerPage)
+	unsigned := slices.Repeat([]*policy.SignedOrder{{Text: strings.Repeat("x", 50_000)}}, api.OrdersPerPage)
 	for name, page := range map[string]string{
 		"a null":                 "[null]",
 		"a million empty orders": "[" + strings.Repeat("{},", 1<<20) + "{}]",

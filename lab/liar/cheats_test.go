@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -19,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -35,7 +37,7 @@ func TestABankDoesNotSendTheSameValuesToTwoSums(t *testing.T) {
 	ctx := clustertest.Context(t)
 	must.Do(e.Start(ctx))
 	must.Do(e.submit(0, 1, 0.5))
-	must.Do(clustertest.Operator(t, e.Cluster).Abandon(ctx, 1, "a pretext"))
+	must.Do(operate.Abandon(ctx, clustertest.Operator(t, e.Cluster), 1, "a pretext"))
 	err := e.submit(0, 2, 0.5)
 	if refused, ok := errors.AsType[*client.Error](err); !ok || refused.Code != client.ErrTerms || refused.SentTo != 1 {
 		t.Fatalf("the values of an abandoned round: %v", err)
@@ -112,8 +114,8 @@ func TestOneOperatorCannotLowerTheHoldersThreshold(t *testing.T) {
 	must.Do(kit.InstallKey(e.BankKit(0), next.ID(), next.Marshal(), 0))
 	operator, told := clustertest.Operator(t, e.Cluster), sharing.ForNodes(next)
 	told.Holders.Threshold = 3
-	must.Get(operator.Order(ctx, round.Instruction{Amend: &round.Amendment{Key: &told}}))
-	must.Do(operator.Abandon(ctx, 1, "so that the new key takes effect"))
+	must.Get(operate.Order(ctx, operator, policy.Instruction{Amend: &policy.Amendment{Key: &told}}))
+	must.Do(operate.Abandon(ctx, operator, 1, "so that the new key takes effect"))
 	if err := e.submit(0, 2, 0); !errors.Is(err, client.ErrWrongKey) || !strings.Contains(err.Error(), "threshold") {
 		t.Errorf("a round with a threshold of three, for a key with one of four: %v", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -14,7 +15,7 @@ import (
 // A claim's terms arrive as JSON, and are cut down to five bytes for the ledger.
 func TestBankCannotStopARoundWithItsTerms(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.LargestShare = 40 })
-	cheat, key := remoteOf(v.BankKit(3)), must.Get(v.operator.Snapshot(v.ctx)).Settings.Key
+	cheat, key := remoteOf(v.BankKit(3)), must.Get(operate.Snapshot(v.ctx, v.operator)).Settings.Key
 	upload := remote.Upload{Round: 1, Key: key.ID, Weight: 1, Source: zeros{must.Get(residue.New(key.Residue))}}
 	for _, cheat.Terms = range []round.Terms{{Quorum: -1}, {Quorum: 3, LargestShare: 257}} {
 		if _, err := cheat.Send(v.ctx, upload); !refusal.Is(err, refusal.BadUpdate, refusal.Terms) {

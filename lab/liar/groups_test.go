@@ -7,8 +7,11 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -25,11 +28,11 @@ func TestNodeCannotAddABankToAGroupsSummary(t *testing.T) {
 	if groups := len(f.state().Rounds[1].Groups); groups != 2 {
 		t.Fatalf("the round has %d groups", groups)
 	}
-	f.write(func(s *round.State, c *round.Change) {
+	f.write(func(s *rules.State, c *rules.Change) {
 		id := round.GroupID{Round: 1, Group: 1}
 		receipts, _ := s.ReceiptsOf(id)
-		entries := append(round.EntriesOf(receipts), round.Entry{Bank: "bank-0004", Weight: 1})
-		c.Summary = &round.GroupSummary{GroupID: id, Weights: round.Weights{Banks: 2, Heaviest: 1, Total: 2}, Final: true, Entries: entries, Revision: s.Groups[id].Summary.Revision}
+		entries := append(record.EntriesOf(receipts), record.Entry{Bank: "bank-0004", Weight: 1})
+		c.Summary = &record.GroupSummary{GroupID: id, Weights: round.Weights{Banks: 2, Heaviest: 1, Total: 2}, Final: true, Entries: entries, Revision: s.Groups[id].Summary.Revision}
 		c.Rounds = []*round.Round{new(*s.Rounds[1])}
 		c.Rounds[0].Phase = round.Closed
 	})
@@ -70,19 +73,19 @@ func TestTermsCannotBeWeakenedAfterTheUpdatesWereAdded(t *testing.T) {
 	})
 	f, id := v.forger(), round.GroupID{Round: 1, Group: 0}
 	clustertest.Submit(t, v.Cluster, 1, 0, 2, 4)
-	f.await("a partial sum of all three", func(s *round.State) bool { return s.DueSum(id) == 3 && s.IsCheckpointAgreed(id) })
-	f.write(func(s *round.State, c *round.Change) {
-		tip := round.Tip{Position: s.Position()}
+	f.await("a partial sum of all three", func(s *rules.State) bool { return s.DueSum(id) == 3 && s.IsCheckpointAgreed(id) })
+	f.write(func(s *rules.State, c *rules.Change) {
+		tip := policy.Tip{Position: s.Position()}
 		for _, operator := range []round.Signer{v.operator.Credentials(), v.member(identity.Operator, "oscar")} {
-			order := must.Get(tip.Sign(operator, time.Now(), round.Instruction{Terms: &round.Terms{Quorum: 3}}))
+			order := must.Get(tip.Sign(operator, time.Now(), policy.Instruction{Terms: &round.Terms{Quorum: 3}}))
 			c.Orders, tip.Position = append(c.Orders, order), round.Position{Count: tip.Position.Count + 1, Hash: order.Hash()}
 		}
 		r := new(*s.Rounds[1])
-		r.Quorum, r.Phase, r.Orders, r.Placement = 3, round.Closed, 2, r.Groups[1]
+		r.Quorum, r.Phase, r.Orders, r.ResultReplicas = 3, round.Closed, 2, r.Groups[1]
 		c.Rounds, c.FirstOrder = []*round.Round{r}, 1
 	})
-	f.await("the group's last report", func(s *round.State) bool {
-		return slices.ContainsFunc(s.Groups[id].Holders[0], func(h round.PartialHolder) bool { return h.Report.Final })
+	f.await("the group's last report", func(s *rules.State) bool {
+		return slices.ContainsFunc(s.Groups[id].Sums[0], func(h rules.SignedSum) bool { return h.Report.Final })
 	})
 	if _, err := v.operator.Await(v.ctx, 1, 3*time.Second); !refusal.Is(err, refusal.NotPublished) {
 		t.Errorf("three banks that asked for a quorum of 5 were published: %v", err)
@@ -98,10 +101,10 @@ func TestRunningSumCannotBeRelabelled(t *testing.T) {
 	swapped := append(slices.Clone(f.state().Receipts[1].All()[:2]), f.signedUpload(1, 3))
 	f.deleteKeys("/receipt/")
 	for _, receipt := range swapped {
-		f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+		f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 	}
 	f.editRound(1, func(r *round.Round) { r.Phase = round.Closed })
-	s := f.await("a sum of three receipts", func(s *round.State) bool { return s.Latest == 1 || s.IsCheckpointAgreed(id) })
+	s := f.await("a sum of three receipts", func(s *rules.State) bool { return s.Latest == 1 || s.IsCheckpointAgreed(id) })
 	if s.Latest == 1 {
 		return // the replicas began again, and the fingerprints of what they added up are the new list's
 	}
@@ -111,9 +114,9 @@ func TestRunningSumCannotBeRelabelled(t *testing.T) {
 		want = r.Params.AddScaled(want, receipt.Fingerprint, receipt.Weight)
 	}
 	relabelled := true
-	for shard := range r.Placement {
+	for shard := range r.Shards() {
 		sum := s.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, 3)[0]
-		got, relabelled = r.Params.AddScaled(got, sum.Fingerprint, 1), relabelled && sum.Entries == round.HashEntries(r.Rules(), round.EntriesOf(swapped))
+		got, relabelled = r.Params.AddScaled(got, sum.Fingerprint, 1), relabelled && sum.Entries == record.HashEntries(record.RulesOf(r), record.EntriesOf(swapped))
 	}
 	if relabelled && got != want {
 		t.Error("two nodes signed the sum of other updates than those that it names")
@@ -127,7 +130,7 @@ func TestBankCannotCountInTwoGroups(t *testing.T) {
 	clustertest.Submit(t, v.Cluster, 1, 0, 1)
 	again := *f.state().Receipts[1].Of("bank-0001")
 	again.Group = 1
-	f.write(func(_ *round.State, c *round.Change) { c.Receipt = &again })
+	f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = &again })
 	f.editRound(1, func(r *round.Round) { r.Phase = round.Closed })
 	for node := range v.Nodes() {
 		v.until(node, `"bank-0001" is out of order or listed twice`)

@@ -20,12 +20,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -118,10 +121,10 @@ func (v *victim) forger() *forger {
 	return f
 }
 
-func (f *forger) state() *round.State { return must.Get(f.ledger.Sync(f.ctx)) }
+func (f *forger) state() *rules.State { return must.Get(f.ledger.Sync(f.ctx)) }
 
 // await returns the ledger once something holds of it.
-func (f *forger) await(what string, holds func(*round.State) bool) *round.State {
+func (f *forger) await(what string, holds func(*rules.State) bool) *rules.State {
 	f.t.Helper()
 	for ; f.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		if s, err := f.ledger.Sync(f.ctx); err == nil && holds(s) {
@@ -133,10 +136,10 @@ func (f *forger) await(what string, holds func(*round.State) bool) *round.State 
 }
 
 // write commits a change that no rule has allowed.
-func (f *forger) write(forge func(s *round.State, c *round.Change)) {
+func (f *forger) write(forge func(s *rules.State, c *rules.Change)) {
 	f.state()
-	must.Get(f.ledger.Update(f.ctx, func(s *round.State) (*round.Change, error) {
-		c := &round.Change{Head: new(s.Head)}
+	must.Get(f.ledger.Update(f.ctx, func(s *rules.State) (*rules.Change, error) {
+		c := &rules.Change{Head: new(s.Head)}
 		forge(s, c)
 		return c, nil
 	}))
@@ -150,11 +153,11 @@ func (f *forger) deleteKeys(text string) {
 			must.Get(f.kv.Txn(f.ctx, nil, []ledger.Op{{Key: e.Key}}))
 		}
 	}
-	f.write(func(*round.State, *round.Change) {})
+	f.write(func(*rules.State, *rules.Change) {})
 }
 
 func (f *forger) editRound(n round.Number, edit func(*round.Round)) {
-	f.write(func(s *round.State, c *round.Change) {
+	f.write(func(s *rules.State, c *rules.Change) {
 		c.Rounds = []*round.Round{new(*s.Rounds[n])}
 		edit(c.Rounds[0])
 	})
@@ -168,18 +171,18 @@ type impostor struct {
 	bank *client.Bank
 
 	mu         sync.Mutex
-	manifests  map[round.Number]*round.Manifest
+	manifests  map[round.Number]*record.Manifest
 	aggregates map[round.Hash][]byte
-	notices    []*round.SignedOrder
+	notices    []*policy.SignedOrder
 	// heard has the method and path of every request but pings, and complaints their bodies.
 	heard      []string
-	complaints []round.Complaint
+	complaints []record.Complaint
 }
 
 // impostor serves a copy of a bank's kit, with all that the bank remembers but the nodes' addresses.
 func (v *victim) impostor(node, bank int) *impostor {
 	credentials := v.credentials(node)
-	i := &impostor{name: round.NodeName(credentials.Self().Name), manifests: map[round.Number]*round.Manifest{}, aggregates: map[round.Hash][]byte{}}
+	i := &impostor{name: round.NodeName(credentials.Self().Name), manifests: map[round.Number]*record.Manifest{}, aggregates: map[round.Hash][]byte{}}
 	server := httptest.NewUnstartedServer(i.routes())
 	server.TLS = credentials.ServerTLS()
 	server.StartTLS()
@@ -197,7 +200,7 @@ func (v *victim) impostor(node, bank int) *impostor {
 
 func (i *impostor) routes() http.Handler {
 	mux := http.NewServeMux()
-	handle := func(pattern string, answer func(r *http.Request, m *round.Manifest) any) {
+	handle := func(pattern string, answer func(r *http.Request, m *record.Manifest) any) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			i.mu.Lock()
 			i.heard = append(i.heard, r.Method+" "+r.URL.Path)
@@ -213,23 +216,23 @@ func (i *impostor) routes() http.Handler {
 		})
 	}
 	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
-	handle("GET /v1/rounds/{round}", func(_ *http.Request, m *round.Manifest) any {
+	handle("GET /v1/rounds/{round}", func(_ *http.Request, m *record.Manifest) any {
 		return api.RoundInfo{
 			Round: m.Round, Phase: round.Published, Key: m.Key, Nodes: []api.Address{{Name: i.name, URL: i.url}},
-			Placement: slices.Repeat([]round.ReplicaSet{{i.name, i.name, i.name}}, len(m.Shards)),
+			PieceReplicas: slices.Repeat([]round.ReplicaSet{{i.name, i.name, i.name}}, len(m.Shards)),
 		}
 	})
-	handle("GET /v1/rounds/{round}/manifest", func(r *http.Request, m *round.Manifest) any {
-		return round.Shorten(m.Bytes(), api.Details[r.URL.Query().Get("detail")])
+	handle("GET /v1/rounds/{round}/manifest", func(r *http.Request, m *record.Manifest) any {
+		return record.Shorten(m.Bytes(), api.Details[r.URL.Query().Get("detail")])
 	})
-	handle("GET /v1/rounds/{round}/shards/{shard}/{part}", func(r *http.Request, m *round.Manifest) any {
+	handle("GET /v1/rounds/{round}/shards/{shard}/{part}", func(r *http.Request, m *record.Manifest) any {
 		return i.aggregates[api.Part(r.PathValue("part")).HashIn(m.Shards[must.Get(strconv.Atoi(r.PathValue("shard")))])]
 	})
-	handle("GET /v1/orders/tip", func(*http.Request, *round.Manifest) any { return round.Tip{} })
-	handle("POST /v1/orders", func(*http.Request, *round.Manifest) any { return api.Outcome{} })
-	handle("GET /v1/notices", func(*http.Request, *round.Manifest) any { return i.notices })
-	handle("POST /v1/complaints", func(r *http.Request, _ *round.Manifest) any {
-		var complaint round.Complaint
+	handle("GET /v1/orders/tip", func(*http.Request, *record.Manifest) any { return policy.Tip{} })
+	handle("POST /v1/orders", func(*http.Request, *record.Manifest) any { return api.Outcome{} })
+	handle("GET /v1/notices", func(*http.Request, *record.Manifest) any { return i.notices })
+	handle("POST /v1/complaints", func(r *http.Request, _ *record.Manifest) any {
+		var complaint record.Complaint
 		must.Do(json.NewDecoder(r.Body).Decode(&complaint))
 		i.complaints = append(i.complaints, complaint)
 		return nil
@@ -245,20 +248,20 @@ func (i *impostor) serve(v *victim, p *remote.Publication) {
 		i.keep(p.Manifest, slices.Clone(data))
 		return nil
 	}))
-	i.forge(p.Manifest, func(*round.Manifest) {})
+	i.forge(p.Manifest, func(*record.Manifest) {})
 }
 
 // forge serves a changed copy of a manifest from now on.
-func (i *impostor) forge(original *round.Manifest, change func(*round.Manifest)) {
+func (i *impostor) forge(original *record.Manifest, change func(*record.Manifest)) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	m := must.Get(round.ParseManifest(original.Bytes()))
+	m := must.Get(record.ParseManifest(original.Bytes()))
 	change(m)
 	i.manifests[m.Round] = m
 }
 
 // spoil changes a shard's aggregate, and gives the manifest its new hash. It is for use within forge.
-func (i *impostor) spoil(m *round.Manifest, shard int) {
+func (i *impostor) spoil(m *record.Manifest, shard int) {
 	data := slices.Clone(i.aggregates[m.Shards[shard].Aggregate])
 	for at := range data {
 		data[at] ^= 0x55
@@ -268,7 +271,7 @@ func (i *impostor) spoil(m *round.Manifest, shard int) {
 }
 
 // keep lets the impostor serve a shard of an aggregate, whole or in parts.
-func (i *impostor) keep(m *round.Manifest, data []byte) {
+func (i *impostor) keep(m *record.Manifest, data []byte) {
 	i.aggregates[round.HashOf(data)] = data
 	if m.LowBits > 0 {
 		low, high := must.Get(residue.New(m.Key.Residue)).Split(data, m.LowBits)

@@ -15,12 +15,16 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -36,19 +40,19 @@ func TestOneNodeCannotShowABankAnotherModel(t *testing.T) {
 	inBothProfiles(t, func(v *victim) {
 		p, i, own := v.play(1), v.impostor(0, 0), v.credentials(0)
 		i.serve(v, p)
-		for name, vouch := range map[string]func(m *round.Manifest){
-			"with the true manifest's vouchers": func(*round.Manifest) {},
-			"with its own voucher":              func(m *round.Manifest) { roundtest.Vouch(m, own) },
-			"with its own voucher twice":        func(m *round.Manifest) { roundtest.Vouch(m, own, own) },
-			"with two certificates of its own":  func(m *round.Manifest) { roundtest.Vouch(m, own, v.issue(0, time.Time{})) },
-			"with an operator's voucher":        func(m *round.Manifest) { roundtest.Vouch(m, own, v.operator.Credentials()) },
-			"with another federation's node":    func(m *round.Manifest) { roundtest.Vouch(m, own, roundtest.New().Node("node-2")) },
-			"with its own and the true vouchers": func(m *round.Manifest) {
+		for name, vouch := range map[string]func(m *record.Manifest){
+			"with the true manifest's vouchers": func(*record.Manifest) {},
+			"with its own voucher":              func(m *record.Manifest) { roundtest.Vouch(m, own) },
+			"with its own voucher twice":        func(m *record.Manifest) { roundtest.Vouch(m, own, own) },
+			"with two certificates of its own":  func(m *record.Manifest) { roundtest.Vouch(m, own, v.issue(0, time.Time{})) },
+			"with an operator's voucher":        func(m *record.Manifest) { roundtest.Vouch(m, own, v.operator.Credentials()) },
+			"with another federation's node":    func(m *record.Manifest) { roundtest.Vouch(m, own, roundtest.New().Node("node-2")) },
+			"with its own and the true vouchers": func(m *record.Manifest) {
 				honest := m.Vouchers
 				m.Vouchers = append(roundtest.Vouch(m, own).Vouchers, honest[:2]...)
 			},
 		} {
-			i.forge(p.Manifest, func(m *round.Manifest) { i.spoil(m, 0); vouch(m) })
+			i.forge(p.Manifest, func(m *record.Manifest) { i.spoil(m, 0); vouch(m) })
 			_, err := i.bank.Fetch(v.ctx, 1, 0)
 			v.want(name, err, refusal.VerificationFailed, "fewer than 2 different nodes vouch for shard 0")
 		}
@@ -64,7 +68,7 @@ func TestOneNodeCannotShowABankAnotherModel(t *testing.T) {
 func TestRevokedAndExpiredNodesCannotVouch(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
 	first, stolen, own := v.play(1), v.credentials(3), v.credentials(0)
-	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "node", Name: "node-4"}))
+	must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Role: "node", Name: "node-4"}))
 	v.play(2)
 	must.Get(v.bank(0).Fetch(v.ctx, 2, 0))
 	p := v.play(3)
@@ -72,19 +76,19 @@ func TestRevokedAndExpiredNodesCannotVouch(t *testing.T) {
 	// The impostor hides the revocation, from a bank that has learnt of it.
 	i := v.impostor(0, 0)
 	i.serve(v, p)
-	i.forge(p.Manifest, func(m *round.Manifest) { m.Notices = m.Federation; roundtest.Vouch(m, own, stolen) })
+	i.forge(p.Manifest, func(m *record.Manifest) { m.Notices = m.Federation; roundtest.Vouch(m, own, stolen) })
 	_, err := i.bank.Fetch(v.ctx, 3, 0)
 	v.want("a revoked node's voucher", err, refusal.VerificationFailed, "node node-4 had been revoked")
 
 	// It backdates the round to when an old certificate was good.
 	expired := v.issue(1, time.Now().Add(-time.Minute))
-	i.forge(p.Manifest, func(m *round.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour); roundtest.Vouch(m, own, expired) })
+	i.forge(p.Manifest, func(m *record.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour); roundtest.Vouch(m, own, expired) })
 	_, err = i.bank.Fetch(v.ctx, 3, 0)
 	v.want("an expired certificate's voucher", err, refusal.VerificationFailed, "had expired")
 
 	// What the revoked node vouched for in its time stands.
 	i.serve(v, first)
-	i.forge(first.Manifest, func(m *round.Manifest) { roundtest.Vouch(m, own, stolen) })
+	i.forge(first.Manifest, func(m *record.Manifest) { roundtest.Vouch(m, own, stolen) })
 	must.Get(i.bank.Fetch(v.ctx, 1, 0))
 
 	// Nor can the impostor withhold a revocation that honest nodes have vouched for, or make one up.
@@ -92,9 +96,9 @@ func TestRevokedAndExpiredNodesCannotVouch(t *testing.T) {
 	fresh.serve(v, p)
 	_, err = fresh.bank.Fetch(v.ctx, 3, 0)
 	v.want("no notices", err, refusal.VerificationFailed, "not those that the manifest names")
-	revoke := round.Instruction{Revoke: &round.Revocation{Role: "node", Name: "node-2"}}
+	revoke := policy.Instruction{Revoke: &round.Revocation{Role: "node", Name: "node-2"}}
 	fresh.mu.Lock()
-	fresh.notices = []*round.SignedOrder{must.Get(round.Tip{}.Sign(own, time.Now(), revoke))}
+	fresh.notices = []*policy.SignedOrder{must.Get(policy.Tip{}.Sign(own, time.Now(), revoke))}
 	fresh.mu.Unlock()
 	_, err = fresh.bank.Fetch(v.ctx, 3, 0)
 	v.want("a node's own notice", err, refusal.VerificationFailed, "a notice is forged")
@@ -109,18 +113,18 @@ func TestTwoHistoriesEndInProof(t *testing.T) {
 	colluders := []*identity.Credentials{v.credentials(0), v.credentials(1)}
 	for contradiction, forge := range map[string]func(i *impostor) (fetch uint64){
 		"round 1 has two different results": func(i *impostor) uint64 {
-			i.forge(first.Manifest, func(m *round.Manifest) { i.spoil(m, 0); roundtest.Vouch(m, colluders...) })
+			i.forge(first.Manifest, func(m *record.Manifest) { i.spoil(m, 0); roundtest.Vouch(m, colluders...) })
 			return 1
 		},
 		"round 2 leaves out round 1": func(i *impostor) uint64 {
-			i.forge(second.Manifest, func(m *round.Manifest) { m.Previous = 0; roundtest.Vouch(m, colluders...) })
+			i.forge(second.Manifest, func(m *record.Manifest) { m.Previous = 0; roundtest.Vouch(m, colluders...) })
 			return 2
 		},
 		// The bank skips round 2, and the fork is in that one.
 		"round 2 follows another result for round 1": func(i *impostor) uint64 {
 			var forged round.Hash
-			i.forge(second.Manifest, func(m *round.Manifest) { m.PreviousManifest[0]++; forged = roundtest.Vouch(m, colluders...).Hash() })
-			i.forge(third.Manifest, func(m *round.Manifest) { m.PreviousManifest = forged; roundtest.Vouch(m, colluders...) })
+			i.forge(second.Manifest, func(m *record.Manifest) { m.PreviousManifest[0]++; forged = roundtest.Vouch(m, colluders...).Hash() })
+			i.forge(third.Manifest, func(m *record.Manifest) { m.PreviousManifest = forged; roundtest.Vouch(m, colluders...) })
 			return 3
 		},
 	} {
@@ -136,12 +140,12 @@ func TestTwoHistoriesEndInProof(t *testing.T) {
 		audit := func() ([]byte, error) {
 			return exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), "audit", "--json", "--kit", v.BankKit(2), "--proof", proof[1]).Output()
 		}
-		var verdict round.Verdict
+		var verdict record.Verdict
 		must.Do(json.Unmarshal(must.Get(audit()), &verdict))
 		if !strings.Contains(verdict.Contradiction, contradiction) || !slices.Equal(verdict.Later, []round.NodeName{"node-1", "node-2"}) {
 			t.Errorf("the verdict is %+v", verdict)
 		}
-		must.Do(os.WriteFile(proof[1], must.Get(json.Marshal(round.Fork{Earlier: first.Encoded, Later: second.Encoded})), 0o600))
+		must.Do(os.WriteFile(proof[1], must.Get(json.Marshal(record.Fork{Earlier: first.Encoded, Later: second.Encoded})), 0o600))
 		if _, err := audit(); err == nil {
 			t.Error("two honest manifests passed for a proof")
 		}
@@ -167,12 +171,12 @@ func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
 	for data := range slices.Chunk(whole, len(whole)/shards) {
 		p.Manifest.Shards, honest.aggregates[round.HashOf(data)] = append(p.Manifest.Shards, round.Result{Aggregate: round.HashOf(data)}), data
 	}
-	honest.forge(roundtest.Vouch(p.Manifest, colluders...), func(*round.Manifest) {})
+	honest.forge(roundtest.Vouch(p.Manifest, colluders...), func(*record.Manifest) {})
 	must.Get(honest.bank.Fetch(v.ctx, 1, 0))
 	for _, spoilt := range [][]int{{0}, {shards - 1}, {1, 3, 5, 7, 9}} {
 		i := v.impostor(0, 0)
 		i.aggregates = maps.Clone(honest.aggregates)
-		i.forge(p.Manifest, func(m *round.Manifest) {
+		i.forge(p.Manifest, func(m *record.Manifest) {
 			for _, shard := range spoilt {
 				i.spoil(m, shard)
 			}
@@ -182,12 +186,12 @@ func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
 		v.want("fetching", err, refusal.VerificationFailed, "ciphertext")
 		last := len(i.heard) - 1
 		if !slices.Equal(slices.Sorted(slices.Values(i.heard[:last])), slices.Sorted(slices.Values(honest.heard))) ||
-			len(i.complaints) != 1 || i.complaints[0].Fault != round.Undecryptable {
+			len(i.complaints) != 1 || i.complaints[0].Fault != record.Undecryptable {
 			t.Errorf("with shards %v spoilt the bank asked for\n%v\nand otherwise for\n%v", spoilt, i.heard, honest.heard)
 		}
 		// A second guess is refused before it is downloaded.
 		i.heard = nil
-		i.forge(p.Manifest, func(m *round.Manifest) { i.spoil(m, 2); roundtest.Vouch(m, colluders...) })
+		i.forge(p.Manifest, func(m *record.Manifest) { i.spoil(m, 2); roundtest.Vouch(m, colluders...) })
 		_, err = i.bank.Fetch(v.ctx, 1, 0)
 		v.want("fetching again", err, refusal.VerificationFailed, "two different results")
 		if slices.ContainsFunc(i.heard, func(request string) bool { return strings.HasSuffix(request, "aggregate") }) {
@@ -201,14 +205,14 @@ func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
 func TestNodeCannotTalkItsWayOutOfItsRevocation(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
 	f, stolen := v.forger(), round.Revocation{Role: "node", Name: "node-4"}
-	f.write(func(s *round.State, c *round.Change) {
-		misled := round.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}
-		c.Orders, c.FirstOrder = []*round.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), round.Instruction{Revoke: &stolen}))}, 1
+	f.write(func(s *rules.State, c *rules.Change) {
+		misled := policy.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}
+		c.Orders, c.FirstOrder = []*policy.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), policy.Instruction{Revoke: &stolen}))}, 1
 	})
 	i := v.impostor(3, 0)
 	k := must.Get(kit.Open(v.OperatorKit()))
 	k.Federation.Nodes = []kit.Address{{Name: "node-4", URL: i.url}, k.Federation.Nodes[0]}
-	must.Get(remote.New(k, nil).Revoke(v.ctx, stolen))
+	must.Get(operate.Revoke(v.ctx, remote.New(k, nil), stolen))
 	if at := f.state().Revoked[stolen]; at.Latest != 0 || len(i.heard) != 2 {
 		t.Errorf("the revocation applies after round %d, and the impostor heard %v", at.Latest, i.heard)
 	}
@@ -218,15 +222,15 @@ func TestNodeCannotTalkItsWayOutOfItsRevocation(t *testing.T) {
 func TestRevocationCountsFromTheRoundThatBroughtIt(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
 	stolen, own := v.credentials(3), v.credentials(0)
-	v.forger().write(func(s *round.State, c *round.Change) {
-		misled, revoke := round.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}, &round.Revocation{Role: "node", Name: "node-4"}
-		c.Orders, c.FirstOrder = []*round.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), round.Instruction{Revoke: revoke}))}, 1
+	v.forger().write(func(s *rules.State, c *rules.Change) {
+		misled, revoke := policy.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}, &round.Revocation{Role: "node", Name: "node-4"}
+		c.Orders, c.FirstOrder = []*policy.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), policy.Instruction{Revoke: revoke}))}, 1
 	})
 	v.play(1)
 	must.Get(v.bank(0).Fetch(v.ctx, 1, 0))
 	p, i := v.play(2), v.impostor(0, 0)
 	i.serve(v, p)
-	i.forge(p.Manifest, func(m *round.Manifest) { roundtest.Vouch(m, own, stolen) })
+	i.forge(p.Manifest, func(m *record.Manifest) { roundtest.Vouch(m, own, stolen) })
 	_, err := i.bank.Fetch(v.ctx, 2, 0)
 	v.want("the revoked node's voucher", err, refusal.VerificationFailed, "node node-4 had been revoked")
 }
@@ -250,7 +254,7 @@ func TestRevokedAuthorityCanSignNothing(t *testing.T) {
 	must.Do(c.Start(v.ctx))
 	v.until(1, "can still sign")
 	for _, serial := range authority.RetiredAuthorities() {
-		must.Get(v.operator.Revoke(v.ctx, round.Revocation{Serial: serial}))
+		must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Serial: serial}))
 	}
 	mint := func(role identity.Role, name string) *identity.Credentials {
 		return must.Get(leaked.Credentials(identity.Subject{Role: role, Name: name}))
@@ -259,17 +263,17 @@ func TestRevokedAuthorityCanSignNothing(t *testing.T) {
 	p, i := v.play(1), v.impostor(0, 0)
 	i.serve(v, p)
 	i.notices = must.Get(v.operator.Orders(v.ctx))
-	i.forge(p.Manifest, func(m *round.Manifest) { roundtest.Vouch(m, v.credentials(0), mint(identity.Node, "node-2")) })
+	i.forge(p.Manifest, func(m *record.Manifest) { roundtest.Vouch(m, v.credentials(0), mint(identity.Node, "node-2")) })
 	_, err := i.bank.Fetch(v.ctx, 1, 0)
 	v.want("a node's voucher", err, refusal.VerificationFailed, "had been revoked")
 
 	f := v.forger()
-	order := must.Get(f.state().Tip().Sign(mint(identity.Operator, "operator"), time.Now(), round.Instruction{Cap: &round.CapChange{Bank: "bank-0001", Cap: 1}}))
-	if _, err := f.state().CarryOut(order, time.Now(), round.Handover{}); !refusal.Is(err, refusal.Forbidden) {
+	order := must.Get(f.state().Tip().Sign(mint(identity.Operator, "operator"), time.Now(), policy.Instruction{Cap: &policy.CapChange{Bank: "bank-0001", Cap: 1}}))
+	if _, err := f.state().CarryOut(order, time.Now(), rules.Handover{}); !refusal.Is(err, refusal.Forbidden) {
 		t.Errorf("an operator's order: %v", err)
 	}
 	clustertest.Submit(t, c, 2, 0, 1, 2)
 	receipt := f.uploadAs(2, mint(identity.Bank, "bank-0004"), f.state().Terms)
-	f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+	f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 	f.wantNoVouchers(2, "has been revoked")
 }

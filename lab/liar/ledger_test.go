@@ -11,9 +11,13 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -22,13 +26,13 @@ import (
 
 // upload stores a well-formed update on the honest nodes under a bank's name, as a
 // replica may, and returns the receipt that it would get, without a signature.
-func (f *forger) upload(n round.Number, bank round.Bank) *round.Receipt {
+func (f *forger) upload(n round.Number, bank round.Bank) *record.Receipt {
 	state := f.state()
 	r := state.Rounds[n]
-	receipt := &round.Receipt{Round: n, Entry: round.Entry{Bank: bank, Weight: 1}, Consent: round.Consent{Terms: r.Terms()}}
-	for shard := range r.Placement {
+	receipt := &record.Receipt{Round: n, Entry: record.Entry{Bank: bank, Weight: 1}, Consent: record.Consent{Terms: r.Terms()}}
+	for shard := range r.Shards() {
 		ciphertexts := make([]byte, r.Span(shard).Count*r.Params.UploadBytes())
-		h := round.Header{Key: r.Key.ID, Round: n, Bank: bank, Weight: 1, Shard: shard, Span: r.Span(shard)}
+		h := record.Header{Key: r.Key.ID, Round: n, Bank: bank, Weight: 1, Shard: shard, Span: r.Span(shard)}
 		h.Fingerprint = must.Get(r.Params.Check(h.First, ciphertexts))
 		piece := append(h.Bytes(), ciphertexts...)
 		for _, node := range state.Nodes {
@@ -38,21 +42,21 @@ func (f *forger) upload(n round.Number, bank round.Bank) *round.Receipt {
 		}
 		receipt.Pieces, receipt.Fingerprint = append(receipt.Pieces, round.HashOf(piece)), r.Params.AddScaled(receipt.Fingerprint, h.Fingerprint, 1)
 	}
-	receipt.Digest = round.Digest(receipt.Pieces)
+	receipt.Digest = record.Digest(receipt.Pieces)
 	return receipt
 }
 
 // signedUpload is upload with the bank's own signature, which a node has if the bank ever tried to commit.
-func (f *forger) signedUpload(n round.Number, bank int) *round.Receipt {
+func (f *forger) signedUpload(n round.Number, bank int) *record.Receipt {
 	own := remoteOf(f.BankKit(bank))
 	return f.uploadAs(n, own.Credentials(), own.Terms)
 }
 
-func (f *forger) uploadAs(n round.Number, bank round.Signer, agreed round.Terms) *round.Receipt {
+func (f *forger) uploadAs(n round.Number, bank round.Signer, agreed round.Terms) *record.Receipt {
 	receipt := f.upload(n, round.Bank(bank.Self().Name))
-	claim := round.Claim{Key: f.state().Settings.Key.ID, Weight: 1}
+	claim := record.Claim{Key: f.state().Settings.Key.ID, Weight: 1}
 	for _, hash := range receipt.Pieces {
-		claim.Pieces = append(claim.Pieces, round.PieceClaim{Hash: hash})
+		claim.Pieces = append(claim.Pieces, record.PieceClaim{Hash: hash})
 	}
 	must.Do(claim.Sign(bank, f.state().Genesis, n, agreed))
 	receipt.Consent = claim.Consent
@@ -78,21 +82,21 @@ func (f *forger) wantNoVouchers(n round.Number, objection string) {
 // no honest node serves it.
 func (f *forger) publish(n round.Number) {
 	f.t.Helper()
-	f.write(func(s *round.State, c *round.Change) {
+	f.write(func(s *rules.State, c *rules.Change) {
 		r := new(*s.Rounds[n])
-		r.Phase, r.Results = round.Published, make([]round.Result, len(r.Placement))
+		r.Phase, r.Results = round.Published, make([]round.Result, r.Shards())
 		for shard := range r.Results {
 			// An upload passes for the aggregate.
 			r.Results[shard].Aggregate = s.Receipts[n].All()[0].Pieces[shard]
 		}
 		m := roundtest.Vouch(s.ManifestOf(r), f.kit.Credentials, f.kit.Credentials)
-		bare, hashed := round.Shorten(m.Bytes(), round.Bare), round.Shorten(m.Bytes(), round.Bare+1)
+		bare, hashed := record.Shorten(m.Bytes(), record.Bare), record.Shorten(m.Bytes(), record.Bare+1)
 		r.Manifest, r.Vouchers = m.Hash(), bare[len(hashed)+4:]
 		c.Rounds, c.Head.Latest, c.Head.LatestManifest = []*round.Round{r}, n, r.Manifest
 	})
 	for _, node := range f.Nodes()[1:] {
 		conn := f.operator.Conn(round.NodeName(node.Name))
-		_, err := conn.Manifest(f.ctx, n, round.Short, time.Second)
+		_, err := conn.Manifest(f.ctx, n, record.Short, time.Second)
 		f.want("the manifest", err, refusal.Unavailable, "no sound manifest")
 		_, err = conn.Shard(f.ctx, n, 0, api.Aggregate, nil)
 		f.want("the aggregate", err, refusal.Unavailable, "no sound manifest")
@@ -102,18 +106,20 @@ func (f *forger) publish(n round.Number) {
 func TestNodeCannotUploadUnderABanksName(t *testing.T) {
 	inBothProfiles(t, func(v *victim) {
 		f := v.forger()
-		for i, sign := range []func(*round.Receipt) identity.Signature{
-			func(*round.Receipt) identity.Signature { return identity.Signature{} },
-			func(r *round.Receipt) identity.Signature { return f.state().Receipts[r.Round].All()[0].Signature },
-			func(r *round.Receipt) identity.Signature { return must.Get(f.kit.Credentials.Sign("claim", r.Bytes())) },
+		for i, sign := range []func(*record.Receipt) identity.Signature{
+			func(*record.Receipt) identity.Signature { return identity.Signature{} },
+			func(r *record.Receipt) identity.Signature { return f.state().Receipts[r.Round].All()[0].Signature },
+			func(r *record.Receipt) identity.Signature {
+				return must.Get(f.kit.Credentials.Sign("claim", r.Bytes()))
+			},
 		} {
 			n := round.Number(i + 1)
 			clustertest.Submit(v.t, v.Cluster, uint64(n), 0, 1, 2)
 			receipt := f.upload(n, "bank-0004")
 			receipt.Signature = sign(receipt)
-			f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+			f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 			f.wantNoVouchers(n, "round "+string(rune('1'+i))+": a receipt in the ledger is forged")
-			must.Do(v.operator.Abandon(v.ctx, n, "it is forged"))
+			must.Do(operate.Abandon(v.ctx, v.operator, n, "it is forged"))
 			v.until(1, "is open")
 		}
 		// The forger has cost the federation rounds, and nothing else.
@@ -127,11 +133,11 @@ func TestNodeCannotReplayAnUpdateInALaterRound(t *testing.T) {
 	f := v.forger()
 	clustertest.Submit(t, v.Cluster, 1, 3)
 	replayed := *f.state().Receipts[1].All()[0]
-	must.Do(v.operator.Abandon(v.ctx, 1, "a test"))
+	must.Do(operate.Abandon(v.ctx, v.operator, 1, "a test"))
 	v.until(1, "Round 2 is open")
 	clustertest.Submit(t, v.Cluster, 2, 0, 1, 2)
 	replayed.Round = 2
-	f.write(func(_ *round.State, c *round.Change) { c.Receipt = &replayed })
+	f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = &replayed })
 	f.wantNoVouchers(2, "bank-0004 did not sign this update for round 2")
 }
 
@@ -156,7 +162,7 @@ func TestNodeCannotPublishOneBanksUpdate(t *testing.T) {
 func TestNodesVouchOnlyOnceForARound(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.Manual = true })
 	f := v.forger()
-	must.Do(v.operator.OpenRound(v.ctx, 1))
+	must.Do(operate.OpenRound(v.ctx, v.operator, 1))
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
 	before := f.state()
 	clustertest.Submit(t, v.Cluster, 1, 3)
@@ -169,11 +175,11 @@ func TestNodesVouchOnlyOnceForARound(t *testing.T) {
 		must.Do(v.Stop(v.ctx, node.Name))
 		must.Do(v.Start(v.ctx, node.Name))
 	}
-	f.write(func(_ *round.State, c *round.Change) {
+	f.write(func(_ *rules.State, c *rules.Change) {
 		c.Rounds, c.Head.Latest, c.Head.LatestManifest = []*round.Round{before.Rounds[1]}, 0, round.Hash{}
 	})
 	for _, receipt := range before.Receipts[1].All() {
-		f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+		f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 	}
 	f.editRound(1, func(r *round.Round) { r.Phase, r.Orders = round.Closed, 1 })
 	f.wantNoVouchers(1, "has changed round 1 since it closed")
@@ -182,16 +188,16 @@ func TestNodesVouchOnlyOnceForARound(t *testing.T) {
 func TestNodeCannotGiveOrRewriteOrders(t *testing.T) {
 	v := newVictim(t, nil)
 	f := v.forger()
-	must.Get(v.operator.SetCap(v.ctx, "bank-0001", 999))
+	must.Get(operate.SetCap(v.ctx, v.operator, "bank-0001", 999))
 	log := must.Get(v.operator.Log(v.ctx))
-	for _, what := range []round.Instruction{
+	for _, what := range []policy.Instruction{
 		{Revoke: &round.Revocation{Role: "operator", Name: "operator"}},
 		{Revoke: &round.Revocation{Role: "bank", Name: "bank-0002"}},
-		{Amend: &round.Amendment{Quorum: new(4)}},
+		{Amend: &policy.Amendment{Quorum: new(4)}},
 	} {
 		for sequence := range uint64(2) {
-			f.write(func(s *round.State, c *round.Change) {
-				c.Orders, c.FirstOrder = []*round.SignedOrder{must.Get(s.Tip().Sign(f.kit.Credentials, time.Now(), what))}, sequence+1
+			f.write(func(s *rules.State, c *rules.Change) {
+				c.Orders, c.FirstOrder = []*policy.SignedOrder{must.Get(s.Tip().Sign(f.kit.Credentials, time.Now(), what))}, sequence+1
 			})
 		}
 	}
@@ -202,13 +208,13 @@ func TestNodeCannotGiveOrRewriteOrders(t *testing.T) {
 	if m := v.play(1).Manifest; m.Quorum != 3 || len(m.Banks) != 4 {
 		t.Errorf("round 1 has a quorum of %d and %d banks", m.Quorum, len(m.Banks))
 	}
-	must.Get(v.operator.SetCap(v.ctx, "bank-0001", 998))
+	must.Get(operate.SetCap(v.ctx, v.operator, "bank-0001", 998))
 }
 
 func TestNodeCannotUndoAnOrderByDeletingIt(t *testing.T) {
 	v := newVictim(t, nil)
 	f := v.forger()
-	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "bank", Name: "bank-0004"}))
+	must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Role: "bank", Name: "bank-0004"}))
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
 	must.Get(v.operator.Await(v.ctx, 1, clustertest.Patience))
 	f.deleteKeys("/order/")
@@ -230,9 +236,9 @@ func TestNodeCannotUndoAnOrderByDeletingIt(t *testing.T) {
 func TestNodesVouchOnlyForWhatTheyAddedUp(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.Manual = true })
 	f := v.forger()
-	must.Do(v.operator.OpenRound(v.ctx, 1))
+	must.Do(operate.OpenRound(v.ctx, v.operator, 1))
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
-	forged := make([]round.Result, len(f.state().Rounds[1].Placement))
+	forged := make([]round.Result, f.state().Rounds[1].Shards())
 	for shard := range forged {
 		piece := f.state().Receipts[1].All()[0].Pieces[shard]
 		forged[shard] = round.Result{Sum: piece, Aggregate: piece}
@@ -263,15 +269,15 @@ func TestNodeCannotPassARoundOffAsAbandoned(t *testing.T) {
 	f := v.forger()
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
 	// With this, even honest nodes say that the round was lost in a restore.
-	f.write(func(_ *round.State, c *round.Change) { c.Head.RestoredAt = 2 })
+	f.write(func(_ *rules.State, c *rules.Change) { c.Head.RestoredAt = 2 })
 	for node := range v.Nodes() {
 		v.until(node, "restored from a backup")
 	}
 	_, err := v.bank(0).Fetch(v.ctx, 1, 0)
 	v.want("a node's word", err, refusal.Unavailable, "no operator has signed")
 
-	f.write(func(_ *round.State, c *round.Change) { c.Head.RestoredAt = 0 })
-	must.Do(v.operator.Abandon(v.ctx, 1, "a test"))
+	f.write(func(_ *rules.State, c *rules.Change) { c.Head.RestoredAt = 0 })
+	must.Do(operate.Abandon(v.ctx, v.operator, 1, "a test"))
 	_, err = v.bank(0).Fetch(v.ctx, 1, 0)
 	v.want("an operator's word", err, refusal.Abandoned, "a test")
 	// Nor can a round that was really abandoned be put back into the chain.
@@ -301,7 +307,7 @@ func TestOverrideLeadsToNoSecondSumOfARound(t *testing.T) {
 		v.until(node, "has changed round 1 since it closed")
 	}
 	// Abandoning the round lets the federation go on, but a bank that saw it knows of the loss.
-	must.Do(v.operator.Abandon(v.ctx, 1, "the ledger went back"))
+	must.Do(operate.Abandon(v.ctx, v.operator, 1, "the ledger went back"))
 	v.until(1, "Round 2 is open")
 	v.play(2)
 	must.Get(v.bank(0).Fetch(v.ctx, 2, 0))

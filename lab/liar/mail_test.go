@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
@@ -27,6 +28,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -112,15 +114,15 @@ func (v *victim) lyingBank(answer *api.Mail, alone bool) (bank *client.Bank, upl
 func TestOneOperatorOrNodeCannotGiveABankAKey(t *testing.T) {
 	v := newVictim(t, nil)
 	byOperator, key := v.forgedLetter(v.operator.Credentials())
-	v.want("an operator's letter", v.operator.PostMail(v.ctx, byOperator, 1<<50), refusal.BadRequest, "did not sign")
+	v.want("an operator's letter", operate.PostMail(v.ctx, v.operator, byOperator, 1<<50), refusal.BadRequest, "did not sign")
 
 	// A node writes its letter straight into the ledger, and hands it out itself. An operator even orders its key.
 	byNode, _ := v.forgedLetter(v.credentials(0))
 	record := ledger.Op{Key: "sealedsum/v1/mail/letter/bank/bank-0001/",
 		Value: must.Get(json.Marshal(byNode.Letters[0]))}
 	must.Get(v.forger().kv.Txn(v.ctx, nil, []ledger.Op{record}))
-	must.Get(v.operator.Order(v.ctx, round.Instruction{Mail: 1 << 50}))
-	must.Get(v.operator.Amend(v.ctx, round.Amendment{Key: new(sharing.ForNodes(key))}))
+	must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{Mail: 1 << 50}))
+	must.Get(operate.Amend(v.ctx, v.operator, policy.Amendment{Key: new(sharing.ForNodes(key))}))
 	v.play(1)
 	for _, forged := range []*mail.Bundle{byOperator, byNode} {
 		bank, _ := v.lyingBank(&api.Mail{Bundle: forged, Key: key.ID()}, false)
@@ -131,7 +133,7 @@ func TestOneOperatorOrNodeCannotGiveABankAKey(t *testing.T) {
 		t.Fatal("the bank took a key that was not the authority's")
 	}
 	// Neither the forged record nor the false edition keeps the real letters out.
-	must.Do(v.operator.Abandon(v.ctx, 2, "nobody has its key"))
+	must.Do(operate.Abandon(v.ctx, v.operator, 2, "nobody has its key"))
 	file, _ := v.newKey(nil)
 	v.wantOutput("publish "+file, v.OperatorKit(), `"letters":8`)
 	v.run("check", v.BankKit(0))
@@ -146,7 +148,7 @@ func TestOneNodeCannotHoldABankToTheOldKey(t *testing.T) {
 	file, _ := v.newKey(nil)
 	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
 	clustertest.Submit(t, v.Cluster, 1, 1, 2, 3)
-	must.Do(v.operator.Abandon(v.ctx, 1, "so that the first bank has never called"))
+	must.Do(operate.Abandon(v.ctx, v.operator, 1, "so that the first bank has never called"))
 	for must.Get(v.operator.Status(v.ctx)).OpenRound != 2 {
 	}
 	// It keeps the letter back, and names the old key. On its word alone the bank sends nothing.
@@ -173,24 +175,24 @@ func TestOneOperatorCannotUndoARotation(t *testing.T) {
 	second, _ := v.newKey(nil)
 	v.wantOutput("publish "+second, v.OperatorKit(), `"next_round":2`)
 	v.wantOutput("publish "+first, v.OperatorKit(), "has a newer letter")
-	must.Get(v.operator.Order(v.ctx, round.Instruction{Mail: 1}))
+	must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{Mail: 1}))
 	v.play(1)
 	if v.keysOf(0) != 3 {
 		t.Error("announcing a low edition hid the letters")
 	}
 	// The old key comes back neither as a new model's, nor as a new shape's.
-	_, err := v.operator.Order(v.ctx, round.Instruction{AddModel: stale})
+	_, err := operate.Order(v.ctx, v.operator, policy.Instruction{AddModel: stale})
 	v.want("a model under the old key", err, refusal.BadRequest, "never used again")
 	added := v.addModel(v.newModel("fresh", nil))
-	_, err = added.Order(v.ctx, round.Instruction{Reshape: &stale.Shape})
+	_, err = operate.Order(v.ctx, added, policy.Instruction{Reshape: &stale.Shape})
 	v.want("an added model's shape under the old key", err, refusal.BadRequest, "never used again")
-	_, err = v.operator.Order(v.ctx, round.Instruction{Reshape: &stale.Shape})
+	_, err = operate.Order(v.ctx, v.operator, policy.Instruction{Reshape: &stale.Shape})
 	v.want("a shape under the old key", err, refusal.BadRequest, "never used again")
 }
 
 func TestAnExpelledBankGetsNoNewKey(t *testing.T) {
 	v := newVictim(t, nil)
-	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "bank", Name: "bank-0004"}))
+	must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Role: "bank", Name: "bank-0004"}))
 	file, _ := v.newKey(nil)
 	v.wantOutput("publish "+file, v.OperatorKit(), "--without bank-0004")
 
@@ -229,7 +231,7 @@ func TestAKeyWithOtherLimitsNeedsEachBanksConsent(t *testing.T) {
 
 func TestARevokedNodeCannotSecondALiarsKey(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
-	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "node", Name: "node-4"}))
+	must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Role: "node", Name: "node-4"}))
 	v.play(1)
 	v.play(2)
 	must.Get(v.bank(0).Fetch(v.ctx, 2, clustertest.Patience))

@@ -13,7 +13,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -62,9 +64,9 @@ func TestOneOperatorCannotExposeABank(t *testing.T) {
 
 	// All that is left is to make the others so light that the average is the victim's update.
 	for i := 1; i <= 4; i++ {
-		must.Get(v.operator.SetCap(v.ctx, round.Bank(devcluster.BankName(i)), 1))
+		must.Get(operate.SetCap(v.ctx, v.operator, round.Bank(devcluster.BankName(i)), 1))
 	}
-	must.Do(v.operator.OpenRound(v.ctx, 1))
+	must.Do(operate.OpenRound(v.ctx, v.operator, 1))
 	must.Do(v.submit(0, 1, 1000))
 	clustertest.Submit(t, v.Cluster, 1, 1, 2, 3, 4)
 	if status := v.until(1, "more than 40% of its weight"); status.Phase != round.Open {
@@ -85,7 +87,7 @@ func TestOperatorsKitCannotMakeAnyoneElse(t *testing.T) {
 		}
 	}
 	// Enrolling a name gives nobody a certificate for it, and the operator's own is no bank's.
-	must.Get(v.operator.SetCap(v.ctx, "operator", 1))
+	must.Get(operate.SetCap(v.ctx, v.operator, "operator", 1))
 	_, err := v.operator.Begin(v.ctx, 1, api.Begin{Weight: 1})
 	v.want("uploading", err, refusal.Forbidden, "role")
 }
@@ -101,9 +103,9 @@ func TestWeakerTermsTakeTwoOperatorsAndEachBanksConsent(t *testing.T) {
 		v.wantOutput("terms accept"+terms, v.BankKit(bank), `"quorum":3`)
 	}
 	for _, bank := range []round.Bank{"bank-0005", "bank-0006"} {
-		must.Get(v.operator.SetCap(v.ctx, bank, 0))
+		must.Get(operate.SetCap(v.ctx, v.operator, bank, 0))
 	}
-	must.Do(v.operator.OpenRound(v.ctx, 1))
+	must.Do(operate.OpenRound(v.ctx, v.operator, 1))
 	v.want("submitting without consent", v.submit(0, 1, 1), refusal.Terms, "agreed to a quorum of 5")
 
 	// A node that misstates the round's terms to that bank, and then files its signed
@@ -111,13 +113,13 @@ func TestWeakerTermsTakeTwoOperatorsAndEachBanksConsent(t *testing.T) {
 	clustertest.Submit(t, v.Cluster, 1, 1, 2, 3)
 	f := v.forger()
 	receipt := f.signedUpload(1, 0)
-	f.write(func(_ *round.State, c *round.Change) { c.Receipt = receipt })
+	f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 	f.wantNoVouchers(1, "agreed to a quorum of 5")
 
 	// The banks that have consented go on without it.
-	must.Do(v.operator.Abandon(v.ctx, 1, "it is forged"))
-	must.Get(v.operator.SetCap(v.ctx, "bank-0001", 0))
-	must.Do(v.operator.OpenRound(v.ctx, 2))
+	must.Do(operate.Abandon(v.ctx, v.operator, 1, "it is forged"))
+	must.Get(operate.SetCap(v.ctx, v.operator, "bank-0001", 0))
+	must.Do(operate.OpenRound(v.ctx, v.operator, 2))
 	clustertest.Submit(t, v.Cluster, 2, 1, 2, 3)
 	must.Get(v.bank(1).Fetch(v.ctx, 2, clustertest.Patience))
 	_, err := v.bank(0).Fetch(v.ctx, 2, 0)
@@ -136,14 +138,14 @@ func (z zeros) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.
 func TestRoundThatNobodyCanDecryptRaisesAnAlarm(t *testing.T) {
 	v := newVictim(t, nil)
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
-	key := must.Get(v.operator.Snapshot(v.ctx)).Settings.Key
+	key := must.Get(operate.Snapshot(v.ctx, v.operator)).Settings.Key
 	must.Get(remoteOf(v.BankKit(3)).Send(v.ctx, remote.Upload{Round: 1, Key: key.ID, Weight: 1, Source: zeros{must.Get(residue.New(key.Residue))}}))
 	for bank := range 2 {
 		_, err := v.bank(bank).Fetch(v.ctx, 1, clustertest.Patience)
 		v.want("fetching", err, refusal.VerificationFailed, "ciphertext")
 	}
 	// A node cannot complain in a bank's name.
-	v.forger().write(func(s *round.State, c *round.Change) {
+	v.forger().write(func(s *rules.State, c *rules.Change) {
 		c.Complaint = new(*s.Complaints[1][0])
 		c.Complaint.Bank = "bank-0003"
 	})

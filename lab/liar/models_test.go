@@ -5,26 +5,28 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // newModel is an honest request for a model like the first, with a change to its plan.
-func (v *victim) newModel(name string, change func(*plan.Request)) *round.NewModel {
-	request, ledger := v.operator.Federation().Plan, must.Get(v.operator.Snapshot(v.ctx))
+func (v *victim) newModel(name string, change func(*plan.Request)) *policy.NewModel {
+	request, ledger := v.operator.Federation().Plan, must.Get(operate.Snapshot(v.ctx, v.operator))
 	if change != nil {
 		change(&request)
 	}
-	shape := round.Shape{Layout: model.Flat(request.Parameters), Plan: must.Get(plan.New(request)), BaseKey: ledger.Settings.Key.ID}
-	return &round.NewModel{Name: name, Shape: shape, Terms: ledger.Terms}
+	shape := policy.Shape{Layout: model.Flat(request.Parameters), Plan: must.Get(plan.New(request)), BaseKey: ledger.Settings.Key.ID}
+	return &policy.NewModel{Name: name, Shape: shape, Terms: ledger.Terms}
 }
 
-func (v *victim) addModel(m *round.NewModel) *remote.Cluster {
-	must.Get(v.operator.Order(v.ctx, round.Instruction{AddModel: m}))
+func (v *victim) addModel(m *policy.NewModel) *remote.Cluster {
+	must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{AddModel: m}))
 	added := must.Get(v.operator.ForModel(v.ctx, m.Name))
 	for must.Get(added.Status(v.ctx)).OpenRound == 0 {
 	}
@@ -42,18 +44,18 @@ func TestOneOperatorCannotWeakenAnythingThroughAModel(t *testing.T) {
 	v := newVictim(t, nil)
 	// Nodes refuse weaker terms, and a plan that does not keep its own promises.
 	for name, attack := range map[string]struct {
-		change func(*round.NewModel)
+		change func(*policy.NewModel)
 		code   refusal.Code
 	}{
-		"terms":    {func(m *round.NewModel) { m.Terms.Quorum = 2 }, refusal.Terms},
-		"quorum":   {func(m *round.NewModel) { m.Settings.Quorum = new(1) }, refusal.Terms},
-		"insecure": {func(m *round.NewModel) { m.Shape.Plan.Residue.Degree = 1024 }, refusal.BadRequest},
-		"coarse":   {func(m *round.NewModel) { m.Shape.Plan.Scale /= 1000 }, refusal.BadRequest},
-		"overflow": {func(m *round.NewModel) { m.Shape.Plan.Scale *= 1000 }, refusal.BadRequest},
+		"terms":    {func(m *policy.NewModel) { m.Terms.Quorum = 2 }, refusal.Terms},
+		"quorum":   {func(m *policy.NewModel) { m.Settings.Quorum = new(1) }, refusal.Terms},
+		"insecure": {func(m *policy.NewModel) { m.Shape.Plan.Residue.Degree = 1024 }, refusal.BadRequest},
+		"coarse":   {func(m *policy.NewModel) { m.Shape.Plan.Scale /= 1000 }, refusal.BadRequest},
+		"overflow": {func(m *policy.NewModel) { m.Shape.Plan.Scale *= 1000 }, refusal.BadRequest},
 	} {
 		m := v.newModel(name, nil)
 		attack.change(m)
-		_, err := v.operator.Order(v.ctx, round.Instruction{AddModel: m})
+		_, err := operate.Order(v.ctx, v.operator, policy.Instruction{AddModel: m})
 		v.want(name, err, attack.code, "")
 	}
 	// Banks refuse a sound plan that is not what they agreed to.
@@ -67,9 +69,9 @@ func TestOneOperatorCannotWeakenAnythingThroughAModel(t *testing.T) {
 	}
 	// A new shape is held to the same, and a model's quorum to its terms.
 	added := v.addModel(v.newModel("honest", nil))
-	_, err := added.Amend(v.ctx, round.Amendment{Quorum: new(2)})
+	_, err := operate.Amend(v.ctx, added, policy.Amendment{Quorum: new(2)})
 	v.want("a lower quorum", err, refusal.Terms, "")
-	must.Get(v.operator.Order(v.ctx, round.Instruction{Reshape: &v.newModel("", func(r *plan.Request) { r.Tolerance *= 10 }).Shape}))
+	must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{Reshape: &v.newModel("", func(r *plan.Request) { r.Tolerance *= 10 }).Shape}))
 	v.play(1)
 	v.want("a coarser shape", v.submit(0, 2, 1), refusal.Terms, "tolerance")
 }
@@ -87,7 +89,7 @@ func TestNothingSignedForOneModelCountsInAnother(t *testing.T) {
 			t.Errorf("the vouchers of one model pass in model %q", elsewhere.Model())
 		}
 	}
-	must.Get(one.Amend(v.ctx, round.Amendment{RetainRounds: new(3)}))
+	must.Get(operate.Amend(v.ctx, one, policy.Amendment{RetainRounds: new(3)}))
 	order := must.Get(one.Orders(v.ctx))[0]
 	for _, elsewhere := range []*remote.Cluster{v.operator, other} {
 		err := elsewhere.Conn("node-1").Call(v.ctx, "POST", "/v1/orders", order, nil)
@@ -104,7 +106,7 @@ func TestOneOperatorCannotMakeBanksClipTheirModelAway(t *testing.T) {
 	dealt := v.operator.Federation().Plan.Bound
 	reshape := func(bound float64) {
 		shape := v.newModel("", func(r *plan.Request) { r.Bound = bound }).Shape
-		must.Get(v.operator.Order(v.ctx, round.Instruction{Reshape: &shape}))
+		must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{Reshape: &shape}))
 	}
 	wantBound := func(want float64) {
 		t.Helper()

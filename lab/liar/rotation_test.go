@@ -12,10 +12,13 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -62,7 +65,7 @@ func (v *victim) uploadTrap(node int, key round.KeyID, sprung *atomic.Bool) kit.
 func TestOneNodeCannotHideTheNewestOrders(t *testing.T) {
 	v := newVictim(t, nil)
 	for shown := range 2 {
-		must.Get(v.operator.SetCap(v.ctx, "bank-0001", 999-uint64(shown)))
+		must.Get(operate.SetCap(v.ctx, v.operator, "bank-0001", 999-uint64(shown)))
 		orders := must.Get(v.operator.Orders(v.ctx))
 		liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
 			isFromStart := r.URL.RequestURI() == "/v1/orders?after=0"
@@ -79,7 +82,7 @@ func TestOneNodeCannotHideTheNewestOrders(t *testing.T) {
 func TestOneOperatorCannotUseAKeyThatWasPassedOver(t *testing.T) {
 	v := newVictim(t, nil)
 	added := v.addModel(v.newModel("early", nil))
-	must.Get(v.operator.Revoke(v.ctx, round.Revocation{Role: "bank", Name: "bank-0004"}))
+	must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Role: "bank", Name: "bank-0004"}))
 	_, leaked := v.newKey(nil)
 	must.Do(v.dealer().Forget("bank-0004"))
 	file, _ := v.newKey(nil)
@@ -87,11 +90,11 @@ func TestOneOperatorCannotUseAKeyThatWasPassedOver(t *testing.T) {
 
 	late := v.newModel("late", nil)
 	late.Shape.BaseKey = leaked.ID()
-	_, err := v.operator.Order(v.ctx, round.Instruction{AddModel: late})
+	_, err := operate.Order(v.ctx, v.operator, policy.Instruction{AddModel: late})
 	v.want("a new model", err, refusal.BadRequest, "never used again")
-	_, err = added.Order(v.ctx, round.Instruction{Reshape: &late.Shape})
+	_, err = operate.Order(v.ctx, added, policy.Instruction{Reshape: &late.Shape})
 	v.want("an added model's shape", err, refusal.BadRequest, "never used again")
-	_, err = v.operator.Amend(v.ctx, round.Amendment{Key: new(sharing.ForNodes(leaked))})
+	_, err = operate.Amend(v.ctx, v.operator, policy.Amendment{Key: new(sharing.ForNodes(leaked))})
 	v.want("the first model", err, refusal.BadRequest, "have a new one made")
 }
 
@@ -100,18 +103,18 @@ func TestOneNodeCannotPutARotationOff(t *testing.T) {
 	v := newVictim(t, nil)
 	f, old := v.forger(), sharing.ForNodes(v.dealer().Key())
 	v.play(1)
-	f.await("round 2", func(s *round.State) bool { return s.Newest == 2 })
+	f.await("round 2", func(s *rules.State) bool { return s.Newest == 2 })
 	file, key := v.newKey(nil)
-	must.Do(v.operator.PostMail(v.ctx, bundleIn(file), 1<<50))
+	must.Do(operate.PostMail(v.ctx, v.operator, bundleIn(file), 1<<50))
 	liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
 		switch r.Method + r.URL.Path {
 		case "GET/v1/orders/tip":
-			json.NewEncoder(w).Encode(round.Tip{Position: f.state().Position(), Moment: round.Moment{Newest: 1000, Latest: 1}})
+			json.NewEncoder(w).Encode(policy.Tip{Position: f.state().Position(), Moment: round.Moment{Newest: 1000, Latest: 1}})
 		case "POST/v1/orders":
-			order := new(round.SignedOrder)
+			order := new(policy.SignedOrder)
 			must.Do(json.NewDecoder(r.Body).Decode(order))
-			f.write(func(_ *round.State, c *round.Change) {
-				c.Orders, c.FirstOrder = []*round.SignedOrder{order}, order.Peek().Sequence()
+			f.write(func(_ *rules.State, c *rules.Change) {
+				c.Orders, c.FirstOrder = []*policy.SignedOrder{order}, order.Peek().Sequence()
 			})
 			json.NewEncoder(w).Encode(api.Outcome{NextRound: 3})
 		default:
@@ -119,12 +122,12 @@ func TestOneNodeCannotPutARotationOff(t *testing.T) {
 		}
 		return true
 	})
-	outcome := must.Get(v.operatorAskingFirst(liar).Amend(v.ctx, round.Amendment{Key: new(sharing.ForNodes(key))}))
+	outcome := must.Get(operate.Amend(v.ctx, v.operatorAskingFirst(liar), policy.Amendment{Key: new(sharing.ForNodes(key))}))
 	if outcome.NextRound != 1001 {
 		t.Errorf("the operator was told that the key counts from round %d", outcome.NextRound)
 	}
-	must.Do(v.operator.Abandon(v.ctx, 2, "it has the old key"))
-	f.await("round 3", func(s *round.State) bool { return s.Newest == 3 })
+	must.Do(operate.Abandon(v.ctx, v.operator, 2, "it has the old key"))
+	f.await("round 3", func(s *rules.State) bool { return s.Newest == 3 })
 	f.editRound(3, func(r *round.Round) { r.Key = old })
 	v.want("an upload to round 3, under the old key", v.submit(0, 3, 1), refusal.WrongKey, "has been replaced")
 }
@@ -135,7 +138,7 @@ func TestOneNodeCannotReviveARoundForItsOldKey(t *testing.T) {
 	old := v.dealer().Key().ID()
 	file, _ := v.newKey(nil)
 	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
-	must.Do(v.operator.Abandon(v.ctx, 1, "it has the old key"))
+	must.Do(operate.Abandon(v.ctx, v.operator, 1, "it has the old key"))
 	var sprung atomic.Bool
 	nodes := must.Get(kit.Open(v.BankKit(0))).Federation.Nodes
 	nodes[0] = v.uploadTrap(0, old, &sprung)
@@ -166,7 +169,7 @@ func useRevokedNode(t *testing.T, bySerial bool) {
 	var sprung atomic.Bool
 	liar, stolen := v.uploadTrap(0, old, &sprung), v.uploadTrap(3, old, &sprung)
 	v.play(1)
-	must.Get(v.operator.Revoke(v.ctx, revocation))
+	must.Get(operate.Revoke(v.ctx, v.operator, revocation))
 	v.play(2)
 	must.Get(v.bank(0).Fetch(v.ctx, 2, clustertest.Patience))
 	file, _ := v.newKey(nil)

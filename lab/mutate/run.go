@@ -90,6 +90,10 @@ func (w workshop) build(folder string) (tests []*test, err error) {
 	if err := build.Run(); err != nil {
 		return nil, fmt.Errorf("building the tests of %s: %w", folder, err)
 	}
+	_, err = os.Stat(w.program(folder))
+	if os.IsNotExist(err) {
+		return nil, nil // the package has no tests of its own, so only those of others reach it
+	}
 	list := exec.Command(w.program(folder), "-test.short", "-test.list", "^(Test|Fuzz)")
 	list.Dir = w.path("tree", folder)
 	names, err := list.Output()

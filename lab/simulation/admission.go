@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -117,7 +118,7 @@ func (p *process) withRun(ctx context.Context, r admission.Request, run ingest.R
 	return err
 }
 
-func (p *process) putRun(ctx context.Context, bank round.Bank, ticket string, run ingest.Run) (acks []round.Ack, err error) {
+func (p *process) putRun(ctx context.Context, bank round.Bank, ticket string, run ingest.Run) (acks []record.Ack, err error) {
 	err = p.withRun(ctx, fromBank(bank, ticket), run, func(run ingest.Run, release func()) (err error) {
 		acks, err = p.node.Ingest.Accept(ctx, bank, run, release)
 		return err
@@ -125,7 +126,7 @@ func (p *process) putRun(ctx context.Context, bank round.Bank, ticket string, ru
 	return acks, err
 }
 
-func (p *process) ackAgain(ctx context.Context, bank round.Bank, ticket string, number round.Number, shard int, hash round.Hash) (acks []round.Ack, err error) {
+func (p *process) ackAgain(ctx context.Context, bank round.Bank, ticket string, number round.Number, shard int, hash round.Hash) (acks []record.Ack, err error) {
 	piece := ingest.Piece{Hash: hash}
 	if state, _ := p.node.View.State(); state.Rounds[number] != nil {
 		piece.Data = make([]byte, state.Rounds[number].PieceBytes(shard))
@@ -147,7 +148,7 @@ func (p *process) keepCopy(ctx context.Context, run ingest.Run) (answer api.Acks
 	err = p.withRun(ctx, r, run, func(run ingest.Run, release func()) error {
 		defer release()
 		ack, err := p.node.Ingest.KeepCopy(ctx, run)
-		answer = api.Acks{Acks: []round.Ack{ack}, Behind: p.admission.IsBehind()}
+		answer = api.Acks{Acks: []record.Ack{ack}, Behind: p.admission.IsBehind()}
 		return err
 	})
 	return answer, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -88,7 +89,7 @@ func (u *upload) submit() {
 		u.dawdle = 0
 		return nil
 	}
-	var entry round.Entry
+	var entry record.Entry
 	err := u.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
 		receipt, err := cluster.Send(ctx, send)
 		if send.Resume = true; err == nil {
@@ -155,36 +156,36 @@ func (k keeper) Take(part api.Part, shard int, data []byte) error {
 var (
 	pieceLies = []struct {
 		name string
-		tell func(h *round.Header, body []byte) []byte
+		tell func(h *record.Header, body []byte) []byte
 	}{
-		{"a false fingerprint", func(h *round.Header, body []byte) []byte { h.Fingerprint[1] ^= 1; return body }},
-		{"another key", func(h *round.Header, body []byte) []byte { h.Key[0]++; return body }},
-		{"another round", func(h *round.Header, body []byte) []byte { h.Round--; return body }},
-		{"another bank's name", func(h *round.Header, body []byte) []byte { h.Bank = bankName(int(h.Bank[5]-'0') % 2); return body }},
-		{"another range", func(h *round.Header, body []byte) []byte { h.First++; return body }},
-		{"a weight beyond the cap", func(h *round.Header, body []byte) []byte { h.Weight++; return body }},
-		{"a short piece", func(_ *round.Header, body []byte) []byte { return body[:len(body)-1] }},
-		{"residues beyond the modulus", func(_ *round.Header, body []byte) []byte { return slices.Repeat([]byte{0xff}, len(body)) }},
+		{"a false fingerprint", func(h *record.Header, body []byte) []byte { h.Fingerprint[1] ^= 1; return body }},
+		{"another key", func(h *record.Header, body []byte) []byte { h.Key[0]++; return body }},
+		{"another round", func(h *record.Header, body []byte) []byte { h.Round--; return body }},
+		{"another bank's name", func(h *record.Header, body []byte) []byte { h.Bank = bankName(int(h.Bank[5]-'0') % 2); return body }},
+		{"another range", func(h *record.Header, body []byte) []byte { h.First++; return body }},
+		{"a weight beyond the cap", func(h *record.Header, body []byte) []byte { h.Weight++; return body }},
+		{"a short piece", func(_ *record.Header, body []byte) []byte { return body[:len(body)-1] }},
+		{"residues beyond the modulus", func(_ *record.Header, body []byte) []byte { return slices.Repeat([]byte{0xff}, len(body)) }},
 	}
 	claimLies = []struct {
 		name string
-		tell func(c *round.Claim, p *round.PieceClaim)
+		tell func(c *record.Claim, p *record.PieceClaim)
 	}{
-		{"one ack", func(_ *round.Claim, p *round.PieceClaim) { p.Acks = p.Acks[:1] }},
-		{"one ack twice", func(_ *round.Claim, p *round.PieceClaim) { p.Acks = []round.Ack{p.Acks[0], p.Acks[0]} }},
-		{"a forged ack", func(_ *round.Claim, p *round.PieceClaim) { p.Acks[1].Signature = p.Acks[0].Signature }},
-		{"a fingerprint that was not acked", func(_ *round.Claim, p *round.PieceClaim) { p.Fingerprint[0] ^= 1 }},
-		{"a weight that was not acked", func(c *round.Claim, _ *round.PieceClaim) { c.Weight-- }},
-		{"a shard left out", func(c *round.Claim, _ *round.PieceClaim) { c.Pieces = c.Pieces[1:] }},
+		{"one ack", func(_ *record.Claim, p *record.PieceClaim) { p.Acks = p.Acks[:1] }},
+		{"one ack twice", func(_ *record.Claim, p *record.PieceClaim) { p.Acks = []record.Ack{p.Acks[0], p.Acks[0]} }},
+		{"a forged ack", func(_ *record.Claim, p *record.PieceClaim) { p.Acks[1].Signature = p.Acks[0].Signature }},
+		{"a fingerprint that was not acked", func(_ *record.Claim, p *record.PieceClaim) { p.Fingerprint[0] ^= 1 }},
+		{"a weight that was not acked", func(c *record.Claim, _ *record.PieceClaim) { c.Weight-- }},
+		{"a shard left out", func(c *record.Claim, _ *record.PieceClaim) { c.Pieces = c.Pieces[1:] }},
 	}
 )
 
 // lieOnce asks for a receipt that it must not get. The oracle sees if it does.
 func (u *upload) lieOnce(r *round.Round) {
-	shard := u.IntN(len(r.Placement))
+	shard := u.IntN(r.Shards())
 	if u.chance(0.5) {
 		lie, data := pick(u.dice, pieceLies...), u.pieces[shard].Data
-		h, _ := round.ParseHeader(data)
+		h, _ := record.ParseHeader(data)
 		body := lie.tell(&h, data[round.HeaderBytes:])
 		u.lie = lie.name
 		u.setPiece(shard, h, body)
@@ -233,7 +234,7 @@ func (u *upload) sendPiecesOnce(r *round.Round, placement []round.ReplicaSet) er
 		}
 		node := remoteNode{u.client, pick(u.dice, placement[first][:]...)}
 		sending.Go(func() {
-			var acks []round.Ack
+			var acks []record.Ack
 			acks, errs[first] = node.PutRun(u.w.ctx, r.Number, "", run)
 			for _, shard := range shards {
 				u.claim.Pieces[shard].Acks = slices.Clone(acks)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -94,7 +95,7 @@ func (o *oracle) intact(hash round.Hash, except *drive) (copies int) {
 
 func (o *oracle) checkCopies(r *round.Round, event string, want int) {
 	for shard, result := range r.Results {
-		replicas := r.Placement[shard][:]
+		replicas := r.ResultReplicas[shard][:]
 		if copies := min(o.promised(result.Sum, replicas), o.promised(result.Aggregate, replicas)); copies < want {
 			o.w.violate("%s with too few copies: round %d has %d of shard %d", event, r.Number, copies, shard)
 		}
@@ -115,7 +116,7 @@ func (o *oracle) checkManifestCopies(r *round.Round, event string, want int) {
 func (o *oracle) expectConsents(r *round.Round) {
 	for group := range r.Groups {
 		if receipts, _ := o.state.ReceiptsOf(round.GroupID{Round: r.Number, Group: group}); len(receipts) > 0 {
-			hash := round.HashOf(round.ConsentsOf(receipts).Bytes())
+			hash := round.HashOf(record.ConsentsOf(receipts).Bytes())
 			o.register(item{hash: hash, kind: aConsent, round: r.Number})
 			o.history(r.Number).consents[group] = hash
 		}
@@ -218,7 +219,7 @@ func (o *oracle) unrepaired() string {
 			return fmt.Sprintf("round %d has not retired", r.Number)
 		}
 		for shard, result := range r.Results {
-			for _, name := range r.Placement[shard] {
+			for _, name := range r.ResultReplicas[shard] {
 				if f := o.w.machine(name).drive.durable; !f.holds(result.Sum) || !f.holds(result.Aggregate) {
 					return fmt.Sprintf("%s lacks shard %d of round %d", name, shard, r.Number)
 				}

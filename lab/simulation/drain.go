@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -20,7 +22,7 @@ func (w *world) drain(m *machine, _ dice, _ time.Duration) {
 	w.addMachine()
 	c, name := w.newClient("drainer"), m.record.Name
 	w.spawn(func() {
-		for c.order(c.anyNode(), "drain "+m.name, round.Instruction{Drain: name}, round.Handover{}) != nil && c.rest() {
+		for c.order(c.anyNode(), "drain "+m.name, policy.Instruction{Drain: name}, rules.Handover{}) != nil && c.rest() {
 			if _, known := w.oracle.state.Node(name); m.lost && !known {
 				m.removed = true // it was lost before it ever joined
 				return
@@ -28,13 +30,13 @@ func (w *world) drain(m *machine, _ dice, _ time.Duration) {
 		}
 		for !m.removed && c.rest() {
 			h := c.handover()
-			_ = c.order(c.anyNode(), "remove "+m.name, round.Instruction{Remove: name}, h) // the oracle sees whether it worked
+			_ = c.order(c.anyNode(), "remove "+m.name, policy.Instruction{Remove: name}, h) // the oracle sees whether it worked
 		}
 	})
 }
 
-func (c client) handover() round.Handover {
-	h := round.Handover{Holdings: map[round.NodeName]round.Holding{}}
+func (c client) handover() rules.Handover {
+	h := rules.Handover{Holdings: map[round.NodeName]round.Holding{}}
 	for _, name := range c.w.oracle.state.UsableNodes() {
 		holding, err := ask(c, c.w.machine(name), "holding", func(_ context.Context, n *aggregator.Node) (round.Holding, error) {
 			return n.Blobs.Holding()

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -21,7 +24,7 @@ var GroupFaults = []Fault{
 func (w *world) regroup(m *machine, d dice, _ time.Duration) {
 	c, banks := w.newClient("operator"), pick(d, 1, 2, 3, 100)
 	w.spawn(func() {
-		_ = c.order(m, fmt.Sprint("regroup ", banks), round.Instruction{Amend: &round.Amendment{GroupBanks: &banks}}, round.Handover{}) // it need not work
+		_ = c.order(m, fmt.Sprint("regroup ", banks), policy.Instruction{Amend: &policy.Amendment{GroupBanks: &banks}}, rules.Handover{}) // it need not work
 	})
 }
 
@@ -32,7 +35,7 @@ func (w *world) replaceTwice(_ *machine, d dice, _ time.Duration) {
 	if r == nil {
 		return
 	}
-	group, shard, seat := d.IntN(len(r.Groups)), d.IntN(len(r.Placement)), d.IntN(round.Replicas)
+	group, shard, seat := d.IntN(len(r.Groups)), d.IntN(r.Shards()), d.IntN(round.Replicas)
 	seated := func() round.NodeName {
 		if now := w.oracle.state.Rounds[r.Number]; now != nil {
 			return now.Groups[group][shard][seat]
@@ -71,15 +74,15 @@ func (w *world) forgePartialSum(m *machine, d dice, _ time.Duration) {
 	}
 	span := r.Span(id.Shard)
 	data := exactSum(r.Key.Residue, span, []*update{newUpdate(r, "nobody", 1, d)})
-	sum := round.PartialSum{Shard: id.Shard, Receipts: len(receipts), Entries: round.HashEntries(r.Rules(), round.EntriesOf(receipts)), Hash: round.HashOf(data)}
+	sum := record.PartialSum{Shard: id.Shard, Receipts: len(receipts), Entries: record.HashEntries(record.RulesOf(r), record.EntriesOf(receipts)), Hash: round.HashOf(data)}
 	sum.Fingerprint, _ = r.Params.SumFingerprint(span.First, data) // the sum is well formed
 	w.oracle.forged[sum.Hash] = m
 	m.drive.visible[fmt.Sprintf("rounds/%d/partials/%d/%s", r.Number, id.Shard, sum.Hash)] = &content{data: data}
 	c, signer := w.newClient("forger"), w.federation.Node(m.record.Name)
 	w.spawn(func() {
-		_, _ = ask(c, m, "forge", func(ctx context.Context, n *aggregator.Node) (*round.Change, error) { // it need not work
-			return n.View.Update(ctx, func(s *round.State) (*round.Change, error) {
-				return s.ReportPartials(id.GroupID, m.record.Name, []round.PartialSum{sum}, signer, time.Now())
+		_, _ = ask(c, m, "forge", func(ctx context.Context, n *aggregator.Node) (*rules.Change, error) { // it need not work
+			return n.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
+				return s.ReportPartials(id.GroupID, m.record.Name, []record.PartialSum{sum}, signer, time.Now())
 			})
 		})
 	})
@@ -110,7 +113,7 @@ func (o *oracle) checkView(p *process) {
 }
 
 // noteCoverage counts the events of a transaction that a campaign should be seen to reach.
-func (o *oracle) noteCoverage(before *round.State) {
+func (o *oracle) noteCoverage(before *rules.State) {
 	r := o.state.Current()
 	if r == nil {
 		return
@@ -128,8 +131,8 @@ func (o *oracle) noteCoverage(before *round.State) {
 			o.w.Counts["further checkpoint"]++
 		}
 		for shard, replicas := range placement {
-			for _, h := range is.Holders[shard][len(was.Holders[shard]):] {
-				signers := before.HoldersOf(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum)
+			for _, h := range is.Sums[shard][len(was.Sums[shard]):] {
+				signers := before.SignersOf(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum)
 				if h.Report.Node == replicas.Standby() && len(signers) < round.VouchersNeeded && o.forged[h.Hash] == nil {
 					o.w.Counts["standby made a sum"]++
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
@@ -136,7 +137,7 @@ func (o *oracle) checkShares(u *update) {
 }
 
 // checkAverage opens a round as a bank does, and compares that with the banks' own numbers.
-func (o *oracle) checkAverage(m *round.Manifest) {
+func (o *oracle) checkAverage(m *record.Manifest) {
 	key, h := o.w.panel.key, o.history(m.Round)
 	decryptor, err := sharing.NewDecryptor(key, key.Round(uint64(m.Round)), m)
 	var aggregate []byte

@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -106,7 +107,7 @@ func codeOf(err error) refusal.Code {
 	return refusal.From(err).Code
 }
 
-func (p peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (round.Ack, error) {
+func (p peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (record.Ack, error) {
 	defer p.enter()()
 	run.Pieces = slices.Clone(run.Pieces)
 	for i, piece := range run.Pieces {
@@ -116,7 +117,7 @@ func (p peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (rou
 		return serving(ctx).keepCopy(ctx, run)
 	})
 	if err != nil {
-		return round.Ack{}, err
+		return record.Ack{}, err
 	}
 	if answer.Behind {
 		p.admission.NoteBehind(to.Name)

@@ -10,7 +10,11 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -20,7 +24,7 @@ import (
 type oracle struct {
 	w *world
 	// state is the ledger as it is now. changed closes when it is replaced.
-	state   *round.State
+	state   *rules.State
 	changed chan struct{}
 
 	rounds  map[round.Number]*history
@@ -32,7 +36,7 @@ type oracle struct {
 // history is what has happened in a round, including what the ledger forgets.
 type history struct {
 	updates []*update // those with receipts, in order
-	entries map[round.Bank]round.Entry
+	entries map[round.Bank]record.Entry
 	// groups has each group's updates, and sums the right partial sums of each of its shards, in order.
 	groups   map[int][]*update
 	sums     map[round.GroupShard][]*item
@@ -51,7 +55,7 @@ func (h *history) abandoned() bool { return h.dropped && h.manifest == nil }
 func (o *oracle) history(n round.Number) *history {
 	if o.rounds[n] == nil {
 		o.rounds[n] = &history{
-			entries: map[round.Bank]round.Entry{}, groups: map[int][]*update{}, sums: map[round.GroupShard][]*item{},
+			entries: map[round.Bank]record.Entry{}, groups: map[int][]*update{}, sums: map[round.GroupShard][]*item{},
 			consents: map[int]round.Hash{}, dropped: 0 < n && n <= o.w.UsedRounds,
 		}
 	}
@@ -59,28 +63,28 @@ func (o *oracle) history(n round.Number) *history {
 }
 
 func newOracle(w *world) *oracle {
-	policy := w.federation.Policy(w.genesis())
+	first := w.federation.Policy(w.genesis())
 	o := &oracle{
-		w: w, state: &round.State{Policy: policy}, changed: make(chan struct{}),
+		w: w, state: &rules.State{Policy: first}, changed: make(chan struct{}),
 		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{}, forged: map[round.Hash]*machine{},
 	}
-	founder := ledger.New(w.store, policy, "", slog.New(slog.DiscardHandler))
+	founder := ledger.New(w.store, first, "", slog.New(slog.DiscardHandler))
 	if err := founder.Create(w.ctx, w.genesis()); err != nil {
 		panic(err)
 	}
 	ctx, stop := context.WithCancel(w.ctx)
 	defer stop()
 	w.tasks.Go(func() { _ = founder.Run(ctx) }) // the calls below report what goes wrong
-	rules := []ledger.Rule{}
+	setup := []ledger.Rule{}
 	if n := w.UsedRounds; n > 0 {
-		restore := func(s *round.State) (*round.Change, error) {
+		restore := func(s *rules.State) (*rules.Change, error) {
 			head := s.Head
 			head.Newest, head.RestoredAt = n, n+1
-			return &round.Change{Head: &head}, nil
+			return &rules.Change{Head: &head}, nil
 		}
-		rules = append(rules, restore, w.federation.Order("restorer", round.Instruction{Resume: true}, round.Handover{}))
+		setup = append(setup, restore, rulestest.Order(w.federation, "restorer", policy.Instruction{Resume: true}, rules.Handover{}))
 	}
-	for _, rule := range rules {
+	for _, rule := range setup {
 		_, err := founder.Sync(ctx)
 		if err == nil {
 			_, err = founder.Update(ctx, rule)
@@ -96,7 +100,7 @@ func newOracle(w *world) *oracle {
 // read brings the oracle's state up to date, with the records of every group.
 func (o *oracle) read() bool {
 	revisions, _, err := o.w.store.Since("", o.state.Revision)
-	var state *round.State
+	var state *rules.State
 	if err == nil {
 		state, err = ledger.Apply(o.state, slices.Concat(revisions...))
 	}
@@ -144,7 +148,7 @@ func (o *oracle) follow() {
 	}
 }
 
-func (o *oracle) checkReceipts(before *round.State, n round.Number) {
+func (o *oracle) checkReceipts(before *rules.State, n round.Number) {
 	was, is := before.Receipts[n].All(), o.state.Receipts[n].All()
 	if r := o.state.Rounds[n]; len(is) < len(was) {
 		if r != nil && r.Phase != round.Retired {
@@ -182,7 +186,7 @@ func (o *oracle) checkReceipts(before *round.State, n round.Number) {
 }
 
 // checkStep checks a change to a round's record. Either side may be nil.
-func (o *oracle) checkStep(before *round.State, was, is *round.Round) {
+func (o *oracle) checkStep(before *rules.State, was, is *round.Round) {
 	switch {
 	case was == nil:
 		if is.Number != before.Newest+1 || is.Phase != round.Open {
@@ -193,7 +197,7 @@ func (o *oracle) checkStep(before *round.State, was, is *round.Round) {
 		o.checkDrop(was)
 	case was.IsPublished() && (!slices.Equal(was.Results, is.Results) || was.Manifest != is.Manifest):
 		o.w.violate("round %d changed after it had published", is.Number)
-	case len(was.Placement) != len(is.Placement):
+	case was.Shards() != is.Shards():
 		o.w.violate("round %d changed its number of shards", is.Number)
 	case was.Phase == is.Phase:
 		o.w.note("replacement", "oracle", "")
@@ -246,7 +250,7 @@ func (o *oracle) checkClose(r *round.Round) {
 	for _, u := range h.updates {
 		total += u.header.Weight
 	}
-	for shard := range r.Placement {
+	for shard := range r.Shards() {
 		sum := exactSum(r.Key.Residue, r.Span(shard), h.updates)
 		aggregate, err := r.Params.Shrink(sum, total)
 		if err != nil {
@@ -262,7 +266,7 @@ func (o *oracle) checkClose(r *round.Round) {
 	}
 }
 
-func (o *oracle) checkPublication(before *round.State, r *round.Round) {
+func (o *oracle) checkPublication(before *rules.State, r *round.Round) {
 	h := o.history(r.Number)
 	o.w.note("round published", "oracle", strconv.Itoa(int(r.Number)))
 	for shard, want := range h.results {
@@ -278,11 +282,11 @@ func (o *oracle) checkPublication(before *round.State, r *round.Round) {
 	}
 	o.checkCopies(r, "published", 2)
 	signed := o.state.ManifestOf(r)
-	m := &round.Manifest{
+	m := &record.Manifest{
 		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers, KeySums: r.KeySums,
 		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results, Salt: r.Salt,
-		Shortcuts: round.ShortcutsOf(r.Number, before.Latest, before.LatestLinks), LowBits: o.w.Settings.Key.Residue.LowBitsFor(0),
+		Shortcuts: record.ShortcutsOf(r.Number, before.Latest, before.LatestLinks), LowBits: o.w.Settings.Key.Residue.LowBitsFor(0),
 	}
 	for _, bank := range slices.Sorted(maps.Keys(h.entries)) {
 		m.Banks, m.TotalWeight = append(m.Banks, h.entries[bank]), m.TotalWeight+h.entries[bank].Weight
@@ -324,7 +328,7 @@ func (o *oracle) checkDrop(r *round.Round) {
 }
 
 // answered judges the final answer to an upload whose pieces and claim are sound.
-func (o *oracle) answered(u *update, got round.Entry, err error) {
+func (o *oracle) answered(u *update, got record.Entry, err error) {
 	h, bank := o.history(u.header.Round), u.header.Bank
 	want, has := h.entries[bank]
 	first, isDuplicate := remote.ReceiptIn(err)

@@ -34,7 +34,7 @@ func (o *oracle) sumsCovering(it *item) []*item {
 func (o *oracle) isAgreed(sum *item) bool { return len(o.signersOf(sum)) >= 2 }
 
 func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
-	for _, h := range o.state.Groups[sum.place.GroupID].Holders[sum.place.Shard] {
+	for _, h := range o.state.Groups[sum.place.GroupID].Sums[sum.place.Shard] {
 		if partialID(h.Hash) == sum.hash && !slices.Contains(nodes, h.Report.Node) {
 			nodes = append(nodes, h.Report.Node)
 		}

@@ -10,7 +10,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -106,7 +109,7 @@ func (w *world) readEverything() {
 			w.violate("%s cannot serve the manifest of round %d", m.name, number)
 		}
 		if r := w.oracle.state.Rounds[number]; r != nil {
-			for shard, replicas := range r.Placement {
+			for shard, replicas := range r.ResultReplicas {
 				if err := c.readShard(w.machine(pick(c.dice, replicas[:]...)), number, shard, api.Aggregate); err != nil {
 					w.violate("shard %d of round %d cannot be read: %v", shard, number, err)
 				}
@@ -120,20 +123,20 @@ func (w *world) operate() {
 	c := w.newClient("opener")
 	for w.Settings.Manual && w.await(time.Hour, func() bool { return w.oracle.state.Current() == nil }) && c.rest() {
 		n := w.oracle.state.Newest + 1
-		c.order(c.anyNode(), fmt.Sprint("open ", n), round.Instruction{Open: n}, round.Handover{})
+		c.order(c.anyNode(), fmt.Sprint("open ", n), policy.Instruction{Open: n}, rules.Handover{})
 	}
 }
 
 func (c client) abandon(at *machine, n round.Number) {
-	err := c.order(at, fmt.Sprint("abandon ", n), round.Instruction{Abandon: &round.Abandonment{Round: n, Reason: "a drill"}}, round.Handover{})
+	err := c.order(at, fmt.Sprint("abandon ", n), policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: "a drill"}}, rules.Handover{})
 	if err == nil && !c.w.oracle.history(n).abandoned() {
 		c.w.violate("%s said that it had abandoned round %d, and had not", at.name, n)
 	}
 }
 
-func (c client) order(at *machine, what string, instruction round.Instruction, h round.Handover) error {
-	rule := c.w.federation.Order(c.name, instruction, h)
-	_, err := ask(c, at, what, func(ctx context.Context, n *aggregator.Node) (*round.Change, error) {
+func (c client) order(at *machine, what string, instruction policy.Instruction, h rules.Handover) error {
+	rule := rulestest.Order(c.w.federation, c.name, instruction, h)
+	_, err := ask(c, at, what, func(ctx context.Context, n *aggregator.Node) (*rules.Change, error) {
 		return n.View.Update(ctx, rule)
 	})
 	return err

@@ -14,6 +14,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -86,8 +88,8 @@ func askRemote[T any](ctx context.Context, r remoteNode, what string, h handler[
 }
 
 // receipt signs as package httpapi does.
-func (r remoteNode) receipt(n round.Number, entry round.Entry) *api.Receipt {
-	signature, _ := r.w.federation.Node(r.node).Sign(api.PurposeReceipt, entry.Statement(n)) // the bank checks it
+func (r remoteNode) receipt(n round.Number, entry record.Entry) *api.Receipt {
+	signature, _ := r.w.federation.Node(r.node).Sign(api.PurposeReceipt, entry.ReceiptMessage(n)) // the bank checks it
 	return &api.Receipt{Round: n, Entry: entry, Signature: signature}
 }
 
@@ -122,12 +124,12 @@ func (r remoteNode) Probe(ctx context.Context, number round.Number, _ []byte) (a
 	})
 }
 
-func (r remoteNode) PutRun(ctx context.Context, number round.Number, ticket string, pieces []api.Piece) ([]round.Ack, error) {
+func (r remoteNode) PutRun(ctx context.Context, number round.Number, ticket string, pieces []api.Piece) ([]record.Ack, error) {
 	run := ingest.Run{Round: number}
 	for _, piece := range pieces {
 		run.Pieces = append(run.Pieces, ingest.Piece{Hash: piece.Hash, Data: slices.Concat(piece.Header, piece.Ciphertexts)})
 	}
-	acks, err := askRemote(ctx, r, "piece "+pieces[0].Hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]round.Ack, error) {
+	acks, err := askRemote(ctx, r, "piece "+pieces[0].Hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]record.Ack, error) {
 		return serving(ctx).putRun(ctx, round.Bank(r.name), ticket, run)
 	})
 	if len(pieces) > 1 {
@@ -138,13 +140,13 @@ func (r remoteNode) PutRun(ctx context.Context, number round.Number, ticket stri
 	return acks, err
 }
 
-func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error) {
-	return askRemote(ctx, r, "ack again "+hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]round.Ack, error) {
+func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int, hash round.Hash, ticket string) ([]record.Ack, error) {
+	return askRemote(ctx, r, "ack again "+hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]record.Ack, error) {
 		return serving(ctx).ackAgain(ctx, round.Bank(r.name), ticket, number, shard, hash)
 	})
 }
 
-func (r remoteNode) Commit(ctx context.Context, number round.Number, claim round.Claim) (*api.Receipt, error) {
+func (r remoteNode) Commit(ctx context.Context, number round.Number, claim record.Claim) (*api.Receipt, error) {
 	claim.Pieces = slices.Clone(claim.Pieces) // the node may read it after the bank has given up
 	return askRemote(ctx, r, fmt.Sprint("commit ", number, claim.Nonce), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 		entry, err := n.Ingest.Commit(ctx, number, round.Bank(r.name), claim)
@@ -153,7 +155,7 @@ func (r remoteNode) Commit(ctx context.Context, number round.Number, claim round
 }
 
 // AwaitManifest has one pulse stand for all, so a node is late only once the wait is over.
-func (r remoteNode) AwaitManifest(ctx context.Context, number round.Number, detail round.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
+func (r remoteNode) AwaitManifest(ctx context.Context, number round.Number, detail record.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
 	heard(api.Pulse{Next: wait})
 	m, err := askRemote(ctx, r, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
 		return n.Download.Manifest(ctx, number, wait)
@@ -161,11 +163,11 @@ func (r remoteNode) AwaitManifest(ctx context.Context, number round.Number, deta
 	if err != nil {
 		return nil, err
 	}
-	return round.Shorten(m.Encoded, detail), nil
+	return record.Shorten(m.Encoded, detail), nil
 }
 
-func (r remoteNode) Notices(ctx context.Context, after int) ([]*round.SignedOrder, error) {
-	return askRemote(ctx, r, fmt.Sprint("notices ", after), func(ctx context.Context, n *aggregator.Node) ([]*round.SignedOrder, error) {
+func (r remoteNode) Notices(ctx context.Context, after int) ([]*policy.SignedOrder, error) {
+	return askRemote(ctx, r, fmt.Sprint("notices ", after), func(ctx context.Context, n *aggregator.Node) ([]*policy.SignedOrder, error) {
 		state, err := n.View.Fresh(ctx)
 		if err != nil {
 			return nil, err
@@ -175,7 +177,7 @@ func (r remoteNode) Notices(ctx context.Context, after int) ([]*round.SignedOrde
 }
 
 // Complain is never called: package client complains, and no simulated node lies.
-func (r remoteNode) Complain(context.Context, round.Complaint) error { return errors.ErrUnsupported }
+func (r remoteNode) Complain(context.Context, record.Complaint) error { return errors.ErrUnsupported }
 
 func (r remoteNode) Shard(ctx context.Context, number round.Number, shard int, part api.Part, _ []byte) ([]byte, error) {
 	return askRemote(ctx, r, fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {

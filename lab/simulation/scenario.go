@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -15,7 +17,7 @@ type Scenario struct {
 	Nodes, Zones int
 	Workers      int
 	CacheBytes   int
-	Settings     round.Settings
+	Settings     policy.Settings
 	// UsedRounds are round numbers that were used up before the run.
 	UsedRounds round.Number
 	// Weights has the weight of each bank, which is also its cap.
@@ -77,14 +79,14 @@ func NewScenario(seed uint64) Scenario {
 	} else {
 		format.Primes = append(format.Primes, otherPrime)
 	}
-	s.Settings = round.Settings{
+	s.Settings = policy.Settings{
 		Key: round.Key{ID: round.KeyID(d.bytes(len(round.KeyID{}))), Residue: format}, Quorum: 1 + d.IntN(banks),
 		Deadline: 200*time.Millisecond + d.upTo(pick[time.Duration](d, 1, 3, 3, 12)*time.Second), Cadence: pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
 		RetainRounds: pick(d, 1, 2, 12), ReplaceAfter: pick[time.Duration](d, 1, 3, 20) * time.Second,
 	}
 	if d.chance(0.15) {
 		// The run sees the archive of manifests move to other nodes.
-		s.UsedRounds, s.StormRounds = round.ArchiveRun-3, 3+round.Number(d.IntN(2))
+		s.UsedRounds, s.StormRounds = place.ArchiveRun-3, 3+round.Number(d.IntN(2))
 	}
 	share := pick(d, 0.15, 0.4, 1)
 	for _, f := range Faults {
@@ -160,10 +162,10 @@ func (s Scenario) nodeRecord(i int) round.Node {
 	return round.Node{Name: round.NodeName(name), URL: "https://" + name, Zone: fmt.Sprintf("zone-%d", i%s.Zones+1)}
 }
 
-func (s Scenario) genesis() round.Genesis {
-	g := round.Genesis{Settings: s.Settings}
+func (s Scenario) genesis() policy.Genesis {
+	g := policy.Genesis{Settings: s.Settings}
 	for i, weight := range s.Weights {
-		g.Members = append(g.Members, round.Member{Bank: bankName(i), Cap: weight})
+		g.Members = append(g.Members, policy.Member{Bank: bankName(i), Cap: weight})
 	}
 	for i := range s.Nodes {
 		g.Nodes = append(g.Nodes, s.nodeRecord(i))

@@ -8,17 +8,18 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // update is one upload of a bank, with the numbers that are packed in it.
 type update struct {
-	header round.Header // without a shard
+	header record.Header // without a shard
 	// rows has each ciphertext's residues: the body's rows, then the mask's.
 	rows   [][][]uint64
 	pieces []ingest.Piece
-	claim  round.Claim
+	claim  record.Claim
 	// lie says why the update must not get a receipt, or is empty.
 	lie string
 	// hasSlack is set once it is promised to survive the loss of two disks.
@@ -34,10 +35,10 @@ func newUpdate(r *round.Round, bank round.Bank, weight uint64, d dice) *update {
 
 // buildUpdate packs the rows of each ciphertext into pieces, and makes their claim.
 func buildUpdate(r *round.Round, bank round.Bank, weight uint64, nonce round.Nonce, rowsOf func(index int) [][]uint64) *update {
-	u := &update{header: round.Header{Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Nonce: nonce}}
-	u.claim = round.Claim{Key: r.Key.ID, Nonce: u.header.Nonce, Weight: weight, Pieces: make([]round.PieceClaim, len(r.Placement))}
-	u.pieces = make([]ingest.Piece, len(r.Placement))
-	for shard := range r.Placement {
+	u := &update{header: record.Header{Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Nonce: nonce}}
+	u.claim = record.Claim{Key: r.Key.ID, Nonce: u.header.Nonce, Weight: weight, Pieces: make([]record.PieceClaim, r.Shards())}
+	u.pieces = make([]ingest.Piece, r.Shards())
+	for shard := range r.Shards() {
 		h := u.header
 		h.Shard, h.Span = shard, r.Span(shard)
 		var body []byte
@@ -73,10 +74,10 @@ func randomRows(format residue.Literal, d dice) [][]uint64 {
 	return rows
 }
 
-func (u *update) setPiece(shard int, h round.Header, body []byte) {
+func (u *update) setPiece(shard int, h record.Header, body []byte) {
 	data := append(h.Bytes(), body...)
 	u.pieces[shard] = ingest.Piece{Hash: round.HashOf(data), Data: data}
-	u.claim.Pieces[shard] = round.PieceClaim{Hash: u.pieces[shard].Hash, Fingerprint: h.Fingerprint}
+	u.claim.Pieces[shard] = record.PieceClaim{Hash: u.pieces[shard].Hash, Fingerprint: h.Fingerprint}
 }
 
 func (u *update) forRemote() remote.Upload {
@@ -86,7 +87,7 @@ func (u *update) forRemote() remote.Upload {
 // Ciphertexts implements remote.Source.
 func (u *update) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.Fingerprint, error) {
 	for _, piece := range u.pieces {
-		if h, err := round.ParseHeader(piece.Data); err == nil && h.Span == span {
+		if h, err := record.ParseHeader(piece.Data); err == nil && h.Span == span {
 			return piece.Data[round.HeaderBytes:], h.Fingerprint, nil
 		}
 	}
@@ -98,7 +99,7 @@ func (u *update) digest() round.Hash {
 	for _, p := range u.pieces {
 		hashes = append(hashes, p.Hash)
 	}
-	return round.Digest(hashes)
+	return record.Digest(hashes)
 }
 
 // exactSum works out one shard's weighted sum by long division, from the

@@ -10,6 +10,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -41,24 +43,24 @@ func Open(dir string, k *kit.Kit) (*Export, error) {
 
 // newVoucherPolicy works out from an export's signed orders whose signatures count. k is for the first model.
 func newVoucherPolicy(k *kit.Kit, index *Index) (voucherPolicy, error) {
-	origin := new(round.Origin)
+	origin := new(policy.Origin)
 	if index.Model != "" {
 		var err error
-		if origin, err = round.ReadOrigin(k.Credentials, k.Federation.Genesis, index.FirstModelOrders, index.Model); err != nil {
+		if origin, err = policy.ReadOrigin(k.Credentials, k.Federation.Genesis, index.FirstModelOrders, index.Model); err != nil {
 			return voucherPolicy{}, err
 		}
 		k = k.ForModel(origin)
 	}
-	_, revoked, err := round.ReadLog(k.Credentials, k.Federation.Genesis, index.Orders)
+	_, revoked, err := policy.ReadLog(k.Credentials, k.Federation.Genesis, index.Orders)
 	if err == nil {
-		maps.Copy(revoked, round.Notices{}.With(origin.Revoked...).Revoked)
+		maps.Copy(revoked, policy.Notices{}.With(origin.Revoked...).Revoked)
 	}
 	return voucherPolicy{k.Credentials, k.Federation.Genesis, revoked}, err
 }
 
 // OpenModel is Open for one model's rounds, in an export of that model or in a backup.
 func OpenModel(dir string, k *kit.Kit, name string) (*Export, error) {
-	if name == "" || name == round.FirstModel {
+	if name == "" || name == policy.FirstModel {
 		return Open(dir, k)
 	}
 	if _, err := os.Stat(modelFolder(dir, name)); err == nil {
@@ -102,7 +104,7 @@ func (e *Export) Audit(first, last round.Number) (Findings, error) {
 	}
 	var key round.Key
 	var params *residue.Params
-	err := e.walk(first, func(m *round.Manifest) (err error) {
+	err := e.walk(first, func(m *record.Manifest) (err error) {
 		if m.Round > last {
 			return nil
 		}
@@ -129,7 +131,7 @@ func (e *Export) Audit(first, last round.Number) (Findings, error) {
 }
 
 // add records one audited round. Rounds must be added newest first.
-func (f *Findings) add(m *round.Manifest, first round.Number, withSums bool) {
+func (f *Findings) add(m *record.Manifest, first round.Number, withSums bool) {
 	if f.Manifests == 0 {
 		f.Last, f.LastManifest = m.Round, m.Hash()
 	}
@@ -143,7 +145,7 @@ func (f *Findings) add(m *round.Manifest, first round.Number, withSums bool) {
 	}
 }
 
-func (e *Export) auditRound(params *residue.Params, m *round.Manifest) error {
+func (e *Export) auditRound(params *residue.Params, m *record.Manifest) error {
 	if err := m.CheckFingerprints(params); err != nil || !slices.Contains(e.WithSums, m.Round) {
 		return err
 	}
@@ -160,7 +162,7 @@ func (e *Export) auditRound(params *residue.Params, m *round.Manifest) error {
 }
 
 // walk follows the chain of manifests from the last round back to first.
-func (e *Export) walk(first round.Number, visit func(*round.Manifest) error) error {
+func (e *Export) walk(first round.Number, visit func(*record.Manifest) error) error {
 	for n, want := e.Last, e.LastManifest; n >= max(first, 1); {
 		m, hash, err := e.folder.manifest(e.policy, n)
 		if err != nil {
@@ -204,7 +206,7 @@ func (e *Export) CheckBackup() error {
 
 // Manifests calls use with every manifest's bytes, the last first.
 func (e *Export) Manifests(use func(n round.Number, manifest []byte) error) error {
-	return e.walk(e.First, func(m *round.Manifest) error { return use(m.Round, m.Bytes()) })
+	return e.walk(e.First, func(m *record.Manifest) error { return use(m.Round, m.Bytes()) })
 }
 
 // Shard returns the two files of a shard.
@@ -217,7 +219,7 @@ func (e *Export) Shard(n round.Number, shard int) (aggregate, sum []byte, err er
 }
 
 // Consents returns the banks' signatures of a round, as far as the export has them.
-func (e *Export) Consents(n round.Number) (round.Consents, error) {
+func (e *Export) Consents(n round.Number) (record.Consents, error) {
 	m, _, err := e.folder.manifest(e.policy, n)
 	if err != nil {
 		return nil, err
@@ -226,21 +228,21 @@ func (e *Export) Consents(n round.Number) (round.Consents, error) {
 }
 
 // consents reads the banks' signatures of a round, and leaves out any that is wrong.
-func (f folder) consents(t voucherPolicy, m *round.Manifest) round.Consents {
+func (f folder) consents(t voucherPolicy, m *record.Manifest) record.Consents {
 	encoded, _ := os.ReadFile(f.consentsPath(m.Round)) // then they are all lacking
-	consents := round.Consents{}
+	consents := record.Consents{}
 	consents.Add(t.verifier, m, encoded)
 	return consents
 }
 
 // manifest reads a manifest and checks its vouchers.
-func (f folder) manifest(t voucherPolicy, n round.Number) (*round.Manifest, round.Hash, error) {
+func (f folder) manifest(t voucherPolicy, n round.Number) (*record.Manifest, round.Hash, error) {
 	encoded, err := os.ReadFile(f.manifestPath(n))
 	if err != nil {
 		return nil, round.Hash{}, err
 	}
-	m, err := round.ParseManifest(encoded)
-	if err == nil && (m.Round != n || m.Federation != t.genesis || m.Detail != round.Full) {
+	m, err := record.ParseManifest(encoded)
+	if err == nil && (m.Round != n || m.Federation != t.genesis || m.Detail != record.Full) {
 		err = errors.New("it is another round's or another federation's, or has been cut short")
 	}
 	if err == nil {
@@ -253,7 +255,7 @@ func (f folder) manifest(t voucherPolicy, n round.Number) (*round.Manifest, roun
 }
 
 // shard reads a shard's files and checks their hashes.
-func (f folder) shard(m *round.Manifest, shard int) (aggregate, sum []byte, err error) {
+func (f folder) shard(m *record.Manifest, shard int) (aggregate, sum []byte, err error) {
 	read := func(part api.Part, want round.Hash) ([]byte, error) {
 		path := f.shardPath(m.Round, shard, part)
 		data, err := os.ReadFile(path)

@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
@@ -27,8 +28,8 @@ func (f forger) editIndex(edit func(*Index)) {
 	must.Do(f.writeJSON(f.indexPath(), index))
 }
 
-func (f forger) editManifest(n round.Number, edit func(*round.Manifest)) {
-	m := must.Get(round.ParseManifest(must.Get(os.ReadFile(f.manifestPath(n)))))
+func (f forger) editManifest(n round.Number, edit func(*record.Manifest)) {
+	m := must.Get(record.ParseManifest(must.Get(os.ReadFile(f.manifestPath(n)))))
 	edit(m)
 	roundtest.Vouch(m, f.nodes...)
 	must.Do(f.write(f.manifestPath(n), m.Bytes()))
@@ -51,26 +52,26 @@ var forgeries = map[string]struct {
 	want  string
 }{
 	"a weight raised": {func(f forger) {
-		f.editManifest(2, func(m *round.Manifest) { m.Banks[0].Weight, m.TotalWeight = 2, m.TotalWeight+1 })
+		f.editManifest(2, func(m *record.Manifest) { m.Banks[0].Weight, m.TotalWeight = 2, m.TotalWeight+1 })
 	}, "is not its sum shrunk"}, // In the compact profile the total weight sets the gain.
 	"a bank taken off the list": {func(f forger) {
-		f.editManifest(2, func(m *round.Manifest) { m.Banks, m.TotalWeight = m.Banks[1:], m.TotalWeight-1 })
+		f.editManifest(2, func(m *record.Manifest) { m.Banks, m.TotalWeight = m.Banks[1:], m.TotalWeight-1 })
 	}, "not the weighted sum"},
 	"another round's sum": {func(f forger) {
-		f.editManifest(2, func(m *round.Manifest) { m.Shards[0].Sum = f.passOff(api.Sum) })
+		f.editManifest(2, func(m *record.Manifest) { m.Shards[0].Sum = f.passOff(api.Sum) })
 	}, "does not have the manifest's fingerprint"},
 	"another round's aggregate": {func(f forger) {
-		f.editManifest(2, func(m *round.Manifest) { m.Shards[0].Aggregate = f.passOff(api.Aggregate) })
+		f.editManifest(2, func(m *record.Manifest) { m.Shards[0].Aggregate = f.passOff(api.Aggregate) })
 	}, "not its sum shrunk"},
 	"an earlier round rewritten": {func(f forger) {
-		f.editManifest(1, func(m *round.Manifest) { m.Quorum-- })
+		f.editManifest(1, func(m *record.Manifest) { m.Quorum-- })
 	}, "round 1 is not the one that the chain names"},
 	"a chain that loops": {func(f forger) {
-		f.editManifest(2, func(m *round.Manifest) { m.Previous = 2 })
+		f.editManifest(2, func(m *record.Manifest) { m.Previous = 2 })
 	}, "the previous round is not an earlier one"},
 	"a round that one node vouches for": {func(f forger) {
 		f.nodes[1] = f.nodes[0]
-		f.editManifest(2, func(*round.Manifest) {})
+		f.editManifest(2, func(*record.Manifest) {})
 	}, "fewer than 2 different nodes vouch"},
 }
 
@@ -92,7 +93,7 @@ func TestBackup(t *testing.T) {
 
 	t.Run("signed again but unchanged, it passes", func(t *testing.T) {
 		f := duplicate(t)
-		f.editManifest(2, func(*round.Manifest) {})
+		f.editManifest(2, func(*record.Manifest) {})
 		if found, err := open(f).Audit(0, 0); err != nil || found.Manifests != 2 || found.Sums != 2 {
 			t.Errorf("%+v, %v", found, err)
 		}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -38,12 +39,12 @@ type Index struct {
 	// WithSums lists the rounds whose ciphertext it has too.
 	WithSums []round.Number `json:"with_sums"`
 	// Ledger is set in a backup.
-	Ledger *round.Snapshot `json:"ledger,omitempty"`
+	Ledger *policy.Snapshot `json:"ledger,omitempty"`
 	// Orders is the chain of operators' orders, which says which nodes were revoked.
-	Orders []*round.SignedOrder `json:"orders,omitempty"`
+	Orders []*policy.SignedOrder `json:"orders,omitempty"`
 	// Model is set in the export of an added model, with the chain of orders that added it.
-	Model            string               `json:"model,omitempty"`
-	FirstModelOrders []*round.SignedOrder `json:"first_model_orders,omitempty"`
+	Model            string                `json:"model,omitempty"`
+	FirstModelOrders []*policy.SignedOrder `json:"first_model_orders,omitempty"`
 }
 
 // modelFolder is where a backup keeps that of an added model.

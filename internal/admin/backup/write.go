@@ -8,8 +8,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
@@ -27,7 +30,7 @@ func (s Source) Export(ctx context.Context, dir string, first, last round.Number
 	if old, err := folder(dir).index(); err == nil && old.Ledger != nil {
 		return nil, fmt.Errorf("%s holds a backup, which an export would spoil: choose another folder", dir)
 	}
-	ledger, err := s.cluster.Snapshot(ctx)
+	ledger, err := operate.Snapshot(ctx, s.cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +55,7 @@ func (s Source) Export(ctx context.Context, dir string, first, last round.Number
 // is fetched.
 func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
 	f := folder(dir)
-	ledger, err := s.cluster.Snapshot(ctx)
+	ledger, err := operate.Snapshot(ctx, s.cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +99,7 @@ func (s Source) checkContinues(ctx context.Context, f folder) error {
 
 // copyRounds follows the chain of manifests back from the last round, and
 // fills in the rest of the index.
-func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *round.Snapshot) error {
+func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *policy.Snapshot) error {
 	orders, err := s.cluster.Orders(ctx)
 	if err != nil {
 		return err
@@ -160,16 +163,16 @@ func (s Source) copyRound(ctx context.Context, f folder, p *remote.Publication, 
 }
 
 // copyConsents adds to the banks' signatures that the folder has of a round, if any are lacking.
-func (s Source) copyConsents(ctx context.Context, f folder, trust voucherPolicy, m *round.Manifest) error {
+func (s Source) copyConsents(ctx context.Context, f folder, trust voucherPolicy, m *record.Manifest) error {
 	consents := f.consents(trust, m)
 	if consents.Lacking(m) == nil {
 		return nil
 	}
-	maps.Copy(consents, s.cluster.Consents(ctx, m))
+	maps.Copy(consents, operate.Consents(ctx, s.cluster, m))
 	return f.write(f.consentsPath(m.Round), consents.Bytes())
 }
 
-func (f folder) hasShards(m *round.Manifest) bool {
+func (f folder) hasShards(m *record.Manifest) bool {
 	for shard := range m.Shards {
 		if _, _, err := f.shard(m, shard); err != nil {
 			return false

@@ -33,6 +33,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -104,7 +105,7 @@ func deal(spec Spec, out string) (*ckks.Key, error) {
 	return key, write(spec, key, genesis, out)
 }
 
-func write(spec Spec, key *ckks.Key, genesis round.Genesis, out string) error {
+func write(spec Spec, key *ckks.Key, genesis policy.Genesis, out string) error {
 	federation := spec.public()
 	federation.Genesis, federation.Plan = genesis.Hash(), key.Plan().Request
 	federation.Founding = kit.Founding{Banks: len(spec.Banks), Expires: spec.Federation.notAfter()}
@@ -175,15 +176,15 @@ type Dealer struct {
 	authority      *identity.Authority
 	federationJSON []byte
 	federation     round.Hash
-	genesis        round.Genesis // without its founders
-	keys           []generation  // oldest first
+	genesis        policy.Genesis // without its founders
+	keys           []generation   // oldest first
 
 	// notAfter is when the certificates of new members expire, and edition is that of their letters.
 	notAfter time.Time
 	edition  func() (uint64, error)
 }
 
-func create(dir string, federation kit.Federation, genesis round.Genesis, key *ckks.Key) (*Dealer, error) {
+func create(dir string, federation kit.Federation, genesis policy.Genesis, key *ckks.Key) (*Dealer, error) {
 	authority, err := identity.NewAuthority(federation.Name)
 	if err != nil {
 		return nil, err
@@ -238,7 +239,7 @@ func (d *Dealer) OperatorKit(dir string, operator Operator) error {
 // NodeKit is BankKit for a node that joins a running cluster.
 func (d *Dealer) NodeKit(dir string, node Node) error { return d.nodeKit(dir, node, d.genesis) }
 
-func (d *Dealer) nodeKit(dir string, node Node, genesis round.Genesis) error {
+func (d *Dealer) nodeKit(dir string, node Node, genesis policy.Genesis) error {
 	config := node.Config
 	if err := config.Check(); err != nil {
 		return fmt.Errorf("node %s: %w", config.Name, err)

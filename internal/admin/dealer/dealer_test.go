@@ -16,7 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 // dealExample deals the documented cluster file, after replacing pairs of strings.
@@ -80,7 +80,7 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 	if err := node.Credentials.Certificate().VerifyHostname("node-2.example.org"); err != nil {
 		t.Error(err)
 	}
-	var genesis round.Genesis
+	var genesis policy.Genesis
 	err = json.Unmarshal(must.Get(os.ReadFile(filepath.Join(node.Dir, kit.GenesisFile))), &genesis)
 	if err != nil || genesis.Hash() != node.Federation.Genesis || genesis.Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
 		t.Errorf("%+v, %v", genesis, err)

@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 // Refound deals founders' kits for the nodes of spec under the authority that
@@ -42,7 +42,7 @@ func Refound(spec Spec, out string) error {
 	return kit.SetNodes(AuthorityDir(out), federation.Nodes)
 }
 
-func (d *Dealer) writeFounderKit(out string, node Node, seeds []kit.LedgerPeer, genesis round.Genesis) error {
+func (d *Dealer) writeFounderKit(out string, node Node, seeds []kit.LedgerPeer, genesis policy.Genesis) error {
 	node.Config.Ledger.Seeds = seeds
 	return d.nodeKit(NodeDir(out, node.Config.Name), node, genesis)
 }

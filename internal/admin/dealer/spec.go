@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -57,7 +58,7 @@ type Federation struct {
 	// is Quorum unless it is given.
 	LeastQuorum, LargestShare int
 
-	// The remaining settings mean the same as those in round.Settings.
+	// The remaining settings mean the same as those in policy.Settings.
 	Quorum       int
 	Deadline     time.Duration
 	Cadence      time.Duration
@@ -198,9 +199,9 @@ func (s Spec) key() (*ckks.Key, error) {
 	return f.Key, p.Residue.CheckRoster(s.Roster(), request.Quorum)
 }
 
-func (s Spec) genesis(key *ckks.Key) round.Genesis {
+func (s Spec) genesis(key *ckks.Key) policy.Genesis {
 	f := s.Federation
-	g := round.Genesis{Terms: f.terms(), Settings: round.Settings{
+	g := policy.Genesis{Terms: f.terms(), Settings: policy.Settings{
 		Key:          sharing.ForNodes(key),
 		Quorum:       f.Quorum,
 		Deadline:     f.Deadline,
@@ -210,7 +211,7 @@ func (s Spec) genesis(key *ckks.Key) round.Genesis {
 		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks, LowBits: f.LowBits,
 	}}
 	for _, bank := range s.Banks {
-		g.Members = append(g.Members, round.Member{Bank: round.Bank(bank.Name), Least: bank.Least, Cap: bank.Cap})
+		g.Members = append(g.Members, policy.Member{Bank: round.Bank(bank.Name), Least: bank.Least, Cap: bank.Cap})
 	}
 	g.Nodes = s.founders()
 	return g

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -105,7 +107,7 @@ func (l Load) on(nodes int) Cluster {
 	work := in / round.ActiveReplicas * (1 + bankCost/float64(p.WholeUpdateBytes()))
 	return Cluster{
 		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: work <= uploadRate && served <= downloadRate,
-		DiskBytes:    roundsOnDisk*stored + round.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
+		DiskBytes:    roundsOnDisk*stored + policy.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}
@@ -116,7 +118,7 @@ func (l Load) place(nodes int) (groups [][]round.ReplicaSet, results []round.Rep
 	for i := range records {
 		records[i].Name, records[i].Votes = round.NodeName(strconv.Itoa(i)), i < voters
 	}
-	return round.PlaceGroups(records, l.Banks, round.DefaultGroupBanks, l.Params.Ciphertexts(), l.Params.UploadBytes())
+	return place.Groups(records, l.Banks, round.DefaultGroupBanks, l.Params.Ciphertexts(), l.Params.UploadBytes())
 }
 
 // fullest returns the most ciphertexts that one node has as one of the first few replicas of its shards.

@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -138,10 +139,10 @@ func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err
 	if a.Vote = r.Vote(set); !r.IsElected(set, call.Votes) {
 		return a, nil
 	}
-	sum, banks := make(ckks.UploadKey, len(uploads[0].share)), make([]round.Entry, len(uploads))
+	sum, banks := make(ckks.UploadKey, len(uploads[0].share)), make([]record.Entry, len(uploads))
 	for i, u := range uploads {
 		sum.Add(u.share)
-		banks[i] = round.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
+		banks[i] = record.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
 	}
 	if a.Sum, err = r.SealSum(banks, sum); err == nil && !r.opened.Swap(true) {
 		h.Log.Info("opened a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)

@@ -40,7 +40,7 @@ func NewRequest(dir, name string) ([]byte, error) {
 
 // Receive takes the kit's own letter out of a bundle, and puts its certificate and keys into use.
 func Receive(k *kit.Kit, bundle *mail.Bundle) error {
-	self, err := identity.ReadHolder(k.Dir)
+	self, err := identity.ReadOwner(k.Dir)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -31,7 +33,7 @@ const (
 
 // Folder returns where in its state folder a bank keeps a model's last average. The first model's name is "".
 func Folder(stateDir, model string) string {
-	return filepath.Join(stateDir, "averages", cmp.Or(model, round.FirstModel))
+	return filepath.Join(stateDir, "averages", cmp.Or(model, policy.FirstModel))
 }
 
 // Step says how far one round's average was from the one before.
@@ -78,7 +80,7 @@ type memory struct {
 	largestStep float64
 }
 
-func openMemory(dir string, key *ckks.Key, m *round.Manifest) *memory {
+func openMemory(dir string, key *ckks.Key, m *record.Manifest) *memory {
 	mem := &memory{dir: dir, key: key, lowBits: m.LowBits, last: readLabel(dir), next: label{Round: m.Round, Key: key.ID()}}
 	// Only the round just before will do. Every bank then has the same guess, so all the banks
 	// together tell a node no more than one does.

@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -33,7 +34,7 @@ type Receiver struct {
 	Whole func(shard int, data []byte)
 
 	key       *ckks.Key
-	manifest  *round.Manifest
+	manifest  *record.Manifest
 	decryptor func() (*ckks.Decryptor, error)
 	memory    *memory
 	firstPart api.Part
@@ -59,7 +60,7 @@ func resize(room *[]byte, size int) []byte {
 
 // New returns the receiver of a round. dir is where the bank keeps its last average. If it
 // is "", the bank keeps none, and always downloads the whole aggregate.
-func New(key *ckks.Key, m *round.Manifest, dir string) *Receiver {
+func New(key *ckks.Key, m *record.Manifest, dir string) *Receiver {
 	r := &Receiver{
 		key: key, manifest: m, firstPart: api.Aggregate,
 		cores: make(chan *scratch, runtime.GOMAXPROCS(0)), missed: map[int][]byte{},

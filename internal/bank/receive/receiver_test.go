@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -25,13 +26,13 @@ type training struct {
 	weight   uint64
 	lowBits  int
 	model    []float32
-	manifest *round.Manifest
+	manifest *record.Manifest
 	parts    []map[api.Part][]byte
 }
 
 func newTraining(t *testing.T, tolerance float64) *training {
 	p := must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: 20_000, Bound: 8, Tolerance: tolerance, TotalWeight: 1000}))
-	x := &training{t: t, key: must.Get(ckks.GenerateKey(p)), dir: t.TempDir(), weight: 1000, manifest: &round.Manifest{}}
+	x := &training{t: t, key: must.Get(ckks.GenerateKey(p)), dir: t.TempDir(), weight: 1000, manifest: &record.Manifest{}}
 	x.model, x.lowBits = make([]float32, p.Parameters), p.Residue.LowBitsFor(0)
 	for i := range x.model {
 		x.model[i] = 16*rand.Float32() - 8
@@ -47,9 +48,9 @@ func (x *training) publish(step float32) {
 		x.model[i] = max(-8, min(v+step*(2*rand.Float32()-1), 8))
 	}
 	encryptor := x.key.Round(uint64(n)).NewEncryptor("bank", x.weight)
-	x.manifest = &round.Manifest{
+	x.manifest = &record.Manifest{
 		Round: n, Previous: n - 1, LowBits: x.lowBits, Key: round.Key{Residue: x.key.Plan().Residue},
-		Shards: make([]round.Result, 3), Banks: []round.Entry{{Bank: "bank", Weight: x.weight, Nonce: encryptor.Nonce()}},
+		Shards: make([]round.Result, 3), Banks: []record.Entry{{Bank: "bank", Weight: x.weight, Nonce: encryptor.Nonce()}},
 	}
 	x.parts = nil
 	for shard := range x.manifest.Shards {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -28,7 +29,7 @@ const (
 
 // Publication is a published round whose manifest has been verified.
 type Publication struct {
-	Manifest *round.Manifest
+	Manifest *record.Manifest
 	Encoded  []byte
 	info     *api.RoundInfo
 }
@@ -136,7 +137,7 @@ func (w *waiter) shardsHaveMoved() bool {
 
 // askForManifest waits at one node for as long as its pulses come on time. The grace
 // doubles with each move, so that banks do not chase round an overloaded cluster.
-func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, detail round.Detail, wait time.Duration) (encoded []byte, err error) {
+func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, detail record.Detail, wait time.Duration) (encoded []byte, err error) {
 	var mu sync.Mutex
 	info, grace := w.info, pulseGrace<<min(w.moves, 6)
 	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)

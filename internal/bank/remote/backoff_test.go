@@ -29,7 +29,7 @@ func (r *reply) RoundTrip() time.Duration { return 0 }
 
 func (r *reply) Round(_ context.Context, n round.Number) (*api.RoundInfo, error) {
 	time.Sleep(r.after)
-	info := &api.RoundInfo{Round: n, Placement: make([]round.ReplicaSet, 1), Nodes: append([]api.Address{{}}, r.nodes...)}
+	info := &api.RoundInfo{Round: n, PieceReplicas: make([]round.ReplicaSet, 1), Nodes: append([]api.Address{{}}, r.nodes...)}
 	info.Key.Residue.Ciphertexts = 1
 	return info, r.err
 }

@@ -50,14 +50,14 @@ func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begi
 	return info, probeBytes, waited, err
 }
 
-// place is an admitted upload's standing in the nodes' queues.
-type place struct {
+// placed is an admitted upload's standing in the nodes' queues.
+type placed struct {
 	mu         sync.Mutex
 	ticket     string
 	probeBytes int // 0 once the link has been measured, or while it is being measured
 }
 
-func (p *place) current() string {
+func (p *placed) current() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.ticket
@@ -65,7 +65,7 @@ func (p *place) current() string {
 
 // improve has the link measured when a node is first too busy for a piece. A rush of
 // small updates passes the gate before its load shows, so nobody has been measured there.
-func (p *place) improve(ctx context.Context, node Node, n round.Number, outcome error) {
+func (p *placed) improve(ctx context.Context, node Node, n round.Number, outcome error) {
 	if !refusal.Is(outcome, refusal.Overloaded) {
 		return
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -27,11 +29,11 @@ type Cluster struct {
 	First *Cluster
 
 	// Detail is how much of a manifest Await fetches. Banks need only the short list.
-	Detail round.Detail
+	Detail record.Detail
 	Pinned
 
 	noticesMu sync.Mutex
-	notices   round.Notices
+	notices   policy.Notices
 
 	env    Environment
 	bank   round.Bank
@@ -51,7 +53,7 @@ const triesPerPause = round.Replicas
 // NewIn returns the cluster at some addresses, as one bank sees it.
 func NewIn(env Environment, pinned Pinned, addresses []api.Address) *Cluster {
 	c := &Cluster{
-		Detail: round.Short, Pinned: pinned,
+		Detail: record.Short, Pinned: pinned,
 		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.ActiveReplicas), firstShard: env.IntN(1 << 20),
 		nodes: nodeList{env: env, byName: map[round.NodeName]*knownNode{}},
 	}
@@ -125,8 +127,8 @@ func (c *Cluster) onAnyNode(ctx context.Context, call func(Node) error) error {
 	}
 }
 
-// ask passes a call that has an answer to onAnyNode or Any.
-func ask[N, T any](ctx context.Context, onAny func(context.Context, func(N) error) error, call func(N) (T, error)) (answer T, err error) {
+// Ask passes a call that has an answer to onAnyNode or Any.
+func Ask[N, T any](ctx context.Context, onAny func(context.Context, func(N) error) error, call func(N) (T, error)) (answer T, err error) {
 	err = onAny(ctx, func(node N) (err error) {
 		answer, err = call(node)
 		return err
@@ -140,7 +142,7 @@ func (c *Cluster) Round(ctx context.Context, n round.Number) (*api.RoundInfo, er
 }
 
 func (c *Cluster) roundInfo(ctx context.Context, n round.Number, call func(Node) (*api.RoundInfo, error)) (*api.RoundInfo, error) {
-	return ask(ctx, c.onAnyNode, func(node Node) (*api.RoundInfo, error) {
+	return Ask(ctx, c.onAnyNode, func(node Node) (*api.RoundInfo, error) {
 		info, err := call(node)
 		if err != nil {
 			return nil, err

@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// onTwoNodes makes a call on one node after another, until it has succeeded on two different
+// OnTwoNodes makes a call on one node after another, until it has succeeded on two different
 // ones, or two have refused it. If none says yes, one refusal is enough.
-func (c *Cluster) onTwoNodes(ctx context.Context, call func(*api.Conn) error) error {
+func (c *Cluster) OnTwoNodes(ctx context.Context, call func(*api.Conn) error) error {
 	var agreed round.NodeName
 	for retry, hasListed := c.backoff(), false; ; {
 		var refused, failure error
@@ -58,12 +59,12 @@ func (c *Cluster) onTwoNodes(ctx context.Context, call func(*api.Conn) error) er
 
 // confirmOrders returns nil only if two nodes have the last of some orders at its place in the
 // chain. An operator's signature shows that an order was given, but not that it was carried out.
-func (c *Cluster) confirmOrders(ctx context.Context, orders []*round.SignedOrder) error {
+func (c *Cluster) confirmOrders(ctx context.Context, orders []*policy.SignedOrder) error {
 	if len(orders) == 0 {
 		return nil
 	}
 	last := len(orders) - 1
-	err := c.onTwoNodes(ctx, func(conn *api.Conn) error {
+	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
 		page, err := conn.Orders(ctx, last)
 		if err == nil && (len(page) == 0 || page[0] == nil || page[0].Text != orders[last].Text) {
 			return refusal.New(refusal.NotHeld, "no such order")

@@ -23,7 +23,7 @@ func readInACrowd(t *testing.T, takes func(round.NodeName) time.Duration) crowde
 	info, replies := infoFor(3, 1, 9), map[string]*reply{}
 	info.Banks = 750
 	for i := range info.Nodes {
-		name := info.Placement[i][0]
+		name := info.PieceReplicas[i][0]
 		info.Nodes[i] = api.Address{Name: name, URL: "https://" + string(name)}
 		replies[info.Nodes[i].URL] = &reply{}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -64,18 +65,18 @@ func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer,
 			return nil, err
 		}
 	}
-	if len(info.Placement) != len(p.Manifest.Shards) {
+	if len(info.PieceReplicas) != len(p.Manifest.Shards) {
 		return nil, refusal.New(refusal.VerificationFailed, "the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
 	}
 	t := c.newTransfer(info, fetchInfo)
 	t.isDownload = true
-	if c.Detail == round.Short {
+	if c.Detail == record.Short {
 		t.pace.lateness = lateDownload // an audit's requests differ in size, and nobody waits for it
 	}
 	return t, nil
 }
 
-func (t *transfer) readAll(ctx context.Context, m *round.Manifest, part api.Part, use func(shard int, data []byte) error) error {
+func (t *transfer) readAll(ctx context.Context, m *record.Manifest, part api.Part, use func(shard int, data []byte) error) error {
 	params, err := residue.New(m.Key.Residue)
 	if err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
@@ -104,7 +105,7 @@ func (t *transfer) downloadWindow() window {
 }
 
 // read returns one file of a shard, from the first replica whose copy is right.
-func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, part api.Part, buf []byte) (data []byte, err error) {
+func (t *transfer) read(ctx context.Context, m *record.Manifest, r shardRequest, part api.Part, buf []byte) (data []byte, err error) {
 	want := part.HashIn(m.Shards[r.shard])
 	damaged := 0
 	err = t.onReplica(ctx, r, func(ctx context.Context, node Node) error {
@@ -123,7 +124,7 @@ func (t *transfer) read(ctx context.Context, m *round.Manifest, r shardRequest, 
 // receipts, and that the banks' aggregate is that sum shrunk. It needs an
 // operator's kit.
 func (c *Cluster) Audit(ctx context.Context, p *Publication) error {
-	if p.Manifest.Detail != round.Full {
+	if p.Manifest.Detail != record.Full {
 		return refusal.New(refusal.Forbidden, "an audit reads the exact sums, which no bank may see; use an operator's kit")
 	}
 	params, err := residue.New(p.Manifest.Key.Residue)

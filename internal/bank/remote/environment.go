@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
@@ -38,12 +41,12 @@ type Node interface {
 	Placement(context.Context, round.Number) (*api.RoundInfo, error)
 	Begin(context.Context, round.Number, api.Begin) (*api.RoundInfo, error)
 	Probe(ctx context.Context, n round.Number, padding []byte) (api.Probed, error)
-	PutRun(ctx context.Context, n round.Number, ticket string, run []api.Piece) ([]round.Ack, error)
-	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error)
-	Commit(context.Context, round.Number, round.Claim) (*api.Receipt, error)
-	AwaitManifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error)
-	Notices(ctx context.Context, after int) ([]*round.SignedOrder, error)
-	Complain(context.Context, round.Complaint) error
+	PutRun(ctx context.Context, n round.Number, ticket string, run []api.Piece) ([]record.Ack, error)
+	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]record.Ack, error)
+	Commit(context.Context, round.Number, record.Claim) (*api.Receipt, error)
+	AwaitManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error)
+	Notices(ctx context.Context, after int) ([]*policy.SignedOrder, error)
+	Complain(context.Context, record.Complaint) error
 	Shard(ctx context.Context, n round.Number, shard int, part api.Part, buf []byte) ([]byte, error)
 	Connect(context.Context)
 	RoundTrip() time.Duration
@@ -56,7 +59,7 @@ type network struct {
 	*identity.Credentials
 	federation kit.Federation
 	dialer     transport.Dialer
-	notices    func() round.Notices
+	notices    func() policy.Notices
 }
 
 func (n *network) Dial(a api.Address) Node {
@@ -88,7 +91,7 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	c := NewIn(env, Pinned{k.Federation.Genesis, k.Federation.Terms}, addresses)
 	env.notices = c.Notices
 	if k.Credentials.Self().Role != identity.Bank {
-		c.Detail = round.Full
+		c.Detail = record.Full
 	}
 	return c
 }
@@ -105,6 +108,9 @@ func (c *Cluster) Conn(name round.NodeName) *api.Conn {
 	return conn
 }
 
+// Nodes yields the names of the known nodes, the healthy ones first.
+func (c *Cluster) Nodes() iter.Seq[round.NodeName] { return c.nodes.healthyFirst(c.nodes.names()) }
+
 // Any makes a call on one node after another, until one gives a final answer.
 func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 	return c.onAnyNode(ctx, func(node Node) error { return call(node.(*api.Conn)) })
@@ -112,7 +118,7 @@ func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 
 // Status returns the cluster's status.
 func (c *Cluster) Status(ctx context.Context) (*api.Status, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) (*api.Status, error) {
+	return Ask(ctx, c.Any, func(conn *api.Conn) (*api.Status, error) {
 		status, err := conn.Status(ctx)
 		if err == nil {
 			var addresses []api.Address

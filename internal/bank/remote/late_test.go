@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -21,7 +22,7 @@ import (
 func readAll(t *testing.T, info *api.RoundInfo, serve func(ctx context.Context, node round.NodeName, shard int)) (took time.Duration, repeated int) {
 	replies := map[string]*reply{}
 	var addresses []api.Address
-	for _, replicas := range info.Placement {
+	for _, replicas := range info.PieceReplicas {
 		url := "https://" + string(replicas[0])
 		replies[url], addresses = &reply{}, append(addresses, api.Address{Name: replicas[0], URL: url})
 	}
@@ -38,7 +39,7 @@ func readAll(t *testing.T, info *api.RoundInfo, serve func(ctx context.Context, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	return time.Since(began), int(requests.Load()) - len(info.Placement)
+	return time.Since(began), int(requests.Load()) - len(info.PieceReplicas)
 }
 
 func TestATransferLeavesTwoSlowReplicasOfOneShard(t *testing.T) {
@@ -62,7 +63,7 @@ func TestABankStaysWithAStandbyRatherThanGoBack(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			info, ready := infoFor(12, 1, 60), time.Now().Add(8*time.Second)
 			took, _ := readAll(t, info, func(ctx context.Context, node round.NodeName, shard int) {
-				replicas := info.Placement[shard]
+				replicas := info.PieceReplicas[shard]
 				if clock.Sleep(ctx, 50*time.Millisecond); node == "node-003" || node == "node-004" {
 					clock.Sleep(ctx, time.Minute)
 				} else if replicas[0] == "node-003" {
@@ -107,7 +108,7 @@ type pulsing struct {
 	silentAt time.Time
 }
 
-func (p *pulsing) AwaitManifest(ctx context.Context, _ round.Number, _ round.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
+func (p *pulsing) AwaitManifest(ctx context.Context, _ round.Number, _ record.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
 	const every = 300 * time.Millisecond
 	for until := time.Now().Add(wait); time.Now().Before(until); clock.Sleep(ctx, every) {
 		if ctx.Err() != nil {
@@ -123,10 +124,10 @@ func (p *pulsing) AwaitManifest(ctx context.Context, _ round.Number, _ round.Det
 func TestAWaitingBankLeavesANodeOnlyWhenItsPulsesStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, node := &waiter{Cluster: scripted(nil)}, &pulsing{silentAt: time.Now().Add(pollFor + time.Second)}
-		if _, err := w.askForManifest(t.Context(), node, 1, round.Short, pollFor); !refusal.Is(err, refusal.NotPublished) {
+		if _, err := w.askForManifest(t.Context(), node, 1, record.Short, pollFor); !refusal.Is(err, refusal.NotPublished) {
 			t.Errorf("a node that pulsed was left: %v", err)
 		}
-		_, err := w.askForManifest(t.Context(), node, 1, round.Short, pollFor)
+		_, err := w.askForManifest(t.Context(), node, 1, record.Short, pollFor)
 		if silence := time.Since(node.silentAt); !errors.Is(err, errLate) || silence > time.Second {
 			t.Errorf("after a silence of %s: %v", silence, err)
 		}
@@ -168,7 +169,7 @@ func TestABankFindsAStoppedNodeWhileItsRoundIsOverdue(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w, info, avoided := &waiter{Cluster: scripted(nil)}, infoFor(6, 1, 611), 0
-			for i, replicas := range info.Placement[:6] {
+			for i, replicas := range info.PieceReplicas[:6] {
 				node := &greeter{}
 				if i < c.silent {
 					node.takes = time.Second

@@ -5,6 +5,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -15,9 +17,9 @@ func (c *Cluster) Federation() kit.Federation { return c.env.(*network).federati
 // Orders returns the chain of operators' orders, once two nodes say that they were carried out. It checks
 // each page before it asks for the next, so a node can make it hold nothing that an operator has not signed.
 // A second node is asked to go on where the first stopped, since one could leave out the newest orders.
-func (c *Cluster) Orders(ctx context.Context) (orders []*round.SignedOrder, err error) {
-	log, forged := round.NewLog(c.Genesis), 0
-	err = c.onTwoNodes(ctx, func(conn *api.Conn) error {
+func (c *Cluster) Orders(ctx context.Context) (orders []*policy.SignedOrder, err error) {
+	log, forged := policy.NewLog(c.Genesis), 0
+	err = c.OnTwoNodes(ctx, func(conn *api.Conn) error {
 		for {
 			page, err := conn.Orders(ctx, len(orders))
 			if err != nil {
@@ -64,14 +66,14 @@ func (c *Cluster) CheckAbandoned(ctx context.Context, n round.Number, refused er
 // Log returns what operators did, oldest first. It checks every signature, that the
 // orders form one chain from the kit's genesis, and that the chain has the order that
 // nodes vouched for in the latest manifest, so that no node can cut the log short of that.
-func (c *Cluster) Log(ctx context.Context) ([]round.Action, error) {
+func (c *Cluster) Log(ctx context.Context) ([]policy.Action, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var vouched round.Position
 	if status.LatestPublished > 0 {
-		m, err := c.Manifest(ctx, status.LatestPublished, round.Bare, 0)
+		m, err := c.Manifest(ctx, status.LatestPublished, record.Bare, 0)
 		if err != nil {
 			return nil, err
 		}
@@ -84,6 +86,6 @@ func (c *Cluster) Log(ctx context.Context) ([]round.Action, error) {
 	if n := vouched.Count; n > uint64(len(orders)) || n > 0 && orders[n-1].Hash() != vouched.Hash {
 		return nil, refusal.New(refusal.VerificationFailed, "the log lacks order %d, which the manifest of round %d names; tell the other banks and operators", n, status.LatestPublished)
 	}
-	log, _, err := round.ReadLog(c.Credentials(), c.Genesis, orders)
+	log, _, err := policy.ReadLog(c.Credentials(), c.Genesis, orders)
 	return log, err
 }

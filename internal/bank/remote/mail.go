@@ -131,20 +131,3 @@ func (c *Cluster) agreeOnMail(
 		"no second node confirms what %s says of the round's key (%v)",
 		answered, cmp.Or[any](failure, "no other agrees"))
 }
-
-// PostMail stores letters in the cluster, on the word of two nodes, and then announces their edition.
-func (c *Cluster) PostMail(ctx context.Context, bundle *mail.Bundle, edition uint64) error {
-	for letters := range slices.Chunk(bundle.Letters, api.LettersPerPage) {
-		page := &mail.Bundle{Letters: letters, Plans: bundle.Plans}
-		if err := c.onTwoNodes(ctx, func(conn *api.Conn) error { return conn.PostMail(ctx, page) }); err != nil {
-			return err
-		}
-	}
-	_, err := c.Order(ctx, round.Instruction{Mail: edition})
-	return err
-}
-
-// Certificates returns what the cluster knows of when the members' certificates expire.
-func (c *Cluster) Certificates(ctx context.Context) ([]api.Certificate, error) {
-	return ask(ctx, c.Any, func(conn *api.Conn) ([]api.Certificate, error) { return conn.Certificates(ctx) })
-}

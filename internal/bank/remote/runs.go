@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -30,9 +31,9 @@ func (s *uploader) piecesInRun() int {
 		return 1
 	}
 	// Some shards have one ciphertext more than others, and the last has as many as any.
-	last := info.Span(len(info.Placement) - 1)
+	last := info.Span(len(info.PieceReplicas) - 1)
 	pieceBytes := info.UpdateBytes/int64(max(last.First+last.Count, 1))*int64(last.Count) + round.HeaderBytes
-	return int(min(round.MaxRunBytes/max(pieceBytes, 1), round.MaxRunPieces))
+	return int(min(record.MaxRunBytes/max(pieceBytes, 1), record.MaxRunPieces))
 }
 
 // takeRun takes from the line those requests that can join r, and returns all the shards. It returns nil if there are none.

@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -43,15 +44,15 @@ func (k *takers) Ciphertexts(context.Context, round.Span) ([]byte, residue.Finge
 	return nil, residue.Fingerprint{}, nil
 }
 
-func (k taker) AckAgain(context.Context, round.Number, int, round.Hash, string) ([]round.Ack, error) {
+func (k taker) AckAgain(context.Context, round.Number, int, round.Hash, string) ([]record.Ack, error) {
 	return nil, refusal.New(refusal.NotHeld, "send it")
 }
 
-func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.Piece) ([]round.Ack, error) {
-	first := must.Get(round.ParseHeader(run[0].Header)).Shard
+func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.Piece) ([]record.Ack, error) {
+	first := must.Get(record.ParseHeader(run[0].Header)).Shard
 	for i, piece := range run[1:] {
-		shard := must.Get(round.ParseHeader(piece.Header)).Shard
-		if k.info.Placement[shard] != k.info.Placement[first] || shard <= must.Get(round.ParseHeader(run[i].Header)).Shard {
+		shard := must.Get(record.ParseHeader(piece.Header)).Shard
+		if k.info.PieceReplicas[shard] != k.info.PieceReplicas[first] || shard <= must.Get(record.ParseHeader(run[i].Header)).Shard {
 			return nil, refusal.New(refusal.Forbidden, "this is no run")
 		}
 	}
@@ -67,7 +68,7 @@ func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.P
 	if err := errors.Join(k.serve(ctx, k.name, len(run)), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return []round.Ack{{Node: k.name}}, nil
+	return []record.Ack{{Node: k.name}}, nil
 }
 
 // upload sends every piece, with runs or without, and returns how long that took.
@@ -75,9 +76,9 @@ func (k *takers) upload(t *testing.T, inRuns bool) time.Duration {
 	const ciphertexts = 45
 	k.Credentials, k.info = roundtest.New().Bank("bank"), infoFor(4, 1, ciphertexts)
 	k.running, k.mostAtOneNode = map[round.NodeName]int{}, map[round.NodeName]int{}
-	k.info.Key.Residue.Ciphertexts, k.info.UpdateBytes = 10*len(k.info.Placement), ciphertexts*327_680
+	k.info.Key.Residue.Ciphertexts, k.info.UpdateBytes = 10*len(k.info.PieceReplicas), ciphertexts*327_680
 	for i := range k.info.Nodes {
-		k.info.Nodes[i] = api.Address{Name: k.info.Placement[i][0], URL: "https://node"}
+		k.info.Nodes[i] = api.Address{Name: k.info.PieceReplicas[i][0], URL: "https://node"}
 	}
 	c := NewIn(k, Pinned{}, k.info.Nodes)
 	c.nodes.conn(k.info.Nodes[0].Name) // as begin would, which shows the round trip
@@ -86,7 +87,7 @@ func (k *takers) upload(t *testing.T, inRuns bool) time.Duration {
 		s.longestRun = s.piecesInRun()
 	}
 	must.Do(s.run(t.Context(), s.allShards(), s.window(), s.sendPiece))
-	if shard := slices.IndexFunc(s.claim.Pieces, func(p round.PieceClaim) bool { return p.Acks == nil }); shard >= 0 {
+	if shard := slices.IndexFunc(s.claim.Pieces, func(p record.PieceClaim) bool { return p.Acks == nil }); shard >= 0 {
 		t.Errorf("shard %d has no acks", shard)
 	}
 	return time.Since(began)
@@ -102,8 +103,8 @@ func eachPieceTakes(d time.Duration) func(context.Context, round.NodeName, int) 
 func TestFastBankSendsTwoRequestsToEachNodeOnOneConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := &takers{serve: eachPieceTakes(40 * time.Millisecond)}
-		if k.upload(t, true); len(k.info.Placement) != 36 || k.requests != 8 {
-			t.Errorf("%d requests for %d pieces", k.requests, len(k.info.Placement))
+		if k.upload(t, true); len(k.info.PieceReplicas) != 36 || k.requests != 8 {
+			t.Errorf("%d requests for %d pieces", k.requests, len(k.info.PieceReplicas))
 		}
 		for node, most := range k.mostAtOneNode {
 			if most != 1 {

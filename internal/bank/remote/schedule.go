@@ -65,7 +65,7 @@ type schedule struct {
 
 // newSchedule plans a request for each shard, at its replica in the given position.
 func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *schedule {
-	placement := info.Placement
+	placement := info.PieceReplicas
 	// Where each node would get only a few requests, keep to half of the nodes,
 	// for half as many handshakes.
 	if len(placement) < round.Replicas*len(info.Nodes) {

@@ -43,7 +43,7 @@ func (c *Cluster) newTransfer(info *api.RoundInfo, fetchInfo func(context.Contex
 }
 
 func (t *transfer) allShards() []int {
-	shards := make([]int, len(t.info.Load().Placement))
+	shards := make([]int, len(t.info.Load().PieceReplicas))
 	for i := range shards {
 		shards[i] = i
 	}
@@ -70,9 +70,9 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 	var quickest outcome
 	for done := make(chan outcome); s.running > 0 || len(s.waiting) > 0; {
 		if t.isDownload {
-			s.favourFreeNode(t.info.Load().Placement, t.nodes.isHealthy)
+			s.favourFreeNode(t.info.Load().PieceReplicas, t.nodes.isHealthy)
 		}
-		if r, ok := s.next(t.info.Load().Placement); ok {
+		if r, ok := s.next(t.info.Load().PieceReplicas); ok {
 			go func() {
 				start := t.env.Now()
 				err := do(ctx, r)
@@ -95,7 +95,7 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 		}
 		// A far bank keeps its connections, in case a late request has to be moved to one.
 		for _, name := range []round.NodeName{before, o.node} {
-			mayTakeMore := t.isDownload && s.hasWorkFor(name, t.info.Load().Placement)
+			mayTakeMore := t.isDownload && s.hasWorkFor(name, t.info.Load().PieceReplicas)
 			if s.left[name] == 0 && !mayTakeMore && name != quickest.node && !t.isFar() && !t.keepsConnections {
 				t.nodes.closeIdle(name)
 			}
@@ -111,7 +111,7 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(cont
 	var atLeast time.Duration // doubles with each move, so that a request ends even if every replica is slow
 	for retry := t.backoff(); ; {
 		info := t.info.Load()
-		replicas := info.Placement[r.shard]
+		replicas := info.PieceReplicas[r.shard]
 		// The chosen replica is tried first, and the standby last.
 		if i := slices.Index(replicas[:], r.node); i > 0 {
 			copy(replicas[1:i+1], replicas[:i])
@@ -184,7 +184,7 @@ func (t *transfer) refresh(ctx context.Context, stale *api.RoundInfo) error {
 	if err != nil {
 		return err
 	}
-	if len(info.Placement) != len(stale.Placement) {
+	if len(info.PieceReplicas) != len(stale.PieceReplicas) {
 		return refusal.New(refusal.VerificationFailed, "round %d changed its number of shards; tell the operator", stale.Round)
 	}
 	// The first ticket is kept, so that an upload does not lose its place in the queue.

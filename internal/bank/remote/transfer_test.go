@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -18,7 +19,7 @@ func infoFor(nodes, zones, ciphertexts int) *api.RoundInfo {
 	for i := range records {
 		records[i] = round.Node{Name: round.NodeName(fmt.Sprintf("node-%03d", i)), Zone: fmt.Sprint(i % zones)}
 	}
-	_, info.Placement = round.PlaceGroups(records, 1, 1, ciphertexts, 327_680)
+	_, info.PieceReplicas = place.Groups(records, 1, 1, ciphertexts, 327_680)
 	return info
 }
 
@@ -38,10 +39,10 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 					meetings += len(met)
 				}
 				// Only where the ring closes may a node serve two positions.
-				if len(info.Placement) <= nodes && meetings > min(nodes, 2*len(info.Placement))+4 {
+				if len(info.PieceReplicas) <= nodes && meetings > min(nodes, 2*len(info.PieceReplicas))+4 {
 					t.Errorf("%d nodes, %d zones, %d ciphertexts: 2 banks meet %d nodes", nodes, zones, ciphertexts, meetings)
 				}
-				for shard, replicas := range info.Placement {
+				for shard, replicas := range info.PieceReplicas {
 					for _, node := range replicas.Active() {
 						if got := requests[fmt.Sprint(shard, node, node)]; got != 1 {
 							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 2 banks", nodes, zones, ciphertexts, node, shard, got)
@@ -60,7 +61,7 @@ func TestTransferSendsMoreToFasterReplicas(t *testing.T) {
 		tr := scripted(nil).newTransfer(info, nil)
 		var requests, atSlow atomic.Int64
 		err := tr.run(t.Context(), tr.allShards(), window{usualWindow, usualWindow}, func(_ context.Context, at shardRequest) error {
-			if requests.Add(1); !info.Placement[at.shard].Has(at.node) {
+			if requests.Add(1); !info.PieceReplicas[at.shard].Has(at.node) {
 				return fmt.Errorf("%s does not hold shard %d", at.node, at.shard)
 			}
 			if time.Sleep(10 * time.Millisecond); at.node == slow {
@@ -69,15 +70,15 @@ func TestTransferSendsMoreToFasterReplicas(t *testing.T) {
 			}
 			return nil
 		})
-		if err != nil || int(requests.Load()) != len(info.Placement) || atSlow.Load() > 4 {
-			t.Errorf("%d requests for %d shards, %d at the slow node: %v", requests.Load(), len(info.Placement), atSlow.Load(), err)
+		if err != nil || int(requests.Load()) != len(info.PieceReplicas) || atSlow.Load() > 4 {
+			t.Errorf("%d requests for %d shards, %d at the slow node: %v", requests.Load(), len(info.PieceReplicas), atSlow.Load(), err)
 		}
 	})
 }
 
 func TestSlowLinkHoldsFewBuffers(t *testing.T) {
 	for uplink, want := range map[float64]int{0: firstUploadWindow, 0.1: 1, 1: 3, 1e300: firstUploadWindow} {
-		s := newUploader((&Cluster{UplinkMBS: uplink}).newTransfer(&api.RoundInfo{UpdateBytes: 20e6, Placement: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3)}, nil), Upload{})
+		s := newUploader((&Cluster{UplinkMBS: uplink}).newTransfer(&api.RoundInfo{UpdateBytes: 20e6, PieceReplicas: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3)}, nil), Upload{})
 		w := s.window()
 		first := w.size
 		if w.adjust(2 * slowRequest); first != want || w.size > first {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -20,14 +22,14 @@ type Pinned struct {
 }
 
 // Notices returns what has been learnt of revocations and restores.
-func (c *Cluster) Notices() round.Notices {
+func (c *Cluster) Notices() policy.Notices {
 	c.noticesMu.Lock()
 	defer c.noticesMu.Unlock()
 	return c.notices
 }
 
 // Remember adds notices that have been checked, such as those of an earlier run.
-func (c *Cluster) Remember(notices ...round.Notice) {
+func (c *Cluster) Remember(notices ...policy.Notice) {
 	c.noticesMu.Lock()
 	defer c.noticesMu.Unlock()
 	c.notices = c.notices.With(notices...)
@@ -35,13 +37,13 @@ func (c *Cluster) Remember(notices ...round.Notice) {
 
 // Manifest returns round n's manifest, from the first node whose copy two nodes
 // vouch for in every shard. It waits up to wait for the round to publish.
-func (c *Cluster) Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) (*round.Manifest, error) {
+func (c *Cluster) Manifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) (*record.Manifest, error) {
 	w := &waiter{Cluster: c}
 	err := w.fetchManifest(ctx, n, detail, wait)
 	return w.Publication.Manifest, err
 }
 
-func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) error {
+func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) error {
 	forged, p := 0, &w.Publication
 	return w.onAnyNode(ctx, func(node Node) (err error) {
 		if p.Encoded, err = w.askForManifest(ctx, node, n, detail, wait); err != nil {
@@ -63,20 +65,20 @@ type forgery struct{ error }
 
 // verify believes new notices only once the manifest that names them has passed
 // with those very notices. Otherwise one node could make a bank distrust the others.
-func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round.Number, detail round.Detail) (*round.Manifest, error) {
+func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round.Number, detail record.Detail) (*record.Manifest, error) {
 	// The list of banks may be long, and grows when it is parsed. So it is read only once two nodes vouch for it.
-	bare := round.Shorten(encoded, round.Bare)
+	bare := record.Shorten(encoded, record.Bare)
 	if len(bare) > maxBareManifestBytes {
 		return nil, forgery{fmt.Errorf("the manifest of round %d is impossibly long", n)}
 	}
-	m, err := round.ParseManifest(bare)
+	m, err := record.ParseManifest(bare)
 	if err != nil {
 		return nil, forgery{err}
 	}
 	if m.Federation != c.Genesis || m.Round != n {
 		return nil, forgery{fmt.Errorf("asked for round %d, and got another's manifest", n)}
 	}
-	known, learnt := c.Notices(), []round.Notice(nil)
+	known, learnt := c.Notices(), []policy.Notice(nil)
 	if m.Notices != c.Genesis && !known.Has(m.Notices) {
 		if learnt, err = c.readNotices(ctx, node, m.Notices); err != nil {
 			return nil, err
@@ -89,7 +91,7 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 	if _, err := m.CheckVouchers(c.env, known.Revoked, m.OpenedAt); err != nil {
 		return nil, forgery{err}
 	}
-	if m, err = round.ParseManifest(encoded); err != nil {
+	if m, err = record.ParseManifest(encoded); err != nil {
 		return nil, forgery{err}
 	}
 	if m.Detail > detail {
@@ -101,9 +103,9 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 	return m, nil
 }
 
-func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) ([]round.Notice, error) {
+func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) ([]policy.Notice, error) {
 	var failure error
-	notices, err := round.ReadNotices(c.env, c.Genesis, until, func(after int) (page []*round.SignedOrder) {
+	notices, err := policy.ReadNotices(c.env, c.Genesis, until, func(after int) (page []*policy.SignedOrder) {
 		if page, failure = node.Notices(ctx, after); failure != nil {
 			return nil
 		}
@@ -120,8 +122,8 @@ func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) 
 
 // Complain tells the cluster that this bank refuses round n. It tells two nodes,
 // since the first may be the one that lies.
-func (c *Cluster) Complain(ctx context.Context, n round.Number, fault round.Fault) error {
-	complaint, err := round.Complain(c.env, c.Genesis, n, fault)
+func (c *Cluster) Complain(ctx context.Context, n round.Number, fault record.Fault) error {
+	complaint, err := record.Complain(c.env, c.Genesis, n, fault)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -47,15 +48,15 @@ const firstUploadWindow, maxUploadWindow, uploadWindowPerNode = 4, 32, 6
 type uploader struct {
 	*transfer
 	Upload
-	claim round.Claim
-	place place
+	claim record.Claim
+	place placed
 	// mayBeHeld says of each shard whether a request that failed may have delivered its piece.
 	mayBeHeld []bool
 }
 
 func newUploader(t *transfer, u Upload) *uploader {
-	pieces := make([]round.PieceClaim, len(t.info.Load().Placement))
-	claim := round.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces, Envelope: u.Envelope}
+	pieces := make([]record.PieceClaim, len(t.info.Load().PieceReplicas))
+	claim := record.Claim{Key: u.Key, Nonce: u.Nonce, Weight: u.Weight, Pieces: pieces, Envelope: u.Envelope}
 	return &uploader{transfer: t, Upload: u, claim: claim, mayBeHeld: make([]bool, len(pieces))}
 }
 
@@ -135,7 +136,7 @@ func (s *uploader) window() window {
 	largest := min(uploadWindowPerNode*max(len(info.Nodes), 1), maxUploadWindow)
 	size := float64(min(forDistance(firstUploadWindow, s.nodes.roundTrip()), max(largest/2, firstUploadWindow)))
 	if s.UplinkMBS > 0 && info.UpdateBytes > 0 {
-		pieceMB := float64(info.UpdateBytes) / 1e6 / float64(len(info.Placement))
+		pieceMB := float64(info.UpdateBytes) / 1e6 / float64(len(info.PieceReplicas))
 		size = min(size, max(slowRequest.Seconds()*s.UplinkMBS/pieceMB, 1))
 	}
 	return window{size: int(size), max: largest}
@@ -185,7 +186,7 @@ func (s *uploader) commit(ctx context.Context) (*api.Receipt, error) {
 	if s.pace.isPatient() {
 		limit = timing.Idle
 	}
-	return ask(ctx, s.onAnyNode, impatientOnce(ctx, s.Cluster, limit, func(ctx context.Context, node Node) (*api.Receipt, error) {
+	return Ask(ctx, s.onAnyNode, impatientOnce(ctx, s.Cluster, limit, func(ctx context.Context, node Node) (*api.Receipt, error) {
 		return node.Commit(ctx, s.Round, s.claim)
 	}))
 }
@@ -197,7 +198,7 @@ func (s *uploader) piece(ctx context.Context, shard int) (api.Piece, error) {
 	if err != nil {
 		return api.Piece{}, err
 	}
-	header := round.Header{
+	header := record.Header{
 		Key: s.Key, Round: s.Round, Bank: s.Bank(), Nonce: s.Nonce, Weight: s.Weight,
 		Shard: shard, Span: span, Fingerprint: fingerprint,
 	}.Bytes()
@@ -219,7 +220,7 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 	// Go back to a replica that has acked the piece before. One that has just taken
 	// a dead node's place lacks it, and would make a slow bank upload it again.
 	for _, ack := range claim.Acks {
-		if info.Placement[r.shard].Has(ack.Node) {
+		if info.PieceReplicas[r.shard].Has(ack.Node) {
 			r.node = ack.Node
 		}
 	}

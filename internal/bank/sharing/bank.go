@@ -8,6 +8,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -117,13 +118,13 @@ func sumInfo(scope holders.Scope, seat int) []byte {
 //
 // It insists that a threshold of the holders' sums agree. The check slots would not be
 // enough, since a holder could change its sum in a way that leaves them all as they were.
-func OpenSums(key *ckks.Key, n round.Number, banks []round.Entry, sums []round.KeySum) (ckks.UploadKey, error) {
+func OpenSums(key *ckks.Key, n round.Number, banks []record.Entry, sums []round.KeySum) (ckks.UploadKey, error) {
 	charter, err := CharterOf(key)
 	if err != nil {
 		return nil, err
 	}
 	panel := charter.Holders()
-	if err := panel.CheckSums(n, banks, sums); err != nil {
+	if err := record.CheckKeySums(panel, n, banks, sums); err != nil {
 		return nil, err
 	}
 	private, err := banksKey(key)
@@ -147,7 +148,7 @@ func OpenSums(key *ckks.Key, n round.Number, banks []round.Entry, sums []round.K
 }
 
 // NewDecryptor returns the decryptor of a published round, whether or not its key has holders.
-func NewDecryptor(key *ckks.Key, use *ckks.Round, m *round.Manifest) (*ckks.Decryptor, error) {
+func NewDecryptor(key *ckks.Key, use *ckks.Round, m *record.Manifest) (*ckks.Decryptor, error) {
 	banks := make([]ckks.Contributor, len(m.Banks))
 	for i, e := range m.Banks {
 		banks[i] = ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight, Nonce: e.Nonce}

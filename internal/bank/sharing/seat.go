@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -91,12 +92,12 @@ func (s *Seat) IsElected(set round.Hash, votes map[int][]byte) bool {
 }
 
 // SealSum seals the sum of this holder's shares of some banks' keys, and signs it.
-func (s *Seat) SealSum(banks []round.Entry, sum ckks.UploadKey) (*round.KeySum, error) {
+func (s *Seat) SealSum(banks []record.Entry, sum ckks.UploadKey) (*round.KeySum, error) {
 	sealed, err := seal(s.charter.BanksKey, sumInfo(s.Scope, s.Index), encode(sum))
 	if err != nil {
 		return nil, fmt.Errorf("sealing a sum to the banks: %w", err)
 	}
 	k := &round.KeySum{Seat: s.Index, Sealed: sealed}
-	k.Signature = ed25519.Sign(s.keys.sign, k.Message(s.Charter, s.Round, round.BankList(banks)))
+	k.Signature = ed25519.Sign(s.keys.sign, k.Message(s.Charter, s.Round, record.BankList(banks)))
 	return k, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -198,9 +199,9 @@ func TestAWrongPartGivesNoVerdict(t *testing.T) {
 }
 
 // sums returns the banks of some uploads, and each holder's sum after a change of its choosing.
-func (f *federation) sums(uploads []*upload, change func(seat int, sum ckks.UploadKey)) (banks []round.Entry, sums []round.KeySum) {
+func (f *federation) sums(uploads []*upload, change func(seat int, sum ckks.UploadKey)) (banks []record.Entry, sums []round.KeySum) {
 	for _, u := range uploads {
-		banks = append(banks, round.Entry{Bank: u.Header.Bank, Weight: u.Header.Weight, Nonce: u.Header.Nonce()})
+		banks = append(banks, record.Entry{Bank: u.Header.Bank, Weight: u.Header.Weight, Nonce: u.Header.Nonce()})
 	}
 	for _, seat := range f.seats {
 		sum := make(ckks.UploadKey, 4096)
@@ -214,7 +215,7 @@ func (f *federation) sums(uploads []*upload, change func(seat int, sum ckks.Uplo
 }
 
 // decrypt opens the first ciphertext of the sum of some uploads, as if it were that of the banks.
-func (f *federation) decrypt(summed []*upload, banks []round.Entry, key ckks.UploadKey) ([]float32, error) {
+func (f *federation) decrypt(summed []*upload, banks []record.Entry, key ckks.UploadKey) ([]float32, error) {
 	params := f.key.Params()
 	total, prime := params.NewBody()
 	for _, u := range summed {

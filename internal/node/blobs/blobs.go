@@ -15,7 +15,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -41,7 +43,7 @@ type Peers interface {
 
 // View is the part of view.View that a Store needs.
 type View interface {
-	Head() (*round.State, <-chan struct{})
+	Head() (*rules.State, <-chan struct{})
 	Incarnation() uint64
 }
 
@@ -87,14 +89,14 @@ func New(c Config) *Store {
 		fetcher:   &fetcher{self: c.Self, peers: c.Peers, late: c.Late, slots: make(chan struct{}, maxFetches), overtakenAt: map[round.NodeName]time.Time{}},
 		inventory: &inventory{entries: map[File]entry{}},
 		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
-		partials:  partials{own: map[round.GroupShard][]round.PartialSum{}, changed: make(chan struct{})},
+		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},
 	}
 }
 
 // Repairs counts the files that were fetched from other nodes or rebuilt, since the start.
 func (s *Store) Repairs() int64 { return s.repairs.Load() }
 
-func (s *Store) state() *round.State {
+func (s *Store) state() *rules.State {
 	state, _ := s.view.Head()
 	return state
 }

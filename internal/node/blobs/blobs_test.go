@@ -11,10 +11,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -26,7 +29,7 @@ type fixture struct {
 	*Store
 	dir     string
 	real    *store.Store
-	ledger  *round.State
+	ledger  *rules.State
 	remote  map[File][]byte
 	syncErr error
 }
@@ -43,7 +46,7 @@ func (d failingDisk) Put(name string, data []byte) error {
 
 type fakeCluster struct{ *fixture }
 
-func (c fakeCluster) Head() (*round.State, <-chan struct{}) { return c.ledger, nil }
+func (c fakeCluster) Head() (*rules.State, <-chan struct{}) { return c.ledger, nil }
 func (c fakeCluster) Incarnation() uint64                   { return 1 }
 
 func (c fakeCluster) File(ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash) ([]byte, error) {
@@ -70,12 +73,12 @@ var (
 	content = []byte("some ciphertext")
 	hash    = round.HashOf(content)
 	kits    = roundtest.New()
-	genesis = round.Genesis{Members: []round.Member{{Bank: "bank", Cap: 1}}, Settings: round.Settings{
+	genesis = policy.Genesis{Members: []policy.Member{{Bank: "bank", Cap: 1}}, Settings: policy.Settings{
 		Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
 			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1,
 		}},
 	}}
-	manifestContent = roundtest.Vouch(&round.Manifest{Federation: genesis.Hash(), Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []round.Entry{{Bank: "bank", Weight: 1, Digest: round.Digest(nil)}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}, kits.Node("a"), kits.Node("b")).Bytes()
+	manifestContent = roundtest.Vouch(&record.Manifest{Federation: genesis.Hash(), Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []record.Entry{{Bank: "bank", Weight: 1, Digest: record.Digest(nil)}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}, kits.Node("a"), kits.Node("b")).Bytes()
 
 	// In each case one file is needed by a retired round.
 	cases = []struct {
@@ -90,29 +93,29 @@ var (
 )
 
 func consentsContent() []byte {
-	claim := round.Claim{Weight: 1}
+	claim := record.Claim{Weight: 1}
 	must.Do(claim.Sign(kits.Bank("bank"), genesis.Hash(), 1, round.Terms{Quorum: 1}))
-	return round.Consents{"bank": claim.Consent}.Bytes()
+	return record.Consents{"bank": claim.Consent}.Bytes()
 }
 
 // newFixture holds every file of a round with one shard, of which "leaving" was once a replica.
 func newFixture(t *testing.T, phase round.Phase) *fixture {
 	x := &fixture{dir: t.TempDir(), remote: map[File][]byte{}}
 	x.real = must.Get(store.Open(x.dir, 0))
-	x.ledger = &round.State{
+	x.ledger = &rules.State{
 		Head: round.Head{Newest: 1, Nodes: []round.Node{{Name: "leaving"}, {Name: "other"}, {Name: "self"}}},
 		Rounds: map[round.Number]*round.Round{1: {
-			Number: 1, Phase: phase, Placement: []round.ReplicaSet{{"self", "other", "gone"}}, Former: []round.NodeName{"leaving"},
-			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: must.Get(round.ParseManifest(manifestContent)).Hash(),
+			Number: 1, Phase: phase, ResultReplicas: []round.ReplicaSet{{"self", "other", "gone"}}, Former: []round.NodeName{"leaving"},
+			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: must.Get(record.ParseManifest(manifestContent)).Hash(),
 		}},
-		Groups: map[round.GroupID]round.Group{}, Receipts: map[round.Number]round.Receipts{},
+		Groups: map[round.GroupID]rules.Group{}, Receipts: map[round.Number]rules.Receipts{},
 	}
-	x.ledger.AddReceipt(&round.Receipt{Round: 1})
+	x.ledger.AddReceipt(&record.Receipt{Round: 1})
 	x.ledger.Policy = kits.Policy(genesis)
 	if phase == round.Retired {
 		x.ledger.Latest = 1
 	}
-	x.ledger.Rounds[1].Groups = [][]round.ReplicaSet{x.ledger.Rounds[1].Placement}
+	x.ledger.Rounds[1].Groups = [][]round.ReplicaSet{x.ledger.Rounds[1].ResultReplicas}
 	x.restart()
 	must.Do(x.real.Put(Shard{1, 0}.Piece(hash).name(), content))
 	must.Get(x.Load(Shard{1, 0}.Piece(hash), nil))
@@ -146,7 +149,7 @@ func (x *fixture) pass() {
 
 func (x *fixture) vouches() bool {
 	h := must.Get(x.Holding())
-	return len(h.Finished) == 1 && h.ArchivedAmong != nil && h.Unreadable == 0
+	return len(h.Finished) == 1 && h.ManifestsCompleteFor != nil && h.Unreadable == 0
 }
 
 func TestNodeVouchesOnlyForWhatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
@@ -178,7 +181,7 @@ func TestNodeVouchesOnlyForWhatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
 // Package fold replaces a partial sum that has rotted, so here the test does that.
 func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
 	x := newFixture(t, round.Open)
-	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1, Hash: hash}
+	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, record.PartialSum{Receipts: 1, Hash: hash}
 	f, put := partialFile(id, sum), func() { _ = x.PutPartial(id, sum, content) }
 	for _, step := range []struct {
 		what    string
@@ -188,7 +191,7 @@ func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *tes
 		{"a receipt that no sum covers", func() {}, false},
 		{"storing the sum", put, false},
 		{"reporting it", func() {
-			report := &round.PartialReport{Round: 1, Node: "self", Sums: []round.PartialSum{sum}}
+			report := &record.PartialReport{Round: 1, Node: "self", Sums: []record.PartialSum{sum}}
 			x.ledger.AddPartialReport(report, identity.Signer{NotAfter: time.Now().Add(time.Hour)})
 		}, true},
 		{"an order to drain", x.drain, false},
@@ -211,7 +214,7 @@ func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *tes
 func TestEarlierPartialSumStaysWhileTheLaterOneIsDamaged(t *testing.T) {
 	x := newFixture(t, round.Open)
 	id, more := round.GroupShard{GroupID: round.GroupID{Round: 1}}, []byte("a later sum")
-	earlier, later := round.PartialSum{Receipts: 1, Hash: hash}, round.PartialSum{Receipts: 2, Hash: round.HashOf(more)}
+	earlier, later := record.PartialSum{Receipts: 1, Hash: hash}, record.PartialSum{Receipts: 2, Hash: round.HashOf(more)}
 	must.Do(x.PutPartial(id, earlier, content))
 	must.Do(x.PutPartial(id, later, more))
 	x.rot(partialFile(id, later))
@@ -309,7 +312,7 @@ func TestFilesAreDeletedOnlyOnceNothingCanNeedThem(t *testing.T) {
 		do   func()
 		want []string
 	}{
-		{func() { x.ledger.Rounds[1].Placement[0][0] = "successor" }, []string{piece, partial, result, manifest}},
+		{func() { x.ledger.Rounds[1].ResultReplicas[0][0] = "successor" }, []string{piece, partial, result, manifest}},
 		{func() { x.ledger.Rounds[1].Phase = round.Published }, []string{piece, partial, result, manifest}},
 		{func() { x.ledger.Rounds[1].Phase = round.Retired }, []string{result, manifest}},
 		{func() { delete(x.ledger.Rounds, 1) }, []string{manifest}},

@@ -5,22 +5,26 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
 func TestANodeTakesOnlyThePublishedManifestFromAnother(t *testing.T) {
-	changed := func(change func(*round.Manifest)) []byte {
-		m := must.Get(round.ParseManifest(manifestContent))
+	changed := func(change func(*record.Manifest)) []byte {
+		m := must.Get(record.ParseManifest(manifestContent))
 		change(m)
 		return m.Bytes()
 	}
 	for what, sent := range map[string][]byte{
-		"another result":    changed(func(m *round.Manifest) { m.Shards[0].Sum[0]++; roundtest.Vouch(m, kits.Node("a"), kits.Node("b")) }),
-		"only one voucher":  changed(func(m *round.Manifest) { m.Vouchers = m.Vouchers[:1] }),
-		"none of its banks": changed(func(m *round.Manifest) { m.Detail = round.Bare }),
+		"another result":    changed(func(m *record.Manifest) { m.Shards[0].Sum[0]++; roundtest.Vouch(m, kits.Node("a"), kits.Node("b")) }),
+		"only one voucher":  changed(func(m *record.Manifest) { m.Vouchers = m.Vouchers[:1] }),
+		"none of its banks": changed(func(m *record.Manifest) { m.Detail = record.Bare }),
 	} {
 		x := newFixture(t, round.Retired)
 		x.rot(manifestFile(1))
@@ -33,7 +37,7 @@ func TestANodeTakesOnlyThePublishedManifestFromAnother(t *testing.T) {
 
 func TestADrainWaitsForTheManifestsToBeReadAgain(t *testing.T) {
 	x := newFixture(t, round.Retired)
-	if x.drain(); must.Get(x.Holding()).ArchivedAmong != nil {
+	if x.drain(); must.Get(x.Holding()).ManifestsCompleteFor != nil {
 		t.Error("promise 10, that a drain loses nothing: a node vouches for manifests that it has not read since")
 	}
 }
@@ -59,7 +63,7 @@ func TestNothingIsDeletedThatTheViewDoesNotKnowToBeOver(t *testing.T) {
 type fakeBackup struct{ latest round.Number }
 
 func (b fakeBackup) Manifests(use func(round.Number, []byte) error) (err error) {
-	for n := round.Number(1); n <= b.latest && err == nil; n += round.ArchiveRun {
+	for n := round.Number(1); n <= b.latest && err == nil; n += place.ArchiveRun {
 		err = use(n, manifestContent)
 	}
 	return err
@@ -67,15 +71,15 @@ func (b fakeBackup) Manifests(use func(round.Number, []byte) error) (err error) 
 func (fakeBackup) Shard(round.Number, int) (aggregate, sum []byte, err error) {
 	return content, content, nil
 }
-func (fakeBackup) Consents(round.Number) (round.Consents, error) { return nil, nil }
+func (fakeBackup) Consents(round.Number) (record.Consents, error) { return nil, nil }
 
 func TestARestoreAndARunningNodeGiveEachManifestTheSameThreeArchivists(t *testing.T) {
-	g, backup := round.Genesis{Past: &round.Past{}}, fakeBackup{4 * round.ArchiveRun}
+	g, backup := policy.Genesis{Past: &policy.Past{}}, fakeBackup{4 * place.ArchiveRun}
 	for i := range 5 {
 		g.Nodes = append(g.Nodes, round.Node{Name: round.NodeName(fmt.Sprint("node-", i))})
 	}
-	g.Past.Rounds = []*round.Round{{Number: 1, Placement: []round.ReplicaSet{{"node-0"}}, Results: []round.Result{{Sum: hash, Aggregate: hash}}}}
-	state, copies := &round.State{Head: round.Head{Nodes: g.Nodes, Latest: backup.latest}}, map[round.Number]int{}
+	g.Past.Rounds = []*round.Round{{Number: 1, ResultReplicas: []round.ReplicaSet{{"node-0"}}, Results: []round.Result{{Sum: hash, Aggregate: hash}}}}
+	state, copies := &rules.State{Head: round.Head{Nodes: g.Nodes, Latest: backup.latest}}, map[round.Number]int{}
 	for _, node := range g.Nodes {
 		disk := must.Get(store.Open(t.TempDir(), 0))
 		must.Do(Restore(disk, node.Name, g, backup))
@@ -83,7 +87,7 @@ func TestARestoreAndARunningNodeGiveEachManifestTheSameThreeArchivists(t *testin
 		if has(Shard{1, 0}.Result(hash)) != (node.Name == "node-0") || !has(consentsFile(round.GroupID{Round: 1})) {
 			t.Errorf("promise 4: %s does not have just its files of a restored round", node.Name)
 		}
-		for n := round.Number(1); n <= backup.latest; n += round.ArchiveRun {
+		for n := round.Number(1); n <= backup.latest; n += place.ArchiveRun {
 			if has(manifestFile(n)) != slices.Contains(manifestsToKeep(state, node.Name), manifestFile(n)) {
 				t.Errorf("promise 4, that manifests never expire: %s was not given just those that it must keep", node.Name)
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -35,7 +36,7 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 			data, err := s.Load(consentsFile(id), nil)
 			if err != nil {
 				receipts, _ := state.ReceiptsOf(id) // the caller asks other nodes for the groups that are left out
-				data = round.ConsentsOf(receipts).Bytes()
+				data = record.ConsentsOf(receipts).Bytes()
 			}
 			all = append(all, data...)
 		}
@@ -60,7 +61,7 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	}
 	pick := func(encoded []byte) ([]byte, error) { return state.ConsentsOfGroup(r, id, m.Manifest, encoded) }
 	receipts, _ := state.ReceiptsOf(id) // pick refuses a list that lacks any of the manifest's banks
-	if data, err := pick(round.ConsentsOf(receipts).Bytes()); err == nil {
+	if data, err := pick(record.ConsentsOf(receipts).Bytes()); err == nil {
 		return data, nil
 	}
 	var sources []round.NodeName

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -34,7 +35,7 @@ type fetcher struct {
 }
 
 // fetch is fetchFromAny within the limit on fetches.
-func (x *fetcher) fetch(ctx context.Context, latest func() *round.State, f File, names []round.NodeName) ([]byte, error) {
+func (x *fetcher) fetch(ctx context.Context, latest func() *rules.State, f File, names []round.NodeName) ([]byte, error) {
 	select {
 	case x.slots <- struct{}{}:
 		defer func() { <-x.slots }()
@@ -45,7 +46,7 @@ func (x *fetcher) fetch(ctx context.Context, latest func() *round.State, f File,
 }
 
 // fetchFromAny gets a file from the first of some nodes that sends the right content.
-func (x *fetcher) fetchFromAny(ctx context.Context, state *round.State, names []round.NodeName, f File) ([]byte, error) {
+func (x *fetcher) fetchFromAny(ctx context.Context, state *rules.State, names []round.NodeName, f File) ([]byte, error) {
 	return x.askInTurn(ctx, state, names, f, func(ctx context.Context, peer round.Node) (data []byte, err error) {
 		if f.kind == manifest {
 			data, err = x.peers.ArchivedManifest(ctx, peer, f.Round)
@@ -65,7 +66,7 @@ type request = peers.Call[[]byte]
 // askInTurn asks some nodes in turn, until one sends the right content. It asks
 // a second beside one that is late, so that a slow or stopped node holds nothing up.
 func (x *fetcher) askInTurn(
-	ctx context.Context, state *round.State, names []round.NodeName, f File, ask request,
+	ctx context.Context, state *rules.State, names []round.NodeName, f File, ask request,
 ) ([]byte, error) {
 	hedge := peers.Hedge{LateAfter: lateAfter, AtOnce: 2, Late: x.late, Overtaken: x.noteOvertaken}
 	data, err := peers.First(ctx, hedge, x.responsiveFirst(state, names),
@@ -96,7 +97,7 @@ func (x *fetcher) noteOvertaken(names []round.NodeName) {
 
 // responsiveFirst puts last the nodes that are likely to be late. Being marked
 // down is not the only sign, since a disk may hang only for reads, or not for long.
-func (x *fetcher) responsiveFirst(state *round.State, names []round.NodeName) []round.Node {
+func (x *fetcher) responsiveFirst(state *rules.State, names []round.NodeName) []round.Node {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	var first, last []round.Node

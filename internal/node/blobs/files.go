@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -58,7 +60,7 @@ func roundFolder(n round.Number) string { return fmt.Sprintf("%s/%d", roundsFold
 func (f File) name() string {
 	switch f.kind {
 	case manifest:
-		return fmt.Sprintf("%s/%d/%d", manifest, f.Round/round.ArchiveRun, f.Round)
+		return fmt.Sprintf("%s/%d/%d", manifest, f.Round/place.ArchiveRun, f.Round)
 	case consents:
 		return fmt.Sprintf("%s/%s-%d", roundFolder(f.Round), consents, f.Index)
 	}
@@ -78,7 +80,7 @@ func (f File) encode(data []byte) []byte {
 }
 
 // decode returns the content of stored bytes, unless they are damaged.
-func (f File) decode(state *round.State, stored []byte) (data []byte, err error) {
+func (f File) decode(state *rules.State, stored []byte) (data []byte, err error) {
 	data = stored
 	if f.hasChecksum() {
 		if data, err = stripChecksum(stored); err != nil {
@@ -92,7 +94,7 @@ func (f File) decode(state *round.State, stored []byte) (data []byte, err error)
 }
 
 // check refuses content that is not this file's.
-func (f File) check(state *round.State, data []byte) error {
+func (f File) check(state *rules.State, data []byte) error {
 	if f.kind == manifest {
 		_, err := parseManifest(state, f.Round, data)
 		return err
@@ -186,7 +188,7 @@ func (s *Store) fetchResult(ctx context.Context, f File) ([]byte, error) {
 	}
 	// The first two replicas usually have it first. The hash and this node's name
 	// decide which of them to ask, which shares the work evenly.
-	replicas := r.Placement[f.Index]
+	replicas := r.ResultReplicas[f.Index]
 	if (f.hash[0]+round.HashOf([]byte(s.self))[0])%2 == 1 {
 		replicas[0], replicas[1] = replicas[1], replicas[0]
 	}

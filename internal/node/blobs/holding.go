@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -14,7 +15,7 @@ import (
 // be 0 until that loop had first run, and out of date after each change of the ledger.
 
 // Unfinished counts what this node must hold by some state, and has not verified since it started.
-func (s *Store) Unfinished(state *round.State) int {
+func (s *Store) Unfinished(state *rules.State) int {
 	count := s.countUnverified(manifestsToKeep(state, s.self), 0)
 	for _, r := range state.Rounds {
 		count += s.unfinishedIn(state, r, math.MaxInt64, 0)
@@ -24,7 +25,7 @@ func (s *Store) Unfinished(state *round.State) int {
 
 // unfinishedIn counts what this node lacks of one round. Its partial sums must cover the receipts
 // up to a revision of the ledger, and its files must have been verified since an order.
-func (s *Store) unfinishedIn(state *round.State, r *round.Round, revision int64, since uint64) int {
+func (s *Store) unfinishedIn(state *rules.State, r *round.Round, revision int64, since uint64) int {
 	if r.IsPublished() {
 		return s.countUnverified(s.filesOf(r), since)
 	}
@@ -35,7 +36,7 @@ func (s *Store) unfinishedIn(state *round.State, r *round.Round, revision int64,
 		receipts, known := state.ReceiptsOf(id.GroupID)
 		isBehind := sum.Receipts < len(receipts) && receipts[sum.Receipts].Revision <= revision
 		// A leaving node's reports lapse with its name, so a sum counts only once this node's own is in the ledger.
-		isUnreported := sum.Receipts > 0 && !slices.Contains(state.HoldersOf(id, sum), s.self)
+		isUnreported := sum.Receipts > 0 && !slices.Contains(state.SignersOf(id, sum), s.self)
 		if !known || isBehind || isUnreported {
 			count++
 		}
@@ -60,7 +61,7 @@ func (s *Store) countUnverified(files []File, since uint64) (count int) {
 // drainOf returns the order since which a round's files must have been verified, or
 // 0. A draining node may have the last sound copy of a file that has rotted here, but
 // only if it was once a replica in that round.
-func drainOf(state *round.State, r *round.Round) uint64 {
+func drainOf(state *rules.State, r *round.Round) uint64 {
 	for _, name := range r.Former {
 		if node, _ := state.Node(name); node.Draining {
 			return state.LastDrain()
@@ -87,7 +88,7 @@ func (s *Store) Holding() (round.Holding, error) {
 	}
 	manifests := manifestsToKeep(state, s.self)
 	if s.countUnverified(manifests, h.RereadFor) == 0 {
-		h.ArchivedAmong = state.UsableNodes()
+		h.ManifestsCompleteFor = state.UsableNodes()
 	}
 	for _, f := range manifests {
 		if e := s.inventory.get(f); !e.sound && !e.failedAt.IsZero() {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -14,7 +15,7 @@ type moment struct {
 	actions uint64
 }
 
-func now(state *round.State) moment { return moment{time.Now(), state.FederationOrders()} }
+func now(state *rules.State) moment { return moment{time.Now(), state.FederationOrders()} }
 
 // entry is what this process has learnt about one file.
 type entry struct {

@@ -10,6 +10,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -18,19 +21,19 @@ const cachedManifests = 4
 
 // Manifest is a published round's manifest, with its bytes and its hash.
 type Manifest struct {
-	*round.Manifest
+	*record.Manifest
 	Encoded []byte
 	Hash    round.Hash
 }
 
 // parseManifest also compares a manifest with the ledger's record, if there still is one.
-func parseManifest(state *round.State, number round.Number, data []byte) (*Manifest, error) {
-	parsed, err := round.ParseManifest(data)
+func parseManifest(state *rules.State, number round.Number, data []byte) (*Manifest, error) {
+	parsed, err := record.ParseManifest(data)
 	if err != nil {
 		return nil, err
 	}
 	m := &Manifest{Manifest: parsed, Encoded: data, Hash: parsed.Hash()}
-	if r := state.Rounds[number]; m.Round != number || m.Detail != round.Full || r != nil && r.IsPublished() && m.Hash != r.Manifest {
+	if r := state.Rounds[number]; m.Round != number || m.Detail != record.Full || r != nil && r.IsPublished() && m.Hash != r.Manifest {
 		return nil, fmt.Errorf("the manifest of round %d is not the one that was published", number)
 	}
 	return m, nil
@@ -60,7 +63,7 @@ func (c *manifestCache) add(m *Manifest) {
 }
 
 // Manifest returns the manifest of a round that state shows as published.
-func (s *Store) Manifest(ctx context.Context, state *round.State, number round.Number) (*Manifest, error) {
+func (s *Store) Manifest(ctx context.Context, state *rules.State, number round.Number) (*Manifest, error) {
 	if m := s.manifests.get(number); m != nil {
 		return m, nil
 	}
@@ -88,14 +91,14 @@ func (s *Store) Manifest(ctx context.Context, state *round.State, number round.N
 
 // findManifest builds a manifest from the ledger until its round retires. After
 // that the receipts are gone, and it exists only as a file on its archivists.
-func (s *Store) findManifest(ctx context.Context, state *round.State, number round.Number) ([]byte, error) {
+func (s *Store) findManifest(ctx context.Context, state *rules.State, number round.Number) ([]byte, error) {
 	if r := state.Rounds[number]; r != nil && r.Phase == round.Published {
 		return state.ManifestOf(r).Bytes(), nil
 	}
 	if data, err := s.Load(manifestFile(number), nil); err == nil {
 		return data, nil
 	}
-	return s.fetcher.fetchFromAny(ctx, state, state.Archivists(number), manifestFile(number))
+	return s.fetcher.fetchFromAny(ctx, state, place.Archivists(&state.Head, number), manifestFile(number))
 }
 
 // replaceManifest returns the content for a manifest that could not be loaded.
@@ -123,12 +126,12 @@ func (s *Store) ArchivedManifest(number round.Number) ([]byte, error) {
 func (s *Store) HoldsManifest(number round.Number) bool { return s.Holds(manifestFile(number)) }
 
 // manifestsToKeep lists the manifests that a node is an archivist of, the newest first.
-func manifestsToKeep(state *round.State, name round.NodeName) (files []File) {
-	for first := round.Number(0); first <= state.Latest; first += round.ArchiveRun {
-		if ranking := state.Archivists(first); !slices.Contains(ranking[:min(round.Replicas, len(ranking))], name) {
+func manifestsToKeep(state *rules.State, name round.NodeName) (files []File) {
+	for first := round.Number(0); first <= state.Latest; first += place.ArchiveRun {
+		if ranking := place.Archivists(&state.Head, first); !slices.Contains(ranking[:min(round.Replicas, len(ranking))], name) {
 			continue
 		}
-		for number := first; number < first+round.ArchiveRun && number <= state.Latest; number++ {
+		for number := first; number < first+place.ArchiveRun && number <= state.Latest; number++ {
 			if state.Readable(number) == nil {
 				files = append(files, manifestFile(number))
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -12,24 +13,24 @@ import (
 type partials struct {
 	mu sync.Mutex
 	// own has each shard's sums in the order in which they were stored. The last is the one in use.
-	own     map[round.GroupShard][]round.PartialSum
+	own     map[round.GroupShard][]record.PartialSum
 	changed chan struct{}
 }
 
-func partialFile(id round.GroupShard, sum round.PartialSum) File {
+func partialFile(id round.GroupShard, sum record.PartialSum) File {
 	return Shard{id.Round, id.Shard}.Partial(sum.Hash)
 }
 
-func (p *partials) newest(id round.GroupShard) round.PartialSum {
+func (p *partials) newest(id round.GroupShard) record.PartialSum {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if sums := p.own[id]; len(sums) > 0 {
 		return sums[len(sums)-1]
 	}
-	return round.PartialSum{}
+	return record.PartialSum{}
 }
 
-func (p *partials) add(id round.GroupShard, sum round.PartialSum) {
+func (p *partials) add(id round.GroupShard, sum record.PartialSum) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.own[id] = append(p.own[id], sum)
@@ -39,24 +40,24 @@ func (p *partials) add(id round.GroupShard, sum round.PartialSum) {
 
 // takeEarlier forgets the sums of a shard that cover fewer receipts than the one in
 // use, and returns those whose files no other sum needs.
-func (p *partials) takeEarlier(id round.GroupShard) (earlier []round.PartialSum) {
+func (p *partials) takeEarlier(id round.GroupShard) (earlier []record.PartialSum) {
 	inUse := p.newest(id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.own[id] = slices.DeleteFunc(p.own[id], func(sum round.PartialSum) bool {
+	p.own[id] = slices.DeleteFunc(p.own[id], func(sum record.PartialSum) bool {
 		if sum.Receipts < inUse.Receipts {
 			earlier = append(earlier, sum)
 		}
 		return sum.Receipts < inUse.Receipts
 	})
 	// Files are named by their content, and a bank that sends zeros leaves a sum's bytes as they were.
-	return slices.DeleteFunc(earlier, func(sum round.PartialSum) bool { return p.uses(partialFile(id, sum)) })
+	return slices.DeleteFunc(earlier, func(sum record.PartialSum) bool { return p.uses(partialFile(id, sum)) })
 }
 
 // uses reports whether a file is that of a remembered sum of any group. The caller holds the lock.
 func (p *partials) uses(f File) bool {
 	for id, sums := range p.own {
-		if slices.ContainsFunc(sums, func(sum round.PartialSum) bool { return partialFile(id, sum) == f }) {
+		if slices.ContainsFunc(sums, func(sum record.PartialSum) bool { return partialFile(id, sum) == f }) {
 			return true
 		}
 	}
@@ -66,16 +67,16 @@ func (p *partials) uses(f File) bool {
 func (p *partials) forget(match func(round.Number) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.own, func(id round.GroupShard, _ []round.PartialSum) bool { return match(id.Round) })
+	maps.DeleteFunc(p.own, func(id round.GroupShard, _ []record.PartialSum) bool { return match(id.Round) })
 }
 
 // Partial returns the newest partial sum of a shard that is durable here. If there
 // is none, or it has been found damaged, the answer covers no receipts.
-func (s *Store) Partial(id round.GroupShard) round.PartialSum {
+func (s *Store) Partial(id round.GroupShard) record.PartialSum {
 	if sum := s.partials.newest(id); s.Holds(partialFile(id, sum)) {
 		return sum
 	}
-	return round.PartialSum{}
+	return record.PartialSum{}
 }
 
 // PartialsChanged returns a channel that closes when the next partial sum has been stored.
@@ -86,7 +87,7 @@ func (s *Store) PartialsChanged() chan struct{} {
 }
 
 // PutPartial stores a partial sum that the caller has made or checked.
-func (s *Store) PutPartial(id round.GroupShard, sum round.PartialSum, data []byte) error {
+func (s *Store) PutPartial(id round.GroupShard, sum record.PartialSum, data []byte) error {
 	err := s.Put(partialFile(id, sum), data)
 	if err == nil {
 		s.partials.add(id, sum)
@@ -95,7 +96,7 @@ func (s *Store) PutPartial(id round.GroupShard, sum round.PartialSum, data []byt
 }
 
 // RecoverPartial takes a partial sum into use if an earlier process left it on this disk.
-func (s *Store) RecoverPartial(id round.GroupShard, sum round.PartialSum) bool {
+func (s *Store) RecoverPartial(id round.GroupShard, sum record.PartialSum) bool {
 	f := partialFile(id, sum)
 	if _, err := s.Load(f, nil); err != nil || !s.Holds(f) {
 		return false

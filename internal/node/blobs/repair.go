@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -72,7 +73,7 @@ func (s *Store) filesOf(r *round.Round) (files []File) {
 
 // survey divides the files that this node must hold into those that need attention
 // now and those that are known to be sound. Both begin with the newest round.
-func (s *Store) survey(state *round.State) (unverified, sound []File) {
+func (s *Store) survey(state *rules.State) (unverified, sound []File) {
 	add := func(f File, since uint64) {
 		if s.inventory.isVerifiedSince(f, since) {
 			sound = append(sound, f)
@@ -145,20 +146,20 @@ func isOver(ctx context.Context, headChanged <-chan struct{}) bool {
 }
 
 // isGone reports whether a round has expired or was abandoned.
-func isGone(state *round.State, n round.Number) bool {
+func isGone(state *rules.State, n round.Number) bool {
 	return state.Rounds[n] == nil && n <= state.Newest
 }
 
 // isUnneeded reports whether nothing can need a file any more. A node deletes nothing
 // merely because it was replaced as a replica, so it can always feed its successor.
-func isUnneeded(state *round.State, f File) bool {
+func isUnneeded(state *rules.State, f File) bool {
 	if r := state.Rounds[f.Round]; r != nil {
 		return (f.kind == piece || f.kind == partial) && r.Phase == round.Retired
 	}
 	return f.kind != manifest && isGone(state, f.Round)
 }
 
-func (s *Store) deleteUnneeded(state *round.State) {
+func (s *Store) deleteUnneeded(state *rules.State) {
 	beingWritten := s.inventory.forget(func(f File) bool { return isUnneeded(state, f) })
 	s.results.forgetOld(state)
 	s.partials.forget(func(n round.Number) bool { return isUnneeded(state, Shard{Round: n}.Partial(round.Hash{})) })

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -14,11 +17,11 @@ type Backup interface {
 	// Shard returns the two files of a shard.
 	Shard(n round.Number, shard int) (aggregate, sum []byte, err error)
 	// Consents returns the banks' signatures of a round, as far as the backup has them.
-	Consents(n round.Number) (round.Consents, error)
+	Consents(n round.Number) (record.Consents, error)
 }
 
 // Restore puts a node's share of a backup on its disk, before its first start.
-func Restore(disk Disk, name round.NodeName, g round.Genesis, backup Backup) error {
+func Restore(disk Disk, name round.NodeName, g policy.Genesis, backup Backup) error {
 	put := func(f File, data []byte) error { return disk.Put(f.name(), f.encode(data)) }
 	for _, r := range g.Past.Rounds {
 		signatures, err := backup.Consents(r.Number)
@@ -41,7 +44,7 @@ func Restore(disk Disk, name round.NodeName, g round.Genesis, backup Backup) err
 	}
 	head := round.Head{Nodes: g.Nodes}
 	return backup.Manifests(func(n round.Number, data []byte) error {
-		if !slices.Contains(head.Archivists(n)[:round.Replicas], name) {
+		if !slices.Contains(place.Archivists(&head, n)[:round.Replicas], name) {
 			return nil
 		}
 		return put(manifestFile(n), data)

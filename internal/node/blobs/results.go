@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -35,7 +36,7 @@ func (r *results) cached(f File) []byte {
 	return r.aggregates[f]
 }
 
-func (r *results) cache(state *round.State, f File, aggregate []byte) {
+func (r *results) cache(state *rules.State, f File, aggregate []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if f.Round >= state.Latest {
@@ -44,7 +45,7 @@ func (r *results) cache(state *round.State, f File, aggregate []byte) {
 }
 
 // forgetOld frees the memory that earlier rounds no longer need.
-func (r *results) forgetOld(state *round.State) {
+func (r *results) forgetOld(state *rules.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.own, func(id Shard, _ ownResult) bool { return isGone(state, id.Round) })

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -51,12 +53,12 @@ func (c *Controller) markCheckpoints(ctx context.Context) {
 }
 
 // markGroup writes what is due for one group, and says when to look again.
-func (c *Controller) markGroup(ctx context.Context, state *round.State, id round.GroupID, t *groupTimers, turn time.Duration) time.Duration {
+func (c *Controller) markGroup(ctx context.Context, state *rules.State, id round.GroupID, t *groupTimers, turn time.Duration) time.Duration {
 	r, last := state.Rounds[id.Round], state.Groups[id].CheckpointRevision
-	summarize := func(s *round.State) (*round.Change, error) {
+	summarize := func(s *rules.State) (*rules.Change, error) {
 		return s.Summarize(id, c.timer.agreedAge(id.Round) >= r.Deadline), nil
 	}
-	checkpoint := func(s *round.State) (*round.Change, error) {
+	checkpoint := func(s *rules.State) (*rules.Change, error) {
 		if s.Groups[id].CheckpointRevision != last {
 			return nil, nil // another node was first
 		}
@@ -77,7 +79,7 @@ func (c *Controller) markGroup(ctx context.Context, state *round.State, id round
 }
 
 // commitAfter commits a rule once it has had something to do for some time, and says when to look again.
-func (c *Controller) commitAfter(ctx context.Context, state *round.State, what string, rule func(*round.State) (*round.Change, error), since *time.Time, wait time.Duration) time.Duration {
+func (c *Controller) commitAfter(ctx context.Context, state *rules.State, what string, rule func(*rules.State) (*rules.Change, error), since *time.Time, wait time.Duration) time.Duration {
 	if change, _ := rule(state); change == nil {
 		*since = time.Time{}
 		return timing.Idle
@@ -125,8 +127,8 @@ func (c *Controller) reportPartials(ctx context.Context) {
 	}
 }
 
-func (c *Controller) commitPartialReport(ctx context.Context, report *round.PartialReport) {
-	_, err := c.update(ctx, "report partial sums", func(s *round.State) (*round.Change, error) {
+func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
+	_, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
 		return s.ReportPartials(round.GroupID{Round: report.Round, Group: report.Group}, c.self, report.Sums, c.Signer, time.Now())
 	})
 	if err != nil {
@@ -136,14 +138,14 @@ func (c *Controller) commitPartialReport(ctx context.Context, report *round.Part
 
 // newPartialReports returns what the ledger has yet to hear of this node's newest
 // sums, and whether the node has every sum that it is to make.
-func (c *Controller) newPartialReports(state *round.State) (reports []*round.PartialReport, complete bool) {
+func (c *Controller) newPartialReports(state *rules.State) (reports []*record.PartialReport, complete bool) {
 	complete = true
 	for _, r := range slices.Backward(state.SortedRounds()) {
 		if r.Phase == round.Retired {
 			continue
 		}
 		// A report is about one group, and either about the sums that are due or about older ones.
-		due, older := make([][]round.PartialSum, len(r.Groups)), make([][]round.PartialSum, len(r.Groups))
+		due, older := make([][]record.PartialSum, len(r.Groups)), make([][]record.PartialSum, len(r.Groups))
 		for _, id := range r.GroupShardsOf(c.self) {
 			sum := c.Blobs.Partial(id)
 			switch isDue := sum.Receipts == state.DueSum(id.GroupID); {

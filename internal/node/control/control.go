@@ -13,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -62,7 +63,7 @@ func (c *Controller) Run(ctx context.Context) {
 
 // update commits a rule. It logs a failure, unless that is the plain loss of touch
 // with the ledger that the node's health already shows. Every caller tries again.
-func (c *Controller) update(ctx context.Context, what string, rule ledger.Rule) (*round.Change, error) {
+func (c *Controller) update(ctx context.Context, what string, rule ledger.Rule) (*rules.Change, error) {
 	change, err := c.View.Update(ctx, rule)
 	if _, outOfTouch := c.View.OutOfTouch(); err != nil && !outOfTouch && ctx.Err() == nil {
 		c.Log.Warn("cannot "+what, "error", err)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -68,7 +69,7 @@ func (c *Controller) NewestSeen() (round.Number, time.Duration) {
 }
 
 // RoundAge returns how long ago this node saw the newest round of s open.
-func (c *Controller) RoundAge(s *round.State) time.Duration {
+func (c *Controller) RoundAge(s *rules.State) time.Duration {
 	if o := (opening{s.Newest, time.Now()}); c.timer.advance(o) {
 		// A failure shows in the node's health, and losing the file can only delay a close.
 		go c.Blobs.WriteNote(openingFile, o)
@@ -79,7 +80,7 @@ func (c *Controller) RoundAge(s *round.State) time.Duration {
 
 // RecallOpening keeps a restart from restarting the round's deadline. It has to
 // believe the wall clock for that, which may have been stepped in the meantime.
-func (c *Controller) RecallOpening(s *round.State) {
+func (c *Controller) RecallOpening(s *rules.State) {
 	var o opening
 	err := c.Blobs.ReadNote(openingFile, &o)
 	if err == nil && o.Round == s.Newest {
@@ -110,7 +111,7 @@ func (c *Controller) watchDeadline(ctx context.Context) {
 }
 
 // nextDue returns the next age of the newest round, after the given one, at which a step may be due.
-func nextDue(s *round.State, after time.Duration) (due time.Duration, pending bool) {
+func nextDue(s *rules.State, after time.Duration) (due time.Duration, pending bool) {
 	due, pending = s.Settings.Cadence, s.Newest > 0 && s.Settings.Cadence > after
 	if r := s.Current(); r != nil && r.Phase == round.Open && r.Deadline > after && (!pending || r.Deadline < due) {
 		return r.Deadline, true
@@ -119,7 +120,7 @@ func nextDue(s *round.State, after time.Duration) (due time.Duration, pending bo
 }
 
 // neighbourReaches reports whether some neighbour soon finds the newest round to be of a given age.
-func (c *Controller) neighbourReaches(ctx context.Context, s *round.State, age time.Duration) bool {
+func (c *Controller) neighbourReaches(ctx context.Context, s *rules.State, age time.Duration) bool {
 	reached := errors.New("a neighbour agrees")
 	ctx, agree := context.WithCancelCause(ctx)
 	defer agree(nil)

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -29,7 +30,7 @@ func (c clocks) Health(ctx context.Context, of round.Node) (*api.Health, error) 
 
 func TestDeadlineComesWhenASecondClockReachesIt(t *testing.T) {
 	const deadline, never = time.Minute, 10 * time.Minute
-	state := &round.State{Head: round.Head{Newest: 2, Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "self"}}}}
+	state := &rules.State{Head: round.Head{Newest: 2, Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "self"}}}}
 	for _, tc := range []struct {
 		what  string
 		peers clocks

@@ -3,8 +3,8 @@ package control
 import (
 	"context"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -28,7 +28,7 @@ func (c *Controller) copyNodes(ctx context.Context) {
 			continue
 		}
 		c.View.AwaitHead(ctx, state, c.turn(first))
-		if _, err := c.update(ctx, "copy the list of nodes", func(s *round.State) (*round.Change, error) { return s.CopyNodes(first), nil }); err != nil {
+		if _, err := c.update(ctx, "copy the list of nodes", func(s *rules.State) (*rules.Change, error) { return s.CopyNodes(first), nil }); err != nil {
 			clock.Sleep(ctx, timing.Retry)
 		}
 		c.View.AwaitHead(ctx, state, timing.Retry)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -103,7 +104,7 @@ func (c *Controller) findUnfit(ctx context.Context, nodes []round.Node) (unfit [
 }
 
 func (c *Controller) mark(ctx context.Context, node round.Node, down bool) {
-	rule := func(s *round.State) (*round.Change, error) { return s.MarkDown(node.Name, node.Incarnation, down), nil }
+	rule := func(s *rules.State) (*rules.Change, error) { return s.MarkDown(node.Name, node.Incarnation, down), nil }
 	if change, _ := c.update(ctx, "mark a node", rule); change != nil {
 		c.Log.Warn("marked a node", "node", node.Name, "down", down)
 	}
@@ -111,7 +112,7 @@ func (c *Controller) mark(ctx context.Context, node round.Node, down bool) {
 
 // neighbours returns the next nodes on a ring ordered by hash, so that nodes
 // which fail together are rarely each other's only watchers.
-func (c *Controller) neighbours(s *round.State) []round.Node {
+func (c *Controller) neighbours(s *rules.State) []round.Node {
 	ring := slices.DeleteFunc(slices.Clone(s.Nodes), func(node round.Node) bool { return node.Down && node.Name != c.self })
 	position := map[round.NodeName]round.Hash{}
 	for _, node := range ring {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/view"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 func TestAnIdleNodeProbesRarelyAndAccountsForTheDelay(t *testing.T) {
@@ -20,7 +20,7 @@ func TestAnIdleNodeProbesRarelyAndAccountsForTheDelay(t *testing.T) {
 		{"a short replace_after", 2 * time.Second, time.Hour, time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			l := ledger.New(nil, round.Policy{}, "self", nil)
+			l := ledger.New(nil, policy.Policy{}, "self", nil)
 			defer time.AfterFunc(tc.wokenAfter, l.Activity().Note).Stop()
 			began := time.Now()
 			overslept := New(Config{View: &view.View{Ledger: l}}).pauseProbes(t.Context(), tc.replaceAfter)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -27,7 +28,7 @@ func (c *Controller) report(ctx context.Context) {
 		}
 		for _, r := range slices.Backward(state.SortedRounds()) {
 			stage := state.Stage(r)
-			if stage < round.AwaitingResults || stage == round.AwaitingNothing {
+			if stage < rules.AwaitingResults || stage == rules.AwaitingNothing {
 				continue // there is nothing to vouch for yet, or no more use for a report
 			}
 			report, complete := c.reportOf(r)
@@ -41,7 +42,7 @@ func (c *Controller) report(ctx context.Context) {
 				pause, waiting = left, true
 				continue
 			}
-			if _, err := c.update(ctx, "report results", func(s *round.State) (*round.Change, error) { return s.Report(report), nil }); err != nil {
+			if _, err := c.update(ctx, "report results", func(s *rules.State) (*rules.Change, error) { return s.Report(report), nil }); err != nil {
 				pause = timing.Retry
 			}
 		}
@@ -53,8 +54,8 @@ func (c *Controller) report(ctx context.Context) {
 }
 
 // reportOf returns what this node holds of a round, and whether that is every shard that it should.
-func (c *Controller) reportOf(r *round.Round) (report round.Report, complete bool) {
-	report = round.Report{
+func (c *Controller) reportOf(r *round.Round) (report rules.Report, complete bool) {
+	report = rules.Report{
 		Round: r.Number, Node: c.self, Incarnation: c.View.Incarnation(),
 		Results: map[int]round.Result{}, HasManifest: c.Blobs.HoldsManifest(r.Number), Consents: c.Blobs.HeldConsents(r),
 	}

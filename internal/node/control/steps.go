@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -14,10 +14,10 @@ import (
 // The last node's turn comes after a second, however large the cluster is.
 var stepTurns = peers.Turns{Length: 40 * time.Millisecond, Most: 25}
 
-// takeSteps opens, closes, publishes, replaces and retires, as round.State.Next says.
+// takeSteps opens, closes, publishes, replaces and retires, as rules.State.Next says.
 func (c *Controller) takeSteps(ctx context.Context) {
-	next := func(s *round.State) (*round.Change, error) {
-		return s.Next(round.Clock{Now: time.Now().UTC(), SinceOpening: c.timer.agreedAge(s.Newest)})
+	next := func(s *rules.State) (*rules.Change, error) {
+		return s.Next(rules.Clock{Now: time.Now().UTC(), SinceOpening: c.timer.agreedAge(s.Newest)})
 	}
 	for ctx.Err() == nil {
 		state, changed := c.View.State()
@@ -41,7 +41,7 @@ func (c *Controller) takeSteps(ctx context.Context) {
 }
 
 // turn is how long this node leaves a step to the nodes before it.
-func (c *Controller) turn(s *round.State) time.Duration {
+func (c *Controller) turn(s *rules.State) time.Duration {
 	return stepTurns.Wait(s.Nodes, c.self)
 }
 

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -36,7 +38,7 @@ type vouching struct {
 	// checked is the record of the closed round that passed every check.
 	checked *round.Round
 	basis   round.Hash // of that round
-	voucher round.Voucher
+	voucher record.Voucher
 	serial  string // of the certificate that signed the voucher
 
 	objection atomic.Pointer[error]
@@ -52,7 +54,7 @@ func (c *Controller) loadCommitment() {
 
 // extendCommitment checks the ledger against the node's commitment, and extends that to the
 // newest order and the closed round. It fails only if the disk does.
-func (c *Controller) extendCommitment(state *round.State) error {
+func (c *Controller) extendCommitment(state *rules.State) error {
 	v := &c.vouching
 	objection := v.examine(state)
 	if before := v.objection.Swap(&objection); objection != nil && (before == nil || *before == nil) {
@@ -69,7 +71,7 @@ func (c *Controller) extendCommitment(state *round.State) error {
 }
 
 // examine returns what is wrong with the ledger, if anything.
-func (v *vouching) examine(state *round.State) error {
+func (v *vouching) examine(state *rules.State) error {
 	if !state.Extends(v.wanted.Orders) {
 		v.checked = nil
 		return fmt.Errorf("order %d, which this node has seen, is gone from the ledger", v.wanted.Orders.Count)
@@ -85,7 +87,7 @@ func (v *vouching) examine(state *round.State) error {
 	if v.checked = nil; r == nil {
 		return nil
 	}
-	if state.Stage(r) < round.AwaitingResults {
+	if state.Stage(r) < rules.AwaitingResults {
 		return state.CheckRound(r)
 	}
 	statement, err := state.CheckedStatement(r)
@@ -99,7 +101,7 @@ func (v *vouching) examine(state *round.State) error {
 		return err
 	}
 	if r.Number > v.wanted.Round {
-		v.voucher = round.Voucher{}
+		v.voucher = record.Voucher{}
 	}
 	v.wanted.Round, v.wanted.Statement, v.checked, v.basis = r.Number, statement, r, state.Basis(r)
 	return nil
@@ -107,7 +109,7 @@ func (v *vouching) examine(state *round.State) error {
 
 // checkBeliefs holds round n's claims against this node's own memory, since a node that forges
 // the ledger can take a published round out of the chain. Only a restore may do that.
-func (v *vouching) checkBeliefs(state *round.State, n round.Number) error {
+func (v *vouching) checkBeliefs(state *rules.State, n round.Number) error {
 	published := v.wanted.Published
 	if published >= n || published < state.ResumedAt {
 		return nil
@@ -121,7 +123,7 @@ func (v *vouching) checkBeliefs(state *round.State, n round.Number) error {
 }
 
 // vouch signs a report, if it is about the closed round that the node has committed to.
-func (c *Controller) vouch(report *round.Report) {
+func (c *Controller) vouch(report *rules.Report) {
 	v := &c.vouching
 	if v.checked == nil || v.checked.Number != report.Round || v.durable.Statement != v.wanted.Statement || len(report.Results) == 0 {
 		return
@@ -133,7 +135,7 @@ func (c *Controller) vouch(report *round.Report) {
 		}
 	}
 	if serial := c.Signer.Self().Serial; serial != v.serial || !maps.Equal(v.voucher.Results, report.Results) {
-		voucher, err := round.Vouch(c.Signer, v.durable.Statement, report.Results)
+		voucher, err := record.Vouch(c.Signer, v.durable.Statement, report.Results)
 		if err != nil {
 			c.Log.Error("cannot sign a report", "error", err)
 			return

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -34,7 +35,7 @@ func (m *machine) adminHandler() http.Handler {
 	return mux
 }
 
-func (md *model) manifest(ctx context.Context, n round.Number) (*round.Manifest, error) {
+func (md *model) manifest(ctx context.Context, n round.Number) (*record.Manifest, error) {
 	manifest, err := md.node.Download.Manifest(ctx, n, 0)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -62,7 +64,7 @@ func (m *machine) mayStore(asker *model, bytes, free int64) bool {
 }
 
 // roundBytes is a generous estimate of what a model's next round puts on one node.
-func roundBytes(s *round.State, node round.NodeName) int64 {
+func roundBytes(s *rules.State, node round.NodeName) int64 {
 	// Partial sums and results take about as much as a few more banks.
 	const sumsAsBanks = 8
 	r := s.Rounds[s.Newest]
@@ -70,7 +72,7 @@ func roundBytes(s *round.State, node round.NodeName) int64 {
 		return 0
 	}
 	share, _ := r.ShareOf(node)
-	return int64(min(float64(share)*float64(r.Banks/len(r.Groups)+sumsAsBanks), math.MaxInt64/(round.MaxAddedModels+2)))
+	return int64(min(float64(share)*float64(r.Banks/len(r.Groups)+sumsAsBanks), math.MaxInt64/(policy.MaxAddedModels+2)))
 }
 
 // diskMeter remembers how much each model holds. Finding that out walks the whole

@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -25,7 +26,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-func operate(t *testing.T, c *devcluster.Cluster, args ...string) {
+func asOperator(t *testing.T, c *devcluster.Cluster, args ...string) {
 	t.Helper()
 	program := filepath.Join(clustertest.Binaries(t), "sealedsum")
 	output, err := exec.CommandContext(clustertest.Context(t), program, append(args, "--kit", c.OperatorKit())...).CombinedOutput()
@@ -53,15 +54,15 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 		tr.awaitRound()
 	}
 	operator := clustertest.Operator(t, c)
-	if _, err := operator.SetDraining(clustertest.Context(t), "node-1", true); !refusal.Is(err, refusal.BadRequest) {
+	if _, err := operate.SetDraining(clustertest.Context(t), operator, "node-1", true); !refusal.Is(err, refusal.BadRequest) {
 		t.Fatalf("draining one of three nodes: %v", err)
 	}
 	for _, founder := range c.Nodes() {
 		must.Do(c.Start(clustertest.Context(t), must.Get(c.AddNode("")).Name))
-		operate(t, c, "node", "drain", founder.Name)
+		asOperator(t, c, "node", "drain", founder.Name)
 		destroy(c, founder.Name)
 	}
-	operate(t, c, "node", "drain", "node-1") // it is safe to repeat
+	asOperator(t, c, "node", "drain", "node-1") // it is safe to repeat
 	tr.awaitRound()
 
 	operator = clustertest.Operator(t, c)
@@ -90,12 +91,12 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 	values := make([]float32, tr.banks[0].Parameters())
 	must.Get(tr.banks[0].Submit(ctx, uint64(open), 1, values))
 	placements := func() [][]round.ReplicaSet {
-		return [][]round.ReplicaSet{must.Get(operator.Round(ctx, 1)).Placement, must.Get(operator.Round(ctx, open)).Placement}
+		return [][]round.ReplicaSet{must.Get(operator.Round(ctx, 1)).PieceReplicas, must.Get(operator.Round(ctx, open)).PieceReplicas}
 	}
 	before, result := placements(), must.Get(operator.Await(ctx, 1, 0)).Manifest.Shards[0]
 	leaving := before[0][0][slices.IndexFunc(before[0][0][:], before[1][0].Has)] // it holds shard 0 of both
 
-	operate(t, c, "node", "drain", string(leaving))
+	asOperator(t, c, "node", "drain", string(leaving))
 	destroy(c, string(leaving))
 	after := placements()
 	must.Do(c.Kill())
@@ -155,7 +156,7 @@ func TestRevokedNodeIsShutOutOfTheLedger(t *testing.T) {
 	defer open.Close()
 	must.Do(ask(open))
 
-	operate(t, c, "revoke", "--node", "node-2")
+	asOperator(t, c, "revoke", "--node", "node-2")
 	for ctx := clustertest.Context(t); ask(open) == nil; time.Sleep(50 * time.Millisecond) {
 		must.Do(ctx.Err())
 	}
@@ -167,7 +168,7 @@ func TestRevokedNodeIsShutOutOfTheLedger(t *testing.T) {
 			conn.Close()
 		}
 	}
-	operate(t, c, "node", "drain", "node-2")
+	asOperator(t, c, "node", "drain", "node-2")
 	tr.awaitRound()
 	status := must.Get(clustertest.Operator(t, c).Status(clustertest.Context(t)))
 	if slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == "node-2" }) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -32,7 +33,7 @@ func newThreeGroups(t *testing.T) *region {
 		r.banks = append(r.banks, clustertest.Bank(t, r.cluster, i))
 	}
 	r.until("every node is up", func(s *api.Status) bool { return hasFiveVoters(s) && r.isWhole(s) })
-	r.must(r.operator.OpenRound(clustertest.Context(t), 1))
+	r.must(operate.OpenRound(clustertest.Context(t), r.operator, 1))
 	r.checkLastGroup()
 	return r
 }

@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -59,7 +61,7 @@ func checkUnused(config kit.NodeConfig) error {
 }
 
 // prepareFounder writes what a node needs in its data folder to create the cluster at its first start.
-func prepareFounder(config kit.NodeConfig, genesis round.Genesis) error {
+func prepareFounder(config kit.NodeConfig, genesis policy.Genesis) error {
 	if err := markDataFormat(config.DataDir); err != nil {
 		return err
 	}
@@ -189,7 +191,7 @@ func (m *machine) announceVote(ctx context.Context) {
 	for m.voter != nil && m.ledger.Activity().Sleep(ctx, timing.ProbeEvery, 5*time.Second) {
 		votes := slices.Contains(m.voters(), m.config.Name)
 		// A failure only leaves the load less even until the next attempt.
-		_, _ = m.first().node.View.Update(ctx, func(s *round.State) (*round.Change, error) {
+		_, _ = m.first().node.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
 			return s.MarkVoter(round.NodeName(m.config.Name), votes), nil
 		})
 	}

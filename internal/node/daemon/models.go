@@ -17,12 +17,14 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/overview"
 	"github.com/sealedsum/sealedsum/internal/node/status/page"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -92,7 +94,7 @@ func (m *machine) makeFirstModel() {
 
 // makeAddedModel makes a model whose ledger, admission and peers use the first model's
 // connections and memory.
-func (m *machine) makeAddedModel(added *round.AddedModel) (*model, error) {
+func (m *machine) makeAddedModel(added *policy.AddedModel) (*model, error) {
 	md := &model{credentials: m.kit.ForModel(&added.Origin).Credentials, log: m.log.With("model", added.Name)}
 	md.health = func() *api.Health { return m.healthOf(md) }
 	policy, err := added.Policy(md.credentials)
@@ -157,7 +159,7 @@ func (m *machine) modelPage(w http.ResponseWriter, r *http.Request) {
 }
 
 // hasJoinedAll reports whether every model that the ledger names is being served.
-func (m *machine) hasJoinedAll(state *round.State) bool {
+func (m *machine) hasJoinedAll(state *rules.State) bool {
 	all := m.models.all()
 	return len(all) > len(state.Models) && !slices.ContainsFunc(all, func(md *model) bool { return !md.node.View.Joined() })
 }

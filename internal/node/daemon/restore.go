@@ -9,8 +9,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -39,7 +41,7 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 	if err := b.CheckBackup(); err != nil {
 		return err
 	}
-	genesis, err := b.Ledger.Restore(founding, k.Credentials, b.Orders, first)
+	genesis, err := rules.Restore(b.Ledger, founding, k.Credentials, b.Orders, first)
 	if err != nil {
 		return err
 	}
@@ -61,7 +63,7 @@ func Restore(kitDir, backupDir string, first round.Number) error {
 }
 
 // restoreModels does for each added model what Restore does for the first, and adds their past to g's.
-func restoreModels(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesis) error {
+func restoreModels(k *kit.Kit, backupDir string, disk blobs.Disk, g policy.Genesis) error {
 	first, err := g.Policy(k.Credentials)
 	if err == nil {
 		first, err = first.With(g.Past.Orders...)
@@ -69,7 +71,7 @@ func restoreModels(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesi
 	if err != nil {
 		return err
 	}
-	g.Past.Models = map[string]*round.Past{}
+	g.Past.Models = map[string]*policy.Past{}
 	for _, m := range first.Models {
 		if g.Past.Models[m.Name], err = restoreModel(k, backupDir, disk, g, m); err != nil {
 			return fmt.Errorf("model %s: %w", m.Name, err)
@@ -78,7 +80,7 @@ func restoreModels(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesi
 	return nil
 }
 
-func restoreModel(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesis, m *round.AddedModel) (*round.Past, error) {
+func restoreModel(k *kit.Kit, backupDir string, disk blobs.Disk, g policy.Genesis, m *policy.AddedModel) (*policy.Past, error) {
 	b, err := backup.OpenModel(backupDir, k, m.Name)
 	if err != nil {
 		return nil, err
@@ -87,7 +89,7 @@ func restoreModel(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesis
 	if err = cmp.Or(err, b.CheckBackup()); err != nil {
 		return nil, err
 	}
-	if g, err = b.Ledger.RestoreModel(g, policy, b.Orders, g.Past.Head.RestoredAt); err != nil {
+	if g, err = rules.RestoreModel(b.Ledger, g, policy, b.Orders, g.Past.Head.RestoredAt); err != nil {
 		return nil, err
 	}
 	return g.Past, blobs.Restore(blobs.ModelDisk(disk, m.Name), round.NodeName(k.Credentials.Self().Name), g, b)
@@ -95,7 +97,7 @@ func restoreModel(k *kit.Kit, backupDir string, disk blobs.Disk, g round.Genesis
 
 // checkFounded refuses a ledger that another founder created from a different
 // start, which might use a round's number for a second time.
-func checkFounded(g round.Genesis, s *round.State) error {
+func checkFounded(g policy.Genesis, s *rules.State) error {
 	if g.Past != nil && (s.RestoredAt != g.Past.Head.RestoredAt || s.Latest < g.Past.Head.Latest) {
 		return errors.New("another founder was given another backup or first round, or none: " +
 			"stop every node, empty their data folders, and run the same 'sealedsumd restore' on each")

@@ -34,6 +34,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
@@ -267,7 +268,7 @@ func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 		ciphertexts[round.Bank(clustertest.Bank(t, c, i).Name())] = must.Get(os.ReadFile(spool))
 	}
 	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
-	m := must.Get(round.ParseManifest(must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 1, clustertest.Patience)).Manifest.Encoded))
+	m := must.Get(record.ParseManifest(must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 1, clustertest.Patience)).Manifest.Encoded))
 	secrets.addResidues("the sum of the keys", must.Get(sharing.OpenSums(key, 1, m.Banks, m.KeySums)))
 	shares := map[round.Bank][]ckks.UploadKey{}
 	for _, holder := range c.Holders()[:3] {

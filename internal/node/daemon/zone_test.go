@@ -75,7 +75,7 @@ func (r *region) lose(names ...string) {
 func (r *region) hasMoved(*api.Status) bool {
 	info, err := r.operator.Round(clustertest.Context(r), 1)
 	r.must(err)
-	return !slices.ContainsFunc(info.Placement, func(set round.ReplicaSet) bool {
+	return !slices.ContainsFunc(info.PieceReplicas, func(set round.ReplicaSet) bool {
 		return slices.ContainsFunc(r.lost, func(name string) bool { return set.Has(round.NodeName(name)) })
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -68,7 +69,7 @@ func (d *Service) Placement(ctx context.Context, number round.Number, bank round
 }
 
 // retained returns a round whose results may be read.
-func retained(s *round.State, number round.Number) (*round.Round, error) {
+func retained(s *rules.State, number round.Number) (*round.Round, error) {
 	if err := s.Readable(number); err != nil {
 		return nil, err
 	}
@@ -82,12 +83,12 @@ func retained(s *round.State, number round.Number) (*round.Round, error) {
 // says NotPublished only after waiting, and only if that was true at some
 // moment of the call.
 func (d *Service) Manifest(ctx context.Context, number round.Number, wait time.Duration) (*blobs.Manifest, error) {
-	return d.AwaitManifest(ctx, number, wait, func(*round.State) time.Duration { return wait })
+	return d.AwaitManifest(ctx, number, wait, func(*rules.State) time.Duration { return wait })
 }
 
 // AwaitManifest is Manifest, and calls waiting whenever it starts to wait. That says
 // how soon it wants to be called again.
-func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait time.Duration, waiting func(*round.State) time.Duration) (*blobs.Manifest, error) {
+func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait time.Duration, waiting func(*rules.State) time.Duration) (*blobs.Manifest, error) {
 	mark, until := d.View.Ledger.Now(), time.Now().Add(wait)
 	state, err := d.View.Current()
 	if err != nil {
@@ -114,7 +115,7 @@ func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait t
 // is made of ciphertext ever leaves the cluster.
 func (d *Service) Shard(ctx context.Context, number round.Number, index int, part api.Part) ([]byte, error) {
 	var r *round.Round
-	err := d.View.Check(ctx, func(s *round.State) (err error) {
+	err := d.View.Check(ctx, func(s *rules.State) (err error) {
 		switch r, err = retained(s, number); {
 		case err != nil:
 			return err

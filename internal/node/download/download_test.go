@@ -12,10 +12,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -24,10 +27,10 @@ import (
 
 var (
 	kits    = roundtest.New()
-	genesis = round.Genesis{
+	genesis = policy.Genesis{
 		Nodes:   []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-		Members: []round.Member{{Bank: "bank", Cap: 1}},
-		Settings: round.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
+		Members: []policy.Member{{Bank: "bank", Cap: 1}},
+		Settings: policy.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
 			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1000,
 		}}},
 	}
@@ -60,13 +63,13 @@ func withNode(t *testing.T, test func(t *testing.T, x fixture)) {
 		go l.Run(t.Context())
 		must.Do(l.Create(t.Context(), genesis))
 		v := view.New(round.Node{Name: "a", AckKey: make(ed25519.PublicKey, ed25519.PublicKeySize)}, l, log)
-		must.Do(v.Join(t.Context(), func(*round.State) {}))
+		must.Do(v.Join(t.Context(), func(*rules.State) {}))
 		peers := &archivists{}
 		files := blobs.New(blobs.Config{Self: "a", View: v, Disk: must.Get(store.Open(t.TempDir(), 0)), Peers: peers, Log: log})
 		must.Do(files.Put(theShard.Result(result.Sum), sum))
 		must.Do(files.Put(theShard.Result(result.Aggregate), aggregate))
 		x := fixture{&Service{View: v, Blobs: files}, t, peers}
-		x.commit(func(s *round.State) (*round.Change, error) { return s.Next(round.Clock{}) })
+		x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{}) })
 		test(t, x)
 	})
 }
@@ -78,16 +81,16 @@ func (x fixture) commit(rule ledger.Rule) {
 
 // publish archives a manifest that two nodes have vouched for, and writes a record of the round that names the given result.
 func (x fixture) publish(recorded round.Result) {
-	m := roundtest.Vouch(&round.Manifest{
+	m := roundtest.Vouch(&record.Manifest{
 		Federation: genesis.Hash(), Round: 1, Key: genesis.Settings.Key, Quorum: 1, TotalWeight: 1,
-		Banks: []round.Entry{{Bank: "bank", Weight: 1}}, Shards: []round.Result{result},
+		Banks: []record.Entry{{Bank: "bank", Weight: 1}}, Shards: []round.Result{result},
 	}, kits.Node("a"), kits.Node("b"))
 	x.peers.manifest = m.Bytes()
-	x.commit(func(s *round.State) (*round.Change, error) {
+	x.commit(func(s *rules.State) (*rules.Change, error) {
 		head, r := s.Head, *s.Rounds[1]
 		r.Phase, r.Manifest, r.Results = round.Retired, m.Hash(), []round.Result{recorded}
 		head.Latest, head.LatestManifest = 1, r.Manifest
-		return &round.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+		return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
 	})
 }
 

@@ -14,10 +14,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -47,20 +50,20 @@ type testNode struct {
 
 func withCluster(t *testing.T, test func(t *testing.T, x *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		g := round.Genesis{
+		g := policy.Genesis{
 			Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-			Settings: round.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
+			Settings: policy.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
 				Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1000,
 			}}},
 		}
 		for i := range 9 {
-			g.Members = append(g.Members, round.Member{Bank: bankName(i), Cap: 1})
+			g.Members = append(g.Members, policy.Member{Bank: bankName(i), Cap: 1})
 		}
 		x := &cluster{t: t, kits: roundtest.New(), nodes: map[round.NodeName]*testNode{}}
 		x.ledger = ledger.New(ledgertest.NewMemory(), x.kits.Policy(g), "", slog.New(slog.DiscardHandler))
 		go x.ledger.Run(t.Context())
 		must.Do(x.ledger.Create(t.Context(), g))
-		x.commit(func(s *round.State) (*round.Change, error) { return s.Next(round.Clock{}) })
+		x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{}) })
 		x.a, x.b, x.c = x.addNode("a"), x.addNode("b"), x.addNode("c")
 		test(t, x)
 	})
@@ -74,7 +77,7 @@ func (x *cluster) addNode(name round.NodeName) *testNode {
 	return x.nodes[name]
 }
 
-func (x *cluster) state() *round.State { return must.Get(x.ledger.Sync(x.t.Context())) }
+func (x *cluster) state() *rules.State { return must.Get(x.ledger.Sync(x.t.Context())) }
 
 func (x *cluster) commit(rule ledger.Rule) {
 	x.state()
@@ -82,7 +85,7 @@ func (x *cluster) commit(rule ledger.Rule) {
 }
 
 func (x *cluster) checkpoint() {
-	x.commit(func(s *round.State) (*round.Change, error) { return s.Checkpoint(theShard.GroupID), nil })
+	x.commit(func(s *rules.State) (*rules.Change, error) { return s.Checkpoint(theShard.GroupID), nil })
 }
 
 // upload gives the next bank a receipt for a piece whose residues all have one value, and stores that on two nodes.
@@ -91,17 +94,17 @@ func (x *cluster) upload(value uint64, replicas ...*testNode) {
 	r, bank := s.Rounds[1], bankName(len(s.Receipts[1].All()))
 	body, row := make([]byte, r.Params.UploadBytes()), slices.Repeat([]uint64{value}, r.Key.Residue.Degree)
 	r.Params.PackUpload(body, [][]uint64{row, row})
-	h := round.Header{Round: 1, Bank: bank, Weight: 1, Span: r.Span(0), Fingerprint: must.Get(r.Params.Check(0, body))}
+	h := record.Header{Round: 1, Bank: bank, Weight: 1, Span: r.Span(0), Fingerprint: must.Get(r.Params.Check(0, body))}
 	piece := append(h.Bytes(), body...)
 	hash := round.HashOf(piece)
 	for _, n := range replicas {
 		must.Do(n.Files.Put(n.files().Piece(hash), piece))
 	}
-	claim := round.Claim{Weight: 1, Pieces: []round.PieceClaim{{Hash: hash}}}
+	claim := record.Claim{Weight: 1, Pieces: []record.PieceClaim{{Hash: hash}}}
 	must.Do(claim.Sign(x.kits.Bank(bank), s.Genesis, 1, s.Terms))
-	entry := round.Entry{Bank: bank, Weight: 1, Digest: claim.Digest(), Fingerprint: h.Fingerprint}
-	x.commit(func(*round.State) (*round.Change, error) {
-		return &round.Change{Receipt: &round.Receipt{Round: 1, Entry: entry, Pieces: []round.Hash{hash}, Consent: claim.Consent}}, nil
+	entry := record.Entry{Bank: bank, Weight: 1, Digest: claim.Digest(), Fingerprint: h.Fingerprint}
+	x.commit(func(*rules.State) (*rules.Change, error) {
+		return &rules.Change{Receipt: &record.Receipt{Round: 1, Entry: entry, Pieces: []round.Hash{hash}, Consent: claim.Consent}}, nil
 	})
 }
 
@@ -156,15 +159,15 @@ func (x *cluster) work(nodes ...*testNode) {
 	}
 }
 
-func (n *testNode) report(sum round.PartialSum) ledger.Rule {
-	return func(s *round.State) (*round.Change, error) {
-		return s.ReportPartials(theShard.GroupID, n.name, []round.PartialSum{sum}, n.cluster.kits.Node(n.name), time.Now())
+func (n *testNode) report(sum record.PartialSum) ledger.Rule {
+	return func(s *rules.State) (*rules.Change, error) {
+		return s.ReportPartials(theShard.GroupID, n.name, []record.PartialSum{sum}, n.cluster.kits.Node(n.name), time.Now())
 	}
 }
 
-func (n *testNode) sum() round.PartialSum { return n.Files.Partial(theShard) }
+func (n *testNode) sum() record.PartialSum { return n.Files.Partial(theShard) }
 
-func (n *testNode) hasOnDisk(sum round.PartialSum) bool {
+func (n *testNode) hasOnDisk(sum record.PartialSum) bool {
 	_, err := n.Files.Load(n.files().Partial(sum.Hash), nil)
 	return err == nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -80,7 +81,7 @@ func (s *Service) CachePiece(n round.Number, hash round.Hash, piece []byte, rele
 }
 
 // Lacks names some receipted pieces that this node could get from nowhere.
-func (s *Service) Lacks(state *round.State) (lacking []api.Lack) {
+func (s *Service) Lacks(state *rules.State) (lacking []api.Lack) {
 	tasks := s.tasks(state)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -106,7 +107,7 @@ func (s *Service) Lacking(n round.Number, bank round.Bank) (shards []int) {
 
 // tasks lists this node's work in the rounds that have not retired. The results of
 // a retired round can no longer be folded, and package blobs looks after them.
-func (s *Service) tasks(state *round.State) (tasks []task) {
+func (s *Service) tasks(state *rules.State) (tasks []task) {
 	for _, r := range state.SortedRounds() {
 		if r.Phase == round.Retired {
 			continue

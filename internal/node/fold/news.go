@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -52,11 +52,11 @@ type urgency struct {
 	groups, sums      int
 }
 
-func urgencyOf(state *round.State) urgency {
+func urgencyOf(state *rules.State) urgency {
 	u := urgency{head: state.HeadRevision, groups: len(state.Followed)}
 	for _, g := range state.Groups {
 		u.checkpoints += g.CheckpointRevision
-		for _, sums := range g.Holders {
+		for _, sums := range g.Sums {
 			u.sums += len(sums)
 		}
 	}
@@ -65,7 +65,7 @@ func urgencyOf(state *round.State) urgency {
 
 // spreadNews passes on each change of the view, at once or within foldWithin.
 func (s *Service) spreadNews(ctx context.Context) {
-	var told *round.State
+	var told *rules.State
 	var dueAt time.Time
 	for ctx.Err() == nil {
 		state, changed := s.View.State()

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -48,13 +50,13 @@ type runningSum struct {
 	receipts int
 	// entries are those of the receipts, and rules what they were checked against. The sum is named
 	// after them, and not after the ledger's present records, which a node that lies could have changed.
-	entries []round.Entry
+	entries []record.Entry
 	rules   round.Hash
 	missing []missingPiece
 }
 
 type missingPiece struct {
-	*round.Receipt
+	*record.Receipt
 	// failedAt is when it last could not be fetched.
 	failedAt time.Time
 }
@@ -63,7 +65,7 @@ func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, In
 
 // step does what can be done now, and says how long it may be until the next.
 // It only gathers the facts and acts. situation.next, in choice.go, decides.
-func (r *replica) step(ctx context.Context, state *round.State, record *round.Round) (pause time.Duration, err error) {
+func (r *replica) step(ctx context.Context, state *rules.State, theRound *round.Round) (pause time.Duration, err error) {
 	receipts, known := state.ReceiptsOf(r.id.GroupID)
 	if !known {
 		return timing.Idle, nil
@@ -74,11 +76,11 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 		r.copyAfter = time.Time{}
 	}
 	s := situation{
-		held: held.Receipts, due: state.DueSum(r.id.GroupID), isClosed: record.Phase != round.Open,
+		held: held.Receipts, due: state.DueSum(r.id.GroupID), isClosed: theRound.Phase != round.Open,
 		canCopy: len(agreed) > 0 && !time.Now().Before(r.copyAfter),
 	}
 	if s.next() == copySum {
-		held, err = r.copyAgreed(ctx, state, record, receipts, agreed)
+		held, err = r.copyAgreed(ctx, state, theRound, receipts, agreed)
 		if err != nil {
 			return 0, err
 		}
@@ -87,27 +89,27 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 	r.deleteSuperseded(state, held)
 	defer r.showLacks()
 
-	s.isOnDuty, pause = r.shouldFold(ctx, state, record)
+	s.isOnDuty, pause = r.shouldFold(ctx, state, theRound)
 	s.copyFailed = !r.copyAfter.IsZero()
 	if s.copyFailed {
 		pause = timing.SlowRetry
 	}
 	pause = min(pause, recheckEvery)
-	for rules := record.Rules(); ; {
+	for rules := record.RulesOf(theRound); ; {
 		s.running = r.running.progress(rules)
 		switch s.next() {
 		case rest:
 			r.running = nil
 			return pause, nil
 		case startSum:
-			if err := state.CheckRound(record); err != nil {
+			if err := state.CheckRound(theRound); err != nil {
 				return 0, err
 			}
-			if err := r.startFrom(ctx, record, held, receipts); err != nil {
+			if err := r.startFrom(ctx, theRound, held, receipts); err != nil {
 				return 0, err
 			}
 		case foldPieces:
-			if err := r.foldUpTo(ctx, state, record, receipts[:s.foldLimit(len(receipts))]); err != nil {
+			if err := r.foldUpTo(ctx, state, theRound, receipts[:s.foldLimit(len(receipts))]); err != nil {
 				r.running = nil
 				return 0, err
 			}
@@ -115,7 +117,7 @@ func (r *replica) step(ctx context.Context, state *round.State, record *round.Ro
 		case awaitPieces:
 			return time.Until(r.running.missing[0].failedAt.Add(timing.SlowRetry)), nil
 		case storeSum:
-			return 0, r.storeRunningSum(ctx, record)
+			return 0, r.storeRunningSum(ctx, theRound)
 		default:
 			return pause, nil
 		}
@@ -134,12 +136,12 @@ func (sum *runningSum) progress(rules round.Hash) *progress {
 // That is how a standby gets the third copy, and how a node with an empty disk catches up.
 // It returns the sum that the node holds afterwards, which may be empty.
 func (r *replica) copyAgreed(
-	ctx context.Context, state *round.State, record *round.Round, receipts []*round.Receipt, agreed []round.PartialSum,
-) (round.PartialSum, error) {
+	ctx context.Context, state *rules.State, theRound *round.Round, receipts []*record.Receipt, agreed []record.PartialSum,
+) (record.PartialSum, error) {
 	held := r.Files.Partial(r.id)
 	r.copyAfter = time.Time{}
 	for _, sum := range agreed {
-		if sum.Receipts > len(receipts) || sum.Entries != round.HashEntries(record.Rules(), round.EntriesOf(receipts[:sum.Receipts])) {
+		if sum.Receipts > len(receipts) || sum.Entries != record.HashEntries(record.RulesOf(theRound), record.EntriesOf(receipts[:sum.Receipts])) {
 			continue // only a forged ledger has such a sum
 		}
 		var failedWrite error
@@ -147,7 +149,7 @@ func (r *replica) copyAgreed(
 			failedWrite = r.Files.PutPartial(r.id, sum, data)
 			return nil
 		}
-		if r.Files.RecoverPartial(r.id, sum) || r.fetch(ctx, r.files().Partial(sum.Hash), sources(record, r.id, state.HoldersOf(r.id, sum)...), store) == nil {
+		if r.Files.RecoverPartial(r.id, sum) || r.fetch(ctx, r.files().Partial(sum.Hash), sources(theRound, r.id, state.SignersOf(r.id, sum)...), store) == nil {
 			if r.running != nil && (r.running.receipts < sum.Receipts || len(r.running.missing) > 0) {
 				r.running = nil
 			}
@@ -160,23 +162,23 @@ func (r *replica) copyAgreed(
 
 // deleteSuperseded deletes this node's earlier sums once two nodes agree on a later
 // one that it holds. Until then an earlier one may be all that a new replica can start from.
-func (r *replica) deleteSuperseded(state *round.State, held round.PartialSum) {
-	if held.Receipts > 0 && len(state.HoldersOf(r.id, held)) >= round.VouchersNeeded {
+func (r *replica) deleteSuperseded(state *rules.State, held record.PartialSum) {
+	if held.Receipts > 0 && len(state.SignersOf(r.id, held)) >= round.VouchersNeeded {
 		r.Files.DeleteEarlierPartials(r.id)
 	}
 }
 
 // startFrom begins a running sum with a partial sum on this node's disk, or with nothing.
-func (r *replica) startFrom(ctx context.Context, record *round.Round, held round.PartialSum, receipts []*round.Receipt) error {
+func (r *replica) startFrom(ctx context.Context, theRound *round.Round, held record.PartialSum, receipts []*record.Receipt) error {
 	r.running = nil
-	entries := round.EntriesOf(receipts[:min(held.Receipts, len(receipts))])
-	if held.Receipts > 0 && held.Entries != round.HashEntries(record.Rules(), entries) {
+	entries := record.EntriesOf(receipts[:min(held.Receipts, len(receipts))])
+	if held.Receipts > 0 && held.Entries != record.HashEntries(record.RulesOf(theRound), entries) {
 		return errors.New("the ledger no longer has the receipts that this node has added up")
 	}
 	var failure error
 	err := r.work(ctx, func(buf []byte) []byte {
-		span := record.Span(r.id.Shard)
-		sum := record.Params.NewSum(span.First, span.Count)
+		span := theRound.Span(r.id.Shard)
+		sum := theRound.Params.NewSum(span.First, span.Count)
 		if held.Receipts > 0 {
 			var data []byte
 			if data, failure = r.Files.Load(r.files().Partial(held.Hash), buf); failure != nil {
@@ -185,21 +187,21 @@ func (r *replica) startFrom(ctx context.Context, record *round.Round, held round
 			sum.AddSum(data)
 			buf = data
 		}
-		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts, entries: entries, rules: record.Rules()}
+		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts, entries: entries, rules: record.RulesOf(theRound)}
 		return buf
 	})
 	return errors.Join(err, failure)
 }
 
 // foldUpTo adds the receipts' pieces that are here, and fetches a few that are not.
-func (r *replica) foldUpTo(ctx context.Context, state *round.State, record *round.Round, receipts []*round.Receipt) error {
+func (r *replica) foldUpTo(ctx context.Context, state *rules.State, theRound *round.Round, receipts []*record.Receipt) error {
 	sum := r.running
 	for ; sum.receipts < len(receipts); sum.receipts++ {
 		receipt := receipts[sum.receipts]
-		if err := r.checkReceipt(state, record, receipt); err != nil {
+		if err := r.checkReceipt(state, theRound, receipt); err != nil {
 			return err
 		}
-		if sum.entries = append(sum.entries, receipt.Entry); !r.foldLocal(ctx, record, receipt) {
+		if sum.entries = append(sum.entries, receipt.Entry); !r.foldLocal(ctx, theRound, receipt) {
 			sum.missing = append(sum.missing, missingPiece{Receipt: receipt})
 		}
 	}
@@ -208,29 +210,29 @@ func (r *replica) foldUpTo(ctx context.Context, state *round.State, record *roun
 	}
 	// A bank may have sent a lost piece again.
 	sum.missing = slices.DeleteFunc(sum.missing, func(m missingPiece) bool {
-		return r.Files.Holds(r.files().Piece(m.Pieces[r.id.Shard])) && r.foldLocal(ctx, record, m.Receipt)
+		return r.Files.Holds(r.files().Piece(m.Pieces[r.id.Shard])) && r.foldLocal(ctx, theRound, m.Receipt)
 	})
 	// Those that have waited longest go first, so that a lost piece holds up no other.
 	byFailure := func(a, b missingPiece) int { return a.failedAt.Compare(b.failedAt) }
 	slices.SortStableFunc(sum.missing, byFailure)
-	r.fetchMissing(ctx, record)
+	r.fetchMissing(ctx, theRound)
 	slices.SortStableFunc(sum.missing, byFailure)
 	return ctx.Err()
 }
 
-func (r *replica) checkReceipt(state *round.State, record *round.Round, receipt *round.Receipt) error {
-	if len(receipt.Pieces) != len(record.Placement) || state.GroupOf(record, receipt.Bank) != r.id.GroupID {
+func (r *replica) checkReceipt(state *rules.State, theRound *round.Round, receipt *record.Receipt) error {
+	if len(receipt.Pieces) != theRound.Shards() || state.GroupOf(theRound, receipt.Bank) != r.id.GroupID {
 		return fmt.Errorf("the receipt of %s does not belong in this group", receipt.Bank)
 	}
-	return state.CheckReceipt(record, receipt)
+	return state.CheckReceipt(theRound, receipt)
 }
 
 // foldLocal adds a piece from the cache or the disk, and reports whether it was there.
-func (r *replica) foldLocal(ctx context.Context, record *round.Round, receipt *round.Receipt) (folded bool) {
+func (r *replica) foldLocal(ctx context.Context, theRound *round.Round, receipt *record.Receipt) (folded bool) {
 	hash := receipt.Pieces[r.id.Shard]
 	_ = r.work(ctx, func(buf []byte) []byte { // the caller sees that ctx has ended
 		if piece, ok := r.cache.take(hash); ok {
-			folded = r.add(record, receipt, piece.data) == nil
+			folded = r.add(theRound, receipt, piece.data) == nil
 			piece.release()
 			return buf
 		}
@@ -238,14 +240,14 @@ func (r *replica) foldLocal(ctx context.Context, record *round.Round, receipt *r
 		if err != nil {
 			return buf
 		}
-		folded = r.add(record, receipt, piece) == nil
+		folded = r.add(theRound, receipt, piece) == nil
 		return piece
 	})
 	return folded
 }
 
 // fetchMissing fetches, stores and adds the first few missing pieces, side by side.
-func (r *replica) fetchMissing(ctx context.Context, record *round.Round) {
+func (r *replica) fetchMissing(ctx context.Context, theRound *round.Round) {
 	var wg sync.WaitGroup
 	var adding sync.Mutex
 	for i := range r.running.missing[:min(len(r.running.missing), fetchesPerStep)] {
@@ -255,14 +257,14 @@ func (r *replica) fetchMissing(ctx context.Context, record *round.Round) {
 		}
 		wg.Go(func() {
 			f := r.files().Piece(m.Pieces[r.id.Shard])
-			err := r.fetch(ctx, f, sources(record, r.id), func(piece []byte) error {
+			err := r.fetch(ctx, f, sources(theRound, r.id), func(piece []byte) error {
 				// Its other copy may be gone, and no partial sum covers it yet.
 				if err := r.Files.Put(f, piece); err != nil {
 					return err
 				}
 				adding.Lock()
 				defer adding.Unlock()
-				return r.add(record, m.Receipt, piece)
+				return r.add(theRound, m.Receipt, piece)
 			})
 			if m.failedAt = time.Now(); err == nil {
 				m.Receipt = nil
@@ -274,25 +276,25 @@ func (r *replica) fetchMissing(ctx context.Context, record *round.Round) {
 }
 
 // add folds a piece whose hash is in a receipt.
-func (r *replica) add(record *round.Round, receipt *round.Receipt, piece []byte) error {
-	h, err := round.ParseHeader(piece)
-	if err != nil || len(piece) != record.PieceBytes(r.id.Shard) {
+func (r *replica) add(theRound *round.Round, receipt *record.Receipt, piece []byte) error {
+	h, err := record.ParseHeader(piece)
+	if err != nil || len(piece) != theRound.PieceBytes(r.id.Shard) {
 		return errors.New("the piece is malformed, so no honest replica has acked it")
 	}
 	r.running.Add(piece[round.HeaderBytes:], receipt.Weight)
-	r.running.expected = record.Params.AddScaled(r.running.expected, h.Fingerprint, receipt.Weight)
+	r.running.expected = theRound.Params.AddScaled(r.running.expected, h.Fingerprint, receipt.Weight)
 	return nil
 }
 
 // storeRunningSum makes the running sum durable. Only then can it be reported.
-func (r *replica) storeRunningSum(ctx context.Context, record *round.Round) error {
-	partial := round.PartialSum{Shard: r.id.Shard, Receipts: r.running.receipts, Entries: round.HashEntries(r.running.rules, r.running.entries)}
+func (r *replica) storeRunningSum(ctx context.Context, theRound *round.Round) error {
+	partial := record.PartialSum{Shard: r.id.Shard, Receipts: r.running.receipts, Entries: record.HashEntries(r.running.rules, r.running.entries)}
 	var data []byte
 	var malformed error
 	if err := r.work(ctx, func(buf []byte) []byte {
 		data = r.running.Bytes()
 		partial.Hash = round.HashOf(data)
-		partial.Fingerprint, malformed = record.Params.SumFingerprint(record.Span(r.id.Shard).First, data)
+		partial.Fingerprint, malformed = theRound.Params.SumFingerprint(theRound.Span(r.id.Shard).First, data)
 		return buf
 	}); err != nil {
 		return err

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -155,7 +157,7 @@ func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
 func TestNodeMakesNoReportThatNobodyWouldBelieve(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
 		expired := time.Now().Add(100 * 365 * 24 * time.Hour)
-		sums := []round.PartialSum{{Receipts: 1}}
+		sums := []record.PartialSum{{Receipts: 1}}
 		if change, err := x.state().ReportPartials(theShard.GroupID, "a", sums, x.kits.Node("a"), expired); err == nil {
 			t.Errorf("a node whose certificate has expired would write %+v", change.Partial)
 		}
@@ -170,11 +172,11 @@ func TestReplicaCopiesNoSumOfOtherReceipts(t *testing.T) {
 		x.work(x.a, x.b)
 		another := *x.state().Receipts[1].All()[0]
 		another.Bank = bankName(1)
-		for what, forged := range map[string][]*round.Receipt{"another bank's": {&another}, "fewer": nil} {
+		for what, forged := range map[string][]*record.Receipt{"another bank's": {&another}, "fewer": nil} {
 			s := *x.state()
 			g := s.Groups[theShard.GroupID]
-			s.Groups = map[round.GroupID]round.Group{theShard.GroupID: {Checkpoint: g.Checkpoint, Holders: g.Holders}}
-			s.Receipts = map[round.Number]round.Receipts{}
+			s.Groups = map[round.GroupID]rules.Group{theShard.GroupID: {Checkpoint: g.Checkpoint, Sums: g.Sums}}
+			s.Receipts = map[round.Number]rules.Receipts{}
 			for _, receipt := range forged {
 				s.AddReceipt(receipt)
 			}
@@ -219,32 +221,32 @@ func TestReplicaStoresNoSumThatMissesItsFingerprint(t *testing.T) {
 func TestAResultIsMadeOnlyFromASumOfTheRoundsReceipts(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
 		x.upload(5, x.a)
-		x.commit(func(s *round.State) (*round.Change, error) { return s.Next(round.Clock{SinceOpening: time.Hour}) })
+		x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{SinceOpening: time.Hour}) })
 		x.work(x.a)
 		sound, data := x.a.sum(), must.Get(x.a.Files.Load(x.a.files().Partial(x.a.sum().Hash), nil))
-		makes := func(change func(*round.PartialSum, *round.Round)) bool {
+		makes := func(change func(*record.PartialSum, *round.Round)) bool {
 			x.a.restart()
 			s, sum := x.state(), sound
-			record := *s.Rounds[1]
-			change(&sum, &record)
+			theRound := *s.Rounds[1]
+			change(&sum, &theRound)
 			must.Do(x.a.Files.PutPartial(theShard, sum, data))
-			(&resultReplica{Service: x.a.Service, task: task{GroupShard: theShard}}).step(t.Context(), s, &record)
+			(&resultReplica{Service: x.a.Service, task: task{GroupShard: theShard}}).step(t.Context(), s, &theRound)
 			result, made := x.a.Files.Result(x.a.files())
-			if made && (!x.a.Files.IsMadeFrom(x.a.files(), result, s.Basis(&record)) || x.a.Files.IsMadeFrom(x.a.files(), result, round.Hash{})) {
+			if made && (!x.a.Files.IsMadeFrom(x.a.files(), result, s.Basis(&theRound)) || x.a.Files.IsMadeFrom(x.a.files(), result, round.Hash{})) {
 				t.Error("promise 12, that a node vouches only for what it added up: the result has another basis")
 			}
 			return made
 		}
-		for what, change := range map[string]func(*round.PartialSum, *round.Round){
-			"other receipts":           func(sum *round.PartialSum, _ *round.Round) { sum.Entries[0]++ },
-			"another fingerprint":      func(sum *round.PartialSum, _ *round.Round) { sum.Fingerprint[0] ^= 1 },
-			"another published result": func(_ *round.PartialSum, r *round.Round) { r.Phase, r.Results = round.Published, []round.Result{{}} },
+		for what, change := range map[string]func(*record.PartialSum, *round.Round){
+			"other receipts":           func(sum *record.PartialSum, _ *round.Round) { sum.Entries[0]++ },
+			"another fingerprint":      func(sum *record.PartialSum, _ *round.Round) { sum.Fingerprint[0] ^= 1 },
+			"another published result": func(_ *record.PartialSum, r *round.Round) { r.Phase, r.Results = round.Published, []round.Result{{}} },
 		} {
 			if makes(change) {
 				t.Errorf("%s: a result was made in spite of %s", exactlyOnce, what)
 			}
 		}
-		if !makes(func(*round.PartialSum, *round.Round) {}) {
+		if !makes(func(*record.PartialSum, *round.Round) {}) {
 			t.Error("no result was made from a sound sum")
 		}
 	})

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -42,7 +44,7 @@ type total struct {
 // groupSum is a group's last partial sum, and what it covers.
 type groupSum struct {
 	id      round.GroupShard
-	partial round.PartialSum
+	partial record.PartialSum
 	entries round.Hash
 	weight  uint64
 }
@@ -50,54 +52,54 @@ type groupSum struct {
 func (r *resultReplica) files() blobs.Shard { return blobs.Shard{Round: r.Round, Index: r.Shard} }
 
 // step does what can be done now, and says how long it may be until the next.
-func (r *resultReplica) step(ctx context.Context, state *round.State, record *round.Round) (time.Duration, error) {
-	if own, ok := r.Files.Result(r.files()); ok && (!record.IsPublished() || own == record.Results[r.Shard]) {
+func (r *resultReplica) step(ctx context.Context, state *rules.State, theRound *round.Round) (time.Duration, error) {
+	if own, ok := r.Files.Result(r.files()); ok && (!theRound.IsPublished() || own == theRound.Results[r.Shard]) {
 		r.total = total{}
 		return timing.Idle, nil
 	}
-	if record.IsPublished() && time.Now().After(r.copyAfter) {
-		if r.Files.CopyResult(ctx, r.files(), record.Results[r.Shard]) == nil {
+	if theRound.IsPublished() && time.Now().After(r.copyAfter) {
+		if r.Files.CopyResult(ctx, r.files(), theRound.Results[r.Shard]) == nil {
 			return 0, nil
 		}
 		r.copyAfter = time.Now().Add(timing.SlowRetry)
 	}
-	if err := state.CheckRound(record); err != nil {
+	if err := state.CheckRound(theRound); err != nil {
 		return 0, err
 	}
 	var g errgroup.Group
-	for _, sum := range r.readySums(state, record) {
-		g.Go(func() error { return r.addGroup(ctx, state, record, sum) })
+	for _, sum := range r.readySums(state, theRound) {
+		g.Go(func() error { return r.addGroup(ctx, state, theRound, sum) })
 	}
-	if err := g.Wait(); err != nil || len(r.total.groups) < len(record.Groups) {
+	if err := g.Wait(); err != nil || len(r.total.groups) < len(theRound.Groups) {
 		return timing.SlowRetry, err
 	}
-	err := r.finish(ctx, record)
+	err := r.finish(ctx, theRound)
 	r.total = total{}
 	return 0, err
 }
 
 // readySums lists the groups' last sums that can be added now, and have not been.
-func (r *resultReplica) readySums(state *round.State, record *round.Round) (ready []groupSum) {
-	for i := range record.Groups {
+func (r *resultReplica) readySums(state *rules.State, theRound *round.Round) (ready []groupSum) {
+	for i := range theRound.Groups {
 		// Each shard starts with another group, so that no group's nodes are asked by all at once.
-		group := (i + r.Shard*len(record.Groups)/len(record.Placement)) % len(record.Groups)
+		group := (i + r.Shard*len(theRound.Groups)/theRound.Shards()) % len(theRound.Groups)
 		sum := groupSum{id: round.GroupShard{GroupID: round.GroupID{Round: r.Round, Group: group}, Shard: r.Shard}}
 		if _, added := r.total.groups[group]; added {
 			continue
 		}
 		entries, known := state.GroupEntries(sum.id.GroupID)
 		candidates := state.AgreedSums(sum.id, len(entries))
-		if record.ReplicasOf(sum.id).Has(r.self) {
+		if theRound.ReplicasOf(sum.id).Has(r.self) {
 			// This node makes or copies that sum anyway, and needs nobody's word for its own.
-			candidates = []round.PartialSum{r.Files.Partial(sum.id)}
+			candidates = []record.PartialSum{r.Files.Partial(sum.id)}
 		}
-		last := slices.IndexFunc(candidates, func(c round.PartialSum) bool {
-			return c.Receipts == len(entries) && c.Entries == round.HashEntries(record.Rules(), entries)
+		last := slices.IndexFunc(candidates, func(c record.PartialSum) bool {
+			return c.Receipts == len(entries) && c.Entries == record.HashEntries(record.RulesOf(theRound), entries)
 		})
 		if !known || len(entries) > 0 && last < 0 {
 			continue
 		}
-		sum.entries = round.HashEntries(record.Rules(), entries)
+		sum.entries = record.HashEntries(record.RulesOf(theRound), entries)
 		for _, e := range entries {
 			sum.partial, sum.weight = candidates[last], sum.weight+e.Weight
 		}
@@ -106,8 +108,8 @@ func (r *resultReplica) readySums(state *round.State, record *round.Round) (read
 	return ready
 }
 
-func (r *resultReplica) addGroup(ctx context.Context, state *round.State, record *round.Round, sum groupSum) error {
-	add := func(data []byte) error { return r.total.add(record, sum, data) }
+func (r *resultReplica) addGroup(ctx context.Context, state *rules.State, theRound *round.Round, sum groupSum) error {
+	add := func(data []byte) error { return r.total.add(theRound, sum, data) }
 	if sum.partial.Receipts == 0 {
 		return add(nil)
 	}
@@ -115,13 +117,13 @@ func (r *resultReplica) addGroup(ctx context.Context, state *round.State, record
 	if data, err := r.Files.Load(f, nil); err == nil {
 		return add(data)
 	}
-	return r.fetch(ctx, f, sources(record, sum.id, state.HoldersOf(sum.id, sum.partial)...), add)
+	return r.fetch(ctx, f, sources(theRound, sum.id, state.SignersOf(sum.id, sum.partial)...), add)
 }
 
 // add adds one group's sum, which is nil if the group has no receipts.
-func (t *total) add(record *round.Round, group groupSum, data []byte) error {
-	span := record.Span(group.id.Shard)
-	if data != nil && len(data) != span.Count*record.Params.SumBytes() {
+func (t *total) add(theRound *round.Round, group groupSum, data []byte) error {
+	span := theRound.Span(group.id.Shard)
+	if data != nil && len(data) != span.Count*theRound.Params.SumBytes() {
 		return fmt.Errorf("the sum of group %d has the wrong length", group.id.Group)
 	}
 	t.mu.Lock()
@@ -130,14 +132,14 @@ func (t *total) add(record *round.Round, group groupSum, data []byte) error {
 		t.groups = map[int]round.Hash{}
 	}
 	t.groups[group.id.Group], t.weight = group.entries, t.weight+group.weight
-	t.expected = record.Params.AddScaled(t.expected, group.partial.Fingerprint, 1)
+	t.expected = theRound.Params.AddScaled(t.expected, group.partial.Fingerprint, 1)
 	switch {
 	case data == nil:
-	case len(record.Groups) == 1:
+	case len(theRound.Groups) == 1:
 		t.only = data
 	default:
 		if t.sum == nil {
-			t.sum = record.Params.NewSum(span.First, span.Count)
+			t.sum = theRound.Params.NewSum(span.First, span.Count)
 		}
 		t.sum.AddSum(data)
 	}
@@ -145,7 +147,7 @@ func (t *total) add(record *round.Round, group groupSum, data []byte) error {
 }
 
 // finish turns the total into the shard's result, and makes that durable. Only then can it be reported.
-func (r *resultReplica) finish(ctx context.Context, record *round.Round) error {
+func (r *resultReplica) finish(ctx context.Context, theRound *round.Round) error {
 	var result round.Result
 	var aggregate []byte
 	var errs [3]error
@@ -154,21 +156,21 @@ func (r *resultReplica) finish(ctx context.Context, record *round.Round) error {
 		if r.total.sum != nil {
 			sum = r.total.sum.Bytes()
 		}
-		result.Fingerprint, errs[1] = record.Params.SumFingerprint(record.Span(r.Shard).First, sum)
-		aggregate, errs[2] = record.Params.Shrink(sum, r.total.weight)
+		result.Fingerprint, errs[1] = theRound.Params.SumFingerprint(theRound.Span(r.Shard).First, sum)
+		aggregate, errs[2] = theRound.Params.Shrink(sum, r.total.weight)
 		result.Sum = round.HashOf(sum)
-		result = result.WithAggregate(aggregate, record.Params, record.LowBits)
+		result = result.WithAggregate(aggregate, theRound.Params, theRound.LowBits)
 		return buf
 	})
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	if result.Fingerprint != r.total.expected || record.IsPublished() && result != record.Results[r.Shard] {
+	if result.Fingerprint != r.total.expected || theRound.IsPublished() && result != theRound.Results[r.Shard] {
 		return errors.New("the total is not that of the groups' sums; adding them again")
 	}
 	groups := make([]round.Hash, len(r.total.groups))
 	for group := range groups {
 		groups[group] = r.total.groups[group]
 	}
-	return r.Files.PutResult(r.files(), result, round.BasisOf(len(record.Placement), groups), aggregate, sum)
+	return r.Files.PutResult(r.files(), result, record.BasisOf(theRound.Shards(), groups), aggregate, sum)
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -39,8 +40,8 @@ type standby struct {
 
 // shouldFold reports whether this replica should add up pieces now, and when to ask again.
 // The first two always do. The third does only while one of them fails to.
-func (r *replica) shouldFold(ctx context.Context, state *round.State, record *round.Round) (bool, time.Duration) {
-	replicas := record.ReplicasOf(r.id)
+func (r *replica) shouldFold(ctx context.Context, state *rules.State, theRound *round.Round) (bool, time.Duration) {
+	replicas := theRound.ReplicasOf(r.id)
 	first, s := replicas.Active(), &r.standby
 	if slices.Contains(first, r.self) {
 		return true, timing.Idle
@@ -48,13 +49,13 @@ func (r *replica) shouldFold(ctx context.Context, state *round.State, record *ro
 	due := state.DueSum(r.id.GroupID)
 	if agreed := state.AgreedSums(r.id, due); due == 0 || len(agreed) > 0 {
 		s.waitingSince, s.firstReportAt = time.Time{}, time.Time{}
-		if due > 0 && containsAll(state.HoldersOf(r.id, agreed[0]), first) {
+		if due > 0 && containsAll(state.SignersOf(r.id, agreed[0]), first) {
 			s.takenOver = false
 		}
 		return s.takenOver, timing.Idle
 	}
 	wait := whileOpen
-	if record.Phase != round.Open {
+	if theRound.Phase != round.Open {
 		wait = afterClose
 	}
 	if s.waitingSince.IsZero() {
@@ -98,7 +99,7 @@ func (p *prober) last(name round.NodeName) answer {
 }
 
 // allAnswer reports whether each of some nodes says, in time, that it is working.
-func (p *prober) allAnswer(ctx context.Context, state *round.State, names []round.NodeName, timeout time.Duration) bool {
+func (p *prober) allAnswer(ctx context.Context, state *rules.State, names []round.NodeName, timeout time.Duration) bool {
 	var wg sync.WaitGroup
 	for _, name := range names {
 		if time.Since(p.last(name).at) > timing.RoundTrip {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -148,7 +149,7 @@ func TestAccess(t *testing.T) {
 	// revoke checks a connection that was open before, and then a new one.
 	revoke := func(holder *caller, r round.Revocation) {
 		holder.expect(ctx, t, "valid", admitted)
-		must.Get(operator.Spread(ctx, must.Get(operator.Revoke(ctx, r)).Revision, clustertest.Patience))
+		must.Get(operate.Spread(ctx, operator, must.Get(operate.Revoke(ctx, operator, r)).Revision, clustertest.Patience))
 		holder.redialled.Store(false)
 		if holder.expect(ctx, t, "revoked, on its old connection", forbidden); holder.redialled.Load() {
 			t.Logf("the connection of %s did not last until its revocation", holder.Identity)

@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -58,7 +59,7 @@ func expect(ctx context.Context, t *testing.T, name string, want refusal.Code, c
 
 func badPieces(ctx context.Context, t *testing.T, b *bank, info *api.RoundInfo) {
 	type piece struct {
-		round.Header
+		record.Header
 		data   []byte
 		path   round.Number
 		inWire func([]byte) []byte // what happens after the hash is taken
@@ -90,31 +91,31 @@ func badPieces(ctx context.Context, t *testing.T, b *bank, info *api.RoundInfo) 
 		hash := round.HashOf(wire)
 		wire = p.inWire(wire)
 		expect(ctx, t, name, lie.want, func() error {
-			_, err := b.Conn(info.Placement[0][0]).PutPiece(ctx, p.path, hash, "", wire)
+			_, err := b.Conn(info.PieceReplicas[0][0]).PutPiece(ctx, p.path, hash, "", wire)
 			return err
 		})
 	}
 }
 
 func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.RoundInfo) {
-	honest, victims, conn := b.claim(ctx, t, info), victim.claim(ctx, t, info), b.Conn(info.Placement[0][0])
+	honest, victims, conn := b.claim(ctx, t, info), victim.claim(ctx, t, info), b.Conn(info.PieceReplicas[0][0])
 	for name, lie := range map[string]struct {
 		want  refusal.Code
-		spoil func(*round.Claim)
+		spoil func(*record.Claim)
 	}{
-		"a piece short":       {refusal.BadUpdate, func(c *round.Claim) { c.Pieces = c.Pieces[1:] }},
-		"weight over cap":     {refusal.BadUpdate, func(c *round.Claim) { c.Weight = 1001 }},
-		"another weight":      {refusal.MissingAcks, func(c *round.Claim) { c.Weight = 2 }},
-		"another upload":      {refusal.MissingAcks, func(c *round.Claim) { c.Nonce[0]++ }},
-		"another hash":        {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Hash[0]++ }},
-		"false fingerprint":   {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Fingerprint[0] ^= 1 }},
-		"one ack":             {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Acks = c.Pieces[0].Acks[:1] }},
-		"one ack twice":       {refusal.MissingAcks, func(c *round.Claim) { c.Pieces[0].Acks = slices.Repeat(c.Pieces[0].Acks[:1], 2) }},
-		"another's acks":      {refusal.MissingAcks, func(c *round.Claim) { *c = victims }},
-		"unsigned":            {refusal.BadUpdate, func(c *round.Claim) { c.Signature = identity.Signature{} }},
-		"another's signature": {refusal.BadUpdate, func(c *round.Claim) { c.Signature = victims.Signature }},
-		"stricter terms":      {refusal.Terms, func(c *round.Claim) { must.Do(c.Sign(b.Credentials(), b.Genesis, 1, round.Terms{Quorum: 4})) }},
-		"wrong key":           {refusal.WrongKey, func(c *round.Claim) { c.Key[0]++ }},
+		"a piece short":       {refusal.BadUpdate, func(c *record.Claim) { c.Pieces = c.Pieces[1:] }},
+		"weight over cap":     {refusal.BadUpdate, func(c *record.Claim) { c.Weight = 1001 }},
+		"another weight":      {refusal.MissingAcks, func(c *record.Claim) { c.Weight = 2 }},
+		"another upload":      {refusal.MissingAcks, func(c *record.Claim) { c.Nonce[0]++ }},
+		"another hash":        {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Hash[0]++ }},
+		"false fingerprint":   {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Fingerprint[0] ^= 1 }},
+		"one ack":             {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Acks = c.Pieces[0].Acks[:1] }},
+		"one ack twice":       {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Acks = slices.Repeat(c.Pieces[0].Acks[:1], 2) }},
+		"another's acks":      {refusal.MissingAcks, func(c *record.Claim) { *c = victims }},
+		"unsigned":            {refusal.BadUpdate, func(c *record.Claim) { c.Signature = identity.Signature{} }},
+		"another's signature": {refusal.BadUpdate, func(c *record.Claim) { c.Signature = victims.Signature }},
+		"stricter terms":      {refusal.Terms, func(c *record.Claim) { must.Do(c.Sign(b.Credentials(), b.Genesis, 1, round.Terms{Quorum: 4})) }},
+		"wrong key":           {refusal.WrongKey, func(c *record.Claim) { c.Key[0]++ }},
 	} {
 		claim := honest
 		claim.Pieces = slices.Clone(honest.Pieces)
@@ -126,7 +127,7 @@ func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.Rou
 	expect(ctx, t, "another's piece", refusal.Forbidden, func() error { _, err := conn.PeerFile(ctx, 1, 0, victims.Pieces[0].Hash, nil); return err })
 	expect(ctx, t, "a partial sum", refusal.Forbidden, func() error { _, err := conn.Shard(ctx, 1, 0, api.Sum, nil); return err })
 	expect(ctx, t, "an early aggregate", refusal.NotPublished, func() error { _, err := conn.Shard(ctx, 1, 0, api.Aggregate, nil); return err })
-	expect(ctx, t, "an early manifest", refusal.NotPublished, func() error { _, err := conn.Manifest(ctx, 1, round.Short, time.Millisecond); return err })
+	expect(ctx, t, "an early manifest", refusal.NotPublished, func() error { _, err := conn.Manifest(ctx, 1, record.Short, time.Millisecond); return err })
 }
 
 // unknownBank has a good certificate, and is not on the roster.
@@ -174,7 +175,7 @@ func TestOneBanksUnfinishedUploadsAreBounded(t *testing.T) {
 	const allowed, mostAcked = 8, 8 * round.Replicas / round.AcksNeeded
 	for acked := 0; ; acked++ {
 		err := steadily(ctx, func() error {
-			_, err := b.Conn(info.Placement[0][0]).PutPiece(ctx, 1, round.HashOf(append(h.Bytes(), data...)), "", h.Bytes(), data)
+			_, err := b.Conn(info.PieceReplicas[0][0]).PutPiece(ctx, 1, round.HashOf(append(h.Bytes(), data...)), "", h.Bytes(), data)
 			return err
 		})
 		if refusal.Is(err, refusal.Forbidden) && acked >= allowed {

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -35,16 +37,16 @@ func (s *Server) manifest(c *call) error {
 	if !known {
 		return refusal.New(refusal.BadRequest, "the detail must be full, short or bare")
 	}
-	if detail == round.Full && c.caller.Role != identity.Operator {
+	if detail == record.Full && c.caller.Role != identity.Operator {
 		return refusal.New(refusal.Forbidden, "a full manifest has each upload's fingerprint, which no bank may see; ask for the short one")
 	}
 	if err := s.holdDownload(c, s.manifestBytes()); err != nil {
 		return err
 	}
 	waitMs, _ := strconv.ParseUint(c.URL.Query().Get("wait_ms"), 10, 32)
-	waiting := func(*round.State) time.Duration { return api.MaxWait }
+	waiting := func(*rules.State) time.Duration { return api.MaxWait }
 	if c.URL.Query().Get("pulse") == "1" {
-		waiting = func(state *round.State) time.Duration { return s.pulse(c, state) }
+		waiting = func(state *rules.State) time.Duration { return s.pulse(c, state) }
 	}
 	m, err := s.Node.Download.AwaitManifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait), waiting)
 	if err == nil {
@@ -53,18 +55,18 @@ func (s *Server) manifest(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendBytes(round.Shorten(m.Encoded, detail), nil)
+	return c.sendBytes(record.Shorten(m.Encoded, detail), nil)
 }
 
 func (s *Server) complain(c *call) error {
-	complaint := new(round.Complaint)
+	complaint := new(record.Complaint)
 	if err := c.readJSON(complaint); err != nil {
 		return err
 	}
 	if _, err := s.Node.View.Fresh(c.Context()); err != nil {
 		return err
 	}
-	change, err := s.Node.View.Update(c.Context(), func(state *round.State) (*round.Change, error) { return state.FileComplaint(complaint) })
+	change, err := s.Node.View.Update(c.Context(), func(state *rules.State) (*rules.Change, error) { return state.FileComplaint(complaint) })
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -48,21 +49,21 @@ func (b *bank) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.
 }
 
 // piece returns an honest piece, which the caller may spoil.
-func (b *bank) piece(info *api.RoundInfo, shard int) (round.Header, []byte) {
+func (b *bank) piece(info *api.RoundInfo, shard int) (record.Header, []byte) {
 	data, fingerprint, err := b.Ciphertexts(context.Background(), info.Span(shard))
-	return round.Header{
+	return record.Header{
 		Key: b.upload.Key, Round: 1, Bank: b.Bank(), Nonce: b.upload.Nonce, Weight: 1,
 		Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint,
 	}, slices.Clone(must.Get(data, err))
 }
 
 // claim uploads every piece and stops short of the commit.
-func (b *bank) claim(ctx context.Context, t *testing.T, info *api.RoundInfo) round.Claim {
+func (b *bank) claim(ctx context.Context, t *testing.T, info *api.RoundInfo) record.Claim {
 	t.Helper()
-	claim := round.Claim{Key: b.upload.Key, Nonce: b.upload.Nonce, Weight: 1}
-	for shard, replicas := range info.Placement {
+	claim := record.Claim{Key: b.upload.Key, Nonce: b.upload.Nonce, Weight: 1}
+	for shard, replicas := range info.PieceReplicas {
 		h, data := b.piece(info, shard)
-		p := round.PieceClaim{Hash: round.HashOf(append(h.Bytes(), data...)), Fingerprint: h.Fingerprint}
+		p := record.PieceClaim{Hash: round.HashOf(append(h.Bytes(), data...)), Fingerprint: h.Fingerprint}
 		err := steadily(ctx, func() (err error) {
 			p.Acks, err = b.Conn(replicas[0]).PutPiece(ctx, 1, p.Hash, "", h.Bytes(), data)
 			return err

@@ -32,6 +32,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -139,10 +140,10 @@ func (s *snoop) upload(info *api.RoundInfo) (remote.Upload, round.Hash) {
 	u := remote.Upload{Round: info.Round, Key: info.Key.ID, Weight: 1, Source: source}
 	var pieces []round.Hash
 	var whole residue.Fingerprint
-	for shard := range info.Placement {
+	for shard := range info.PieceReplicas {
 		data, fingerprint, err := source.Ciphertexts(s.ctx, info.Span(shard))
 		must.Do(err)
-		h := round.Header{
+		h := record.Header{
 			Key: u.Key, Round: u.Round, Bank: "bank-0002", Weight: 1,
 			Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint,
 		}
@@ -151,7 +152,7 @@ func (s *snoop) upload(info *api.RoundInfo) (remote.Upload, round.Hash) {
 		s.noteBytes(fmt.Sprint("the hash of piece ", shard), pieces[shard][:])
 		s.noteFingerprint(fmt.Sprint("the fingerprint of piece ", shard), fingerprint)
 	}
-	digest := round.Digest(pieces)
+	digest := record.Digest(pieces)
 	s.noteBytes("the digest", digest[:])
 	s.noteFingerprint("the fingerprint", whole)
 	s.piece = pieces[0]
@@ -220,7 +221,7 @@ func TestABankGetsNothingThatIsComputedFromAnothersUpload(t *testing.T) {
 	clustertest.Submit(t, c, 1, 0, 2, 3)
 	full := must.Get(operator.Await(ctx, 1, clustertest.Patience)).Manifest
 	s.noteBytes("the salt", full.Salt[:])
-	must.Do(victim.Complain(ctx, 1, round.Undecryptable))
+	must.Do(victim.Complain(ctx, 1, record.Undecryptable))
 	s.askForEverything()
 
 	// With three banks, a guess at one update and the average make a guess at all of them.
@@ -250,7 +251,7 @@ func TestANodeLooksForNoPieceOnceTheNoncesArePublished(t *testing.T) {
 	must.Get(bank.Send(ctx, upload))
 	clustertest.Submit(t, c, 1, 0, 2, 3)
 	must.Get(operator.Await(ctx, 1, clustertest.Patience))
-	must.Get(operator.Conn("node-1").Manifest(ctx, 1, round.Bare, api.MaxWait))
+	must.Get(operator.Conn("node-1").Manifest(ctx, 1, record.Bare, api.MaxWait))
 	if _, err := bank.Conn("node-1").AckAgain(ctx, 1, 0, s.piece, ""); !refusal.Is(err, refusal.NotHeld) {
 		t.Errorf("asking for acks in a published round: %v", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -36,7 +37,7 @@ func (s TicketSigner) Verify(message, encoded []byte) error {
 
 var callerKinds = map[identity.Role]admission.CallerKind{identity.Bank: admission.Bank, identity.Operator: admission.Operator, identity.Node: admission.Node, identity.Holder: admission.Holder}
 
-func (s *Server) state() *round.State {
+func (s *Server) state() *rules.State {
 	state, _ := s.Node.View.State()
 	return state
 }
@@ -101,7 +102,7 @@ func (s *Server) holdDownload(c *call, bytes int) error {
 // fileSize gives the size of one part of the call's shard, or 0 if there is no such shard.
 func (s *Server) fileSize(c *call, part api.Part) int {
 	r := s.state().Rounds[c.round]
-	if r == nil || c.shard >= len(r.Placement) {
+	if r == nil || c.shard >= r.Shards() {
 		return 0
 	}
 	return r.Span(c.shard).Count * part.BytesEach(r.Params, r.LowBits)
@@ -110,7 +111,7 @@ func (s *Server) fileSize(c *call, part api.Part) int {
 // pieceSize is fileSize for a piece.
 func (s *Server) pieceSize(c *call) int {
 	r := s.state().Rounds[c.round]
-	if r == nil || c.shard >= len(r.Placement) {
+	if r == nil || c.shard >= r.Shards() {
 		return 0
 	}
 	return r.PieceBytes(c.shard)

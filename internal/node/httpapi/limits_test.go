@@ -24,7 +24,7 @@ func TestBankThatLoopsOnAcksIsNamedAndEverybodyGetsIn(t *testing.T) {
 	ctx, c := clustertest.Context(t), clustertest.Up(t, spec)
 	flooder, operator := newBank(c, 0, 1, nil), clustertest.Operator(t, c)
 	info := must.Get(flooder.Begin(ctx, 1, api.Begin{Key: flooder.key.ID(), Weight: 1}))
-	node, hash := info.Placement[0][0], flooder.claim(ctx, t, info).Pieces[0].Hash
+	node, hash := info.PieceReplicas[0][0], flooder.claim(ctx, t, info).Pieces[0].Hash
 
 	flooding, stop := context.WithCancel(ctx)
 	var loops sync.WaitGroup

@@ -32,7 +32,7 @@ func TestAckAgainKeepsToTheMemoryLimit(t *testing.T) {
 		}
 		all = append(all, b)
 	}
-	node := info.Placement[0][0]
+	node := info.PieceReplicas[0][0]
 	peak := func() uint64 { return must.Get(must.Get(procfs.NewProc(c.Pid(string(node)))).NewStatus()).VmHWM >> 20 }
 	storm := func(again bool) {
 		var wg sync.WaitGroup

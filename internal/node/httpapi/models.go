@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -49,7 +50,7 @@ func (s *Server) absentModel(c *call) error {
 	}
 	name := c.PathValue("model")
 	if state.AddedModel(name) == nil {
-		return round.NoSuchModel(name)
+		return policy.NoSuchModel(name)
 	}
 	return refusal.New(refusal.Unavailable, "model %s is starting on this node; try another", name)
 }

@@ -19,12 +19,14 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -113,23 +115,23 @@ func TestTrafficMatchesOpenAPI(t *testing.T) {
 	must.Get(operator.Await(ctx, 1, clustertest.Patience))
 	must.Do(operator.Audit(ctx, must.Get(operator.Await(ctx, 0, 0))))
 	must.Get(operator.Status(ctx))
-	must.Get(operator.Overview(ctx))
-	must.Do(operator.OpenRound(ctx, 2))
-	must.Do(operator.Abandon(ctx, 2, "a test"))
-	must.Get(operator.SetCap(ctx, "bank-0001", 5))
-	must.Get(operator.Amend(ctx, round.Amendment{Cadence: new(time.Second)}))
-	must.Get(operator.Revoke(ctx, round.Revocation{Serial: "1f"}))
-	must.Get(operator.SetDraining(ctx, "node-1", false))
-	if _, err := operator.Remove(ctx, "node-1"); !refusal.Is(err, refusal.BadRequest) {
+	must.Get(operate.Overview(ctx, operator))
+	must.Do(operate.OpenRound(ctx, operator, 2))
+	must.Do(operate.Abandon(ctx, operator, 2, "a test"))
+	must.Get(operate.SetCap(ctx, operator, "bank-0001", 5))
+	must.Get(operate.Amend(ctx, operator, policy.Amendment{Cadence: new(time.Second)}))
+	must.Get(operate.Revoke(ctx, operator, round.Revocation{Serial: "1f"}))
+	must.Get(operate.SetDraining(ctx, operator, "node-1", false))
+	if _, err := operate.Remove(ctx, operator, "node-1"); !refusal.Is(err, refusal.BadRequest) {
 		t.Errorf("removing a node that is not drained: %v", err)
 	}
-	must.Get(operator.Snapshot(ctx))
+	must.Get(operate.Snapshot(ctx, operator))
 	must.Get(operator.Log(ctx))
 	renewal := filepath.Join(t.TempDir(), "renewal.mail")
 	cover := must.Get(must.Get(dealer.Open(c.AuthorityDir())).Renew(renewal, time.Now().Add(time.Hour)))
-	must.Do(operator.PostMail(ctx, must.Get(mail.ParseBundle(must.Get(os.ReadFile(renewal)))), cover.Edition))
+	must.Do(operate.PostMail(ctx, operator, must.Get(mail.ParseBundle(must.Get(os.ReadFile(renewal)))), cover.Edition))
 	must.Get(newBank(c, 0, 1, wrap).Conn("node-1").Mail(ctx, 0, 1))
-	must.Get(operator.Certificates(ctx))
+	must.Get(operate.Certificates(ctx, operator))
 	const ids = "mail postMail certificates " +
 		"status overview latest round manifest aggregate begin putPiece ackAgain commit sum tip order snapshot orders"
 	for _, id := range strings.Fields(ids) {

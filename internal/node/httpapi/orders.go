@@ -10,8 +10,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -20,7 +22,7 @@ const (
 	holdingTimeout = timing.ProbeTimeout + timing.DiskSync
 )
 
-func (c *call) checkRevoked(state *round.State) error {
+func (c *call) checkRevoked(state *rules.State) error {
 	return state.CheckRevoked(string(c.caller.Role), c.caller.Name, c.caller.Serial)
 }
 
@@ -34,11 +36,11 @@ func (s *Server) tip(c *call) error {
 
 // order commits an operator's signed order, and sends its outcome.
 func (s *Server) order(c *call) error {
-	signed := new(round.SignedOrder)
+	signed := new(policy.SignedOrder)
 	if err := c.readJSON(signed); err != nil {
 		return err
 	}
-	o, handover := signed.Peek(), round.Handover{}
+	o, handover := signed.Peek(), rules.Handover{}
 	if o.Remove != "" {
 		handover = s.handover(c.Context())
 		handover.OtherModels = s.neededByModels(c.Context(), o.Remove)
@@ -47,7 +49,7 @@ func (s *Server) order(c *call) error {
 	if _, err := s.Node.View.Fresh(c.Context()); err != nil {
 		return err
 	}
-	change, err := s.Node.View.Update(c.Context(), func(state *round.State) (*round.Change, error) {
+	change, err := s.Node.View.Update(c.Context(), func(state *rules.State) (*rules.Change, error) {
 		return state.CarryOut(signed, time.Now().UTC(), handover)
 	})
 	if err != nil {
@@ -63,7 +65,7 @@ func (s *Server) order(c *call) error {
 	return c.sendJSON(outcomeOf(signed, after, handover), nil)
 }
 
-func outcomeOf(signed *round.SignedOrder, after *round.State, handover round.Handover) *api.Outcome {
+func outcomeOf(signed *policy.SignedOrder, after *rules.State, handover rules.Handover) *api.Outcome {
 	o := signed.Peek()
 	outcome := &api.Outcome{
 		Revision: after.Revision, NextRound: after.AppliesFrom(signed), Warning: after.Shortfall(), Models: after.ModelNames(),
@@ -83,9 +85,9 @@ func outcomeOf(signed *round.SignedOrder, after *round.State, handover round.Han
 }
 
 // handover asks every usable node what it holds.
-func (s *Server) handover(ctx context.Context) round.Handover {
+func (s *Server) handover(ctx context.Context) rules.Handover {
 	state, _ := s.Node.View.State()
-	h := round.Handover{Holdings: map[round.NodeName]round.Holding{}}
+	h := rules.Handover{Holdings: map[round.NodeName]round.Holding{}}
 	usable := slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool { return !node.Usable() })
 	for i, holding := range peers.Survey(ctx, usable, holdingTimeout, s.Peers.Holding) {
 		if holding != nil {
@@ -112,21 +114,21 @@ func (s *Server) snapshot(c *call) error {
 }
 
 func (s *Server) orders(c *call) error {
-	return s.sendOrders(c, func(state *round.State) []*round.SignedOrder { return state.Orders })
+	return s.sendOrders(c, func(state *rules.State) []*policy.SignedOrder { return state.Orders })
 }
 
 func (s *Server) notices(c *call) error {
-	return s.sendOrders(c, func(state *round.State) []*round.SignedOrder { return state.Notices })
+	return s.sendOrders(c, func(state *rules.State) []*policy.SignedOrder { return state.Notices })
 }
 
-func (s *Server) sendOrders(c *call, of func(*round.State) []*round.SignedOrder) error {
+func (s *Server) sendOrders(c *call, of func(*rules.State) []*policy.SignedOrder) error {
 	state, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return err
 	}
 	after, _ := strconv.ParseUint(c.URL.Query().Get("after"), 10, 31)
 	rest := of(state)[min(int(after), len(of(state))):]
-	page := append([]*round.SignedOrder{}, rest[:min(len(rest), api.OrdersPerPage)]...)
+	page := append([]*policy.SignedOrder{}, rest[:min(len(rest), api.OrdersPerPage)]...)
 	const orderBytes = 2 << 10 // an estimate, with its certificate and signature
 	if err := s.hold(c, admission.Request{Use: admission.Download, Bytes: len(page) * orderBytes}); err != nil {
 		return err

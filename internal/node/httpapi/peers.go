@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -55,20 +56,20 @@ func (p *Peers) conn(node round.Node) (*api.Conn, error) {
 }
 
 // KeepCopy implements aggregator.Peers.
-func (p *Peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (round.Ack, error) {
+func (p *Peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (record.Ack, error) {
 	conn, err := p.conn(to)
 	if err != nil {
-		return round.Ack{}, err
+		return record.Ack{}, err
 	}
 	answer, err := conn.CopyRun(ctx, run.Round, run.QueuePlace, run.ToSend())
 	if err != nil {
-		return round.Ack{}, err
+		return record.Ack{}, err
 	}
 	if answer.Behind {
 		p.admission.NoteBehind(to.Name)
 	}
 	if len(answer.Acks) != 1 {
-		return round.Ack{}, fmt.Errorf("%s answered with %d acks", to.Name, len(answer.Acks))
+		return record.Ack{}, fmt.Errorf("%s answered with %d acks", to.Name, len(answer.Acks))
 	}
 	return answer.Acks[0], nil
 }

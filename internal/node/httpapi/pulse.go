@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -21,7 +22,7 @@ const (
 )
 
 // pulse tells a waiting reader that this node is alive, and returns when to do so again.
-func (s *Server) pulse(c *call, state *round.State) time.Duration {
+func (s *Server) pulse(c *call, state *rules.State) time.Duration {
 	s.Node.View.Ledger.Activity().Note() // An idle node's view may be too old for the next test.
 	// A node that may have missed the publication falls silent, so that its readers ask another.
 	if age, _ := s.Node.View.OutOfTouch(); age > timing.Election {
@@ -29,7 +30,7 @@ func (s *Server) pulse(c *call, state *round.State) time.Duration {
 	}
 	p := api.Pulse{Next: slowPulse}
 	if r := state.Rounds[c.round]; r != nil && s.isNearEnd(state, r) {
-		p.Next, p.Connect = quickPulse, r.Banks*min(len(r.Placement), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
+		p.Next, p.Connect = quickPulse, r.Banks*min(r.Shards(), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
 		// Only banks that may connect can act on the news, so the others get no extra pulse.
 		if ago, ends := s.sinceClose(state, r); ends && p.Connect {
 			if p.Overdue = ago >= overdueAfter; !p.Overdue {
@@ -47,7 +48,7 @@ func (s *Server) pulse(c *call, state *round.State) time.Duration {
 	return p.Next
 }
 
-func (s *Server) isNearEnd(state *round.State, r *round.Round) bool {
+func (s *Server) isNearEnd(state *rules.State, r *round.Round) bool {
 	in := state.ReceiptCount(r)
 	return r.Phase != round.Open || (r.Banks-in)*lastBanks <= max(r.Banks, lastBanks) ||
 		in >= r.Quorum && r.Deadline-s.Node.Control.RoundAge(state) < nearDeadline
@@ -55,7 +56,7 @@ func (s *Server) isNearEnd(state *round.State, r *round.Round) bool {
 
 // sinceClose returns how long ago a round closed or should have, which is negative before its
 // deadline. The deadline counts too, because no round can close while the ledger has no leader.
-func (s *Server) sinceClose(state *round.State, r *round.Round) (ago time.Duration, ends bool) {
+func (s *Server) sinceClose(state *rules.State, r *round.Round) (ago time.Duration, ends bool) {
 	ago = s.Node.Control.RoundAge(state) - r.Deadline
 	if r.Phase != round.Open {
 		return max(time.Since(r.ClosedAt), ago), true

@@ -15,12 +15,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // run returns some honest pieces, of which spoil may change the last before it is hashed.
-func (b *bank) run(info *api.RoundInfo, shards []int, spoil func(*round.Header, []byte)) (run []api.Piece) {
+func (b *bank) run(info *api.RoundInfo, shards []int, spoil func(*record.Header, []byte)) (run []api.Piece) {
 	for i, shard := range shards {
 		h, data := b.piece(info, shard)
 		if spoil != nil && i == len(shards)-1 {
@@ -33,8 +34,8 @@ func (b *bank) run(info *api.RoundInfo, shards []int, spoil func(*round.Header, 
 
 // shardsLike returns all the shards that have the same replicas as one.
 func shardsLike(info *api.RoundInfo, like int) (shards []int) {
-	for shard, replicas := range info.Placement {
-		if replicas == info.Placement[like] {
+	for shard, replicas := range info.PieceReplicas {
+		if replicas == info.PieceReplicas[like] {
 			shards = append(shards, shard)
 		}
 	}
@@ -53,30 +54,30 @@ func TestRunIsCheckedPieceByPieceAndAckedAsAWhole(t *testing.T) {
 		t.Errorf("refused runs left %v", files)
 	}
 
-	honest := round.Claim{Key: b.upload.Key, Nonce: b.upload.Nonce, Weight: 1, Pieces: make([]round.PieceClaim, len(info.Placement))}
+	honest := record.Claim{Key: b.upload.Key, Nonce: b.upload.Nonce, Weight: 1, Pieces: make([]record.PieceClaim, len(info.PieceReplicas))}
 	for first := range info.Nodes {
 		shards := shardsLike(info, first)
 		run := b.run(info, shards, nil)
 		must.Do(steadily(ctx, func() error {
-			acks, err := b.Conn(info.Placement[first][0]).PutRun(ctx, 1, "", run)
+			acks, err := b.Conn(info.PieceReplicas[first][0]).PutRun(ctx, 1, "", run)
 			for i, shard := range shards {
-				honest.Pieces[shard] = round.PieceClaim{Hash: run[i].Hash, Fingerprint: must.Get(round.ParseHeader(run[i].Header)).Fingerprint, Acks: acks}
+				honest.Pieces[shard] = record.PieceClaim{Hash: run[i].Hash, Fingerprint: must.Get(record.ParseHeader(run[i].Header)).Fingerprint, Acks: acks}
 			}
 			return err
 		}))
 	}
 	must.Do(honest.Sign(b.Credentials(), b.Genesis, 1, b.Terms))
-	conn, mate := b.Conn(info.Placement[0][0]), shardsLike(info, 0)[1]
-	for name, spoil := range map[string]func(*round.Claim, *round.Ack){
-		"another hash in the run":    func(c *round.Claim, _ *round.Ack) { c.Pieces[0].Hash[0]++ },
-		"a false fingerprint":        func(c *round.Claim, _ *round.Ack) { c.Pieces[mate].Fingerprint[0] ^= 1 },
-		"another run's acks":         func(c *round.Claim, _ *round.Ack) { c.Pieces[mate].Acks = c.Pieces[1].Acks },
-		"a shard added to an ack":    func(_ *round.Claim, a *round.Ack) { a.Shards = append(slices.Clone(a.Shards), 1) },
-		"a shard taken from an ack":  func(_ *round.Claim, a *round.Ack) { a.Shards = a.Shards[1:] },
-		"a run's ack as a piece's":   func(_ *round.Claim, a *round.Ack) { a.Shards = nil },
-		"no such shard":              func(_ *round.Claim, a *round.Ack) { a.Shards = []int{-1, mate, 1 << 40} },
-		"a forgery after a true ack": func(_ *round.Claim, a *round.Ack) { a.Signature = make([]byte, len(a.Signature)) },
-		"another incarnation":        func(_ *round.Claim, a *round.Ack) { a.Incarnation++ },
+	conn, mate := b.Conn(info.PieceReplicas[0][0]), shardsLike(info, 0)[1]
+	for name, spoil := range map[string]func(*record.Claim, *record.Ack){
+		"another hash in the run":    func(c *record.Claim, _ *record.Ack) { c.Pieces[0].Hash[0]++ },
+		"a false fingerprint":        func(c *record.Claim, _ *record.Ack) { c.Pieces[mate].Fingerprint[0] ^= 1 },
+		"another run's acks":         func(c *record.Claim, _ *record.Ack) { c.Pieces[mate].Acks = c.Pieces[1].Acks },
+		"a shard added to an ack":    func(_ *record.Claim, a *record.Ack) { a.Shards = append(slices.Clone(a.Shards), 1) },
+		"a shard taken from an ack":  func(_ *record.Claim, a *record.Ack) { a.Shards = a.Shards[1:] },
+		"a run's ack as a piece's":   func(_ *record.Claim, a *record.Ack) { a.Shards = nil },
+		"no such shard":              func(_ *record.Claim, a *record.Ack) { a.Shards = []int{-1, mate, 1 << 40} },
+		"a forgery after a true ack": func(_ *record.Claim, a *record.Ack) { a.Signature = make([]byte, len(a.Signature)) },
+		"another incarnation":        func(_ *record.Claim, a *record.Ack) { a.Incarnation++ },
 	} {
 		claim := honest
 		claim.Pieces = slices.Clone(honest.Pieces)
@@ -97,11 +98,11 @@ func TestRunIsCheckedPieceByPieceAndAckedAsAWhole(t *testing.T) {
 }
 
 func badRuns(ctx context.Context, t *testing.T, b *bank, info *api.RoundInfo) {
-	shards, all := shardsLike(info, 0), make([]int, len(info.Placement))
+	shards, all := shardsLike(info, 0), make([]int, len(info.PieceReplicas))
 	for shard := range all {
 		all[shard] = shard
 	}
-	spoilt := func(spoil func(*round.Header, []byte)) []api.Piece { return b.run(info, shards, spoil) }
+	spoilt := func(spoil func(*record.Header, []byte)) []api.Piece { return b.run(info, shards, spoil) }
 	damaged, short := spoilt(nil), spoilt(nil)
 	damaged[1].Ciphertexts[0] ^= 1
 	short[0].Ciphertexts = short[0].Ciphertexts[1:]
@@ -111,17 +112,17 @@ func badRuns(ctx context.Context, t *testing.T, b *bank, info *api.RoundInfo) {
 	}{
 		"damaged":           {refusal.BadUpdate, damaged},
 		"short":             {refusal.BadUpdate, short},
-		"false fingerprint": {refusal.BadUpdate, spoilt(func(h *round.Header, _ []byte) { h.Fingerprint[0] ^= 1 })},
-		"another upload's":  {refusal.BadUpdate, spoilt(func(h *round.Header, _ []byte) { h.Nonce[0]++ })},
-		"no such shard":     {refusal.BadUpdate, spoilt(func(h *round.Header, _ []byte) { h.Shard = 1 << 31 })},
-		"wrong key":         {refusal.WrongKey, spoilt(func(h *round.Header, _ []byte) { h.Key[0]++ })},
-		"as another bank":   {refusal.Forbidden, spoilt(func(h *round.Header, _ []byte) { h.Bank = "bank-0002" })},
+		"false fingerprint": {refusal.BadUpdate, spoilt(func(h *record.Header, _ []byte) { h.Fingerprint[0] ^= 1 })},
+		"another upload's":  {refusal.BadUpdate, spoilt(func(h *record.Header, _ []byte) { h.Nonce[0]++ })},
+		"no such shard":     {refusal.BadUpdate, spoilt(func(h *record.Header, _ []byte) { h.Shard = 1 << 31 })},
+		"wrong key":         {refusal.WrongKey, spoilt(func(h *record.Header, _ []byte) { h.Key[0]++ })},
+		"as another bank":   {refusal.Forbidden, spoilt(func(h *record.Header, _ []byte) { h.Bank = "bank-0002" })},
 		"a piece twice":     {refusal.BadUpdate, b.run(info, []int{0, 0}, nil)},
-		"too many bytes":    {refusal.BadUpdate, b.run(info, all[:min(len(all), round.MaxRunPieces)], nil)},
-		"too many pieces":   {refusal.BadRequest, b.run(info, make([]int, round.MaxRunPieces+1), nil)},
+		"too many bytes":    {refusal.BadUpdate, b.run(info, all[:min(len(all), record.MaxRunPieces)], nil)},
+		"too many pieces":   {refusal.BadRequest, b.run(info, make([]int, record.MaxRunPieces+1), nil)},
 	} {
 		expect(ctx, t, name, lie.want, func() error {
-			_, err := b.Conn(info.Placement[0][0]).PutRun(ctx, 1, "", lie.run)
+			_, err := b.Conn(info.PieceReplicas[0][0]).PutRun(ctx, 1, "", lie.run)
 			return err
 		})
 	}
@@ -143,7 +144,7 @@ func TestSlowRunLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 		})
 	})
 	info := must.Get(slow.Begin(ctx, 1, api.Begin{Key: slow.key.ID(), Weight: 1}))
-	node, sent := info.Placement[0][0], make(chan error, 1)
+	node, sent := info.PieceReplicas[0][0], make(chan error, 1)
 	go func() {
 		_, err := slow.Conn(node).PutRun(ctx, 1, info.Ticket, slow.run(info, shardsLike(info, 0)[:3], nil))
 		sent <- err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -30,7 +31,7 @@ func commitSlowly(t *testing.T, meanwhile func(*devcluster.Cluster)) error {
 	info := must.Get(slow.Begin(ctx, 1, api.Begin{Key: slow.key.ID(), Weight: 1}))
 	claim := slow.claim(ctx, t, info)
 	meanwhile(c)
-	_, err := slow.Conn(info.Placement[0][0]).Commit(ctx, 1, claim)
+	_, err := slow.Conn(info.PieceReplicas[0][0]).Commit(ctx, 1, claim)
 	return err
 }
 
@@ -47,7 +48,7 @@ func TestSlowClaimGetsItsReceipt(t *testing.T) {
 func TestSlowClaimHearsThatItsRoundHasClosed(t *testing.T) {
 	t.Parallel()
 	err := commitSlowly(t, func(c *devcluster.Cluster) {
-		must.Do(clustertest.Operator(t, c).Abandon(clustertest.Context(t), 1, "a test"))
+		must.Do(operate.Abandon(clustertest.Context(t), clustertest.Operator(t, c), 1, "a test"))
 	})
 	if !refusal.Is(err, refusal.RoundClosed) {
 		t.Errorf("got %v", err)

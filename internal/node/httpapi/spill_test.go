@@ -47,7 +47,7 @@ func TestSlowPieceLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 	})
 	info := must.Get(slow.Begin(ctx, 1, api.Begin{Key: slow.key.ID(), Weight: 1}))
 	header, data := slow.piece(info, 0)
-	node, sent := info.Placement[0][0], make(chan error, 1)
+	node, sent := info.PieceReplicas[0][0], make(chan error, 1)
 	go func() {
 		_, err := slow.Conn(node).PutPiece(ctx, 1, round.HashOf(header.Bytes(), data), info.Ticket, header.Bytes(), data)
 		sent <- err

@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -92,7 +93,7 @@ func (s *Server) copyPiece(c *call) error {
 		return err
 	}
 	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
-	return c.sendJSON(api.Acks{Acks: []round.Ack{ack}, Behind: s.Admission.IsBehind()}, err)
+	return c.sendJSON(api.Acks{Acks: []record.Ack{ack}, Behind: s.Admission.IsBehind()}, err)
 }
 
 // ackAgain reads the piece from the disk and copies it to a second replica, so
@@ -109,20 +110,20 @@ func (s *Server) ackAgain(c *call) error {
 
 // readHeaders reads and checks the headers with which a run begins, so that a run which
 // will be refused takes no memory and is not read. It also returns the pieces' sizes.
-func (s *Server) readHeaders(c *call) (headers []round.Acked, sizes []int, err error) {
+func (s *Server) readHeaders(c *call) (headers []record.Acked, sizes []int, err error) {
 	encoded := make([]byte, len(c.hashes)*round.HeaderBytes)
 	if err := c.readFull(encoded, func(time.Duration) error { return nil }); err != nil {
 		return nil, nil, err
 	}
 	for i, hash := range c.hashes {
-		h, err := round.ParseHeader(encoded[i*round.HeaderBytes:])
+		h, err := record.ParseHeader(encoded[i*round.HeaderBytes:])
 		if err != nil {
 			return nil, nil, err
 		}
 		if c.caller.Role == identity.Bank && h.Bank != c.bank() {
 			return nil, nil, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
 		}
-		headers = append(headers, round.Acked{Header: h, Hash: hash})
+		headers = append(headers, record.Acked{Header: h, Hash: hash})
 	}
 	r, err := s.Node.Ingest.Expect(c.Context(), c.round, headers)
 	if err != nil {
@@ -140,7 +141,7 @@ func (s *Server) readHeaders(c *call) (headers []round.Acked, sizes []int, err e
 }
 
 // readRun reads the rest of a run into the lease's buffers.
-func (s *Server) readRun(c *call, headers []round.Acked, lease *admission.Lease) (ingest.Run, error) {
+func (s *Server) readRun(c *call, headers []record.Acked, lease *admission.Lease) (ingest.Run, error) {
 	check := func(silence time.Duration) error {
 		if lease.MustYield(silence) {
 			return errStalled()
@@ -166,7 +167,7 @@ func (s *Server) readRun(c *call, headers []round.Acked, lease *admission.Lease)
 }
 
 func (s *Server) commit(c *call) error {
-	var claim round.Claim
+	var claim record.Claim
 	if err := s.readClaim(c, &claim); err != nil {
 		return err
 	}
@@ -179,7 +180,7 @@ func (s *Server) commit(c *call) error {
 
 // readClaim waits for a claim that arrives slowly. With key holders it carries hundreds of
 // kilobytes of shares, which a slow link could never deliver in the time that readJSON allows.
-func (s *Server) readClaim(c *call, claim *round.Claim) error {
+func (s *Server) readClaim(c *call, claim *record.Claim) error {
 	if len(c.leases) == 0 {
 		return c.readJSON(claim) // it is too small to need a lease
 	}
@@ -197,7 +198,7 @@ func (s *Server) readClaim(c *call, claim *round.Claim) error {
 	return c.readBody(check, func(body io.Reader) error { return c.decodeJSON(body, claim) })
 }
 
-func (s *Server) signReceipt(n round.Number, entry round.Entry) (*api.Receipt, error) {
-	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.Statement(n))
+func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {
+	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.ReceiptMessage(n))
 	return &api.Receipt{Round: n, Entry: entry, Signature: signature}, err
 }

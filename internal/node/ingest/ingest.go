@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
@@ -20,7 +22,7 @@ import (
 
 // Peers calls other nodes. KeepCopy is answered by the Service method of that name.
 type Peers interface {
-	KeepCopy(ctx context.Context, to round.Node, run Run) (round.Ack, error)
+	KeepCopy(ctx context.Context, to round.Node, run Run) (record.Ack, error)
 }
 
 // Config is all that a Service needs.
@@ -31,11 +33,11 @@ type Config struct {
 	AckKey ed25519.PrivateKey
 	// Stored is told of each piece that has become durable, and may use its bytes until it calls release.
 	Stored   func(n round.Number, hash round.Hash, piece []byte, release func())
-	RoundAge func(*round.State) time.Duration
+	RoundAge func(*rules.State) time.Duration
 	// Late, if set, is told of each node that is slow to take a copy.
 	Late func(round.NodeName)
 	// Screen has a round's key holders pass an upload and save its shares.
-	Screen func(context.Context, *round.Round, round.Bank, round.Claim) error
+	Screen func(context.Context, *round.Round, round.Bank, record.Claim) error
 }
 
 // Service takes a node's uploads.
@@ -91,7 +93,7 @@ type checkedRun struct {
 	Run
 	record *round.Round
 	// headers has those of the pieces, with their hashes.
-	headers []round.Acked
+	headers []record.Acked
 	bytes   int
 }
 
@@ -117,14 +119,14 @@ func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Ban
 
 // Expect returns the round of a run if this node should take it. It needs only the
 // headers, so a run that will be refused does not have to be read.
-func (s *Service) Expect(ctx context.Context, number round.Number, run []round.Acked) (r *round.Round, err error) {
+func (s *Service) Expect(ctx context.Context, number round.Number, run []record.Acked) (r *round.Round, err error) {
 	bank, bytes := run[0].Bank, 0
 	for i, p := range run[1:] {
 		if p.Bank != bank || p.Nonce != run[0].Nonce || p.Shard <= run[i].Shard {
 			return nil, refusal.New(refusal.BadUpdate, "the pieces of a run must be of one upload, and in the order of their shards")
 		}
 	}
-	err = s.View.Check(ctx, func(state *round.State) error {
+	err = s.View.Check(ctx, func(state *rules.State) error {
 		for _, p := range run {
 			if r, err = state.Wants(number, p.Header, p.Hash); err != nil {
 				return err
@@ -142,15 +144,15 @@ func (s *Service) Expect(ctx context.Context, number round.Number, run []round.A
 	for _, p := range run {
 		bytes += r.PieceBytes(p.Shard)
 	}
-	if len(run) > 1 && bytes > round.MaxRunBytes {
-		return nil, refusal.New(refusal.BadUpdate, "a run has at most %d bytes; send fewer pieces in one request", round.MaxRunBytes)
+	if len(run) > 1 && bytes > record.MaxRunBytes {
+		return nil, refusal.New(refusal.BadUpdate, "a run has at most %d bytes; send fewer pieces in one request", record.MaxRunBytes)
 	}
 	return r, s.Blobs.CheckRoom(bytes)
 }
 
 // ExpectClaim is Expect for a claim that has yet to arrive.
 func (s *Service) ExpectClaim(ctx context.Context, number round.Number, bank round.Bank) error {
-	return s.withEarlierReceipt(ctx, s.View.Check(ctx, func(state *round.State) error {
+	return s.withEarlierReceipt(ctx, s.View.Check(ctx, func(state *rules.State) error {
 		_, err := state.OpenTo(number, bank)
 		return err
 	}), number, bank)
@@ -160,11 +162,11 @@ func (s *Service) ExpectClaim(ctx context.Context, number round.Number, bank rou
 func (s *Service) check(ctx context.Context, run Run) (c *checkedRun, err error) {
 	c = &checkedRun{Run: run}
 	for _, p := range run.Pieces {
-		h, err := round.ParseHeader(p.Data)
+		h, err := record.ParseHeader(p.Data)
 		if err != nil {
 			return nil, err
 		}
-		c.headers, c.bytes = append(c.headers, round.Acked{Header: h, Hash: p.Hash}), c.bytes+len(p.Data)
+		c.headers, c.bytes = append(c.headers, record.Acked{Header: h, Hash: p.Hash}), c.bytes+len(p.Data)
 	}
 	if c.record, err = s.Expect(ctx, run.Round, c.headers); err != nil {
 		return nil, err
@@ -177,7 +179,7 @@ func (s *Service) check(ctx context.Context, run Run) (c *checkedRun, err error)
 	return c, nil
 }
 
-func checkPiece(r *round.Round, h round.Header, p Piece) error {
+func checkPiece(r *round.Round, h record.Header, p Piece) error {
 	if len(p.Data) != r.PieceBytes(h.Shard) || round.HashOf(p.Data) != p.Hash {
 		return refusal.New(refusal.BadUpdate, "the piece does not match its length or hash, so it was damaged on the way; send it again")
 	}
@@ -192,7 +194,7 @@ func checkPiece(r *round.Round, h round.Header, p Piece) error {
 }
 
 // keep makes a checked run durable, and only then acks it.
-func (s *Service) keep(run *checkedRun) (round.Ack, error) {
+func (s *Service) keep(run *checkedRun) (record.Ack, error) {
 	state, _ := s.View.State()
 	var fresh []Piece
 	var files []blobs.File
@@ -201,7 +203,7 @@ func (s *Service) keep(run *checkedRun) (round.Ack, error) {
 		h := run.headers[i].Header
 		if f := (blobs.Shard{Round: run.Round, Index: h.Shard}).Piece(p.Hash); !s.Blobs.Holds(f) {
 			if err := s.versions.admit(state, h, p.Hash); err != nil {
-				return round.Ack{}, err
+				return record.Ack{}, err
 			}
 			fresh, files, data = append(fresh, p), append(files, f), append(data, p.Data)
 		}
@@ -209,7 +211,7 @@ func (s *Service) keep(run *checkedRun) (round.Ack, error) {
 	if len(fresh) > 0 {
 		// A crash here leaves files that no receipt names, or none at all.
 		if err := s.Blobs.PutPieces(files, data); err != nil {
-			return round.Ack{}, err
+			return record.Ack{}, err
 		}
 	}
 	for _, p := range fresh {
@@ -218,14 +220,14 @@ func (s *Service) keep(run *checkedRun) (round.Ack, error) {
 			s.Stored(run.Round, p.Hash, p.Data, p.Share())
 		}
 	}
-	return round.SignAck(s.AckKey, s.self, s.View.Incarnation(), run.headers...), nil
+	return record.SignAck(s.AckKey, s.self, s.View.Incarnation(), run.headers...), nil
 }
 
 // KeepCopy takes a run from another replica. It trusts none of its checks.
-func (s *Service) KeepCopy(ctx context.Context, run Run) (round.Ack, error) {
+func (s *Service) KeepCopy(ctx context.Context, run Run) (record.Ack, error) {
 	checked, err := s.check(ctx, run)
 	if err != nil {
-		return round.Ack{}, err
+		return record.Ack{}, err
 	}
 	s.bytes.Add(int64(checked.bytes))
 	return s.keep(checked)
@@ -234,7 +236,7 @@ func (s *Service) KeepCopy(ctx context.Context, run Run) (round.Ack, error) {
 // Accept takes a run from its bank, stores it and copies it to a second replica. It
 // returns as soon as two replicas have acked, and calls release when it no
 // longer needs the pieces' data, which may be later.
-func (s *Service) Accept(ctx context.Context, bank round.Bank, run Run, release func()) ([]round.Ack, error) {
+func (s *Service) Accept(ctx context.Context, bank round.Bank, run Run, release func()) ([]record.Ack, error) {
 	checked, err := s.check(ctx, run)
 	if err == nil && checked.headers[0].Bank != bank {
 		err = refusal.New(refusal.Forbidden, "%s may not upload as %q", bank, checked.headers[0].Bank)
@@ -249,14 +251,14 @@ func (s *Service) Accept(ctx context.Context, bank round.Bank, run Run, release 
 
 // AckAgain gives a bank new acks for a piece that this node already holds. It
 // reads the piece into buf, and calls release as Accept does.
-func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Number, shard int, hash round.Hash, buf []byte, release func()) ([]round.Ack, error) {
+func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Number, shard int, hash round.Hash, buf []byte, release func()) ([]record.Ack, error) {
 	if _, err := s.View.Current(); err != nil {
 		release()
 		return nil, err
 	}
 	data, err := s.findPiece(ctx, bank, blobs.Shard{Round: number, Index: shard}, hash, buf)
 	// Another bank's piece gets the same answer as no piece.
-	if h, _ := round.ParseHeader(data); err != nil || h.Bank != bank {
+	if h, _ := record.ParseHeader(data); err != nil || h.Bank != bank {
 		release()
 		return nil, refusal.New(refusal.NotHeld, "%s does not hold that piece; send it", s.self)
 	}
@@ -274,7 +276,7 @@ func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard
 		return nil, fs.ErrNotExist
 	}
 	data, err := s.Blobs.Load(id.Piece(hash), buf)
-	if err == nil || r == nil || id.Index >= len(r.Placement) {
+	if err == nil || r == nil || id.Index >= r.Shards() {
 		return data, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
@@ -284,24 +286,24 @@ func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard
 
 // Commit turns a bank's acks into its receipt, in three steps: check, screen and commit.
 // Only a round with key holders needs the first two.
-func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Bank, claim round.Claim) (round.Entry, error) {
+func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Bank, claim record.Claim) (record.Entry, error) {
 	toScreen, err := s.checkBeforeScreen(ctx, number, bank, claim)
 	if err != nil {
-		return round.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
+		return record.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
 	}
 	if toScreen != nil {
 		if err := s.Screen(ctx, toScreen, bank, claim); err != nil {
-			return round.Entry{}, err
+			return record.Entry{}, err
 		}
 	}
-	change, err := s.View.Update(ctx, func(state *round.State) (*round.Change, error) {
+	change, err := s.View.Update(ctx, func(state *rules.State) (*rules.Change, error) {
 		if toScreen == nil && hasKeyHolders(state.Rounds[number]) {
 			return nil, refusal.New(refusal.Unavailable, "the record of round %d has changed; commit again", number)
 		}
 		return state.Commit(number, bank, claim)
 	})
 	if err != nil {
-		return round.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
+		return record.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
 	}
 	return change.Receipt.Entry, nil
 }
@@ -309,9 +311,9 @@ func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Ba
 // checkBeforeScreen returns the round if it has key holders, and nil if it has none. They are
 // asked only about a claim that nothing else stands in the way of.
 func (s *Service) checkBeforeScreen(
-	ctx context.Context, number round.Number, bank round.Bank, claim round.Claim,
+	ctx context.Context, number round.Number, bank round.Bank, claim record.Claim,
 ) (toScreen *round.Round, err error) {
-	err = s.View.Check(ctx, func(state *round.State) error {
+	err = s.View.Check(ctx, func(state *rules.State) error {
 		r := state.Rounds[number]
 		if r != nil && !hasKeyHolders(r) {
 			return nil // the commit makes the same checks, and their signatures are costly
@@ -328,11 +330,11 @@ func hasKeyHolders(r *round.Round) bool { return r != nil && r.Key.Holders != ni
 // DuplicateError is the refusal Duplicate together with the first receipt.
 type DuplicateError struct {
 	Round round.Number
-	Entry round.Entry
+	Entry record.Entry
 }
 
 func (e *DuplicateError) Error() string { return e.Unwrap().Error() }
-func (e *DuplicateError) Unwrap() error { return round.Duplicate(e.Round, e.Entry.Bank) }
+func (e *DuplicateError) Unwrap() error { return record.Duplicate(e.Round, e.Entry.Bank) }
 
 // withEarlierReceipt turns a refusal into a DuplicateError if the bank has a receipt
 // for the round, however long ago that closed. A bank that missed its receipt must not
@@ -367,7 +369,7 @@ func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number 
 
 // refuseDuplicate refuses a bank whose receipt is in the ledger. It asks the ledger
 // itself if the view does not follow the bank's group.
-func (s *Service) refuseDuplicate(ctx context.Context, state *round.State, number round.Number, bank round.Bank) (err error) {
+func (s *Service) refuseDuplicate(ctx context.Context, state *rules.State, number round.Number, bank round.Bank) (err error) {
 	receipt, known := state.ReceiptOf(number, bank)
 	if !known {
 		receipt, err = s.View.Ledger.Receipt(ctx, state.GroupOf(state.Rounds[number], bank), bank)
@@ -382,7 +384,7 @@ func (s *Service) refuseDuplicate(ctx context.Context, state *round.State, numbe
 func (s *Service) Sketch(number round.Number, shard int, hash round.Hash, c sketch.Challenge, buf []byte) ([]uint64, error) {
 	state, _ := s.View.State()
 	r := state.Rounds[number]
-	if r == nil || r.Key.Holders == nil || shard >= len(r.Placement) {
+	if r == nil || r.Key.Holders == nil || shard >= r.Shards() {
 		return nil, refusal.New(refusal.NotHeld, "round %d has no shard %d that key holders screen", number, shard)
 	}
 	piece, err := s.Blobs.Load(blobs.Shard{Round: number, Index: shard}.Piece(hash), buf)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -24,7 +26,7 @@ const (
 
 type copyOutcome struct {
 	node round.NodeName
-	ack  round.Ack
+	ack  record.Ack
 	err  error
 }
 
@@ -33,7 +35,7 @@ type copyOutcome struct {
 //
 // The replicas are those of the first piece. If the others' have changed since the bank
 // was told, a node refuses the copy, and the bank then sends the pieces one by one.
-func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()) ([]round.Ack, error) {
+func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()) ([]record.Ack, error) {
 	state, headChanged := s.View.Head()
 	h := run.headers[0].Header
 	replicas := state.ReplicasFor(run.record, h.Bank)[h.Shard]
@@ -55,7 +57,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	for range round.AcksNeeded {
 		startNext()
 	}
-	var acks []round.Ack
+	var acks []record.Ack
 	var failures []error
 	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
 		select {
@@ -74,7 +76,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			pending = slices.Delete(pending, i, i+1)
 			if o.err == nil {
 				// A node that was replaced and has come back must not count twice.
-				acks = append(slices.DeleteFunc(acks, func(a round.Ack) bool { return a.Node == o.node }), o.ack)
+				acks = append(slices.DeleteFunc(acks, func(a record.Ack) bool { return a.Node == o.node }), o.ack)
 			} else {
 				failures = append(failures, o.err)
 				startNext()
@@ -110,7 +112,7 @@ func (s *Service) noteLate(names []round.NodeName) {
 }
 
 // newcomers brings a piece's replicas up to date, and returns those that are new.
-func newcomers(state *round.State, h round.Header, replicas *round.ReplicaSet) []round.NodeName {
+func newcomers(state *rules.State, h record.Header, replicas *round.ReplicaSet) []round.NodeName {
 	r, before := state.Rounds[h.Round], *replicas
 	if r == nil {
 		return nil
@@ -120,7 +122,7 @@ func newcomers(state *round.State, h round.Header, replicas *round.ReplicaSet) [
 }
 
 // copyTo stores a run on one node, which may be this one.
-func (s *Service) copyTo(ctx context.Context, state *round.State, name round.NodeName, run *checkedRun) copyOutcome {
+func (s *Service) copyTo(ctx context.Context, state *rules.State, name round.NodeName, run *checkedRun) copyOutcome {
 	node, known := state.Node(name)
 	if !known {
 		// The view is newer than the round's record, and that replica has been removed since.
@@ -156,7 +158,7 @@ type copyStat struct {
 
 // choose orders the replicas in which a piece is to be stored. This node comes first,
 // since it has the bytes already. A node that is down, slow or still busy with a late copy comes last.
-func (c *copyStats) choose(state *round.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
+func (c *copyStats) choose(state *rules.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	rank := func(name round.NodeName) int {

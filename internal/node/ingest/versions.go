@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -25,7 +27,7 @@ type versions struct {
 }
 
 // admit counts a piece against its bank's limit, unless it has been counted before.
-func (v *versions) admit(state *round.State, h round.Header, hash round.Hash) error {
+func (v *versions) admit(state *rules.State, h record.Header, hash round.Hash) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.seen[h.Round] == nil {

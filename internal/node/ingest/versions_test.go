@@ -4,7 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -12,7 +14,7 @@ import (
 func TestBankMayStartOnlySoManyUploadsInARound(t *testing.T) {
 	v := versions{seen: map[round.Number]map[bankShard][]round.Hash{}}
 	admit := func(n round.Number, bank round.Bank, version byte) error {
-		return v.admit(&round.State{Head: round.Head{Newest: n}}, round.Header{Round: n, Bank: bank}, round.Hash{version})
+		return v.admit(&rules.State{Head: round.Head{Newest: n}}, record.Header{Round: n, Bank: bank}, round.Hash{version})
 	}
 	for version := range byte(maxVersions) {
 		must.Do(admit(1, "a", version))

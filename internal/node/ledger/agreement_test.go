@@ -9,8 +9,11 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -19,44 +22,44 @@ func TestComplaintsThatRaceStayWithinTheirLimit(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, healthy node) {
 		var decided, filed sync.WaitGroup
 		genesis := healthy.sync().Genesis
-		decided.Add(3 * round.MaxComplaints)
-		for i := range 3 * round.MaxComplaints {
+		decided.Add(3 * record.MaxComplaints)
+		for i := range 3 * record.MaxComplaints {
 			bank := kits.Bank(round.Bank(fmt.Sprint("bank-", i)))
-			complaint := must.Get(round.Complain(bank, genesis, 1, round.Undecryptable))
+			complaint := must.Get(record.Complain(bank, genesis, 1, record.Undecryptable))
 			awaitOthers := sync.OnceFunc(func() { decided.Done(); decided.Wait() })
 			filed.Go(func() {
-				must.Get(healthy.Update(t.Context(), func(s *round.State) (*round.Change, error) {
+				must.Get(healthy.Update(t.Context(), func(s *rules.State) (*rules.Change, error) {
 					defer awaitOthers()
 					return s.FileComplaint(&complaint)
 				}))
 			})
 		}
 		filed.Wait()
-		if kept := len(healthy.sync().Complaints[1]); kept != round.MaxComplaints {
-			t.Errorf("the ledger has %d complaints, and not %d", kept, round.MaxComplaints)
+		if kept := len(healthy.sync().Complaints[1]); kept != record.MaxComplaints {
+			t.Errorf("the ledger has %d complaints, and not %d", kept, record.MaxComplaints)
 		}
 	})
 }
 
 func TestWatchersAndNewcomersAgreeOnPartialReports(t *testing.T) {
-	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1}
+	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, record.PartialSum{Receipts: 1}
 	reportBy := func(signer *identity.Credentials) ledger.Rule {
-		return func(s *round.State) (*round.Change, error) {
+		return func(s *rules.State) (*rules.Change, error) {
 			name := round.NodeName(signer.Self().Name)
-			return s.ReportPartials(id.GroupID, name, []round.PartialSum{sum}, signer, time.Now())
+			return s.ReportPartials(id.GroupID, name, []record.PartialSum{sum}, signer, time.Now())
 		}
 	}
 	for name, withdraw := range map[string]func(node, *identity.Credentials){
 		"expired": func(node, *identity.Credentials) { time.Sleep(2 * time.Minute) },
 		"revoked": func(n node, old *identity.Credentials) {
-			n.commit(order(round.Instruction{Revoke: &round.Revocation{Serial: old.Self().Serial}}))
+			n.commit(order(policy.Instruction{Revoke: &round.Revocation{Serial: old.Self().Serial}}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
 				want := func(when string, signers ...round.NodeName) {
 					t.Helper()
-					watched, listed := watcher.sync().HoldersOf(id, sum), start(t, store).sync().HoldersOf(id, sum)
+					watched, listed := watcher.sync().SignersOf(id, sum), start(t, store).sync().SignersOf(id, sum)
 					if !slices.Equal(watched, signers) || !slices.Equal(listed, signers) {
 						t.Fatalf("%s, a watcher counts %v and a newcomer %v; want %v", when, watched, listed, signers)
 					}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -16,9 +17,9 @@ func (b *builder) applyComplaint(n round.Number, e Entry) error {
 		delete(b.Complaints, n)
 		return nil
 	}
-	c := new(round.Complaint)
+	c := new(record.Complaint)
 	err := json.Unmarshal(e.Value, c)
-	others := slices.DeleteFunc(slices.Clone(b.Complaints[n]), func(other *round.Complaint) bool { return other.Bank == c.Bank })
+	others := slices.DeleteFunc(slices.Clone(b.Complaints[n]), func(other *record.Complaint) bool { return other.Bank == c.Bank })
 	b.Complaints[n] = append(others, c)
 	return err
 }

@@ -13,6 +13,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -20,17 +24,19 @@ import (
 
 var kits = roundtest.New()
 
-func order(what round.Instruction) ledger.Rule { return kits.Order("ops", what, round.Handover{}) }
+func order(what policy.Instruction) ledger.Rule {
+	return rulestest.Order(kits, "ops", what, rules.Handover{})
+}
 
-func genesis() round.Genesis {
-	g := round.Genesis{
-		Settings: round.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
+func genesis() policy.Genesis {
+	g := policy.Genesis{
+		Settings: policy.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
 			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1000,
 		}}},
 		Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}},
 	}
 	for i := range 250 {
-		g.Members = append(g.Members, round.Member{Bank: round.Bank(fmt.Sprint("bank-", i)), Cap: 1})
+		g.Members = append(g.Members, policy.Member{Bank: round.Bank(fmt.Sprint("bank-", i)), Cap: 1})
 	}
 	return g
 }
@@ -82,7 +88,7 @@ func start(t *testing.T, kv ledger.KV) node {
 	return n
 }
 
-func (n node) sync() *round.State {
+func (n node) sync() *rules.State {
 	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
 	defer cancel()
@@ -116,27 +122,27 @@ func withOpenRound(t *testing.T, test func(t *testing.T, store *ledgertest.Memor
 	})
 }
 
-func next(s *round.State) (*round.Change, error) { return s.Next(round.Clock{SinceOpening: time.Hour}) }
+func next(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{SinceOpening: time.Hour}) }
 
-func abandon(s *round.State) (*round.Change, error) {
-	return order(round.Instruction{Abandon: &round.Abandonment{Round: s.Newest, Reason: "a test"}})(s)
+func abandon(s *rules.State) (*rules.Change, error) {
+	return order(policy.Instruction{Abandon: &policy.Abandonment{Round: s.Newest, Reason: "a test"}})(s)
 }
 
 // receipt is the rule for a receipt in round 1, without its acks.
 func receipt(bank round.Bank) ledger.Rule {
-	return func(s *round.State) (*round.Change, error) {
+	return func(s *rules.State) (*rules.Change, error) {
 		if _, err := s.OpenTo(1, bank); err != nil {
 			return nil, err
 		}
-		return &round.Change{Receipt: &round.Receipt{Round: 1, Entry: round.Entry{Bank: bank, Weight: 1}}}, nil
+		return &rules.Change{Receipt: &record.Receipt{Round: 1, Entry: record.Entry{Bank: bank, Weight: 1}}}, nil
 	}
 }
 
-func report(s *round.State) (*round.Change, error) {
-	return s.Report(round.Report{Round: 1, Node: "a", Results: map[int]round.Result{0: {Sum: round.Hash{byte(s.Revision)}}}}), nil
+func report(s *rules.State) (*rules.Change, error) {
+	return s.Report(rules.Report{Round: 1, Node: "a", Results: map[int]round.Result{0: {Sum: round.Hash{byte(s.Revision)}}}}), nil
 }
 
-func banksOf(s *round.State) string {
+func banksOf(s *rules.State) string {
 	var banks []string
 	for _, r := range s.Receipts[1].All() {
 		banks = append(banks, string(r.Bank))

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -44,7 +44,7 @@ type position struct{ revision, version int64 }
 
 // snapshot is a view, and how far it has read each of its streams.
 type snapshot struct {
-	*round.State
+	*rules.State
 	positions map[stream]position
 }
 
@@ -84,7 +84,7 @@ func (l *Ledger) load(ctx context.Context, everything bool) (err error) {
 	defer cancel()
 	view := l.snapshot()
 	if everything {
-		if view, err = l.list(ctx, snapshot{State: &round.State{Policy: view.Policy, Tampering: view.Tampering}}, sharedStream); err != nil {
+		if view, err = l.list(ctx, snapshot{State: &rules.State{Policy: view.Policy, Tampering: view.Tampering}}, sharedStream); err != nil {
 			return err
 		}
 	}
@@ -230,7 +230,7 @@ func takeReady(view snapshot, waiting map[stream][]Entry) (ready []Entry, positi
 }
 
 // Apply returns base with some changes to the ledger applied. base must not be extended again.
-func Apply(base *round.State, entries []Entry) (*round.State, error) {
+func Apply(base *rules.State, entries []Entry) (*rules.State, error) {
 	b := newBuilder(base)
 	for _, e := range entries {
 		if err := b.apply(e); err != nil {

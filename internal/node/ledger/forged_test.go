@@ -9,7 +9,9 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -22,15 +24,15 @@ func TestAReceiptCountsOnlyUnderItsOwnKey(t *testing.T) {
 				real = e
 			}
 		}
-		entry := round.Entry{Bank: "bank-2", Weight: 1}
+		entry := record.Entry{Bank: "bank-2", Weight: 1}
 		for what, op := range map[string]ledger.Op{
 			"under another bank's name": {Key: strings.Replace(real.Key, "bank-0", "bank-4", 1), Value: real.Value},
 			"in another group":          {Key: strings.Replace(real.Key, "/group/0/", "/group/1/", 1), Value: real.Value},
-			"for another round":         {Key: strings.Replace(real.Key, "bank-0", "bank-2", 1), Value: (&round.Receipt{Round: 2, Entry: entry}).Bytes()},
+			"for another round":         {Key: strings.Replace(real.Key, "bank-0", "bank-2", 1), Value: (&record.Receipt{Round: 2, Entry: entry}).Bytes()},
 		} {
 			stream, _, _ := strings.Cut(op.Key, "of-round")
 			must.Get(store.Txn(t.Context(), nil, []ledger.Op{op, {Key: stream + "tick", Value: []byte("ordinary")}}))
-			for _, s := range []*round.State{watcher.sync(), startAs(t, "", store).sync()} {
+			for _, s := range []*rules.State{watcher.sync(), startAs(t, "", store).sync()} {
 				if banksOf(s) != "bank-0" || len(s.Receipts[2].All()) > 0 {
 					t.Fatalf("promise 2, that an update is counted exactly once: a receipt %s counts: %s", what, banksOf(s))
 				}
@@ -41,15 +43,15 @@ func TestAReceiptCountsOnlyUnderItsOwnKey(t *testing.T) {
 
 func TestAPartialReportCountsOnlyIfItsNodeSignedIt(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
-		id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1}
-		honest := must.Get(watcher.sync().ReportPartials(id.GroupID, "a", []round.PartialSum{sum}, kits.Node("a"), time.Now()))
-		renamed, unsigned := *honest.Partial, round.PartialReport{Round: 1, Node: "c", Sums: honest.Partial.Sums}
+		id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, record.PartialSum{Receipts: 1}
+		honest := must.Get(watcher.sync().ReportPartials(id.GroupID, "a", []record.PartialSum{sum}, kits.Node("a"), time.Now()))
+		renamed, unsigned := *honest.Partial, record.PartialReport{Round: 1, Node: "c", Sums: honest.Partial.Sums}
 		renamed.Node = "b"
-		for _, report := range []*round.PartialReport{honest.Partial, &renamed, &unsigned} {
-			watcher.commit(func(*round.State) (*round.Change, error) { return &round.Change{Partial: report}, nil })
+		for _, report := range []*record.PartialReport{honest.Partial, &renamed, &unsigned} {
+			watcher.commit(func(*rules.State) (*rules.Change, error) { return &rules.Change{Partial: report}, nil })
 		}
-		for _, s := range []*round.State{watcher.sync(), start(t, store).sync()} {
-			if got := fmt.Sprint(s.HoldersOf(id, sum), len(s.Groups[id.GroupID].Holders[0])); got != "[a] 1" {
+		for _, s := range []*rules.State{watcher.sync(), start(t, store).sync()} {
+			if got := fmt.Sprint(s.SignersOf(id, sum), len(s.Groups[id.GroupID].Sums[0])); got != "[a] 1" {
 				t.Errorf("promise 12, that one node cannot pass for two: it has written the reports of %s", got)
 			}
 		}
@@ -62,7 +64,7 @@ func TestEachModelHasALedgerOfItsOwn(t *testing.T) {
 		policy.Model = "cards"
 		added := node{first.ForModel(policy, slog.New(slog.DiscardHandler)), t, nil}
 		go added.Run(t.Context())
-		added.commit(func(s *round.State) (*round.Change, error) { return s.CopyNodes(first.sync()), nil }, next, receipt("bank-1"))
+		added.commit(func(s *rules.State) (*rules.Change, error) { return s.CopyNodes(first.sync()), nil }, next, receipt("bank-1"))
 		first.commit(receipt("bank-2"))
 		if got := banksOf(first.sync()) + " and " + banksOf(added.sync()); got != "bank-2 and bank-1" {
 			t.Errorf("promise 3, that a round has just its own banks: the two models have %s", got)
@@ -72,15 +74,15 @@ func TestEachModelHasALedgerOfItsOwn(t *testing.T) {
 
 func TestRetiringARoundForgetsOnlyThatRound(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, watcher node) {
-		id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, round.PartialSum{Receipts: 1}
-		complaint := must.Get(round.Complain(kits.Bank("bank-0"), watcher.sync().Genesis, 1, round.Forged))
+		id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, record.PartialSum{Receipts: 1}
+		complaint := must.Get(record.Complain(kits.Bank("bank-0"), watcher.sync().Genesis, 1, record.Forged))
 		watcher.commit(
-			receipt("bank-0"), func(s *round.State) (*round.Change, error) { return s.FileComplaint(&complaint) },
-			func(s *round.State) (*round.Change, error) {
-				return s.ReportPartials(id.GroupID, "a", []round.PartialSum{sum}, kits.Node("a"), time.Now())
+			receipt("bank-0"), func(s *rules.State) (*rules.Change, error) { return s.FileComplaint(&complaint) },
+			func(s *rules.State) (*rules.Change, error) {
+				return s.ReportPartials(id.GroupID, "a", []record.PartialSum{sum}, kits.Node("a"), time.Now())
 			},
-			func(*round.State) (*round.Change, error) {
-				return &round.Change{Receipt: &round.Receipt{Round: 2}}, nil
+			func(*rules.State) (*rules.Change, error) {
+				return &rules.Change{Receipt: &record.Receipt{Round: 2}}, nil
 			},
 			abandon,
 		)

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -42,7 +44,7 @@ func isBarrier(tick Entry) bool { return string(tick.Value) == barrierTick }
 
 // withTicks ends a transaction with a tick for each stream that it writes to.
 // One that changes the head writes to them all.
-func withTicks(s *round.State, c *round.Change, ops []Op) []Op {
+func withTicks(s *rules.State, c *rules.Change, ops []Op) []Op {
 	var streams []stream
 	for _, op := range ops {
 		streams = append(streams, streamOf(op.Key))
@@ -73,7 +75,7 @@ func receiptKey(id round.GroupID, bank round.Bank) string {
 }
 
 // groupTransaction is the part of a transaction that concerns groups of banks.
-func groupTransaction(s *round.State, c *round.Change) (guards []Guard, ops []Op, err error) {
+func groupTransaction(s *rules.State, c *rules.Change) (guards []Guard, ops []Op, err error) {
 	put := func(key string, replaces int64, value []byte) {
 		guards, ops = append(guards, Guard{key, replaces}), append(ops, Op{key, value})
 	}
@@ -110,14 +112,14 @@ func groupTransaction(s *round.State, c *round.Change) (guards []Guard, ops []Op
 func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
 	if e.Deleted {
 		delete(b.Receipts, n)
-		b.partials = slices.DeleteFunc(b.partials, func(r *round.PartialReport) bool { return r.Round == n })
-		maps.DeleteFunc(b.Groups, func(id round.GroupID, _ round.Group) bool { return id.Round == n })
+		b.partials = slices.DeleteFunc(b.partials, func(r *record.PartialReport) bool { return r.Round == n })
+		maps.DeleteFunc(b.Groups, func(id round.GroupID, _ rules.Group) bool { return id.Round == n })
 		return nil
 	}
 	id := round.GroupID{Round: n, Group: int(streamOf(e.Key))}
 	switch kind, _, _ := strings.Cut(name, "/"); kind {
 	case "receipt":
-		receipt, err := round.ParseReceipt(e.Value)
+		receipt, err := record.ParseReceipt(e.Value)
 		if err != nil {
 			return err
 		}
@@ -132,7 +134,7 @@ func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
 		g.Checkpoint, g.CheckpointRevision = len(receipts), e.Revision
 		b.Groups[id] = g
 	case "summary":
-		summary, err := round.ParseGroupSummary(e.Value)
+		summary, err := record.ParseGroupSummary(e.Value)
 		if err != nil {
 			return err
 		}
@@ -140,7 +142,7 @@ func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
 		g.Summary, g.Summary.Revision = summary, e.Revision
 		b.Groups[summary.GroupID] = g
 	case "partial":
-		report := new(round.PartialReport)
+		report := new(record.PartialReport)
 		if err := json.Unmarshal(e.Value, report); err != nil {
 			return err
 		}

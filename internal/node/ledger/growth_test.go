@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -26,12 +27,12 @@ func TestTransactionsDoNotGrowWithHistory(t *testing.T) {
 		rotate := func(id byte) ledger.Rule {
 			key := genesis().Settings.Key
 			key.ID[0] = id
-			return order(round.Instruction{Amend: &round.Amendment{Key: &key}})
+			return order(policy.Instruction{Amend: &policy.Amendment{Key: &key}})
 		}
 		var costs []int
 		for i := 1; i <= 200; i++ {
 			written = 0
-			n.commit(abandon, order(round.Instruction{Revoke: &round.Revocation{Serial: fmt.Sprint(i)}}), rotate(byte(i)), next)
+			n.commit(abandon, order(policy.Instruction{Revoke: &round.Revocation{Serial: fmt.Sprint(i)}}), rotate(byte(i)), next)
 			costs = append(costs, written)
 		}
 		if first, last := costs[0], costs[len(costs)-1]; last > first+first/10 {

@@ -1,4 +1,4 @@
-// Package ledger keeps package round's State in etcd. It gives each node a
+// Package ledger keeps package rules' State in etcd. It gives each node a
 // view that follows the ledger, and turns a rule's Change into one guarded
 // transaction.
 //
@@ -18,7 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -58,7 +61,7 @@ type Ledger struct {
 	readWarnings, writeWarnings rate.Sometimes
 
 	mu          sync.Mutex
-	state       *round.State
+	state       *rules.State
 	positions   map[stream]position // of state; replaced with it, and never changed
 	changed     chan struct{}       // closed when state is replaced
 	headChanged chan struct{}       // closed when its head is
@@ -76,9 +79,9 @@ type Mark uint64
 
 // New returns a ledger whose view has only the policy of the genesis. Run keeps it up to date.
 // The view follows the groups of banks that the node serves, or all groups if node is "".
-func New(kv KV, first round.Policy, node round.NodeName, log *slog.Logger) *Ledger {
+func New(kv KV, first policy.Policy, node round.NodeName, log *slog.Logger) *Ledger {
 	return &Ledger{
-		kv: kv, node: node, log: log, kick: clock.NewSignal(), pollEvery: pollEvery, state: &round.State{Policy: first},
+		kv: kv, node: node, log: log, kick: clock.NewSignal(), pollEvery: pollEvery, state: &rules.State{Policy: first},
 		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
 		readWarnings: rate.Sometimes{Interval: warnEvery}, writeWarnings: rate.Sometimes{Interval: warnEvery},
 	}
@@ -94,7 +97,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 }
 
 // State returns the view, and a channel that closes when there is a newer one.
-func (l *Ledger) State() (*round.State, <-chan struct{}) {
+func (l *Ledger) State() (*rules.State, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.state, l.changed
@@ -102,7 +105,7 @@ func (l *Ledger) State() (*round.State, <-chan struct{}) {
 
 // Head is State for those who wait for a newer head. Thousands of banks may, and
 // should not be woken by each other's receipts.
-func (l *Ledger) Head() (*round.State, <-chan struct{}) {
+func (l *Ledger) Head() (*rules.State, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.state, l.headChanged
@@ -120,11 +123,11 @@ func (l *Ledger) Now() Mark {
 }
 
 // Sync returns a view with everything that was committed before the call.
-func (l *Ledger) Sync(ctx context.Context) (*round.State, error) { return l.SyncSince(ctx, l.Now()) }
+func (l *Ledger) Sync(ctx context.Context) (*rules.State, error) { return l.SyncSince(ctx, l.Now()) }
 
 // SyncSince returns a view with everything that was committed before the mark
 // was taken. Concurrent callers share one read.
-func (l *Ledger) SyncSince(ctx context.Context, mark Mark) (*round.State, error) {
+func (l *Ledger) SyncSince(ctx context.Context, mark Mark) (*rules.State, error) {
 	for {
 		l.mu.Lock()
 		state, confirmed, confirms := l.state, l.confirmed, l.confirms
@@ -170,7 +173,7 @@ func (l *Ledger) Staleness() time.Duration {
 }
 
 // Rule decides on a change, given a state. It may be called many times.
-type Rule func(*round.State) (*round.Change, error)
+type Rule func(*rules.State) (*rules.Change, error)
 
 // Update applies a rule to the view and commits the result, starting again if
 // the ledger has moved on. It returns the change that it committed, or nil if
@@ -178,7 +181,7 @@ type Rule func(*round.State) (*round.Change, error)
 //
 // A transaction whose outcome is unknown needs no special care: the rule runs
 // again on a newer state, and either sees it or repeats it under the same guards.
-func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
+func (l *Ledger) Update(ctx context.Context, rule Rule) (*rules.Change, error) {
 	state, _ := l.State()
 	var writeErr error
 	for synced := false; ; synced = true {
@@ -214,7 +217,7 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*round.Change, error) {
 
 // Create writes the genesis, unless the ledger has one. The head goes last, so
 // a crash midway leaves a ledger that is still empty to every reader.
-func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
+func (l *Ledger) Create(ctx context.Context, g policy.Genesis) error {
 	head, err := g.Head()
 	if err == nil {
 		err = l.createModels(ctx, g)
@@ -222,15 +225,15 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 	if err != nil {
 		return err
 	}
-	var changes []*round.Change
+	var changes []*rules.Change
 	if past := g.Past; past != nil {
 		for rounds := range slices.Chunk(past.Rounds, 1) {
-			changes = append(changes, &round.Change{Rounds: rounds})
+			changes = append(changes, &rules.Change{Rounds: rounds})
 		}
 		changes = append(changes, changesOfOrders(past.Orders)...)
 	}
-	for _, change := range append(changes, &round.Change{Head: head}) {
-		guards, ops, err := transaction(&round.State{}, change)
+	for _, change := range append(changes, &rules.Change{Head: head}) {
+		guards, ops, err := transaction(&rules.State{}, change)
 		if err != nil {
 			return err
 		}
@@ -243,7 +246,7 @@ func (l *Ledger) Create(ctx context.Context, g round.Genesis) error {
 
 // Receipt reads one bank's receipt from the ledger itself, for a node that does not
 // follow the bank's group. It returns nil if there is none. It is linearizable.
-func (l *Ledger) Receipt(ctx context.Context, id round.GroupID, bank round.Bank) (*round.Receipt, error) {
+func (l *Ledger) Receipt(ctx context.Context, id round.GroupID, bank round.Bank) (*record.Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
 	defer cancel()
 	entries, err := l.kv.List(ctx, receiptKey(id, bank))
@@ -253,7 +256,7 @@ func (l *Ledger) Receipt(ctx context.Context, id round.GroupID, bank round.Bank)
 	if len(entries) == 0 {
 		return nil, nil
 	}
-	return round.ParseReceipt(entries[0].Value)
+	return record.ParseReceipt(entries[0].Value)
 }
 
 // poll makes the linearizable reads behind Sync. It also makes one now and
@@ -301,7 +304,7 @@ func (l *Ledger) poll(ctx context.Context) error {
 }
 
 // isUnderWay reports whether some bank may be waiting for a round, which could close at any moment.
-func isUnderWay(s *round.State) bool {
+func isUnderWay(s *rules.State) bool {
 	r := s.Current()
 	return r != nil && (r.Phase != round.Open || s.ReceiptCount(r) > 0)
 }

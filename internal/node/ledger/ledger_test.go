@@ -14,6 +14,9 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -35,7 +38,7 @@ func TestListingAndWatchingGiveOneView(t *testing.T) {
 		if opened.Rounds[1].Phase != round.Open || banksOf(opened) != "" || len(opened.Reports) != 0 || len(opened.Members) != 250 {
 			t.Error("an old view has changed")
 		}
-		if actions, _, err := round.ReadLog(kits.Bank("x"), opened.Genesis, watcher.sync().Orders); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
+		if actions, _, err := policy.ReadLog(kits.Bank("x"), opened.Genesis, watcher.sync().Orders); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
 			t.Errorf("the log of actions is %v, %v", actions, err)
 		}
 	})
@@ -51,7 +54,7 @@ func TestCreateIsAllOrNothingAndHappensOnce(t *testing.T) {
 		}
 		n := start(t, store)
 		restored := genesis()
-		restored.Past = &round.Past{Rounds: []*round.Round{{Number: 1, Phase: round.Retired, Key: restored.Settings.Key}}}
+		restored.Past = &policy.Past{Rounds: []*round.Round{{Number: 1, Phase: round.Retired, Key: restored.Settings.Key}}}
 		if err := start(t, kv).Create(t.Context(), restored); err == nil || n.sync().HeadRevision != 0 {
 			t.Fatal("half a genesis made a ledger")
 		}
@@ -102,7 +105,7 @@ func TestLateTransactionsFailTheirGuards(t *testing.T) {
 	}
 }
 
-func restart(s *round.State) (*round.Change, error) {
+func restart(s *rules.State) (*rules.Change, error) {
 	return s.Join(round.Node{Name: "a", AckKey: []byte{1}}), nil
 }
 
@@ -133,7 +136,7 @@ func TestUpdateRefusesOnlyOnAFreshView(t *testing.T) {
 		})
 		behind := start(t, kv)
 		healthy.commit(abandon, next)
-		if _, err := behind.Update(t.Context(), func(s *round.State) (*round.Change, error) {
+		if _, err := behind.Update(t.Context(), func(s *rules.State) (*rules.Change, error) {
 			_, err := s.OpenTo(2, "x")
 			return nil, err
 		}); err != nil {
@@ -284,7 +287,7 @@ func FuzzRecords(f *testing.F) {
 	f.Add("head", []byte(`{"newest":1,"nodes":[null]}`))
 	f.Add("member/x", []byte(`{"bank":"x","cap":1}`))
 	f.Add("round/1", []byte(`{"number":1,"key":{"residue":{"degree":16}}}`))
-	f.Add("receipt/1/x", (&round.Receipt{Round: 1}).Bytes())
+	f.Add("receipt/1/x", (&record.Receipt{Round: 1}).Bytes())
 	f.Add("report/1/a", []byte(`{"node":"a","results":{"-1":{}}}`))
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		synctest.Test(t, func(t *testing.T) {

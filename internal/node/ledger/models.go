@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // ForModel returns the ledger of an added model, given its policy before any order.
 // It has its own keys in the same etcd, so no transaction of one model waits for another's.
-func (l *Ledger) ForModel(first round.Policy, log *slog.Logger) *Ledger {
+func (l *Ledger) ForModel(first policy.Policy, log *slog.Logger) *Ledger {
 	other := New(modelKV{l.kv, keyPrefix + "models/" + first.Model + "/"}, first, l.node, log)
 	other.pollEvery = modelPollEvery
 	return other
@@ -29,12 +29,12 @@ func (l *Ledger) ForModel(first round.Policy, log *slog.Logger) *Ledger {
 
 // createModels restores the added models. That must come before the first model's
 // head, because a node that finds a model without a head starts it at round 1.
-func (l *Ledger) createModels(ctx context.Context, g round.Genesis) error {
+func (l *Ledger) createModels(ctx context.Context, g policy.Genesis) error {
 	if g.Past == nil {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(g.Past.Models)) {
-		if err := l.ForModel(round.Policy{Model: name}, l.log).Create(ctx, round.Genesis{Nodes: g.Nodes, Past: g.Past.Models[name]}); err != nil {
+		if err := l.ForModel(policy.Policy{Model: name}, l.log).Create(ctx, policy.Genesis{Nodes: g.Nodes, Past: g.Past.Models[name]}); err != nil {
 			return err
 		}
 	}

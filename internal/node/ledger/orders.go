@@ -6,18 +6,19 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 func orderKey(sequence uint64) string { return fmt.Sprintf("%sorder/%020d", statePrefix, sequence) }
 
 // changesOfOrders splits a whole chain into transactions that are small enough for etcd.
-func changesOfOrders(orders []*round.SignedOrder) (changes []*round.Change) {
+func changesOfOrders(orders []*policy.SignedOrder) (changes []*rules.Change) {
 	const textPerTxn = 256 << 10
 	text := 0
 	for i, order := range orders {
 		if text += len(order.Text); i%recordsPerTxn == 0 || text > textPerTxn {
-			changes, text = append(changes, &round.Change{FirstOrder: uint64(i) + 1}), len(order.Text)
+			changes, text = append(changes, &rules.Change{FirstOrder: uint64(i) + 1}), len(order.Text)
 		}
 		last := changes[len(changes)-1]
 		last.Orders = append(last.Orders, order)
@@ -28,12 +29,12 @@ func changesOfOrders(orders []*round.SignedOrder) (changes []*round.Change) {
 // orderRecord is what the ledger says about one place in the chain of orders.
 type orderRecord struct {
 	sequence uint64
-	order    *round.SignedOrder // nil if it was deleted or cannot be read
+	order    *policy.SignedOrder // nil if it was deleted or cannot be read
 }
 
 func (b *builder) noteOrder(sequence uint64, e Entry) {
 	record := orderRecord{sequence: sequence}
-	if order := new(round.SignedOrder); !e.Deleted && json.Unmarshal(e.Value, order) == nil {
+	if order := new(policy.SignedOrder); !e.Deleted && json.Unmarshal(e.Value, order) == nil {
 		record.order = order
 	}
 	b.orders = append(b.orders, record)
@@ -46,7 +47,7 @@ func (b *builder) applyOrders() {
 	slices.SortStableFunc(b.orders, func(x, y orderRecord) int { return cmp.Compare(x.sequence, y.sequence) })
 	for len(b.orders) > 0 {
 		next, first := uint64(len(b.Orders))+1, b.orders[0]
-		var run []*round.SignedOrder
+		var run []*policy.SignedOrder
 		for _, record := range b.orders {
 			if record.order == nil || record.sequence != next+uint64(len(run)) {
 				break

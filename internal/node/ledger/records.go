@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -24,7 +26,7 @@ func reportPrefix(n round.Number) string { return fmt.Sprintf("%sreport/%020d/",
 
 // transaction turns a change made against s into guards and operations. Each
 // one changes a key that it is guarded by, so none can take effect twice.
-func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
+func transaction(s *rules.State, c *rules.Change) ([]Guard, []Op, error) {
 	guards := []Guard{{headKey, s.HeadRevision}}
 	var ops []Op
 	var errs []error
@@ -61,13 +63,13 @@ func transaction(s *round.State, c *round.Change) ([]Guard, []Op, error) {
 
 // builder makes the next snapshot from the last, sharing what did not change.
 type builder struct {
-	*round.State
+	*rules.State
 	orders      []orderRecord
-	partials    []*round.PartialReport // checked last, once the records of their rounds are known
+	partials    []*record.PartialReport // checked last, once the records of their rounds are known
 	ownsReports map[round.Number]bool
 }
 
-func newBuilder(last *round.State) *builder {
+func newBuilder(last *rules.State) *builder {
 	next := *last
 	next.Rounds, next.Receipts, next.Reports = clone(last.Rounds), clone(last.Receipts), clone(last.Reports)
 	next.Groups = clone(last.Groups)
@@ -136,7 +138,7 @@ func (b *builder) applyReport(n round.Number, e Entry) error {
 		delete(b.ownsReports, n)
 		return nil
 	}
-	r := &round.Report{Revision: e.Revision}
+	r := &rules.Report{Revision: e.Revision}
 	if err := json.Unmarshal(e.Value, r); err != nil {
 		return err
 	}

@@ -12,12 +12,15 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // twoGroups has nodes a, b and c in group 0, and d, e and f in group 1.
-func twoGroups() round.Genesis {
+func twoGroups() policy.Genesis {
 	g := genesis()
 	g.Nodes, g.Settings.GroupBanks = append(g.Nodes, round.Node{Name: "d"}, round.Node{Name: "e"}, round.Node{Name: "f"}), 1
 	return g
@@ -42,13 +45,13 @@ func withTwoGroups(t *testing.T, test func(t *testing.T, store *ledgertest.Memor
 }
 
 func receiptIn(group int, bank round.Bank) ledger.Rule {
-	return func(*round.State) (*round.Change, error) {
-		return &round.Change{Receipt: &round.Receipt{Round: 1, Group: group, Entry: round.Entry{Bank: bank, Weight: 1}}}, nil
+	return func(*rules.State) (*rules.Change, error) {
+		return &rules.Change{Receipt: &record.Receipt{Round: 1, Group: group, Entry: record.Entry{Bank: bank, Weight: 1}}}, nil
 	}
 }
 
 func checkpoint(group int) ledger.Rule {
-	return func(s *round.State) (*round.Change, error) {
+	return func(s *rules.State) (*rules.Change, error) {
 		return s.Checkpoint(round.GroupID{Round: 1, Group: group}), nil
 	}
 }
@@ -69,7 +72,7 @@ func holdBack(store ledger.KV, stream string) (kv *flaky, release func()) {
 	return kv, func() { close(released); synctest.Wait() }
 }
 
-func (n node) view() *round.State {
+func (n node) view() *rules.State {
 	synctest.Wait()
 	s, _ := n.State()
 	return s
@@ -79,7 +82,7 @@ func TestNodeReadsOnlyItsOwnGroupsReceipts(t *testing.T) {
 	withTwoGroups(t, func(t *testing.T, store *ledgertest.Memory, writer node) {
 		watcher := startAs(t, "a", store)
 		writer.commit(receiptIn(0, "x"), receiptIn(1, "y"), checkpoint(0), checkpoint(1), receiptIn(0, "z"), receiptIn(1, "w"))
-		for how, s := range map[string]*round.State{"watching": watcher.sync(), "listing": startAs(t, "a", store).sync()} {
+		for how, s := range map[string]*rules.State{"watching": watcher.sync(), "listing": startAs(t, "a", store).sync()} {
 			// It has heard of y through its group's checkpoint, and not of w.
 			if count := s.ReceiptCount(s.Rounds[1]); banksOf(s) != "x z" || count != 3 || s.DueSum(round.GroupID{Round: 1}) != 1 {
 				t.Errorf("%s gives the receipts %q, a count of %d and the groups %+v", how, banksOf(s), count, s.Groups)
@@ -110,8 +113,8 @@ func TestReplacementReadsTheGroupThatItJoins(t *testing.T) {
 		for _, name := range []round.NodeName{"a", "b", "c"} {
 			nodes = append(nodes, startAs(t, name, store))
 		}
-		markDown := func(s *round.State) (*round.Change, error) { return s.MarkDown("d", 0, true), nil }
-		move := func(s *round.State) (*round.Change, error) { return s.Next(round.Clock{}) }
+		markDown := func(s *rules.State) (*rules.Change, error) { return s.MarkDown("d", 0, true), nil }
+		move := func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{}) }
 		writer.commit(receiptIn(1, "x"), checkpoint(1), markDown, move, receiptIn(1, "y"))
 		id := round.GroupID{Round: 1, Group: 1}
 		if !slices.ContainsFunc(nodes, func(n node) bool { return banksOf(n.sync()) == "x y" && n.sync().DueSum(id) == 1 }) {

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -24,21 +26,21 @@ func (r *Relay) Run(ctx context.Context) {
 	var turnAt time.Time
 	for ctx.Err() == nil {
 		state, changed := r.View.Head()
-		record := state.Current()
-		if record == nil || !record.LacksKeySums() {
+		theRound := state.Current()
+		if theRound == nil || !theRound.LacksKeySums() {
 			clock.Await(ctx, changed, nil, timing.Idle)
 			continue
 		}
-		if closed != record.Number {
-			closed, turnAt = record.Number, time.Now().Add(openTurns.Wait(state.Nodes, r.View.Self.Name))
+		if closed != theRound.Number {
+			closed, turnAt = theRound.Number, time.Now().Add(openTurns.Wait(state.Nodes, r.View.Self.Name))
 		}
 		if state, changed = r.View.State(); time.Now().Before(turnAt) {
 			clock.Await(ctx, changed, nil, time.Until(turnAt))
-		} else if !r.View.Joined() || state.Stage(record) != round.AwaitingKeySums {
+		} else if !r.View.Joined() || state.Stage(theRound) != rules.AwaitingKeySums {
 			clock.Await(ctx, changed, nil, timing.Retry)
 		} else {
-			if err := r.panelOf(record).open(ctx, state, record); err != nil {
-				r.Log.Debug("the key holders have not opened the round", "round", record.Number, "reason", err)
+			if err := r.panelOf(theRound).open(ctx, state, theRound); err != nil {
+				r.Log.Debug("the key holders have not opened the round", "round", theRound.Number, "reason", err)
 			}
 			r.View.AwaitHead(ctx, state, timing.Retry)
 		}
@@ -46,12 +48,12 @@ func (r *Relay) Run(ctx context.Context) {
 }
 
 // open collects the holders' votes for a closed round's banks, then their sums, and records those.
-func (p panel) open(ctx context.Context, state *round.State, record *round.Round) error {
+func (p panel) open(ctx context.Context, state *rules.State, theRound *round.Round) error {
 	// A vote cannot be taken back, so none is asked for on a record that this node would not vouch for.
-	if err := state.CheckRound(record); err != nil {
+	if err := state.CheckRound(theRound); err != nil {
 		return err
 	}
-	entries, ballot := state.Entries(record), holders.Open{}
+	entries, ballot := state.Entries(theRound), holders.Open{}
 	for _, e := range entries {
 		ballot.Banks = append(ballot.Banks, holders.Listed{Bank: e.Bank, Nonce: e.Nonce})
 	}
@@ -69,13 +71,13 @@ func (p panel) open(ctx context.Context, state *round.State, record *round.Round
 		return err
 	}
 	var sums []round.KeySum
-	list := round.BankList(entries)
+	list := record.BankList(entries)
 	for _, seat := range released.seats() {
 		if sum := released.answers[seat].Sum; sum != nil && sum.Seat == seat && p.IsSoundSum(p.scope.Round, list, *sum) {
 			sums = append(sums, *sum)
 		}
 	}
-	_, err = p.View.Update(ctx, func(s *round.State) (*round.Change, error) { return s.RecordKeySums(record.Number, sums) })
+	_, err = p.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.RecordKeySums(theRound.Number, sums) })
 	return err
 }
 

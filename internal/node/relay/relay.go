@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
@@ -70,9 +71,9 @@ type panel struct {
 	scope holders.Scope
 }
 
-func (r *Relay) panelOf(record *round.Round) panel {
+func (r *Relay) panelOf(theRound *round.Round) panel {
 	state, _ := r.View.State()
-	return panel{r, record.Key.Holders, holders.Scope{Model: state.Model, Charter: record.Key.Holders.Charter, Round: record.Number}}
+	return panel{r, theRound.Key.Holders, holders.Scope{Model: state.Model, Charter: theRound.Key.Holders.Charter, Round: theRound.Number}}
 }
 
 func (p panel) ask(ctx context.Context, seat int, call holders.Call) (holders.Answer, error) {
@@ -169,19 +170,19 @@ func (r *Relay) noteRejection(rejection api.Rejection) {
 }
 
 // Rejections lists the updates that were rejected through this node, in the rounds that are still retained.
-func (r *Relay) Rejections(state *round.State) []api.Rejection {
+func (r *Relay) Rejections(state *rules.State) []api.Rejection {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(r.rejections), func(e api.Rejection) bool { return state.Rounds[e.Round] == nil })
 }
 
 // Describe says how the holders of the newest round look from this node.
-func (r *Relay) Describe(state *round.State) (described []api.HolderStatus) {
-	record := state.Rounds[state.Newest]
-	if record == nil || record.Key.Holders == nil {
+func (r *Relay) Describe(state *rules.State) (described []api.HolderStatus) {
+	theRound := state.Rounds[state.Newest]
+	if theRound == nil || theRound.Key.Holders == nil {
 		return nil
 	}
-	p := r.panelOf(record)
+	p := r.panelOf(theRound)
 	for seat, holder := range p.Seats {
 		described = append(described, api.HolderStatus{Name: holder.Name, Away: !p.mailbox(holder.Name).isPresent(), Problem: p.trouble(seat).why})
 	}

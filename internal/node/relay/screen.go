@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
@@ -38,7 +39,7 @@ type screening struct {
 	panel
 	record   *round.Round
 	bank     round.Bank
-	claim    round.Claim
+	claim    record.Claim
 	envelope holders.Envelope
 	// isRetry has every holder sketch the upload, in case the few that did so last time were at fault.
 	isRetry bool
@@ -48,8 +49,8 @@ type screening struct {
 // its shares on their disks. The caller has checked the claim's signature and its acks,
 // so the bank can change nothing once the challenge is drawn. If the plan has no norm limit,
 // the holders check only the shares, and nothing is sketched.
-func (r *Relay) Screen(ctx context.Context, record *round.Round, bank round.Bank, claim round.Claim) error {
-	s := &screening{panel: r.panelOf(record), record: record, bank: bank, claim: claim}
+func (r *Relay) Screen(ctx context.Context, theRound *round.Round, bank round.Bank, claim record.Claim) error {
+	s := &screening{panel: r.panelOf(theRound), record: theRound, bank: bank, claim: claim}
 	if err := s.readEnvelope(); err != nil {
 		return err
 	}
@@ -57,7 +58,7 @@ func (r *Relay) Screen(ctx context.Context, record *round.Round, bank round.Bank
 	for until := time.Now().Add(timing.QueueWait); ; s.isRetry = true {
 		err := s.run(ctx)
 		if refusal.Is(err, refusal.RejectedUpdate) {
-			r.noteRejection(api.Rejection{Round: record.Number, Bank: bank, Reason: refusal.From(err).Message})
+			r.noteRejection(api.Rejection{Round: theRound.Number, Bank: bank, Reason: refusal.From(err).Message})
 		}
 		if !refusal.Is(err, refusal.Unavailable) || time.Now().After(until) || !clock.Sleep(ctx, timing.Retry) {
 			return err
@@ -218,7 +219,7 @@ func (s *screening) sketchPiece(ctx context.Context, shard int, challenge sketch
 	piece, prime := s.claim.Pieces[shard], s.record.Key.Residue.Primes[0]
 	var acked []round.Node
 	for _, node := range state.Nodes {
-		if slices.ContainsFunc(piece.Acks, func(a round.Ack) bool { return a.Node == node.Name }) && state.ReplicasFor(s.record, s.bank)[shard].Has(node.Name) {
+		if slices.ContainsFunc(piece.Acks, func(a record.Ack) bool { return a.Node == node.Name }) && state.ReplicasFor(s.record, s.bank)[shard].Has(node.Name) {
 			acked = append(acked, node)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -47,8 +48,8 @@ type Peers interface {
 
 // View is the part of view.View that a Judge needs.
 type View interface {
-	Head() (*round.State, <-chan struct{})
-	Update(context.Context, ledger.Rule) (*round.Change, error)
+	Head() (*rules.State, <-chan struct{})
+	Update(context.Context, ledger.Rule) (*rules.Change, error)
 }
 
 // Config is all that a Judge needs.
@@ -204,7 +205,7 @@ func (j *Judge) investigate(ctx context.Context, node round.Node) {
 }
 
 // isGuardian reports whether this node is the one to try a slow node again: the next that takes work.
-func (j *Judge) isGuardian(state *round.State, slow round.Node) bool {
+func (j *Judge) isGuardian(state *rules.State, slow round.Node) bool {
 	i := slices.IndexFunc(state.Nodes, func(n round.Node) bool { return n.Name == slow.Name })
 	others := slices.Concat(state.Nodes[i+1:], state.Nodes[:i])
 	next := slices.IndexFunc(others, round.Node.TakesWork)
@@ -229,7 +230,7 @@ func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
 
 func (j *Judge) mark(ctx context.Context, node round.Node, slow bool) {
 	// If the ledger cannot be reached, later trials lead here again.
-	change, _ := j.View.Update(ctx, func(s *round.State) (*round.Change, error) { return s.MarkSlow(node.Name, node.Incarnation, slow), nil })
+	change, _ := j.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.MarkSlow(node.Name, node.Incarnation, slow), nil })
 	if change != nil {
 		j.Log.Warn("marked a node", "other", node.Name, "slow", slow)
 	}

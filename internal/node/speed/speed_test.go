@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -22,7 +23,7 @@ const quick, slow, stopped = 20 * time.Millisecond, 3 * time.Second, time.Hour
 // cluster is twelve judges who suspect everyone all the time, and hear their next three.
 type cluster struct {
 	mu      sync.Mutex
-	state   *round.State
+	state   *rules.State
 	changed chan struct{}
 	marks   int
 	// takes says how long a trial takes between two nodes.
@@ -31,19 +32,19 @@ type cluster struct {
 
 func name(i int) round.NodeName { return round.NodeName(fmt.Sprintf("node-%02d", i)) }
 
-func (c *cluster) Head() (*round.State, <-chan struct{}) {
+func (c *cluster) Head() (*rules.State, <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.state, c.changed
 }
 
-func (c *cluster) Update(_ context.Context, rule ledger.Rule) (*round.Change, error) {
+func (c *cluster) Update(_ context.Context, rule ledger.Rule) (*rules.Change, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change, err := rule(c.state)
 	if change != nil {
 		close(c.changed)
-		c.state, c.changed, c.marks = &round.State{Head: *change.Head}, make(chan struct{}), c.marks+1
+		c.state, c.changed, c.marks = &rules.State{Head: *change.Head}, make(chan struct{}), c.marks+1
 	}
 	return change, err
 }
@@ -68,7 +69,7 @@ func (p peers) Trial(ctx context.Context, of round.Node, _ int) error {
 // play returns the nodes that are marked in the end, and how often a mark changed.
 func play(t *testing.T, length time.Duration, takes func(from int, of round.Node, now time.Duration) time.Duration) (marked []int, marks int) {
 	synctest.Test(t, func(t *testing.T) {
-		c, began := &cluster{state: &round.State{}, changed: make(chan struct{})}, time.Now()
+		c, began := &cluster{state: &rules.State{}, changed: make(chan struct{})}, time.Now()
 		c.takes = func(from int, of round.Node) time.Duration { return takes(from, of, time.Since(began)) }
 		ctx, cancel := context.WithTimeout(t.Context(), length)
 		defer cancel()

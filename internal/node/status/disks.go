@@ -3,14 +3,14 @@ package status
 import (
 	"fmt"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // judgeDisks says whether it is safe to take a disk away. Every node must say that it has
 // finished, and not only the one that was mended last: while that one was away, its
 // shards may have moved to others, which may still be fetching them.
-func judgeDisks(state *round.State, nodes []api.NodeStatus) *api.Disks {
+func judgeDisks(state *rules.State, nodes []api.NodeStatus) *api.Disks {
 	for _, node := range nodes {
 		switch h := node.Health; {
 		case h == nil:

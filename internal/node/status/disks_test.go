@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func TestOneNodeIsEnoughToKeepEveryDiskInPlace(t *testing.T) {
-	state := &round.State{HeadRevision: 7}
+	state := &rules.State{HeadRevision: 7}
 	finished := api.NodeStatus{Address: api.Address{Name: "a"}, Health: &api.Health{Revision: 7}}
 	if disks := judgeDisks(state, []api.NodeStatus{finished}); !disks.SafeToRemoveOne {
 		t.Errorf("every node has finished, but %s", disks.Why)

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Tampering says what this node has found in the ledger that no honest node would
 // have written, or returns "".
-func (s *Service) Tampering(state *round.State) string {
+func (s *Service) Tampering(state *rules.State) string {
 	what := state.Tampering
 	if err := s.Control.Objection(); err != nil {
 		what = err.Error()
@@ -22,13 +24,13 @@ func (s *Service) Tampering(state *round.State) string {
 
 // complaints has a sentence for each retained round that banks have refused. A bank
 // is not told who else complained.
-func complaints(state *round.State, withNames bool) (sentences []string) {
+func complaints(state *rules.State, withNames bool) (sentences []string) {
 	for _, r := range slices.Backward(state.SortedRounds()) {
-		banks := map[round.Fault][]string{}
+		banks := map[record.Fault][]string{}
 		for _, c := range state.ComplaintsAbout(r.Number) {
 			banks[c.Fault] = append(banks[c.Fault], string(c.Bank))
 		}
-		for _, fault := range []round.Fault{round.Undecryptable, round.Forged} {
+		for _, fault := range []record.Fault{record.Undecryptable, record.Forged} {
 			who := count(len(banks[fault]), "bank")
 			if withNames {
 				who = someOf(banks[fault])
@@ -42,7 +44,7 @@ func complaints(state *round.State, withNames bool) (sentences []string) {
 }
 
 // unrevokedAuthorities has a sentence for each retired authority whose certificates can still sign.
-func (s *Service) unrevokedAuthorities(state *round.State) (sentences []string) {
+func (s *Service) unrevokedAuthorities(state *rules.State) (sentences []string) {
 	for _, serial := range s.RetiredAuthorities {
 		if !state.Revoked.Has(round.Revocation{Serial: serial}) {
 			sentences = append(sentences, fmt.Sprintf("A retired authority's certificates can still sign: run 'sealedsum revoke --serial %s'.", serial))

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // describeHolders adds what this node knows of the key holders, and whom they rejected through any node.
-func (s *Service) describeHolders(state *round.State, status *api.Status, isSurveyed bool) {
+func (s *Service) describeHolders(state *rules.State, status *api.Status, isSurveyed bool) {
 	status.Holders = s.Relay.Describe(state)
 	var missing, rejected []string
 	for i, holder := range status.Holders {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // addedModels has the *Service of each added model that runs on this node, by its name.
@@ -15,7 +15,7 @@ type addedModels struct{ sync.Map }
 func (s *Service) AddModel(name string, other *Service) { s.models.Store(name, other) }
 
 // describeModels says which model a status is about, and sums up the ones that it has added.
-func (s *Service) describeModels(state *round.State, status *api.Status) {
+func (s *Service) describeModels(state *rules.State, status *api.Status) {
 	if status.Model = state.Model; state.Shape != nil {
 		status.ShapeOrder = state.Shape.Order
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/speed"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -117,7 +118,7 @@ func Unsurveyed(records []round.Node) []api.NodeStatus {
 }
 
 // Describe makes a status of a view, however old, and of what is known of the nodes.
-func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Status {
+func (s *Service) Describe(state *rules.State, nodes []api.NodeStatus) *api.Status {
 	nodes = slices.Clone(nodes) // other callers share the survey
 	for i, node := range nodes {
 		if node.Health != nil {
@@ -169,7 +170,7 @@ func (s *Service) Describe(state *round.State, nodes []api.NodeStatus) *api.Stat
 
 // receiptCount takes the word of each group's own nodes, where they have been asked.
 // The view alone is a few seconds behind on the groups that it does not follow.
-func receiptCount(state *round.State, r *round.Round, nodes []api.NodeStatus) (total int) {
+func receiptCount(state *rules.State, r *round.Round, nodes []api.NodeStatus) (total int) {
 	if r.IsPublished() {
 		return r.BanksIn
 	}
@@ -188,7 +189,7 @@ func receiptCount(state *round.State, r *round.Round, nodes []api.NodeStatus) (t
 }
 
 // survey asks every node how it is. Concurrent callers share one survey.
-func (s *Service) survey(ctx context.Context, state *round.State) []api.NodeStatus {
+func (s *Service) survey(ctx context.Context, state *rules.State) []api.NodeStatus {
 	nodes, _, _ := s.surveys.Do("", func() (any, error) {
 		nodes := Unsurveyed(state.Nodes)
 		for i, health := range peers.Survey(context.WithoutCancel(ctx), state.Nodes, timing.ProbeEvery, s.Peers.Health) {
@@ -200,7 +201,7 @@ func (s *Service) survey(ctx context.Context, state *round.State) []api.NodeStat
 }
 
 // obstacle says what keeps a round from ever publishing by itself, or returns "".
-func (s *Service) obstacle(state *round.State, nodes []api.NodeStatus) string {
+func (s *Service) obstacle(state *rules.State, nodes []api.NodeStatus) string {
 	r := state.Current()
 	if r == nil {
 		return ""
@@ -215,7 +216,7 @@ func (s *Service) obstacle(state *round.State, nodes []api.NodeStatus) string {
 }
 
 // why says what the cluster is waiting for.
-func (s *Service) why(state *round.State, status *api.Status) string {
+func (s *Service) why(state *rules.State, status *api.Status) string {
 	switch r := state.Current(); {
 	case r == nil && state.Settings.Manual:
 		return fmt.Sprintf("Round %d opens when an operator opens it.", state.Newest+1)
@@ -233,7 +234,7 @@ func (s *Service) why(state *round.State, status *api.Status) string {
 }
 
 // lostPieces describes a receipted piece that no replica can get, if there is one.
-func lostPieces(state *round.State, r *round.Round, nodes []api.NodeStatus) string {
+func lostPieces(state *rules.State, r *round.Round, nodes []api.NodeStatus) string {
 	// Two replicas that each lack a piece hold up their shard, even if the pieces differ.
 	stuck, silent := map[round.GroupShard]int{}, map[round.NodeName]bool{}
 	shardOf := func(l api.Lack) round.GroupShard {
@@ -273,21 +274,21 @@ func lostPieces(state *round.State, r *round.Round, nodes []api.NodeStatus) stri
 
 // whyUnpublished describes the stage of a closed round. The groups add up their last sums
 // during several stages, so one that is late is named whatever the stage.
-func whyUnpublished(state *round.State, r *round.Round) string {
+func whyUnpublished(state *rules.State, r *round.Round) string {
 	for group := range r.Groups {
 		if replicas, waiting := awaitedInGroup(state, r, group); waiting {
 			return fmt.Sprintf("Round %d is closed. Group %d has yet to add up its banks' updates, on %s, %s and %s.", r.Number, group, replicas[0], replicas[1], replicas[2])
 		}
 	}
 	switch state.Stage(r) {
-	case round.AwaitingLists:
+	case rules.AwaitingLists:
 		return fmt.Sprintf("Round %d is closed, and not every group has listed its banks yet.", r.Number)
-	case round.AwaitingKeySums:
+	case rules.AwaitingKeySums:
 		return fmt.Sprintf("Round %d is closed, and its key holders are opening it.", r.Number)
-	case round.AwaitingResults:
+	case rules.AwaitingResults:
 		shard, _ := state.UnagreedShard(r)
 		_, agreeing := state.Agreement(r, shard)
-		replicas := r.Placement[shard]
+		replicas := r.ResultReplicas[shard]
 		return fmt.Sprintf("Round %d is closed. Shard %d needs the same result from %d of %s, %s and %s, and has it from %d.",
 			r.Number, shard, round.VouchersNeeded, replicas[0], replicas[1], replicas[2], agreeing)
 	default:
@@ -296,7 +297,7 @@ func whyUnpublished(state *round.State, r *round.Round) string {
 }
 
 // awaitedInGroup returns the replicas of a shard whose last sum the other groups still wait for.
-func awaitedInGroup(state *round.State, r *round.Round, group int) (_ round.ReplicaSet, waiting bool) {
+func awaitedInGroup(state *rules.State, r *round.Round, group int) (_ round.ReplicaSet, waiting bool) {
 	id := round.GroupID{Round: r.Number, Group: group}
 	entries, known := state.GroupEntries(id)
 	for shard, replicas := range r.Groups[group] {

@@ -8,8 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -28,7 +30,7 @@ func TestACertificateIsReportedUntilItIsRenewedOrLongUnused(t *testing.T) {
 		want := func(when string, owners ...identity.Identity) {
 			t.Helper()
 			got := s.expiries.list()
-			if !slices.EqualFunc(got, owners, func(e api.Expiry, h identity.Identity) bool { return e.Holder == h.String() }) {
+			if !slices.EqualFunc(got, owners, func(e api.Expiry, h identity.Identity) bool { return e.Owner == h.String() }) {
 				t.Errorf("%s the list is %v", when, got)
 			}
 		}
@@ -70,7 +72,7 @@ func TestAPieceIsLostOnlyIfTwoReplicasLackOne(t *testing.T) {
 		{surveyed(lacking("north"), lacking("south"), lacking()), "every copy is gone"},
 		{surveyed(lacking("north"), lacking("north"), nil), "unless c comes back"},
 	} {
-		if got := lostPieces(&round.State{}, r, tc.nodes); !strings.Contains(got, tc.want) || tc.want == "" && got != "" {
+		if got := lostPieces(&rules.State{}, r, tc.nodes); !strings.Contains(got, tc.want) || tc.want == "" && got != "" {
 			t.Errorf("got %q, want %q", got, tc.want)
 		}
 	}
@@ -78,10 +80,10 @@ func TestAPieceIsLostOnlyIfTwoReplicasLackOne(t *testing.T) {
 
 func TestReceiptsOfOtherGroupsAreCountedByTheirOwnNodes(t *testing.T) {
 	r := &round.Round{Number: 2, Phase: round.Open, Groups: make([][]round.ReplicaSet, 2)}
-	state := &round.State{Followed: []int{0}, Groups: map[round.GroupID]round.Group{}}
-	state.Receipts = map[round.Number]round.Receipts{}
+	state := &rules.State{Followed: []int{0}, Groups: map[round.GroupID]rules.Group{}}
+	state.Receipts = map[round.Number]rules.Receipts{}
 	for _, bank := range []round.Bank{"x", "y", "z"} {
-		state.AddReceipt(&round.Receipt{Round: 2, Entry: round.Entry{Bank: bank}})
+		state.AddReceipt(&record.Receipt{Round: 2, Entry: record.Entry{Bank: bank}})
 	}
 	nodes := surveyed(
 		&api.Health{Round: 2, Receipts: map[int]int{0: 50, 1: 4}}, // The view itself knows group 0.

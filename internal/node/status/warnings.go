@@ -52,9 +52,9 @@ func (e *expiries) list() (list []api.Expiry) {
 	defer e.mu.Unlock()
 	maps.DeleteFunc(e.seen, func(_ string, s sighting) bool { return time.Since(s.at) > expiryMemory })
 	for owner, s := range e.seen {
-		list = append(list, api.Expiry{Holder: owner, At: s.expires})
+		list = append(list, api.Expiry{Owner: owner, At: s.expires})
 	}
-	slices.SortFunc(list, func(a, b api.Expiry) int { return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Holder, b.Holder)) })
+	slices.SortFunc(list, func(a, b api.Expiry) int { return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Owner, b.Owner)) })
 	return list[:min(len(list), maxNamed+1)]
 }
 
@@ -73,7 +73,7 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 			throttled = append(throttled, string(bank))
 		}
 		for _, e := range node.Health.Expiring {
-			expiring = append(expiring, fmt.Sprintf("%s (%s)", e.Holder, e.At.Format(time.DateOnly)))
+			expiring = append(expiring, fmt.Sprintf("%s (%s)", e.Owner, e.At.Format(time.DateOnly)))
 		}
 	}
 	if slow != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -39,7 +40,7 @@ func New(self round.Node, l *ledger.Ledger, log *slog.Logger) *View {
 // Join starts a new incarnation of the node. That voids its earlier acks and
 // reports, since its disk may have lost what they promised. Join calls prepare
 // with an up-to-date state just before the node begins to answer requests.
-func (v *View) Join(ctx context.Context, prepare func(*round.State)) error {
+func (v *View) Join(ctx context.Context, prepare func(*rules.State)) error {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, timing.Retry) {
 		if _, err := v.Ledger.Update(ctx, v.joinRule); err != nil {
 			v.log.Debug("not joined yet", "reason", err)
@@ -61,7 +62,7 @@ func (v *View) Join(ctx context.Context, prepare func(*round.State)) error {
 
 // joinRule lets a node join an added model by copying the first model's list of
 // nodes, once its new incarnation is on that.
-func (v *View) joinRule(s *round.State) (*round.Change, error) {
+func (v *View) joinRule(s *rules.State) (*rules.Change, error) {
 	switch {
 	case v.First != nil:
 		first, err := v.First.Current()
@@ -88,20 +89,20 @@ func (v *View) OutOfTouch() (time.Duration, bool) {
 }
 
 // State returns the view, and a channel that closes when there is a newer one.
-func (v *View) State() (*round.State, <-chan struct{}) { return v.Ledger.State() }
+func (v *View) State() (*rules.State, <-chan struct{}) { return v.Ledger.State() }
 
 // Head is State with a channel that stays open for mere receipts and reports.
-func (v *View) Head() (*round.State, <-chan struct{}) { return v.Ledger.Head() }
+func (v *View) Head() (*rules.State, <-chan struct{}) { return v.Ledger.Head() }
 
 // AwaitHead returns when the head is newer than that of s, d has passed or ctx ends.
-func (v *View) AwaitHead(ctx context.Context, s *round.State, d time.Duration) {
+func (v *View) AwaitHead(ctx context.Context, s *rules.State, d time.Duration) {
 	if now, changed := v.Head(); now.HeadRevision == s.HeadRevision && d > 0 {
 		clock.Await(ctx, changed, nil, d)
 	}
 }
 
 // Current returns the view, which may be a little old, or a refusal if the node has not joined.
-func (v *View) Current() (*round.State, error) {
+func (v *View) Current() (*rules.State, error) {
 	if !v.Joined() {
 		return nil, refusal.New(refusal.Unavailable, "%s is starting; try another node", v.Self.Name)
 	}
@@ -110,12 +111,12 @@ func (v *View) Current() (*round.State, error) {
 }
 
 // Fresh returns a view with everything that was committed before the call.
-func (v *View) Fresh(ctx context.Context) (*round.State, error) {
+func (v *View) Fresh(ctx context.Context) (*rules.State, error) {
 	return v.FreshSince(ctx, v.Ledger.Now())
 }
 
 // FreshSince returns a view with everything that was committed before the mark was taken.
-func (v *View) FreshSince(ctx context.Context, mark ledger.Mark) (*round.State, error) {
+func (v *View) FreshSince(ctx context.Context, mark ledger.Mark) (*rules.State, error) {
 	if _, err := v.Current(); err != nil {
 		return nil, err
 	}
@@ -142,7 +143,7 @@ func (v *View) Redirect(err error) error {
 }
 
 // Update commits a rule, within the time that a request may wait.
-func (v *View) Update(ctx context.Context, rule ledger.Rule) (*round.Change, error) {
+func (v *View) Update(ctx context.Context, rule ledger.Rule) (*rules.Change, error) {
 	if _, err := v.Current(); err != nil {
 		return nil, err
 	}
@@ -158,7 +159,7 @@ func (v *View) timeout() time.Duration {
 
 // Check runs check on the view. A refusal may only mean that the view is behind,
 // so it is not believed until a fresh view gives it too.
-func (v *View) Check(ctx context.Context, check func(*round.State) error) error {
+func (v *View) Check(ctx context.Context, check func(*rules.State) error) error {
 	state, err := v.Current()
 	if err != nil || check(state) == nil {
 		return err
@@ -187,15 +188,15 @@ func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
 		return nil
 	}
 	v.Ledger.Activity().Note() // A bank that calls may soon be waiting for the ledger.
-	return v.Check(ctx, func(s *round.State) error { return s.CheckEnrolled(round.Bank(caller.Name)) })
+	return v.Check(ctx, func(s *rules.State) error { return s.CheckEnrolled(round.Bank(caller.Name)) })
 }
 
 // RoundInfo describes a round to a bank, or with "" to an operator. A bank of a round
 // with several groups hears only of its own group's nodes, however large the cluster is.
-func RoundInfo(s *round.State, r *round.Round, bank round.Bank) *api.RoundInfo {
-	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Terms: r.Terms(), Placement: r.Placement}
+func RoundInfo(s *rules.State, r *round.Round, bank round.Bank) *api.RoundInfo {
+	info := &api.RoundInfo{Round: r.Number, Phase: r.Phase, Key: r.Key, Terms: r.Terms(), PieceReplicas: r.ResultReplicas}
 	if bank != "" {
-		info.Placement = s.ReplicasFor(r, bank)
+		info.PieceReplicas = s.ReplicasFor(r, bank)
 		if group := s.GroupOf(r, bank).Group; group < len(r.GroupBanks) {
 			info.Banks = r.GroupBanks[group]
 		}

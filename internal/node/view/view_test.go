@@ -14,9 +14,12 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -26,10 +29,10 @@ import (
 
 var (
 	kits    = roundtest.New()
-	genesis = round.Genesis{
+	genesis = policy.Genesis{
 		Nodes:   []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-		Members: []round.Member{{Bank: "north", Cap: 1}, {Bank: "south", Cap: 1}},
-		Settings: round.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
+		Members: []policy.Member{{Bank: "north", Cap: 1}, {Bank: "south", Cap: 1}},
+		Settings: policy.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
 			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1000,
 		}}},
 	}
@@ -73,7 +76,7 @@ func start(t *testing.T, name round.NodeName, kv ledger.KV) *view.View {
 
 func join(t *testing.T, name round.NodeName, kv ledger.KV) *view.View {
 	v := start(t, name, kv)
-	must.Do(v.Join(t.Context(), func(*round.State) {}))
+	must.Do(v.Join(t.Context(), func(*rules.State) {}))
 	return v
 }
 
@@ -83,7 +86,7 @@ func TestANodeRefusesUntilItHasJoined(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kv := ledgertest.NewMemory()
 		earlier, v := join(t, "a", kv), start(t, "a", kv)
-		must.Do(v.Join(t.Context(), func(*round.State) {
+		must.Do(v.Join(t.Context(), func(*rules.State) {
 			if _, err := v.Fresh(t.Context()); !refusal.Is(err, refusal.Unavailable) {
 				t.Errorf("a read while the node was preparing gave %v", err)
 			}
@@ -102,8 +105,8 @@ func TestAnOldViewDoesNotRefuseANewBank(t *testing.T) {
 		if err := lagging.Authorize(t.Context(), bank("east")); !refusal.Is(err, refusal.Forbidden) {
 			t.Errorf("a bank that is not on the roster got %v", err)
 		}
-		enrol := round.Instruction{Cap: &round.CapChange{Bank: "east", Cap: 1}}
-		must.Get(quick.Update(t.Context(), kits.Order("operator", enrol, round.Handover{})))
+		enrol := policy.Instruction{Cap: &policy.CapChange{Bank: "east", Cap: 1}}
+		must.Get(quick.Update(t.Context(), rulestest.Order(kits, "operator", enrol, rules.Handover{})))
 		if must.Get(lagging.Current()).CheckEnrolled("east") == nil {
 			t.Fatal("the view is not behind, so this test shows nothing")
 		}
@@ -151,8 +154,8 @@ func TestANodeThatIsCutOffNamesOthersAndKeepsOutARevokedBank(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kv := &link{KV: ledgertest.NewMemory()}
 		v := join(t, "a", kv)
-		revoke := round.Instruction{Revoke: &round.Revocation{Role: string(identity.Bank), Name: "south"}}
-		must.Get(v.Update(t.Context(), kits.Order("operator", revoke, round.Handover{})))
+		revoke := policy.Instruction{Revoke: &round.Revocation{Role: string(identity.Bank), Name: "south"}}
+		must.Get(v.Update(t.Context(), rulestest.Order(kits, "operator", revoke, rules.Handover{})))
 		must.Get(v.Fresh(t.Context()))
 		if _, outOfTouch := v.OutOfTouch(); outOfTouch {
 			t.Error("a view that has just been read is out of touch")

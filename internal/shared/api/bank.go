@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -41,7 +43,7 @@ func (c *Conn) Begin(ctx context.Context, n round.Number, b Begin) (*RoundInfo, 
 
 // PutPiece sends a bank's piece to one of its replicas, which copies it to the
 // others.
-func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]round.Ack, error) {
+func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]record.Ack, error) {
 	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hash), http.Header{HeaderTicket: {ticket}}, piece)
 	return answer.Acks, err
 }
@@ -62,7 +64,7 @@ func (c *Conn) Probe(ctx context.Context, n round.Number, padding []byte) (answe
 }
 
 // AckAgain asks a replica for new acks of a piece that it may already hold.
-func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]round.Ack, error) {
+func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]record.Ack, error) {
 	var answer Acks
 	path := fmt.Sprintf("/v1/rounds/%d/shards/%d/acks/%s", n, shard, hash)
 	err := c.Do(ctx, transport.Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}, readJSONUpTo(maxAcksBytes, &answer))
@@ -70,18 +72,18 @@ func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash rou
 }
 
 // Commit asks for the receipt.
-func (c *Conn) Commit(ctx context.Context, n round.Number, claim round.Claim) (*Receipt, error) {
+func (c *Conn) Commit(ctx context.Context, n round.Number, claim record.Claim) (*Receipt, error) {
 	return callFor[Receipt](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/commit", n), claim)
 }
 
 // Manifest asks for round n's manifest, and waits a little for it to publish.
-func (c *Conn) Manifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration) ([]byte, error) {
+func (c *Conn) Manifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) ([]byte, error) {
 	return c.AwaitManifest(ctx, n, detail, wait, nil)
 }
 
 // AwaitManifest is Manifest for a caller who wants to hear the node's pulses meanwhile.
 // The start of the answer counts as a last pulse, since the rest may need a slow link.
-func (c *Conn) AwaitManifest(ctx context.Context, n round.Number, detail round.Detail, wait time.Duration, heard func(Pulse)) (encoded []byte, err error) {
+func (c *Conn) AwaitManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration, heard func(Pulse)) (encoded []byte, err error) {
 	path := fmt.Sprintf("/v1/rounds/%d/manifest?wait_ms=%d", n, wait.Milliseconds())
 	for name, each := range Details {
 		if each == detail {
@@ -103,12 +105,12 @@ func (c *Conn) AwaitManifest(ctx context.Context, n round.Number, detail round.D
 }
 
 // Notices asks for a page of the orders that banks need, skipping the first after of them.
-func (c *Conn) Notices(ctx context.Context, after int) ([]*round.SignedOrder, error) {
+func (c *Conn) Notices(ctx context.Context, after int) ([]*policy.SignedOrder, error) {
 	return c.getOrders(ctx, fmt.Sprintf("/v1/notices?after=%d", after))
 }
 
 // Complain files a bank's complaint about a round.
-func (c *Conn) Complain(ctx context.Context, complaint round.Complaint) error {
+func (c *Conn) Complain(ctx context.Context, complaint record.Complaint) error {
 	return c.Call(ctx, http.MethodPost, "/v1/complaints", complaint, nil)
 }
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -100,11 +100,11 @@ func getLarge[T any](ctx context.Context, c *Conn, path string) (*T, error) {
 }
 
 // getOrders asks for one page of orders. Decoding into an array drops whatever is beyond a page.
-func (c *Conn) getOrders(ctx context.Context, path string) ([]*round.SignedOrder, error) {
+func (c *Conn) getOrders(ctx context.Context, path string) ([]*policy.SignedOrder, error) {
 	page, err := getLarge[[OrdersPerPage]json.RawMessage](ctx, c, path)
-	orders := []*round.SignedOrder{}
+	orders := []*policy.SignedOrder{}
 	for i := 0; err == nil && i < len(page) && page[i] != nil; i++ {
-		orders = append(orders, new(round.SignedOrder))
+		orders = append(orders, new(policy.SignedOrder))
 		err = json.Unmarshal(page[i], orders[i])
 	}
 	return orders, err

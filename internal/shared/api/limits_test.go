@@ -52,12 +52,12 @@ func TestImpossibleAnswersAboutARoundAreRefused(t *testing.T) {
 		"another round":        func(r *RoundInfo) { r.Round++ },
 		"no nodes":             func(r *RoundInfo) { r.Nodes = nil },
 		"too many nodes":       func(r *RoundInfo) { r.Nodes = make([]Address, MaxNodes+1) },
-		"no shards":            func(r *RoundInfo) { r.Placement = nil },
-		"too many shards":      func(r *RoundInfo) { r.Placement = make([]round.ReplicaSet, round.MaxShards+1) },
+		"no shards":            func(r *RoundInfo) { r.PieceReplicas = nil },
+		"too many shards":      func(r *RoundInfo) { r.PieceReplicas = make([]round.ReplicaSet, round.MaxShards+1) },
 		"too few ciphertexts":  func(r *RoundInfo) { r.Key.Residue.Ciphertexts = 1 },
 		"too many ciphertexts": func(r *RoundInfo) { r.Key.Residue.Ciphertexts = residue.MaxCiphertexts + 1 },
 	} {
-		info := RoundInfo{Round: 7, Nodes: make([]Address, 3), Placement: make([]round.ReplicaSet, 2)}
+		info := RoundInfo{Round: 7, Nodes: make([]Address, 3), PieceReplicas: make([]round.ReplicaSet, 2)}
 		info.Key.Residue.Ciphertexts = 5000
 		spoil(&info)
 		if err := info.Check(7); (err == nil) != (name == "") {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -78,12 +79,14 @@ type Probed struct {
 
 // RoundInfo tells a client where a round's shards are.
 type RoundInfo struct {
-	Round     round.Number       `json:"round"`
-	Phase     round.Phase        `json:"phase"`
-	Key       round.Key          `json:"key"`
-	Terms     round.Terms        `json:"terms"`
-	Placement []round.ReplicaSet `json:"placement"`
-	Nodes     []Address          `json:"nodes"`
+	Round round.Number `json:"round"`
+	Phase round.Phase  `json:"phase"`
+	Key   round.Key    `json:"key"`
+	Terms round.Terms  `json:"terms"`
+	// PieceReplicas has, for each shard, the nodes that the asking bank sends to and reads from.
+	// An operator has no group, and is told those that keep the results.
+	PieceReplicas []round.ReplicaSet `json:"placement"`
+	Nodes         []Address          `json:"nodes"`
 	// Banks is how many banks these nodes serve.
 	Banks int `json:"banks,omitempty"`
 	// Lacking lists the shards of the bank's receipted update that the answering node can get from nowhere.
@@ -107,7 +110,7 @@ func (r *RoundInfo) Check(n round.Number) error {
 	switch {
 	case r.Round == 0 || n != 0 && r.Round != n:
 		return fmt.Errorf("asked about round %d, and was told of round %d", n, r.Round)
-	case len(r.Placement) == 0 || len(r.Placement) > min(ciphertexts, round.MaxShards) || ciphertexts > residue.MaxCiphertexts:
+	case len(r.PieceReplicas) == 0 || len(r.PieceReplicas) > min(ciphertexts, round.MaxShards) || ciphertexts > residue.MaxCiphertexts:
 		return errors.New("the node sent an impossible placement")
 	case len(r.Nodes) == 0 || len(r.Nodes) > MaxNodes:
 		return errors.New("the node sent an impossible list of nodes")
@@ -117,20 +120,20 @@ func (r *RoundInfo) Check(n round.Number) error {
 
 // Span returns the ciphertexts of a shard.
 func (r *RoundInfo) Span(shard int) round.Span {
-	return round.SpanOf(shard, len(r.Placement), r.Key.Residue.Ciphertexts)
+	return round.SpanOf(shard, len(r.PieceReplicas), r.Key.Residue.Ciphertexts)
 }
 
-// PieceReplicas returns, for each group of banks and each shard, the nodes that take its pieces.
-func (r *RoundInfo) PieceReplicas() [][]round.ReplicaSet {
+// PieceReplicasByGroup returns, for each group of banks and each shard, the nodes that take its pieces.
+func (r *RoundInfo) PieceReplicasByGroup() [][]round.ReplicaSet {
 	if len(r.Groups) == 0 {
-		return [][]round.ReplicaSet{r.Placement}
+		return [][]round.ReplicaSet{r.PieceReplicas}
 	}
 	return r.Groups
 }
 
 // Uses reports whether a node is a replica of some shard.
 func (r *RoundInfo) Uses(node round.NodeName) bool {
-	return slices.ContainsFunc(r.Placement, func(replicas round.ReplicaSet) bool { return replicas.Has(node) })
+	return slices.ContainsFunc(r.PieceReplicas, func(replicas round.ReplicaSet) bool { return replicas.Has(node) })
 }
 
 // Address is where banks reach a node.
@@ -144,7 +147,7 @@ type Address struct {
 
 // Acks is the answer to a piece.
 type Acks struct {
-	Acks []round.Ack `json:"acks"`
+	Acks []record.Ack `json:"acks"`
 	// Behind tells another node that this one has more work than it can do at once.
 	Behind bool `json:"behind,omitempty"`
 }
@@ -152,20 +155,20 @@ type Acks struct {
 // Receipt is a node's signed word that the ledger holds a bank's receipt.
 type Receipt struct {
 	Round round.Number `json:"round"`
-	round.Entry
+	record.Entry
 	Signature identity.Signature `json:"signature"`
 }
 
 // Verify checks that a node of the federation signed the receipt.
 func (r *Receipt) Verify(v round.Verifier) error {
-	if _, err := v.Verify(identity.Node, PurposeReceipt, r.Statement(r.Round), r.Signature); err != nil {
+	if _, err := v.Verify(identity.Node, PurposeReceipt, r.ReceiptMessage(r.Round), r.Signature); err != nil {
 		return refusal.New(refusal.VerificationFailed, "the receipt's signature is bad (%v); tell the operator", err)
 	}
 	return nil
 }
 
 // Details names how much of a manifest may be asked for.
-var Details = map[string]round.Detail{"full": round.Full, "short": round.Short, "bare": round.Bare}
+var Details = map[string]record.Detail{"full": record.Full, "short": record.Short, "bare": record.Bare}
 
 // Status is the cluster at a glance.
 type Status struct {
@@ -300,8 +303,8 @@ type Health struct {
 
 // Expiry is when the certificate of a bank or an operator ends.
 type Expiry struct {
-	Holder string    `json:"holder"`
-	At     time.Time `json:"at"`
+	Owner string    `json:"holder"`
+	At    time.Time `json:"at"`
 }
 
 // Lack names a missing piece.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -35,8 +36,8 @@ func (c *Conn) Overview(ctx context.Context) (*Overview, error) {
 
 // Order asks where the chain of orders ends, signs the next order and gives it. If
 // the chain or the rounds move on in between, it fails with Unavailable, and may be repeated.
-func (c *Conn) Order(ctx context.Context, operator round.Signer, what round.Instruction) (*Outcome, error) {
-	tip, err := callFor[round.Tip](ctx, c, http.MethodGet, "/v1/orders/tip", nil)
+func (c *Conn) Order(ctx context.Context, operator round.Signer, what policy.Instruction) (*Outcome, error) {
+	tip, err := callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -48,13 +49,13 @@ func (c *Conn) Order(ctx context.Context, operator round.Signer, what round.Inst
 }
 
 // Orders asks for a page of the chain, skipping the first after orders.
-func (c *Conn) Orders(ctx context.Context, after int) ([]*round.SignedOrder, error) {
+func (c *Conn) Orders(ctx context.Context, after int) ([]*policy.SignedOrder, error) {
 	return c.getOrders(ctx, fmt.Sprintf("/v1/orders?after=%d", after))
 }
 
 // Snapshot asks for the settings, the roster, the revocations and the retained rounds.
-func (c *Conn) Snapshot(ctx context.Context) (*round.Snapshot, error) {
-	return getLarge[round.Snapshot](ctx, c, "/v1/ledger")
+func (c *Conn) Snapshot(ctx context.Context) (*policy.Snapshot, error) {
+	return getLarge[policy.Snapshot](ctx, c, "/v1/ledger")
 }
 
 // Consents asks for the banks' signatures that the node has kept of round n.

@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -33,7 +34,7 @@ type Overview struct {
 	// Shards has the replicas of each shard of the newest round. With several groups it
 	// has each group's shards in turn, and then those of the result.
 	Shards [][round.Replicas]Replica `json:"shards"`
-	Gaps   []round.Gap               `json:"gaps,omitempty"`
+	Gaps   []policy.Gap              `json:"gaps,omitempty"`
 }
 
 // Outlook says whether a round will make its deadline.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -18,7 +19,7 @@ type Piece struct {
 
 // PutRun sends some pieces that have the same replicas to one of those, in the order of
 // their shards. Each ack covers them all. A run of one is the same request as PutPiece makes.
-func (c *Conn) PutRun(ctx context.Context, n round.Number, ticket string, run []Piece) ([]round.Ack, error) {
+func (c *Conn) PutRun(ctx context.Context, n round.Number, ticket string, run []Piece) ([]record.Ack, error) {
 	hashes, body := encodeRun(run)
 	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hashes), http.Header{HeaderTicket: {ticket}}, body)
 	return answer.Acks, err
@@ -45,8 +46,8 @@ func encodeRun(run []Piece) (hashes string, body [][]byte) {
 // ParseRun returns the hashes in the path of a run.
 func ParseRun(text string) ([]round.Hash, error) {
 	names := strings.Split(text, ",")
-	if len(names) > round.MaxRunPieces {
-		return nil, fmt.Errorf("a run has at most %d pieces", round.MaxRunPieces)
+	if len(names) > record.MaxRunPieces {
+		return nil, fmt.Errorf("a run has at most %d pieces", record.MaxRunPieces)
 	}
 	hashes := make([]round.Hash, len(names))
 	for i, name := range names {

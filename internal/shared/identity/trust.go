@@ -195,8 +195,8 @@ func ReadProtected(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-// ReadHolder returns whom the certificate in a kit names, without verifying it.
-func ReadHolder(dir string) (Identity, error) {
+// ReadOwner returns whom the certificate in a kit names, without verifying it.
+func ReadOwner(dir string) (Identity, error) {
 	certs, err := readCertificates(filepath.Join(dir, CertFile))
 	if err != nil {
 		return Identity{}, err

@@ -7,11 +7,11 @@ import (
 	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 // ReadGenesis reads the genesis.json in dir.
-func ReadGenesis(dir string) (g round.Genesis, err error) {
+func ReadGenesis(dir string) (g policy.Genesis, err error) {
 	path := filepath.Join(dir, GenesisFile)
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -24,7 +24,7 @@ func ReadGenesis(dir string) (g round.Genesis, err error) {
 }
 
 // WriteGenesis replaces the genesis.json in dir.
-func WriteGenesis(dir string, g round.Genesis) error {
+func WriteGenesis(dir string, g policy.Genesis) error {
 	data, err := json.Marshal(g)
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func WriteGenesis(dir string, g round.Genesis) error {
 }
 
 // Genesis reads a node's genesis, and checks that it is the one that every other kit names.
-func (k *Kit) Genesis() (round.Genesis, error) {
+func (k *Kit) Genesis() (policy.Genesis, error) {
 	g, err := ReadGenesis(k.Dir)
 	if err == nil && g.Hash() != k.Federation.Genesis {
 		err = fmt.Errorf("the %s in %s is not the one that %s names: copy it again from the dealer", GenesisFile, k.Dir, FederationFile)

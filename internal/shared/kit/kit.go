@@ -22,6 +22,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -142,7 +143,7 @@ func open(dir, spare string) (*Kit, error) {
 }
 
 // ForModel returns the kit as it would be if an added model were the federation's only one.
-func (k *Kit) ForModel(origin *round.Origin) *Kit {
+func (k *Kit) ForModel(origin *policy.Origin) *Kit {
 	scoped := *k
 	scoped.Credentials = k.Credentials.ForModel(origin.Name)
 	scoped.Federation.Genesis, scoped.Federation.Model = origin.Shape.Order, origin.Shape.Layout

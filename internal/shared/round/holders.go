@@ -1,11 +1,9 @@
 package round
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -63,7 +61,7 @@ func (h *Holders) Check() error {
 			return fmt.Errorf("the key of holder %q is malformed, or is another holder's", seat.Name)
 		}
 	}
-	return checkNames(h.Seats, func(s Seat) string { return s.Name })
+	return CheckNames(h.Seats, func(s Seat) string { return s.Name })
 }
 
 // Corrupt is how many holders may lie. Any two thresholds of them share an honest one, so
@@ -98,67 +96,12 @@ func (k KeySum) Message(charter Hash, n Number, list Hash) []byte {
 	return binary.BigEndian.AppendUint64(b, uint64(n))
 }
 
-// BankList is the hash of the names, weights and nonces of some entries, in any order.
-func BankList(entries []Entry) Hash {
-	var b []byte
-	for _, e := range slices.SortedFunc(slices.Values(entries), func(a, b Entry) int { return cmp.Compare(a.Bank, b.Bank) }) {
-		b = append(append(b, byte(len(e.Bank))), e.Bank...)
-		b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
-	}
-	return HashOf(b)
-}
-
 // IsSoundSum reports whether a sum's holder signed it for a list of banks, and it has a possible size.
 func (h *Holders) IsSoundSum(n Number, list Hash, sum KeySum) bool {
 	return len(sum.Sealed) <= MaxSealedBytes && h.IsSignedBy(sum.Seat, sum.Message(h.Charter, n, list), sum.Signature)
 }
 
-// CheckSums returns nil only if enough different holders signed these sums, for exactly these banks.
-func (h *Holders) CheckSums(n Number, entries []Entry, sums []KeySum) error {
-	list := BankList(entries)
-	for i, sum := range sums {
-		if i > 0 && sums[i-1].Seat >= sum.Seat || !h.IsSoundSum(n, list, sum) {
-			return fmt.Errorf("a key sum of round %d is repeated, or was not signed by its holder for these banks", n)
-		}
-	}
-	if len(sums) < h.Threshold {
-		return fmt.Errorf("round %d has the sums of %d key holders, and needs %d", n, len(sums), h.Threshold)
-	}
-	return nil
-}
-
 // LacksKeySums reports whether the round has closed, and its holders have not opened it yet.
 func (r *Round) LacksKeySums() bool {
 	return r.Key.Holders != nil && r.Phase == Closed && r.KeySums == nil
-}
-
-// RecordKeySums is the rule that gives a closed round its holders' sums, once.
-func (s *State) RecordKeySums(n Number, sums []KeySum) (*Change, error) {
-	r := s.Rounds[n]
-	if r == nil || !r.LacksKeySums() {
-		return nil, nil
-	}
-	if s.Stage(r) == AwaitingLists {
-		return nil, errors.New("not every group has listed its banks yet")
-	}
-	if err := r.Key.Holders.CheckSums(n, s.Entries(r), sums); err != nil {
-		return nil, err
-	}
-	c := s.edit()
-	c.editRound(r).KeySums = sums
-	return c, nil
-}
-
-func encodeKeySums(sums []KeySum) (b []byte) {
-	for _, sum := range sums {
-		b = appendSection(appendSection(append(b, byte(sum.Seat)), sum.Sealed), sum.Signature)
-	}
-	return b
-}
-
-func (d *decoder) keySums() (sums []KeySum) {
-	for len(d.rest) > 0 && len(sums) < MaxHolders {
-		sums = append(sums, KeySum{Seat: int(d.take(1)[0]), Sealed: d.section(), Signature: d.section()})
-	}
-	return sums
 }

@@ -1,9 +1,8 @@
-// Package round holds the rules of SealedSum: what a piece, an ack, a receipt
-// and a manifest are, where shards go, and when a round may open, close and
-// publish.
+// Package round has the words of the protocol: numbers, names and hashes, keys and their
+// holders, terms, shards, and what the ledger says of a round and of a node.
 //
-// It is pure. A rule takes a State, which is one snapshot of the ledger, and
-// returns the Change to make or a refusal. It reads no clock, socket or disk.
+// It decides nothing. Package record has what banks and nodes sign, package policy has what
+// operators order, and package rules, on the node's side, says what may happen next.
 package round
 
 import (
@@ -91,4 +90,23 @@ func unhex(dst, text []byte) error {
 	}
 	_, err := hex.Decode(dst, text)
 	return err
+}
+
+// CheckNames refuses a list in which a name is empty, too long or used twice.
+func CheckNames[T any](list []T, nameOf func(T) string) error {
+	seen := map[string]bool{}
+	for _, item := range list {
+		name := nameOf(item)
+		if name == "" || len(name) > MaxNameBytes || seen[name] {
+			return fmt.Errorf("the name %q is empty, longer than %d bytes or used twice; choose another", name, MaxNameBytes)
+		}
+		seen[name] = true
+	}
+	return nil
+}
+
+// Link names a published round and the hash of its manifest.
+type Link struct {
+	Round    Number `json:"round"`
+	Manifest Hash   `json:"manifest"`
 }

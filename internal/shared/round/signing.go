@@ -1,8 +1,8 @@
 package round
 
 import (
-	"fmt"
-	"time"
+	"math/big"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -39,7 +39,8 @@ func (r Revocation) String() string {
 	return r.Role + " " + r.Name
 }
 
-func revocationOfNode(name NodeName) Revocation {
+// RevocationOfNode bars every certificate of a node.
+func RevocationOfNode(name NodeName) Revocation {
 	return Revocation{Role: string(identity.Node), Name: string(name)}
 }
 
@@ -52,15 +53,15 @@ func (all Revocations) Has(r Revocation) bool {
 	return revoked
 }
 
-// covers reports whether r has been ordered at or before a moment. A node that lies
+// Covers reports whether r has been ordered at or before a moment. A node that lies
 // can have an operator sign a moment far in the future, and repeating the order mends that.
-func (all Revocations) covers(r Revocation, at Moment) bool {
+func (all Revocations) Covers(r Revocation, at Moment) bool {
 	first, revoked := all[r]
 	return revoked && first.Newest <= at.Newest && first.Latest <= at.Latest
 }
 
-// check refuses a certificate that was revoked at a moment for which counts is true.
-func (all Revocations) check(id identity.Identity, counts func(Moment) bool) error {
+// CheckAt refuses a certificate that was revoked at a moment for which counts is true.
+func (all Revocations) CheckAt(id identity.Identity, counts func(Moment) bool) error {
 	for _, r := range []Revocation{{Role: string(id.Role), Name: id.Name}, {Serial: id.Serial}, {Serial: id.Authority}} {
 		if at, revoked := all[r]; revoked && counts(at) {
 			return refusal.New(refusal.Forbidden, "%s has been revoked for good; ask the operator for a new kit", r)
@@ -70,37 +71,41 @@ func (all Revocations) check(id identity.Identity, counts func(Moment) bool) err
 }
 
 // Bars reports whether a certificate or its owner has been revoked, at whatever moment.
-func (all Revocations) Bars(id identity.Identity) bool { return all.check(id, always) != nil }
+func (all Revocations) Bars(id identity.Identity) bool { return all.CheckAt(id, AtAnyMoment) != nil }
 
-func always(Moment) bool { return true }
+// AtAnyMoment has CheckAt count every revocation.
+func AtAnyMoment(Moment) bool { return true }
 
-// CheckRevoked refuses a certificate that is revoked, or whose owner is.
-func (p *Policy) CheckRevoked(role, name, serial string) error {
-	return p.Revoked.check(identity.Identity{Role: identity.Role(role), Name: name, Serial: serial}, always)
+// Canonical returns r with its serial number written as certificates' are here.
+// Other tools print one in upper case, with colons or leading zeros.
+func (r Revocation) Canonical() Revocation {
+	if serial, ok := new(big.Int).SetString(strings.ReplaceAll(r.Serial, ":", ""), 16); ok {
+		r.Serial = serial.Text(16)
+	}
+	return r
 }
 
-// CheckSignedByNode returns nil only if the named node signed message, with a
-// certificate that has not been revoked and has not expired by now. A node signs
-// with its Signer. The message must name its round, or it could be used in another.
-func (p *Policy) CheckSignedByNode(name NodeName, purpose string, message []byte, s identity.Signature, now time.Time) error {
-	by, err := p.signingNode(name, purpose, message, s)
-	if err != nil {
-		return err
+// IsWellFormed reports whether r has either a canonical serial number, or a role and a name.
+func (r Revocation) IsWellFormed() bool {
+	const maxSerialBits = 160 // RFC 5280
+	if r.Serial == "" {
+		return identity.CheckRole(identity.Role(r.Role)) == nil && identity.CheckName(r.Name) == nil
 	}
-	return p.checkMayVouch(by, now)
+	serial, ok := new(big.Int).SetString(r.Serial, 16)
+	return ok && serial.Sign() > 0 && serial.BitLen() <= maxSerialBits && r == Revocation{Serial: serial.Text(16)}
 }
 
-func (p *Policy) signingNode(name NodeName, purpose string, message []byte, s identity.Signature) (identity.Signer, error) {
-	by, err := p.verifier.Verify(identity.Node, purpose, message, s)
-	if err == nil && by.Name != string(name) {
-		err = fmt.Errorf("the %s of %s was signed by %s", purpose, name, by.Name)
-	}
-	return by, err
+// Moment says how far the rounds had come when an order was given. The operator
+// signs it, so no node can move an order to other rounds afterwards.
+type Moment struct {
+	// Newest is the highest round that had opened, and Latest the highest that had published.
+	Newest Number `json:"newest"`
+	Latest Number `json:"latest"`
 }
 
-func (p *Policy) checkMayVouch(node identity.Signer, now time.Time) error {
-	if now.After(node.NotAfter) {
-		return fmt.Errorf("the certificate with which %s signed has expired", node.Name)
-	}
-	return p.Revoked.check(node.Identity, always)
+// Position is a place in the chain of orders: how many came before it, and the
+// hash of the last of them. Before the first order, that is the hash of the genesis.
+type Position struct {
+	Count uint64 `json:"count"`
+	Hash  Hash   `json:"hash"`
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 )
 
 // The tests that run scenarios are in package simulation, which builds the patched runtime.
@@ -90,15 +91,15 @@ func TestOnlyTheTrueAverageIsRight(t *testing.T) {
 }
 
 func TestFieldsComeFromTheTypes(t *testing.T) {
-	order := &round.SignedOrder{Text: string(must.Get(json.Marshal(round.Order{})))}
+	order := &policy.SignedOrder{Text: string(must.Get(json.Marshal(policy.Order{})))}
 	for _, c := range []struct {
 		data []byte
 		path string
 	}{
 		{must.Get(json.Marshal(api.Status{})), ".ShapeOrder"}, // which is left out of this JSON
-		{must.Get(json.Marshal(round.Claim{})), ".Terms.Quorum"},
-		{must.Get(json.Marshal([]*round.SignedOrder{order})), "[]*.Text{}.At.Newest"},
-		{(&round.Receipt{}).Bytes(), ".Weight"},
+		{must.Get(json.Marshal(record.Claim{})), ".Terms.Quorum"},
+		{must.Get(json.Marshal([]*policy.SignedOrder{order})), "[]*.Text{}.At.Newest"},
+		{(&record.Receipt{}).Bytes(), ".Weight"},
 	} {
 		d := newDice(1, 0)
 		m, ok := decode(d, c.data)

@@ -10,10 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 )
 
 // This file turns the bytes of a message or of a ledger record into a Go value, and walks
@@ -48,7 +50,7 @@ var knownTypes = sync.OnceValue(func() (types []reflect.Type) {
 		}
 	}
 	// The rest travel without being named in a method's signature.
-	others := []any{round.Change{}, round.Tip{}, round.Order{}, api.Problem{}, holders.Envelope{}, mail.Letter{}}
+	others := []any{rules.Change{}, policy.Tip{}, policy.Order{}, api.Problem{}, holders.Envelope{}, mail.Letter{}}
 	for _, v := range others {
 		add(reflect.TypeOf(v))
 	}
@@ -64,7 +66,7 @@ func fieldsOf(t reflect.Type) (fields []reflect.StructField) {
 				inner.Index = slices.Concat(field.Index, inner.Index)
 				fields = append(fields, inner)
 			}
-		case field.IsExported() && (field.Tag.Get("json") != "-" || t == reflect.TypeFor[round.Manifest]()):
+		case field.IsExported() && (field.Tag.Get("json") != "-" || t == reflect.TypeFor[record.Manifest]()):
 			fields = append(fields, field)
 		}
 	}
@@ -137,31 +139,31 @@ func decode(d dice, data []byte) (message, bool) {
 
 // piece is a piece's header and its ciphertexts.
 type piece struct {
-	round.Header
+	record.Header
 	Ciphertexts []byte
 }
 
 // decodeBinary knows the few formats that are not JSON.
 func decodeBinary(data []byte) (message, bool) {
-	if m, err := round.ParseManifest(data); err == nil {
+	if m, err := record.ParseManifest(data); err == nil {
 		return message{reflect.ValueOf(m).Elem(), func() []byte {
-			if m.Detail != round.Bare {
+			if m.Detail != record.Bare {
 				m.Seal()
 			}
 			return m.Bytes()
 		}}, true
 	}
-	if r, err := round.ParseReceipt(data); err == nil {
+	if r, err := record.ParseReceipt(data); err == nil {
 		return message{reflect.ValueOf(r).Elem(), r.Bytes}, true
 	}
-	if h, err := round.ParseHeader(data); err == nil {
+	if h, err := record.ParseHeader(data); err == nil {
 		p := &piece{h, data[len(h.Bytes()):]}
 		return message{
 			reflect.ValueOf(p).Elem(),
 			func() []byte { return append(p.Header.Bytes(), p.Ciphertexts...) },
 		}, true
 	}
-	if g, err := round.ParseGroupSummary(data); err == nil {
+	if g, err := record.ParseGroupSummary(data); err == nil {
 		return message{reflect.ValueOf(&g).Elem(), func() []byte { return g.Bytes() }}, true
 	}
 	return message{}, false

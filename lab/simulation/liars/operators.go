@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -15,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -43,18 +45,18 @@ func (w *world) runOperator(p *process) error {
 }
 
 func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (string, func(context.Context) error) {
-	order := func(what round.Instruction) func(context.Context) error {
-		return func(ctx context.Context) error { _, err := c.Order(ctx, what); return err }
+	order := func(what policy.Instruction) func(context.Context) error {
+		return func(ctx context.Context) error { _, err := operate.Order(ctx, c, what); return err }
 	}
 	switch chore := w.IntN(12); {
 	case status.NewestRound != status.LatestPublished && w.chance(w.Abandons*float64(status.Receipts)):
-		return "abandon", func(ctx context.Context) error { return c.Abandon(ctx, status.NewestRound, "stuck") }
+		return "abandon", func(ctx context.Context) error { return operate.Abandon(ctx, c, status.NewestRound, "stuck") }
 	case chore == 0:
 		retained := w.Federation.RetainRounds + w.IntN(3)
-		return "amend", order(round.Instruction{Amend: &round.Amendment{RetainRounds: &retained}})
+		return "amend", order(policy.Instruction{Amend: &policy.Amendment{RetainRounds: &retained}})
 	case chore == 1:
 		return "revoke", func(ctx context.Context) error {
-			_, err := c.Revoke(ctx, round.Revocation{Role: string(identity.Operator), Name: "one-who-has-left"})
+			_, err := operate.Revoke(ctx, c, round.Revocation{Role: string(identity.Operator), Name: "one-who-has-left"})
 			return err
 		}
 	case chore == 2, chore == 5:
@@ -71,15 +73,15 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 			if err != nil {
 				return err
 			}
-			c.Consents(ctx, publication.Manifest)
+			operate.Consents(ctx, c, publication.Manifest)
 			return c.Audit(ctx, publication)
 		}
 	case chore == 4:
-		return "snapshot", func(ctx context.Context) error { _, err := c.Snapshot(ctx); return err }
+		return "snapshot", func(ctx context.Context) error { _, err := operate.Snapshot(ctx, c); return err }
 	case chore > 9 && w.Mails && !p.lies:
 		return "publish", func(ctx context.Context) error { return w.publish(ctx, c) }
 	case p.lies && w.liar.isLying:
-		var what round.Instruction
+		var what policy.Instruction
 		w.liar.inventOneField(&what)
 		return "invented order", order(what)
 	}
@@ -96,9 +98,9 @@ func (w *world) publish(ctx context.Context, c *remote.Cluster) error {
 	} else {
 		cover = must.Get(authority.Renew(file, time.Now().AddDate(1, 0, 0)))
 	}
-	err := c.PostMail(ctx, must.Get(mail.ParseBundle(must.Get(os.ReadFile(file)))), cover.Edition)
+	err := operate.PostMail(ctx, c, must.Get(mail.ParseBundle(must.Get(os.ReadFile(file)))), cover.Edition)
 	if err == nil && cover.NewKey != nil {
-		_, err = c.Amend(ctx, round.Amendment{Key: cover.NewKey})
+		_, err = operate.Amend(ctx, c, policy.Amendment{Key: cover.NewKey})
 	}
 	return err
 }

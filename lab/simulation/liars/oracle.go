@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -349,7 +350,7 @@ func (o *oracle) awaitProgress() {
 // checkWritten notes the traces of uploads that go into the ledger.
 func (o *oracle) checkWritten(ops []ledger.Op) {
 	for _, op := range ops {
-		if r, err := round.ParseReceipt(op.Value); err == nil && o.w.Liar == identity.Bank {
+		if r, err := record.ParseReceipt(op.Value); err == nil && o.w.Liar == identity.Bank {
 			fingerprint := must.Get(binary.Append(nil, binary.BigEndian, r.Fingerprint))
 			for _, trace := range [][]byte{fingerprint, r.Digest[:]} {
 				o.traces[string(r.Bank)] = append(o.traces[string(r.Bank)], trace, hex.AppendEncode(nil, trace))
@@ -364,7 +365,7 @@ func (o *oracle) checkServed(q *request, a *answer) {
 		return
 	}
 	o.w.count("checked: an answer to a lying bank")
-	header, err := round.ParseHeader(a.body)
+	header, err := record.ParseHeader(a.body)
 	for _, other := range o.w.having(identity.Bank) {
 		has := func(trace []byte) bool { return bytes.Contains(a.body, trace) }
 		if !other.lies &&

@@ -5,6 +5,7 @@ import (
 	"path"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -25,7 +26,7 @@ func (q *request) targetFor(changed []byte) string {
 	// The pieces are cut where they were before the change.
 	counts, total := make([]int, q.runLength()), 0
 	for i := range counts {
-		h, _ := round.ParseHeader(q.body[i*round.HeaderBytes:]) // what is not a header counts as empty
+		h, _ := record.ParseHeader(q.body[i*round.HeaderBytes:]) // what is not a header counts as empty
 		counts[i], total = h.Count, total+h.Count
 	}
 	var hashes []string

@@ -24,6 +24,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -100,13 +101,13 @@ func (w *world) runHolder(p *process) error {
 // store is an etcd that keeps its history, so that the liar can make a copy of any moment.
 type store struct {
 	*ledgertest.Memory
-	genesis round.Genesis
+	genesis policy.Genesis
 	history [][]ledger.Op
 	// founded is how much of the history made the first state.
 	founded int
 }
 
-func newStore(genesis round.Genesis, k *kit.Kit) *store {
+func newStore(genesis policy.Genesis, k *kit.Kit) *store {
 	s := &store{Memory: ledgertest.NewMemory(), genesis: genesis}
 	founder := ledger.New(s, must.Get(genesis.Policy(k.Credentials)), "", slog.New(slog.DiscardHandler))
 	must.Do(founder.Create(context.Background(), genesis))

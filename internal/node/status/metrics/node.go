@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -90,7 +91,7 @@ func (s sink) node(h *api.Health) {
 	}
 }
 
-func (s sink) cluster(state *round.State) {
+func (s sink) cluster(state *rules.State) {
 	nodes := map[string]float64{"up": 0, "down": 0, "draining": 0}
 	for _, node := range state.Nodes {
 		s.labelled("slow_node", "1 if the labelled node is marked as much slower than the others.", "node", string(node.Name), oneIf(node.Slow))
@@ -114,7 +115,7 @@ func (s sink) cluster(state *round.State) {
 }
 
 // round describes the round under way. Between rounds its figures are zero.
-func (s sink) round(state *round.State, node *aggregator.Node) {
+func (s sink) round(state *rules.State, node *aggregator.Node) {
 	r := state.Current()
 	var left, closedFor time.Duration
 	switch {
@@ -126,7 +127,7 @@ func (s sink) round(state *round.State, node *aggregator.Node) {
 		closedFor = time.Since(r.ClosedAt)
 	}
 	degraded, bytesPerBank := 0, 0
-	for shard, replicas := range r.Placement {
+	for shard, replicas := range r.ResultReplicas {
 		if slices.ContainsFunc(replicas[:], func(name round.NodeName) bool { n, _ := state.Node(name); return n.Down }) {
 			degraded++
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -25,7 +26,7 @@ const (
 )
 
 // fill completes an overview that has its Status and its Progress.
-func fill(o *api.Overview, s *round.State, activities []api.Activity) {
+func fill(o *api.Overview, s *rules.State, activities []api.Activity) {
 	const gapsShown = 32
 	o.Outlook, o.Gaps = api.Idle, s.Gaps[max(len(s.Gaps)-gapsShown, 0):]
 	o.Ingest, o.IngestStepS = ingestRate(activities), api.IngestStep.Seconds()
@@ -42,7 +43,7 @@ func fill(o *api.Overview, s *round.State, activities []api.Activity) {
 }
 
 // markUnknown withdraws the verdict of a node that has lost touch with the ledger.
-func markUnknown(o *api.Overview, s *round.State, age time.Duration) {
+func markUnknown(o *api.Overview, s *rules.State, age time.Duration) {
 	o.Outlook, o.Why = api.Unknown, fmt.Sprintf("%s is not in touch with the ledger.", o.Node)
 	if s.HeadRevision == 0 {
 		o.Forecast = "It has heard nothing since it started. " +
@@ -75,7 +76,7 @@ func ingestRate(activities []api.Activity) []int64 {
 	return rate
 }
 
-func roster(s *round.State, r *round.Round, leftS float64, activities []api.Activity) []api.BankProgress {
+func roster(s *rules.State, r *round.Round, leftS float64, activities []api.Activity) []api.BankProgress {
 	uploads, in := map[round.Bank]api.Upload{}, map[round.Bank]bool{}
 	for _, a := range activities {
 		if a.Round != r.Number {
@@ -104,7 +105,7 @@ func roster(s *round.State, r *round.Round, leftS float64, activities []api.Acti
 			continue
 		case began:
 			// A piece that was sent twice is counted twice, so this is an estimate.
-			p.State, p.Percent, p.SilentS = pace(u, len(r.Placement), leftS), min(100*u.Pieces/len(r.Placement), 99), u.SilentS
+			p.State, p.Percent, p.SilentS = pace(u, r.Shards(), leftS), min(100*u.Pieces/r.Shards(), 99), u.SilentS
 		}
 		banks = append(banks, p)
 	}
@@ -120,18 +121,18 @@ func pace(u api.Upload, shards int, leftS float64) api.BankState {
 	return api.Uploading
 }
 
-func shardMap(s *round.State, r *round.Round, nodes []api.NodeStatus) [][round.Replicas]api.Replica {
+func shardMap(s *rules.State, r *round.Round, nodes []api.NodeStatus) [][round.Replicas]api.Replica {
 	health := map[round.NodeName]*api.Health{}
 	for _, node := range nodes {
 		health[node.Name] = node.Health
 	}
-	placement := r.Placement
+	placement := r.ResultReplicas
 	if len(r.Groups) > 1 {
-		placement = append(slices.Concat(r.Groups...), r.Placement...)
+		placement = append(slices.Concat(r.Groups...), r.ResultReplicas...)
 	}
 	shards := make([][round.Replicas]api.Replica, len(placement))
 	for at, names := range placement {
-		group, shard := at/len(r.Placement), at%len(r.Placement)
+		group, shard := at/r.Shards(), at%r.Shards()
 		lacks := func(l api.Lack) bool {
 			return l.Round == r.Number && l.Shard == shard && s.GroupOf(r, l.Bank).Group == group
 		}
@@ -143,7 +144,7 @@ func shardMap(s *round.State, r *round.Round, nodes []api.NodeStatus) [][round.R
 				state = api.Unreachable
 			case h.Problem != "":
 				state = api.Unfit
-			case reported && at >= len(placement)-len(r.Placement):
+			case reported && at >= len(placement)-r.Shards():
 				state = api.Reported
 			case slices.ContainsFunc(h.Lacking, lacks):
 				state = api.Lacking

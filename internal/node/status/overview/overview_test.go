@@ -9,7 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -25,21 +28,21 @@ type scene struct {
 
 func bank(i int) round.Bank { return round.Bank(fmt.Sprintf("bank-%03d", i)) }
 
-func (sc scene) state() *round.State {
+func (sc scene) state() *rules.State {
 	r := &round.Round{
 		Number: 7, Phase: round.Open, Quorum: 80, Banks: 100, Deadline: 600 * time.Second,
-		Placement: slices.Repeat([]round.ReplicaSet{{"a", "b", "c"}}, 10),
+		ResultReplicas: slices.Repeat([]round.ReplicaSet{{"a", "b", "c"}}, 10),
 	}
 	if sc.closedFor != 0 {
 		r.Phase, r.ClosedAt = round.Closed, time.Now().Add(-sc.closedFor)
 	}
-	s := &round.State{
+	s := &rules.State{
 		Head: round.Head{Newest: 7}, Rounds: map[round.Number]*round.Round{7: r},
-		Policy: round.Policy{Members: map[round.Bank]round.Member{"suspended": {}}}, Receipts: map[round.Number]round.Receipts{},
+		Policy: policy.Policy{Members: map[round.Bank]policy.Member{"suspended": {}}}, Receipts: map[round.Number]rules.Receipts{},
 	}
 	for i := range r.Banks {
-		if s.Members[bank(i)] = (round.Member{Cap: 1}); i < sc.in {
-			s.Receipts[7] = s.Receipts[7].With(&round.Receipt{Entry: round.Entry{Bank: bank(i)}})
+		if s.Members[bank(i)] = (policy.Member{Cap: 1}); i < sc.in {
+			s.Receipts[7] = s.Receipts[7].With(&record.Receipt{Entry: record.Entry{Bank: bank(i)}})
 		}
 	}
 	return s

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -103,7 +104,7 @@ func (r *recorder) progress(n round.Number) []api.Tally {
 }
 
 // activity leaves out the banks that have a receipt, and the step under way.
-func (r *recorder) activity(now time.Time, s *round.State) *api.Activity {
+func (r *recorder) activity(now time.Time, s *rules.State) *api.Activity {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := &api.Activity{Round: r.round, Uploads: map[round.Bank]api.Upload{}}

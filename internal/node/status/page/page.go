@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -26,7 +27,7 @@ var embedded embed.FS
 const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // New returns the page. Its links are relative, so a proxy may put it under any path.
-func New(overview func() *api.Overview, manifest func(context.Context, round.Number) (*round.Manifest, error)) http.Handler {
+func New(overview func() *api.Overview, manifest func(context.Context, round.Number) (*record.Manifest, error)) http.Handler {
 	assets, _ := fs.Sub(embedded, "assets") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(assets))

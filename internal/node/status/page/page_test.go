@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/status/page"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -93,7 +94,7 @@ func network() *api.Overview {
 			Why:      "Round 212 is delayed: it has 7000 receipts and needs 8000. It takes uploads until it has them.",
 			Warnings: []string{"Slowed down for asking far more than a round needs: bank-00042."},
 		},
-		Node: "node-1", Outlook: api.Delayed, DeadlineS: 600, IngestStepS: 2, Gaps: []round.Gap{{First: 211, Last: 211, Reason: markup}},
+		Node: "node-1", Outlook: api.Delayed, DeadlineS: 600, IngestStepS: 2, Gaps: []policy.Gap{{First: 211, Last: 211, Reason: markup}},
 	}
 	for i := range 300 {
 		o.Ingest = append(o.Ingest, int64(3e8+i*(300-i)*4e4))

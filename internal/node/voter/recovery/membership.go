@@ -12,7 +12,7 @@ import (
 type Position struct{ Term, Index uint64 }
 
 // Genesis is the position of the first entry in every ledger's Raft log. It has nothing to
-// do with round.Genesis, which is a federation's first roster and settings.
+// do with policy.Genesis, which is a federation's first roster and settings.
 var Genesis = Position{Term: 1, Index: 1}
 
 // After is Raft's "more up to date than".

@@ -6,9 +6,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -64,26 +65,16 @@ func (f *Federation) Bank(name round.Bank) *identity.Credentials {
 }
 
 // Policy returns the first policy of a genesis.
-func (f *Federation) Policy(g round.Genesis) round.Policy {
+func (f *Federation) Policy(g policy.Genesis) policy.Policy {
 	return succeed(g.Policy(f.Operator("operator")))
 }
 
-// Order returns a rule that has an operator sign an order for the state that the
-// rule is given, and carries it out.
-func (f *Federation) Order(operator string, what round.Instruction, h round.Handover) func(*round.State) (*round.Change, error) {
-	signer := f.Operator(operator)
-	return func(s *round.State) (*round.Change, error) {
-		now := time.Now()
-		return s.CarryOut(succeed(s.Tip().Sign(signer, now, what)), now, h)
-	}
-}
-
 // Vouch seals a manifest, and has some nodes vouch for all of it.
-func Vouch(m *round.Manifest, nodes ...*identity.Credentials) *round.Manifest {
+func Vouch(m *record.Manifest, nodes ...*identity.Credentials) *record.Manifest {
 	m.Seal()
 	m.Vouchers = nil
 	for _, node := range nodes {
-		m.Vouchers = append(m.Vouchers, succeed(round.Vouch(node, m.Statement(), maps.Collect(slices.All(m.Shards)))))
+		m.Vouchers = append(m.Vouchers, succeed(record.Vouch(node, m.Statement(), maps.Collect(slices.All(m.Shards)))))
 	}
 	return m
 }

@@ -1,0 +1,181 @@
+// Package operate has the calls that an operator makes on a cluster. They retry through
+// outages, as the methods of [remote.Cluster] do.
+package operate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Order signs an order and gives it. Giving the same order again does nothing.
+//
+// It succeeds only once two nodes have said that the order is carried out. The first may only
+// pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
+func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Outcome, error) {
+	var outcome *api.Outcome
+	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+		answer, err := conn.Order(ctx, c.Credentials(), what)
+		if err != nil {
+			return err
+		}
+		if outcome == nil {
+			outcome = answer
+			return nil
+		}
+		outcome.Revision, outcome.Models = answer.Revision, slices.Concat(outcome.Models, answer.Models)
+		// The first may have had the order dated far ahead, and would not say so.
+		if what.Reshape != nil || what.Amend != nil && what.Amend.Key != nil {
+			outcome.NextRound = max(outcome.NextRound, answer.NextRound)
+		}
+		outcome.Waiting, outcome.Warning = cmp.Or(outcome.Waiting, answer.Waiting), cmp.Or(outcome.Warning, answer.Warning)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	outcome.Models = slices.Compact(slices.Sorted(slices.Values(outcome.Models)))
+	return outcome, nil
+}
+
+// OpenRound opens round n now.
+func OpenRound(ctx context.Context, c *remote.Cluster, n round.Number) error {
+	_, err := Order(ctx, c, policy.Instruction{Open: n})
+	return err
+}
+
+// Abandon gives up round n for good.
+func Abandon(ctx context.Context, c *remote.Cluster, n round.Number, reason string) error {
+	_, err := Order(ctx, c, policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: reason}})
+	return err
+}
+
+// SetCap enrols a bank, changes its cap or, with 0, suspends it.
+func SetCap(ctx context.Context, c *remote.Cluster, bank round.Bank, limit uint64) (*api.Outcome, error) {
+	return SetWeights(ctx, c, bank, 0, limit)
+}
+
+// SetWeights is SetCap that also gives the bank a least weight, unless that is 0.
+func SetWeights(ctx context.Context, c *remote.Cluster, bank round.Bank, least, limit uint64) (*api.Outcome, error) {
+	return Order(ctx, c, policy.Instruction{Cap: &policy.CapChange{Bank: bank, Cap: limit, Least: least}})
+}
+
+// Amend changes settings, or rotates the key.
+func Amend(ctx context.Context, c *remote.Cluster, a policy.Amendment) (*api.Outcome, error) {
+	return Order(ctx, c, policy.Instruction{Amend: &a})
+}
+
+// Revoke bars a certificate or an owner. Each node refuses it as soon as it
+// has the outcome's revision, which Spread waits for.
+func Revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Outcome, error) {
+	outcome, err := revoke(ctx, c, r)
+	if err != nil {
+		return nil, err
+	}
+	return outcome, revokeInModels(ctx, c, r, outcome)
+}
+
+func revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Outcome, error) {
+	return Order(ctx, c, policy.Instruction{Revoke: new(r.Canonical())})
+}
+
+// Spread waits until every node that is not marked down has followed the
+// ledger to a revision, or wait has passed. It returns the nodes that have not.
+func Spread(ctx context.Context, c *remote.Cluster, revision int64, wait time.Duration) ([]round.NodeName, error) {
+	for until := time.Now().Add(wait); ; clock.Sleep(ctx, timing.Retry) {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		behind, expected := []round.NodeName{}, false
+		for _, n := range status.Nodes {
+			if n.Health == nil || n.Health.Revision < revision {
+				behind, expected = append(behind, n.Name), expected || !n.Down
+			}
+		}
+		if !expected || time.Now().After(until) {
+			return behind, nil
+		}
+	}
+}
+
+// SetDraining starts or stops moving a node's shards and vote to others.
+func SetDraining(ctx context.Context, c *remote.Cluster, name round.NodeName, draining bool) (*api.Outcome, error) {
+	if draining {
+		return Order(ctx, c, policy.Instruction{Drain: name})
+	}
+	return Order(ctx, c, policy.Instruction{Keep: name})
+}
+
+// Remove removes a draining node for good, unless the outcome says that it is
+// waiting for something.
+func Remove(ctx context.Context, c *remote.Cluster, name round.NodeName) (*api.Outcome, error) {
+	return Order(ctx, c, policy.Instruction{Remove: name})
+}
+
+// Drain takes a node out of service, waits until nothing needs it, and removes
+// it. It tells waiting each new reason to wait.
+func Drain(ctx context.Context, c *remote.Cluster, name round.NodeName, waiting func(reason string)) (*api.Outcome, error) {
+	// The kit may name no node but this one, which will soon stop answering. The status names the others.
+	if _, err := c.Status(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := SetDraining(ctx, c, name, true); err != nil {
+		return nil, err
+	}
+	for told := ""; ; clock.Sleep(ctx, timing.Retry) {
+		outcome, err := Remove(ctx, c, name)
+		if err != nil || outcome.Waiting == "" {
+			return outcome, err
+		}
+		if outcome.Waiting != told {
+			told = outcome.Waiting
+			waiting(told)
+		}
+	}
+}
+
+// PostMail stores letters in the cluster, on the word of two nodes, and then announces their edition.
+func PostMail(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, edition uint64) error {
+	for letters := range slices.Chunk(bundle.Letters, api.LettersPerPage) {
+		page := &mail.Bundle{Letters: letters, Plans: bundle.Plans}
+		if err := c.OnTwoNodes(ctx, func(conn *api.Conn) error { return conn.PostMail(ctx, page) }); err != nil {
+			return err
+		}
+	}
+	_, err := Order(ctx, c, policy.Instruction{Mail: edition})
+	return err
+}
+
+// revokeInModels repeats a revocation in the chain of each added model. Nodes refuse
+// the owner's calls without that, but would still count its signatures there.
+func revokeInModels(ctx context.Context, c *remote.Cluster, r round.Revocation, first *api.Outcome) error {
+	for _, name := range first.Models {
+		model, err := c.ForModel(ctx, name)
+		if err != nil {
+			return err
+		}
+		defer model.CloseIdle()
+		outcome, err := revoke(ctx, model, r)
+		switch {
+		case refusal.Is(err, refusal.BadRequest) && r.Role == string(identity.Bank): // the first model took the order, so this is a bank that is not on this roster
+		case err != nil:
+			return fmt.Errorf("model %s has yet to revoke %s, so give the order again: %w", name, r, err)
+		case outcome.Warning != "":
+			first.Warning += fmt.Sprintf(" Model %s: %s", name, outcome.Warning)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+// Package place decides which nodes hold what: it cuts an update into shards, divides the nodes
+// among the groups of banks, finds spares, and ranks the keepers of a manifest. It is pure.
+package place
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// When a node dies, a bank must send again the piece that was on its way there. With
+	// piecesPerUpdate, a bank that needs the whole deadline loses only a few seconds.
+	piecesPerUpdate = 36
+	// With so many banks that they form groups, the cost of each piece's request, acks
+	// and place in the ledger matters more, and pieces may be as large as groupPieceBytes.
+	groupPieceBytes = 2 << 20
+	// A piece smaller than minPieceBytes costs more in its request than in its bytes.
+	// A small update is still cut into minShards, to share the work between some nodes.
+	minPieceBytes, minShards = 256 << 10, 9
+)
+
+// Groups divides the nodes among the groups of banks, and cuts an update into shards.
+// In each group, and once more for the results, a shard gets a node of the ring and its
+// next neighbours in other zones. The nodes get equal shares, and each is the standby for a
+// third of its shards. Each round is placed afresh: its pieces do not exist yet, so nothing moves.
+func Groups(nodes []round.Node, banks, groupBanks, ciphertexts, ciphertextBytes int) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
+	ring := ringOf(nodes)
+	if others := withoutVoters(ring); groupCount(banks, groupBanks, len(others)) > 1 {
+		ring = ringOf(others) // so that the zones take turns again
+	}
+	count := groupCount(banks, groupBanks, len(ring))
+	shards := shardCount(len(ring)/count, count, ciphertexts, ciphertextBytes)
+	for group := range count {
+		groups = append(groups, placeOn(ring[group*len(ring)/count:(group+1)*len(ring)/count], shards))
+	}
+	return groups, placeOn(ring, shards)
+}
+
+// Results places the results of a restored round, whose number of shards is given.
+func Results(nodes []round.Node, shards int) []round.ReplicaSet {
+	return placeOn(ringOf(nodes), shards)
+}
+
+// shardCount gives every node of a group the same number of shards, unless that would make the pieces tiny.
+func shardCount(nodes, groups, ciphertexts, ciphertextBytes int) int {
+	updateBytes := ciphertexts * ciphertextBytes
+	pieceBytes := min(max(updateBytes/piecesPerUpdate+1, minPieceBytes*3/2), round.MaxPieceBytes)
+	if groups > 1 {
+		pieceBytes = max(pieceBytes, groupPieceBytes)
+	}
+	perNode := (updateBytes-1)/(nodes*pieceBytes) + 1
+	return min(nodes*perNode, max(updateBytes/minPieceBytes, minShards), ciphertexts, round.MaxShards)
+}
+
+func placeOn(ring []round.Node, shards int) []round.ReplicaSet {
+	placement := make([]round.ReplicaSet, shards)
+	for shard := range placement {
+		// With fewer shards than nodes, the shards spread out over the ring.
+		start := shard * max(len(ring), len(placement)) / len(placement)
+		var chosen []round.Node
+		for len(chosen) < round.Replicas {
+			best := -1
+			for step := range ring {
+				i := (start + step) % len(ring)
+				if !holds(chosen, ring[i]) && (best < 0 || zoneMates(chosen, ring[i]) < zoneMates(chosen, ring[best])) {
+					best = i
+				}
+			}
+			placement[shard][len(chosen)] = ring[best].Name
+			chosen = append(chosen, ring[best])
+		}
+	}
+	return placement
+}
+
+func holds(chosen []round.Node, n round.Node) bool {
+	return slices.ContainsFunc(chosen, func(c round.Node) bool { return c.Name == n.Name })
+}
+
+func zoneMates(chosen []round.Node, n round.Node) int {
+	mates := 0
+	for _, c := range chosen {
+		if c.Zone == n.Zone {
+			mates++
+		}
+	}
+	return mates
+}
+
+// ringOf orders the nodes that take work so that zones take turns. With too few, it
+// adds slow and then unusable ones: a shard always has three replicas, alive or not.
+func ringOf(nodes []round.Node) []round.Node {
+	ring := slices.DeleteFunc(slices.Clone(nodes), func(n round.Node) bool { return !n.TakesWork() })
+	for _, n := range nodes {
+		if len(ring) < round.Replicas && n.Usable() && n.Slow {
+			ring = append(ring, n)
+		}
+	}
+	for _, down := range []bool{false, true} {
+		for _, n := range nodes {
+			if len(ring) < round.Replicas && !n.Usable() && n.Down == down {
+				ring = append(ring, n)
+			}
+		}
+	}
+	size, seen, position := map[string]float64{}, map[string]float64{}, map[round.NodeName]float64{}
+	for _, n := range ring {
+		size[n.Zone]++
+	}
+	for _, n := range ring {
+		position[n.Name] = (seen[n.Zone] + 0.5) / size[n.Zone]
+		seen[n.Zone]++
+	}
+	slices.SortFunc(ring, func(a, b round.Node) int {
+		return cmp.Or(cmp.Compare(position[a.Name], position[b.Name]), cmp.Compare(a.Zone, b.Zone))
+	})
+	return ring
+}
+
+// ReplaceUnfit returns the placements with every replica that is not fit swapped for
+// a spare node, where there is one, and whether anything changed. The other
+// replicas stay, so only what must move does.
+func ReplaceUnfit(h *round.Head, isFit func(round.Node) bool, placements ...[]round.ReplicaSet) ([][]round.ReplicaSet, bool) {
+	load := map[round.NodeName]int{}
+	for _, replicas := range slices.Concat(placements...) {
+		for position, name := range replicas {
+			load[name] += loadAt(position)
+		}
+	}
+	unfit := func(name round.NodeName) bool { n, known := h.Node(name); return !known || !isFit(n) }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(load)), unfit) {
+		return placements, false
+	}
+	placements, changed := slices.Clone(placements), false
+	for p := range placements {
+		placements[p] = slices.Clone(placements[p])
+		for shard := range placements[p] {
+			replicas := &placements[p][shard]
+			for i, name := range replicas {
+				if !unfit(name) {
+					continue
+				}
+				if spare, ok := spareFor(h, *replicas, name, load); ok {
+					replicas[i], changed = spare, true
+					load[spare] += loadAt(i)
+				}
+			}
+			if slices.ContainsFunc(replicas[:], unfit) && standSlowBy(h, replicas) {
+				changed = true
+			}
+		}
+	}
+	return placements, changed
+}
+
+// loadAt weighs a replica's work. The first two take every piece and serve every
+// download, so to count the standby's alike would let some spares get far too much.
+func loadAt(position int) int {
+	if position < round.ActiveReplicas {
+		return 10
+	}
+	return 1
+}
+
+// spareFor picks the least loaded node that keeps the set spread over zones. A slow
+// node is picked last, and only in place of one that is unusable.
+func spareFor(h *round.Head, replicas round.ReplicaSet, leaving round.NodeName, load map[round.NodeName]int) (round.NodeName, bool) {
+	var staying, spares, slowSpares []round.Node
+	for _, n := range h.Nodes {
+		switch {
+		case replicas.Has(n.Name) && n.Name != leaving:
+			staying = append(staying, n)
+		case !replicas.Has(n.Name) && n.TakesWork():
+			spares = append(spares, n)
+		case !replicas.Has(n.Name) && n.Usable():
+			slowSpares = append(slowSpares, n)
+		}
+	}
+	if n, known := h.Node(leaving); len(spares) == 0 && !(known && n.Usable()) {
+		spares = slowSpares
+	}
+	if len(spares) == 0 {
+		return "", false
+	}
+	return slices.MinFunc(spares, func(a, b round.Node) int {
+		return cmp.Or(cmp.Compare(zoneMates(staying, a), zoneMates(staying, b)), cmp.Compare(load[a.Name], load[b.Name]))
+	}).Name, true
+}
+
+// ArchiveRun is how many consecutive rounds have the same archivists.
+const ArchiveRun = 256
+
+// Archivists ranks the nodes as keepers of round n's manifest, the usable ones
+// first. The first three must keep it. The ranking is by rendezvous hashing,
+// so it needs no record in the ledger and barely changes with the nodes.
+func Archivists(h *round.Head, n round.Number) []round.NodeName {
+	type ranked struct {
+		node  round.Node
+		score round.Hash
+	}
+	ranking := make([]ranked, len(h.Nodes))
+	for i, node := range h.Nodes {
+		ranking[i] = ranked{node, round.HashOf(binary.BigEndian.AppendUint64([]byte(node.Name), uint64(n/ArchiveRun)))}
+	}
+	slices.SortFunc(ranking, func(a, b ranked) int { return slices.Compare(a.score[:], b.score[:]) })
+	// Each zone's best node comes before any zone's second.
+	var first, rest, unusable []round.NodeName
+	zones := map[string]bool{}
+	for _, r := range ranking {
+		switch {
+		case !r.node.Usable():
+			unusable = append(unusable, r.node.Name)
+		case zones[r.node.Zone]:
+			rest = append(rest, r.node.Name)
+		default:
+			first, zones[r.node.Zone] = append(first, r.node.Name), true
+		}
+	}
+	return slices.Concat(first, rest, unusable)
+}
+
+// standSlowBy makes a slow replica that has no spare the standby, which is sent no
+// pieces. It reports whether it changed anything.
+func standSlowBy(h *round.Head, replicas *round.ReplicaSet) bool {
+	i := slices.IndexFunc(replicas.Active(), func(name round.NodeName) bool { n, _ := h.Node(name); return n.Slow })
+	if standby, known := h.Node(replicas.Standby()); i < 0 || !known || !standby.TakesWork() {
+		return false
+	}
+	replicas.MakeStandby(i)
+	return true
+}

@@ -1,0 +1,109 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// CarryOut is the rule for an operator's order: it adds the order to the chain,
+// and does to the rounds and the nodes what it asks. It does nothing if things
+// are already as the order asks. Only the removal of a node looks at h.
+func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) (*Change, error) {
+	o, by, err := signed.Open(s.Verifier, s.Revoked)
+	if err != nil {
+		return nil, err
+	}
+	if s.Has(o.Sequence(), signed) {
+		return nil, nil
+	}
+	if s.Tip() != (policy.Tip{Position: o.After, Moment: o.At}) {
+		return nil, refusal.New(refusal.Unavailable, "another order was given, or a round opened or published, since this order was signed; sign it again")
+	}
+	if effect, err := s.Decide(o, by); effect == nil {
+		return nil, err
+	}
+	c, err := s.changeFor(o, now, h)
+	if c == nil || err != nil {
+		return nil, err
+	}
+	c.Orders, c.FirstOrder = []*policy.SignedOrder{signed}, o.Sequence()
+	return c, nil
+}
+
+// changeFor always rewrites the head, so that two orders cannot take the same
+// place in the chain, and no rule acts on a policy that has been superseded.
+func (s *State) changeFor(o *policy.Order, now time.Time, h Handover) (*Change, error) {
+	switch {
+	case o.Open != 0:
+		return s.openRound(o.Open, now)
+	case o.Abandon != nil:
+		return s.abandon(o.Abandon.Round)
+	case o.Revoke != nil:
+		return s.revoke(o)
+	case o.Drain != "":
+		return s.drain(o, o.Drain, true)
+	case o.Keep != "":
+		return s.drain(o, o.Keep, false)
+	case o.Remove != "":
+		return s.remove(o.Remove, h)
+	case o.Resume && !s.awaitsResumption():
+		return nil, nil
+	}
+	return s.edit(), nil
+}
+
+// openRound opens round n now. It does nothing if n was opened already.
+func (s *State) openRound(n round.Number, now time.Time) (*Change, error) {
+	switch {
+	case n <= s.Newest:
+		return nil, nil
+	case n > s.Newest+1:
+		return nil, refusal.New(refusal.BadRequest, "the next round is %d, not %d", s.Newest+1, n)
+	case s.Current() != nil:
+		return nil, refusal.New(refusal.NotPublished, "round %d has not published; wait for it or abandon it", s.Newest)
+	case s.Shortfall() != "":
+		return nil, refusal.New(refusal.BadRequest, "%s", s.Shortfall())
+	}
+	c := s.edit()
+	return c, s.open(c, now)
+}
+
+func (s *State) abandon(n round.Number) (*Change, error) {
+	if r := s.Current(); r == nil || r.Number != n {
+		return nil, policy.CannotAbandon(n)
+	}
+	c := s.edit()
+	c.Retire, c.Drop = []round.Number{n}, []round.Number{n}
+	return c, nil
+}
+
+// revoke stops the open round from waiting for a revoked bank, whose receipt
+// stands if it has one already, and takes a revoked node out of service.
+func (s *State) revoke(o *policy.Order) (*Change, error) {
+	c, name := s.edit(), o.Revoke.Name
+	switch identity.Role(o.Revoke.Role) {
+	case identity.Bank:
+		if open := s.Current(); open != nil && s.Members[round.Bank(name)].CapIn(open.Number) > 0 {
+			c.editRound(open).Barred = append(slices.Clone(open.Barred), round.Bank(name))
+		}
+	case identity.Node:
+		// A node that has taken itself off the list can be revoked all the same.
+		if i, known := s.IndexOf(round.NodeName(name)); known && s.Model == "" {
+			// Its acks and reports are void, and its shards and its vote move.
+			node := &c.Head.Nodes[i]
+			node.Incarnation, node.AckKey, node.Down, node.Draining = node.Incarnation+1, nil, true, true
+			node.DrainOrder = o.Sequence()
+		}
+	}
+	return c, nil
+}
+
+// Tip returns the place of the next order.
+func (s *State) Tip() policy.Tip {
+	return policy.Tip{Position: s.Position(), Moment: round.Moment{Newest: s.Newest, Latest: s.Latest}}
+}

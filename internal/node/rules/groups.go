@@ -1,0 +1,179 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Group is what a view knows of one group in one round. A node that does not
+// follow the group knows only its summary and its final partial sums.
+type Group struct {
+	// receipts is empty in such a node's view, so it is read through State.ReceiptsOf, which says so.
+	receipts []*record.Receipt
+	// Checkpoint is how many receipts the newest checkpoint covers.
+	Checkpoint int
+	// CheckpointRevision guards the next checkpoint.
+	CheckpointRevision int64
+	// Sums has, for each shard, every partial sum that a node has reported.
+	Sums    map[int][]SignedSum
+	Summary record.GroupSummary
+}
+
+// GroupOf returns the group of a bank. It is fixed for the round, so a bank has
+// only one place in which it could get a receipt.
+func (s *State) GroupOf(r *round.Round, bank round.Bank) round.GroupID {
+	return round.GroupID{Round: r.Number, Group: s.Members[bank].Index % len(r.Groups)}
+}
+
+// ReplicasFor returns the nodes that take each of a bank's pieces.
+func (s *State) ReplicasFor(r *round.Round, bank round.Bank) []round.ReplicaSet {
+	return r.Groups[s.GroupOf(r, bank).Group]
+}
+
+// GroupsInUse is the most groups that any round with receipts has. It is at least 1.
+func (s *State) GroupsInUse() int {
+	groups := 1
+	for _, r := range s.Rounds {
+		if r.Phase != round.Retired {
+			groups = max(groups, len(r.Groups))
+		}
+	}
+	return groups
+}
+
+// Follows reports whether the view has all the records of the group with this
+// number, in every round.
+func (s *State) Follows(group int) bool {
+	return s.Followed == nil || slices.Contains(s.Followed, group)
+}
+
+// GroupsFor returns the groups that a node should follow: those that it is a
+// replica in. Every node follows a round's only group, and "" follows them all.
+func (s *State) GroupsFor(node round.NodeName) []int {
+	isReplica := func(replicas round.ReplicaSet) bool { return replicas.Has(node) }
+	groups := []int{}
+	for group := range s.GroupsInUse() {
+		wanted := node == "" || s.GroupsInUse() == 1
+		for _, r := range s.Rounds {
+			if r.Phase == round.Retired || group >= len(r.Groups) {
+				continue
+			}
+			// A view that has some of a group's receipts keeps up with them, so that it never holds half a list.
+			hasBegun := len(s.Groups[round.GroupID{Round: r.Number, Group: group}].receipts) > 0
+			wanted = wanted || hasBegun || len(r.Groups) == 1 || slices.ContainsFunc(r.Groups[group], isReplica)
+		}
+		if wanted {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// AddReceipt extends a snapshot that nobody else has seen yet.
+func (s *State) AddReceipt(r *record.Receipt) {
+	id := round.GroupID{Round: r.Round, Group: r.Group}
+	g := s.Groups[id]
+	g.receipts = append(g.receipts, r)
+	s.Groups[id], s.Receipts[r.Round] = g, s.Receipts[r.Round].With(r)
+}
+
+// ReceiptsOf returns a group's receipts, in the order of their commits. If the view does
+// not follow the group, known is false, and the group may have any number of them.
+func (s *State) ReceiptsOf(id round.GroupID) (receipts []*record.Receipt, known bool) {
+	return s.Groups[id].receipts, s.Follows(id.Group)
+}
+
+// ReceiptOf returns a bank's receipt for round n, or nil. That means that the
+// ledger has none only if known is true, since the view may not follow the bank's group.
+func (s *State) ReceiptOf(n round.Number, bank round.Bank) (receipt *record.Receipt, known bool) {
+	r := s.Rounds[n]
+	return s.Receipts[n].Of(bank), r == nil || r.Phase == round.Retired || s.Follows(s.GroupOf(r, bank).Group)
+}
+
+// ReceiptCount is how many receipts a round is known to have. It may be too low
+// for the groups that the view does not follow, and is never too high.
+func (s *State) ReceiptCount(r *round.Round) int {
+	if r.IsPublished() {
+		return r.BanksIn
+	}
+	count := 0
+	for group := range r.Groups {
+		g := s.Groups[round.GroupID{Round: r.Number, Group: group}]
+		count += max(len(g.receipts), g.Summary.Banks)
+	}
+	return count
+}
+
+// groupWeights sums up a group's receipts, as far as the view knows them.
+func (s *State) groupWeights(id round.GroupID) (w round.Weights) {
+	receipts, known := s.ReceiptsOf(id)
+	if !known {
+		return s.Groups[id].Summary.Weights
+	}
+	for _, receipt := range receipts {
+		w.Add(receipt.Weight)
+	}
+	return w
+}
+
+// GroupEntries returns the entries of a group of a closed round, in the order
+// of their commits, and whether the view has them yet.
+func (s *State) GroupEntries(id round.GroupID) ([]record.Entry, bool) {
+	g := s.Groups[id]
+	if !s.Follows(id.Group) {
+		return g.Summary.Entries, g.Summary.Final
+	}
+	return record.EntriesOf(g.receipts), true
+}
+
+// hasAllEntries reports whether every group of a closed round has listed its banks.
+// Other nodes can rebuild the manifest only from those lists, so a round waits for
+// them even on a node that follows every group.
+func (s *State) hasAllEntries(r *round.Round) bool {
+	for group := range r.Groups {
+		if len(r.Groups) > 1 && !s.Groups[round.GroupID{Round: r.Number, Group: group}].Summary.Final {
+			return false
+		}
+	}
+	return true
+}
+
+// Entries returns the entries of every group of a round that is past AwaitingLists.
+func (s *State) Entries(r *round.Round) (all []record.Entry) {
+	for group := range r.Groups {
+		entries, _ := s.GroupEntries(round.GroupID{Round: r.Number, Group: group})
+		all = append(all, entries...)
+	}
+	return all
+}
+
+// Summarize announces a group's receipts if the other groups are waiting to hear
+// of them: because the group is complete, the round is still open after its
+// deadline, or it has closed. Otherwise the next checkpoint announces them.
+func (s *State) Summarize(id round.GroupID, overdue bool) *Change {
+	r, g := s.Rounds[id.Round], s.Groups[id]
+	if r == nil || r.IsPublished() || !s.Follows(id.Group) {
+		return nil
+	}
+	isAwaited := len(g.receipts) == r.GroupBanks[id.Group] || overdue
+	if summary := s.newSummary(r, id); summary != nil && (summary.Final || isAwaited) {
+		return &Change{Summary: summary}
+	}
+	return nil
+}
+
+// newSummary returns nil if there is nothing new to say, or nobody to say it to.
+func (s *State) newSummary(r *round.Round, id round.GroupID) *record.GroupSummary {
+	g := s.Groups[id]
+	summary := &record.GroupSummary{GroupID: id, Weights: round.Weights{Banks: len(g.receipts)}, Final: r.Phase != round.Open, Revision: g.Summary.Revision}
+	if len(r.Groups) == 1 || g.Summary.Final || !summary.Final && summary.Banks <= g.Summary.Banks {
+		return nil
+	}
+	summary.Weights = s.groupWeights(id)
+	if summary.Final {
+		summary.Entries = record.EntriesOf(g.receipts)
+	}
+	return summary
+}

@@ -1,0 +1,41 @@
+package rules
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// ManifestOf builds the sealed manifest of a round whose receipts are in the ledger.
+// Until the round publishes, it has no results and no vouchers.
+func (s *State) ManifestOf(r *round.Round) *record.Manifest {
+	orders := min(r.Orders, uint64(len(s.Orders)))
+	m := &record.Manifest{
+		Federation: s.Genesis, Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
+		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, LargestShare: r.LargestShare,
+		Orders: s.PositionAt(orders), Notices: s.NoticesAt(orders), Shards: make([]round.Result, r.Shards()),
+		Shortcuts: r.Shortcuts, LowBits: r.LowBits,
+	}
+	copy(m.Shards, r.Results)
+	m.Vouchers, _ = record.DecodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
+	m.Banks, m.KeySums, m.Salt = s.Entries(r), r.KeySums, r.Salt
+	for _, e := range m.Banks {
+		m.TotalWeight += e.Weight
+	}
+	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
+	m.Seal()
+	return m
+}
+
+// newSalt makes the salt of round n from the nodes' ack keys, which are random and which
+// no bank is told. A rule is a pure function, so it cannot draw a number of its own.
+func newSalt(h *round.Head, n round.Number) round.Hash {
+	b := binary.BigEndian.AppendUint64([]byte("sealedsum salt\n"), uint64(n))
+	for _, node := range h.Nodes {
+		b = append(b, node.AckKey...)
+	}
+	return round.HashOf(b)
+}

@@ -1,0 +1,57 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// banksIn counts the banks that may take part in round n.
+func (s *State) banksIn(n round.Number) int {
+	banks := 0
+	for _, m := range s.Members {
+		if m.CapIn(n) > 0 {
+			banks++
+		}
+	}
+	return banks
+}
+
+// reachable is the most receipts that round r can still come to. It is worked
+// out afresh, because a receipt may commit just before its bank's revocation.
+func (s *State) reachable(r *round.Round) int {
+	banks := r.Banks
+	for _, bank := range r.Barred {
+		// A bank of a group that this view does not follow may have its receipt.
+		receipt, known := s.ReceiptOf(r.Number, bank)
+		if known && receipt == nil {
+			banks--
+		}
+	}
+	return banks
+}
+
+// Shortfall says what an operator must do if the open round cannot meet its terms
+// or the next cannot open, and otherwise returns "".
+func (s *State) Shortfall() string {
+	var advice []string
+	if r := s.Current(); r != nil && r.Phase == round.Open && s.reachable(r) < r.Quorum {
+		advice = append(advice, fmt.Sprintf("Round %d cannot reach its quorum of %d with the %d banks left to it: abandon it.",
+			r.Number, r.Quorum, s.reachable(r)))
+	}
+	if r := s.Current(); r != nil && r.Phase == round.Open && s.ReceiptCount(r) >= s.reachable(r) && s.isLopsided(r) {
+		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than "+
+			"%d%% of its weight and no other can join: "+
+			"abandon it, and lower the heaviest bank's cap.",
+			r.Number, r.LargestShare))
+	}
+	if s.awaitsResumption() {
+		advice = append(advice, "The cluster was restored from a backup. Give again every order that came after the backup, and then run 'sealedsum round resume'.")
+	}
+	if banks := s.banksIn(s.Newest + 1); banks < s.Settings.Quorum {
+		advice = append(advice, fmt.Sprintf("Round %d will not open with %d active banks for a quorum of %d: enrol more or lower the quorum.",
+			s.Newest+1, banks, s.Settings.Quorum))
+	}
+	return strings.Join(advice, " ")
+}

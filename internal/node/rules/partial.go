@@ -1,0 +1,174 @@
+package rules
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const purposePartialSums = "partial sums"
+
+// partialMessage is what a node signs. It says how the node saw the round, so that a
+// report is of no use in another federation, or under a forged record of the round.
+func (s *State) partialMessage(report record.PartialReport) []byte {
+	report.Signature = identity.Signature{}
+	fields := []any{s.Genesis, report}
+	if r := s.Rounds[report.Round]; r != nil {
+		fields = append(fields, r.Key.ID, r.Terms(), len(r.Groups), r.Shards())
+	}
+	encoded, _ := json.Marshal(fields) // plain numbers and names always encode
+	return encoded
+}
+
+// SignerOf refuses a report unless the node that it names has signed it. The answer never changes.
+func (s *State) SignerOf(report *record.PartialReport) (identity.Signer, error) {
+	return s.SigningNode(report.Node, purposePartialSums, s.partialMessage(*report), report.Signature)
+}
+
+// counts reports whether the certificate that signed a report may still vouch. That is judged
+// at each use, and not when the report is read, so that a node which has watched the ledger all
+// along agrees with one that has just started. It reads the clock because a node could backdate
+// any time in the ledger.
+func (s *State) counts(h SignedSum) bool { return s.CheckMayVouch(h.Signer, time.Now()) == nil }
+
+// ReportPartials signs and records those of a node's sums that the ledger still needs to hear of.
+func (s *State) ReportPartials(id round.GroupID, node round.NodeName, sums []record.PartialSum, signer round.Signer, now time.Time) (change *Change, err error) {
+	report := s.NewPartialReport(id, node, sums)
+	if report == nil {
+		return nil, nil
+	}
+	message := s.partialMessage(*report)
+	if report.Signature, err = signer.Sign(purposePartialSums, message); err != nil {
+		return nil, err
+	}
+	// A report does not count if its certificate has expired or been revoked, so the
+	// node would write a new one again and again.
+	if err := s.CheckSignedByNode(node, purposePartialSums, message, report.Signature, now); err != nil {
+		return nil, err
+	}
+	return &Change{Partial: report}, nil
+}
+
+// SignedSum is one sum of one report.
+type SignedSum struct {
+	record.PartialSum
+	Report *record.PartialReport
+	Signer identity.Signer
+}
+
+// AddPartialReport extends a snapshot that nobody else has seen yet.
+func (s *State) AddPartialReport(report *record.PartialReport, by identity.Signer) {
+	id := round.GroupID{Round: report.Round, Group: report.Group}
+	g := s.Groups[id]
+	g.Sums = clone(g.Sums)
+	for _, sum := range report.Sums {
+		// Older snapshots share this memory, and never look past their own length.
+		g.Sums[sum.Shard] = append(g.Sums[sum.Shard], SignedSum{sum, report, by})
+	}
+	s.Groups[id] = g
+}
+
+func clone[K comparable, V any](m map[K]V) map[K]V {
+	c := make(map[K]V, len(m))
+	maps.Copy(c, m)
+	return c
+}
+
+func (s *State) signedSums(id round.GroupShard) []SignedSum {
+	return s.Groups[id.GroupID].Sums[id.Shard]
+}
+
+// SignersOf returns the different nodes that have reported a partial sum, the
+// earliest first.
+func (s *State) SignersOf(id round.GroupShard, sum record.PartialSum) []round.NodeName {
+	var nodes []round.NodeName
+	for _, h := range s.signedSums(id) {
+		if h.PartialSum == sum && !slices.Contains(nodes, h.Report.Node) && s.counts(h) {
+			nodes = append(nodes, h.Report.Node)
+		}
+	}
+	return nodes
+}
+
+// AgreedSums returns the partial sums of a shard that cover at least some
+// number of receipts and that two different nodes have reported, the newest
+// first. One node's word is never enough: a fingerprint catches accidents, but a
+// node that lies could match it.
+func (s *State) AgreedSums(id round.GroupShard, leastReceipts int) []record.PartialSum {
+	var agreed []record.PartialSum
+	for _, h := range s.signedSums(id) {
+		if h.Receipts >= leastReceipts && !slices.Contains(agreed, h.PartialSum) && len(s.SignersOf(id, h.PartialSum)) >= round.VouchersNeeded {
+			agreed = append(agreed, h.PartialSum)
+		}
+	}
+	slices.SortStableFunc(agreed, func(a, b record.PartialSum) int { return cmp.Compare(b.Receipts, a.Receipts) })
+	return agreed
+}
+
+// IsReported reports whether any node has a sum of a shard that covers this many receipts.
+func (s *State) IsReported(id round.GroupShard, receipts int) bool {
+	return slices.ContainsFunc(s.signedSums(id), func(h SignedSum) bool {
+		return h.Receipts >= receipts && s.counts(h)
+	})
+}
+
+// DueSum is how many of a group's receipts its replicas should now have a partial
+// sum of. The close is the last checkpoint. Only a view that follows the group can tell, so
+// the caller must have had the group's receipts from ReceiptsOf.
+func (s *State) DueSum(id round.GroupID) int {
+	if r := s.Rounds[id.Round]; r != nil && r.Phase != round.Open {
+		return len(s.Groups[id].receipts)
+	}
+	return s.Groups[id].Checkpoint
+}
+
+// IsCheckpointAgreed reports whether every shard of a group has an agreed sum for the newest checkpoint.
+func (s *State) IsCheckpointAgreed(id round.GroupID) bool {
+	due := s.DueSum(id)
+	for shard := range s.Rounds[id.Round].Shards() {
+		if due > 0 && len(s.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, due)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Checkpoint asks a group's replicas for a partial sum of its receipts so far.
+//
+// The record holds no number. It covers the receipts that were committed before
+// it, so a replica always learns of a checkpoint before it can fold past it.
+func (s *State) Checkpoint(id round.GroupID) *Change {
+	r, g := s.Rounds[id.Round], s.Groups[id]
+	if r == nil || r.Phase != round.Open || !s.Follows(id.Group) || len(g.receipts) == g.Checkpoint {
+		return nil
+	}
+	return &Change{Checkpoint: &id, Summary: s.newSummary(r, id)}
+}
+
+// NewPartialReport returns a report of those of a node's sums that the ledger
+// still needs to hear of, or nil. The sums must all be final, or none of them.
+func (s *State) NewPartialReport(id round.GroupID, node round.NodeName, sums []record.PartialSum) *record.PartialReport {
+	r := s.Rounds[id.Round]
+	if r == nil || r.Phase == round.Retired || !s.Follows(id.Group) || len(sums) == 0 {
+		return nil
+	}
+	report := &record.PartialReport{Round: id.Round, Group: id.Group, Node: node}
+	report.Final = len(r.Groups) > 1 && r.Phase != round.Open && sums[0].Receipts == s.DueSum(id)
+	for _, sum := range sums {
+		if !slices.ContainsFunc(s.signedSums(round.GroupShard{GroupID: id, Shard: sum.Shard}), func(h SignedSum) bool {
+			return h.PartialSum == sum && h.Report.Node == node && (h.Report.Final || !report.Final) && s.counts(h)
+		}) {
+			report.Sums = append(report.Sums, sum)
+		}
+	}
+	if len(report.Sums) == 0 {
+		return nil
+	}
+	return report
+}

@@ -1,0 +1,76 @@
+package rules
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Snapshot returns what a backup keeps of s.
+func (s *State) Snapshot() *policy.Snapshot {
+	return &policy.Snapshot{
+		Head: s.Head, Orders: s.Position(), Settings: s.Settings, Terms: s.Terms, Proposals: s.Proposals, Members: s.Roster(), Gaps: s.Gaps,
+		Shape: s.Shape, Models: s.ModelNames(),
+		Revoked: slices.SortedFunc(maps.Keys(s.Revoked), func(a, b round.Revocation) int { return cmp.Compare(a.String(), b.String()) }),
+		Rounds:  slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() }),
+	}
+}
+
+// maxFirstRound keeps round numbers exact in every language's JSON.
+const maxFirstRound round.Number = 1 << 48
+
+// Restore returns the genesis with which the founders in g carry on from a
+// snapshot and its orders. first, the next round, must be above any that the lost
+// cluster ever opened, which the snapshot cannot know: two sums of one round would
+// give away their difference.
+func Restore(b *policy.Snapshot, g policy.Genesis, v round.Verifier, orders []*policy.SignedOrder, first round.Number) (policy.Genesis, error) {
+	p, err := g.Policy(v)
+	if err != nil {
+		return g, err
+	}
+	return RestoreModel(b, g, p, orders, first)
+}
+
+// RestoreModel is Restore for any model, whose policy before its first order is p.
+func RestoreModel(b *policy.Snapshot, g policy.Genesis, p policy.Policy, orders []*policy.SignedOrder, first round.Number) (policy.Genesis, error) {
+	if first <= b.Head.Newest {
+		return g, fmt.Errorf("round %d had opened when the backup was made, and more may have since: "+
+			"give a first round above any that was ever opened", b.Head.Newest)
+	}
+	if first > maxFirstRound {
+		return g, fmt.Errorf("give a first round of at most %d", maxFirstRound)
+	}
+	_, err := g.Head()
+	if err != nil {
+		return g, err
+	}
+	if p, err = p.With(orders...); err != nil || p.Position() != b.Orders {
+		return g, errors.Join(errors.New("the backup's orders are not this federation's, or some are missing: use another backup"), err)
+	}
+	for _, n := range g.Nodes {
+		if p.Revoked.Has(round.RevocationOfNode(n.Name)) {
+			return g, fmt.Errorf("%s was removed or revoked for good: deal kits for nodes with other names", n.Name)
+		}
+	}
+	g.Past = &policy.Past{Head: b.Head, Orders: orders}
+	g.Past.Head.Newest, g.Past.Head.RestoredAt = first-1, first
+	g.Past.Head.NodesAsOf, g.Past.Head.FirstOrders = 0, 0
+	for _, r := range b.Rounds {
+		restored := *r
+		restored.Phase, restored.Former, restored.ResultReplicas = round.Retired, nil, place.Results(g.Nodes, len(r.Results))
+		restored.Groups, restored.GroupBanks = [][]round.ReplicaSet{restored.ResultReplicas}, []int{r.Banks}
+		g.Past.Rounds = append(g.Past.Rounds, &restored)
+	}
+	return g, nil
+}
+
+// awaitsResumption reports whether the cluster was restored, and no operator has
+// confirmed that yet. No round opens until one does, because a revocation or a
+// rotation that came after the backup has to be made again first.
+func (s *State) awaitsResumption() bool { return s.RestoredAt > s.ResumedAt }

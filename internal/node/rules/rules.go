@@ -1,0 +1,309 @@
+package rules
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Clock is a node's idea of the time. It decides only when a step is tried.
+type Clock struct {
+	Now time.Time
+	// SinceOpening is how long ago the newest round opened. Each node measures
+	// that for itself, and passes to Next only an age that a second node has reached.
+	SinceOpening time.Duration
+}
+
+// Next returns the step that the cluster should take now, or nil. A round is opened,
+// closed, published, retired and at last dropped, in that order, and its shards are
+// moved off failed nodes on the way. Any node may take the step, because the ledger
+// lets only one attempt through.
+//
+// An error means that the replicas' sums do not match the receipts. The round
+// must not publish, and the error says why.
+func (s *State) Next(clock Clock) (*Change, error) {
+	var miscount error
+	switch r := s.Current(); {
+	case r == nil && s.isOpeningDue(clock):
+		c := s.edit()
+		return c, s.open(c, clock.Now)
+	case r != nil && r.Phase == round.Open && s.isCloseDue(r, clock):
+		c := s.edit()
+		closed := c.editRound(r)
+		closed.Phase, closed.ClosedAt, closed.Orders = round.Closed, clock.Now, uint64(len(s.Orders))
+		closed.Salt = newSalt(&s.Head, r.Number)
+		return c, nil
+	case r != nil && r.Phase == round.Closed:
+		var c *Change
+		if c, miscount = s.publish(r, clock); c != nil {
+			return c, nil
+		}
+	}
+	for _, step := range []func() *Change{s.replace, s.retire, s.expire} {
+		if c := step(); c != nil {
+			return c, nil
+		}
+	}
+	return nil, miscount
+}
+
+func (s *State) isOpeningDue(clock Clock) bool {
+	return !s.Settings.Manual && !s.awaitsResumption() && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
+		s.banksIn(s.Newest+1) >= s.Settings.Quorum
+}
+
+func (s *State) isCloseDue(r *round.Round, clock Clock) bool {
+	in := s.ReceiptCount(r)
+	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
+}
+
+// open adds the opening of the next round to c.
+func (s *State) open(c *Change, now time.Time) error {
+	set := s.Settings
+	params, err := residue.New(set.Key.Residue)
+	if err != nil {
+		return err
+	}
+	c.Head.Newest++
+	r := &round.Round{
+		Number: c.Head.Newest, Phase: round.Open, Key: set.Key, Quorum: set.Quorum, LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
+		Previous: c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
+	}
+	r.LowBits = set.RoundLowBits()
+	r.Banks, r.Shortcuts = s.banksIn(r.Number), record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
+	r.Groups, r.ResultReplicas = place.Groups(c.Head.Nodes, r.Banks, set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
+	r.GroupBanks = make([]int, len(r.Groups))
+	for _, m := range s.Members {
+		if m.CapIn(r.Number) > 0 {
+			r.GroupBanks[s.GroupOf(r, m.Bank).Group]++
+		}
+	}
+	c.Rounds = append(c.Rounds, r)
+	return nil
+}
+
+// publish needs two replicas of every shard to hold the same result and vouch
+// for it, and the results to match the receipts.
+func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
+	if s.Stage(r) != AwaitingPublication {
+		return nil, nil
+	}
+	results := make([]round.Result, r.Shards())
+	for shard := range results {
+		results[shard], _ = s.Agreement(r, shard)
+	}
+	c := s.edit()
+	published := c.editRound(r)
+	published.Phase, published.PublishedAt, published.Results = round.Published, clock.Now, results
+	m := s.ManifestOf(published)
+	if err := cmp.Or(m.Check(), m.CheckFingerprints(r.Params)); err != nil {
+		return nil, err
+	}
+	vouchers, enough := s.vouchersFor(r, m, clock.Now)
+	if !enough {
+		return nil, nil
+	}
+	published.Vouchers = record.EncodeVouchers(vouchers, results)
+	published.Manifest, published.BanksIn, published.TotalWeight = m.Hash(), len(m.Banks), m.TotalWeight
+	c.Head.Latest, c.Head.LatestManifest, c.Head.LatestLinks = r.Number, published.Manifest, m.Links()
+	if s.isOpeningDue(clock) {
+		// In the same step, so that whoever has read round r finds r+1 open.
+		if err := s.open(c, clock.Now); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// Agreement returns the result of a shard that most of its replicas report,
+// and how many do.
+func (s *State) Agreement(r *round.Round, shard int) (best round.Result, agreeing int) {
+	votes := map[round.Result]int{}
+	for _, name := range r.ResultReplicas[shard] {
+		if result, ok := s.CurrentReport(r.Number, name).Results[shard]; ok {
+			if votes[result]++; votes[result] > agreeing {
+				best, agreeing = result, votes[result]
+			}
+		}
+	}
+	return best, agreeing
+}
+
+// CurrentReport returns a node's report, or an empty one if the node has
+// restarted since, for then its disk may have changed.
+func (s *State) CurrentReport(n round.Number, name round.NodeName) Report {
+	report := s.Reports[n][name]
+	if node, known := s.Node(name); !known || report == nil || report.Incarnation != node.Incarnation {
+		return Report{}
+	}
+	return *report
+}
+
+// replace moves the shards of one round off nodes that are down or draining, starting
+// with the newest round. Until a round retires, its shards also move off slow nodes.
+// The old replica deletes nothing, so the new one can still copy files from it.
+func (s *State) replace() *Change {
+	if !slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return !n.TakesWork() }) {
+		return nil
+	}
+	for _, r := range slices.Backward(s.SortedRounds()) {
+		isFit := round.Node.TakesWork
+		if r.Phase == round.Retired {
+			isFit = round.Node.Usable
+		}
+		groups, groupsChanged := place.ReplaceUnfit(&s.Head, isFit, r.Groups...)
+		results, resultsChanged := place.ReplaceUnfit(&s.Head, isFit, r.ResultReplicas)
+		if groupsChanged || resultsChanged {
+			c := s.edit()
+			edited := c.editRound(r)
+			edited.Groups, edited.ResultReplicas, edited.Former = groups, results[0], slices.Clone(r.Former)
+			for _, n := range s.Nodes {
+				if !isFit(n) && r.Involves(n.Name) && !slices.Contains(r.Former, n.Name) {
+					edited.Former = append(edited.Former, n.Name)
+				}
+			}
+			return c
+		}
+	}
+	return nil
+}
+
+// retire lets a round's pieces and receipts go, once three replicas hold each
+// published result and each group's signatures, and three nodes hold the manifest.
+func (s *State) retire() *Change {
+	for _, r := range s.SortedRounds() {
+		if r.Phase != round.Published || s.manifestCopies(r) < round.Replicas {
+			continue
+		}
+		whole := true
+		for shard := 0; whole && shard < len(r.Results); shard++ {
+			result, agreeing := s.Agreement(r, shard)
+			whole = agreeing == round.Replicas && result == r.Results[shard]
+		}
+		if whole && s.areConsentsKept(r) {
+			c := s.edit()
+			retired := c.editRound(r)
+			retired.Phase, retired.KeySums = round.Retired, nil
+			c.Retire = []round.Number{r.Number}
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *State) manifestCopies(r *round.Round) int {
+	copies := 0
+	for name := range s.Reports[r.Number] {
+		if s.CurrentReport(r.Number, name).HasManifest {
+			copies++
+		}
+	}
+	return copies
+}
+
+// areConsentsKept reports whether three replicas of every group hold its banks' signatures.
+func (s *State) areConsentsKept(r *round.Round) bool {
+	copies := make([]int, len(r.Groups))
+	for name := range s.Reports[r.Number] {
+		for _, group := range r.GroupsOf(name) {
+			if slices.Contains(s.CurrentReport(r.Number, name).Consents, group) {
+				copies[group]++
+			}
+		}
+	}
+	return !slices.ContainsFunc(copies, func(n int) bool { return n < round.Replicas })
+}
+
+// expire drops the oldest round beyond retention. Its manifest stays.
+func (s *State) expire() *Change {
+	published := slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() })
+	if len(published) <= s.Settings.RetainRounds {
+		return nil
+	}
+	oldest := published[0]
+	if oldest.Phase != round.Retired && s.manifestCopies(oldest) < round.VouchersNeeded {
+		return nil
+	}
+	c := s.edit()
+	c.Retire, c.Drop = []round.Number{oldest.Number}, []round.Number{oldest.Number}
+	return c
+}
+
+// Report records what a node holds of a closed round. It does nothing if the
+// ledger has it already or has no more use for it.
+func (s *State) Report(report Report) *Change {
+	r, known := s.Rounds[report.Round], s.CurrentReport(report.Round, report.Node)
+	if node, _ := s.Node(report.Node); node.Incarnation != report.Incarnation {
+		return nil
+	}
+	if r == nil || (r.Phase != round.Closed && r.Phase != round.Published) {
+		return nil
+	}
+	if known.HasManifest == report.HasManifest && maps.Equal(known.Results, report.Results) &&
+		slices.Equal(known.Consents, report.Consents) &&
+		(report.Signature.Value == nil || bytes.Equal(known.Signature.Value, report.Signature.Value)) {
+		return nil
+	}
+	if previous := s.Reports[report.Round][report.Node]; previous != nil {
+		report.Revision = previous.Revision
+	}
+	return &Change{Report: &report}
+}
+
+// Join starts a new incarnation of a node, which voids its earlier acks and
+// reports. The node's ack key tells a repeated attempt from a new start.
+func (s *State) Join(node round.Node) *Change {
+	if s.Revoked.Has(round.RevocationOfNode(node.Name)) {
+		return nil
+	}
+	c := s.edit()
+	i, known := s.IndexOf(node.Name)
+	if !known {
+		c.Head.Nodes = slices.Insert(c.Head.Nodes, i, round.Node{})
+	}
+	before := c.Head.Nodes[i]
+	if slices.Equal(before.AckKey, node.AckKey) {
+		return nil
+	}
+	node.Incarnation, node.Draining, node.DrainOrder = before.Incarnation+1, before.Draining, before.DrainOrder
+	c.Head.Nodes[i] = node
+	return c
+}
+
+// MarkDown records whether one incarnation of a node is down.
+func (s *State) MarkDown(name round.NodeName, incarnation uint64, down bool) *Change {
+	i, known := s.IndexOf(name)
+	if !known || s.Nodes[i].Incarnation != incarnation || s.Nodes[i].Down == down {
+		return nil
+	}
+	c := s.edit()
+	c.Head.Nodes[i].Down = down
+	return c
+}
+
+// Readable refuses to read round n unless it was published.
+func (s *State) Readable(n round.Number) error {
+	if gap, ok := s.Gap(n); ok {
+		return refusal.New(refusal.Abandoned, "round %d will never publish (%s); use a later round", n, gap.Reason)
+	}
+	if n == 0 || n > s.Latest {
+		return refusal.New(refusal.NotPublished, "round %d is not published yet; wait for it", n)
+	}
+	return nil
+}
+
+// CheckEnrolled refuses a bank that is not on the roster.
+func (s *State) CheckEnrolled(bank round.Bank) error {
+	if _, enrolled := s.Members[bank]; !enrolled {
+		return refusal.New(refusal.Forbidden, "%q is not enrolled in this federation; ask the operator", bank)
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+// Package rulestest lets tests and the simulation give an operator's order as a rule.
+package rulestest
+
+import (
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+// Order returns a rule that has an operator sign an order for the state that the
+// rule is given, and carries it out.
+func Order(f *roundtest.Federation, operator string, what policy.Instruction, h rules.Handover) func(*rules.State) (*rules.Change, error) {
+	signer := f.Operator(operator)
+	return func(s *rules.State) (*rules.Change, error) {
+		now := time.Now()
+		order, err := s.Tip().Sign(signer, now, what)
+		if err != nil {
+			panic(err) // the test is wrong
+		}
+		return s.CarryOut(order, now, h)
+	}
+}

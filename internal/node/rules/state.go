@@ -1,0 +1,113 @@
+// Package rules says when a bank gets its receipt, and when a round may open, close and publish.
+// Only nodes run it. A bank relies on signatures instead, and its program does not link this package.
+//
+// It is pure. A rule takes a State, which is one snapshot of the ledger, and returns the Change
+// to make or a refusal. It touches no socket or disk.
+package rules
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// State is one consistent snapshot of the ledger. Nothing in it may be changed.
+type State struct {
+	round.Head
+	policy.Policy
+	// Tampering, if not empty, describes something in the ledger that no honest node would have written.
+	Tampering string
+	// Revision is the ledger's revision, and HeadRevision that of its last
+	// change to the head.
+	Revision, HeadRevision int64
+	// Rounds has every round that is not yet past retention.
+	Rounds map[round.Number]*round.Round
+	// Receipts, Groups and Reports cover the rounds that are not yet retired.
+	// Receipts has only those of the groups in Followed, where nil means all. To learn
+	// that a receipt does not exist, ask ReceiptOf or ReceiptsOf, which know the difference.
+	Followed []int
+	Groups   map[round.GroupID]Group
+	Receipts map[round.Number]Receipts
+	Reports  map[round.Number]map[round.NodeName]*Report
+	// Complaints cover the retained rounds. ComplaintsAbout checks them.
+	Complaints map[round.Number][]*record.Complaint
+}
+
+// Report is what one incarnation of a node holds durably of a closed round.
+type Report struct {
+	Round       round.Number         `json:"round"`
+	Node        round.NodeName       `json:"node"`
+	Incarnation uint64               `json:"incarnation"`
+	Results     map[int]round.Result `json:"results"`
+	HasManifest bool                 `json:"has_manifest,omitempty"`
+	// Consents lists the groups whose banks' signatures the node holds.
+	Consents []int `json:"consents,omitempty"`
+	// Signature makes the results a Voucher. It is empty if the node does not vouch for them.
+	Signature identity.Signature `json:"signature,omitzero"`
+	// Revision is that of the report in the ledger, or of the one to replace.
+	Revision int64 `json:"-"`
+}
+
+// Change is what one transaction does to the ledger. A nil Change does nothing.
+type Change struct {
+	Head    *round.Head
+	Rounds  []*round.Round
+	Receipt *record.Receipt
+	// Checkpoint names a group whose receipts so far are to be summed.
+	Checkpoint *round.GroupID
+	Partial    *record.PartialReport
+	Summary    *record.GroupSummary
+	Report     *Report
+	Complaint  *record.Complaint
+	// Orders are added to the chain. FirstOrder is the sequence number of the first.
+	Orders     []*policy.SignedOrder
+	FirstOrder uint64
+	// Retire deletes the receipts and reports of these rounds.
+	Retire []round.Number
+	// Drop deletes the records of these rounds, and the complaints about them.
+	Drop []round.Number
+}
+
+// edit starts a change with its own copy of the head.
+func (s *State) edit() *Change {
+	head := s.Head
+	head.Nodes = slices.Clone(head.Nodes)
+	return &Change{Head: &head}
+}
+
+// editRound adds a copy of r to the change.
+func (c *Change) editRound(r *round.Round) *round.Round {
+	edited := *r
+	c.Rounds = append(c.Rounds, &edited)
+	return &edited
+}
+
+// Gap returns the gap that round n lies in, if any.
+func (s *State) Gap(n round.Number) (policy.Gap, bool) {
+	if s.awaitsResumption() && n > s.Latest && n <= s.Newest {
+		return policy.LostInRestore(s.Tip().Moment), true
+	}
+	return s.Gaps.Of(n)
+}
+
+// Current returns the round that is open or closed but not published, or nil.
+// There is never more than one.
+func (s *State) Current() *round.Round {
+	if r := s.Rounds[s.Newest]; r != nil && !r.IsPublished() {
+		return r
+	}
+	return nil
+}
+
+// SortedRounds returns the retained rounds, oldest first.
+func (s *State) SortedRounds() []*round.Round {
+	rounds := make([]*round.Round, 0, len(s.Rounds))
+	for _, n := range slices.Sorted(maps.Keys(s.Rounds)) {
+		rounds = append(rounds, s.Rounds[n])
+	}
+	return rounds
+}

@@ -1,0 +1,63 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// CheckedStatement returns the statement of a closed round, once this node has
+// checked everything about the round that it can. It may vouch only for
+// results that have the round's Basis.
+func (s *State) CheckedStatement(r *round.Round) (round.Hash, error) {
+	if err := cmp.Or(s.CheckRound(r), s.CheckOrdersOf(r)); err != nil {
+		return round.Hash{}, err
+	}
+	for _, receipt := range s.Receipts[r.Number].All() {
+		if err := s.CheckReceipt(r, receipt); err != nil {
+			return round.Hash{}, fmt.Errorf("a receipt in the ledger is forged: %w", err)
+		}
+	}
+	m := s.ManifestOf(r)
+	return m.Statement(), m.Check()
+}
+
+// Basis is what the results of a closed round must have been added up from.
+func (s *State) Basis(r *round.Round) round.Hash {
+	groups := make([]round.Hash, len(r.Groups))
+	for group := range groups {
+		entries, _ := s.GroupEntries(round.GroupID{Round: r.Number, Group: group})
+		groups[group] = record.HashEntries(record.RulesOf(r), entries)
+	}
+	return record.BasisOf(r.Shards(), groups)
+}
+
+// vouchersFor picks enough of the replicas' reports to give every shard of m two
+// vouchers, and returns false if there are not enough yet.
+func (s *State) vouchersFor(r *round.Round, m *record.Manifest, now time.Time) ([]record.Voucher, bool) {
+	var vouchers []record.Voucher
+	statement, counts, tried := m.Statement(), make([]int, len(m.Shards)), map[round.NodeName]bool{}
+	for shard, replicas := range r.ResultReplicas {
+		for _, name := range replicas {
+			report := s.CurrentReport(r.Number, name)
+			if counts[shard] >= round.VouchersNeeded || tried[name] || report.Results[shard] != m.Shards[shard] {
+				continue
+			}
+			tried[name] = true
+			if s.CheckSignedByNode(name, record.PurposeVoucher, record.VoucherMessage(statement, report.Results), report.Signature, now) == nil {
+				v := record.Voucher{Results: report.Results, Signature: report.Signature}
+				vouchers = append(vouchers, v)
+				for _, agreed := range v.AgreesOn(m.Shards) {
+					counts[agreed]++
+				}
+			}
+		}
+		if counts[shard] < round.VouchersNeeded {
+			return nil, false
+		}
+	}
+	return vouchers, true
+}

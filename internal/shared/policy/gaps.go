@@ -1,0 +1,26 @@
+package policy
+
+import (
+	"sort"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Gap is a run of round numbers that were used up without publishing.
+type Gap struct {
+	First  round.Number `json:"first"`
+	Last   round.Number `json:"last"`
+	Reason string       `json:"reason"`
+}
+
+// Gaps is a list of gaps, in order.
+type Gaps []Gap
+
+// Of returns the gap that round n lies in, if any.
+func (gaps Gaps) Of(n round.Number) (Gap, bool) {
+	i := sort.Search(len(gaps), func(i int) bool { return gaps[i].Last >= n })
+	if i < len(gaps) && gaps[i].First <= n {
+		return gaps[i], true
+	}
+	return Gap{}, false
+}

@@ -1,0 +1,273 @@
+package policy
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	purposeOrder  = "order"
+	maxOrderBytes = 4 << 10
+)
+
+// Instruction is what an operator asks for. Exactly one field is set.
+type Instruction struct {
+	// Open opens the next round now.
+	Open round.Number `json:"open,omitempty"`
+	// Abandon gives up a round for good, and its number with it.
+	Abandon *Abandonment `json:"abandon,omitempty"`
+	// Cap enrols a bank, changes its cap or suspends it.
+	Cap *CapChange `json:"cap,omitempty"`
+	// Amend changes settings, or rotates the key.
+	Amend *Amendment `json:"amend,omitempty"`
+	// Terms proposes new terms. They apply once two operators have proposed the same.
+	Terms *round.Terms `json:"terms,omitempty"`
+	// AddModel starts another model, and Reshape gives this one a new shape.
+	AddModel *NewModel `json:"add_model,omitempty"`
+	Reshape  *Shape    `json:"reshape,omitempty"`
+	// Revoke bars a certificate or an owner at once.
+	Revoke *round.Revocation `json:"revoke,omitempty"`
+	// Drain starts to take a node out of service, and Keep calls that off.
+	Drain round.NodeName `json:"drain,omitempty"`
+	Keep  round.NodeName `json:"keep,omitempty"`
+	// Remove forgets a drained node, and revokes its name.
+	Remove round.NodeName `json:"remove,omitempty"`
+	// Mail announces that the ledger has the authority's letters of an edition.
+	Mail uint64 `json:"mail,omitempty"`
+	// BarKeys names keys that the authority has replaced, so that no later order can move the rounds to one.
+	BarKeys []round.KeyID `json:"bar_keys,omitempty"`
+	// Resume lets a cluster that was restored from a backup open rounds again. It
+	// tells the banks that the rounds since the backup are lost.
+	Resume bool `json:"resume,omitempty"`
+}
+
+// Abandonment names a round to give up, and says why.
+type Abandonment struct {
+	Round  round.Number `json:"round"`
+	Reason string       `json:"reason"`
+}
+
+// Order is one link in the chain of operators' orders.
+type Order struct {
+	After    round.Position `json:"after"`
+	At       round.Moment   `json:"at"`
+	Time     time.Time      `json:"time"`
+	Operator string         `json:"operator"`
+	Instruction
+
+	hash round.Hash // of the signed text
+}
+
+// Sequence numbers the orders from 1.
+func (o *Order) Sequence() uint64 { return o.After.Count + 1 }
+
+// from is the first round that the order applies to.
+func (o *Order) from() round.Number { return o.At.Newest + 1 }
+
+// SignedOrder is an order as it is stored and sent.
+type SignedOrder struct {
+	// Text is the order in JSON, exactly as it was signed and hashed.
+	Text      string             `json:"text"`
+	Signature identity.Signature `json:"signature"`
+}
+
+// Hash is what the next order names.
+func (s *SignedOrder) Hash() round.Hash { return round.HashOf([]byte(s.Text)) }
+
+// Tip is what an operator needs to know of the ledger to give the next order.
+type Tip struct {
+	Position round.Position `json:"position"`
+	Moment   round.Moment   `json:"moment"`
+}
+
+// Sign makes the order that follows the tip.
+func (t Tip) Sign(operator round.Signer, now time.Time, what Instruction) (*SignedOrder, error) {
+	text, err := json.Marshal(Order{After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Self().Name, Instruction: what})
+	if err != nil {
+		return nil, refusal.New(refusal.BadRequest, "%v", err)
+	}
+	signature, err := operator.Sign(purposeOrder, text)
+	return &SignedOrder{Text: string(text), Signature: signature}, err
+}
+
+// Open checks that an operator signed the order who was not among the revoked.
+func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order, identity.Identity, error) {
+	bad := func(format string, args ...any) (*Order, identity.Identity, error) {
+		return nil, identity.Identity{}, refusal.New(refusal.BadRequest, format, args...)
+	}
+	if s == nil {
+		return bad("the order is empty")
+	}
+	if len(s.Text) > maxShapeOrderBytes {
+		return bad("an order may have at most %d bytes; share fewer tensors, or give them shorter names", maxShapeOrderBytes)
+	}
+	by, err := v.Verify(identity.Operator, purposeOrder, []byte(s.Text), s.Signature)
+	if err != nil {
+		return bad("%v", err)
+	}
+	o, decoder := (&Order{hash: s.Hash()}), json.NewDecoder(bytes.NewReader([]byte(s.Text)))
+	decoder.DisallowUnknownFields()
+	switch err := decoder.Decode(o); {
+	case err != nil:
+		return bad("the order cannot be read (%v); check the client's version", err)
+	case len(s.Text) > maxOrderBytes && o.AddModel == nil && o.Reshape == nil:
+		return bad("such an order may have at most %d bytes", maxOrderBytes)
+	case o.Instruction.count() != 1:
+		return bad("an order must have exactly one instruction")
+	case o.Operator != by.Name || o.Time.After(by.NotAfter):
+		return bad("the order of %q was signed by %s, or after the certificate had expired", o.Operator, by.Identity)
+	}
+	return o, by.Identity, revoked.CheckAt(by.Identity, round.AtAnyMoment)
+}
+
+func (i Instruction) count() (set int) {
+	for _, field := range reflect.ValueOf(i).Fields() {
+		if !field.IsZero() {
+			set++
+		}
+	}
+	return set
+}
+
+// String says in words what the order does.
+func (o *Order) String() string {
+	switch {
+	case o.Open != 0:
+		return fmt.Sprintf("open round %d", o.Open)
+	case o.Abandon != nil:
+		return fmt.Sprintf("abandon round %d: %s", o.Abandon.Round, o.Abandon.Reason)
+	case o.Cap != nil && o.Cap.Cap == 0:
+		return fmt.Sprintf("suspend %s from round %d", o.Cap.Bank, o.from())
+	case o.Cap != nil && o.Cap.Least > 0:
+		return fmt.Sprintf("let %s take part with weights of %d to %d from round %d", o.Cap.Bank, o.Cap.Least, o.Cap.Cap, o.from())
+	case o.Cap != nil:
+		return fmt.Sprintf("let %s take part with a cap of %d from round %d", o.Cap.Bank, o.Cap.Cap, o.from())
+	case o.Amend != nil:
+		return fmt.Sprintf("set %s from round %d", strings.Join(o.Amend.applyTo(&Settings{}), ", "), o.from())
+	case o.Terms != nil:
+		return fmt.Sprintf("propose %s from round %d", o.Terms, o.from())
+	case o.Revoke != nil:
+		return fmt.Sprintf("revoke %s", o.Revoke)
+	case o.AddModel != nil:
+		return fmt.Sprintf("add model %s, with %s and %s", o.AddModel.Name, o.AddModel.Terms, &o.AddModel.Shape)
+	case o.Reshape != nil:
+		return fmt.Sprintf("give the model %s from round %d", o.Reshape, o.from())
+	case o.Mail != 0:
+		return fmt.Sprintf("publish the authority's letters of edition %d", o.Mail)
+	case o.BarKeys != nil:
+		return fmt.Sprintf("let no round move to any of the keys %s", o.BarKeys)
+	case o.Drain != "":
+		return fmt.Sprintf("drain %s", o.Drain)
+	case o.Keep != "":
+		return fmt.Sprintf("stop draining %s", o.Keep)
+	case o.Remove != "":
+		return fmt.Sprintf("remove %s", o.Remove)
+	}
+	return fmt.Sprintf("resume with round %d, from a backup whose latest round is %d", o.from(), o.At.Latest)
+}
+
+// GivesUp reports whether the order abandons round n, or confirms that a restore has lost it.
+func (o *Order) GivesUp(n round.Number) bool {
+	return o.Abandon != nil && o.Abandon.Round == n || o.Resume && n > o.At.Latest && n <= o.At.Newest
+}
+
+// revocation returns what the order revokes, if anything.
+func (o *Order) revocation() (round.Revocation, bool) {
+	switch {
+	case o.Revoke != nil:
+		return *o.Revoke, true
+	case o.Remove != "":
+		return round.RevocationOfNode(o.Remove), true
+	}
+	return round.Revocation{}, false
+}
+
+// Action is an order as the log shows it.
+type Action struct {
+	Sequence uint64     `json:"sequence"`
+	Time     time.Time  `json:"time"`
+	Operator string     `json:"operator"`
+	What     string     `json:"what"`
+	Hash     round.Hash `json:"hash"`
+}
+
+// Log is a chain of orders that has been checked as far as it goes.
+type Log struct {
+	Actions []Action
+	Revoked round.Revocations
+	end     round.Position
+}
+
+// NewLog returns the log of a federation before its first order.
+func NewLog(genesis round.Hash) *Log {
+	return &Log{Actions: []Action{}, Revoked: round.Revocations{}, end: round.Position{Hash: genesis}}
+}
+
+// Add checks that an order comes next in the chain, and that it was signed by an operator
+// who had not been revoked. It needs no roster, so a bank can do it.
+func (l *Log) Add(v round.Verifier, signed *SignedOrder) error {
+	o, _, err := signed.Open(v, l.Revoked)
+	if err == nil && o.After != l.end {
+		err = fmt.Errorf("it does not follow order %d", l.end.Count)
+	}
+	if err != nil {
+		return refusal.New(refusal.VerificationFailed,
+			"order %d of the log is forged (%v); tell the other banks and operators", l.end.Count+1, err)
+	}
+	if r, ok := o.revocation(); ok && !l.Revoked.Covers(r, o.At) {
+		l.Revoked[r] = o.At
+	}
+	l.end = round.Position{Count: o.Sequence(), Hash: signed.Hash()}
+	l.Actions = append(l.Actions, Action{l.end.Count, o.Time, o.Operator, o.String(), l.end.Hash})
+	return nil
+}
+
+// ReadLog adds all the orders to a new [Log].
+func ReadLog(v round.Verifier, genesis round.Hash, orders []*SignedOrder) ([]Action, round.Revocations, error) {
+	log := NewLog(genesis)
+	for _, signed := range orders {
+		if err := log.Add(v, signed); err != nil {
+			return nil, nil, err
+		}
+	}
+	return log.Actions, log.Revoked, nil
+}
+
+// AppliesFrom returns the first round that an order applies to, once CarryOut has taken it. An
+// order that only repeats an earlier one is not in the chain, and gets that one's answer.
+func (p *Policy) AppliesFrom(signed *SignedOrder) round.Number {
+	o := signed.Peek()
+	switch {
+	case p.Has(o.Sequence(), signed):
+	case o.Cap != nil:
+		return max(p.Members[o.Cap.Bank].From, 1)
+	case o.Reshape != nil && p.Shape != nil:
+		return max(p.Shape.From, 1)
+	case o.Amend != nil && o.Amend.Key != nil:
+		// No key is used again once it has been rotated out.
+		if i := slices.IndexFunc(p.eras, func(e era) bool { return e.key.ID == o.Amend.Key.ID }); i >= 0 {
+			return max(p.eras[i].from, 1)
+		}
+	case o.Amend != nil || o.Terms != nil:
+		return max(p.eras[len(p.eras)-1].from, 1)
+	case o.Resume && p.ResumedAt != 0:
+		return p.ResumedAt
+	}
+	return o.from()
+}
+
+// Peek reads an order without checking who signed it. It is for logs and hints.
+func (s *SignedOrder) Peek() *Order {
+	o := new(Order)
+	_ = json.Unmarshal([]byte(s.Text), o) // CarryOut refuses an order that cannot be read
+	return o
+}

@@ -1,0 +1,251 @@
+// Package policy has the operators' signed orders and what they add up to: the roster, the
+// settings, the terms, the models and the revocations.
+//
+// It is pure. A bank reads the orders through [Log] and [ReadNotices], and a node works out the whole [Policy].
+package policy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const maxReasonBytes = 200
+
+// Policy is all that the operators have decided: the genesis, with each signed
+// order applied in turn. Every node works it out for itself, and the ledger has
+// no other record of it that could be forged. Nothing in it may be changed.
+type Policy struct {
+	// Genesis is the hash that every kit of the federation holds.
+	Genesis round.Hash
+	// Orders is the chain so far, and Notices those of them that banks need.
+	Orders, Notices []*SignedOrder
+
+	// Model is the name of an added model, or "" for the first, which also lists those Models.
+	Model  string
+	Models []*AddedModel
+	// Shape is that of the next round, or nil if it is still the one in the kits.
+	Shape *OrderedShape
+
+	Settings Settings
+	// Terms bound what a single operator may do to the settings.
+	Terms round.Terms
+	// Proposals are the terms that wait for a second operator.
+	Proposals []Proposal
+	Members   map[round.Bank]Member
+	Revoked   round.Revocations
+	// Gaps are the rounds that will never have a manifest.
+	Gaps Gaps
+	// FormerKeys have been rotated out or barred, and are never used again.
+	FormerKeys []round.KeyID
+	// NewestMail is the highest edition of the authority's letters that has been announced.
+	NewestMail uint64
+	// ResumedAt is the first round after the last restore that an operator has confirmed.
+	ResumedAt round.Number
+	// Verifier checks every signature that the policy or a rule depends on.
+	Verifier round.Verifier
+
+	lastMail uint64 // the edition that was announced last
+	links    []link
+	// active counts the members whose cap is not 0.
+	active int
+	// eras has the key and terms of every round, the oldest first.
+	eras []era
+}
+
+// era is a run of rounds with one key and the same terms.
+type era struct {
+	from    round.Number
+	key     round.Key
+	terms   round.Terms
+	lowBits int
+	// base is the key in the banks' kits from which key is derived, if it is.
+	base round.KeyID
+}
+
+// eraOf returns the key and terms that round n must have.
+func (p *Policy) eraOf(n round.Number) era {
+	i := len(p.eras) - 1
+	for i > 0 && p.eras[i].from > n {
+		i--
+	}
+	return p.eras[i]
+}
+
+// BaseKeyIn returns the key in the banks' kits that round n has, or from which its key is derived.
+func (p *Policy) BaseKeyIn(n round.Number) round.KeyID {
+	return cmp.Or(p.eraOf(n).base, p.eraOf(n).key.ID)
+}
+
+// roundTerms are the terms of the next round, whose quorum may be above the least.
+func (p *Policy) roundTerms() round.Terms {
+	return round.Terms{Quorum: p.Settings.Quorum, LargestShare: p.Terms.LargestShare}
+}
+
+// Position returns the end of the chain.
+func (p *Policy) Position() round.Position { return p.PositionAt(uint64(len(p.Orders))) }
+
+// PositionAt returns the place in the chain after some orders.
+func (p *Policy) PositionAt(count uint64) round.Position {
+	if count == 0 {
+		return round.Position{Hash: p.Genesis}
+	}
+	return round.Position{Count: count, Hash: p.Orders[count-1].Hash()}
+}
+
+// Extends reports whether the chain passes through a position. Every chain passes through the zero value.
+func (p *Policy) Extends(at round.Position) bool {
+	return at.Count == 0 || at.Count <= uint64(len(p.Orders)) && p.PositionAt(at.Count) == at
+}
+
+// Has reports whether an order is in the chain, with a given sequence number.
+func (p *Policy) Has(sequence uint64, o *SignedOrder) bool {
+	return sequence >= 1 && sequence <= uint64(len(p.Orders)) && p.Orders[sequence-1].Text == o.Text
+}
+
+// With returns the policy after more orders. It stops at the first that was not
+// signed, does not follow the one before or breaks a rule, and says why.
+//
+// The result shares memory with p and appends to it, so only the newest policy may be extended.
+func (p Policy) With(orders ...*SignedOrder) (Policy, error) {
+	p.Members, p.Revoked = maps.Clone(p.Members), maps.Clone(p.Revoked)
+	for _, signed := range orders {
+		if err := p.add(signed); err != nil {
+			return p, fmt.Errorf("order %d: %w", len(p.Orders)+1, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *Policy) add(signed *SignedOrder) error {
+	o, by, err := signed.Open(p.Verifier, p.Revoked)
+	if err != nil {
+		return err
+	}
+	if o.After != p.Position() {
+		return errors.New("it does not follow the order before it")
+	}
+	apply, err := p.Decide(o, by)
+	if err != nil {
+		return err
+	}
+	if apply != nil {
+		apply(p)
+	}
+	p.appendOrder(o, signed)
+	return nil
+}
+
+// effect is what an order does to a policy. A nil effect means that the policy
+// is already as the order asks.
+type effect func(*Policy)
+
+// Decide refuses an order, or returns its effect. It looks only at the policy, so
+// every node comes to the same answer, however much later it reads the order.
+func (p *Policy) Decide(o *Order, by identity.Identity) (effect, error) {
+	if err := p.checkScope(o); err != nil {
+		return nil, err
+	}
+	if r, ok := o.revocation(); ok {
+		return p.decideRevocation(o, by, r)
+	}
+	switch {
+	case o.Abandon != nil:
+		return p.decideAbandonment(o)
+	case o.Cap != nil:
+		return p.decideCap(o)
+	case o.Amend != nil:
+		return p.decideAmendment(o)
+	case o.Terms != nil:
+		return p.decideTerms(o, by)
+	case o.AddModel != nil:
+		return p.decideNewModel(o)
+	case o.Reshape != nil:
+		return p.decideShape(o)
+	case o.BarKeys != nil:
+		return p.barKeys(o.BarKeys), nil
+	case o.Mail != 0 && o.Mail == p.lastMail:
+		return nil, nil
+	case o.Mail != 0:
+		// One operator may announce any number, and must not be able to hide letters by naming a low one.
+		return func(p *Policy) { p.NewestMail, p.lastMail = max(p.NewestMail, o.Mail), o.Mail }, nil
+	case o.Resume:
+		return func(p *Policy) { p.resume(o.At) }, nil
+	}
+	// Opening a round and draining a node change only the ledger's head.
+	return func(*Policy) {}, nil
+}
+
+func (p *Policy) decideAbandonment(o *Order) (effect, error) {
+	n, reason := o.Abandon.Round, o.Abandon.Reason
+	if reason == "" || len(reason) > maxReasonBytes {
+		return nil, refusal.New(refusal.BadRequest, "give a reason of 1 to %d bytes", maxReasonBytes)
+	}
+	if _, done := p.Gaps.Of(n); done {
+		return nil, nil
+	}
+	if n != o.At.Newest || n <= o.At.Latest {
+		return nil, CannotAbandon(n)
+	}
+	gap := Gap{First: n, Last: n, Reason: fmt.Sprintf("abandoned by %s: %s", o.Operator, reason)}
+	return func(p *Policy) { p.Gaps = append(p.Gaps, gap) }, nil
+}
+
+// CannotAbandon is the refusal for a round that is not under way.
+func CannotAbandon(n round.Number) error {
+	return refusal.New(refusal.BadRequest, "only a round that has opened and not published can be abandoned, and round %d is not one", n)
+}
+
+// resume records that a restore has lost the rounds after the latest.
+func (p *Policy) resume(at round.Moment) {
+	p.ResumedAt = at.Newest + 1
+	if at.Newest > at.Latest {
+		earlier := slices.DeleteFunc(slices.Clone(p.Gaps), func(g Gap) bool { return g.Last > at.Latest })
+		p.Gaps = append(earlier, LostInRestore(at))
+	}
+}
+
+// LostInRestore returns the rounds that a restore at some moment has lost.
+func LostInRestore(at round.Moment) Gap {
+	return Gap{First: at.Latest + 1, Last: at.Newest, Reason: "the cluster was restored from a backup that does not have it"}
+}
+
+// CheckRevoked refuses a certificate that is revoked, or whose owner is.
+func (p *Policy) CheckRevoked(role, name, serial string) error {
+	return p.Revoked.CheckAt(identity.Identity{Role: identity.Role(role), Name: name, Serial: serial}, round.AtAnyMoment)
+}
+
+// CheckSignedByNode returns nil only if the named node signed message, with a
+// certificate that has not been revoked and has not expired by now. A node signs
+// with its Signer. The message must name its round, or it could be used in another.
+func (p *Policy) CheckSignedByNode(name round.NodeName, purpose string, message []byte, s identity.Signature, now time.Time) error {
+	by, err := p.SigningNode(name, purpose, message, s)
+	if err != nil {
+		return err
+	}
+	return p.CheckMayVouch(by, now)
+}
+
+// SigningNode refuses a signature unless the named node made it. The answer never changes.
+func (p *Policy) SigningNode(name round.NodeName, purpose string, message []byte, s identity.Signature) (identity.Signer, error) {
+	by, err := p.Verifier.Verify(identity.Node, purpose, message, s)
+	if err == nil && by.Name != string(name) {
+		err = fmt.Errorf("the %s of %s was signed by %s", purpose, name, by.Name)
+	}
+	return by, err
+}
+
+// CheckMayVouch refuses a node's certificate that has expired by now, or has been revoked.
+func (p *Policy) CheckMayVouch(node identity.Signer, now time.Time) error {
+	if now.After(node.NotAfter) {
+		return fmt.Errorf("the certificate with which %s signed has expired", node.Name)
+	}
+	return p.Revoked.CheckAt(node.Identity, round.AtAnyMoment)
+}

@@ -1,0 +1,109 @@
+package record
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const purposeClaim = "claim"
+
+// Consent is a bank's signed word that an update is its own, and says
+// which sums the update may enter.
+type Consent struct {
+	// Terms are the weakest under which the update may be published.
+	Terms round.Terms `json:"terms"`
+	// Unpublished is how many of the rounds just before this one the bank believes not to have
+	// published. It would not have sent these values had it known otherwise.
+	Unpublished round.Number       `json:"unpublished,omitempty"`
+	Signature   identity.Signature `json:"signature"`
+}
+
+// claimMessage is what a bank signs. The digest covers the hash of every piece,
+// and through their headers the fingerprints and the way the update was cut.
+func claimMessage(federation round.Hash, key round.KeyID, n round.Number, agreed Consent, e Entry) []byte {
+	b := append(append([]byte{}, federation[:]...), key[:]...)
+	b = agreed.appendConditions(binary.BigEndian.AppendUint64(b, uint64(n)))
+	b = append(append(b, byte(len(e.Bank))), e.Bank...)
+	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
+	return append(b, e.Digest[:]...)
+}
+
+// Digest returns the digest of the claimed update.
+func (c *Claim) Digest() round.Hash {
+	hashes := make([]round.Hash, len(c.Pieces))
+	for i, p := range c.Pieces {
+		hashes[i] = p.Hash
+	}
+	return Digest(hashes)
+}
+
+// Sign adds the bank's consent to a claim for round n whose pieces are all there.
+// The caller sets Unpublished first.
+func (c *Claim) Sign(bank round.Signer, federation round.Hash, n round.Number, agreed round.Terms) (err error) {
+	e := Entry{Bank: round.Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest()}
+	c.Terms = agreed
+	c.Signature, err = bank.Sign(purposeClaim, claimMessage(federation, c.Key, n, c.Consent, e))
+	return err
+}
+
+// SignedFor is all that a consent is checked against, of a round's record or of its manifest.
+type SignedFor struct {
+	Federation      round.Hash
+	Key             round.KeyID
+	Round, Previous round.Number
+	Terms           round.Terms
+}
+
+// Verify checks that the bank of an entry signed it for a round, and agreed to that
+// round's terms and to its place in the chain.
+func (c Consent) Verify(v round.Verifier, r SignedFor, e Entry) (identity.Signer, error) {
+	n := r.Round
+	by, err := v.Verify(identity.Bank, purposeClaim, claimMessage(r.Federation, r.Key, n, c, e), c.Signature)
+	if err != nil || by.Name != string(e.Bank) {
+		return by, refusal.New(refusal.BadUpdate, "%s did not sign this update for round %d; check the client's version and its kit", e.Bank, n)
+	}
+	return by, cmp.Or(r.Terms.CheckAgreed(n, c.Terms), c.CheckFollows(n, r.Previous))
+}
+
+// CheckFollows refuses an update to round n if its bank believed that round published, which
+// is an earlier one or 0, had not published. The same values may be in that round's sum, or
+// the other banks may know them, and either would expose a bank that was not deceived.
+func (c Consent) CheckFollows(n, published round.Number) error {
+	if published == 0 || published < n && n-published > c.Unpublished {
+		return nil
+	}
+	return refusal.New(refusal.Stale, "the update for round %d was signed in the belief that round %d had not "+
+		"published, and it has; fetch the latest round, and train from that", n, published)
+}
+
+func appendTerms(t round.Terms, b []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(b, uint32(t.Quorum)), byte(t.LargestShare))
+}
+
+func (d *decoder) terms() round.Terms {
+	return round.Terms{Quorum: d.uint32(), LargestShare: int(d.take(1)[0])}
+}
+
+func (c Consent) appendConditions(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(appendTerms(c.Terms, b), uint64(c.Unpublished))
+}
+
+func (c Consent) appendTo(b []byte) []byte {
+	return appendSignature(c.appendConditions(b), c.Signature)
+}
+
+func (d *decoder) consent() Consent {
+	return Consent{d.terms(), round.Number(d.uint64()), d.signature()}
+}
+
+func appendSignature(b []byte, s identity.Signature) []byte {
+	return appendSection(appendSection(b, s.Certificate), s.Value)
+}
+
+func (d *decoder) signature() identity.Signature {
+	return identity.Signature{Certificate: d.section(), Value: d.section()}
+}

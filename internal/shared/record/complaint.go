@@ -1,0 +1,50 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// PurposeComplaint keeps the signature of a complaint from passing for any other.
+	PurposeComplaint = "complaint"
+	// MaxComplaints bounds what the ledger keeps about one round. If a round is spoilt,
+	// every bank complains, and a few names are enough.
+	MaxComplaints = 16
+)
+
+// Fault is why a bank refused a round.
+type Fault string
+
+const (
+	// Undecryptable means that the bank got the very aggregate that two nodes vouch
+	// for, and that it does not decrypt. Most likely a bank uploaded garbage.
+	Undecryptable Fault = "undecryptable"
+	// Forged means that what nodes gave the bank was not vouched for, or contradicts
+	// its receipt or an earlier round.
+	Forged Fault = "forged"
+)
+
+// Complaint is a bank's signed word that its fetch of a round failed verification.
+// It says no more than that: where decryption failed, or by how much, would tell
+// the nodes something about the values.
+type Complaint struct {
+	Round     round.Number       `json:"round"`
+	Bank      round.Bank         `json:"bank"`
+	Fault     Fault              `json:"fault"`
+	Signature identity.Signature `json:"signature"`
+}
+
+// Message is what the bank signs.
+func (c *Complaint) Message(federation round.Hash) []byte {
+	return append(binary.BigEndian.AppendUint64(federation[:], uint64(c.Round)), c.Fault...)
+}
+
+// Complain signs a bank's complaint about round n.
+func Complain(bank round.Signer, federation round.Hash, n round.Number, fault Fault) (c Complaint, err error) {
+	c = Complaint{Round: n, Bank: round.Bank(bank.Self().Name), Fault: fault}
+	c.Signature, err = bank.Sign(PurposeComplaint, c.Message(federation))
+	return c, err
+}

@@ -1,0 +1,54 @@
+package record
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Consents are the banks' own signatures of their entries in one manifest. An audit
+// needs them to tell that every update in a round was really sent.
+type Consents map[round.Bank]Consent
+
+// ConsentsOf returns the consents in some receipts.
+func ConsentsOf(receipts []*Receipt) Consents {
+	all := Consents{}
+	for _, receipt := range receipts {
+		all[receipt.Bank] = receipt.Consent
+	}
+	return all
+}
+
+// Bytes encodes the consents.
+func (all Consents) Bytes() (b []byte) {
+	for _, bank := range slices.Sorted(maps.Keys(all)) {
+		b = all[bank].appendTo(appendSection(b, []byte(bank)))
+	}
+	return b
+}
+
+// Add takes from encoded consents those that are right for a full manifest. It passes
+// over any other, since they come from a node that may lie.
+func (all Consents) Add(v round.Verifier, m *Manifest, encoded []byte) {
+	published := SignedFor{m.Federation, m.Key.ID, m.Round, m.Previous, m.Terms()}
+	for d := (&decoder{rest: encoded}); len(d.rest) > 0; {
+		bank, consent := round.Bank(d.section()), d.consent()
+		_, known := all[bank]
+		if entry, listed := m.Entry(bank); listed && !known {
+			if _, err := consent.Verify(v, published, entry); err == nil {
+				all[bank] = consent
+			}
+		}
+	}
+}
+
+// Lacking returns the banks of a manifest that have no consent here.
+func (all Consents) Lacking(m *Manifest) (banks []round.Bank) {
+	for _, e := range m.Banks {
+		if _, known := all[e.Bank]; !known {
+			banks = append(banks, e.Bank)
+		}
+	}
+	return banks
+}

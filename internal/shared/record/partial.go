@@ -1,0 +1,58 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// PartialSum describes an immutable file: the sum of one shard over the first
+// receipts of one group. It lets a replica hold those updates without holding
+// their pieces.
+type PartialSum struct {
+	Shard int `json:"shard"`
+	// Receipts is how many receipts it covers, and Entries is their HashEntries.
+	Receipts int        `json:"receipts"`
+	Entries  round.Hash `json:"entries"`
+	// Hash and Fingerprint are those of the file.
+	Hash        round.Hash          `json:"hash"`
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+}
+
+// RulesOf names all that a replica checks a receipt against, of a round's record: the
+// key, the terms, the previous round and the number of shards. It never changes unless a node lies.
+func RulesOf(r *round.Round) round.Hash {
+	b := binary.BigEndian.AppendUint64(appendTerms(r.Terms(), nil), uint64(r.Previous))
+	return round.HashOf(slices.Concat(r.Key.ID[:], binary.BigEndian.AppendUint32(b, uint32(r.Shards()))))
+}
+
+// HashEntries names a list of receipts that passed under some Rules. A node in another
+// group never sees those receipts, and knows only from this name that their banks
+// agreed to the terms that it is about to vouch for.
+func HashEntries(rules round.Hash, entries []Entry) round.Hash {
+	buf := rules[:]
+	for _, e := range entries {
+		buf = e.appendTo(buf)
+	}
+	return round.HashOf(buf)
+}
+
+// PartialReport is a node's word that some partial sums are right and were
+// durable on its disk. It made each of them itself, or copied one that two
+// other nodes had reported.
+//
+// Reports are never replaced, and outlive their node's incarnation. A sum stays
+// right when the disks that made it are lost, and whoever has a copy must still
+// be able to show that two nodes agreed on it.
+type PartialReport struct {
+	Round round.Number   `json:"round"`
+	Group int            `json:"group"`
+	Node  round.NodeName `json:"node"`
+	Sums  []PartialSum   `json:"sums"`
+	// Final says that these sums cover a closed group, and that other groups' nodes need to hear of them.
+	Final     bool               `json:"final,omitempty"`
+	Signature identity.Signature `json:"signature,omitzero"`
+}

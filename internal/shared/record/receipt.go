@@ -1,0 +1,122 @@
+package record
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Entry is what a manifest keeps of a receipt.
+type Entry struct {
+	Bank   round.Bank `json:"bank"`
+	Weight uint64     `json:"weight"`
+	// Nonce is needed, with the name and the weight, to decrypt a compact round.
+	Nonce round.Nonce `json:"nonce"`
+	// Digest is the hash of the update's piece hashes, in shard order.
+	Digest round.Hash `json:"digest"`
+	// Fingerprint is the sum of the pieces' fingerprints.
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+}
+
+// ReceiptMessage is the message that a node signs to give a bank its receipt.
+func (e Entry) ReceiptMessage(n round.Number) []byte {
+	return e.appendTo(binary.BigEndian.AppendUint64(nil, uint64(n)))
+}
+
+func (e Entry) appendTo(b []byte) []byte {
+	b = append(append(b, byte(len(e.Bank))), e.Bank...)
+	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
+	return appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint)
+}
+
+func (d *decoder) entry() Entry {
+	return Entry{
+		Bank: round.Bank(d.take(int(d.take(1)[0]))), Weight: d.uint64(), Nonce: round.Nonce(d.take(len(round.Nonce{}))),
+		Digest: d.hash(), Fingerprint: d.fingerprint(),
+	}
+}
+
+// Receipt is the ledger's record that an update is saved.
+type Receipt struct {
+	Round round.Number
+	Group int
+	Entry
+	// Pieces has the hash of the bank's piece for each shard.
+	Pieces []round.Hash
+	Consent
+	// Revision is that of its commit.
+	Revision int64
+}
+
+// Digest returns the digest of an update with these pieces.
+func Digest(pieces []round.Hash) round.Hash {
+	buf := make([]byte, 0, len(pieces)*len(round.Hash{}))
+	for i := range pieces {
+		buf = append(buf, pieces[i][:]...)
+	}
+	return round.HashOf(buf)
+}
+
+const receiptMagic = "SSR4"
+
+// Bytes encodes the receipt for the ledger.
+func (r *Receipt) Bytes() []byte {
+	b := append([]byte(receiptMagic), r.ReceiptMessage(r.Round)...)
+	b = binary.BigEndian.AppendUint64(b, uint64(r.Group))
+	b = binary.BigEndian.AppendUint32(b, uint32(len(r.Pieces)))
+	for i := range r.Pieces {
+		b = append(b, r.Pieces[i][:]...)
+	}
+	return r.Consent.appendTo(b)
+}
+
+// ParseReceipt decodes what Bytes wrote.
+func ParseReceipt(b []byte) (*Receipt, error) {
+	d := &decoder{rest: b}
+	if string(d.take(len(receiptMagic))) != receiptMagic {
+		return nil, errors.New("receipt: unknown format")
+	}
+	r := &Receipt{Round: round.Number(d.uint64()), Entry: d.entry(), Group: int(d.uint64())}
+	r.Pieces = make([]round.Hash, d.count(len(round.Hash{})))
+	for i := range r.Pieces {
+		r.Pieces[i] = d.hash()
+	}
+	r.Consent = d.consent()
+	return r, d.finish("receipt")
+}
+
+// Claim is what a bank presents to get its receipt.
+type Claim struct {
+	Key    round.KeyID  `json:"key"`
+	Nonce  round.Nonce  `json:"nonce"`
+	Weight uint64       `json:"weight"`
+	Pieces []PieceClaim `json:"pieces"`
+	// Envelope has the shares of the upload's key, if the round has key holders. The nonce is made from it.
+	Envelope json.RawMessage `json:"envelope,omitempty"`
+	Consent
+}
+
+// PieceClaim is one shard's part of a Claim.
+type PieceClaim struct {
+	Hash        round.Hash          `json:"hash"`
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+	Acks        []Ack               `json:"acks"`
+}
+
+// Duplicate is the refusal for a bank that has its receipt.
+func Duplicate(n round.Number, bank round.Bank) *refusal.Error {
+	return refusal.New(refusal.Duplicate, "%s already has a receipt for round %d; nothing more is needed", bank, n)
+}
+
+// EntriesOf returns the entries of some receipts.
+func EntriesOf(receipts []*Receipt) []Entry {
+	entries := make([]Entry, len(receipts))
+	for i, receipt := range receipts {
+		entries[i] = receipt.Entry
+	}
+	return entries
+}

@@ -1,0 +1,50 @@
+package round
+
+import "crypto/ed25519"
+
+// Node is the ledger's record of one aggregator.
+type Node struct {
+	Name NodeName `json:"name"`
+	Zone string   `json:"zone,omitempty"`
+	// URL is where banks reach the node, and PeerURL where other nodes do.
+	URL     string `json:"url"`
+	PeerURL string `json:"peer_url"`
+	// LedgerClientURL and LedgerPeerURL are its addresses as a voter.
+	LedgerClientURL string `json:"ledger_client_url,omitempty"`
+	LedgerPeerURL   string `json:"ledger_peer_url,omitempty"`
+	// Incarnation rises at every start, and AckKey changes with it.
+	Incarnation uint64            `json:"incarnation,omitempty"`
+	AckKey      ed25519.PublicKey `json:"ack_key,omitempty"`
+	// Down is set by a neighbour and cleared by the node. Draining is the
+	// operator's. Either way the node's shards move, if they can.
+	Down     bool `json:"down,omitempty"`
+	Draining bool `json:"draining,omitempty"`
+	// Slow is set and cleared by other nodes. Rounds that are under way move off the node.
+	Slow bool `json:"slow,omitempty"`
+	// Votes is set by a voter of a large cluster, which then gets no group of banks.
+	Votes bool `json:"votes,omitempty"`
+	// DrainOrder is the sequence number of the order that last began to drain it.
+	DrainOrder uint64 `json:"drain_order,omitempty"`
+}
+
+// Usable reports whether the node may be given shards.
+func (n Node) Usable() bool { return !n.Down && !n.Draining }
+
+// Holding is one incarnation's word on what is durable on its disk. It names
+// what it has, not what it lacks, so an old one can only delay a removal.
+type Holding struct {
+	Incarnation uint64 `json:"incarnation"`
+	// Finished lists the rounds of which it has every file that it should, each with the revision of
+	// the round's record that it went by. Its partial sums cover every receipt up to that revision.
+	Finished map[Number]int64 `json:"finished"`
+	// The list of usable nodes decides which manifests a node must keep. ManifestsCompleteFor
+	// is the list for which this node has them all, or nil if it lacks one.
+	ManifestsCompleteFor []NodeName `json:"archived_among"`
+	// RereadFor is an order to drain. It has since read its manifests, and the files of Finished.
+	RereadFor uint64 `json:"reread_for"`
+	// Unreadable, if not 0, explains an empty ManifestsCompleteFor: this round's manifest has rotted.
+	Unreadable Number `json:"unreadable,omitempty"`
+}
+
+// TakesWork reports whether the node should be given shards of a round that is under way.
+func (n Node) TakesWork() bool { return n.Usable() && !n.Slow }

@@ -1,0 +1,128 @@
+package round
+
+import (
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+)
+
+// Phase is how far a round has come. It only moves forward.
+type Phase string
+
+// The phases. An abandoned round has none: it leaves a Gap.
+const (
+	Open      Phase = "open"      // taking receipts
+	Closed    Phase = "closed"    // the bank set is frozen
+	Published Phase = "published" // the manifest and the aggregate may be read
+	Retired   Phase = "retired"   // published, and its pieces and receipts are deleted
+)
+
+// Round is the ledger's record of one round.
+type Round struct {
+	Number       Number        `json:"number"`
+	Phase        Phase         `json:"phase"`
+	Key          Key           `json:"key"`
+	Quorum       int           `json:"quorum"`
+	LargestShare int           `json:"largest_share,omitempty"` // as in Terms
+	Banks        int           `json:"banks"`                   // how many may take part
+	Deadline     time.Duration `json:"deadline_ns"`
+	// LowBits is where each coefficient of the aggregate is cut in two, or 0 if it is not.
+	LowBits int `json:"low_bits,omitempty"`
+	// The times come from whichever node made the change, and decide nothing.
+	OpenedAt    time.Time `json:"opened_at"`
+	ClosedAt    time.Time `json:"closed_at,omitzero"`
+	PublishedAt time.Time `json:"published_at,omitzero"`
+	// Groups has, for each group of banks and each shard, the replicas that take its
+	// pieces. The first two sum them, and the third stands by with their partial sums.
+	Groups [][]ReplicaSet `json:"groups"`
+	// GroupBanks is how many of Banks each group has.
+	GroupBanks []int `json:"group_banks"`
+	// ResultReplicas has, for each shard, the replicas that add the groups' sums and keep
+	// the result. With one group they are that group's replicas.
+	ResultReplicas []ReplicaSet `json:"placement"`
+	// Former lists the nodes that have been replaced. They keep what they had.
+	Former []NodeName `json:"former,omitempty"`
+	// Barred lists those of Banks that have been revoked since the opening.
+	Barred []Bank `json:"barred,omitempty"`
+	// Previous and PreviousManifest chain this round to the last one published.
+	Previous         Number `json:"previous"`
+	PreviousManifest Hash   `json:"previous_manifest"`
+	// Shortcuts lead further back along that chain.
+	Shortcuts []Link `json:"shortcuts,omitempty"`
+	// Heaviest is the largest weight that may have been too large a share when it was receipted.
+	Heaviest uint64 `json:"heaviest,omitempty"`
+	// Orders is how many orders there were at the close.
+	Orders uint64 `json:"orders,omitempty"`
+	// Salt is set at the close, and kept from banks. They see a hash of all the uploads' digests
+	// and fingerprints, and could otherwise test guesses at the others' updates against it.
+	Salt Hash `json:"salt,omitzero"`
+
+	// KeySums are set between the close and publication if the key has holders, and go at retirement.
+	KeySums []KeySum `json:"key_sums,omitempty"`
+
+	// The rest is set at publication. Vouchers are encoded as in the manifest.
+	Vouchers    []byte   `json:"vouchers,omitempty"`
+	Results     []Result `json:"results,omitempty"`
+	Manifest    Hash     `json:"manifest,omitzero"`
+	BanksIn     int      `json:"banks_in,omitempty"`
+	TotalWeight uint64   `json:"total_weight,omitempty"`
+
+	// Revision is that of the last change to this record.
+	Revision int64 `json:"-"`
+	// Params is Key.Residue, checked.
+	Params *residue.Params `json:"-"`
+}
+
+// IsPublished reports whether the round's results may be read.
+func (r *Round) IsPublished() bool { return r.Phase == Published || r.Phase == Retired }
+
+// Shards returns how many shards an update is cut into.
+func (r *Round) Shards() int { return len(r.ResultReplicas) }
+
+// Span returns the ciphertexts of a shard.
+func (r *Round) Span(shard int) Span {
+	return SpanOf(shard, r.Shards(), r.Key.Residue.Ciphertexts)
+}
+
+// PieceBytes returns the exact size of a piece of a shard.
+func (r *Round) PieceBytes(shard int) int {
+	return HeaderBytes + r.Span(shard).Count*r.Params.UploadBytes()
+}
+
+// ShardsOf returns the shards whose results a node keeps.
+func (r *Round) ShardsOf(node NodeName) []int {
+	var shards []int
+	for shard, replicas := range r.ResultReplicas {
+		if replicas.Has(node) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// Result names the two files that a shard's fold ends in.
+type Result struct {
+	// Sum is the hash of the exact weighted sum, kept for audit.
+	Sum Hash `json:"sum"`
+	// Aggregate is the hash of the shrunk sum, which banks download.
+	Aggregate Hash `json:"aggregate"`
+	// Low and High are the hashes of its low bits and of the rest, if the round has LowBits.
+	// They are not stored, because a node can cut them from the aggregate at any time.
+	Low  Hash `json:"low,omitzero"`
+	High Hash `json:"high,omitzero"`
+	// Fingerprint is recomputed from the stored sum.
+	Fingerprint residue.Fingerprint `json:"fingerprint"`
+}
+
+// WithAggregate returns r with the hashes of an aggregate and of its two parts.
+func (r Result) WithAggregate(aggregate []byte, params *residue.Params, lowBits int) Result {
+	r.Aggregate, r.Low, r.High = HashOf(aggregate), Hash{}, Hash{}
+	if lowBits > 0 {
+		low, high := params.Split(aggregate, lowBits)
+		r.Low, r.High = HashOf(low), HashOf(high)
+	}
+	return r
+}
+
+// Terms returns the terms that the round opened with.
+func (r *Round) Terms() Terms { return Terms{Quorum: r.Quorum, LargestShare: r.LargestShare} }
