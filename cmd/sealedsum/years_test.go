@@ -49,6 +49,8 @@ func (c *consortium) look(args ...string) (fields map[string]any) {
 	c.Helper()
 	cmd := exec.CommandContext(c.ctx, filepath.Join(c.bin, "sealedsum"), append(args, "--json")...)
 	cmd.Dir = c.dir
+	// Or the race detector sleeps for a second after each command, and joining takes half of the first year.
+	cmd.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
 	output, err := cmd.Output()
 	if err != nil || json.Unmarshal(output, &fields) != nil {
 		c.Fatalf("%v: %v: %s", args, err, output)
@@ -77,7 +79,8 @@ func (c *consortium) accept(who, kit string, dealt map[string]any) {
 }
 
 // train is a bank's loop, which is never restarted. In each round all banks send the same values.
-func (c *consortium) train(ctx context.Context, name string) error {
+// The bank is enrolled from round first on.
+func (c *consortium) train(ctx context.Context, name string, first uint64) error {
 	bank, err := client.Open(filepath.Join(c.dir, "banks", name), client.Options{Patience: clustertest.Patience})
 	if err != nil {
 		return err
@@ -90,8 +93,9 @@ func (c *consortium) train(ctx context.Context, name string) error {
 		}
 		value := float32(n) / 1024
 		_, err = bank.Submit(ctx, n, 50, slices.Repeat([]float32{value}, bank.Parameters()))
-		if errors.Is(err, client.ErrForbidden) && name == "latecomer" {
-			time.Sleep(time.Second) // It is enrolled from the next round on.
+		// An earlier round does not wait for this bank, so it may close between the two calls.
+		if n < first && (errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrRoundClosed)) {
+			time.Sleep(time.Second)
 			continue
 		} else if err != nil {
 			return fmt.Errorf("submitting to round %d: %w", n, err)
@@ -109,9 +113,9 @@ func (c *consortium) train(ctx context.Context, name string) error {
 	}
 }
 
-func (c *consortium) start(ctx context.Context, bank string) {
+func (c *consortium) start(ctx context.Context, bank string, first uint64) {
 	c.loops.Go(func() {
-		err := c.train(ctx, bank)
+		err := c.train(ctx, bank, first)
 		if ctx.Err() == nil && !(bank == "bank-20" && errors.Is(err, client.ErrForbidden)) {
 			c.Errorf("the loop of %s stopped: %v", bank, err)
 		}
@@ -209,7 +213,7 @@ func TestTwoYearsOfAFederation(t *testing.T) {
 	defer c.loops.Wait()
 	defer stop()
 	for i := range 20 {
-		c.start(training, fmt.Sprint("bank-", i+1))
+		c.start(training, fmt.Sprint("bank-", i+1), 1)
 	}
 
 	// The first year: a bank joins late, and everybody's certificate is renewed.
@@ -218,7 +222,7 @@ func TestTwoYearsOfAFederation(t *testing.T) {
 		c.run("authority", "deal", "cluster.toml", "--out", "dealt", "--add", "latecomer"))
 	joined := uint64(c.run("operator", "bank", "enrol", "--kit", "olga", "--cap", "100",
 		"latecomer")["next_round"].(float64))
-	c.start(training, "latecomer")
+	c.start(training, "latecomer", joined)
 	c.renew(founded.Add(2 * year))
 	c.pass(founded.Add(year + 5*time.Second))
 
