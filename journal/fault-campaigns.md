@@ -407,3 +407,70 @@ opening, and must still be rejected. Someone else checked that change. The same 
 - Promise 11 with updates of a real size, whose partial sums take longer to copy.
 - A holder's power loss or old disk, wrong clocks, and backup and restore, under random faults.
 - A campaign seldom destroys a disk, since it waits for each repair: about one fault in 17 did.
+
+## After low bits, runs, exact sums and letters
+
+Someone who had written none of that checked it, on one machine at a load average of about 70 to 145.
+
+### The fault tests that had changed
+
+| change since `69fb31e` | verdict |
+| --- | --- |
+| `TestCampaign` excused any fault whose moment never came | **Weaker, and tightened.** A round that publishes has had its receipts and its close, so only a moment that depends on bytes or on a delay is now excused. That is still more than before, on purpose |
+| `TestRotIsRepaired` waits for a repair before it rots the other copies, and counts the signatures | As strict. The wait ends at once if the read found nothing, and the test then fails as before |
+| The simulated voters put off an election only for a leader's own messages | It makes progress easier, but it is what Raft does. No check of safety changed |
+| The simulation tracks signatures, and spares their last copy | Stricter in what it checks. It withholds a few faults that were beyond the limits |
+| Checks count how often they applied, and `readable` excuses no missing shard | Stricter |
+| Simulated banks fetch low and high bits after round 1; forgeries and damage also strike runs | As strict: the simulation's readers still ask for whole shards |
+| A flooding bank asks for the short manifest; fake nodes honour `?after=`; random workloads draw no cheat without holders | As strict. The old forms were refused before they reached what they aimed at |
+| Nine tests are left to the long suite; others follow new names and formats, or have lost the floor | The same faults and assertions |
+
+The simulation's oracle takes a manifest's shortcuts from the code that it checks, so it could not see a mistake in those.
+
+### Which promises a record checks
+
+| promise | check |
+| --- | --- |
+| 1 to 8 | `saved`, `exactly-once`, `same-banks`, `immutable`, `reads-in-order`, `accurate`, `refused`, `one-history`, `quorum` |
+| 9, no key on a server | none; `sealed` covers only what banks are given |
+| 10, and four of five voters | all checks, and `recovers` |
+| 11, any two disks | `saved`, with `--harsh` |
+| 12, no single party | **none: no campaign has a lying node.** `sealed` and `expelled` cover small parts |
+| 13, key holders | `refused` and `same-banks` for the screen; none for secrecy |
+| low bits give the same values; sums are exact; runs are saved like pieces | `same-values`, `accurate`, `saved`, each with a count of those cases |
+| banks and nodes pick up their letters; a key starts at the next round | `delivered`, `rotated`; holders only by going on past their first certificate's expiry |
+| revoked banks and nodes, abandoned rounds, deadlines, retention | `revoked`, `expelled`, `abandoned`, `deadline`, `immutable` |
+| backup, restore and override | `backed-up` and all others, but only where nothing that had published is lost |
+| joining, encrypted kits, consent to terms, `stale`, the Python statistics, a bank's bounded share | none; they have their own tests |
+
+Two bugs were planted by hand to try the new checks: a bank that does not verify its restored low bits, and nodes that keep letters back in
+every fourth round. One campaign of a minute showed both, in `same-values`, `accurate` and `delivered`.
+
+### The campaigns
+
+| code | seeds | minutes | with | published | faults | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `5d895be` | 601 to 605 | 12 | the earlier options | 1,197 | 1,498 | none |
+| `5d895be` to `75d8056` | 611 to 613, 622, 623 | 2 to 6 | the new options, and an external etcd | 423 | 448 | none |
+| `0a42dba` | 631 to 638 | 13 to 29 | mixtures of both, and a change of build from `5d895be` | 2,319 | 2,707 | none |
+| `c480fac` | 641 to 648 | 13 or 14 | mixtures of both | 1,750 | 2,696 | **one**, below |
+
+In all there were 7,349 faults, 25,258 receipts and 1,076,501 calls, and the largest error was 6.9e-6. Among the faults were 29 outages with four voters of five,
+13 of those with an old disk too, 36 revoked nodes, 18 overrides, 27 restores, 39 losses of two disks and 143 drains.
+
+| case | times checked |
+| --- | --- |
+| a fetch by low bits, against a whole download | 3,047, and 954 that needed the high bits too |
+| a fetch of exact sums | 2,646 |
+| a receipt for an update sent in runs | 1,267, and 259 after a failed run, by a fault or the bank's own doing |
+| a letter picked up | 10,018, of which 1,582 were checks of a node's certificate |
+| a backup audited | 340 |
+| a read of an early manifest after round 256 | 3,307 |
+| a start from the other build | 349 |
+
+**A backup can report success without some banks' signatures.** In seed 642 every node lost power while a backup ran. The backup asks for a round's
+signatures only for a few seconds, and then goes on without them, even if no node answered. Its audit failed, and named that round. The next backup
+fetched them, so nothing was lost, but it would have been if that had been the last. It was not mended in this check.
+
+**A revoked node that is restarted does not exit**, since no peer answers it. The status shows its own account, which advises an override.
+A first run of seed 611 was stopped there, through a mistake in the campaign: it took that node's word for who still had a vote. It now asks only the others.
