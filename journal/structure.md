@@ -13,7 +13,7 @@ program that a bank must audit. Groups, signed orders and key holders would all 
 | The lab is a module and a program of its own, with one set of banks, faults and checks. | [one-lab](one-lab.md) |
 | A voter's recovery, admission and the client's retries have no sockets, so the simulation runs them. | [ledger-recovery](ledger-recovery.md), [admission](admission.md), [corporate-networks](corporate-networks.md) |
 | `client` has its own types and errors, so another module can use it. | `examples/go-bank` |
-| Timeouts are multiples of four assumptions in `internal/shared/timing`. A duration that is a policy, such as a certificate's lifetime, stays a plain number. | |
+| Timeouts are multiples of four assumptions in `internal/shared/timing`. A duration that is a policy, such as a certificate's lifetime, stays a plain number. This was later undone. | [plain-lines](plain-lines.md) |
 | Names are ordinary words, and comments are whole sentences. | [newcomer-reading](newcomer-reading.md) |
 
 ## The size

@@ -22,7 +22,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func newModelCommand() *cobra.Command {
@@ -179,7 +178,7 @@ func newModelAddCommand() *cobra.Command {
 
 // awaitModel waits a little for a new model's first round, so that banks can submit at once.
 func awaitModel(ctx context.Context, first *remote.Cluster, name string) (*api.Status, error) {
-	const patience, pause = timing.Transfer, 2 * timing.QuickRetry
+	const patience, pause = 30 * time.Second, 100 * time.Millisecond
 	c, err := first.ForModel(ctx, name)
 	if err != nil {
 		return nil, err

@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
@@ -194,7 +192,7 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	})
 }
 
-var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * timing.ProbeEvery}
+var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
 
 // Ready asks the node whether it is ready, and returns its reason if not.
 func (n Node) Ready(ctx context.Context) error {

@@ -25,7 +25,7 @@ const (
 	// maxLinks keeps a node that lies about the others from starting pollers without end.
 	maxLinks = 1024
 	// forgetAfter is how long a holder keeps trying an address that no node names any more.
-	forgetAfter = 10 * timing.Idle
+	forgetAfter = 10 * time.Minute
 )
 
 // Node is a holder's connection to one node. [api.Conn] is the real one.

@@ -18,13 +18,13 @@ const (
 	// Meanwhile it sends pulses, so a node that has stopped is noticed much sooner.
 	pollFor = api.MaxWait * 3 / 5
 	// pulseGrace is how late a pulse may be, apart from the network's delay.
-	pulseGrace = 2 * timing.RoundTrip
+	pulseGrace = 500 * time.Millisecond
 	// placementWithin is as long as a node gets for its first pulse, which needs no disk either.
 	placementWithin = 2 * pulseGrace
 	// connectEvery keeps the connections for a download from being closed as idle.
 	connectEvery = timing.Stall / 3
 	// connectWithin is how long a working node takes to accept one, apart from the network's delay.
-	connectWithin = timing.RoundTrip
+	connectWithin = 250 * time.Millisecond
 )
 
 // Publication is a published round whose manifest has been verified.

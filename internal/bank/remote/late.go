@@ -19,12 +19,12 @@ var errLate error = refusal.New(refusal.Unavailable, "the node was much slower t
 
 const (
 	// answerWithin is how long a small call may take, apart from its round trips.
-	answerWithin = timing.DiskSync * 3 / 2
+	answerWithin = 1500 * time.Millisecond
 	// lossRoundTrips is what one lost packet costs. callRoundTrips adds a new connection and a request.
 	lossRoundTrips = 3
 	callRoundTrips = lossRoundTrips + 3
 	// lookAgain is how soon a call notices that its time limit has become shorter.
-	lookAgain = timing.RoundTrip / 2
+	lookAgain = 125 * time.Millisecond
 )
 
 // unlessLate makes a call, and ends it with errLate once timeLeft is no longer positive.
@@ -78,8 +78,9 @@ type lateness struct {
 
 var (
 	// A replica itself sends a third copy when one is a second late, and should get that chance.
-	lateUpload   = lateness{least: 2 * timing.DiskSync, factor: 4}
-	lateDownload = lateness{least: timing.RoundTrip * 3 / 2, factor: 2, byNode: true}
+	lateUpload = lateness{least: 2 * time.Second, factor: 4}
+	// A shard that was asked of a stopped node moves after this, and not after a ping's 2 s (journal/round-trips.md).
+	lateDownload = lateness{least: 375 * time.Millisecond, factor: 2, byNode: true}
 )
 
 // pace compares the requests of one transfer, which all have about the same size.

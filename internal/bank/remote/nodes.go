@@ -9,11 +9,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // avoidFor is how long a node is tried last after it has failed or was too busy.
-const avoidFor = 3 * timing.SlowRetry
+const avoidFor = 3 * time.Second
 
 // nodeList is what a caller knows of the nodes: where they are, and which have failed.
 type nodeList struct {

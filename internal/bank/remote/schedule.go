@@ -7,18 +7,18 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// usualWindow is also the least number of nodes that a transfer uses at a time, if it has so many.
 	minWindow, usualWindow = 2, 12
-	veryQuickRequest       = timing.DiskSync
+	veryQuickRequest       = time.Second
 	// Both of these are longer than a request to a saturated node takes. If that
 	// shrank the window, the earliest uploads would leave their buffers to later ones.
 	quickRequest, slowRequest = 3 * veryQuickRequest, 6 * veryQuickRequest
 	// nearRoundTrip is the longest round trip that the usual windows are made for.
-	nearRoundTrip = timing.RoundTrip / 5
+	// journal/round-trips.md measures what a wider window gains beyond it.
+	nearRoundTrip = 50 * time.Millisecond
 )
 
 // forDistance widens a window for a bank that is far away. A new connection spends its

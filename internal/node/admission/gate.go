@@ -13,19 +13,20 @@ import (
 const (
 	// firstWait is how long a bank's first call is held. It is short, so that a bank
 	// which must wait soon has a ticket to keep its place, and can have its link measured.
-	firstWait = timing.RoundTrip
+	firstWait = 250 * time.Millisecond
 	// An upload's load takes a while to show, so the gate pauses after each. The
 	// longest pause is the time of an update at gateBytesPerS, up to maxGatePause.
+	// journal/overload.md measures what the pauses prevent, and what they cost.
 	gateBytesPerS = 100e6
-	maxGatePause  = 2 * timing.DiskSync
+	maxGatePause  = 2 * time.Second
 	// A rush at an idle gate starts with this part of the longest pause.
 	rushPause = 0.2
 	// While there is room, each pause is this part of the one before. So a line
 	// of any length is through in five times the first pause.
 	pauseDecay = 0.8
-	gatePoll   = timing.QuickRetry / 5
+	gatePoll   = 10 * time.Millisecond
 	// backlogMemory bridges the moments when a saturated node's queue is empty.
-	backlogMemory = timing.RoundTrip + timing.QuickRetry
+	backlogMemory = 300 * time.Millisecond
 )
 
 // Admit waits until a bank may start its upload, and returns its ticket. If that

@@ -41,7 +41,7 @@ const (
 	// done at once than a node can keep in memory until their receipts.
 	turnBytes = 2 << 20
 	// maxTurnReading is how long a piece may take to arrive before it gives up its turn.
-	maxTurnReading = timing.RoundTrip * 2 / 5
+	maxTurnReading = 100 * time.Millisecond
 	// MaxSilenceWhenBusy is how long a silent sender may keep memory that another is waiting for.
 	MaxSilenceWhenBusy = timing.QueueWait / 2
 	// A bank may have only so many pieces that take this long, while others wait. Our

@@ -4,15 +4,13 @@ import (
 	"context"
 	"math"
 	"time"
-
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A piece on a slow link would hold its buffer for a minute, and a few dozen slow banks
 // would hold them all. Fast banks would then wait, and slow pieces would be dropped and
 // sent again. So when memory gets short, a slow piece goes on arriving in a file.
 const (
-	spillAfter = 4 * timing.RoundTrip
+	spillAfter = time.Second
 	// scratchFactor bounds those files, as a multiple of the memory for pieces.
 	scratchFactor = 4
 )

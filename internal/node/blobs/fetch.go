@@ -18,9 +18,9 @@ const (
 	// maxFetches bounds repair traffic, which competes with the banks'.
 	maxFetches = 8
 	// lateAfter is how long one node may take before the next is asked as well.
-	lateAfter = 3 * timing.RoundTrip
+	lateAfter = 750 * time.Millisecond
 	// overtakenMemory is how long a node is asked last after another, or the timeout, has overtaken it.
-	overtakenMemory = 2 * timing.Transfer
+	overtakenMemory = time.Minute
 )
 
 // fetcher gets files from other nodes.

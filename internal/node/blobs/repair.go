@@ -17,7 +17,7 @@ import (
 const (
 	// passLength is how long the loop goes on with one list of files before it looks
 	// at the ledger and the disk again. A change of the ledger's head ends a pass sooner.
-	passLength = 10 * timing.SlowRetry
+	passLength = 10 * time.Second
 )
 
 // Run keeps the disk in line with the ledger until ctx ends. Each pass first deals

@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// The scrub reads sound files again at about 20 MB/s, and rests between two sweeps.
 	scrubBytesPerSecond = 20e6
-	scrubRest           = 10 * timing.DiskSync
+	scrubRest           = 10 * time.Second
 	// scrubSlowdown applies while pieces come in faster than the scrub reads.
 	scrubSlowdown = 10
 	// manifestsPerScrub keeps an archive of many years from delaying the other files.

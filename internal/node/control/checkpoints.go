@@ -20,7 +20,7 @@ const (
 	// Otherwise replicas that are behind would skip different checkpoints, and never agree.
 	unagreedFactor = 3
 	// backupTurn is how long a node leaves a group's records to the node before it.
-	backupTurn = timing.RoundTrip / 2
+	backupTurn = 125 * time.Millisecond
 )
 
 // groupTimers says since when a group has been waiting for a checkpoint or a summary.

@@ -14,7 +14,7 @@ import (
 
 // reportDelay is how long finished shards wait for the node's others, so that one
 // report usually covers them all.
-const reportDelay = timing.RoundTrip * 3 / 5
+const reportDelay = 150 * time.Millisecond
 
 // report tells the ledger which results, manifests and signatures are durable here.
 func (c *Controller) report(ctx context.Context) {

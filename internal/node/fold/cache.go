@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // abandonedAfter is the age at which a cached piece gives way to a new one. An
 // upload that takes longer is a straggler's, or was given up.
-const abandonedAfter = timing.Transfer / 3
+const abandonedAfter = 10 * time.Second
 
 // pieceCache holds pieces between their arrival and their receipts, in the buffers
 // into which they were received. A piece that does not fit is read from the disk later.

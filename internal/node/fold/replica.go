@@ -22,7 +22,7 @@ const (
 	fetchesPerStep = 4
 	maxLacksShown  = 4
 	// recheckEvery is how soon an idle replica notices that its partial sum has rotted.
-	recheckEvery = 10 * timing.SlowRetry
+	recheckEvery = 10 * time.Second
 )
 
 // replica keeps one shard of one group in line with the ledger. One goroutine runs it.

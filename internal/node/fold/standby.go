@@ -25,9 +25,10 @@ type patience struct {
 }
 
 var (
-	whileOpen = patience{beforeProbe: timing.DiskSync, probe: timing.ProbeTimeout, afterFirst: 3 * timing.DiskSync, total: 10 * timing.DiskSync}
+	whileOpen = patience{beforeProbe: time.Second, probe: timing.ProbeTimeout, afterFirst: 3 * time.Second, total: 10 * time.Second}
 	// After the close every bank is waiting for the result, so the standby takes over sooner.
-	afterClose = patience{beforeProbe: timing.RoundTrip / 2, probe: 2 * timing.RoundTrip, afterFirst: timing.DiskSync, total: 4 * timing.DiskSync}
+	// With these, it takes over from a paused replica after 0.65 s (journal/round-trips.md).
+	afterClose = patience{beforeProbe: 125 * time.Millisecond, probe: 500 * time.Millisecond, afterFirst: time.Second, total: 4 * time.Second}
 )
 
 // standby is what the third replica of a shard remembers in order to know when to take over.
@@ -67,7 +68,7 @@ func (r *replica) shouldFold(ctx context.Context, state *rules.State, theRound *
 	waited := time.Since(s.waitingSince)
 	s.takenOver = s.takenOver || waited >= wait.total || !s.firstReportAt.IsZero() && time.Since(s.firstReportAt) >= wait.afterFirst ||
 		waited >= wait.beforeProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
-	return s.takenOver, timing.RoundTrip / 2
+	return s.takenOver, 125 * time.Millisecond
 }
 
 func containsAll(nodes, wanted []round.NodeName) bool {

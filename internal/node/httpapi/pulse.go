@@ -12,11 +12,13 @@ import (
 
 const (
 	// Banks need to notice quickly that a node has stopped only when a round is about to publish.
-	quickPulse, slowPulse = timing.RoundTrip * 3 / 2, 12 * timing.RoundTrip
+	// With these, a bank notices within 0.9 s and three round trips (journal/round-trips.md).
+	quickPulse, slowPulse = 375 * time.Millisecond, 3 * time.Second
 	// A round is near its end shortly before its deadline, or once only one bank in so many is missing.
-	nearDeadline, lastBanks = slowPulse + 4*timing.RoundTrip, 20
+	nearDeadline, lastBanks = slowPulse + time.Second, 20
 	// overdueAfter is longer than a healthy round takes from its close to its publication.
-	overdueAfter = timing.RoundTrip
+	// Banks then connect early, which saved 0.2 to 0.4 s at a paused close (journal/paused-at-the-close.md).
+	overdueAfter = 250 * time.Millisecond
 	// maxEarlyConnections bounds the connections that waiting banks are invited to open at a node.
 	maxEarlyConnections = 2048
 )

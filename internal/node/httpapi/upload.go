@@ -28,7 +28,7 @@ func (s *Server) begin(c *call) error {
 	}
 	load, arrived := s.loadOf(c.round), time.Now()
 	ticket, err := s.Admission.Admit(c.Context(), c.bank(), load, b.Ticket, func() bool { return s.Node.Ingest.HasTimeForAll(c.round) })
-	if err == nil && time.Since(arrived) > 2*timing.RoundTrip {
+	if err == nil && time.Since(arrived) > 500*time.Millisecond {
 		info, err = s.Node.Ingest.Begin(c.Context(), c.round, c.bank(), b) // the round may have closed meanwhile
 	}
 	if err != nil {

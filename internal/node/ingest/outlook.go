@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// rateMemory is about how far back the recent rate looks.
-	rateMemory = 2 * timing.DiskSync
+	rateMemory = 2 * time.Second
 	// ampleTime is a wide margin because a disk's first burst can be several times its real speed.
 	ampleTime = 4
 	// nearlyThrough is as much work as may be let in at once. More would wait in
 	// the nodes' queues for so long that pieces are turned away and sent again.
-	nearlyThrough = timing.QueueWait * 5 / 2
+	// journal/overload.md compares this rule with one that has no such bound.
+	nearlyThrough = 10 * time.Second
 )
 
 // recentRate is the bytes a second of late. After a rest it starts from zero, so it errs low.

@@ -18,10 +18,10 @@ const (
 	// A copy is late once it has taken minLate, and lateFactor times as long as copies
 	// to another node do. When all nodes are equally busy none is late, because a
 	// third copy would only add to their load.
-	minLate    = timing.DiskSync
+	minLate    = time.Second
 	lateFactor = 3
 	// lateCopyGrace is how long a copy may go on after two others have been acked.
-	lateCopyGrace = 5 * timing.DiskSync
+	lateCopyGrace = 5 * time.Second
 )
 
 type copyOutcome struct {

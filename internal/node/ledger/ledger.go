@@ -29,16 +29,16 @@ import (
 
 const (
 	// pollEvery is how often a node asks for the ledger's revision, to learn how old its view is.
-	pollEvery = 2 * timing.RoundTrip
+	pollEvery = 500 * time.Millisecond
 	// quietPollEvery applies while nothing changes, nobody reads and no round has a receipt.
 	// An election on top of it still leaves the view younger than timing.MaxStaleness.
 	quietPollEvery = 2 * time.Second
 	// watchPatience is how long a watch may stay still while the ledger is
 	// known to be ahead.
-	watchPatience = 4 * timing.RoundTrip
+	watchPatience = time.Second
 	// A read of the revision outlasts several elections. A list may carry every receipt of a round.
 	readTimeout = 5 * timing.Election
-	listTimeout = 4 * timing.Transfer
+	listTimeout = 2 * time.Minute
 	// warnEvery keeps an outage from flooding the log.
 	warnEvery     = 10 * time.Second
 	recordsPerTxn = 100

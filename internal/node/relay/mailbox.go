@@ -18,7 +18,7 @@ import (
 
 const (
 	// A holder polls again as soon as it has an answer. One that has not for so long is away.
-	awayAfter = 4 * timing.RoundTrip
+	awayAfter = time.Second
 	// callsPerPoll keeps the answer to a poll to a few megabytes.
 	callsPerPoll = 8
 )

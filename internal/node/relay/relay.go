@@ -18,12 +18,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// minGrace is the least time that the last holders get, once enough have answered.
-	minGrace = timing.RoundTrip
+	minGrace = 250 * time.Millisecond
 	// maxRejections bounds what a node remembers for the status. The log has them all.
 	maxRejections = 64
 )

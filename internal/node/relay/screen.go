@@ -31,7 +31,7 @@ const (
 	sketchesAtOnce = 16
 	// A replica that has not sketched a piece by sketchLateAfter is no longer the only one asked.
 	// By sketchTimeout even a busy one would have answered, and the bank is told to get new acks.
-	sketchLateAfter, sketchTimeout = timing.DiskSync, timing.QueueWait + 2*timing.DiskSync
+	sketchLateAfter, sketchTimeout = time.Second, timing.QueueWait + 2*time.Second
 )
 
 // screening is one upload on its way through the screen.

@@ -28,14 +28,14 @@ const (
 	failuresToMark, maxFailures = 3, 15
 	// A suspect is left alone for a while after its trials, and for longer each time,
 	// because trials add to the load of a cluster that is merely busy.
-	firstRest, longestRest = 3 * timing.ProbeEvery, 24 * timing.ProbeEvery
+	firstRest, longestRest = 3 * time.Second, 24 * time.Second
 	// hearsayLasts is how long another node's finding counts after it was last heard.
-	hearsayLasts = 3 * timing.ProbeEvery
+	hearsayLasts = 3 * time.Second
 
 	// A slow node is cleared after passing so many trials in a row. That number doubles
 	// each time it is slow again within relapseWithin, so that it cannot flap.
 	firstPasses, mostPasses = 3, 96
-	retrialEvery            = 3 * timing.ProbeEvery
+	retrialEvery            = 3 * time.Second
 	relapseWithin           = 10 * time.Minute
 )
 

@@ -7,14 +7,13 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
 	// A node is compared with the middle one of so many others.
 	references = 3
 	// If they take longer than this, the whole cluster or this node is in trouble, and nobody is judged.
-	referenceTimeout = 2 * timing.DiskSync
+	referenceTimeout = 2 * time.Second
 )
 
 // standard is what a node must do to pass a trial. It must take no longer than least,
@@ -26,10 +25,11 @@ type standard struct {
 
 var (
 	// A suspect is sent little, because what is sent stays queued for its link after the trial has ended.
-	whenSuspected = standard{paddingBytes: api.TrialBytes / 8, times: 1, least: timing.DiskSync / 2, factor: 4}
+	// journal/slow-nodes.md has the runs with these marks.
+	whenSuspected = standard{paddingBytes: api.TrialBytes / 8, times: 1, least: 500 * time.Millisecond, factor: 4}
 	// A marked node has no work, so it must do better to be cleared than to have stayed.
 	// A disk or a link that is held to a rate may also let one short burst through.
-	whenMarked = standard{paddingBytes: api.TrialBytes, times: 4, least: timing.DiskSync / 4, factor: 2}
+	whenMarked = standard{paddingBytes: api.TrialBytes, times: 4, least: 250 * time.Millisecond, factor: 2}
 )
 
 type verdict int
@@ -42,7 +42,7 @@ const (
 
 // answers tells a slow node from one that has stopped, which package control deals with.
 func (j *Judge) answers(ctx context.Context, node round.Node) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*timing.ProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
 	_, err := j.Peers.Health(ctx, node)
 	return err == nil

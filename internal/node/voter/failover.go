@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	leaderProbeEvery   = timing.RoundTrip / 2
-	leaderProbeTimeout = 2 * timing.RoundTrip
+	// With these, the next write takes 0.3 s after the leader is killed, and 0.8 s after it is paused,
+	// where it took 2 s or more (journal/ledger-failover.md).
+	leaderProbeEvery   = 125 * time.Millisecond
+	leaderProbeTimeout = 500 * time.Millisecond
 	// An idle leader holds each probe this long, so that there are fewer. Having no load, it gets
 	// the rest of the usual time to answer, and a pause is noticed no later. Its death ends the call at once.
 	leaderProbeHold = 375 * time.Millisecond
@@ -74,7 +76,7 @@ func (v *Voter) probeLeader(ctx context.Context, leader Peer) (pause time.Durati
 	}
 	took := time.Since(began)
 	// Over a slow link, a held probe would leave too little time for the answer.
-	if err != nil || took > hold+timing.RoundTrip/2 {
+	if err != nil || took > hold+125*time.Millisecond {
 		v.activity.Note()
 	}
 	if err == nil && hold > 0 {

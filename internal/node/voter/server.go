@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	heartbeat = timing.Election / 20
+	heartbeat = 100 * time.Millisecond
 	// A follower stands for election after one to two times this many missed
 	// heartbeats. It must be many, because one slow fsync on the leader delays them
 	// all. A leader whose process is dead or paused is replaced sooner: see watchLeader.
@@ -224,7 +224,7 @@ func (s *server) catchUp(ctx context.Context) error {
 func (s *server) handOver(candidates ...recovery.Member) {
 	for _, m := range candidates {
 		if m.ID != s.id() && !m.Learner && s.leads() {
-			ctx, cancel := context.WithTimeout(context.Background(), 2*timing.RoundTrip)
+			ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
 			_ = s.etcd.MoveLeader(ctx, s.id(), m.ID)
 			cancel()
 		}

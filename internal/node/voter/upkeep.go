@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	tidyEvery  = 5 * timing.ProbeEvery
+	tidyEvery  = 5 * time.Second
 	scrubEvery = timing.DiskProbeEvery
 	// A watcher that falls behind the history must list everything again. All of the
 	// last shortHistory is kept, and keptRevisions more if younger than longHistory.

@@ -24,19 +24,19 @@ const (
 	refusedGrace = silentGrace / 2
 	// silentGrace is for one that may only be cut off, and could still help to
 	// form a quorum. So it does not apply in the smallest cluster.
-	silentGrace     = 3 * timing.ProbeEvery
+	silentGrace     = 3 * time.Second
 	smallestCluster = 3
 
 	// unlistedGrace lets a founder enter the list of nodes before its absence counts.
 	unlistedGrace = 2 * timing.MaxStaleness
 	// learnerTimeout is how long a learner has to catch up before another node
 	// is tried, and then how long it is passed over.
-	learnerTimeout = timing.Copy
+	learnerTimeout = time.Minute
 	// moveTimeout covers two commits and a read, on a ledger that may be overloaded.
-	moveTimeout = 10 * timing.DiskSync
+	moveTimeout = 10 * time.Second
 	// handOverPause follows an offer of leadership that was not taken up, because
 	// the leader drops all writes while an offer stands.
-	handOverPause = 5 * timing.ProbeEvery
+	handOverPause = 5 * time.Second
 	// quietStepEvery is the pause between steps while the ledger is idle and every member answers.
 	quietStepEvery = time.Second
 )
@@ -189,7 +189,7 @@ func (p *placer) probe(ctx context.Context, state *placement.State) {
 func (p *placer) nextAnswer(ctx context.Context, began time.Time) (answer, bool) {
 	var wait time.Duration
 	for name := range p.probing {
-		if wait = max(wait, 2*timing.RoundTrip); p.silent[name].IsZero() {
+		if wait = max(wait, 500*time.Millisecond); p.silent[name].IsZero() {
 			wait = timing.ProbeTimeout
 		}
 	}

@@ -4,16 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // PollWait is how long a node holds a key holder's poll when it has no call for it.
-const PollWait = 8 * timing.RoundTrip
+const PollWait = 2 * time.Second
 
 // Calls is the answer to a key holder's poll.
 type Calls struct {

@@ -1,9 +1,10 @@
-// Package timing derives every timeout and retry pause from four assumptions about
-// the machines and the network. None of them affects whether an answer is right: a
-// timeout that is too short or too long only costs time.
+// Package timing has the timeouts and pauses that several packages share. None of them
+// affects whether an answer is right: a timeout that is too short or too long only costs time.
 //
-// Use one of the derived names where it fits. A duration that matters to one
-// package only stays there, written as a multiple of one of the assumptions.
+// Use one of these names where it fits. A duration that matters to one package only stays
+// there. It is a formula only if it must outlast another timeout, or end before one, and
+// otherwise a plain number. Where a measurement stands behind a number, its comment names
+// the entry in the journal. A number whose comment names none is a choice.
 package timing
 
 import "time"
@@ -23,13 +24,13 @@ const (
 // Pauses between attempts.
 const (
 	// QuickRetry is for an attempt that is cheap, and that somebody is waiting for.
-	QuickRetry = RoundTrip / 5
+	QuickRetry = 50 * time.Millisecond
 	// Retry is the usual pause after a failed call.
-	Retry = RoundTrip
+	Retry = 250 * time.Millisecond
 	// SlowRetry is for an attempt that moves a whole file.
-	SlowRetry = 4 * RoundTrip
+	SlowRetry = time.Second
 	// Idle is how long a loop sleeps when it expects to be woken for any work.
-	Idle = 2 * Transfer
+	Idle = time.Minute
 )
 
 // The ledger.
@@ -45,23 +46,25 @@ const (
 // Noticing failures.
 const (
 	// ProbeEvery is how often a node asks another how it is.
-	ProbeEvery = 4 * RoundTrip
+	ProbeEvery = time.Second
 	// ProbeTimeout is how long it waits for the answer.
-	ProbeTimeout = 2 * ProbeEvery
+	ProbeTimeout = 2 * time.Second
 	// DiskProbeEvery is how often a node writes a byte to see whether its disk answers.
-	DiskProbeEvery = 2 * DiskSync
+	DiskProbeEvery = 2 * time.Second
 	// DiskHung is how long a disk may finish no write before it counts as hung.
-	DiskHung = 10 * DiskSync
+	// journal/hung-disks.md shows that disks which are only slow stay within it.
+	DiskHung = 10 * time.Second
 )
 
 // Requests and connections.
 const (
 	// QueueWait is how long a busy node holds a request before it says "overloaded".
-	QueueWait = 4 * DiskSync
+	// At 20 s, one slow node in 100 gave a p99 receipt wait of 23 s (journal/overload.md).
+	QueueWait = 4 * time.Second
 	// Copy bounds the sending of a piece to another replica, which may queue it first.
 	Copy = 2 * Transfer
 	// Handshake bounds the start of a connection, and the headers of a request.
-	Handshake = Transfer / 2
+	Handshake = 15 * time.Second
 	// Stall is how long a connection may carry nothing before a node closes it.
 	Stall = Transfer
 	// Shutdown is how long requests under way may take once a node is told to stop.

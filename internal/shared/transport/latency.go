@@ -3,12 +3,10 @@ package transport
 import (
 	"sync"
 	"time"
-
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // latencyMemory is how long one node's slow answer says something about the others.
-const latencyMemory = timing.Handshake
+const latencyMemory = 15 * time.Second
 
 // latencies is what one caller's Conns have learnt together about how long a working
 // node takes to answer. A bank calls each of a hundred nodes only a few times, so no

@@ -14,10 +14,11 @@ import (
 // answer takes many seconds. So a call that has gone silent pings the node on
 // another connection, and is given up only if the ping fails too.
 const (
-	silenceBeforePing = timing.RoundTrip * 14 / 5
+	// With this, a paused node costs each bank about 2 s, once (journal/stopped-or-slow.md).
+	silenceBeforePing = 700 * time.Millisecond
 	// A node that has stopped is given up after one ProbeTimeout in all.
 	minPingTimeout = timing.ProbeTimeout - silenceBeforePing
-	maxPingTimeout = 5 * timing.ProbeTimeout
+	maxPingTimeout = 10 * time.Second
 	// maxSilence ends a call whose own connection is lost while the node lives.
 	maxSilence = 2 * timing.Stall
 )

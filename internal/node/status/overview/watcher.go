@@ -21,8 +21,8 @@ import (
 
 const (
 	// maxCacheAge is how long one survey serves every viewer.
-	maxCacheAge   = timing.ProbeEvery * 3 / 2
-	surveyTimeout = timing.ProbeEvery * 3 / 2
+	maxCacheAge   = 1500 * time.Millisecond
+	surveyTimeout = 1500 * time.Millisecond
 	sampleEvery   = timing.ProbeEvery
 	// quietSampleEvery applies to a round without receipts, whose tally is a flat line.
 	quietSampleEvery = 10 * time.Second

@@ -29,10 +29,11 @@ import (
 const (
 	// A call's first attempt gets three times as long as calls have lately
 	// taken, within these bounds. The limit is doubled after each timeout.
-	shortestAttempt, longestFirstAttempt = timing.DiskSync, 8 * timing.DiskSync
+	// A fixed second made every write repeat itself on slow disks (journal/ledger-under-load.md).
+	shortestAttempt, longestFirstAttempt = time.Second, 8 * time.Second
 	longestAttempt                       = timing.Stall
 
-	retryPause = 2 * timing.QuickRetry
+	retryPause = 100 * time.Millisecond
 	// failuresToLeave is how many times a call fails before another member is
 	// tried even though this one answers probes.
 	failuresToLeave = 4

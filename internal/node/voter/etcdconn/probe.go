@@ -12,16 +12,17 @@ import (
 )
 
 const (
-	probeEvery = timing.RoundTrip
+	probeEvery = 250 * time.Millisecond
 	// quietProbeEvery applies while there are only routine calls, and those are answered promptly.
 	quietProbeEvery = 30 * time.Second
 	// shortestLead is the least by which another member must beat the current one.
-	shortestLead = 2 * timing.RoundTrip
+	// Like probeEvery, it was halved to find a new leader sooner (journal/ledger-failover.md).
+	shortestLead = 500 * time.Millisecond
 	// headStart favours the current member when all are probed at once.
 	headStart = timing.QuickRetry
 	// switchEvery is how often a connection may leave a member that answers
 	// probes, either for its preferred one or because calls keep failing.
-	switchEvery = 5 * timing.ProbeEvery
+	switchEvery = 5 * time.Second
 )
 
 // monitor chooses the member to use. Its probe is a linearizable read, which
@@ -54,7 +55,7 @@ func (c *Conn) monitor() {
 		}
 		if failing {
 			switched = time.Now()
-			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), 0, 2*timing.RoundTrip)
+			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), 0, 500*time.Millisecond)
 		} else if current != all[0] {
 			switched = time.Now()
 			c.race(all[0], nil, 0, timing.RoundTrip)

@@ -75,7 +75,7 @@ type Input struct {
 var ErrNotMember = errors.New("its vote has moved to another node")
 
 // overrideDelay lets nodes that are restarted together find each other first.
-const overrideDelay = 5 * timing.ProbeEvery
+const overrideDelay = 5 * time.Second
 
 // waitForLastVoter is how long a restarted node waits for the fifth voter before it does without.
 // That voter is worth a short wait, since its log could make up for one more old disk.
@@ -123,21 +123,21 @@ func (m *Machine) attempt(Input) Action {
 }
 
 func (m *Machine) retry(in Input, format string, args ...any) Action {
-	pause := min(timing.QuickRetry+(in.Now-m.since)/4, 2*timing.Retry)
+	pause := min(timing.QuickRetry+(in.Now-m.since)/4, 500*time.Millisecond)
 	return m.do(Action{Kind: Wait, Duration: pause, Reason: fmt.Sprintf(format, args...)}, m.attempt)
 }
 
 // timeout grows as a recovery drags on. Peers that are too busy to answer in
 // the usual time would otherwise never be heard.
 func (m *Machine) timeout(in Input) time.Duration {
-	return min(timing.ProbeTimeout+(in.Now-m.since)/4, 4*timing.ProbeTimeout)
+	return min(timing.ProbeTimeout+(in.Now-m.since)/4, 8*time.Second)
 }
 
 func (m *Machine) afterReadDisk(in Input) Action {
 	own, known := in.Own, in.Own.Membership.Members
 	// A node with no log that is not a member has nothing to recover. It waits in case it is given a vote.
 	if m.diskErr = in.Err; own.Log != nil && own.Log.Last.Index == 0 && !known.Has(own.Name) && !own.Override {
-		standBy := Action{Kind: Wait, Duration: 2 * timing.QuickRetry}
+		standBy := Action{Kind: Wait, Duration: 100 * time.Millisecond}
 		if len(known) == 0 {
 			standBy.Reason = NoLedger
 		}
