@@ -186,14 +186,14 @@ func (b *Bank) Bound() float64 {
 	return bound
 }
 
-// progressMeter adds up the bytes of one transfer.
-type progressMeter struct {
+// progressCounter adds up the bytes of one transfer.
+type progressCounter struct {
 	mu          sync.Mutex
 	done, total int64
 	report      func(done, total int64)
 }
 
-func (m *progressMeter) add(bytes int) {
+func (m *progressCounter) add(bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// Pieces have headers, which the total leaves out. The end is reported only once.

@@ -63,7 +63,7 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	if b.kit.Federation.WholeDownloads {
 		memory = ""
 	}
-	receiver := newMeteredReceiver(receive.New(key, m, memory), key, m, b.progress)
+	receiver := newCountingReceiver(receive.New(key, m, memory), key, m, b.progress)
 	err = b.cluster.Receive(ctx, publication, receiver)
 	undecryptable := receiver.Finish(err == nil)
 	if err != nil {
@@ -74,7 +74,7 @@ func (b *Bank) fetch(ctx context.Context, number round.Number, wait time.Duratio
 	}
 	a := &Aggregate{
 		Manifest: manifestOf(m, publication.Encoded),
-		Values:   receiver.Values, Totals: receiver.Totals, Bytes: receiver.meter.total,
+		Values:   receiver.Values, Totals: receiver.Totals, Bytes: receiver.counter.total,
 	}
 	if err := b.state.keepFirstUse(b.baseKeyID(m.Round, key.ID()), m.Round); err != nil {
 		return nil, err
@@ -168,28 +168,28 @@ func (b *Bank) complain(ctx context.Context, n round.Number, fault record.Fault,
 	return failure
 }
 
-// meteredReceiver reports the progress of a download, which grows if the low bits are not enough.
-type meteredReceiver struct {
+// countingReceiver reports the progress of a download, which grows if the low bits are not enough.
+type countingReceiver struct {
 	*receive.Receiver
-	meter      *progressMeter
+	counter    *progressCounter
 	wholeBytes int64
 }
 
-func newMeteredReceiver(r *receive.Receiver, key *ckks.Key, m *record.Manifest, report func(done, total int64)) meteredReceiver {
+func newCountingReceiver(r *receive.Receiver, key *ckks.Key, m *record.Manifest, report func(done, total int64)) countingReceiver {
 	params := key.Params()
 	first := int64(params.Ciphertexts()) * int64(r.FirstPart().BytesEach(params, m.LowBits))
-	return meteredReceiver{r, &progressMeter{total: first, report: report}, params.WholeAggregateBytes()}
+	return countingReceiver{r, &progressCounter{total: first, report: report}, params.WholeAggregateBytes()}
 }
 
-func (r meteredReceiver) Take(part api.Part, shard int, data []byte) error {
-	r.meter.add(len(data))
+func (r countingReceiver) Take(part api.Part, shard int, data []byte) error {
+	r.counter.add(len(data))
 	return r.Receiver.Take(part, shard, data)
 }
 
-func (r meteredReceiver) NeedsHighBits() bool {
+func (r countingReceiver) NeedsHighBits() bool {
 	needsMore := r.Receiver.NeedsHighBits()
 	if needsMore {
-		r.meter.total = r.wholeBytes // no shard is under way
+		r.counter.total = r.wholeBytes // no shard is under way
 	}
 	return needsMore
 }

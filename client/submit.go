@@ -149,7 +149,7 @@ func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Be
 }
 
 func (b *Bank) upload(ctx context.Context, spool *spool, latest round.Number, recordOffer func() error) (*Submission, error) {
-	m := &progressMeter{total: spool.size(), report: b.progress}
+	m := &progressCounter{total: spool.size(), report: b.progress}
 	upload := spool.upload()
 	upload.Unpublished = max(spool.Round, 1) - 1 - latest
 	// The spool is synced before the receipt is asked for. If the cluster later loses a

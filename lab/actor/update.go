@@ -90,7 +90,7 @@ func (u *Update) Ciphertexts(_ context.Context, span round.Span) (_ []byte, sum 
 // not counting the drawing of values. The banks of a round share its public masks,
 // but each is charged for making them, as a real bank would be.
 func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
-	var cpu CPUMeter
+	var cpu CPUTimer
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	rounds := map[string]*ckks.Round{}
@@ -99,7 +99,7 @@ func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
 		which := fmt.Sprint(u.Key.ID(), u.Round)
 		if rounds[which] == nil {
 			if rounds[which] = u.Key.Round(uint64(u.Round)); len(updates) > 1 {
-				var masks CPUMeter
+				var masks CPUTimer
 				masks.Measure(func() { rounds[which] = rounds[which].WithMasksKept() })
 				masksTook = masks.Total()
 			}
@@ -153,7 +153,7 @@ func (u *Update) fillWithGarbage(ciphertext []byte) {
 	u.params.PackUpload(ciphertext, [][]uint64{body})
 }
 
-func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span round.Span, cpu *CPUMeter) (err error) {
+func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span round.Span, cpu *CPUTimer) (err error) {
 	plan, size := u.Key.Plan(), u.params.UploadBytes()
 	buffer := make([]float32, plan.ValuesPerCiphertext)
 	for index := span.First; index < span.First+span.Count && ctx.Err() == nil && err == nil; index++ {
@@ -179,12 +179,12 @@ func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span ro
 	return cmp.Or(err, ctx.Err())
 }
 
-// A CPUMeter adds up CPU time, which unlike elapsed time does not grow when the
+// A CPUTimer adds up CPU time, which unlike elapsed time does not grow when the
 // machine is busy with something else.
-type CPUMeter struct{ nanoseconds atomic.Int64 }
+type CPUTimer struct{ nanoseconds atomic.Int64 }
 
 // Measure counts the time of work, which must stay on its goroutine.
-func (m *CPUMeter) Measure(work func()) {
+func (m *CPUTimer) Measure(work func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	before := CPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
@@ -193,7 +193,7 @@ func (m *CPUMeter) Measure(work func()) {
 }
 
 // Total returns the time so far.
-func (m *CPUMeter) Total() time.Duration { return time.Duration(m.nanoseconds.Load()) }
+func (m *CPUTimer) Total() time.Duration { return time.Duration(m.nanoseconds.Load()) }
 
 // CPUTime reads one of the system's clocks of CPU time.
 func CPUTime(clockID int32) time.Duration {

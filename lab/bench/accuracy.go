@@ -27,7 +27,7 @@ type comparison struct {
 	plaintexts []actor.Plaintext
 	// received, if not nil, is what the banks' own receiver made of the download.
 	received []float32
-	cpu      actor.CPUMeter
+	cpu      actor.CPUTimer
 
 	mu       sync.Mutex
 	compared int
@@ -64,7 +64,7 @@ func (c *comparison) compare(aggregate []byte, share Share) error {
 		return refusal.New(refusal.VerificationFailed, "the aggregate has %d bytes, not %d", len(aggregate), count*size)
 	}
 	if share.Index != 0 {
-		c.cpu = actor.CPUMeter{} // one bank would set up its decryptor only once
+		c.cpu = actor.CPUTimer{} // one bank would set up its decryptor only once
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

@@ -80,7 +80,7 @@ func (p *process) probe(ctx context.Context, number round.Number, bank round.Ban
 }
 
 // withRun runs use with a run in leased memory. Each piece's memory is wiped when its last
-// holder releases it, so a node that goes on reading it stores a damaged piece.
+// user releases it, so a node that goes on reading it stores a damaged piece.
 func (p *process) withRun(ctx context.Context, r admission.Request, run ingest.Run, use func(ingest.Run, func()) error) error {
 	r.Round = p.loadOf(run.Round)
 	for _, piece := range run.Pieces {
@@ -94,18 +94,18 @@ func (p *process) withRun(ctx context.Context, r admission.Request, run ingest.R
 	var letGo []func()
 	for i, data := range lease.Buffers() {
 		copy(data, run.Pieces[i].Data)
-		var holders atomic.Int32
+		var users atomic.Int32
 		hold := func(release func()) func() {
-			holders.Add(1)
+			users.Add(1)
 			return func() {
-				if holders.Add(-1) == 0 {
+				if users.Add(-1) == 0 {
 					clear(data)
 				}
 				release()
 			}
 		}
-		share := func() func() { return hold(lease.Share(i)) }
-		leased.Pieces = append(leased.Pieces, ingest.Piece{Hash: run.Pieces[i].Hash, Data: data, Share: share})
+		retain := func() func() { return hold(lease.Retain(i)) }
+		leased.Pieces = append(leased.Pieces, ingest.Piece{Hash: run.Pieces[i].Hash, Data: data, Retain: retain})
 		letGo = append(letGo, hold(func() {}))
 	}
 	err = use(leased, func() {

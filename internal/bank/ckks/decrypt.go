@@ -109,7 +109,7 @@ func (d *Decryptor) decrypt(index, count int, shrunk []byte, use func(averages [
 	if d.err != nil {
 		return d.err
 	}
-	if err := k.checkShare(index, count); err != nil {
+	if err := k.checkValueCount(index, count); err != nil {
 		return err
 	}
 	w := k.workspace()

@@ -83,7 +83,7 @@ func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T)
 	if e.err != nil {
 		return e.err
 	}
-	if err := k.checkShare(index, len(values)); err != nil {
+	if err := k.checkValueCount(index, len(values)); err != nil {
 		return err
 	}
 	if len(dst) != k.params.UploadBytes() {

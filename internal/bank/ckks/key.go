@@ -169,8 +169,8 @@ func (k *Key) Plan() plan.Plan {
 // Params returns the plan's ciphertext format.
 func (k *Key) Params() *residue.Params { return k.params }
 
-// checkShare verifies that count is the number of values in ciphertext index.
-func (k *Key) checkShare(index, count int) error {
+// checkValueCount verifies that count is the number of values in ciphertext index.
+func (k *Key) checkValueCount(index, count int) error {
 	if index < 0 || index >= k.params.Ciphertexts() {
 		return fmt.Errorf("ciphertext %d is not within an update of %d", index, k.params.Ciphertexts())
 	}

@@ -20,7 +20,7 @@ func (d *Decryptor) Restore(shrunk []byte, values []float32, index int, low []by
 	if d.err != nil {
 		return d.err
 	}
-	if err := k.checkShare(index, len(values)); err != nil {
+	if err := k.checkValueCount(index, len(values)); err != nil {
 		return err
 	}
 	if lowBits == 0 || k.plan.Residue.LowBitsFor(lowBits) != lowBits || k.plan.Summed ||

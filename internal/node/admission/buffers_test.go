@@ -7,7 +7,7 @@ func TestSharedBufferIsUsedAgainOnlyAfterItsLastUser(t *testing.T) {
 		var spares spareBuffers
 		first := spares.get(bytes)
 		first.data[bytes-1] = 1
-		release := (&Lease{bufs: []*buffer{first}}).Share(0)
+		release := (&Lease{bufs: []*buffer{first}}).Retain(0)
 		if first.release(); spares.get(bytes) == first {
 			t.Errorf("a buffer of %d bytes was given out while it was shared", bytes)
 		}

@@ -179,9 +179,9 @@ func (l *Lease) Buffers() [][]byte {
 // Buffer is Buffers for a lease that is not divided.
 func (l *Lease) Buffer() []byte { return l.Buffers()[0] }
 
-// Share keeps buffer i from being used again until release is called, even if the
+// Retain keeps buffer i from being used again until release is called, even if the
 // lease ends first. From then on the caller must count it against a limit of its own.
-func (l *Lease) Share(i int) (release func()) {
+func (l *Lease) Retain(i int) (release func()) {
 	l.bufs[i].users.Add(1)
 	return l.bufs[i].release
 }

@@ -55,7 +55,7 @@ type machine struct {
 
 	disk    *store.Store
 	files   blobs.Disk
-	diskUse diskMeter
+	diskUse diskUsage
 
 	models modelList
 }
@@ -146,7 +146,7 @@ func (m *machine) run(stop context.Context, listener, adminListener net.Listener
 	g.Go(func() error { m.postbox.Run(work); return nil })
 	g.Go(func() error { m.renewCertificate(work); return nil })
 	g.Go(func() error { return m.awaitRevocation(work) })
-	g.Go(func() error { m.disk.TakePulse(work); return nil })
+	g.Go(func() error { m.disk.ProbeDisk(work); return nil })
 	g.Go(func() error { return served(public.Serve(transport.Listen(listener, m.kit.Credentials.ServerTLS()))) })
 	g.Go(func() error { return served(admin.Serve(adminListener)) })
 	m.log.Info("started", "version", version.Program, "formats", version.Formats(), "url", m.config.URL, "admin", m.config.AdminListen)

@@ -75,9 +75,9 @@ func roundBytes(s *rules.State, node round.NodeName) int64 {
 	return int64(min(float64(share)*float64(r.Banks/len(r.Groups)+sumsAsBanks), math.MaxInt64/(policy.MaxAddedModels+2)))
 }
 
-// diskMeter remembers how much each model holds. Finding that out walks the whole
+// diskUsage remembers how much each model holds. Finding that out walks the whole
 // store, so it is done in the background, and no upload waits for it.
-type diskMeter struct {
+type diskUsage struct {
 	last      atomic.Pointer[measurement]
 	measuring atomic.Bool
 }
@@ -89,14 +89,14 @@ type measurement struct {
 
 // recent returns the last measurement of so many models, and starts another if one is due. It
 // returns nil if there is none that it can trust. Each model then counts as empty for a moment.
-func (m *diskMeter) recent(models int, measure func() []int64) []int64 {
-	last := m.last.Load()
+func (u *diskUsage) recent(models int, measure func() []int64) []int64 {
+	last := u.last.Load()
 	isTrusted := last != nil && len(last.holds) == models && time.Since(last.at) < measurementLife
-	if (!isTrusted || time.Since(last.at) > timing.Retry) && m.measuring.CompareAndSwap(false, true) {
+	if (!isTrusted || time.Since(last.at) > timing.Retry) && u.measuring.CompareAndSwap(false, true) {
 		go func() {
-			defer m.measuring.Store(false)
+			defer u.measuring.Store(false)
 			holds := measure()
-			m.last.Store(&measurement{holds, time.Now()})
+			u.last.Store(&measurement{holds, time.Now()})
 		}()
 	}
 	if !isTrusted {

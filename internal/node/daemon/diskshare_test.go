@@ -30,11 +30,11 @@ func TestEachModelKeepsRoomForItsNextRound(t *testing.T) {
 
 func TestNoUploadWaitsForTheStoreToBeMeasured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var meter diskMeter
+		var usage diskUsage
 		walks := make(chan []int64)
 		expect := func(when string, models int, want ...int64) {
 			t.Helper()
-			if got := meter.recent(models, func() []int64 { return <-walks }); !slices.Equal(got, want) {
+			if got := usage.recent(models, func() []int64 { return <-walks }); !slices.Equal(got, want) {
 				t.Errorf("%s: got %v, want %v", when, got, want)
 			}
 		}

@@ -161,7 +161,7 @@ func (s *Server) readRun(c *call, headers []record.Acked, lease *admission.Lease
 	}
 	for i, buf := range lease.Buffers() {
 		copy(buf, headers[i].Bytes())
-		run.Pieces = append(run.Pieces, ingest.Piece{Hash: headers[i].Hash, Data: buf, Share: func() func() { return lease.Share(i) }})
+		run.Pieces = append(run.Pieces, ingest.Piece{Hash: headers[i].Hash, Data: buf, Retain: func() func() { return lease.Retain(i) }})
 	}
 	return run, nil
 }

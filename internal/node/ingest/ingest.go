@@ -75,8 +75,8 @@ type Piece struct {
 	// Hash is the sender's claim, until a replica has checked it.
 	Hash round.Hash
 	Data []byte
-	// Share, if set, keeps Data from being overwritten until release is called.
-	Share func() (release func())
+	// Retain, if set, keeps Data from being overwritten until release is called.
+	Retain func() (release func())
 }
 
 // ToSend returns the pieces as a copy carries them.
@@ -216,8 +216,8 @@ func (s *Service) keep(run *checkedRun) (record.Ack, error) {
 	}
 	for _, p := range fresh {
 		s.rate.add(len(p.Data))
-		if p.Share != nil {
-			s.Stored(run.Round, p.Hash, p.Data, p.Share())
+		if p.Retain != nil {
+			s.Stored(run.Round, p.Hash, p.Data, p.Retain())
 		}
 	}
 	return record.SignAck(s.AckKey, s.self, s.View.Incarnation(), run.headers...), nil

@@ -65,13 +65,13 @@ type Judge struct {
 	Config
 	wake clock.Signal
 
-	mu    sync.Mutex
-	files map[round.NodeName]*file
-	turn  int // varies the nodes that suspects are compared with
+	mu        sync.Mutex
+	histories map[round.NodeName]*history
+	turn      int // varies the nodes that suspects are compared with
 }
 
-// file is what a Judge remembers of one node.
-type file struct {
+// history is what a Judge remembers of one node.
+type history struct {
 	suspected, onTrial, foundSlow bool
 	// heardAt is when another node last said that it finds this one slow.
 	heardAt time.Time
@@ -86,28 +86,28 @@ type file struct {
 
 // New returns a judge, which only collects suspicions until Run is called.
 func New(c Config) *Judge {
-	return &Judge{Config: c, wake: clock.NewSignal(), files: map[round.NodeName]*file{}}
+	return &Judge{Config: c, wake: clock.NewSignal(), histories: map[round.NodeName]*history{}}
 }
 
-func (j *Judge) edit(name round.NodeName, change func(*file)) {
+func (j *Judge) edit(name round.NodeName, change func(*history)) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.files[name] == nil {
-		j.files[name] = &file{}
+	if j.histories[name] == nil {
+		j.histories[name] = &history{}
 	}
-	change(j.files[name])
+	change(j.histories[name])
 }
 
-func (j *Judge) fileOf(name round.NodeName) (copied file) {
-	j.edit(name, func(f *file) { copied = *f })
+func (j *Judge) historyOf(name round.NodeName) (copied history) {
+	j.edit(name, func(h *history) { copied = *h })
 	return copied
 }
 
 // Suspect notes that a call to a node is late.
 func (j *Judge) Suspect(name round.NodeName) {
-	j.edit(name, func(f *file) {
-		if !f.onTrial && !time.Now().Before(f.restUntil) {
-			f.suspected = true
+	j.edit(name, func(h *history) {
+		if !h.onTrial && !time.Now().Before(h.restUntil) {
+			h.suspected = true
 			j.wake.Raise()
 		}
 	})
@@ -118,7 +118,7 @@ func (j *Judge) Hear(findings []round.NodeName) {
 	state, _ := j.View.Head()
 	for _, name := range findings {
 		if _, known := state.Node(name); known {
-			j.edit(name, func(f *file) { f.heardAt = time.Now() })
+			j.edit(name, func(h *history) { h.heardAt = time.Now() })
 			j.Suspect(name)
 		}
 	}
@@ -128,8 +128,8 @@ func (j *Judge) Hear(findings []round.NodeName) {
 func (j *Judge) Findings() (names []round.NodeName) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for name, f := range j.files {
-		if f.foundSlow {
+	for name, h := range j.histories {
+		if h.foundSlow {
 			names = append(names, name)
 		}
 	}
@@ -144,17 +144,17 @@ func (j *Judge) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, changed := j.View.Head()
 		for _, node := range state.Nodes {
-			j.edit(node.Name, func(f *file) {
-				f.noteMark(node.Slow)
-				wanted, hold := f.suspected, j.investigate
-				if f.suspected = false; node.Slow {
+			j.edit(node.Name, func(h *history) {
+				h.noteMark(node.Slow)
+				wanted, hold := h.suspected, j.investigate
+				if h.suspected = false; node.Slow {
 					wanted, hold = j.isGuardian(state, node), j.awaitRecovery
 				}
-				if wanted && !f.onTrial && !node.Down && node.Name != j.Self {
-					f.onTrial = true
+				if wanted && !h.onTrial && !node.Down && node.Name != j.Self {
+					h.onTrial = true
 					trials.Go(func() {
 						hold(ctx, node)
-						j.edit(node.Name, (*file).endTrials)
+						j.edit(node.Name, (*history).endTrials)
 						j.wake.Raise()
 					})
 				}
@@ -164,23 +164,23 @@ func (j *Judge) Run(ctx context.Context) {
 	}
 }
 
-func (f *file) noteMark(slow bool) {
-	if slow && !f.wasMarked {
-		if f.passesNeeded = min(2*f.passesNeeded, mostPasses); time.Since(f.markedAt) > relapseWithin {
-			f.passesNeeded = firstPasses
+func (h *history) noteMark(slow bool) {
+	if slow && !h.wasMarked {
+		if h.passesNeeded = min(2*h.passesNeeded, mostPasses); time.Since(h.markedAt) > relapseWithin {
+			h.passesNeeded = firstPasses
 		}
 	}
-	if slow || f.wasMarked {
-		f.markedAt, f.rest, f.restUntil = time.Now(), 0, time.Time{}
+	if slow || h.wasMarked {
+		h.markedAt, h.rest, h.restUntil = time.Now(), 0, time.Time{}
 	}
-	f.wasMarked = slow
+	h.wasMarked = slow
 }
 
-func (f *file) endTrials() {
-	if f.rest = min(2*f.rest, longestRest); time.Since(f.restUntil) > longestRest {
-		f.rest = firstRest
+func (h *history) endTrials() {
+	if h.rest = min(2*h.rest, longestRest); time.Since(h.restUntil) > longestRest {
+		h.rest = firstRest
 	}
-	f.onTrial, f.foundSlow, f.restUntil = false, false, time.Now().Add(f.rest)
+	h.onTrial, h.foundSlow, h.restUntil = false, false, time.Now().Add(h.rest)
 }
 
 // isStill reports whether the ledger's record of a node is as it was in what matters here.
@@ -196,8 +196,8 @@ func (j *Judge) investigate(ctx context.Context, node round.Node) {
 		if !j.answers(ctx, node) || j.try(ctx, node, whenSuspected) != failed {
 			return
 		}
-		j.edit(node.Name, func(f *file) { f.foundSlow = true })
-		if failures >= failuresToMark && time.Since(j.fileOf(node.Name).heardAt) < hearsayLasts {
+		j.edit(node.Name, func(h *history) { h.foundSlow = true })
+		if failures >= failuresToMark && time.Since(j.historyOf(node.Name).heardAt) < hearsayLasts {
 			j.mark(ctx, node, true)
 		}
 		clock.Sleep(ctx, timing.Retry)
@@ -221,7 +221,7 @@ func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
 		if passes++; j.try(ctx, node, whenMarked) != passed {
 			passes = 0
 		}
-		if passes >= j.fileOf(node.Name).passesNeeded {
+		if passes >= j.historyOf(node.Name).passesNeeded {
 			j.mark(ctx, node, false)
 			return
 		}

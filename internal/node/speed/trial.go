@@ -16,9 +16,9 @@ const (
 	referenceTimeout = 2 * time.Second
 )
 
-// standard is what a node must do to pass a trial. It must take no longer than least,
+// passMark is what a node must do to pass a trial. It must take no longer than least,
 // or than factor times what the others take, and it must do so several times running.
-type standard struct {
+type passMark struct {
 	paddingBytes, times int
 	least, factor       time.Duration
 }
@@ -26,10 +26,10 @@ type standard struct {
 var (
 	// A suspect is sent little, because what is sent stays queued for its link after the trial has ended.
 	// journal/slow-nodes.md has the runs with these marks.
-	whenSuspected = standard{paddingBytes: api.TrialBytes / 8, times: 1, least: 500 * time.Millisecond, factor: 4}
+	whenSuspected = passMark{paddingBytes: api.TrialBytes / 8, times: 1, least: 500 * time.Millisecond, factor: 4}
 	// A marked node has no work, so it must do better to be cleared than to have stayed.
 	// A disk or a link that is held to a rate may also let one short burst through.
-	whenMarked = standard{paddingBytes: api.TrialBytes, times: 4, least: 250 * time.Millisecond, factor: 2}
+	whenMarked = passMark{paddingBytes: api.TrialBytes, times: 4, least: 250 * time.Millisecond, factor: 2}
 )
 
 type verdict int
@@ -49,14 +49,14 @@ func (j *Judge) answers(ctx context.Context, node round.Node) bool {
 }
 
 // try holds one trial.
-func (j *Judge) try(ctx context.Context, node round.Node, s standard) verdict {
-	usual, known := j.timeOthers(ctx, node.Name, s.paddingBytes)
+func (j *Judge) try(ctx context.Context, node round.Node, mark passMark) verdict {
+	usual, known := j.timeOthers(ctx, node.Name, mark.paddingBytes)
 	if !known {
 		return undecided
 	}
-	for range s.times {
-		limited, cancel := context.WithTimeout(ctx, max(s.least, s.factor*usual))
-		err := j.Peers.Trial(limited, node, s.paddingBytes)
+	for range mark.times {
+		limited, cancel := context.WithTimeout(ctx, max(mark.least, mark.factor*usual))
+		err := j.Peers.Trial(limited, node, mark.paddingBytes)
 		timedOut := limited.Err() != nil && ctx.Err() == nil
 		if cancel(); err != nil && timedOut {
 			return failed

@@ -100,7 +100,7 @@ func (w *world) ambush(all []*node) {
 	if len(voters) < 3 {
 		return
 	}
-	holders, ignorant := voters[1:len(voters)/2+1], voters[len(voters)/2+1:]
+	majority, ignorant := voters[1:len(voters)/2+1], voters[len(voters)/2+1:]
 	w.isolate(ignorant)
 	w.after(time.Second+w.upTo(2*time.Second), func() {
 		if w.calm {
@@ -110,9 +110,9 @@ func (w *world) ambush(all []*node) {
 		w.spoilDisk(voters[0])
 		switch clear(w.cut); w.IntN(3) {
 		case 0:
-			w.isolate(holders)
+			w.isolate(majority)
 		case 1:
-			for _, n := range holders {
+			for _, n := range majority {
 				w.unreadable(n)
 			}
 		default:

@@ -109,9 +109,9 @@ func (w *world) release() {
 func (w *world) bareMajority(voters []*node) []*node {
 	w.isolate(voters[:3])
 	w.wait(300*time.Millisecond + w.upTo(time.Second))
-	holders := slices.Clone(voters[:3])
-	w.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
-	return holders
+	majority := slices.Clone(voters[:3])
+	w.Shuffle(len(majority), func(i, j int) { majority[i], majority[j] = majority[j], majority[i] })
+	return majority
 }
 
 // powerCut restarts at least two voters while another stays dead. One may have an old disk. The four must go on.
@@ -132,22 +132,22 @@ func (w *world) powerCut(voters []*node) {
 // that can be seen, because one disk is empty or two are missing, the others must wait for it.
 func (w *world) lostCopies(voters []*node) {
 	w.note("lost copies", nil)
-	holders := w.bareMajority(voters)
+	majority := w.bareMajority(voters)
 	w.restart(w.nodes...)
 	clear(w.cut)
-	w.rollBack(holders[0])
+	w.rollBack(majority[0])
 	switch w.IntN(4) {
 	case 0:
-		w.rollBack(holders[1])
+		w.rollBack(majority[1])
 		w.calm = true // A late message could make the third go missing.
 	case 1:
-		w.kill(holders[1])
+		w.kill(majority[1])
 	case 2:
-		w.kill(holders[1])
-		w.kill(holders[2])
+		w.kill(majority[1])
+		w.kill(majority[2])
 	default:
-		w.kill(holders[1])
-		holders[2].disk = disk{}
+		w.kill(majority[1])
+		majority[2].disk = disk{}
 	}
 	w.writes(20 * time.Second)
 }

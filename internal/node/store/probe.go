@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	pulseFile = temporaryPrefix + "pulse"
+	probeFile = temporaryPrefix + "probe"
 )
 
-// TakePulse syncs one byte every few seconds until ctx ends, so that Silence
+// ProbeDisk syncs one byte every few seconds until ctx ends, so that Silence
 // can tell of a disk that hangs while the store is idle.
-func (s *Store) TakePulse(ctx context.Context) {
+func (s *Store) ProbeDisk(ctx context.Context) {
 	for clock.Sleep(ctx, timing.DiskProbeEvery) {
 		s.silence.Begin()
 		// A failure is an answer too, and those who write will meet it themselves.
-		if f, err := os.OpenFile(filepath.Join(s.root, pulseFile), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		if f, err := os.OpenFile(filepath.Join(s.root, probeFile), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 			_, _ = f.WriteAt([]byte{'\n'}, 0)
 			_ = f.Sync()
 			f.Close()
@@ -29,7 +29,7 @@ func (s *Store) TakePulse(ctx context.Context) {
 	}
 }
 
-// Silence returns how long the disk has had TakePulse's byte to write, and has
+// Silence returns how long the disk has had ProbeDisk's byte to write, and has
 // finished neither that nor anything else.
 func (s *Store) Silence() time.Duration {
 	return s.silence.Length()

@@ -11,14 +11,14 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
-// A pipe in the place of the pulse's file holds the probe, as a long queue would.
+// A pipe in the place of the probe's file holds it up, as a long queue would.
 func TestBusyDiskIsNotSilent(t *testing.T) {
 	s := open(t, t.TempDir())
-	pipe := filepath.Join(s.root, pulseFile)
+	pipe := filepath.Join(s.root, probeFile)
 	if err := unix.Mkfifo(pipe, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	go s.TakePulse(t.Context())
+	go s.ProbeDisk(t.Context())
 	for _, write := range []func(string, []byte) error{s.Put, s.Pack("p").Put} {
 		for s.Silence() < 100*time.Millisecond {
 			time.Sleep(10 * time.Millisecond)
