@@ -41,7 +41,8 @@ func TestNoInternalTypeIsExposed(t *testing.T) {
 		if seen[typ] {
 			return
 		}
-		if seen[typ] = true; strings.Contains(typ.PkgPath(), "sealedsum/internal") {
+		seen[typ] = true
+		if strings.Contains(typ.PkgPath(), "sealedsum/internal") {
 			t.Errorf("the public API uses %v", typ)
 		}
 		for method := range typ.Methods() {

@@ -47,7 +47,8 @@ const renewalWarning = 30 * 24 * time.Hour
 func Check(ctx context.Context, kitDir string, o Options) []Finding {
 	c := &checker{}
 	var err error
-	if c.Bank, err = open(kitDir, o); refusal.Is(err, refusal.WrongKey) {
+	c.Bank, err = open(kitDir, o)
+	if refusal.Is(err, refusal.WrongKey) {
 		c.fail("key", err)
 	} else if err != nil {
 		c.fail("kit", err)
@@ -127,7 +128,8 @@ func (c *checker) checkState() {
 	if err == nil {
 		err = durable.Create(probe, nil, 0o600)
 	}
-	if os.Remove(probe); err != nil && !errors.Is(err, fs.ErrExist) {
+	os.Remove(probe)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		c.fail("state", fmt.Errorf("receipts cannot be kept: %w", err))
 		return
 	}

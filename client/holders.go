@@ -35,7 +35,8 @@ func Clip(values []float32, limit float64) (norm float64) {
 	for _, v := range values {
 		norm += float64(v) * float64(v)
 	}
-	if norm = math.Sqrt(norm); limit > 0 && norm > limit && !math.IsInf(norm, 0) {
+	norm = math.Sqrt(norm)
+	if limit > 0 && norm > limit && !math.IsInf(norm, 0) {
 		for i, v := range values {
 			values[i] = float32(float64(v) * limit / norm)
 		}

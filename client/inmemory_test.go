@@ -306,7 +306,8 @@ func (l memoryLine) RoundTrip(r *http.Request) (*http.Response, error) {
 	if tamper == nil {
 		tamper = func(e *exchange) { e.deliver() }
 	}
-	if tamper(e); e.status == 0 {
+	tamper(e)
+	if e.status == 0 {
 		return nil, cmp.Or(r.Context().Err(), errors.New("the connection was lost"))
 	}
 	return &http.Response{
@@ -325,7 +326,8 @@ func (l memoryLine) serve(e *exchange) {
 	r := must.Get(http.NewRequestWithContext(ctx, e.Method, e.URL.String(), bytes.NewReader(e.body)))
 	r.Header, r.TLS = e.Header.Clone(), l.tls
 	answer := pulseRecorder{httptest.NewRecorder(), httptrace.ContextClientTrace(e.Context())}
-	if n.api.ServeHTTP(answer, r); ctx.Err() == nil {
+	n.api.ServeHTTP(answer, r)
+	if ctx.Err() == nil {
 		e.status, e.header, e.answer = answer.Code, answer.Header(), answer.Body.Bytes()
 	}
 }

@@ -52,7 +52,8 @@ func (w *world) fetch(bank int, n uint64) error {
 // answerWith has every node answer banks' and operators' calls whose path has some text in it.
 func (w *world) answerWith(path string, lie func(e *exchange)) {
 	w.intercept(func(e *exchange) {
-		if e.deliver(); e.from.Role != identity.Node && strings.Contains(e.URL.Path, path) {
+		e.deliver()
+		if e.from.Role != identity.Node && strings.Contains(e.URL.Path, path) {
 			lie(e)
 		}
 	})
@@ -129,7 +130,8 @@ func TestABankRefusesEachFalseManifest(t *testing.T) {
 		}
 		var liar string
 		w.answerWith("/1/manifest", func(e *exchange) {
-			if liar = cmp.Or(liar, e.URL.Host); liar == e.URL.Host {
+			liar = cmp.Or(liar, e.URL.Host)
+			if liar == e.URL.Host {
 				e.answer = oneVoucher.Bytes()
 			}
 		})
@@ -139,11 +141,15 @@ func TestABankRefusesEachFalseManifest(t *testing.T) {
 			isComplaint := strings.HasSuffix(e.URL.Path, "/complaints")
 			if isComplaint && liar == "" {
 				liar, e.status, e.header, e.answer = e.URL.Host, http.StatusOK, http.Header{}, []byte("{}")
-			} else if e.deliver(); strings.HasSuffix(e.URL.Path, "/2/manifest") && e.from.Role == identity.Bank {
-				e.answer = nil
+			} else {
+				e.deliver()
+				if strings.HasSuffix(e.URL.Path, "/2/manifest") && e.from.Role == identity.Bank {
+					e.answer = nil
+				}
 			}
 		})
-		if err := w.fetch(1, 2); len(w.state().ComplaintsAbout(2)) != 1 {
+		err := w.fetch(1, 2)
+		if len(w.state().ComplaintsAbout(2)) != 1 {
 			w.Errorf("%s: one node kept a complaint from the others: %v", noForgery, err)
 		}
 	})
@@ -155,7 +161,8 @@ func TestABankAndAnAuditorRefuseEachFalseShard(t *testing.T) {
 		var aggregate []byte
 		var liar string
 		w.answerWith("/aggregate", func(e *exchange) {
-			if liar = cmp.Or(liar, e.URL.Host); liar == e.URL.Host {
+			liar = cmp.Or(liar, e.URL.Host)
+			if liar == e.URL.Host {
 				aggregate, e.answer = e.answer, make([]byte, len(e.answer))
 			}
 		})

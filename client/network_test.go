@@ -42,7 +42,8 @@ func serve(t *testing.T, address string, cmd *exec.Cmd) {
 	t.Cleanup(func() {
 		cmd.Process.Kill()
 		cmd.Wait()
-		if output.Close(); t.Failed() {
+		output.Close()
+		if t.Failed() {
 			t.Logf("%s wrote:\n%s", cmd.Path, must.Get(os.ReadFile(output.Name())))
 		}
 	})

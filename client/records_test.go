@@ -63,18 +63,21 @@ func TestABankStopsIfItCannotReadOrKeepARecord(t *testing.T) {
 		}
 		for _, folder := range []string{"results", "witnesses", "notices", "first-use", "receipts"} {
 			for how := range spoilers {
-				if spoil(folder, how); w.fetch(0, 2) == nil && (folder != "receipts" || how != "cannot be made") {
+				spoil(folder, how)
+				if w.fetch(0, 2) == nil && (folder != "receipts" || how != "cannot be made") {
 					w.Errorf("promise 4, that a bank keeps what it has seen: it fetched though %s %s", folder, how)
 				}
 			}
 		}
 		for _, c := range [][2]string{{"results", "is a file"}, {"abandoned", "is a file"}, {"outbox", "is a file"}, {"outbox", "cannot be made"}} {
-			if spoil(c[0], c[1]); w.offer(0, 3, 0) == nil || w.state().Receipts[3].Of("bank-0") != nil {
+			spoil(c[0], c[1])
+			if w.offer(0, 3, 0) == nil || w.state().Receipts[3].Of("bank-0") != nil {
 				w.Fatalf("promise 4, that a bank keeps what it has seen: it submitted though %s %s", c[0], c[1])
 			}
 		}
 		for range 2 { // the second time it is a duplicate
-			if spoil("receipts", "cannot be made"); !strings.Contains(fmt.Sprint(w.offer(0, 3, 0)), "its receipt could not be kept") {
+			spoil("receipts", "cannot be made")
+			if !strings.Contains(fmt.Sprint(w.offer(0, 3, 0)), "its receipt could not be kept") {
 				w.Error("promise 1: a bank did not say that it has not kept its receipt")
 			}
 		}

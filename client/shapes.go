@@ -65,7 +65,8 @@ func (b *Bank) openModel(name string) (err error) {
 	b.cluster.Remember(notices...)
 	// A file that cannot be read is no loss, because the orders say it all again.
 	known, _ := readRecord[[]policy.OrderedShape](b.state.path("", shapesFile))
-	if b.shapes.list = b.shapes.first; known != nil {
+	b.shapes.list = b.shapes.first
+	if known != nil {
 		b.shapes.list = *known
 	} else if b.shapes.first != nil {
 		_, err = b.refresh(b.lifetime)
@@ -83,7 +84,8 @@ func (b *Bank) openAddedModel(name string) error {
 	origin, err := readRecord[policy.Origin](path)
 	if origin == nil && err == nil {
 		defer b.cluster.CloseIdle()
-		if origin, err = b.cluster.Origin(b.lifetime, name); err == nil {
+		origin, err = b.cluster.Origin(b.lifetime, name)
+		if err == nil {
 			origin, err = writeOnce(path, origin)
 		}
 	}

@@ -245,7 +245,8 @@ func (s *spool) awaitSealed() error {
 // close keeps a sealed spool, and deletes one that is not.
 func (s *spool) close() {
 	if s.seal != nil {
-		if s.stop(); s.seal() != nil {
+		s.stop()
+		if s.seal() != nil {
 			os.Remove(s.file.Name())
 		}
 	}

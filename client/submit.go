@@ -80,10 +80,12 @@ func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64
 		return nil, b.refusePastRound(ctx, n, api.Begin{Key: key.ID(), Weight: weight})
 	}
 	wanted := label{Round: n, Key: key.ID(), Weight: weight, Values: plaintextTag(key, values)}
-	if latest, err = b.state.believedLatest(n, latest); err != nil {
+	latest, err = b.state.believedLatest(n, latest)
+	if err != nil {
 		return nil, err
 	}
-	if wanted.Unopened, err = b.unopened(ctx, key, n, latest); err != nil {
+	wanted.Unopened, err = b.unopened(ctx, key, n, latest)
+	if err != nil {
 		return nil, err
 	}
 	recordOffer, err := b.prepareOffer(ctx, key, wanted, values)

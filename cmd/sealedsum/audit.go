@@ -65,7 +65,8 @@ func newAuditCommand() *cobra.Command {
 			if err := cluster.Audit(cmd.Context(), p); err != nil {
 				return failedResult{err, result}
 			}
-			if result.Unproven = operate.Consents(cmd.Context(), cluster, p.Manifest).Lacking(p.Manifest); result.Unproven != nil {
+			result.Unproven = operate.Consents(cmd.Context(), cluster, p.Manifest).Lacking(p.Manifest)
+			if result.Unproven != nil {
 				return failedResult{refusal.New(refusal.VerificationFailed, "no node that answers can show that %d of the banks in round %d signed their updates, %s for one; "+
 					"try again once every node is up, and then ask those banks (--json lists them)", len(result.Unproven), result.Round, result.Unproven[0]), result}
 			}
@@ -98,7 +99,8 @@ func auditExport(cmd *cobra.Command, kitDir, model, dir string, first, last roun
 		OK bool `json:"ok"`
 		backup.Findings
 	}
-	if result.Findings, err = export.Audit(first, last); err == nil && result.Manifests == 0 {
+	result.Findings, err = export.Audit(first, last)
+	if err == nil && result.Manifests == 0 {
 		err = refusal.New(refusal.NotPublished, "%s has no published round in that range; choose another", dir)
 	}
 	if err == nil && result.Unproven != nil {
@@ -123,7 +125,8 @@ func auditProof(cmd *cobra.Command, flags kitFlags, path string) error {
 	if err == nil && flags.model != "" {
 		// Only the cluster has the order that added a model.
 		var cluster *remote.Cluster
-		if cluster, err = flags.cluster(cmd.Context()); err == nil {
+		cluster, err = flags.cluster(cmd.Context())
+		if err == nil {
 			k = cluster.Kit()
 		}
 	}

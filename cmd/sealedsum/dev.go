@@ -94,7 +94,8 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 		if err != nil {
 			return err
 		}
-		if spec.Federation.Model, err = model.LayoutOf(file); err != nil {
+		spec.Federation.Model, err = model.LayoutOf(file)
+		if err != nil {
 			return fmt.Errorf("%s: %w", f.model, err)
 		}
 	}

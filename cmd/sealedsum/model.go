@@ -85,11 +85,13 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *policy.Snapshot, p
 		return shape, err
 	}
 	defer file.Close()
-	if shape.Layout, err = model.ReadLayout(file); err != nil {
+	shape.Layout, err = model.ReadLayout(file)
+	if err != nil {
 		return shape, fmt.Errorf("%s: %w", path, err)
 	}
 	request, dealt := c.Federation().Plan, c.Federation().Plan.Limits()
-	if shape.BaseKey = ledger.Settings.Key.ID; ledger.Shape != nil {
+	shape.BaseKey = ledger.Settings.Key.ID
+	if ledger.Shape != nil {
 		request, shape.BaseKey = ledger.Shape.Plan.Request, ledger.Shape.BaseKey
 	}
 	// The holders are the same whatever the shape, so they are named apart from any one key.
@@ -102,7 +104,8 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *policy.Snapshot, p
 	}
 	limits = withDefaults(cmd, limits, usual)
 	request.Parameters, request.Bound, request.Tolerance, request.NormLimit = shape.Layout.Parameters(), limits.Bound, limits.Tolerance, limits.NormLimit
-	if shape.Plan, err = plan.New(request.ForRoster(roster, quorum)); err != nil {
+	shape.Plan, err = plan.New(request.ForRoster(roster, quorum))
+	if err != nil {
 		return shape, err
 	}
 	if changed := dealt.Admit(shape.Plan); changed != nil {
@@ -161,7 +164,8 @@ func newModelAddCommand() *cobra.Command {
 			},
 			InitialDigest: initialDigest,
 		}
-		if m.Shape, err = planShape(cmd, c, ledger, args[1], *limits, m.Terms.Quorum); err != nil {
+		m.Shape, err = planShape(cmd, c, ledger, args[1], *limits, m.Terms.Quorum)
+		if err != nil {
 			return err
 		}
 		if _, err := operate.Order(ctx, c, policy.Instruction{AddModel: &m}); err != nil {

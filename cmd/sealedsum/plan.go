@@ -177,7 +177,8 @@ func alternativesTo(req plan.Request, roster residue.Roster, seats int) (list []
 		}
 	}
 	for _, tolerance := range []float64{1e-3, 1e-4, 1e-5, 2e-6} {
-		if other := req; tolerance != req.Tolerance {
+		other := req
+		if tolerance != req.Tolerance {
 			other.Tolerance = tolerance
 			try(other, "the tolerance were %.0e", tolerance)
 		}

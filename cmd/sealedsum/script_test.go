@@ -85,8 +85,11 @@ func checkJSON(ts *testscript.TestScript, _ bool, args []string) {
 				value = items[i]
 			} else if step == "length" {
 				value = len(items)
-			} else if value = fields[step]; value == nil {
-				ts.Fatalf("there is no %s", path)
+			} else {
+				value = fields[step]
+				if value == nil {
+					ts.Fatalf("there is no %s", path)
+				}
 			}
 		}
 		if !regexp.MustCompile("(?s)^(" + want + ")$").MatchString(fmt.Sprint(value)) {

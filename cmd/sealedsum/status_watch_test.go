@@ -27,7 +27,8 @@ func startWatch(t *testing.T, args ...string) (await func(pattern string)) {
 	}
 	t.Cleanup(func() {
 		io.Copy(io.Discard, output)
-		if cmd.Wait(); !cmd.ProcessState.Success() {
+		cmd.Wait()
+		if !cmd.ProcessState.Success() {
 			t.Errorf("the watch ended with %v", cmd.ProcessState)
 		}
 	})

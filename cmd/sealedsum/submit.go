@@ -105,7 +105,8 @@ func (f *updateFlags) submitIntegers(cmd *cobra.Command, bank *client.Bank, path
 func warnOfNoise(cmd *cobra.Command, bank *client.Bank, round uint64, previousFile string, values []float32) (err error) {
 	var previous []float32
 	if previousFile != "" {
-		if previous, err = readUpdate(cmd.Context(), previousFile, bank, round, model.Decode); err != nil {
+		previous, err = readUpdate(cmd.Context(), previousFile, bank, round, model.Decode)
+		if err != nil {
 			return err
 		}
 	}
@@ -120,7 +121,8 @@ func readUpdate[T any](
 ) (values []T, err error) {
 	file := os.Stdin
 	if path != "-" {
-		if file, err = os.Open(path); err != nil {
+		file, err = os.Open(path)
+		if err != nil {
 			return nil, err
 		}
 		defer file.Close()
@@ -132,7 +134,8 @@ func readUpdate[T any](
 		defer cancel()
 		_, _ = bank.Refresh(ctx)
 	}
-	if values, err = decode(bufio.NewReader(io.MultiReader(&header, file)), layoutOf(bank, round)); err != nil {
+	values, err = decode(bufio.NewReader(io.MultiReader(&header, file)), layoutOf(bank, round))
+	if err != nil {
 		return nil, refusal.New(refusal.BadUpdate, "%s: %v", path, err)
 	}
 	return values, nil

@@ -46,7 +46,8 @@ func (r *release) build() (err error) {
 	if err := os.Mkdir(r.out, 0o755); err != nil {
 		return err
 	}
-	if r.source, err = os.MkdirTemp("", "sealedsum-release"); err != nil {
+	r.source, err = os.MkdirTemp("", "sealedsum-release")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(r.source)
@@ -86,7 +87,8 @@ func (r *release) checkOut() error {
 	if match == nil {
 		return fmt.Errorf("python/pyproject.toml has no version")
 	}
-	if r.version = string(match[1]); strings.Contains(r.version, "dev") {
+	r.version = string(match[1])
+	if strings.Contains(r.version, "dev") {
 		r.version += "-g" + commit[:7]
 	}
 	return nil

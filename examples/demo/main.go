@@ -51,7 +51,8 @@ func main() {
 // run works in a temporary folder, so that the commands it shows are short.
 func run(ctx context.Context, program string) (err error) {
 	d := &demo{ctx: ctx}
-	if d.program, err = filepath.Abs(program); err != nil {
+	d.program, err = filepath.Abs(program)
+	if err != nil {
 		return err
 	}
 	dir, err := os.MkdirTemp("", "sealedsum-demo-")

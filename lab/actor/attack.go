@@ -29,7 +29,8 @@ func (t *Turn) attack(what string, want refusal.Code) history.Event {
 func (t *Turn) sendAttack(what string, want refusal.Code, send sender, req *http.Request) (resp *http.Response, outcome history.Outcome, err error) {
 	e := t.attack(what, want)
 	e.Start = t.Now()
-	if resp, e.Outcome, err = send(req); e.Outcome != history.Unknown {
+	resp, e.Outcome, err = send(req)
+	if e.Outcome != history.Unknown {
 		t.Add(e)
 	}
 	return resp, e.Outcome, err
@@ -78,7 +79,8 @@ func (t *Turn) sendForgeries(ctx context.Context, everyPiece bool, forgeries ...
 			resp.Body.Close()
 			everyPiece = everyPiece && outcome != refusal.RoundClosed
 		}
-		if left, forgedOne = forgeries, true; !everyPiece && isRun(req) {
+		left, forgedOne = forgeries, true
+		if !everyPiece && isRun(req) {
 			breakOff(errBrokenOff)
 		}
 		return taken, nil

@@ -40,7 +40,8 @@ func OpenAuditor(kits string, r *Recorder) (*Auditor, error) {
 // records what the manifest says.
 func (a *Auditor) AwaitManifest(ctx context.Context, n round.Number) (p *remote.Publication, outcome history.Outcome) {
 	outcome = a.Persist(ctx, history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) (err error) {
-		if p, err = a.Operator.Await(ctx, n, time.Second); err == nil {
+		p, err = a.Operator.Await(ctx, n, time.Second)
+		if err == nil {
 			e.Hash, e.Contents = p.Manifest.Hash(), contentsOf(p.Manifest)
 			// Await has checked them. Without a list of the revoked, this names all who signed.
 			e.Contents.Vouchers, _ = p.Manifest.CheckVouchers(a.Kit.Credentials, nil, p.Manifest.OpenedAt)

@@ -92,7 +92,8 @@ func (t *Turn) sendFraction(ctx context.Context, silent func()) history.Outcome 
 			req = req.WithContext(ctx)
 		}
 		return sendPart(req, send, &allowance, func() {
-			if breakOff(errBrokenOff); silent != nil {
+			breakOff(errBrokenOff)
+			if silent != nil {
 				silent()
 			}
 		})
@@ -141,7 +142,8 @@ func (t *Turn) StallConnection(ctx context.Context, open *atomic.Int64) {
 	defer breakOff()
 	var started atomic.Bool
 	twin.Cluster.Send(intercept(sending, isPiece, func(req *http.Request, send sender) (*http.Response, error) {
-		if breakOff(); started.Swap(true) {
+		breakOff()
+		if started.Swap(true) {
 			return nil, errBrokenOff
 		}
 		open.Add(1)

@@ -57,7 +57,8 @@ func (h *HoldBack) wait(ctx context.Context, bank round.Bank, node string) {
 func (h *HoldBack) Update(hold fault.Hold) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.hold = hold; h.held == nil {
+	h.hold = hold
+	if h.held == nil {
 		h.held, h.byBank = map[string]chan struct{}{}, map[round.Bank]int{}
 	}
 	for node, released := range h.held {

@@ -32,7 +32,8 @@ func TestLinkKeepsItsSpeedAcrossConnections(t *testing.T) {
 			// An idle link saves up next to nothing.
 			time.Sleep(time.Minute)
 			start = time.Now()
-			if l.carry(t.Context(), int(bytesPerSecond)); time.Since(start) < time.Second-linkSlack {
+			l.carry(t.Context(), int(bytesPerSecond))
+			if time.Since(start) < time.Second-linkSlack {
 				t.Errorf("after a rest, a second's worth took %v", time.Since(start))
 			}
 		})

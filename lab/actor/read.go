@@ -59,7 +59,8 @@ func (s *keptShard) part(part api.Part) *keptPart {
 // the bank gets none.
 func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 	t.Call(ctx, 0, history.Event{Op: history.Manifest, Round: t.Number, Bank: t.Name}, func(ctx context.Context, e *history.Event) (err error) {
-		if p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend); err == nil {
+		p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend)
+		if err == nil {
 			e.Hash = t.Result.takeManifest(p, t.Key)
 		}
 		return err

@@ -76,7 +76,8 @@ func (r *Recorder) Call(ctx context.Context, limit time.Duration, e history.Even
 	defer cancel()
 	e.Start = r.Now()
 	err := ask(ctx, &e)
-	if e.Outcome = outcomeOf(err); e.Outcome == history.Unknown && context.Cause(ctx) == errBrokenOff {
+	e.Outcome = outcomeOf(err)
+	if e.Outcome == history.Unknown && context.Cause(ctx) == errBrokenOff {
 		return brokenOff
 	}
 	// These two refusals make up most of a record, and their messages say nothing new.

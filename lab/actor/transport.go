@@ -141,7 +141,8 @@ func (t *Turn) nodeAt(host string) string {
 
 func (t *Turn) countUp(n int, isPiece bool) {
 	t.note(func(traffic *Traffic) {
-		if traffic.UpBytes += int64(n); isPiece && n > 0 {
+		traffic.UpBytes += int64(n)
+		if isPiece && n > 0 {
 			t.Sent.Add(int64(n))
 			traffic.LastByte = t.Now()
 			traffic.FirstByte = cmp.Or(traffic.FirstByte, traffic.LastByte)

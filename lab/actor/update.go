@@ -98,7 +98,8 @@ func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
 	for _, u := range updates {
 		which := fmt.Sprint(u.Key.ID(), u.Round)
 		if rounds[which] == nil {
-			if rounds[which] = u.Key.Round(uint64(u.Round)); len(updates) > 1 {
+			rounds[which] = u.Key.Round(uint64(u.Round))
+			if len(updates) > 1 {
 				var masks CPUTimer
 				masks.Measure(func() { rounds[which] = rounds[which].WithMasksKept() })
 				masksTook = masks.Total()
@@ -107,7 +108,8 @@ func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
 		cpu.nanoseconds.Add(int64(masksTook))
 		var encryptor *ckks.Encryptor
 		var err error
-		if cpu.Measure(func() { encryptor, err = u.newEncryptor(rounds[which]) }); err != nil {
+		cpu.Measure(func() { encryptor, err = u.newEncryptor(rounds[which]) })
+		if err != nil {
 			return 0, errors.Join(err, group.Wait())
 		}
 		// A few large updates are cut up, so that no core stands idle.
@@ -125,7 +127,8 @@ func Encrypt(ctx context.Context, updates ...*Update) (time.Duration, error) {
 
 // newEncryptor gives the update its nonce, and any shares of its key.
 func (u *Update) newEncryptor(use *ckks.Round) (*ckks.Encryptor, error) {
-	if u.envelope = nil; u.Key.Holders() == nil {
+	u.envelope = nil
+	if u.Key.Holders() == nil {
 		encryptor := use.NewEncryptor(string(u.Bank), u.Weight)
 		u.Nonce = encryptor.Nonce()
 		return encryptor, nil
@@ -168,7 +171,8 @@ func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span ro
 			u.Values.Fill(values, first)
 		}
 		cpu.Measure(func() {
-			if err = encrypt(); u.IsGarbage {
+			err = encrypt()
+			if u.IsGarbage {
 				u.fillWithGarbage(ciphertext)
 			}
 			if err == nil {

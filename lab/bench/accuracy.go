@@ -73,7 +73,8 @@ func (c *comparison) compare(aggregate []byte, share Share) error {
 		group.Go(func() (err error) {
 			first := index * plan.ValuesPerCiphertext
 			values := make([]float32, min(plan.ValuesPerCiphertext, plan.Parameters-first))
-			if c.cpu.Measure(func() { err = c.decryptor.Decrypt(values, index, aggregate[index*size:][:size]) }); err != nil {
+			c.cpu.Measure(func() { err = c.decryptor.Decrypt(values, index, aggregate[index*size:][:size]) })
+			if err != nil {
 				return refusal.New(refusal.VerificationFailed, "ciphertext %d: %v", index, err)
 			}
 			if c.received != nil && !slices.Equal(values, c.received[first:][:len(values)]) {

@@ -40,7 +40,8 @@ func TestComparisonSeesAWrongAggregate(t *testing.T) {
 	if other := newComparison(key, manifest, w, 1, nil); other.compare(aggregate, Share{0, 1}) != nil || other.worst <= w.Federation.Tolerance {
 		t.Errorf("another plaintext is off by only %g", other.worst)
 	}
-	if manifest.Round++; newComparison(key, manifest, w, 1, []int{1}).compare(aggregate, Share{0, 1}) == nil {
+	manifest.Round++
+	if newComparison(key, manifest, w, 1, []int{1}).compare(aggregate, Share{0, 1}) == nil {
 		t.Error("another round's aggregate decrypts")
 	}
 }

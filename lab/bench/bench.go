@@ -82,7 +82,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) ([]*Record,
 func (r *run) lead(ctx context.Context) (records []*Record, err error) {
 	c := &coordinator{run: r, hub: newHub(r.Share.Of)}
 	if r.Kits == "" {
-		if c.own, err = startOwn(ctx, r); err != nil {
+		c.own, err = startOwn(ctx, r)
+		if err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, c.own.close()) }()
@@ -100,7 +101,8 @@ func (r *run) lead(ctx context.Context) (records []*Record, err error) {
 			r.fail(err)
 		}
 	})
-	if records, err = c.coordinate(ctx); err != nil {
+	records, err = c.coordinate(ctx)
+	if err != nil {
 		r.fail(err)
 	}
 	return records, err

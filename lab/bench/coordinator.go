@@ -58,7 +58,8 @@ type coordinator struct {
 
 // start sets the coordinator up, and answers the generators until stop is called.
 func (c *coordinator) start() (stop func(), err error) {
-	if c.Auditor, err = actor.OpenAuditor(c.Kits, &actor.Recorder{Began: time.Now()}); err != nil {
+	c.Auditor, err = actor.OpenAuditor(c.Kits, &actor.Recorder{Began: time.Now()})
+	if err != nil {
 		return nil, err
 	}
 	c.monitor, c.nodes = newMonitor(c.Operator), slices.Clone(c.Kit.Federation.Nodes)
@@ -70,7 +71,8 @@ func (c *coordinator) start() (stop func(), err error) {
 			c.nodes[i] = kit.Address{Name: n.Name, URL: "https://" + n.Listen} // behind any relay that a fault may cut
 		}
 	}
-	if c.injector, err = fault.New(c.w, executor, c.Kits, c.nodes, c.logf); err != nil {
+	c.injector, err = fault.New(c.w, executor, c.Kits, c.nodes, c.logf)
+	if err != nil {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", cmp.Or(c.Coordinator, "127.0.0.1:0"))
@@ -100,7 +102,8 @@ func (c *coordinator) coordinate(ctx context.Context) (_ []*Record, err error) {
 		return nil, err
 	}
 	defer every(ctx, statusEvery, func(ctx context.Context) {
-		if c.monitor.look(ctx); c.hub.silent() >= 0 {
+		c.monitor.look(ctx)
+		if c.hub.silent() >= 0 {
 			c.fail(fmt.Errorf("generator %d has said nothing for %v: see its output", c.hub.silent(), maxSilence))
 		}
 	})()
@@ -112,7 +115,8 @@ func (c *coordinator) coordinate(ctx context.Context) (_ []*Record, err error) {
 	c.monitor.measured.zero()
 	c.monitor.reported.zero()
 	for n, more := 1, true; more; n++ {
-		if more, err = c.round(ctx, n); err != nil {
+		more, err = c.round(ctx, n)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +140,8 @@ func (c *coordinator) join(ctx context.Context) error {
 	if err := checkHellos(c.w, c.records); err != nil {
 		return err
 	}
-	if c.params, err = residue.New(hellos[0].Key.Residue); err != nil {
+	c.params, err = residue.New(hellos[0].Key.Residue)
+	if err != nil {
 		return err
 	}
 	if !c.monitor.until(ctx, patience, func(s *api.Status) bool {
@@ -181,12 +186,14 @@ func (c *coordinator) round(ctx context.Context, n int) (more bool, err error) {
 	}()
 	before := c.monitor.usage()
 	r.Opened = c.open(ctx, r.Number)
-	if c.hub.answer(stepReady, n, r.Opened); r.Opened == 0 {
+	c.hub.answer(stepReady, n, r.Opened)
+	if r.Opened == 0 {
 		c.injector.EndRound()
 		return false, ctx.Err()
 	}
 	c.logf("round %d: open", n)
-	if more, err = c.follow(ctx, n, r); err != nil {
+	more, err = c.follow(ctx, n, r)
+	if err != nil {
 		return false, err
 	}
 	if more {
@@ -270,7 +277,8 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) (publi
 	isStuck := c.stuckDetector(n)
 	stopWatching := every(waiting, tick, func(context.Context) {
 		o := &orders{Round: n, GiveUp: isStuck(c.Now()-r.Opened, c.observe(n), publication.Load() != nil), Hold: c.injector.Hold()}
-		if c.hub.orders.Store(o); o.GiveUp {
+		c.hub.orders.Store(o)
+		if o.GiveUp {
 			c.logf("round %d: giving up after %.0f s", n, (c.Now() - r.Opened).Seconds())
 			giveUp()
 		}
@@ -282,7 +290,8 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) (publi
 	c.observe(n)
 	c.injector.EndRound()
 	var all []int
-	if published = publication.Load() != nil; published {
+	published = publication.Load() != nil
+	if published {
 		all = append([]int{}, slices.Concat(second...)...)
 	}
 	c.hub.answer(stepPlayed, n, all)

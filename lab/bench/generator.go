@@ -111,7 +111,8 @@ func (r *run) generate(ctx context.Context) ([]*Record, error) {
 	for n, more := 1, true; more; n++ {
 		played := RoundRecord{Number: start.First + round.Number(n-1)}
 		var err error
-		if more, err = g.round(ctx, n, &played); err != nil {
+		more, err = g.round(ctx, n, &played)
+		if err != nil {
 			return nil, err
 		}
 		if played.Traffic != nil {
@@ -136,7 +137,8 @@ func (g *generator) openKits() (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if g.key, err = g.banks[0].NewestKey(); err != nil {
+	g.key, err = g.banks[0].NewestKey()
+	if err != nil {
 		return err
 	}
 	p, f := g.key.Plan(), g.w.Federation
@@ -186,10 +188,12 @@ func (g *generator) encrypt(ctx context.Context, n int, parts []workload.Part, r
 		if *into == nil && err == nil {
 			*into, err = actor.NewUpdate(key.Params(), "")
 		}
-		if u := *into; err == nil {
+		u := *into
+		if err == nil {
 			u.Bank, u.Weight, u.Key, u.Kit = b.Name, weights[b.index], key, b.Kit
 			u.Round, u.Values = r.Number-round.Number(roundsBack), g.w.Update(n-roundsBack, b.index, version)
-			if u.Factor, u.IsGarbage = 1, parts[b.index].Behaviour == workload.Garbage; parts[b.index].Behaviour == workload.Oversize {
+			u.Factor, u.IsGarbage = 1, parts[b.index].Behaviour == workload.Garbage
+			if parts[b.index].Behaviour == workload.Oversize {
 				u.Values, u.Factor = g.w.Oversize(n, b.index, parts[b.index].Times)
 			}
 			updates = append(updates, u)
@@ -272,7 +276,8 @@ func (p *playing) playBank(t *actor.Turn, deadline time.Duration) {
 	reader.Go(func() {
 		clock.Sleep(uploading, p.opened+deadline-p.Now())
 		var publication *remote.Publication
-		if p.withSockets(t, p.waits, func() { publication = t.Await(p.Over) }); publication != nil {
+		p.withSockets(t, p.waits, func() { publication = t.Await(p.Over) })
+		if publication != nil {
 			p.firstManifest.Do(func() { p.downloads = startCPUSpan() })
 			p.withSockets(t, p.transfers, func() { t.Download(p.Over, publication) })
 		}
@@ -283,7 +288,8 @@ func (p *playing) playBank(t *actor.Turn, deadline time.Duration) {
 		p.Background.Go(t.Flood)
 	}
 	// Only ordinary banks take turns: the others might keep a place for the whole round.
-	if clock.Sleep(p.Over, p.opened+t.Part.Start-p.Now()); t.Part.Behaviour == workload.Ordinary {
+	clock.Sleep(p.Over, p.opened+t.Part.Start-p.Now())
+	if t.Part.Behaviour == workload.Ordinary {
 		p.withSockets(t, p.transfers, func() {
 			t.AskForKey(p.Over)
 			t.Behave(p.Over)
@@ -299,7 +305,8 @@ func (p *playing) playBank(t *actor.Turn, deadline time.Duration) {
 func (p *playing) withSockets(t *actor.Turn, places *semaphore.Weighted, work func()) {
 	if !places.TryAcquire(1) {
 		p.ShortOfFiles.Store(true)
-		if t.Cluster.CloseIdle(); places.Acquire(p.Over, 1) != nil {
+		t.Cluster.CloseIdle()
+		if places.Acquire(p.Over, 1) != nil {
 			return
 		}
 	}
@@ -359,7 +366,8 @@ func (g *generator) reportProgress(ctx context.Context) {
 	if err := g.meet(asking, "progress", 0, now, &o); err != nil && ctx.Err() == nil {
 		g.fail(err)
 	} else if p != nil && o.Round == p.n {
-		if p.HoldBack.Update(o.Hold); o.GiveUp {
+		p.HoldBack.Update(o.Hold)
+		if o.GiveUp {
 			p.giveUp()
 		}
 	}

@@ -151,11 +151,13 @@ func (h *hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// Such a generator is early for the next run, and calls until that one's hub is up.
 		early := kind == stepJoin && ready.messages[share.Index] != nil
 		if s.messages[share.Index] == nil {
-			if s.messages[share.Index] = message; len(s.messages) == share.Of {
+			s.messages[share.Index] = message
+			if len(s.messages) == share.Of {
 				close(s.full)
 			}
 		}
-		if h.mu.Unlock(); early {
+		h.mu.Unlock()
+		if early {
 			panic(http.ErrAbortHandler)
 		}
 		select {

@@ -104,10 +104,12 @@ type mergedRound struct {
 func merge(w *workload.Workload, records []*Record, n int, report *Report) (_ *mergedRound, err error) {
 	cluster := records[0].Cluster
 	m := &mergedRound{ClusterRound: cluster.Rounds[n-1], w: w, n: n, report: report, closedAt: math.Inf(1)}
-	if m.params, err = residue.New(records[0].Key.Residue); err != nil {
+	m.params, err = residue.New(records[0].Key.Residue)
+	if err != nil {
 		return nil, err
 	}
-	if m.events = slices.Clone(m.Events); m.Opened != 0 {
+	m.events = slices.Clone(m.Events)
+	if m.Opened != 0 {
 		m.traffic = make([]actor.Traffic, w.Federation.Banks)
 		for i, record := range records {
 			if len(record.Rounds) < n || record.Rounds[n-1].Number != m.Number || len(record.Rounds[n-1].Traffic) != (len(m.traffic)-i-1)/len(records)+1 {

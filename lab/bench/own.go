@@ -51,7 +51,8 @@ func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
 	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), LeastWeights: r.w.LeastWeights(), Nodes: r.w.Cluster.Nodes, Holders: r.w.Federation.Holders, Options: r.Cluster}
 	own.rig.Shim(&spec.Options)
 	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
-	if own.Cluster, err = devcluster.Create(ctx, spec); err != nil {
+	own.Cluster, err = devcluster.Create(ctx, spec)
+	if err != nil {
 		own.rig.Close()
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
@@ -66,7 +67,8 @@ func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
 func makeDir(parent string) (string, error) {
 	const onDisk = "/var/tmp"
 	if parent == "" {
-		if parent = os.TempDir(); inMemory(parent) && !inMemory(onDisk) {
+		parent = os.TempDir()
+		if inMemory(parent) && !inMemory(onDisk) {
 			parent = onDisk
 		}
 	}

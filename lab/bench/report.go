@@ -201,7 +201,8 @@ func (m *mergedRound) countTraffic(r *RoundReport, lines []Timeline) {
 	for bank, t := range m.traffic {
 		r.BytesUpPerBank, r.BytesDownPerBank = r.BytesUpPerBank+t.UpBytes, r.BytesDownPerBank+t.DownBytes
 		if m.isLeftOut(bank) {
-			if r.LeftOut = append(r.LeftOut, string(t.Bank)); lines[bank].Behaviour == workload.Slow {
+			r.LeftOut = append(r.LeftOut, string(t.Bank))
+			if lines[bank].Behaviour == workload.Slow {
 				r.StragglersLeftOut++
 			}
 		}
@@ -209,7 +210,8 @@ func (m *mergedRound) countTraffic(r *RoundReport, lines []Timeline) {
 			r.Unfinished, r.UnfinishedBytes = r.Unfinished+1, r.UnfinishedBytes+t.AckedBytes
 		}
 		for code, count := range t.Refusals {
-			if r.WireRefusals[code] += count; code == refusal.Overloaded || code == refusal.Unavailable {
+			r.WireRefusals[code] += count
+			if code == refusal.Overloaded || code == refusal.Unavailable {
 				r.Refusals[code] += count
 			}
 		}
@@ -234,10 +236,12 @@ func (m *mergedRound) measureIngest(r *RoundReport, lines []Timeline) {
 	firstByteAt, lastReceiptAt := math.Inf(1), 0.0
 	var receipts, inTime int
 	for _, line := range lines {
-		if firstByteAt = min(firstByteAt, cmp.Or(line.FirstByteS, firstByteAt)); line.ReceiptS == 0 {
+		firstByteAt = min(firstByteAt, cmp.Or(line.FirstByteS, firstByteAt))
+		if line.ReceiptS == 0 {
 			continue
 		}
-		if receipts, lastReceiptAt = receipts+1, max(lastReceiptAt, line.ReceiptS); line.ReceiptS <= deadline {
+		receipts, lastReceiptAt = receipts+1, max(lastReceiptAt, line.ReceiptS)
+		if line.ReceiptS <= deadline {
 			inTime++
 		}
 		window := int(line.ReceiptS / rateWindowS)

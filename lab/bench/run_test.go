@@ -62,7 +62,8 @@ func pass(t *testing.T, w *workload.Workload, records []*Record) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report.Print(t.Output()); !report.OK {
+	report.Print(t.Output())
+	if !report.OK {
 		t.FailNow()
 	}
 	return report

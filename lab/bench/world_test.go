@@ -26,7 +26,8 @@ func TestTheListOfBanksIsAQuarterOfWorldsDownloadAtMost(t *testing.T) {
 	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
 	params := must.Get(residue.New(must.Get(plan.New(spec.Request())).Residue))
 	list, aggregate := len(m.Bytes()), params.Ciphertexts()*params.ShrunkBytes()
-	if t.Logf("the list has %d bytes, and the aggregate %d", list, aggregate); 4*list > list+aggregate {
+	t.Logf("the list has %d bytes, and the aggregate %d", list, aggregate)
+	if 4*list > list+aggregate {
 		t.Error("the list is more than a quarter of the two")
 	}
 }

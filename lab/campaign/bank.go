@@ -45,7 +45,8 @@ var (
 func as(behaviours ...workload.Behaviour) part {
 	return func(t *turn, ctx context.Context) {
 		t.bank.Part = workload.Part{Behaviour: behaviours[t.random.IntN(len(behaviours))], Fraction: t.random.Float64()}
-		if t.bank.First = t.encrypt(t.Number); t.bank.Part.Behaviour == workload.Equivocate {
+		t.bank.First = t.encrypt(t.Number)
+		if t.bank.Part.Behaviour == workload.Equivocate {
 			t.bank.Second = t.encrypt(t.Number)
 		}
 		if ctx.Err() == nil {

@@ -174,7 +174,8 @@ func run(ctx context.Context, kits string, o Options, faults func(context.Contex
 	l.logf("the record starts at %s", l.Began.Format(time.RFC3339Nano))
 
 	if o.SecondModel {
-		if l.second, err = l.addModel(ctx); err != nil {
+		l.second, err = l.addModel(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -64,7 +64,8 @@ func (n *nemesis) loseTwoDisks(ctx context.Context) bool {
 		return false
 	}
 	targets, err := n.twoReplicas(ctx)
-	if n.must(err); err != nil || !clock.Sleep(ctx, slack) {
+	n.must(err)
+	if err != nil || !clock.Sleep(ctx, slack) {
 		return false
 	}
 	n.strike(ctx, twoDisks, targets, time.Duration(n.harshDraws.Int64N(int64(shortFault))))
@@ -132,7 +133,8 @@ func (t *turn) cheat(ctx context.Context) {
 	behaviour := []workload.Behaviour{workload.Garbage, workload.Oversize}[draw.IntN(2)]
 	t.bank.Part = workload.Part{Behaviour: behaviour}
 	t.bank.First = t.encrypt(t.Number, func(u *actor.Update) {
-		if u.IsGarbage = behaviour == workload.Garbage; !u.IsGarbage {
+		u.IsGarbage = behaviour == workload.Garbage
+		if !u.IsGarbage {
 			// The screen cannot see below an upload's rounding, which hides all that a very light bank sends.
 			u.Weight, u.Factor = t.bank.Cap, cheatFactor
 		}

@@ -69,7 +69,8 @@ func (l *load) open(kits string) error {
 	if err != nil {
 		return err
 	}
-	if l.Auditor, err = actor.OpenAuditor(kits, &actor.Recorder{Began: time.Now(), CallLimit: callLimit, Out: l.Record}); err != nil {
+	l.Auditor, err = actor.OpenAuditor(kits, &actor.Recorder{Began: time.Now(), CallLimit: callLimit, Out: l.Record})
+	if err != nil {
 		return err
 	}
 	for _, member := range genesis.Members {
@@ -79,7 +80,8 @@ func (l *load) open(kits string) error {
 		}
 		l.banks = append(l.banks, b)
 	}
-	if l.key, err = l.banks[0].NewestKey(); err != nil {
+	l.key, err = l.banks[0].NewestKey()
+	if err != nil {
 		return err
 	}
 	settings := genesis.Settings
@@ -196,7 +198,8 @@ func (l *load) playRounds(ctx context.Context) {
 			return
 		}
 		l.probeEveryNode(ctx, n, &turns)
-		if l.current.Store(uint64(n + 1)); outcome == refusal.Abandoned {
+		l.current.Store(uint64(n + 1))
+		if outcome == refusal.Abandoned {
 			continue
 		}
 		l.published.Store(uint64(n))

@@ -61,7 +61,8 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 	second.added = &addedModel{shape, l.key, l.newKeys}
 	recorder := &actor.Recorder{Began: l.Began, CallLimit: callLimit, Out: io.Discard}
 	second.Auditor = &actor.Auditor{Recorder: recorder, Kit: l.Kit.ForModel(origin), Operator: l.Operator.ForOrigin(origin)}
-	if second.key, err = l.key.ForShape(origin.Shape.Order, p); err != nil {
+	second.key, err = l.key.ForShape(origin.Shape.Order, p)
+	if err != nil {
 		return nil, err
 	}
 	if err := second.enrol(ctx, l, origin); err != nil {

@@ -100,7 +100,8 @@ func (n *nemesis) strikeUntil(ctx context.Context, done func() bool) bool {
 		if now := n.current.Load(); now != number {
 			number, inRound = now, 0
 		}
-		if inRound++; inRound > maxFaultsInRound && !n.settle(ctx) {
+		inRound++
+		if inRound > maxFaultsInRound && !n.settle(ctx) {
 			return false
 		}
 		if !n.strikeOnce(ctx) {
@@ -139,7 +140,8 @@ func (n *nemesis) strikeOnce(ctx context.Context) bool {
 		n.must(n.rig.Snapshot(n.nodes...))
 	}
 	action, targets, lasts := n.pick(slices.Concat(passing, ending)), n.aim(), n.upTo(shortFault)
-	if harm := n.pick(destructive); n.draw.IntN(2) == 0 && !n.damaged.Load() {
+	harm := n.pick(destructive)
+	if n.draw.IntN(2) == 0 && !n.damaged.Load() {
 		action, targets = harm, targets[:1]
 	}
 	if n.draw.IntN(8) == 0 {
@@ -225,7 +227,8 @@ func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []
 	n.healing.Go(func() {
 		clock.Sleep(ctx, lasts)
 		n.must(heal())
-		if n.Add(e); destroys {
+		n.Add(e)
+		if destroys {
 			go n.awaitRepair(ctx, action, nodes)
 		}
 	})
@@ -324,7 +327,8 @@ func without(nodes []string, name string) []string {
 
 func (n *nemesis) addNode() bool {
 	added, err := n.cluster.AddNode("")
-	if n.must(err); err != nil {
+	n.must(err)
+	if err != nil {
 		return false
 	}
 	n.must(n.cluster.Launch(added.Name))

@@ -114,7 +114,8 @@ func TestLostDiskMakesNoBankSendAgainWhatAnotherReplicaHolds(t *testing.T) {
 			key, victim := must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0])), string(w.groups(1)[0][0][seat])
 			commits := 0
 			_, err := bank.Send(w.ctx, remote.Upload{Round: 1, Key: key.ID(), Weight: 1000, Source: zeros{key.Params()}, BeforeCommit: func() error {
-				if commits++; commits == 1 {
+				commits++
+				if commits == 1 {
 					w.apply(workload.Wipe, victim)()
 					w.must(w.cluster.WaitReady(w.ctx, victim))
 					w.settled()

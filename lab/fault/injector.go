@@ -116,7 +116,8 @@ type pending struct {
 func New(w *workload.Workload, executor Executor, kits string, nodes []kit.Address, logf func(string, ...any)) (_ *Injector, err error) {
 	in := &Injector{workload: w, executor: executor, logf: logf}
 	if len(w.Faults) > 0 {
-		if in.targeter, err = newTargeter(executor, kits, nodes); err != nil {
+		in.targeter, err = newTargeter(executor, kits, nodes)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -78,7 +78,8 @@ func readLedgerFile(dataDir, pattern string) (path string, data []byte, err erro
 		return "", nil, ErrNothingStored
 	}
 	path = paths[len(paths)-1]
-	if data, err = os.ReadFile(path); errors.Is(err, os.ErrNotExist) { // The voter has just replaced it.
+	data, err = os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) { // The voter has just replaced it.
 		err = ErrNothingStored
 	}
 	return path, data, err

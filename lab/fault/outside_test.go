@@ -13,7 +13,8 @@ func TestOneOutageDoesNotPassForTwoFaults(t *testing.T) {
 	if v.blame("a", omitted) || !v.blame("a", done) {
 		t.Error("the outage went to the fault that saw it first")
 	}
-	if v.countNamed(done, -1); v.blame("a", omitted) {
+	v.countNamed(done, -1)
+	if v.blame("a", omitted) {
 		t.Error("the outage counted again")
 	}
 	if !v.blame("c", omitted) {

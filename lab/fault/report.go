@@ -33,7 +33,8 @@ type Strike struct {
 func (in *Injector) Report() (strikes []Strike, failures []string) {
 	in.note(func() {
 		for _, s := range in.strikes {
-			if strikes = append(strikes, *s); !s.Fired {
+			strikes = append(strikes, *s)
+			if !s.Fired {
 				failures = append(failures, fmt.Sprintf("round %d: the fault %q did not fire: %s", s.Round, s.Fault, s.Why))
 			}
 		}
@@ -52,7 +53,8 @@ func Doom(strikes []Strike, health map[round.NodeName]api.Health, groups ...[]ro
 	lacking := map[int]bool{}
 	for name, h := range health {
 		if slices.Contains([]string{"leader", "voter", "waiting"}, h.LedgerRole) {
-			if voters++; lostLog[name] {
+			voters++
+			if lostLog[name] {
 				lostVoters++
 			}
 		}

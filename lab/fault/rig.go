@@ -133,7 +133,8 @@ func (r *Rig) node(name string) (*node, error) {
 		}
 		n := &node{Node: config, cluster: r.cluster, random: rand.New(rand.NewPCG(r.seed, 0))}
 		n.disk = sync.OnceValues(func() (d *disk.Disk, err error) {
-			if d, err = disk.New(n.DataDir, r.can(PowerLoss)); err == nil {
+			d, err = disk.New(n.DataDir, r.can(PowerLoss))
+			if err == nil {
 				n.shim.Store(d)
 			}
 			return d, err

@@ -135,7 +135,8 @@ func (t *targeter) askHealth(ctx context.Context, wait time.Duration) {
 func (t *targeter) learn(n *nodeView, health *api.Health) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if n.leadership = 0; health == nil {
+	n.leadership = 0
+	if health == nil {
 		return
 	}
 	n.leadership = map[string]int64{"voter": voterRank, "leader": leaderRank + int64(health.LedgerTerm)}[health.LedgerRole]

@@ -79,7 +79,8 @@ func Check(events []Event) (*Report, error) {
 	for _, check := range checks {
 		count := 0
 		report.Applied[check.name] = check.run(r, func(format string, args ...any) {
-			if count++; count <= maxViolations {
+			count++
+			if count <= maxViolations {
 				report.Violations = append(report.Violations, Violation{check.name, fmt.Sprintf(format, args...)})
 			}
 		})
@@ -140,7 +141,8 @@ func index(events []Event) (*record, error) {
 	events = withRevocations(events)
 	r := &record{Terms: *events[0].Terms, events: events}
 	var err error
-	if r.params, err = residue.New(r.Residue); err != nil {
+	r.params, err = residue.New(r.Residue)
+	if err != nil {
 		return nil, err
 	}
 	rounds := map[round.Number]*roundRecord{}

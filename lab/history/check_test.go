@@ -140,7 +140,8 @@ func TestSoundRecordsPass(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := soundStory()
-			if change(s); len(s.brokenChecks(t)) > 0 {
+			change(s)
+			if len(s.brokenChecks(t)) > 0 {
 				t.Fail()
 			}
 		})
@@ -239,7 +240,8 @@ func TestBadRecordsFail(t *testing.T) {
 		covered[bad.check] = true
 		t.Run(bad.check+"/"+bad.what, func(t *testing.T) {
 			s := soundStory()
-			if bad.spoil(s); !slices.Contains(s.brokenChecks(t), bad.check) {
+			bad.spoil(s)
+			if !slices.Contains(s.brokenChecks(t), bad.check) {
 				t.Error("the check passed")
 			}
 		})

@@ -68,7 +68,8 @@ func checkReadsInOrder(r *record, complain complain) (applied int) {
 func orderReads(events []Event, skew time.Duration, complain complain) {
 	t := timeline[bounds]{}
 	for _, e := range events {
-		switch e.End += skew; {
+		e.End += skew
+		switch {
 		case e.Op == Latest && (e.Outcome == OK || e.Outcome == refusal.NotPublished):
 			t.add(bounds{e.Round, e.Round}, e.Start, e.End)
 		case e.showsPublished():

@@ -93,7 +93,8 @@ func (e *escrow) playNodes() *escrow {
 }
 
 func (e *escrow) ask(seat int, call holders.Call) holders.Answer {
-	if call.ID = e.lastID.Add(1); call.Round == 0 {
+	call.ID = e.lastID.Add(1)
+	if call.Round == 0 {
 		call.Scope = holders.Scope{Charter: e.charter.Hash(), Round: 1}
 	}
 	answered, ctx := make(chan holders.Answer, 1), clustertest.Context(e.t)
@@ -278,7 +279,8 @@ func TestAnUploadHasOneChallengeAndOneSetOfMasks(t *testing.T) {
 	other := *e.charter
 	other.Key[0]++
 	call = holders.Call{Check: &holders.Check{Charter: &other, Share: holders.Share{Header: z.Header, Sealed: z.Sealed[0]}}}
-	if call.Scope = (holders.Scope{Charter: other.Hash(), Round: 1}); e.ask(0, call).Refusal == nil {
+	call.Scope = (holders.Scope{Charter: other.Hash(), Round: 1})
+	if e.ask(0, call).Refusal == nil {
 		t.Error("a holder sketched a share under another charter's masks")
 	}
 	// A bank that has seen its challenge, and shares its key again, gets another. It can do so only a few times.

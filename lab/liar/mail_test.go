@@ -155,13 +155,15 @@ func TestOneNodeCannotHoldABankToTheOldKey(t *testing.T) {
 	lie := &api.Mail{Key: old.ID()}
 	bank, uploads := v.lyingBank(lie, true)
 	_, err := bank.Submit(v.ctx, 2, 1, make([]float32, bank.Parameters()))
-	if v.want("only the liar", err, refusal.Unavailable, "no second node"); uploads.Load() > 0 {
+	v.want("only the liar", err, refusal.Unavailable, "no second node")
+	if uploads.Load() > 0 {
 		t.Error("the bank began an upload under the old key")
 	}
 	// Beside honest nodes it changes nothing, whichever the bank asks first.
 	for range 5 {
 		bank, _ = v.lyingBank(lie, false)
-		if must.Do(bank.PrepareFor(v.ctx, 2)); v.keysOf(0) != 2 {
+		must.Do(bank.PrepareFor(v.ctx, 2))
+		if v.keysOf(0) != 2 {
 			t.Fatal("one node kept the new key from the bank")
 		}
 	}
@@ -222,7 +224,8 @@ func TestAKeyWithOtherLimitsNeedsEachBanksConsent(t *testing.T) {
 		_, err := bank.Submit(v.ctx, 2, 1, make([]float32, bank.Parameters()))
 		return err
 	}
-	if v.want("a tiny bound", submit(), refusal.Terms, "key accept"); bank.Bound() != 8 {
+	v.want("a tiny bound", submit(), refusal.Terms, "key accept")
+	if bank.Bound() != 8 {
 		t.Errorf("the bank would clip to %g", bank.Bound())
 	}
 	v.wantOutput("key accept "+round.KeyID(key.ID()).String(), v.BankKit(0), "accepted")

@@ -111,7 +111,8 @@ func TestOneOperatorCannotMakeBanksClipTheirModelAway(t *testing.T) {
 	wantBound := func(want float64) {
 		t.Helper()
 		bank := v.bank(0)
-		if must.Get(bank.Refresh(v.ctx)); bank.Bound() != want {
+		must.Get(bank.Refresh(v.ctx))
+		if bank.Bound() != want {
 			t.Errorf("the bank would clip to %g, want %g", bank.Bound(), want)
 		}
 	}

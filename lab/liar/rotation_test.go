@@ -176,7 +176,8 @@ func useRevokedNode(t *testing.T, bySerial bool) {
 	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round"`)
 	bank := v.bankReaching(0, liar, stolen)
 	_, err := bank.Submit(v.ctx, 4, 1, make([]float32, bank.Parameters()))
-	if v.want("a node and a revoked one", err, refusal.Unavailable, "no second node"); sprung.Load() {
+	v.want("a node and a revoked one", err, refusal.Unavailable, "no second node")
+	if sprung.Load() {
 		t.Error("the bank began an upload under the old key")
 	}
 }

@@ -63,7 +63,8 @@ func (p *process) begin(ctx context.Context, number round.Number, bank round.Ban
 	}
 	load := p.loadOf(number)
 	ticket, err := p.admission.Admit(ctx, bank, load, b.Ticket, func() bool { return p.node.Ingest.HasTimeForAll(number) })
-	if info.Ticket, info.Wait = ticket.Token, !ticket.Admitted; load.Number != 0 {
+	info.Ticket, info.Wait = ticket.Token, !ticket.Admitted
+	if load.Number != 0 {
 		info.UpdateBytes, info.ProbeBytes = load.UpdateBytes, load.ProbeBytes()
 	}
 	return info, err

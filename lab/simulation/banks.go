@@ -56,7 +56,8 @@ func (c client) takePart(r *round.Round, weight uint64) {
 		stray := c.newUpload(r, weight)
 		c.w.after(c.upTo(time.Second), func() { stray.stray(r) })
 	}
-	if honest.submit(); c.chance(0.3) || c.w.DoubleLoss {
+	honest.submit()
+	if c.chance(0.3) || c.w.DoubleLoss {
 		c.fetch(r.Number)
 	}
 }
@@ -92,7 +93,8 @@ func (u *upload) submit() {
 	var entry record.Entry
 	err := u.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
 		receipt, err := cluster.Send(ctx, send)
-		if send.Resume = true; err == nil {
+		send.Resume = true
+		if err == nil {
 			entry = receipt.Entry
 		}
 		return err

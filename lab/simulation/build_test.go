@@ -40,7 +40,8 @@ func TestMain(m *testing.M) {
 		debug.SetGCPercent(400)
 		os.Exit(m.Run())
 	}
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		fmt.Println("=== RUN   TestSimulation\n    long: run 'make test-long'\n--- SKIP: TestSimulation (0.00s)")
 		os.Args = append(os.Args, "-test.run=^TestLiars$")
 	}

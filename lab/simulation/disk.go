@@ -146,7 +146,8 @@ func (k disk) PutAll(names []string, data [][]byte) error {
 		}
 		k.w.oracle.checkNotForged(k.machine, data[i])
 		c, old := k.w.oracle.identify(name, slices.Clone(data[i])), v.visible[name]
-		if v.visible[name] = c; old != nil {
+		v.visible[name] = c
+		if old != nil {
 			k.w.oracle.checkDeletion(k.machine, name, old)
 		}
 	}
@@ -221,7 +222,8 @@ func (k disk) Remove(path string) error {
 		k.w.note(opRemove, k.name, name)
 		old := k.drive.visible[name]
 		delete(k.drive.visible, name)
-		if k.w.oracle.checkDeletion(k.machine, name, old); d.chance(0.5) {
+		k.w.oracle.checkDeletion(k.machine, name, old)
+		if d.chance(0.5) {
 			k.drive.sync(name)
 		}
 	}

@@ -94,7 +94,8 @@ func (w *world) spareLastCopies(m *machine, others []round.NodeName) {
 				continue
 			}
 			left := maps.Clone(v.durable)
-			if left[name] = c; w.destroy(v, left) {
+			left[name] = c
+			if w.destroy(v, left) {
 				v.visible[name] = c
 				w.note("fault undone", string(other), name)
 			}

@@ -52,7 +52,8 @@ func TestRotBeforeADrainLosesNothing(t *testing.T) {
 		removals := 0
 		for seed := range uint64(drainSeeds) {
 			o := play(t, rotThenDrain(seed, kind), nil)
-			if removals += o.Counts["node removed"]; o.Violation != "" || o.Counts["fault undone"] > 0 {
+			removals += o.Counts["node removed"]
+			if o.Violation != "" || o.Counts["fault undone"] > 0 {
 				t.Errorf("a %s, seed %d: the verdict is %q, with %d files given back", kind, seed, o.Violation, o.Counts["fault undone"])
 			}
 		}

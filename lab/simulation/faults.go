@@ -52,7 +52,8 @@ func (w *world) storm() {
 		if !w.wait(w.ctx, changed, d.upTo(2*w.FaultGap)) || !w.sleep(w.ctx, d.upTo(w.Latency)) || !w.stormy {
 			return
 		}
-		if v := pick(d, w.machines...).drive; d.chance(0.5) {
+		v := pick(d, w.machines...).drive
+		if d.chance(0.5) {
 			v.backup = maps.Clone(v.durable)
 		}
 		f, m := pick(d, w.Faults...), pick(d, w.machines...)
@@ -270,7 +271,8 @@ func (w *world) stopLedger(_ *machine, _ dice, length time.Duration) {
 }
 
 func (w *world) abandonNewest(m *machine, d dice, _ time.Duration) {
-	if n := w.oracle.state.Newest; d.chance(0.5) {
+	n := w.oracle.state.Newest
+	if d.chance(0.5) {
 		c := w.newClient("operator")
 		w.spawn(func() { c.abandon(m, n) })
 	}

@@ -43,7 +43,8 @@ func (w *world) handicap(f Fault) {
 	w.harmed = true
 	w.note("handicap: "+f.Name, m.name, "")
 	for w.oracle.state.Latest < w.lastRound {
-		if f.strike(w, m, d, 2*time.Second); !w.sleep(w.ctx, time.Second) {
+		f.strike(w, m, d, 2*time.Second)
+		if !w.sleep(w.ctx, time.Second) {
 			return
 		}
 	}

@@ -106,7 +106,8 @@ func (w *world) seatHolders() {
 		w.unlocked(func() {
 			card, file, err := holder.InitOn(files, holderDir, name)
 			must.Do(err)
-			if cards = append(cards, card); seat == w.Holders.Weak {
+			cards = append(cards, card)
+			if seat == w.Holders.Weak {
 				p.weakKeys = stealKeys(must.Get(files.Read(file)))
 			}
 		})
@@ -157,7 +158,8 @@ func (w *world) bootHolder(m *holderMachine) {
 	var server *holder.Server
 	var err error
 	w.unlocked(func() {
-		if m.holder, err = holder.Open(config); err == nil {
+		m.holder, err = holder.Open(config)
+		if err == nil {
 			server = holder.NewServerOver(m.holder, m.kit, func(a kit.Address) holder.Node { return holderLink{p, m, round.NodeName(a.Name)} })
 		}
 	})
@@ -215,7 +217,8 @@ func (l holderLink) Poll(ctx context.Context, wait bool) (api.Calls, error) {
 			length = api.PollWait
 		}
 		answer := api.Calls{Calls: n.Relay.Poll(ctx, l.name, length)}
-		if state, _ := n.View.State(); len(answer.Calls) == 0 {
+		state, _ := n.View.State()
+		if len(answer.Calls) == 0 {
 			for _, node := range state.Nodes {
 				answer.Nodes = append(answer.Nodes, api.Address{Name: node.Name, URL: node.URL})
 			}

@@ -40,7 +40,8 @@ func (c client) encrypt(r *round.Round, weight uint64, cheat string) *update {
 	key, use := c.w.panel.key, c.w.panel.key.Round(uint64(r.Number))
 	s := &sealed{values: make([]float32, key.Plan().Parameters), hasBadShare: cheat == cheatOneBadShare}
 	for i := range s.values {
-		if s.values[i] = honestValuesWithin * (2*c.Float32() - 1); cheat == cheatTooLarge {
+		s.values[i] = honestValuesWithin * (2*c.Float32() - 1)
+		if cheat == cheatTooLarge {
 			s.values[i] *= valueBound / honestValuesWithin
 		}
 	}
@@ -69,7 +70,8 @@ func (c client) encrypt(r *round.Round, weight uint64, cheat string) *update {
 		r.Params.UnpackBody(body, packed)
 		return [][]uint64{body}
 	})
-	if u.sealed, u.claim.Envelope = s, must.Get(json.Marshal(s.envelope)); !s.hasBadShare {
+	u.sealed, u.claim.Envelope = s, must.Get(json.Marshal(s.envelope))
+	if !s.hasBadShare {
 		u.lie = cheat
 	}
 	return u
@@ -144,7 +146,8 @@ func (c client) askToOpen(m *holderMachine, n round.Number, set []*update) {
 	call.Open.Votes[w.Holders.Weak] = o.stolenSeat.Vote(round.HashOf(ids))
 	p, h := m.process, m.holder
 	var a holders.Answer
-	if w.unlocked(func() { a = h.Answer(call) }); p.dead() {
+	w.unlocked(func() { a = h.Answer(call) })
+	if p.dead() {
 		return
 	}
 	w.oracle.checkAnswer(m, call, a)

@@ -92,7 +92,8 @@ func (w *world) keepWeakHolderAway() {
 	w.harmed = true
 	w.note("handicap: one holder less", m.name, "")
 	for w.oracle.state.Latest < w.lastRound {
-		if cutFrom(func(string) bool { return true })(w, m.machine, d, 2*time.Second); !w.sleep(w.ctx, time.Second) {
+		cutFrom(func(string) bool { return true })(w, m.machine, d, 2*time.Second)
+		if !w.sleep(w.ctx, time.Second) {
 			return
 		}
 	}
@@ -136,7 +137,8 @@ type holderFiles struct {
 // step is a moment in a write at which the disk may fail, or the holder be struck.
 func (f holderFiles) step(path string) error {
 	if t := f.trap; t != nil && !f.dead() && f.w.stormy {
-		if t.legs--; t.legs == 0 {
+		t.legs--
+		if t.legs == 0 {
 			t.spring()
 		}
 	}

@@ -61,10 +61,12 @@ func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answ
 	if earlier := r.voted[m.seat]; earlier != "" && earlier != set && !m.disk.swapped {
 		o.w.violate("voted twice: %s in round %d, for %s and for %s", m.name, n, earlier, set)
 	}
-	if r.voted[m.seat] = set; r.votes[set] == nil {
+	r.voted[m.seat] = set
+	if r.votes[set] == nil {
 		r.votes[set] = map[int][]byte{}
 	}
-	if r.votes[set][m.seat] = a.Vote; a.Sum == nil {
+	r.votes[set][m.seat] = a.Vote
+	if a.Sum == nil {
 		return
 	}
 	if r.opened != "" && r.opened != set {

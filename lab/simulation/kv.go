@@ -65,14 +65,16 @@ func (k kv) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bo
 	d := k.w.dice(k.name, what)
 	var sent, done bool
 	commit := func(kind string) {
-		if done, _ = k.w.store.Txn(ctx, guards, ops); done {
+		done, _ = k.w.store.Txn(ctx, guards, ops)
+		if done {
 			k.w.note(kind, k.name, what)
 			k.w.committed()
 		}
 	}
 	err := k.exchange(ctx, opTxn, d, func() {
 		sent = true
-		if commit(opTxn); k.w.mishap(d) {
+		commit(opTxn)
+		if k.w.mishap(d) {
 			commit("ledger txn repeated")
 		}
 	})
@@ -115,11 +117,13 @@ func (k kv) Watch(ctx context.Context, prefix string, after int64, apply func([]
 		}
 		revisions = revisions[:pick(d, len(revisions), 1+d.IntN(len(revisions)))]
 		after = revisions[len(revisions)-1][0].Revision
-		if skip := d.IntN(len(revisions)); k.w.mishap(d) {
+		skip := d.IntN(len(revisions))
+		if k.w.mishap(d) {
 			k.w.note("ledger watch skipped", k.name, "")
 			revisions = slices.Delete(revisions, skip, skip+1)
 		}
-		if k.w.unlocked(func() { err = apply(slices.Concat(revisions...)) }); err != nil {
+		k.w.unlocked(func() { err = apply(slices.Concat(revisions...)) })
+		if err != nil {
 			return err
 		}
 	}

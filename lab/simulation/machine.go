@@ -116,7 +116,8 @@ func (w *world) boot(m *machine) {
 	w.tasks.Go(func() { p.node.Run(p.ctx) })
 	w.spawn(func() {
 		var err error
-		if w.unlocked(func() { err = view.Run(p.ctx) }); err != nil && !p.dead() {
+		w.unlocked(func() { err = view.Run(p.ctx) })
+		if err != nil && !p.dead() {
 			w.violate("%s gave up on a sound ledger: %v", m.name, err)
 		}
 	})
@@ -148,7 +149,8 @@ func (p *process) leg(ctx context.Context, kind string, d dice, length time.Dura
 		p.w.sleep(ctx, length)
 	}
 	if t := p.trap; t != nil && t.kind == kind && !p.dead() && p.w.stormy {
-		if t.legs--; t.legs == 0 {
+		t.legs--
+		if t.legs == 0 {
 			t.spring()
 		}
 	}

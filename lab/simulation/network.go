@@ -51,7 +51,8 @@ func call[T any](ctx context.Context, w *world, from string, to *machine, what s
 			value, err = serve(callers, p, d, h)
 			lost = p.dead() || w.loses(link{to.name, from}, d)
 		}
-		if w.sleep(w.ctx, w.latency(d)); lost {
+		w.sleep(w.ctx, w.latency(d))
+		if lost {
 			value, err = none, errLost
 			w.sleep(callers, d.upTo(pick(d, w.Latency, callTimeout)))
 		}
@@ -69,10 +70,12 @@ func serve[T any](caller context.Context, p *process, d dice, h handler[T]) (val
 	if err := p.leg(ctx, opCall, d, d.upTo(time.Millisecond)); err != nil {
 		return value, err
 	}
-	if noticed := d.upTo(callTimeout); d.chance(0.5) {
+	noticed := d.upTo(callTimeout)
+	if d.chance(0.5) {
 		defer context.AfterFunc(caller, func() { time.AfterFunc(noticed, cancel) })()
 	}
-	if p.w.unlocked(func() { value, err = h(ctx, p.node) }); err != nil && !errors.As(err, new(*ingest.DuplicateError)) {
+	p.w.unlocked(func() { value, err = h(ctx, p.node) })
+	if err != nil && !errors.As(err, new(*ingest.DuplicateError)) {
 		err = refusal.From(err)
 	}
 	if died := p.leg(p.ctx, opCall, d, d.upTo(time.Millisecond)); died != nil {

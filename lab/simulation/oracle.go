@@ -150,7 +150,8 @@ func (o *oracle) follow() {
 
 func (o *oracle) checkReceipts(before *rules.State, n round.Number) {
 	was, is := before.Receipts[n].All(), o.state.Receipts[n].All()
-	if r := o.state.Rounds[n]; len(is) < len(was) {
+	r := o.state.Rounds[n]
+	if len(is) < len(was) {
 		if r != nil && r.Phase != round.Retired {
 			o.w.violate("a receipt vanished from round %d, which is %s", n, r.Phase)
 		}
@@ -242,7 +243,8 @@ func (o *oracle) checkClose(r *round.Round) {
 	if age := time.Since(h.openedAt); age < o.w.Settings.Deadline && len(h.updates) < len(o.w.Weights) && o.wrongClocks() < 2 {
 		o.w.violate("closed early: round %d closed after %s of %s, with %d of %d banks", r.Number, age, o.w.Settings.Deadline, len(h.updates), len(o.w.Weights))
 	}
-	if h.closed = true; len(h.updates) < o.w.Settings.Quorum {
+	h.closed = true
+	if len(h.updates) < o.w.Settings.Quorum {
 		o.w.violate("round %d closed with %d banks, fewer than its quorum", r.Number, len(h.updates))
 		return
 	}

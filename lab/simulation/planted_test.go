@@ -40,7 +40,8 @@ func TestInnerBuild(t *testing.T) {
 		t.Errorf("with no bug switched on, the two builds differ:\n%q\n%q", here, there)
 	}
 	out, err := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run="+*innerRuns, "-test.timeout=8m", "-inner").CombinedOutput()
-	if t.Logf("%s", out); err != nil {
+	t.Logf("%s", out)
+	if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -172,7 +173,8 @@ func TestFingerprintStopsMiscounts(t *testing.T) {
 				s := NewScenario(seed)
 				s.Faults, s.Handicap, s.MishapRate, s.Mischief, s.DoubleLoss = nil, nil, 0, 0, false
 				s.Weights, s.Settings.Quorum, s.Miscounts = []uint64{1, 1 << 31, 1<<31 - 1}, 3, c.bugs != "none"
-				if s.Settings.Deadline = time.Second; strings.HasPrefix(c.bugs, "group") {
+				s.Settings.Deadline = time.Second
+				if strings.HasPrefix(c.bugs, "group") {
 					// The light bank is all of group 1.
 					s.Nodes, s.Settings.GroupBanks, s.Weights = 6, 1, []uint64{1 << 31, 1, 1<<31 - 1}
 				}

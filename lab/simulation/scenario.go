@@ -74,7 +74,8 @@ func NewScenario(seed uint64) Scenario {
 		s.Weights = append(s.Weights, pick(d, 1, 1+d.Uint64N(1000), maxWeight/uint64(banks)))
 	}
 	format := residue.Literal{Degree: degree, Primes: []uint64{firstPrime}, BodyBits: 16, MaskBits: 24, Ciphertexts: pick(d, 1, 2, 2, 3, 7), MaxWeight: maxWeight}
-	if format.CommonMask = d.chance(0.5); format.CommonMask {
+	format.CommonMask = d.chance(0.5)
+	if format.CommonMask {
 		format.MaskBits = 0
 	} else {
 		format.Primes = append(format.Primes, otherPrime)

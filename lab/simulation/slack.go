@@ -43,7 +43,8 @@ func (c client) lostUpdate(n round.Number) *update {
 	c.w.mu.Lock()
 	defer c.w.mu.Unlock()
 	u := c.w.oracle.updates[c.w.oracle.history(n).entries[round.Bank(c.name)].Digest]
-	if c.w.note("asked to resend", c.name, ""); u != nil && u.hasSlack && c.w.DoubleLoss {
+	c.w.note("asked to resend", c.name, "")
+	if u != nil && u.hasSlack && c.w.DoubleLoss {
 		c.w.violate("no slack: two disks took the update of %s in round %d", c.name, n)
 	}
 	return u
@@ -73,14 +74,16 @@ func (w *world) loseTwoDisks(u *update) {
 	d := w.dice("two disks")
 	victims := slices.Clone(w.machines)
 	d.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
-	if piece := pick(d, u.pieces...); d.chance(0.8) {
+	piece := pick(d, u.pieces...)
+	if d.chance(0.8) {
 		victims = slices.DeleteFunc(victims, func(m *machine) bool { return !m.drive.keeps(piece.Hash) })
 	}
 	w.harmed = true
 	w.note("fault: two disks", victims[0].name, victims[1].name)
 	for _, m := range victims[:2] {
 		w.leaveDrive(m.drive, files{})
-		if m.drive.visible = (files{}); d.chance(0.5) {
+		m.drive.visible = (files{})
+		if d.chance(0.5) {
 			w.restart(m, d.upTo(10*time.Second))
 		} else {
 			m.scrap()

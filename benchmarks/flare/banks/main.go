@@ -51,10 +51,12 @@ type bank struct {
 
 func openBank(kitDir, update, weight string) (b *bank, err error) {
 	b = &bank{}
-	if b.weight, err = strconv.ParseUint(weight, 10, 64); err != nil {
+	b.weight, err = strconv.ParseUint(weight, 10, 64)
+	if err != nil {
 		return nil, err
 	}
-	if b.client, err = client.Open(kitDir, client.Options{Patience: patience}); err != nil {
+	b.client, err = client.Open(kitDir, client.Options{Patience: patience})
+	if err != nil {
 		return nil, err
 	}
 	k, err := kit.Open(kitDir)
@@ -67,7 +69,8 @@ func openBank(kitDir, update, weight string) (b *bank, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.key, err = ckks.ParseKey(keys[0]); err != nil {
+	b.key, err = ckks.ParseKey(keys[0])
+	if err != nil {
 		return nil, err
 	}
 	file, err := os.Open(update)

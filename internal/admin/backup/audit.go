@@ -46,7 +46,8 @@ func newVoucherPolicy(k *kit.Kit, index *Index) (voucherPolicy, error) {
 	origin := new(policy.Origin)
 	if index.Model != "" {
 		var err error
-		if origin, err = policy.ReadOrigin(k.Credentials, k.Federation.Genesis, index.FirstModelOrders, index.Model); err != nil {
+		origin, err = policy.ReadOrigin(k.Credentials, k.Federation.Genesis, index.FirstModelOrders, index.Model)
+		if err != nil {
 			return voucherPolicy{}, err
 		}
 		k = k.ForModel(origin)
@@ -109,7 +110,8 @@ func (e *Export) Audit(first, last round.Number) (Findings, error) {
 			return nil
 		}
 		if params == nil || !reflect.DeepEqual(key, m.Key) {
-			if params, err = residue.New(m.Key.Residue); err != nil {
+			params, err = residue.New(m.Key.Residue)
+			if err != nil {
 				return err
 			}
 			key = m.Key
@@ -264,7 +266,8 @@ func (f folder) shard(m *record.Manifest, shard int) (aggregate, sum []byte, err
 		}
 		return data, err
 	}
-	if aggregate, err = read(api.Aggregate, m.Shards[shard].Aggregate); err == nil {
+	aggregate, err = read(api.Aggregate, m.Shards[shard].Aggregate)
+	if err == nil {
 		sum, err = read(api.Sum, m.Shards[shard].Sum)
 	}
 	return aggregate, sum, err

@@ -108,7 +108,8 @@ func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *
 	first := s.cluster
 	if s.cluster.First != nil {
 		first, index.Model = s.cluster.First, s.cluster.Model()
-		if index.FirstModelOrders, err = first.Orders(ctx); err != nil {
+		index.FirstModelOrders, err = first.Orders(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -125,7 +126,8 @@ func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *
 			if err != nil {
 				return err
 			}
-			if m, hash = p.Manifest, p.Manifest.Hash(); n < index.Last && hash != want {
+			m, hash = p.Manifest, p.Manifest.Hash()
+			if n < index.Last && hash != want {
 				return brokenChain(n)
 			}
 			if err := s.copyRound(ctx, f, p, isRetained); refusal.Is(err, refusal.Expired) {

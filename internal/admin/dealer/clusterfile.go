@@ -193,12 +193,14 @@ func (c *clusterFile) federation() Federation {
 	if (t.Model == "") == (t.Parameters == 0) {
 		c.refuse("set one of federation.model and federation.parameters")
 	} else if data := c.read(t.Model); data != nil {
-		if f.Model, err = model.LayoutOf(data); err != nil {
+		f.Model, err = model.LayoutOf(data)
+		if err != nil {
 			c.refuse("federation.model: %w", err)
 		}
 	}
 	if data := c.read(t.KeyFile); data != nil {
-		if f.Key, err = ckks.ParseKey(data); err != nil {
+		f.Key, err = ckks.ParseKey(data)
+		if err != nil {
 			c.refuse("federation.key_file: %w", err)
 		}
 	}

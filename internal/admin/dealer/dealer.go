@@ -217,10 +217,12 @@ func Open(authorityDir string) (*Dealer, error) {
 	}
 	d := &Dealer{dir: authorityDir, authority: authority, federation: federation.Genesis}
 	d.edition = sync.OnceValues(d.nextEdition)
-	if d.federationJSON, err = federation.Encode(); err != nil {
+	d.federationJSON, err = federation.Encode()
+	if err != nil {
 		return nil, err
 	}
-	if d.genesis, err = kit.ReadGenesis(authorityDir); err != nil {
+	d.genesis, err = kit.ReadGenesis(authorityDir)
+	if err != nil {
 		return nil, err
 	}
 	return d, d.readKeys()

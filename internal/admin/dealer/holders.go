@@ -53,8 +53,11 @@ func (s Spec) withHolders(key *ckks.Key, out string) (*ckks.Key, error) {
 		var err error
 		if h.Card == nil {
 			cards[i], _, err = holder.Init(filepath.Join(HolderDir(out, h.Name), holder.DataDir), h.Name)
-		} else if cards[i] = *h.Card; h.Card.Name != h.Name {
-			err = fmt.Errorf("the card of holder %q is that of %q", h.Name, h.Card.Name)
+		} else {
+			cards[i] = *h.Card
+			if h.Card.Name != h.Name {
+				err = fmt.Errorf("the card of holder %q is that of %q", h.Name, h.Card.Name)
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -27,7 +27,8 @@ func Refound(spec Spec, out string) error {
 		return err
 	}
 	federation.Nodes = spec.public().Nodes
-	if d.federationJSON, err = federation.Encode(); err != nil {
+	d.federationJSON, err = federation.Encode()
+	if err != nil {
 		return err
 	}
 	d.notAfter = spec.Federation.notAfter()

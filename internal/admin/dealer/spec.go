@@ -111,7 +111,8 @@ func (s Spec) check() error {
 	}
 	var names []string
 	for _, bank := range s.Banks {
-		if names = append(names, bank.Name); bank.Cap == 0 {
+		names = append(names, bank.Name)
+		if bank.Cap == 0 {
 			return fmt.Errorf("bank %q has no weight cap: set it to at least 1", bank.Name)
 		} else if bank.Least > bank.Cap {
 			return fmt.Errorf("the least weight of bank %q is above its cap: lower the one or raise the other", bank.Name)

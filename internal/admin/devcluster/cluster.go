@@ -109,7 +109,8 @@ func Up(ctx context.Context, spec Spec) (*Cluster, error) {
 // Create deals a cluster's kits and initialises its nodes, but starts none.
 func Create(ctx context.Context, spec Spec) (_ *Cluster, err error) {
 	c := &Cluster{options: spec.Options}
-	if c.Dir, err = filepath.Abs(spec.Dir); err != nil {
+	c.Dir, err = filepath.Abs(spec.Dir)
+	if err != nil {
 		return nil, err
 	}
 	binary, err := c.binary()
@@ -148,7 +149,8 @@ func Create(ctx context.Context, spec Spec) (_ *Cluster, err error) {
 
 func (c *Cluster) deal(spec Spec) (err error) {
 	deal := dealer.Spec{Federation: spec.Federation}
-	if deal.Holders, err = c.newHolders(spec.Holders); err != nil {
+	deal.Holders, err = c.newHolders(spec.Holders)
+	if err != nil {
 		return err
 	}
 	deal.Federation.Name = cmp.Or(deal.Federation.Name, "dev")
@@ -226,7 +228,8 @@ func (c *Cluster) readNodes() error {
 	var nodes []Node
 	for _, entry := range entries {
 		n := Node{Dir: dealer.NodeDir(c.Dir, entry.Name())}
-		if n.NodeConfig, err = kit.ReadNodeConfig(n.Dir); errors.Is(err, os.ErrNotExist) || !entry.IsDir() {
+		n.NodeConfig, err = kit.ReadNodeConfig(n.Dir)
+		if errors.Is(err, os.ErrNotExist) || !entry.IsDir() {
 			continue
 		} else if err != nil {
 			return err

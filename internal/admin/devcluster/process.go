@@ -159,7 +159,8 @@ func (c *Cluster) launch(binary string, n Node) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			cmd.Wait()
 		}
 	}()

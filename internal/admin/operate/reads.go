@@ -20,8 +20,10 @@ func Overview(ctx context.Context, c *remote.Cluster) (overview *api.Overview, e
 	tries := 0
 	err = c.Any(ctx, func(conn *api.Conn) error {
 		answer, err := conn.Overview(ctx)
-		if tries++; err == nil {
-			if overview = answer; answer.Outlook != api.Unknown {
+		tries++
+		if err == nil {
+			overview = answer
+			if answer.Outlook != api.Unknown {
 				return nil
 			}
 			err = refusal.New(refusal.Unavailable, "%s", answer.Why)

@@ -118,7 +118,8 @@ func (k *Key) build() (err error) {
 		}
 	}
 	lit := k.plan.Residue
-	if k.params, err = residue.New(lit); err != nil {
+	k.params, err = residue.New(lit)
+	if err != nil {
 		return err
 	}
 	k.scheme, err = lattigo.NewParametersFromLiteral(lattigo.ParametersLiteral{

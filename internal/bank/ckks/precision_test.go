@@ -19,7 +19,8 @@ func train(k *Key, step float32, differences bool) (mean, worst float64) {
 	for number := range uint64(20) {
 		update := make([]float32, len(model))
 		for i := range update {
-			if update[i] = step; !differences {
+			update[i] = step
+			if !differences {
 				update[i] += model[i]
 			}
 		}

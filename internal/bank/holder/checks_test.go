@@ -133,7 +133,8 @@ func TestAHolderUsesNoFileThatHasRotted(t *testing.T) {
 		for _, rotten := range [][]byte{sound[1:], bytes.Replace(sound, []byte(":1,"), []byte(":2,"), 1), bytes.Replace(sound, []byte(":8,"), []byte(":9,"), 1)} {
 			must.Do(os.WriteFile(path, rotten, 0o600))
 			p.restart(0)
-			if a := p.ask(0, holders.Call{Open: &holders.Open{Banks: p.without(-1)}}); !bytes.Equal(rotten, sound) {
+			a := p.ask(0, holders.Call{Open: &holders.Open{Banks: p.without(-1)}})
+			if !bytes.Equal(rotten, sound) {
 				expectAnswer(t, "a vote with "+filepath.Base(path)+" rotten", a, "has no share")
 			}
 		}

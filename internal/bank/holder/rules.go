@@ -136,7 +136,8 @@ func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err
 	if err != nil {
 		return a, err
 	}
-	if a.Vote = r.Vote(set); !r.IsElected(set, call.Votes) {
+	a.Vote = r.Vote(set)
+	if !r.IsElected(set, call.Votes) {
 		return a, nil
 	}
 	sum, banks := make(ckks.UploadKey, len(uploads[0].share)), make([]record.Entry, len(uploads))
@@ -144,7 +145,8 @@ func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err
 		sum.Add(u.share)
 		banks[i] = record.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
 	}
-	if a.Sum, err = r.SealSum(banks, sum); err == nil && !r.opened.Swap(true) {
+	a.Sum, err = r.SealSum(banks, sum)
+	if err == nil && !r.opened.Swap(true) {
 		h.Log.Info("opened a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
 		if r.Model == "" {
 			h.Counts.Opened.Store(uint64(r.Round))

@@ -169,8 +169,11 @@ func (s *Server) noteReach(ctx context.Context, node round.NodeName, err error) 
 	if err == nil {
 		s.reached.Add(1)
 		s.holder.Log.Info("connected", "node", node)
-	} else if s.reached.Add(-1); ctx.Err() == nil {
-		s.holder.Log.Warn("lost a node", "node", node, "error", err)
+	} else {
+		s.reached.Add(-1)
+		if ctx.Err() == nil {
+			s.holder.Log.Warn("lost a node", "node", node, "error", err)
+		}
 	}
 }
 

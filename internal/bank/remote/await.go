@@ -110,7 +110,8 @@ type waiter struct {
 // poll fills in the publication if round n is published within wait.
 func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (err error) {
 	if n == 0 {
-		if w.info, err = w.Round(ctx, 0); err != nil {
+		w.info, err = w.Round(ctx, 0)
+		if err != nil {
 			return err
 		}
 		n = w.info.Round
@@ -119,7 +120,8 @@ func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (
 		// round has none, the request for its manifest will say why. An old placement costs
 		// only time, because a download asks again once a shard's replicas have all failed.
 		placement := func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Placement(ctx, n) }
-		if w.info, err = w.roundInfo(ctx, n, impatientOnce(ctx, w.Cluster, placementWithin, placement)); refusal.Is(err, refusal.Unavailable) {
+		w.info, err = w.roundInfo(ctx, n, impatientOnce(ctx, w.Cluster, placementWithin, placement))
+		if refusal.Is(err, refusal.Unavailable) {
 			return err
 		}
 	}
@@ -160,10 +162,12 @@ func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, 
 		encoded, err = node.AwaitManifest(ctx, n, detail, wait, heard)
 		return err
 	})
-	if w.moves++; err != errLate {
+	w.moves++
+	if err != errLate {
 		w.moves = 0
 		// The next poll stays with a node that has answered, and needs no new connection.
-		if name := w.nodes.nameOf(node); refusal.Is(err, refusal.NotPublished) {
+		name := w.nodes.nameOf(node)
+		if refusal.Is(err, refusal.NotPublished) {
 			w.nodes.prefer(func(other round.NodeName) bool { return other == name })
 		}
 	}

@@ -21,7 +21,8 @@ func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begi
 			if err != nil {
 				return nil, err
 			}
-			if b.Ticket, probeBytes = info.Ticket, min(info.ProbeBytes, len(probePadding)); !info.Wait {
+			b.Ticket, probeBytes = info.Ticket, min(info.ProbeBytes, len(probePadding))
+			if !info.Wait {
 				return info, nil
 			}
 		}
@@ -31,7 +32,8 @@ func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begi
 		probed := make(chan string, 1)
 		go func() {
 			ticket := ""
-			if ticket, probeBytes = probeLink(waiting, node, n, probeBytes); ticket != "" {
+			ticket, probeBytes = probeLink(waiting, node, n, probeBytes)
+			if ticket != "" {
 				stop()
 			}
 			probed <- ticket

@@ -118,7 +118,8 @@ func (c *Cluster) onAnyNode(ctx context.Context, call func(Node) error) error {
 			if final {
 				return err
 			}
-			if tries++; tries%triesPerPause == 0 || tries == len(names) || ctx.Err() != nil {
+			tries++
+			if tries%triesPerPause == 0 || tries == len(names) || ctx.Err() != nil {
 				if err := retry.wait(ctx, err); err != nil {
 					return err
 				}

@@ -61,7 +61,8 @@ func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer,
 	fetchInfo := func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, p.Manifest.Round) }
 	info := p.info
 	if info == nil {
-		if info, err = fetchInfo(ctx); err != nil {
+		info, err = fetchInfo(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -109,10 +110,12 @@ func (t *transfer) read(ctx context.Context, m *record.Manifest, r shardRequest,
 	want := part.HashIn(m.Shards[r.shard])
 	damaged := 0
 	err = t.onReplica(ctx, r, func(ctx context.Context, node Node) error {
-		if data, err = node.Shard(ctx, m.Round, r.shard, part, buf); err != nil || round.HashOf(data) == want {
+		data, err = node.Shard(ctx, m.Round, r.shard, part, buf)
+		if err != nil || round.HashOf(data) == want {
 			return err
 		}
-		if damaged++; damaged < maxDamaged {
+		damaged++
+		if damaged < maxDamaged {
 			return refusal.New(refusal.Unavailable, "a replica sent a damaged copy of shard %d", r.shard)
 		}
 		return refusal.New(refusal.VerificationFailed, "shard %d of round %d does not match the manifest's hash; tell the operator", r.shard, m.Round)

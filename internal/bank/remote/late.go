@@ -124,11 +124,13 @@ func (p *pace) isPatient() bool {
 func (p *pace) start(name round.NodeName, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.running++; p.began.IsZero() {
+	p.running++
+	if p.began.IsZero() {
 		p.began, p.nodes = now, map[round.NodeName]nodePace{}
 	}
 	node := p.nodes[name]
-	if node.running++; node.running == 1 {
+	node.running++
+	if node.running == 1 {
 		node.silentSince = now
 	}
 	p.nodes[name] = node
@@ -139,7 +141,8 @@ func (p *pace) end(name round.NodeName, started, now time.Time, succeeded bool) 
 	defer p.mu.Unlock()
 	node := p.nodes[name]
 	node.running--
-	if p.running--; succeeded {
+	p.running--
+	if succeeded {
 		node.silentSince = now
 		p.finished, p.finishedAt = p.finished+1, now
 		p.recent = append(p.recent[max(len(p.recent)+1-usualWindow, 0):], now.Sub(started))

@@ -46,7 +46,8 @@ func TestATransferLeavesTwoSlowReplicasOfOneShard(t *testing.T) {
 	for range 50 {
 		synctest.Test(t, func(t *testing.T) {
 			took, _ := readAll(t, infoFor(12, 1, 60), func(ctx context.Context, node round.NodeName, _ int) {
-				if clock.Sleep(ctx, 50*time.Millisecond); node == "node-003" || node == "node-004" {
+				clock.Sleep(ctx, 50*time.Millisecond)
+				if node == "node-003" || node == "node-004" {
 					clock.Sleep(ctx, time.Minute)
 				}
 			})
@@ -64,7 +65,8 @@ func TestABankStaysWithAStandbyRatherThanGoBack(t *testing.T) {
 			info, ready := infoFor(12, 1, 60), time.Now().Add(8*time.Second)
 			took, _ := readAll(t, info, func(ctx context.Context, node round.NodeName, shard int) {
 				replicas := info.PieceReplicas[shard]
-				if clock.Sleep(ctx, 50*time.Millisecond); node == "node-003" || node == "node-004" {
+				clock.Sleep(ctx, 50*time.Millisecond)
+				if node == "node-003" || node == "node-004" {
 					clock.Sleep(ctx, time.Minute)
 				} else if replicas[0] == "node-003" {
 					clock.Sleep(ctx, time.Until(ready))

@@ -27,7 +27,8 @@ func (c *Cluster) Orders(ctx context.Context) (orders []*policy.SignedOrder, err
 			}
 			for _, signed := range page {
 				if err := log.Add(c.env, signed); err != nil {
-					if forged++; forged < maxDamaged {
+					forged++
+					if forged < maxDamaged {
 						return refusal.New(refusal.Unavailable, "a node sent a bad log: %v", err)
 					}
 					return err

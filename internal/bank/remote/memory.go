@@ -84,7 +84,8 @@ func withListing(listings []Listing, latest Listing) (_ []Listing, changed bool)
 	agreeing := 0
 	for _, l := range listings {
 		if slices.Equal(l.Nodes, latest.Nodes) {
-			if agreeing++; agreeing == 2 || l.From == latest.From {
+			agreeing++
+			if agreeing == 2 || l.From == latest.From {
 				return listings, false
 			}
 		}

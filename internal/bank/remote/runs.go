@@ -84,7 +84,8 @@ func (s *schedule) split(r shardRequest, goesOn bool) {
 func (s *uploader) sendRun(ctx context.Context, r shardRequest) (err error) {
 	pieces, bytes := make([]api.Piece, len(r.run)), 0
 	for i, shard := range r.run {
-		if pieces[i], err = s.piece(ctx, shard); err != nil {
+		pieces[i], err = s.piece(ctx, shard)
+		if err != nil {
 			return err
 		}
 		bytes += len(pieces[i].Header) + len(pieces[i].Ciphertexts)

@@ -83,7 +83,8 @@ func (k *takers) upload(t *testing.T, inRuns bool) time.Duration {
 	c := NewIn(k, Pinned{}, k.info.Nodes)
 	c.nodes.conn(k.info.Nodes[0].Name) // as begin would, which shows the round trip
 	s, began := newUploader(c.newTransfer(k.info, nil), Upload{Source: k}), time.Now()
-	if s.pace.lateness = lateUpload; inRuns {
+	s.pace.lateness = lateUpload
+	if inRuns {
 		s.longestRun = s.piecesInRun()
 	}
 	must.Do(s.run(t.Context(), s.allShards(), s.window(), s.sendPiece))
@@ -103,7 +104,8 @@ func eachPieceTakes(d time.Duration) func(context.Context, round.NodeName, int) 
 func TestFastBankSendsTwoRequestsToEachNodeOnOneConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := &takers{serve: eachPieceTakes(40 * time.Millisecond)}
-		if k.upload(t, true); len(k.info.PieceReplicas) != 36 || k.requests != 8 {
+		k.upload(t, true)
+		if len(k.info.PieceReplicas) != 36 || k.requests != 8 {
 			t.Errorf("%d requests for %d pieces", k.requests, len(k.info.PieceReplicas))
 		}
 		for node, most := range k.mostAtOneNode {
@@ -120,7 +122,8 @@ func TestSlowAndFarBanksSendSinglePieces(t *testing.T) {
 		"far":  {serve: eachPieceTakes(150 * time.Millisecond), roundTrip: 150 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if k.upload(t, true); k.longest != 1 {
+			k.upload(t, true)
+			if k.longest != 1 {
 				t.Errorf("a %s bank sent a run of %d", name, k.longest)
 			}
 		})

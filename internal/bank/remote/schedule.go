@@ -76,7 +76,8 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 	byNode := map[round.NodeName][]shardRequest{}
 	for _, shard := range shards {
 		node := placement[shard][position]
-		if s.left[node]++; s.left[node] == 1 {
+		s.left[node]++
+		if s.left[node] == 1 {
 			nodes = append(nodes, node)
 		}
 		byNode[node] = append(byNode[node], shardRequest{shard: shard, node: node, planned: node})

@@ -90,7 +90,8 @@ func (t *transfer) run(ctx context.Context, shards []int, w window, do func(cont
 			cancel()
 		}
 		before := quickest.node
-		if s.finished(o.shardRequest, o.took); before == "" || o.took < quickest.took {
+		s.finished(o.shardRequest, o.took)
+		if before == "" || o.took < quickest.took {
 			quickest = o
 		}
 		// A far bank keeps its connections, in case a late request has to be moved to one.
@@ -120,7 +121,8 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(cont
 		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", r.shard))
 		for name := range t.nodes.healthyFirst(replicas[:]) {
 			var final bool
-			if final, failure = t.try(ctx, name, retry, func(node Node) error { return t.paced(ctx, name, node, replicas, atLeast, call) }); final {
+			final, failure = t.try(ctx, name, retry, func(node Node) error { return t.paced(ctx, name, node, replicas, atLeast, call) })
+			if final {
 				return failure
 			}
 			if failure == errLate {

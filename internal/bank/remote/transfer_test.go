@@ -61,10 +61,12 @@ func TestTransferSendsMoreToFasterReplicas(t *testing.T) {
 		tr := scripted(nil).newTransfer(info, nil)
 		var requests, atSlow atomic.Int64
 		err := tr.run(t.Context(), tr.allShards(), window{usualWindow, usualWindow}, func(_ context.Context, at shardRequest) error {
-			if requests.Add(1); !info.PieceReplicas[at.shard].Has(at.node) {
+			requests.Add(1)
+			if !info.PieceReplicas[at.shard].Has(at.node) {
 				return fmt.Errorf("%s does not hold shard %d", at.node, at.shard)
 			}
-			if time.Sleep(10 * time.Millisecond); at.node == slow {
+			time.Sleep(10 * time.Millisecond)
+			if at.node == slow {
 				atSlow.Add(1)
 				time.Sleep(time.Second)
 			}
@@ -81,7 +83,8 @@ func TestSlowLinkHoldsFewBuffers(t *testing.T) {
 		s := newUploader((&Cluster{UplinkMBS: uplink}).newTransfer(&api.RoundInfo{UpdateBytes: 20e6, PieceReplicas: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3)}, nil), Upload{})
 		w := s.window()
 		first := w.size
-		if w.adjust(2 * slowRequest); first != want || w.size > first {
+		w.adjust(2 * slowRequest)
+		if first != want || w.size > first {
 			t.Errorf("at %g MB/s the window is %d, and %d after a slow request", uplink, first, w.size)
 		}
 	}

@@ -46,14 +46,16 @@ func (c *Cluster) Manifest(ctx context.Context, n round.Number, detail record.De
 func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) error {
 	forged, p := 0, &w.Publication
 	return w.onAnyNode(ctx, func(node Node) (err error) {
-		if p.Encoded, err = w.askForManifest(ctx, node, n, detail, wait); err != nil {
+		p.Encoded, err = w.askForManifest(ctx, node, n, detail, wait)
+		if err != nil {
 			return err
 		}
 		p.Manifest, err = w.verify(ctx, node, p.Encoded, n, detail)
 		if _, isForged := errors.AsType[forgery](err); !isForged {
 			return err
 		}
-		if forged++; forged < maxDamaged {
+		forged++
+		if forged < maxDamaged {
 			return refusal.New(refusal.Unavailable, "a node sent a bad manifest of round %d: %v", n, err)
 		}
 		return refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the operator", err, n)
@@ -80,7 +82,8 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 	}
 	known, learnt := c.Notices(), []policy.Notice(nil)
 	if m.Notices != c.Genesis && !known.Has(m.Notices) {
-		if learnt, err = c.readNotices(ctx, node, m.Notices); err != nil {
+		learnt, err = c.readNotices(ctx, node, m.Notices)
+		if err != nil {
 			return nil, err
 		}
 		for i := range learnt {
@@ -91,7 +94,8 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 	if _, err := m.CheckVouchers(c.env, known.Revoked, m.OpenedAt); err != nil {
 		return nil, forgery{err}
 	}
-	if m, err = record.ParseManifest(encoded); err != nil {
+	m, err = record.ParseManifest(encoded)
+	if err != nil {
 		return nil, forgery{err}
 	}
 	if m.Detail > detail {
@@ -106,7 +110,8 @@ func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round
 func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) ([]policy.Notice, error) {
 	var failure error
 	notices, err := policy.ReadNotices(c.env, c.Genesis, until, func(after int) (page []*policy.SignedOrder) {
-		if page, failure = node.Notices(ctx, after); failure != nil {
+		page, failure = node.Notices(ctx, after)
+		if failure != nil {
 			return nil
 		}
 		return page

@@ -229,7 +229,8 @@ func (s *uploader) sendPiece(ctx context.Context, r shardRequest) error {
 		defer func() { s.place.improve(ctx, node, s.Round, err) }()
 		ticket := s.place.current()
 		if mayBeHeld {
-			if claim.Acks, err = node.AckAgain(ctx, s.Round, r.shard, claim.Hash, ticket); !refusal.Is(err, refusal.NotHeld) {
+			claim.Acks, err = node.AckAgain(ctx, s.Round, r.shard, claim.Hash, ticket)
+			if !refusal.Is(err, refusal.NotHeld) {
 				return err
 			}
 		}

@@ -79,14 +79,16 @@ func piece(bank round.Bank, token string, hash byte) Request {
 func TestIdleGateHoldsNobodyForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, start := newNode(), time.Now()
-		if awaitTicket(t.Context(), a, "first", never); time.Since(start) > 0 {
+		awaitTicket(t.Context(), a, "first", never)
+		if time.Since(start) > 0 {
 			t.Fatalf("the first upload waited %v", time.Since(start))
 		}
 		var rush sync.WaitGroup
 		for i := range 500 {
 			rush.Go(func() { awaitTicket(t.Context(), a, bankName(i), never) })
 		}
-		if rush.Wait(); time.Since(start) < time.Second || time.Since(start) > 3*time.Second {
+		rush.Wait()
+		if time.Since(start) < time.Second || time.Since(start) > 3*time.Second {
 			t.Errorf("a rush took %v", time.Since(start))
 		}
 	})
@@ -126,7 +128,8 @@ func TestBusyGateOpensOnceThereIsTimeForAll(t *testing.T) {
 		var line sync.WaitGroup
 		for i := range 100 {
 			line.Go(func() {
-				if awaitTicket(t.Context(), a, bankName(i), func() bool { return time.Since(start) >= time.Second }); time.Since(start) != time.Second {
+				awaitTicket(t.Context(), a, bankName(i), func() bool { return time.Since(start) >= time.Second })
+				if time.Since(start) != time.Second {
 					t.Errorf("admitted after %v", time.Since(start))
 				}
 			})
@@ -138,13 +141,16 @@ func TestBusyGateOpensOnceThereIsTimeForAll(t *testing.T) {
 func TestOnlyTwoNodesShutTheGateAndOnlyForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var g gate
-		if g.noteBehind("a"); g.isShut() {
+		g.noteBehind("a")
+		if g.isShut() {
 			t.Error("one slow node shut the gate")
 		}
-		if g.noteBehind("b"); !g.isShut() {
+		g.noteBehind("b")
+		if !g.isShut() {
 			t.Error("two slow nodes left it open")
 		}
-		if time.Sleep(backlogMemory); g.isShut() {
+		time.Sleep(backlogMemory)
+		if g.isShut() {
 			t.Error("the gate stayed shut with nothing under way")
 		}
 	})
@@ -270,7 +276,8 @@ func TestRepeatsAreSlowedAndNamedButNewPiecesAreNot(t *testing.T) {
 		if sent > 90 || time.Since(start) > 0 || !slices.Equal(a.Throttled(), []round.Bank{"flooder"}) {
 			t.Errorf("%d repeats in a minute; others waited %v; %v are named", sent, time.Since(start), a.Throttled())
 		}
-		if time.Sleep(slowedMemory + 1); a.Throttled() != nil {
+		time.Sleep(slowedMemory + 1)
+		if a.Throttled() != nil {
 			t.Errorf("%v are still named", a.Throttled())
 		}
 	})
@@ -286,13 +293,15 @@ func TestTricklingSendersYieldOnlyToThoseWhoWait(t *testing.T) {
 			leases = append(leases, lease)
 		}
 		slow, hoarder := leases[0], leases[2]
-		if time.Sleep(slowPiece + 1); hoarder.MustYield(slowPiece) {
+		time.Sleep(slowPiece + 1)
+		if hoarder.MustYield(slowPiece) {
 			t.Error("a sender had to yield with nobody waiting")
 		}
 		var waiter sync.WaitGroup
 		defer waiter.Wait()
 		waiter.Go(func() { _, _ = a.Acquire(t.Context(), piece("waiting", "", 0)) })
-		if synctest.Wait(); slow.MustYield(0) || !hoarder.MustYield(0) || !slow.MustYield(slowPiece) {
+		synctest.Wait()
+		if slow.MustYield(0) || !hoarder.MustYield(0) || !slow.MustYield(slowPiece) {
 			t.Error("only the silent and those with many slow pieces must yield")
 		}
 	})

@@ -8,10 +8,12 @@ func TestSharedBufferIsUsedAgainOnlyAfterItsLastUser(t *testing.T) {
 		first := spares.get(bytes)
 		first.data[bytes-1] = 1
 		release := (&Lease{bufs: []*buffer{first}}).Retain(0)
-		if first.release(); spares.get(bytes) == first {
+		first.release()
+		if spares.get(bytes) == first {
 			t.Errorf("a buffer of %d bytes was given out while it was shared", bytes)
 		}
-		if release(); spares.get(bytes) != first {
+		release()
+		if spares.get(bytes) != first {
 			t.Errorf("a buffer of %d bytes was not used again", bytes)
 		}
 	}
@@ -20,7 +22,8 @@ func TestSharedBufferIsUsedAgainOnlyAfterItsLastUser(t *testing.T) {
 func TestSpareBuffersDoNotPileUp(t *testing.T) {
 	var spares spareBuffers
 	for bytes := 1; bytes < 1<<23; bytes *= 3 {
-		if spares.get(bytes).release(); len(spares.list) != 1 {
+		spares.get(bytes).release()
+		if len(spares.list) != 1 {
 			t.Fatalf("one buffer was in use at a time, but %d are kept", len(spares.list))
 		}
 	}

@@ -90,7 +90,8 @@ type Lease struct {
 func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
 	nothing := func() {}
 	l := &Lease{Place: r.Place, a: a, caller: r.Caller, pool: a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
-	if l.sizes = r.Sizes; l.sizes == nil {
+	l.sizes = r.Sizes
+	if l.sizes == nil {
 		l.sizes = []int{r.Bytes}
 	}
 	if l.Place == 0 {

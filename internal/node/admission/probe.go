@@ -80,7 +80,8 @@ func (a *Controller) countProbe(bank round.Bank, n round.Number) (probes int, is
 		a.measured = census{round: n}
 	}
 	u := a.upload(bank, n)
-	if u.probes++; u.probes == 1 {
+	u.probes++
+	if u.probes == 1 {
 		a.measured.banks++
 	}
 	return u.probes, true

@@ -40,7 +40,8 @@ func TestSharedPieceKeepsOnlyItsOwnBuffer(t *testing.T) {
 	lease := must.Get(a.Acquire(t.Context(), runOf(1, 2, 3)))
 	lease.Buffers()
 	defer lease.Retain(1)()
-	if lease.Release(); len(a.spares.list) != 2 || a.HeldBytes() != 0 {
+	lease.Release()
+	if len(a.spares.list) != 2 || a.HeldBytes() != 0 {
 		t.Errorf("%d buffers came back, and %d bytes are held", len(a.spares.list), a.HeldBytes())
 	}
 }

@@ -171,7 +171,8 @@ func TestNodeVouchesOnlyForWhatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
 			{"a repair", x.pass, true},
 			{"a restart", x.restart, false},
 		} {
-			if step.do(); x.vouches() != step.vouches {
+			step.do()
+			if x.vouches() != step.vouches {
 				t.Errorf("%s: after %s, it vouches: %t", c.file.name(), step.what, !step.vouches)
 			}
 		}
@@ -205,7 +206,8 @@ func TestNodeVouchesOnlyForAPartialSumThatItHasVerifiedSinceTheDrainBegan(t *tes
 		{"a restart", x.restart, false},
 		{"finding it on the disk", func() { x.RecoverPartial(id, sum) }, true},
 	} {
-		if step.do(); (len(must.Get(x.Holding()).Finished) == 1) != step.vouches {
+		step.do()
+		if (len(must.Get(x.Holding()).Finished) == 1) != step.vouches {
 			t.Errorf("after %s, it vouches: %t", step.what, !step.vouches)
 		}
 	}
@@ -219,11 +221,13 @@ func TestEarlierPartialSumStaysWhileTheLaterOneIsDamaged(t *testing.T) {
 	must.Do(x.PutPartial(id, later, more))
 	x.rot(partialFile(id, later))
 	_, _ = x.Load(partialFile(id, later), nil)
-	if x.DeleteEarlierPartials(id); !x.Holds(partialFile(id, earlier)) {
+	x.DeleteEarlierPartials(id)
+	if !x.Holds(partialFile(id, earlier)) {
 		t.Error("the only sound sum was deleted")
 	}
 	must.Do(x.PutPartial(id, later, more))
-	if x.DeleteEarlierPartials(id); x.Holds(partialFile(id, earlier)) {
+	x.DeleteEarlierPartials(id)
+	if x.Holds(partialFile(id, earlier)) {
 		t.Error("the earlier sum outlived the repair of the later one")
 	}
 }
@@ -232,10 +236,12 @@ func TestRestartedNodeBelievesOnlyFilesThatItHasRead(t *testing.T) {
 	for _, c := range cases {
 		for _, rotten := range []bool{false, true} {
 			x := newFixture(t, c.phase)
-			if x.restart(); rotten {
+			x.restart()
+			if rotten {
 				x.rot(c.file)
 			}
-			if x.pass(); x.vouches() == rotten || (x.Unfinished(x.ledger) > 0) != rotten {
+			x.pass()
+			if x.vouches() == rotten || (x.Unfinished(x.ledger) > 0) != rotten {
 				t.Errorf("%s is rotten: %t; the node vouches: %t, and misses %d files", c.file.name(), rotten, x.vouches(), x.Unfinished(x.ledger))
 			}
 		}

@@ -37,7 +37,8 @@ func TestANodeTakesOnlyThePublishedManifestFromAnother(t *testing.T) {
 
 func TestADrainWaitsForTheManifestsToBeReadAgain(t *testing.T) {
 	x := newFixture(t, round.Retired)
-	if x.drain(); must.Get(x.Holding()).ManifestsCompleteFor != nil {
+	x.drain()
+	if must.Get(x.Holding()).ManifestsCompleteFor != nil {
 		t.Error("promise 10, that a drain loses nothing: a node vouches for manifests that it has not read since")
 	}
 }

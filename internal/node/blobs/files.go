@@ -83,7 +83,8 @@ func (f File) encode(data []byte) []byte {
 func (f File) decode(state *rules.State, stored []byte) (data []byte, err error) {
 	data = stored
 	if f.hasChecksum() {
-		if data, err = stripChecksum(stored); err != nil {
+		data, err = stripChecksum(stored)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -208,7 +209,8 @@ func (s *Store) ensure(ctx context.Context, f File, buf []byte) ([]byte, error) 
 	case f.kind == consents:
 		data, err = s.replaceConsents(ctx, f)
 	default:
-		if data, err = s.fetchResult(ctx, f); err == nil {
+		data, err = s.fetchResult(ctx, f)
+		if err == nil {
 			s.repairs.Add(1)
 		}
 	}

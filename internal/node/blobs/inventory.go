@@ -62,7 +62,8 @@ func (v *inventory) update(f File, change func(*entry)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	e := v.entries[f]
-	if change(&e); e != (entry{}) {
+	change(&e)
+	if e != (entry{}) {
 		v.entries[f] = e
 	}
 }
@@ -72,7 +73,8 @@ func (v *inventory) beginWrite(f File) { v.update(f, func(e *entry) { e.writers+
 func (v *inventory) endWrite(f File, began moment, err error) {
 	v.update(f, func(e *entry) {
 		e.writers--
-		if e.writeFailed = err != nil; e.writeFailed {
+		e.writeFailed = err != nil
+		if e.writeFailed {
 			e.markFailed()
 		} else {
 			e.markSound(began)
@@ -94,7 +96,8 @@ func (v *inventory) noteRead(f File, began moment) {
 // entry, so that callers who ask for files that do not exist take no memory.
 func (v *inventory) noteFailedRead(f File) (wasSound bool) {
 	v.update(f, func(e *entry) {
-		if wasSound = e.sound; *e != (entry{}) {
+		wasSound = e.sound
+		if *e != (entry{}) {
 			e.markFailed()
 		}
 	})

@@ -60,7 +60,8 @@ func (s *Store) scrub(ctx context.Context, q *scrubQueue, headChanged <-chan str
 			return
 		}
 		f, state := q.files[0], s.state()
-		if q.files = q.files[1:]; isUnneeded(state, f) || !s.Holds(f) {
+		q.files = q.files[1:]
+		if isUnneeded(state, f) || !s.Holds(f) {
 			continue
 		}
 		data, err := s.Load(f, q.buf)

@@ -22,7 +22,8 @@ func TestADiskIsSilentOnlyWhileNoReadEnds(t *testing.T) {
 		go s.disk.Get("19s", nil)
 		for _, want := range []time.Duration{time.Second, 21 * time.Second, 0} {
 			time.Sleep(20 * time.Second)
-			if synctest.Wait(); s.ReadSilence() != want {
+			synctest.Wait()
+			if s.ReadSilence() != want {
 				t.Errorf("the silence is %s, not %s", s.ReadSilence(), want)
 			}
 		}

@@ -132,7 +132,8 @@ func (c *Controller) neighbourReaches(ctx context.Context, s *rules.State, age t
 			for pause := time.Duration(0); clock.Sleep(asking, pause); {
 				pause = timing.Retry
 				if h, err := c.Peers.Health(asking, peer); err == nil && h.Round == s.Newest {
-					if pause = min(age-h.RoundAge, timing.Retry); pause <= 0 {
+					pause = min(age-h.RoundAge, timing.Retry)
+					if pause <= 0 {
 						agree(reached)
 					}
 				}

@@ -32,7 +32,8 @@ func (c *Controller) report(ctx context.Context) {
 				continue // there is nothing to vouch for yet, or no more use for a report
 			}
 			report, complete := c.reportOf(r)
-			if c.vouch(&report); state.Report(report) == nil {
+			c.vouch(&report)
+			if state.Report(report) == nil {
 				continue
 			}
 			if waitingSince.IsZero() {

@@ -47,7 +47,8 @@ type vouching struct {
 func (c *Controller) loadCommitment() {
 	v := &c.vouching
 	err := c.Blobs.ReadNote(commitmentFile, &v.durable)
-	if v.wanted = v.durable; err != nil && !errors.Is(err, fs.ErrNotExist) {
+	v.wanted = v.durable
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.Log.Warn("cannot recall what this node vouched for last, so taking the ledger's word", "error", err)
 	}
 }
@@ -84,7 +85,8 @@ func (v *vouching) examine(state *rules.State) error {
 	if r == v.checked {
 		return nil
 	}
-	if v.checked = nil; r == nil {
+	v.checked = nil
+	if r == nil {
 		return nil
 	}
 	if state.Stage(r) < rules.AwaitingResults {

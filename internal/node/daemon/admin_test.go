@@ -19,7 +19,8 @@ func TestProfilesAreServedOnlyOnRequest(t *testing.T) {
 	spec.Configure = func(c *kit.NodeConfig) { c.Profiling = c.Name == "node-1" }
 	for _, node := range clustertest.Up(t, spec).Nodes() {
 		response := must.Get(http.Get(node.AdminURL() + "/debug/pprof/heap"))
-		if response.Body.Close(); (response.StatusCode == http.StatusOK) != node.Profiling {
+		response.Body.Close()
+		if (response.StatusCode == http.StatusOK) != node.Profiling {
 			t.Errorf("%s, with profiling %v: %s", node.Name, node.Profiling, response.Status)
 		}
 	}

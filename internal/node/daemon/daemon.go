@@ -122,7 +122,8 @@ func (m *machine) makeParts() error {
 		return err
 	}
 	m.files = timedDisk{m.disk.Pack(blobs.PiecesFolder), m.metrics}
-	if _, m.ackKey, err = ed25519.GenerateKey(nil); err != nil {
+	_, m.ackKey, err = ed25519.GenerateKey(nil)
+	if err != nil {
 		return err
 	}
 	m.postbox = postbox.New(m.ledger, m.kit.Credentials, m.kit.Federation.Genesis)

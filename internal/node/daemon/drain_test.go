@@ -30,7 +30,8 @@ func asOperator(t *testing.T, c *devcluster.Cluster, args ...string) {
 	t.Helper()
 	program := filepath.Join(clustertest.Binaries(t), "sealedsum")
 	output, err := exec.CommandContext(clustertest.Context(t), program, append(args, "--kit", c.OperatorKit())...).CombinedOutput()
-	if t.Logf("%v:\n%s", args, output); err != nil {
+	t.Logf("%v:\n%s", args, output)
+	if err != nil {
 		t.Fatal(err)
 	}
 }

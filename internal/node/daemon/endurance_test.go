@@ -100,7 +100,8 @@ func (f *footprint) measure(t *testing.T, c *devcluster.Cluster, operator *remot
 func usage(dir string) (files, bytes int64) {
 	filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
-			if files++; !info.IsDir() {
+			files++
+			if !info.IsDir() {
 				bytes += info.Size()
 			}
 		}

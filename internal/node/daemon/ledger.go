@@ -109,7 +109,8 @@ func (m *machine) connectLedger() (closeLedger func() error, err error) {
 		if c.External.CertFile == filepath.Join(m.kit.Dir, identity.CertFile) {
 			c.External.CertFile = m.kit.CertificateFile()
 		}
-		if conn, err = etcdconn.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile); err != nil {
+		conn, err = etcdconn.Dial(c.External.Endpoints, c.External.CertFile, c.External.KeyFile, c.External.CAFile)
+		if err != nil {
 			return nil, err
 		}
 		closeLedger = conn.Close

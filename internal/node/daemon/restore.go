@@ -73,7 +73,8 @@ func restoreModels(k *kit.Kit, backupDir string, disk blobs.Disk, g policy.Genes
 	}
 	g.Past.Models = map[string]*policy.Past{}
 	for _, m := range first.Models {
-		if g.Past.Models[m.Name], err = restoreModel(k, backupDir, disk, g, m); err != nil {
+		g.Past.Models[m.Name], err = restoreModel(k, backupDir, disk, g, m)
+		if err != nil {
 			return fmt.Errorf("model %s: %w", m.Name, err)
 		}
 	}
@@ -89,7 +90,8 @@ func restoreModel(k *kit.Kit, backupDir string, disk blobs.Disk, g policy.Genesi
 	if err = cmp.Or(err, b.CheckBackup()); err != nil {
 		return nil, err
 	}
-	if g, err = rules.RestoreModel(b.Ledger, g, policy, b.Orders, g.Past.Head.RestoredAt); err != nil {
+	g, err = rules.RestoreModel(b.Ledger, g, policy, b.Orders, g.Past.Head.RestoredAt)
+	if err != nil {
 		return nil, err
 	}
 	return g.Past, blobs.Restore(blobs.ModelDisk(disk, m.Name), round.NodeName(k.Credentials.Self().Name), g, b)

@@ -90,7 +90,8 @@ func (n needles) inFiles(t *testing.T, root string) []string {
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var f *os.File
-			if f, err = os.Open(path); err == nil {
+			f, err = os.Open(path)
+			if err == nil {
 				defer f.Close()
 				n.search(f, found)
 			}
@@ -288,7 +289,8 @@ func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 			sum.Add(share)
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s share for ", header.Bank), share)
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s part for ", header.Bank), sketchOfMasks(key, challenge, share))
-			if shares[header.Bank] = append(shares[header.Bank], share); len(shares[header.Bank]) == 2 {
+			shares[header.Bank] = append(shares[header.Bank], share)
+			if len(shares[header.Bank]) == 2 {
 				secrets.addSketches(t, key, header.Bank, challenge, shares[header.Bank], ciphertexts[header.Bank])
 			}
 		}

@@ -68,7 +68,8 @@ func checkPeers(ctx context.Context, k *kit.Kit) error {
 	majority := len(peers)/2 + 1
 	for pending, refused := len(peers), 0; refused+pending >= majority; pending-- {
 		if err := <-answers; refusal.Is(err, refusal.Incompatible) {
-			if refused++; refused == majority {
+			refused++
+			if refused == majority {
 				return fmt.Errorf("the other nodes refuse this one: %w", err)
 			}
 		}

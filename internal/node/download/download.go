@@ -99,7 +99,8 @@ func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait t
 		state, _ = d.View.State()
 	}
 	if refusal.Is(state.Readable(number), refusal.NotPublished) {
-		if state, err = d.View.FreshSince(ctx, mark); err != nil {
+		state, err = d.View.FreshSince(ctx, mark)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -116,7 +117,8 @@ func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait t
 func (d *Service) Shard(ctx context.Context, number round.Number, index int, part api.Part) ([]byte, error) {
 	var r *round.Round
 	err := d.View.Check(ctx, func(s *rules.State) (err error) {
-		switch r, err = retained(s, number); {
+		r, err = retained(s, number)
+		switch {
 		case err != nil:
 			return err
 		case index < 0 || index >= len(r.Results):

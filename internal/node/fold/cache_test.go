@@ -31,11 +31,13 @@ func TestFullCacheGivesWayOnlyWhenItsPiecesAreOldOrTheirRoundIsOver(t *testing.T
 			c, piece := newPieceCache(160), make([]byte, 160)
 			first, second := round.Hash{1}, round.Hash{2}
 			c.put(1, first, piece, func() {})
-			if c.put(2, second, piece, func() {}); c.has(second) {
+			c.put(2, second, piece, func() {})
+			if c.has(second) {
 				t.Errorf("%s: a full cache took a piece", name)
 			}
 			makeRoom(c)
-			if c.put(2, second, piece, func() {}); !c.has(second) || c.has(first) {
+			c.put(2, second, piece, func() {})
+			if !c.has(second) || c.has(first) {
 				t.Errorf("%s: the first piece did not give way", name)
 			}
 		})

@@ -18,7 +18,8 @@ func TestOnlyReceiptsWaitAndOnlyWhileTheCacheHasRoom(t *testing.T) {
 			news := s.news.await()
 			change()
 			began := time.Now()
-			if <-news; time.Since(began).Round(foldWithin) != want {
+			<-news
+			if time.Since(began).Round(foldWithin) != want {
 				t.Errorf("the news of %s took %v", what, time.Since(began))
 			}
 		}

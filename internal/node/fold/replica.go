@@ -181,7 +181,8 @@ func (r *replica) startFrom(ctx context.Context, theRound *round.Round, held rec
 		sum := theRound.Params.NewSum(span.First, span.Count)
 		if held.Receipts > 0 {
 			var data []byte
-			if data, failure = r.Files.Load(r.files().Partial(held.Hash), buf); failure != nil {
+			data, failure = r.Files.Load(r.files().Partial(held.Hash), buf)
+			if failure != nil {
 				return buf
 			}
 			sum.AddSum(data)
@@ -201,7 +202,8 @@ func (r *replica) foldUpTo(ctx context.Context, state *rules.State, theRound *ro
 		if err := r.checkReceipt(state, theRound, receipt); err != nil {
 			return err
 		}
-		if sum.entries = append(sum.entries, receipt.Entry); !r.foldLocal(ctx, theRound, receipt) {
+		sum.entries = append(sum.entries, receipt.Entry)
+		if !r.foldLocal(ctx, theRound, receipt) {
 			sum.missing = append(sum.missing, missingPiece{Receipt: receipt})
 		}
 	}
@@ -266,7 +268,8 @@ func (r *replica) fetchMissing(ctx context.Context, theRound *round.Round) {
 				defer adding.Unlock()
 				return r.add(theRound, m.Receipt, piece)
 			})
-			if m.failedAt = time.Now(); err == nil {
+			m.failedAt = time.Now()
+			if err == nil {
 				m.Receipt = nil
 			}
 		})

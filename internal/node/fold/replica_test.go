@@ -19,7 +19,8 @@ func TestTwoReplicasSumAndTheThirdCopies(t *testing.T) {
 		x.work(x.a, x.c)
 		x.expectSums(0, x.c) // one node's word is not enough
 		x.work(x.b, x.c)
-		if x.expectSums(2, x.a, x.b, x.c); x.fetches.Load() != 1 {
+		x.expectSums(2, x.a, x.b, x.c)
+		if x.fetches.Load() != 1 {
 			t.Errorf("%d files were fetched, and only the sum should be", x.fetches.Load())
 		}
 	})
@@ -40,7 +41,8 @@ func TestReplicaThatStartsAfreshFetchesOnlyTheSumAndLaterPieces(t *testing.T) {
 			c.start(x.b)
 			x.checkpoint()
 			x.work(x.a, x.b)
-			if x.expectSums(5, x.a, x.b); x.fetches.Load() != c.fetches {
+			x.expectSums(5, x.a, x.b)
+			if x.fetches.Load() != c.fetches {
 				t.Errorf("a %s replica fetched %d files, not %d", name, x.fetches.Load(), c.fetches)
 			}
 		})
@@ -70,10 +72,12 @@ func TestEarlierSumIsDeletedOnlyOnceTwoNodesAgreeOnALaterOne(t *testing.T) {
 		earlier := x.a.sum()
 		x.upload(2, x.a, x.b)
 		x.checkpoint()
-		if x.work(x.a, x.a); !x.a.hasOnDisk(earlier) {
+		x.work(x.a, x.a)
+		if !x.a.hasOnDisk(earlier) {
 			t.Error("the only agreed sum was deleted")
 		}
-		if x.work(x.b, x.a); x.a.hasOnDisk(earlier) {
+		x.work(x.b, x.a)
+		if x.a.hasOnDisk(earlier) {
 			t.Error("a superseded sum was kept")
 		}
 	})
@@ -142,11 +146,13 @@ func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
 		x.checkpoint()
 		x.work(x.a, x.c)
 		time.Sleep(whileOpen.beforeProbe)
-		if x.work(x.c, x.c); x.c.running == nil {
+		x.work(x.c, x.c)
+		if x.c.running == nil {
 			t.Fatal("the standby stopped folding while a replica was dead")
 		}
 		x.b.dead = false
-		if x.work(x.b, x.c); x.c.running != nil {
+		x.work(x.b, x.c)
+		if x.c.running != nil {
 			t.Error("the standby still folds")
 		}
 	})

@@ -104,7 +104,8 @@ func (c *caller) call(ctx context.Context, pattern string) string {
 	}
 	defer resp.Body.Close()
 	var problem api.Problem
-	if json.Unmarshal(must.Get(io.ReadAll(resp.Body)), &problem); problem.Code == refusal.Forbidden {
+	json.Unmarshal(must.Get(io.ReadAll(resp.Body)), &problem)
+	if problem.Code == refusal.Forbidden {
 		return forbidden
 	}
 	return admitted
@@ -133,7 +134,8 @@ func TestAccessTableCoversEveryRoute(t *testing.T) {
 	for _, route := range httpapi.Routes {
 		served = append(served, route.Pattern)
 	}
-	if slices.Sort(served); !slices.Equal(served, slices.Sorted(maps.Keys(access))) {
+	slices.Sort(served)
+	if !slices.Equal(served, slices.Sorted(maps.Keys(access))) {
 		t.Errorf("the table in this file is not that of these routes:\n%s", strings.Join(served, "\n"))
 	}
 }
@@ -151,7 +153,8 @@ func TestAccess(t *testing.T) {
 		holder.expect(ctx, t, "valid", admitted)
 		must.Get(operate.Spread(ctx, operator, must.Get(operate.Revoke(ctx, operator, r)).Revision, clustertest.Patience))
 		holder.redialled.Store(false)
-		if holder.expect(ctx, t, "revoked, on its old connection", forbidden); holder.redialled.Load() {
+		holder.expect(ctx, t, "revoked, on its old connection", forbidden)
+		if holder.redialled.Load() {
 			t.Logf("the connection of %s did not last until its revocation", holder.Identity)
 		}
 		holder.transport.CloseIdleConnections()

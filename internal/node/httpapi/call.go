@@ -61,13 +61,15 @@ func (c *call) checkProtocol() error {
 func (c *call) parsePath() error {
 	if text := c.PathValue("round"); text != "" {
 		n, err := strconv.ParseUint(text, 10, 63)
-		if c.round = round.Number(n); err != nil {
+		c.round = round.Number(n)
+		if err != nil {
 			return err
 		}
 	}
 	if text := c.PathValue("shard"); text != "" {
 		n, err := strconv.ParseUint(text, 10, 16)
-		if c.shard = int(n); err != nil {
+		c.shard = int(n)
+		if err != nil {
 			return err
 		}
 	}

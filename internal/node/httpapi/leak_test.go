@@ -228,7 +228,8 @@ func TestABankGetsNothingThatIsComputedFromAnothersUpload(t *testing.T) {
 	short := must.Get(victim.Await(ctx, 1, 0)).Manifest
 	rightGuess := *short
 	rightGuess.Banks = full.Banks
-	if rightGuess.Seal(); rightGuess.Details == short.Details {
+	rightGuess.Seal()
+	if rightGuess.Details == short.Details {
 		t.Error("a short manifest confirms a guess at the other banks' uploads")
 	}
 

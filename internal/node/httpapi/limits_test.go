@@ -57,7 +57,8 @@ type halting struct {
 }
 
 func (h *halting) Read(p []byte) (int, error) {
-	if h.reads++; h.reads == 1 {
+	h.reads++
+	if h.reads == 1 {
 		return h.ReadCloser.Read(p[:1])
 	} else if h.reads == 2 {
 		time.Sleep(time.Second)

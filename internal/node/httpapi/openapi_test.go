@@ -85,7 +85,8 @@ func validating(t *testing.T, seen *sync.Map) api.Wrap {
 				return nil, err
 			}
 			body, err := io.ReadAll(resp.Body)
-			if resp.Body.Close(); err != nil {
+			resp.Body.Close()
+			if err != nil {
 				return nil, err
 			}
 			resp.Body = io.NopCloser(bytes.NewReader(body))

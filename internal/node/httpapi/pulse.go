@@ -35,7 +35,8 @@ func (s *Server) pulse(c *call, state *rules.State) time.Duration {
 		p.Next, p.Connect = quickPulse, r.Banks*min(r.Shards(), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
 		// Only banks that may connect can act on the news, so the others get no extra pulse.
 		if ago, ends := s.sinceClose(state, r); ends && p.Connect {
-			if p.Overdue = ago >= overdueAfter; !p.Overdue {
+			p.Overdue = ago >= overdueAfter
+			if !p.Overdue {
 				p.Next = min(p.Next, overdueAfter-ago)
 			}
 		}

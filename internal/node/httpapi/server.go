@@ -138,7 +138,8 @@ func New(c Config) *Server {
 
 // unknownEndpoint meters its caller too, or a bank could repeat such calls for free.
 func (s *Server) unknownEndpoint(c *call) error {
-	if c.caller, _ = s.Credentials.Peer(c.TLS); c.caller.Role == identity.Bank {
+	c.caller, _ = s.Credentials.Peer(c.TLS)
+	if c.caller.Role == identity.Bank {
 		if err := s.Admission.ChargeCall(c.Context(), c.bank(), s.loadOf(s.state().Newest), 0); err != nil {
 			return err
 		}
@@ -149,7 +150,8 @@ func (s *Server) unknownEndpoint(c *call) error {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
 func (s *Server) serve(route Route, c *call) (err error) {
-	if c.caller, err = s.Credentials.Peer(c.TLS); errors.Is(err, identity.ErrExpired) {
+	c.caller, err = s.Credentials.Peer(c.TLS)
+	if errors.Is(err, identity.ErrExpired) {
 		// The caller may have renewed long ago, and kept this connection busy since.
 		c.w.Header().Set("Connection", "close")
 		return refusal.New(refusal.Unavailable, "this connection has outlived its certificate; connect again")

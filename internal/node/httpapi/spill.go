@@ -24,7 +24,8 @@ func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader) error {
 	// The first n bytes of part i have arrived, and left bytes of the run have not.
 	for i, n, left, maySpill := 0, 0, total, s.ScratchDir != ""; ; {
 		read, err := body.Read(parts[i][n:])
-		if n, left = n+read, left-read; left == 0 {
+		n, left = n+read, left-read
+		if left == 0 {
 			return nil
 		} else if err != nil {
 			return err

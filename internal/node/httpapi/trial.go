@@ -25,7 +25,8 @@ var trialData = sync.OnceValue(func() []byte {
 func (s *Server) trial(c *call) error {
 	c.setReadDeadline(time.Now().Add(timing.Transfer))
 	_, err := io.Copy(io.Discard, io.LimitReader(c.Body, api.TrialBytes+1))
-	if c.setReadDeadline(time.Time{}); err != nil {
+	c.setReadDeadline(time.Time{})
+	if err != nil {
 		return refusal.New(refusal.BadRequest, "the padding is truncated: %v", err)
 	}
 	return c.sendBytes(trialData(), s.Node.Blobs.Trial(trialData()))

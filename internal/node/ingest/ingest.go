@@ -128,7 +128,8 @@ func (s *Service) Expect(ctx context.Context, number round.Number, run []record.
 	}
 	err = s.View.Check(ctx, func(state *rules.State) error {
 		for _, p := range run {
-			if r, err = state.Wants(number, p.Header, p.Hash); err != nil {
+			r, err = state.Wants(number, p.Header, p.Hash)
+			if err != nil {
 				return err
 			}
 			_, isFollowed := state.ReceiptOf(number, bank)
@@ -168,7 +169,8 @@ func (s *Service) check(ctx context.Context, run Run) (c *checkedRun, err error)
 		}
 		c.headers, c.bytes = append(c.headers, record.Acked{Header: h, Hash: p.Hash}), c.bytes+len(p.Data)
 	}
-	if c.record, err = s.Expect(ctx, run.Round, c.headers); err != nil {
+	c.record, err = s.Expect(ctx, run.Round, c.headers)
+	if err != nil {
 		return nil, err
 	}
 	for i, p := range run.Pieces {
@@ -350,7 +352,8 @@ func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number 
 	if _, known := state.ReceiptOf(number, bank); !known {
 		// The round may have retired, and its receipts been deleted, just before that read.
 		var err error
-		if state, err = s.View.Fresh(ctx); err != nil {
+		state, err = s.View.Fresh(ctx)
+		if err != nil {
 			return err
 		}
 	}

@@ -131,10 +131,13 @@ func (s *Service) copyTo(ctx context.Context, state *rules.State, name round.Nod
 	o, began := copyOutcome{node: name}, time.Now()
 	if name == s.self {
 		o.ack, o.err = s.keep(run)
-	} else if o.ack, o.err = s.Peers.KeepCopy(ctx, node, run.Run); refusal.Is(o.err, refusal.Forbidden) {
-		// This node may have been revoked without knowing it yet, so it must not pass the
-		// refusal on. If it is the bank that is forbidden, the next replica will say so.
-		o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
+	} else {
+		o.ack, o.err = s.Peers.KeepCopy(ctx, node, run.Run)
+		if refusal.Is(o.err, refusal.Forbidden) {
+			// This node may have been revoked without knowing it yet, so it must not pass the
+			// refusal on. If it is the bank that is forbidden, the next replica will say so.
+			o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
+		}
 	}
 	if o.err == nil || ctx.Err() != nil {
 		s.copies.noteTime(name, time.Since(began))

@@ -13,7 +13,8 @@ func complaintPrefix(n round.Number) string { return fmt.Sprintf("%scomplaint/%0
 
 // applyComplaint relies on a round's complaints being deleted all at once.
 func (b *builder) applyComplaint(n round.Number, e Entry) error {
-	if b.Complaints = clone(b.Complaints); e.Deleted {
+	b.Complaints = clone(b.Complaints)
+	if e.Deleted {
 		delete(b.Complaints, n)
 		return nil
 	}

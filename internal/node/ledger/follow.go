@@ -60,7 +60,8 @@ func (l *Ledger) follow(ctx context.Context) error {
 		if !errors.Is(err, errHeadMoved) {
 			l.readFailed(ctx, err)
 		}
-		if mustList = err != nil; !mustList {
+		mustList = err != nil
+		if !mustList {
 			err = l.watch(ctx, listedUpTo)
 		}
 		if compacted, ok := errors.AsType[Compacted](err); ok {
@@ -84,14 +85,16 @@ func (l *Ledger) load(ctx context.Context, everything bool) (err error) {
 	defer cancel()
 	view := l.snapshot()
 	if everything {
-		if view, err = l.list(ctx, snapshot{State: &rules.State{Policy: view.Policy, Tampering: view.Tampering}}, sharedStream); err != nil {
+		view, err = l.list(ctx, snapshot{State: &rules.State{Policy: view.Policy, Tampering: view.Tampering}}, sharedStream)
+		if err != nil {
 			return err
 		}
 	}
 	wanted, listed := view.GroupsFor(l.node), false
 	for _, group := range wanted {
 		if _, has := view.positions[stream(group)]; !has {
-			if view, err = l.list(ctx, view, stream(group)); err != nil {
+			view, err = l.list(ctx, view, stream(group))
+			if err != nil {
 				return err
 			}
 			listed = true
@@ -221,7 +224,8 @@ func takeReady(view snapshot, waiting map[stream][]Entry) (ready []Entry, positi
 	}
 	if !slices.ContainsFunc(streams, func(s stream) bool { return len(waiting[s]) == 0 }) {
 		for _, s := range streams {
-			if take(s, true); positions[s].revision != positions[sharedStream].revision {
+			take(s, true)
+			if positions[s].revision != positions[sharedStream].revision {
 				err = errSkipped
 			}
 		}

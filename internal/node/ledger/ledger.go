@@ -207,7 +207,8 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*rules.Change, error) {
 				clock.Sleep(ctx, timing.QuickRetry)
 			}
 		}
-		if state, err = l.Sync(ctx); err != nil && writeErr != nil {
+		state, err = l.Sync(ctx)
+		if err != nil && writeErr != nil {
 			return nil, refusal.New(refusal.Unavailable, "this node cannot write to the ledger (%v); try another node", writeErr)
 		} else if err != nil {
 			return nil, err
@@ -283,7 +284,8 @@ func (l *Ledger) poll(ctx context.Context) error {
 		if errors.Is(err, errRewound) {
 			return err
 		}
-		if l.readFailed(ctx, err); !upToDate {
+		l.readFailed(ctx, err)
+		if !upToDate {
 			l.activity.Note()
 			clock.Sleep(ctx, timing.QuickRetry)
 			continue

@@ -31,7 +31,8 @@ func TestListingAndWatchingGiveOneView(t *testing.T) {
 				t.Errorf("after step %d, the receipts are %q watched and %q listed", i, banksOf(&watched), banksOf(&listed))
 			}
 			watched.Rounds, listed.Rounds = withoutParams(t, watched.Rounds), withoutParams(t, listed.Rounds)
-			if watched.Receipts, listed.Receipts = nil, nil; !reflect.DeepEqual(watched, listed) {
+			watched.Receipts, listed.Receipts = nil, nil
+			if !reflect.DeepEqual(watched, listed) {
 				t.Errorf("after step %d, the views differ:\n%+v\n%+v", i, watched, listed)
 			}
 		}
@@ -114,7 +115,8 @@ func TestUpdateSettlesAnUnknownOutcome(t *testing.T) {
 		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 			kv := newFlaky(store)
 			kv.txn = func(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
-				if kv.txn = store.Txn; applied {
+				kv.txn = store.Txn
+				if applied {
 					_, _ = store.Txn(ctx, guards, ops)
 				}
 				return false, errLost

@@ -17,7 +17,8 @@ func changesOfOrders(orders []*policy.SignedOrder) (changes []*rules.Change) {
 	const textPerTxn = 256 << 10
 	text := 0
 	for i, order := range orders {
-		if text += len(order.Text); i%recordsPerTxn == 0 || text > textPerTxn {
+		text += len(order.Text)
+		if i%recordsPerTxn == 0 || text > textPerTxn {
 			changes, text = append(changes, &rules.Change{FirstOrder: uint64(i) + 1}), len(order.Text)
 		}
 		last := changes[len(changes)-1]
@@ -63,7 +64,8 @@ func (b *builder) applyOrders() {
 		}
 		var err error
 		accepted := -len(b.Orders)
-		if b.Policy, err = b.With(run...); err != nil {
+		b.Policy, err = b.With(run...)
+		if err != nil {
 			b.Tampering, accepted = fmt.Sprintf("the ledger holds a forged %v", err), accepted+1
 		}
 		b.orders = b.orders[accepted+len(b.Orders):]

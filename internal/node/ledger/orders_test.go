@@ -53,7 +53,8 @@ func TestForgedOrdersChangeNothing(t *testing.T) {
 				if after.Tampering == "" {
 					t.Error("the forgery went unnoticed")
 				}
-				if n.commit(order(suspend)); n.sync().Members["bank-0"].Cap != 0 {
+				n.commit(order(suspend))
+				if n.sync().Members["bank-0"].Cap != 0 {
 					t.Error("a real order no longer works")
 				}
 			})

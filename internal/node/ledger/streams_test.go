@@ -100,7 +100,8 @@ func TestCloseIsSeenOnlyTogetherWithEveryReceiptBeforeIt(t *testing.T) {
 			if s := n.view(); s.Rounds[1].Phase != round.Open || banksOf(s) != early {
 				t.Errorf("without the stream %s the round is %s, with the receipts %q", late, s.Rounds[1].Phase, banksOf(s))
 			}
-			if release(); n.view().Rounds[1].Phase != round.Closed || banksOf(n.view()) != "x" {
+			release()
+			if n.view().Rounds[1].Phase != round.Closed || banksOf(n.view()) != "x" {
 				t.Errorf("with the stream %s the round is %s, with the receipts %q", late, n.view().Rounds[1].Phase, banksOf(n.view()))
 			}
 		})

@@ -209,7 +209,8 @@ func (b *Box) Certificates(ctx context.Context) ([]api.Certificate, error) {
 		if n := len(list); n == 0 || list[n-1].Role != parts[1] || list[n-1].Name != parts[2] {
 			list = append(list, api.Certificate{Role: parts[1], Name: parts[2]})
 		}
-		if c := &list[len(list)-1]; parts[3] == "issued" {
+		c := &list[len(list)-1]
+		if parts[3] == "issued" {
 			c.Issued = expires
 		} else if expires.After(c.Seen) {
 			c.Seen = expires

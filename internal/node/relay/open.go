@@ -34,7 +34,8 @@ func (r *Relay) Run(ctx context.Context) {
 		if closed != theRound.Number {
 			closed, turnAt = theRound.Number, time.Now().Add(openTurns.Wait(state.Nodes, r.View.Self.Name))
 		}
-		if state, changed = r.View.State(); time.Now().Before(turnAt) {
+		state, changed = r.View.State()
+		if time.Now().Before(turnAt) {
 			clock.Await(ctx, changed, nil, time.Until(turnAt))
 		} else if !r.View.Joined() || state.Stage(theRound) != rules.AwaitingKeySums {
 			clock.Await(ctx, changed, nil, timing.Retry)
@@ -94,7 +95,8 @@ func (p panel) askToOpen(ctx context.Context, ballot holders.Open) (outcome, err
 		if err := o.failures[seat]; err != nil && len(o.answers) < p.Threshold {
 			why = refusal.From(err).Message
 		}
-		if p.noteTrouble(seat, trouble{why: why}); why != "" && refusal.Is(o.failures[seat], refusal.NotHeld) {
+		p.noteTrouble(seat, trouble{why: why})
+		if why != "" && refusal.Is(o.failures[seat], refusal.NotHeld) {
 			p.catchUp(seat)
 		}
 	}

@@ -110,10 +110,13 @@ func (p panel) askAll(ctx context.Context, seats []int, enough int, patient bool
 			defer mu.Unlock()
 			if err != nil {
 				o.failures[seat] = err
-			} else if o.answers[seat] = answer; len(o.answers) == enough && patient {
-				time.AfterFunc(max(time.Since(began), minGrace), cancel)
-			} else if len(o.answers) == enough {
-				cancel()
+			} else {
+				o.answers[seat] = answer
+				if len(o.answers) == enough && patient {
+					time.AfterFunc(max(time.Since(began), minGrace), cancel)
+				} else if len(o.answers) == enough {
+					cancel()
+				}
 			}
 		})
 	}

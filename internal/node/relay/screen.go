@@ -180,7 +180,8 @@ func (s *screening) verdict(o outcome, objectionsNeeded int) error {
 func commonChallenge(o outcome) (common sketch.Challenge) {
 	counts := map[sketch.Challenge]int{}
 	for _, a := range o.answers {
-		if counts[a.Challenge]++; counts[a.Challenge] > counts[common] {
+		counts[a.Challenge]++
+		if counts[a.Challenge] > counts[common] {
 			common = a.Challenge
 		}
 	}

@@ -24,7 +24,8 @@ func (c *ackChecker) isAcked(shard int, replicas round.ReplicaSet, acks []record
 	for _, name := range replicas {
 		i := slices.IndexFunc(acks, func(a record.Ack) bool { return a.Node == name })
 		if i >= 0 && c.covers(acks[i], shard) {
-			if valid++; valid == round.AcksNeeded {
+			valid++
+			if valid == round.AcksNeeded {
 				return true
 			}
 		}

@@ -24,7 +24,8 @@ func (s *State) drain(o *policy.Order, name round.NodeName, draining bool) (*Cha
 		return nil, refusal.New(refusal.BadRequest, "fewer than %d working nodes would be left without %s; add one first", round.Replicas, name)
 	}
 	c := s.edit()
-	if c.Head.Nodes[i].Draining = draining; draining {
+	c.Head.Nodes[i].Draining = draining
+	if draining {
 		c.Head.Nodes[i].DrainOrder = o.Sequence()
 	}
 	return c, nil

@@ -330,7 +330,8 @@ func TestAnAddedModelNamesTheKeyThatItsOwnIsDerivedFrom(t *testing.T) {
 	f, shape := play(t, ""), shapeOf(100)
 	shape.BaseKey = testKey.ID
 	f.order(policy.Instruction{AddModel: &policy.NewModel{Name: "cards", Shape: shape, Terms: f.Terms}})
-	if f.do("model", []string{"cards"}); f.BaseKeyIn(1) != testKey.ID {
+	f.do("model", []string{"cards"})
+	if f.BaseKeyIn(1) != testKey.ID {
 		t.Errorf("promise 4, that a bank encrypts only under the current key: it is told to use %s", f.BaseKeyIn(1))
 	}
 }

@@ -44,7 +44,8 @@ func (s *State) ReportPartials(id round.GroupID, node round.NodeName, sums []rec
 		return nil, nil
 	}
 	message := s.partialMessage(*report)
-	if report.Signature, err = signer.Sign(purposePartialSums, message); err != nil {
+	report.Signature, err = signer.Sign(purposePartialSums, message)
+	if err != nil {
 		return nil, err
 	}
 	// A report does not count if its certificate has expired or been revoked, so the

@@ -102,7 +102,8 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 	receipt.Consent = c.Consent
 	// Judge the receipt as every node will read it back. A number that does not survive
 	// the encoding would otherwise pass here, and look like a forgery in the ledger.
-	if receipt, err = record.ParseReceipt(receipt.Bytes()); err != nil {
+	receipt, err = record.ParseReceipt(receipt.Bytes())
+	if err != nil {
 		return nil, refusal.New(refusal.BadUpdate, "the claim cannot be stored (%v); check the client's version", err)
 	}
 	if err := s.CheckReceipt(r, receipt); err != nil {

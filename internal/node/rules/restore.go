@@ -50,7 +50,8 @@ func RestoreModel(b *policy.Snapshot, g policy.Genesis, p policy.Policy, orders 
 	if err != nil {
 		return g, err
 	}
-	if p, err = p.With(orders...); err != nil || p.Position() != b.Orders {
+	p, err = p.With(orders...)
+	if err != nil || p.Position() != b.Orders {
 		return g, errors.Join(errors.New("the backup's orders are not this federation's, or some are missing: use another backup"), err)
 	}
 	for _, n := range g.Nodes {

@@ -43,7 +43,8 @@ func (s *State) Next(clock Clock) (*Change, error) {
 		return c, nil
 	case r != nil && r.Phase == round.Closed:
 		var c *Change
-		if c, miscount = s.publish(r, clock); c != nil {
+		c, miscount = s.publish(r, clock)
+		if c != nil {
 			return c, nil
 		}
 	}
@@ -129,7 +130,8 @@ func (s *State) Agreement(r *round.Round, shard int) (best round.Result, agreein
 	votes := map[round.Result]int{}
 	for _, name := range r.ResultReplicas[shard] {
 		if result, ok := s.CurrentReport(r.Number, name).Results[shard]; ok {
-			if votes[result]++; votes[result] > agreeing {
+			votes[result]++
+			if votes[result] > agreeing {
 				best, agreeing = result, votes[result]
 			}
 		}

@@ -62,7 +62,8 @@ func play(t testing.TB, script string) *federation {
 		}
 		line, _, _ = strings.Cut(line, "#")
 		command, want, given := strings.Cut(line, "->")
-		if want = strings.TrimSpace(want); !given {
+		want = strings.TrimSpace(want)
+		if !given {
 			want = "ok"
 		}
 		if words := strings.Fields(command); len(words) > 0 {
@@ -286,7 +287,8 @@ func fingerprintOf(bank round.Bank, shard int) residue.Fingerprint {
 func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
 	r := cmp.Or(f.Rounds[f.Newest], &round.Round{Key: testKey, ResultReplicas: make([]round.ReplicaSet, 2)})
 	claim := &record.Claim{Key: r.Key.ID, Nonce: round.Nonce{byte(f.Newest)}, Weight: weight}
-	if f.claims[bank] = claim; len(ackers) == 0 {
+	f.claims[bank] = claim
+	if len(ackers) == 0 {
 		for _, node := range f.Nodes {
 			ackers = append(ackers, string(node.Name))
 		}
@@ -352,7 +354,8 @@ func (f *federation) apply(c *rules.Change, err error) string {
 		f.Head = *c.Head
 		f.HeadRevision++
 	}
-	if f.Policy, err = f.With(c.Orders...); err != nil {
+	f.Policy, err = f.With(c.Orders...)
+	if err != nil {
 		return err.Error()
 	}
 	for _, r := range c.Rounds {

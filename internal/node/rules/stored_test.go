@@ -65,7 +65,8 @@ func FuzzSignedOrder(f *testing.F) {
 			return
 		}
 		next := rules.State{Head: *throughLedger(change.Head)}
-		if next.Policy, err = fed.kits.Policy(testGenesis()).With(throughLedger(change.Orders[0])); err != nil {
+		next.Policy, err = fed.kits.Policy(testGenesis()).With(throughLedger(change.Orders[0]))
+		if err != nil {
 			t.Fatalf("the stored order is refused: %v", err)
 		}
 		if opening, _ := next.Next(rules.Clock{SinceOpening: time.Hour}); opening != nil {

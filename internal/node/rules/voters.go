@@ -8,7 +8,8 @@ import (
 // MarkVoter records whether a node has a vote, if the cluster is large enough for that to matter.
 func (s *State) MarkVoter(name round.NodeName, votes bool) *Change {
 	i, known := s.IndexOf(name)
-	if votes = votes && len(s.Nodes) >= place.NodesToSpareVoters; !known || s.Nodes[i].Votes == votes {
+	votes = votes && len(s.Nodes) >= place.NodesToSpareVoters
+	if !known || s.Nodes[i].Votes == votes {
 		return nil
 	}
 	c := s.edit()

@@ -147,7 +147,8 @@ func (j *Judge) Run(ctx context.Context) {
 			j.edit(node.Name, func(h *history) {
 				h.noteMark(node.Slow)
 				wanted, hold := h.suspected, j.investigate
-				if h.suspected = false; node.Slow {
+				h.suspected = false
+				if node.Slow {
 					wanted, hold = j.isGuardian(state, node), j.awaitRecovery
 				}
 				if wanted && !h.onTrial && !node.Down && node.Name != j.Self {
@@ -166,7 +167,8 @@ func (j *Judge) Run(ctx context.Context) {
 
 func (h *history) noteMark(slow bool) {
 	if slow && !h.wasMarked {
-		if h.passesNeeded = min(2*h.passesNeeded, mostPasses); time.Since(h.markedAt) > relapseWithin {
+		h.passesNeeded = min(2*h.passesNeeded, mostPasses)
+		if time.Since(h.markedAt) > relapseWithin {
 			h.passesNeeded = firstPasses
 		}
 	}
@@ -177,7 +179,8 @@ func (h *history) noteMark(slow bool) {
 }
 
 func (h *history) endTrials() {
-	if h.rest = min(2*h.rest, longestRest); time.Since(h.restUntil) > longestRest {
+	h.rest = min(2*h.rest, longestRest)
+	if time.Since(h.restUntil) > longestRest {
 		h.rest = firstRest
 	}
 	h.onTrial, h.foundSlow, h.restUntil = false, false, time.Now().Add(h.rest)
@@ -218,7 +221,8 @@ func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
 		if state, _ := j.View.Head(); !j.isGuardian(state, node) {
 			return
 		}
-		if passes++; j.try(ctx, node, whenMarked) != passed {
+		passes++
+		if j.try(ctx, node, whenMarked) != passed {
 			passes = 0
 		}
 		if passes >= j.historyOf(node.Name).passesNeeded {

@@ -58,7 +58,8 @@ func (j *Judge) try(ctx context.Context, node round.Node, mark passMark) verdict
 		limited, cancel := context.WithTimeout(ctx, max(mark.least, mark.factor*usual))
 		err := j.Peers.Trial(limited, node, mark.paddingBytes)
 		timedOut := limited.Err() != nil && ctx.Err() == nil
-		if cancel(); err != nil && timedOut {
+		cancel()
+		if err != nil && timedOut {
 			return failed
 		} else if err != nil {
 			return undecided

@@ -16,7 +16,8 @@ func (s *Service) AddModel(name string, other *Service) { s.models.Store(name, o
 
 // describeModels says which model a status is about, and sums up the ones that it has added.
 func (s *Service) describeModels(state *rules.State, status *api.Status) {
-	if status.Model = state.Model; state.Shape != nil {
+	status.Model = state.Model
+	if state.Shape != nil {
 		status.ShapeOrder = state.Shape.Order
 	}
 	for _, name := range state.ModelNames() {

@@ -154,7 +154,8 @@ func (s *Service) Describe(state *rules.State, nodes []api.NodeStatus) *api.Stat
 		}
 	}
 	status.Why = cmp.Or(state.Shortfall(), s.obstacle(state, nodes))
-	if status.Blocked = status.Why != ""; !status.Blocked {
+	status.Blocked = status.Why != ""
+	if !status.Blocked {
 		status.Why = s.why(state, status)
 	}
 	s.describeHolders(state, status, isSurveyed)
@@ -242,7 +243,8 @@ func lostPieces(state *rules.State, r *round.Round, nodes []api.NodeStatus) stri
 	}
 	var lacks []api.Lack
 	for _, node := range nodes {
-		if silent[node.Name] = node.Health == nil; node.Health != nil {
+		silent[node.Name] = node.Health == nil
+		if node.Health != nil {
 			counted := map[round.GroupShard]bool{}
 			for _, lack := range node.Health.Lacking {
 				if lack.Round == r.Number && !counted[shardOf(lack)] {

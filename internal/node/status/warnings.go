@@ -93,7 +93,8 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 
 func someOf(names []string) string {
 	slices.Sort(names)
-	if names = slices.Compact(names); len(names) > maxNamed {
+	names = slices.Compact(names)
+	if len(names) > maxNamed {
 		return strings.Join(names[:maxNamed], ", ") + " and more"
 	}
 	return strings.Join(names, ", ")

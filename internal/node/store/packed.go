@@ -66,7 +66,8 @@ func (p *Packed) find(name string) (k *pack, within string, err error) {
 		return nil, "", fmt.Errorf("%q is not a name in the store: %w", name, fs.ErrInvalid)
 	}
 	p.mu.Lock()
-	if k = p.packs[folder]; k == nil {
+	k = p.packs[folder]
+	if k == nil {
 		k = &pack{dir: dir, begun: map[string]bool{}}
 		p.packs[folder] = k
 	}
@@ -142,7 +143,8 @@ func (p *Packed) PutAll(names []string, data [][]byte) error {
 		if err != nil {
 			return err
 		}
-		if k = cmp.Or(k, its); its == nil || its != k {
+		k = cmp.Or(k, its)
+		if its == nil || its != k {
 			return fmt.Errorf("%s is not in one pack with %s: %w", name, names[0], fs.ErrInvalid)
 		}
 		files[i], bytes = file{name: within, data: data[i]}, bytes+len(data[i])

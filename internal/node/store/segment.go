@@ -198,7 +198,8 @@ func scan(path string, found func(name string, r record)) (unreadable error) {
 		r := record{path, offset, h.Size, h.Sequence}
 		// A torn record must not hide an earlier one of its name. A record that could is written
 		// alone, and nothing follows it until it is durable, so it can be torn only if it is the last.
-		if offset = r.end(); offset >= info.Size() {
+		offset = r.end()
+		if offset >= info.Size() {
 			if offset > info.Size() {
 				return unreadable
 			}

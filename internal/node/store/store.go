@@ -208,7 +208,8 @@ func (s *Store) List(dir string) ([]string, error) {
 	path := s.root
 	if dir != "" && dir != "." {
 		var err error
-		if path, err = s.path(dir); err != nil {
+		path, err = s.path(dir)
+		if err != nil {
 			return nil, err
 		}
 	}

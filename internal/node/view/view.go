@@ -164,7 +164,8 @@ func (v *View) Check(ctx context.Context, check func(*rules.State) error) error 
 	if err != nil || check(state) == nil {
 		return err
 	}
-	if state, err = v.Fresh(ctx); err != nil {
+	state, err = v.Fresh(ctx)
+	if err != nil {
 		return err
 	}
 	return check(state)

@@ -85,7 +85,8 @@ func (k *campaign) load() func() []event {
 					e.Key = fmt.Sprint(worker, "/", i)
 				}
 				out, err := k.nodes[worker/2].call(call{Create: e.Key, Bytes: 100, Timeout: 3 * time.Second})
-				if e.outcome, e.Done = out, time.Since(began); err == nil {
+				e.outcome, e.Done = out, time.Since(began)
+				if err == nil {
 					mu.Lock()
 					events = append(events, e)
 					mu.Unlock()

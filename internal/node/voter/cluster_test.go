@@ -187,7 +187,8 @@ func (n *node) start() {
 	n.swap(p)
 	go func() {
 		defer close(p.exited)
-		if err := p.cmd.Wait(); n.current() == p && !p.doomed.Load() {
+		err := p.cmd.Wait()
+		if n.current() == p && !p.doomed.Load() {
 			t.Errorf("%v ended by itself: %v", n, err)
 		}
 	}()
@@ -290,7 +291,8 @@ func (n *node) post(path string, limit time.Duration, in, out any) error {
 		return err
 	}
 	defer resp.Body.Close()
-	if body, err = io.ReadAll(resp.Body); err != nil || resp.StatusCode != http.StatusOK {
+	body, err = io.ReadAll(resp.Body)
+	if err != nil || resp.StatusCode != http.StatusOK {
 		return errors.Join(err, errors.New(string(body)))
 	}
 	return json.Unmarshal(body, out)

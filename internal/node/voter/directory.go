@@ -61,7 +61,8 @@ func (d *directory) setNodes(nodes []Node) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.listed = nodes; len(peers) > 0 && !slices.Equal(peers, d.saved.Nodes) {
+	d.listed = nodes
+	if len(peers) > 0 && !slices.Equal(peers, d.saved.Nodes) {
 		d.saved.Nodes, d.unsaved = peers, true
 	}
 }
@@ -71,7 +72,8 @@ func (d *directory) learn(m recovery.Membership) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if old := d.saved.Membership; m.At.After(old.At) {
-		if d.saved.Membership = m; !slices.Equal(old.Members, m.Members) {
+		d.saved.Membership = m
+		if !slices.Equal(old.Members, m.Members) {
 			d.unsaved = true
 			d.pointConn()
 			d.changed()

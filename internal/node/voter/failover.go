@@ -112,8 +112,11 @@ func (l *leaderTimeouts) note(leader uint64, timedOut bool) uint64 {
 	}
 	if !timedOut {
 		l.timeouts = max(l.timeouts-1, 0)
-	} else if l.timeouts = min(l.timeouts+1, 2*lateProbes); l.timeouts >= lateProbes {
-		return leader
+	} else {
+		l.timeouts = min(l.timeouts+1, 2*lateProbes)
+		if l.timeouts >= lateProbes {
+			return leader
+		}
 	}
 	return 0
 }

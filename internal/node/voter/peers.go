@@ -254,7 +254,8 @@ func (v *Voter) survey(ctx context.Context, peers []Peer, query string, timeout 
 	}
 	for range peers {
 		if a := <-answers; a.err == nil {
-			if reports = append(reports, a.Report); a.Leader == a.Name {
+			reports = append(reports, a.Report)
+			if a.Leader == a.Name {
 				break
 			}
 		}

@@ -107,7 +107,8 @@ func startOnFreePorts(cfg *Config) (v *Voter, err error) {
 			*addr = l.Addr().String()
 			l.Close()
 		}
-		if v, err = Start(*cfg); err == nil {
+		v, err = Start(*cfg)
+		if err == nil {
 			break
 		}
 	}
@@ -154,7 +155,8 @@ func (c call) run(conn *etcdconn.Conn) (out outcome, err error) {
 		if err != nil {
 			return err
 		}
-		if out.Revision = resp.Header.Revision; !resp.Succeeded {
+		out.Revision = resp.Header.Revision
+		if !resp.Succeeded {
 			out.Revision = resp.Responses[0].GetResponseRange().Kvs[0].ModRevision
 		}
 		return nil

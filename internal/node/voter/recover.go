@@ -45,7 +45,8 @@ func (d *driver) do(ctx context.Context, a recovery.Action) (in recovery.Input) 
 		in.Reports = d.survey(ctx, a.Peers, withLog(a.Term), a.Duration)
 	case recovery.FetchCommitted, recovery.FetchLog:
 		d.setReason(a.Reason)
-		if d.fetched, in.Err = d.fetch(ctx, a); in.Err == nil {
+		d.fetched, in.Err = d.fetch(ctx, a)
+		if in.Err == nil {
 			in.Fetched = d.fetched.Log.Last()
 		}
 	case recovery.Install:
@@ -57,7 +58,8 @@ func (d *driver) do(ctx context.Context, a recovery.Action) (in recovery.Input) 
 		d.log.Warn("overriding: this node becomes the ledger's only voter", "log_from", cmp.Or(a.From.Name, "itself"), "obstacle", a.Reason)
 		in.Err = d.overrideWith(ctx, d.source(a), a.Term)
 	case recovery.DropLog:
-		if in.Err = d.known.save(); in.Err == nil {
+		in.Err = d.known.save()
+		if in.Err == nil {
 			d.update(func() { d.copy, d.override = &etcdfiles.Copy{}, false })
 			in.Err = d.folder.RemoveLog()
 		}
@@ -123,7 +125,8 @@ func (d *driver) install(c *etcdfiles.Copy, term uint64) error {
 	}
 	d.known.learn(installed.Header.Membership)
 	d.update(func() {
-		if d.copy = installed; d.damaged {
+		d.copy = installed
+		if d.damaged {
 			d.damaged, d.repairs = false, d.repairs+1
 		}
 	})
@@ -162,7 +165,8 @@ func (d *driver) vote(ctx context.Context) error {
 			return err
 		}
 		snapshot := d.runServer(ctx, s)
-		if d.noteDamage(s.db.Damage()); snapshot == nil {
+		d.noteDamage(s.db.Damage())
+		if snapshot == nil {
 			return s.db.Damage()
 		}
 		if err := d.installSnapshot(snapshot); err != nil {

@@ -160,7 +160,8 @@ func (t *syncTimer) recent() (fastest, slowest time.Duration) {
 	if len(t.times) < fewSyncs {
 		return 0, 0
 	}
-	if fastest = slices.Min(t.times[len(t.times)-fewSyncs:]); fastest < timing.DiskSync {
+	fastest = slices.Min(t.times[len(t.times)-fewSyncs:])
+	if fastest < timing.DiskSync {
 		fastest = slices.Min(t.times)
 	}
 	return fastest, slices.Max(t.times)

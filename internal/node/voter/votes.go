@@ -159,14 +159,16 @@ func (p *placer) probe(ctx context.Context, state *placement.State) {
 	p.sendProbes(ctx, state)
 	for a, ok := p.nextAnswer(ctx, began); ok; a, ok = p.nextAnswer(ctx, began) {
 		name, sent := a.From.Name, p.probing[a.From.Name]
-		if delete(p.probing, name); a.err != nil {
+		delete(p.probing, name)
+		if a.err != nil {
 			// Behind a proxy, a refusal arrives as a reset.
 			refused[name] = errors.Is(a.err, syscall.ECONNREFUSED) || errors.Is(a.err, syscall.ECONNRESET) || errors.Is(a.err, syscall.EPIPE)
 			p.silent[name] = cmp.Or(p.silent[name], sent.Add(-p.overslept))
 			continue
 		}
 		delete(p.silent, name)
-		if slowest = max(slowest, time.Since(sent)); a.Leader == own.Name && state.Members.Index(a.MemberID) >= 0 {
+		slowest = max(slowest, time.Since(sent))
+		if a.Leader == own.Name && state.Members.Index(a.MemberID) >= 0 {
 			state.Live[name] = a.Report
 		}
 	}
@@ -189,7 +191,8 @@ func (p *placer) probe(ctx context.Context, state *placement.State) {
 func (p *placer) nextAnswer(ctx context.Context, began time.Time) (answer, bool) {
 	var wait time.Duration
 	for name := range p.probing {
-		if wait = max(wait, 500*time.Millisecond); p.silent[name].IsZero() {
+		wait = max(wait, 500*time.Millisecond)
+		if p.silent[name].IsZero() {
 			wait = timing.ProbeTimeout
 		}
 	}

@@ -55,7 +55,8 @@ func LoadWithSpare(dir, spare string) (*Credentials, error) {
 	}
 	c := &Credentials{dir: dir, spare: spare, trust: t}
 	c.version = c.filesVersion()
-	if c.pair, err = c.readPair(); err != nil {
+	c.pair, err = c.readPair()
+	if err != nil {
 		return nil, err
 	}
 	return c, nil

@@ -85,7 +85,8 @@ func (c *Credentials) signerOf(der []byte) (by signer, err error) {
 	if err != nil {
 		return by, err
 	}
-	if by.Identity, err = Of(cert); err != nil {
+	by.Identity, err = Of(cert)
+	if err != nil {
 		return by, err
 	}
 	authority := issuerAmong(cert, c.of(by.Role).all())

@@ -43,10 +43,12 @@ func (g generations) all() []*x509.Certificate { return slices.Concat(g.active, 
 
 func readTrust(dir string) (t trust, err error) {
 	for file, g := range t.byFile() {
-		if g.active, err = readCertificates(filepath.Join(dir, file)); err != nil {
+		g.active, err = readCertificates(filepath.Join(dir, file))
+		if err != nil {
 			return t, err
 		}
-		if g.retired, err = readCertificates(filepath.Join(dir, retiredFileOf(file))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		g.retired, err = readCertificates(filepath.Join(dir, retiredFileOf(file)))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return t, err
 		}
 	}

@@ -140,7 +140,8 @@ func readKeyFiles(kitDir, dir string) ([]KeyFile, error) {
 				"the one that was put there by hand",
 				files[i].name, file.name, dir)
 		}
-		if file.PEM, err = identity.ReadSecret(kitDir, filepath.Join(dir, file.name)); err != nil {
+		file.PEM, err = identity.ReadSecret(kitDir, filepath.Join(dir, file.name))
+		if err != nil {
 			return nil, err
 		}
 		files = append(files, file)

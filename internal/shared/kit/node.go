@@ -105,7 +105,8 @@ func OpenNode(dir string) (*Kit, NodeConfig, error) {
 		return nil, NodeConfig{}, fmt.Errorf("%s names %q, but the certificate is that of %s: do not mix two kits", NodeFile, config.Name, self)
 	}
 	config.resolvePaths(dir)
-	if k, err = OpenWithState(dir, config.DataDir); err != nil {
+	k, err = OpenWithState(dir, config.DataDir)
+	if err != nil {
 		return nil, NodeConfig{}, err
 	}
 	if err := k.Credentials.CheckExpiry(); err != nil {

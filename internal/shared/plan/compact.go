@@ -44,7 +44,8 @@ func newCompact(req Request) (Plan, error) {
 	for up := minUploadBits; up <= residue.MaxPrimeBits; up++ {
 		p.Residue.Primes = primesBelow(up, 2, 1)
 		for down := minBodyBits; down <= maxDownloadBits && up+down < fewestBits; down++ {
-			if p.Residue.BodyBits = down; p.errorBound() <= req.budget() {
+			p.Residue.BodyBits = down
+			if p.errorBound() <= req.budget() {
 				best, fewestBits = p, up+down
 			}
 		}

@@ -151,7 +151,8 @@ func TestCheckRefusesAlteredPlans(t *testing.T) {
 	} {
 		for _, profile := range []Profile{Standard, Compact} {
 			p, _ := mustPlan(t, Request{Profile: profile, Parameters: 1e6, Bound: 8, TotalWeight: 1e6})
-			if change(&p); p.Check() == nil {
+			change(&p)
+			if p.Check() == nil {
 				t.Errorf("%s, %s: accepted", profile, name)
 			}
 		}
@@ -170,7 +171,8 @@ func TestCheckRefusesAlteredPlansOfOneProfile(t *testing.T) {
 		"no check slots": {Compact, func(p *Plan) { p.ValuesPerCiphertext = p.Residue.Degree }},
 	} {
 		p, _ := mustPlan(t, Request{Profile: c.profile, Parameters: 1000, Bound: 8}.ForRoster(zipf(300, 1), 240))
-		if c.change(&p); p.Check() == nil {
+		c.change(&p)
+		if p.Check() == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}

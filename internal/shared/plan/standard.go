@@ -33,7 +33,8 @@ func newStandard(req Request) (Plan, error) {
 		p.Residue.FullWeight = p.fullWeight()
 		p.Residue.MaxWeight = min(p.Residue.FullWeight/slack, primes[1]-1)
 		if best, ok := p.withSmallestDownload(); ok {
-			if most = best.Residue.MaxWeight; most >= req.TotalWeight {
+			most = best.Residue.MaxWeight
+			if most >= req.TotalWeight {
 				return best, nil
 			}
 		}
@@ -51,7 +52,8 @@ func (p Plan) withSmallestDownload() (best Plan, ok bool) {
 	for total := 2 * minBodyBits; total <= 2*residue.MaxShrunkBits && !ok; total++ {
 		for body := max(minBodyBits, total-residue.MaxShrunkBits); 2*body <= total; body++ {
 			p.Residue.BodyBits, p.Residue.MaskBits = body, total-body
-			if p.ErrorBound = p.errorBound(); p.ErrorBound <= p.budget() && p.gridHidesKey() && (!ok || p.ErrorBound < best.ErrorBound) {
+			p.ErrorBound = p.errorBound()
+			if p.ErrorBound <= p.budget() && p.gridHidesKey() && (!ok || p.ErrorBound < best.ErrorBound) {
 				best, ok = p, true
 			}
 		}

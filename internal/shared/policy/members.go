@@ -117,7 +117,8 @@ func (p *Policy) decideRevocation(o *Order, by identity.Identity, r round.Revoca
 		return nil, nil
 	}
 	return func(p *Policy) {
-		if p.Revoked[r] = o.At; r.Role == string(identity.Bank) {
+		p.Revoked[r] = o.At
+		if r.Role == string(identity.Bank) {
 			p.setMember(Member{Bank: m.Bank, Revoked: true, From: o.from()})
 		}
 	}, nil

@@ -51,7 +51,8 @@ func amend[T any](name string, setting, to *T) []string {
 
 func (p *Policy) decideAmendment(o *Order) (effect, error) {
 	set := p.Settings
-	if o.Amend.applyTo(&set); reflect.DeepEqual(set, p.Settings) {
+	o.Amend.applyTo(&set)
+	if reflect.DeepEqual(set, p.Settings) {
 		return nil, nil
 	}
 	// A revoked bank may hold any key that has been in use.

@@ -68,7 +68,8 @@ func (f Fork) Check(v round.Verifier, federation round.Hash) (Verdict, error) {
 	if err := errors.Join(earlierErr, laterErr); err != nil {
 		return verdict, err
 	}
-	if verdict.Contradiction = later.ContradictsManifest(earlier); verdict.Contradiction == "" {
+	verdict.Contradiction = later.ContradictsManifest(earlier)
+	if verdict.Contradiction == "" {
 		return verdict, errors.New("the two manifests do not contradict each other")
 	}
 	verdict.Both = slices.DeleteFunc(slices.Clone(verdict.Earlier), func(n round.NodeName) bool { return !slices.Contains(verdict.Later, n) })

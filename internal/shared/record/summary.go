@@ -40,7 +40,8 @@ func (g *GroupSummary) Bytes() []byte {
 func ParseGroupSummary(b []byte) (GroupSummary, error) {
 	d := &decoder{rest: b}
 	g := GroupSummary{GroupID: round.GroupID{Round: round.Number(d.uint64()), Group: int(d.uint64())}, Weights: round.Weights{Banks: int(d.uint64()), Heaviest: d.uint64(), Total: d.uint64()}}
-	if g.Final = len(d.rest) > 0; g.Final {
+	g.Final = len(d.rest) > 0
+	if g.Final {
 		g.Entries = make([]Entry, d.count(minEntryBytes))
 		for i := range g.Entries {
 			g.Entries[i] = d.entry()

@@ -78,7 +78,8 @@ func (m *Manifest) CheckVouchers(v round.Verifier, revoked round.Revocations, un
 			err = fmt.Errorf("%s had been revoked", by.Identity)
 		}
 		// A node with two certificates is still one node.
-		if refused = cmp.Or(refused, err); err != nil || slices.Contains(nodes, round.NodeName(by.Name)) {
+		refused = cmp.Or(refused, err)
+		if err != nil || slices.Contains(nodes, round.NodeName(by.Name)) {
 			continue
 		}
 		nodes = append(nodes, round.NodeName(by.Name))
@@ -98,7 +99,8 @@ func EncodeVouchers(vouchers []Voucher, results []round.Result) (b []byte) {
 	for _, v := range vouchers {
 		b = binary.BigEndian.AppendUint32(appendSignature(b, v.Signature), uint32(len(v.Results)))
 		for _, shard := range slices.Sorted(maps.Keys(v.Results)) {
-			if b = binary.BigEndian.AppendUint32(b, uint32(shard)); shard >= 0 && shard < len(results) && results[shard] == v.Results[shard] {
+			b = binary.BigEndian.AppendUint32(b, uint32(shard))
+			if shard >= 0 && shard < len(results) && results[shard] == v.Results[shard] {
 				b = append(b, 0)
 			} else {
 				b = appendResult(v.Results[shard], append(b, 1))

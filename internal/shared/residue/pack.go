@@ -57,7 +57,8 @@ func pack(dst []byte, values []uint64, width int) {
 	filled := 0
 	for _, v := range values {
 		word |= v << (filled & 63)
-		if filled += width; filled >= 64 {
+		filled += width
+		if filled >= 64 {
 			binary.LittleEndian.PutUint64(dst, word)
 			dst = dst[8:]
 			filled -= 64

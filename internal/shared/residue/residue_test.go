@@ -109,7 +109,8 @@ func TestSumMatchesBigIntegers(t *testing.T) {
 					}
 					want.Add(want, term)
 				}
-				if want.Mod(want, bigInt(p.rows[n%len(p.rows)].q)); got != want.Uint64() {
+				want.Mod(want, bigInt(p.rows[n%len(p.rows)].q))
+				if got != want.Uint64() {
 					t.Fatalf("row %d, column %d is %d, want %d", n, i, got, want)
 				}
 			}

@@ -77,7 +77,8 @@ func (lit Literal) LeastTotal(banks int) uint64 {
 	// largest total whose square is too small.
 	n := new(big.Int).SetUint64(lit.LightWeight)
 	n.Mul(n, n).Mul(n, big.NewInt(int64(banks))).Sub(n, big.NewInt(1))
-	if n.Div(n, big.NewInt(int64(lit.LightBanks))).Sqrt(n); !n.IsUint64() {
+	n.Div(n, big.NewInt(int64(lit.LightBanks))).Sqrt(n)
+	if !n.IsUint64() {
 		return math.MaxUint64
 	}
 	return AddWeights(n.Uint64(), 1)

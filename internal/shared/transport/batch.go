@@ -52,12 +52,14 @@ func (s *batchingSocket) Read(p []byte) (n int, err error) {
 		}
 		s.readAhead = batches.Get().(*[batchBytes + batchBytes/64]byte)
 		n, err = s.Conn.Read(s.readAhead[:min(s.wanted, batchBytes)])
-		if s.unread = s.readAhead[:n]; n > 0 {
+		s.unread = s.readAhead[:n]
+		if n > 0 {
 			err = nil // the next read will meet it again
 		}
 	}
 	n = copy(p, s.unread)
-	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+	s.unread = s.unread[n:]
+	if len(s.unread) == 0 {
 		batches.Put(s.readAhead)
 		s.readAhead, s.unread = nil, nil
 	}

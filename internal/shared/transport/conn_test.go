@@ -15,7 +15,8 @@ import (
 // and a function that makes a bank's credentials for it.
 func echoServer(t *testing.T) (string, func(role identity.Role, name string) *identity.Credentials) {
 	check := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

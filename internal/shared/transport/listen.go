@@ -77,7 +77,8 @@ func (c *acceptedConn) Close() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.caller != "" {
-		if l.open[c.caller]--; l.open[c.caller] == 0 {
+		l.open[c.caller]--
+		if l.open[c.caller] == 0 {
 			delete(l.open, c.caller)
 		}
 	}

@@ -50,7 +50,8 @@ func runBench(cmd *cobra.Command, path string, f benchFlags) error {
 	if err != nil {
 		return err
 	}
-	if f.Share, err = bench.ParseShare(f.share); err != nil {
+	f.Share, err = bench.ParseShare(f.share)
+	if err != nil {
 		return err
 	}
 	f.Log = cmd.ErrOrStderr()

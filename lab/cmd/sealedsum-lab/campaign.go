@@ -101,10 +101,12 @@ func (f campaignFlags) runLocal(cmd *cobra.Command) (report *history.Report, err
 	if f.cluster.Dir != "" {
 		return campaign.Local(cmd.Context(), f.cluster, f.options)
 	}
-	if f.cluster.Dir, err = os.MkdirTemp("", "sealedsum-cluster-"); err != nil {
+	f.cluster.Dir, err = os.MkdirTemp("", "sealedsum-cluster-")
+	if err != nil {
 		return nil, err
 	}
-	if report, err = campaign.Local(cmd.Context(), f.cluster, f.options); err == nil && !report.OK {
+	report, err = campaign.Local(cmd.Context(), f.cluster, f.options)
+	if err == nil && !report.OK {
 		cmd.PrintErrln("The nodes' logs and data are in", f.cluster.Dir)
 		return report, nil
 	}

@@ -31,7 +31,8 @@ func walk(dir string, visit func(name string, info fs.FileInfo) error) error {
 	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && path != dir {
 			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
+			info, err = entry.Info()
+			if err == nil {
 				err = visit(path[len(dir)+1:], info)
 			}
 		}
@@ -103,7 +104,8 @@ func copySparse(from, to string, size int64) error {
 	block, zeros := make([]byte, 256<<10), make([]byte, 256<<10)
 	for at := nextData(in, 0); at < size && err == nil; at = nextData(in, at+int64(len(block))) {
 		var n int
-		if n, err = in.ReadAt(block, at); err == io.EOF {
+		n, err = in.ReadAt(block, at)
+		if err == io.EOF {
 			err = nil
 		}
 		if err == nil && !bytes.Equal(block[:n], zeros[:n]) {

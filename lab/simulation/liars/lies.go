@@ -195,7 +195,8 @@ func (l *liar) handle(q *request, deliver next) *answer {
 	// Many lies in one call would only spoil each other, so it gets the newest, and now and then one more.
 	room := pick(l.w.dice, 1, 1, 1, 2)
 	for _, lie := range slices.Backward(l.lies) {
-		if inner := send; room > 0 && lie.covers(q) && slices.Contains(lie.victims, q.other()) {
+		inner := send
+		if room > 0 && lie.covers(q) && slices.Contains(lie.victims, q.other()) {
 			room--
 			send = func(q *request) *answer {
 				if lie.varies {
@@ -284,7 +285,8 @@ func (l *liar) remember(q *request, a *answer) {
 	if a == nil || len(l.answers[q.route]) == callsPerRoute && l.w.chance(0.9) {
 		return
 	}
-	if i := l.w.IntN(callsPerRoute); len(l.answers[q.route]) == callsPerRoute {
+	i := l.w.IntN(callsPerRoute)
+	if len(l.answers[q.route]) == callsPerRoute {
 		l.requests[q.route][i], l.answers[q.route][i] = q, a
 	} else {
 		l.requests[q.route], l.answers[q.route] = append(l.requests[q.route], q), append(l.answers[q.route], a)

@@ -278,7 +278,8 @@ type processLog struct {
 }
 
 func (l processLog) Write(line []byte) (int, error) {
-	if _, rest, _ := strings.Cut(string(line), " "); l.p.ctx.Err() == nil {
+	_, rest, _ := strings.Cut(string(line), " ")
+	if l.p.ctx.Err() == nil {
 		l.w.print(l.p.name, rest)
 	}
 	return len(line), nil

@@ -108,7 +108,8 @@ func (w *world) ambush(all []*node) {
 		}
 		w.note("ambush", voters[0])
 		w.spoilDisk(voters[0])
-		switch clear(w.cut); w.IntN(3) {
+		clear(w.cut)
+		switch w.IntN(3) {
 		case 0:
 			w.isolate(majority)
 		case 1:

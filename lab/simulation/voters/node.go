@@ -135,7 +135,8 @@ func (p *process) useDisk(a recovery.Action) error {
 
 func (p *process) readDisk() error {
 	before := p.idle
-	switch p.idle = (&ledgerCopy{p.disk.db, p.disk.log.From(p.disk.db.applied.At)}); {
+	p.idle = (&ledgerCopy{p.disk.db, p.disk.log.From(p.disk.db.applied.At)})
+	switch {
 	case p.w.now < p.unreadableUntil:
 		p.idle = nil
 		return errFailed
@@ -153,7 +154,8 @@ func (p *process) install(c ledgerCopy, term uint64) error {
 	if !c.log.Summarize(c.db.applied).Members.Has(p.Name) || !p.w.calm && p.w.oneIn(20) {
 		return errFailed
 	}
-	if p.w.note("install", p); c.db.rotten {
+	p.w.note("install", p)
+	if c.db.rotten {
 		p.w.violate("a damaged copy spread to %s", p.Name)
 	}
 	c.log.Term = max(c.log.Term, term)
@@ -235,7 +237,8 @@ func (p *process) survey(nodes []*node, a recovery.Action) {
 				q.server.step(recovery.RaiseTerm(q.server.id, a.Term))
 			}
 			reply(func() {
-				if answers++; ok {
+				answers++
+				if ok {
 					p.learn(r.Membership)
 					reports = append(reports, r)
 				}
@@ -252,7 +255,8 @@ func (p *process) fetch(a recovery.Action) {
 	p.after(a.Duration, func() { finish(recovery.Input{Err: errFailed}, func() { p.fetched = ledgerCopy{} }) })
 	p.call(p.w.node(a.From.Name), func(q *process, reply func(func())) {
 		answer := func(c ledgerCopy, err error) {
-			if c.log = c.log.From(c.db.applied.At); err == nil && q.disk.db.rotten {
+			c.log = c.log.From(c.db.applied.At)
+			if err == nil && q.disk.db.rotten {
 				p.w.note("send a damaged copy", q)
 				c.db.rotten, err = true, errDamaged
 			}
@@ -261,7 +265,8 @@ func (p *process) fetch(a recovery.Action) {
 		switch s := q.server; {
 		case a.Kind == recovery.FetchCommitted && s != nil:
 			s.propose(func() {
-				if p.w.note("copy from a quorum", p); s.db.applied.Members.Has(p.Name) {
+				p.w.note("copy from a quorum", p)
+				if s.db.applied.Members.Has(p.Name) {
 					answer(ledgerCopy{db: s.db}, nil)
 				} else {
 					answer(ledgerCopy{}, recovery.ErrNotMember)

@@ -123,7 +123,8 @@ func (s *server) tick() {
 		s.raft.Tick()
 		s.placeVotes()
 	case s.isVoter() && silence > electionTicks*heartbeat:
-		if _ = s.raft.ForgetLeader(); w.oneIn(electionTicks / 2) {
+		_ = s.raft.ForgetLeader()
+		if w.oneIn(electionTicks / 2) {
 			s.heardAt = w.now - electionTicks*heartbeat/2
 			_ = s.raft.Campaign()
 		}
@@ -227,7 +228,8 @@ func (s *server) apply(e *raftpb.Entry) {
 		} else if w.history[place] != write {
 			w.violate("%d acknowledged writes are lost: %s applied another in their place", len(w.history)-place, s.p.Name)
 		}
-		if s.db.writes = w.history[:place+1]; s.waiting[write] != nil {
+		s.db.writes = w.history[:place+1]
+		if s.waiting[write] != nil {
 			s.waiting[write]()
 		}
 	}

@@ -96,7 +96,8 @@ func (w *world) found(size int) {
 	var founders recovery.Members
 	for i := range size {
 		n := &node{w: w, Peer: recovery.Peer{Name: string(rune('a' + i))}}
-		if w.nodes = append(w.nodes, n); i < placement.WantedVoters(size) {
+		w.nodes = append(w.nodes, n)
+		if i < placement.WantedVoters(size) {
 			founders = append(founders, recovery.Member{ID: uint64(i + 1), Peer: n.Peer})
 		}
 	}
@@ -126,7 +127,8 @@ func (w *world) runUntil(end time.Duration, done func() bool) bool {
 	for w.Violation == "" && w.events[0].at <= end {
 		e := w.events[0]
 		w.events, w.now = w.events[1:], e.at
-		if e.do(); done() {
+		e.do()
+		if done() {
 			return true
 		}
 	}
@@ -163,7 +165,8 @@ func (w *world) note(what string, who any) {
 	w.Counts[what]++
 	h := fnv.New64a()
 	fmt.Fprint(h, w.Trace, w.now, what)
-	if w.Trace = h.Sum64(); w.logf != nil {
+	w.Trace = h.Sum64()
+	if w.logf != nil {
 		w.logf("%8.3f %s: %v", w.now.Seconds(), what, who)
 	}
 }

@@ -106,7 +106,8 @@ func (s suite) watch(compact func()) {
 	var got []ledger.Entry
 	enough := errors.New("enough")
 	err := s.kv.Watch(s.Context(), "w/", start, func(entries []ledger.Entry) error {
-		if got = append(got, entries...); len(got) == len(want)-1 {
+		got = append(got, entries...)
+		if len(got) == len(want)-1 {
 			s.txn(nil, put("w/live", "4"))
 		} else if len(got) >= len(want) {
 			return enough

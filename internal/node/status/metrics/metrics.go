@@ -82,7 +82,8 @@ func (m *Metrics) Refused(code refusal.Code) {
 
 // Wrote counts an attempt to make a file durable.
 func (m *Metrics) Wrote(took time.Duration, err error) {
-	if m.writes.Observe(took.Seconds()); err != nil {
+	m.writes.Observe(took.Seconds())
+	if err != nil {
 		m.failedWrites.Inc()
 	}
 }

@@ -23,7 +23,8 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 		s.gauge("ledger_in_touch", "1 if the node has lately heard from a majority of the ledger.", oneIf(!stale))
 		// A node that is cut off says nothing of the rounds, so that its old view
 		// raises no alarm and hides none.
-		if state, _ := node.View.State(); !stale {
+		state, _ := node.View.State()
+		if !stale {
 			s.gauge("ledger_staleness_seconds", "How long ago its view was known to be up to date.", age.Seconds())
 			s.cluster(state)
 			s.round(state, node)

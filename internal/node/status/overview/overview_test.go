@@ -41,7 +41,8 @@ func (sc scene) state() *rules.State {
 		Policy: policy.Policy{Members: map[round.Bank]policy.Member{"suspended": {}}}, Receipts: map[round.Number]rules.Receipts{},
 	}
 	for i := range r.Banks {
-		if s.Members[bank(i)] = (policy.Member{Cap: 1}); i < sc.in {
+		s.Members[bank(i)] = (policy.Member{Cap: 1})
+		if i < sc.in {
 			s.Receipts[7] = s.Receipts[7].With(&record.Receipt{Entry: record.Entry{Bank: bank(i)}})
 		}
 	}
@@ -51,7 +52,8 @@ func (sc scene) state() *rules.State {
 func (sc scene) overview() *api.Overview {
 	o := &api.Overview{Status: api.Status{Receipts: sc.in, Quorum: 80, DeadlineInS: sc.leftS, Blocked: sc.blocked}, Progress: sc.progress}
 	for i, name := range []round.NodeName{"a", "b", "c"} {
-		if o.Nodes = append(o.Nodes, api.NodeStatus{Address: api.Address{Name: name}}); i >= sc.dead {
+		o.Nodes = append(o.Nodes, api.NodeStatus{Address: api.Address{Name: name}})
+		if i >= sc.dead {
 			o.Nodes[i].Health = &api.Health{}
 		}
 	}

@@ -64,7 +64,8 @@ func (r *recorder) end(now time.Time, u *upload, pieceBytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	u.inFlight--
-	if u.heard = now; pieceBytes == 0 {
+	u.heard = now
+	if pieceBytes == 0 {
 		return
 	}
 	u.pieces++

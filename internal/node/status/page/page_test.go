@@ -174,7 +174,8 @@ func TestPageIsReadOnlyAndLocal(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if response.Body.Close(); response.StatusCode != c.want {
+		response.Body.Close()
+		if response.StatusCode != c.want {
 			t.Errorf("%s for %s: %s", c.method, c.host, response.Status)
 		}
 	}
@@ -184,7 +185,8 @@ func TestPageNamesNoBankBeyondLoopback(t *testing.T) {
 	for _, path := range []string{"/", "/overview.json", "/manifests/1"} {
 		request, response := httptest.NewRequest("GET", "http://localhost"+path, nil), httptest.NewRecorder()
 		request.RemoteAddr = "10.0.0.7:40000"
-		if page.New(network, nil).ServeHTTP(response, request); response.Code != http.StatusForbidden {
+		page.New(network, nil).ServeHTTP(response, request)
+		if response.Code != http.StatusForbidden {
 			t.Errorf("%s: %d", path, response.Code)
 		}
 	}

@@ -85,7 +85,8 @@ func Dial(endpoints []string, certFile, keyFile, caFile string) (*Conn, error) {
 	if certFile != "" || keyFile != "" || caFile != "" {
 		var err error
 		info := transport.TLSInfo{CertFile: certFile, KeyFile: keyFile, TrustedCAFile: caFile}
-		if config, err = info.ClientConfig(); err != nil {
+		config, err = info.ClientConfig()
+		if err != nil {
 			return nil, fmt.Errorf("reading the certificates for etcd: %w", err)
 		}
 	}

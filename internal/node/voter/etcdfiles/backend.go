@@ -85,7 +85,8 @@ func (b *Backend) Send(w io.Writer, entries bool) (err error) {
 	defer db.Close()
 	var log recovery.Log
 	if entries {
-		if log, err = b.Log(applied); err != nil {
+		log, err = b.Log(applied)
+		if err != nil {
 			return err
 		}
 	}
@@ -114,7 +115,8 @@ func (b *Backend) read(tx backend.UnsafeReader, bucket backend.Bucket, key, end 
 		return tx.UnsafeRange(bucket, key, end, limit)
 	}
 	err := survivingFaults(func() (err error) {
-		if keys, values = tx.UnsafeRange(bucket, key, end, limit); end == nil && len(keys) != 1 {
+		keys, values = tx.UnsafeRange(bucket, key, end, limit)
+		if end == nil && len(keys) != 1 {
 			return damaged("a record is missing")
 		}
 		for i := 0; err == nil && i < len(keys); i++ {
@@ -128,7 +130,8 @@ func (b *Backend) read(tx backend.UnsafeReader, bucket backend.Bucket, key, end 
 	if err == nil {
 		return keys, values
 	}
-	if b.setDamage(err); end == nil {
+	b.setDamage(err)
+	if end == nil {
 		return [][]byte{key}, [][]byte{nil}
 	}
 	return nil, nil
@@ -234,7 +237,8 @@ func (tx checkedBatchTx) LockInsideApply() {
 	tx.BatchTx.LockInsideApply()
 	s := tx.b.header.withMembers(members)
 	s.At = recovery.Position{Term: max(tx.b.start.Term, srv.Term()), Index: max(tx.b.start.Index, srv.AppliedIndex()) + 1}
-	if s.Alarms = alarms; version != nil {
+	s.Alarms = alarms
+	if version != nil {
 		s.Version = version.String()
 	}
 	tx.b.header = s

@@ -82,7 +82,8 @@ func (f *boltFile) walk(id uint64, depth int, visit func(key, value []byte) erro
 	if overflow := uint64(native.Uint32(page[12:])); id+overflow >= f.pages {
 		return damaged("a page is longer than the file")
 	} else if overflow > 0 {
-		if page, err = f.read(id, (1+overflow)*f.pageSize); err != nil {
+		page, err = f.read(id, (1+overflow)*f.pageSize)
+		if err != nil {
 			return err
 		}
 	}

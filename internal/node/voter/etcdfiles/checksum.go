@@ -74,7 +74,8 @@ func appendChecksum(key, record []byte) (stored []byte, checksum uint32) {
 // checkRecord returns a stored record without its checksum.
 func checkRecord(key, stored []byte) (record []byte, checksum uint32, err error) {
 	if n := len(stored) - checksumSize; n >= 0 && stored[n] == checksumTag {
-		if checksum = recordChecksum(key, stored[:n]); checksum == binary.LittleEndian.Uint32(stored[n+1:]) {
+		checksum = recordChecksum(key, stored[:n])
+		if checksum == binary.LittleEndian.Uint32(stored[n+1:]) {
 			return stored[:n], checksum, nil
 		}
 	}

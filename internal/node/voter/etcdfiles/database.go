@@ -105,11 +105,13 @@ func (w *dbWriter) put(bucket backend.Bucket, key, value []byte) {
 		return
 	}
 	var b *bolt.Bucket
-	if b, w.err = w.tx.CreateBucketIfNotExists(bucket.Name()); w.err == nil {
+	b, w.err = w.tx.CreateBucketIfNotExists(bucket.Name())
+	if w.err == nil {
 		b.FillPercent = 0.9
 		w.err = b.Put(key, value)
 	}
-	if w.pending += len(value); w.pending > batchBytes {
+	w.pending += len(value)
+	if w.pending > batchBytes {
 		w.commit()
 	}
 }

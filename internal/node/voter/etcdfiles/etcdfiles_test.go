@@ -93,7 +93,8 @@ func TestEveryBitOfALogIsCheckedOrUnused(t *testing.T) {
 		data[bit/8] ^= 1 << (bit % 8)
 		must(t, os.WriteFile(paths[0], data, 0o600))
 		got, err := readWAL(dir, base)
-		if got = got.From(base); err != nil && !errors.Is(err, ErrDamaged) || got.Term > want.Term || got.Commit > want.Commit {
+		got = got.From(base)
+		if err != nil && !errors.Is(err, ErrDamaged) || got.Term > want.Term || got.Commit > want.Commit {
 			t.Fatalf("bit %d: term %d, commit %d, %v", bit, got.Term, got.Commit, err)
 		}
 		for i, e := range got.Entries {

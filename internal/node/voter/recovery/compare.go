@@ -69,7 +69,8 @@ func compare(own Report, others []Report) comparison {
 			witness = r
 		}
 		if r.Log != nil {
-			if c.term = max(c.term, r.Log.Term); r.Log.Last.After(c.newest.Log.Last) {
+			c.term = max(c.term, r.Log.Term)
+			if r.Log.Last.After(c.newest.Log.Last) {
 				c.newest = r
 			}
 		}

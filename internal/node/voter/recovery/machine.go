@@ -136,7 +136,8 @@ func (m *Machine) timeout(in Input) time.Duration {
 func (m *Machine) afterReadDisk(in Input) Action {
 	own, known := in.Own, in.Own.Membership.Members
 	// A node with no log that is not a member has nothing to recover. It waits in case it is given a vote.
-	if m.diskErr = in.Err; own.Log != nil && own.Log.Last.Index == 0 && !known.Has(own.Name) && !own.Override {
+	m.diskErr = in.Err
+	if own.Log != nil && own.Log.Last.Index == 0 && !known.Has(own.Name) && !own.Override {
 		standBy := Action{Kind: Wait, Duration: 100 * time.Millisecond}
 		if len(known) == 0 {
 			standBy.Reason = NoLedger
@@ -304,7 +305,8 @@ func (m *Machine) vote(in Input) Action {
 	}
 	m.safeTerm = 0 // It is about to make new promises.
 	return m.do(Action{Kind: Vote}, func(in Input) Action {
-		if m.since = in.Now; in.Err != nil {
+		m.since = in.Now
+		if in.Err != nil {
 			return m.retry(in, "etcd has stopped: %v", in.Err)
 		}
 		return m.attempt(in)
