@@ -29,8 +29,10 @@ var mayImport = map[string][]string{
 
 // onlyImporters confines the libraries that matter to the packages that wrap them.
 var onlyImporters = map[string][]string{
-	"github.com/tuneinsight/lattigo":            {"internal/bank/ckks"},
-	"go.etcd.io/":                               {"internal/node/voter", "internal/node/ledger", "lab/fault", "lab/simulation/voters"},
+	"github.com/tuneinsight/lattigo": {"internal/bank/ckks"},
+	"go.etcd.io/": {
+		"internal/node/voter", "internal/node/ledger", "lab/fault", "lab/simulation/voters",
+	},
 	"go.etcd.io/etcd/server/v3/storage/wal":     {"internal/node/voter/etcdfiles"},
 	"go.etcd.io/etcd/server/v3/storage/schema":  {"internal/node/voter/etcdfiles"},
 	"go.etcd.io/etcd/server/v3/storage/backend": {"internal/node/voter/etcdfiles"},
@@ -42,7 +44,8 @@ var onlyImporters = map[string][]string{
 // pure packages touch no socket or disk.
 var pure = []string{
 	"round", "record", "policy", "place", "rules",
-	"plan", "residue", "ckks", "model", "sizing", "admission", "sharing", "sketch", "holders", "relay", "recovery", "placement",
+	"plan", "residue", "ckks", "model", "sizing", "admission",
+	"sharing", "sketch", "holders", "relay", "recovery", "placement",
 }
 
 func goList(t *testing.T, args ...string) []string {
@@ -76,7 +79,8 @@ func TestImportsPointOneWay(t *testing.T) {
 					t.Errorf("%s imports %s, which only %v may", name, path, allowed)
 				}
 			}
-			if slices.Contains(pure, filepath.Base(name)) && slices.Contains([]string{"os", "net", "net/http", "syscall"}, path) {
+			if slices.Contains(pure, filepath.Base(name)) &&
+				slices.Contains([]string{"os", "net", "net/http", "syscall"}, path) {
 				t.Errorf("%s is meant to be pure, but imports %s", name, path)
 			}
 		}
@@ -105,7 +109,9 @@ func TestNodeLinksNoDecryption(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, code := range []string{"tuneinsight/lattigo", module + "internal/bank/ckks", module + "internal/bank/sharing"} {
+		for _, code := range []string{
+			"tuneinsight/lattigo", module + "internal/bank/ckks", module + "internal/bank/sharing",
+		} {
 			imported, linked := strings.Contains(dependencies, code), bytes.Contains(binary, []byte(code))
 			if imported != decrypts || linked != decrypts {
 				t.Errorf("%s and %s: imported %v, in the binary %v", program, code, imported, linked)
@@ -131,7 +137,8 @@ func TestABankLinksNeitherTheRulesNorOperatorsCalls(t *testing.T) {
 
 // The lab is a module of its own, which the product's module does not require.
 func TestProgramsLinkNothingOfTheLab(t *testing.T) {
-	if dependencies := strings.Join(goList(t, "-deps", "-test", "./..."), "\n"); strings.Contains(dependencies, module+"lab/") {
+	dependencies := strings.Join(goList(t, "-deps", "-test", "./..."), "\n")
+	if strings.Contains(dependencies, module+"lab/") {
 		t.Error("the product imports the lab")
 	}
 	for _, program := range []string{"sealedsum", "sealedsumd"} {

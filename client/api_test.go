@@ -28,7 +28,8 @@ func TestExampleRunsFromAnotherModule(t *testing.T) {
 	must.Do(os.WriteFile(filepath.Join(dir, "go.sum"), must.Get(os.ReadFile("../go.sum")), 0o644))
 	run := exec.CommandContext(t.Context(), "go", "run", "-trimpath", ".", c.BankKit(0))
 	run.Dir, run.Env = dir, append(os.Environ(), "GOWORK=off")
-	if out, err := run.CombinedOutput(); err != nil || !strings.Contains(string(out), "the average of 4 banks begins with 0.1") {
+	out, err := run.CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "the average of 4 banks begins with 0.1") {
 		t.Errorf("%v\n%s", err, out)
 	}
 }
@@ -69,7 +70,8 @@ func TestNoInternalTypeIsExposed(t *testing.T) {
 func TestEveryRefusalHasAPublicCode(t *testing.T) {
 	source := string(must.Get(os.ReadFile("errors.go")))
 	for _, kind := range refusal.Kinds {
-		if name := "code(refusal." + strings.ReplaceAll(string(kind.Code), "_", "") + ")"; !strings.Contains(strings.ToLower(source), name) {
+		name := "code(refusal." + strings.ReplaceAll(string(kind.Code), "_", "") + ")"
+		if !strings.Contains(strings.ToLower(source), name) {
 			t.Errorf("errors.go has no constant for %s", kind.Code)
 		}
 	}

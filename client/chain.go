@@ -31,7 +31,8 @@ const (
 func (b *Bank) checkChain(ctx context.Context, m *record.Manifest) error {
 	notices := b.cluster.Notices()
 	if notices.IsLost(m.Round) {
-		return refusal.New(refusal.Abandoned, "round %d was lost when the cluster was restored from a backup; use a later round", m.Round)
+		return refusal.New(refusal.Abandoned,
+			"round %d was lost when the cluster was restored from a backup; use a later round", m.Round)
 	}
 	files, err := b.state.files(resultsDir, ".json")
 	if err != nil {
@@ -119,7 +120,8 @@ func (b *Bank) compare(later *record.Manifest, n round.Number, hash round.Hash, 
 			proof = fmt.Sprintf("The nodes' signatures prove it: run 'sealedsum audit --proof %s'", path)
 		}
 	}
-	return errors.Join(refusal.New(refusal.VerificationFailed, "the cluster has shown this bank two histories: %s. %s, and tell the other banks", contradiction, proof), err)
+	return errors.Join(refusal.New(refusal.VerificationFailed,
+		"the cluster has shown this bank two histories: %s. %s, and tell the other banks", contradiction, proof), err)
 }
 
 func bare(m *record.Manifest) []byte {
@@ -176,7 +178,8 @@ func (d stateDir) keepNotices(all, kept []policy.Notice) error {
 		if slices.ContainsFunc(kept, func(n policy.Notice) bool { return n.Hash == notice.Hash }) {
 			continue
 		}
-		if _, err := writeOnce(d.recordPath(noticesDir, fmt.Sprint(notice.At.Latest, "-", notice.Hash)), &notice); err != nil {
+		_, err := writeOnce(d.recordPath(noticesDir, fmt.Sprint(notice.At.Latest, "-", notice.Hash)), &notice)
+		if err != nil {
 			return err
 		}
 	}

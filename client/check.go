@@ -91,7 +91,8 @@ func (c *checker) fail(check string, err error) {
 func (c *checker) checkCertificate() {
 	switch cert := c.kit.Credentials.Certificate(); {
 	case time.Now().Before(cert.NotBefore):
-		c.fail("certificate", refusal.New(refusal.Forbidden, "it is not valid until %s, so this machine's clock is probably behind; set it", cert.NotBefore.Format(time.RFC3339)))
+		c.fail("certificate", refusal.New(refusal.Forbidden,
+			"it is not valid until %s, so this machine's clock is probably behind; set it", cert.NotBefore.Format(time.RFC3339)))
 	case time.Until(cert.NotAfter) < renewalWarning:
 		c.warn("certificate", "it expires on %s; have the authority run 'sealedsum cert renew'",
 			cert.NotAfter.Format(time.DateOnly))
@@ -138,7 +139,9 @@ func (c *checker) checkState() {
 
 func (c *checker) checkModel() {
 	if key := c.keys()[len(c.keys())-1]; c.shapes.in(newest) == nil && key.Plan().Parameters != c.Parameters() {
-		c.fail("model", refusal.New(refusal.WrongKey, "the kit's model has %d parameters and its newest key is for %d; ask for the federation's current key and federation.json",
+		c.fail("model", refusal.New(refusal.WrongKey,
+			"the kit's model has %d parameters and its newest key is for %d; "+
+				"ask for the federation's current key and federation.json",
 			c.Parameters(), key.Plan().Parameters))
 		return
 	}
@@ -162,7 +165,9 @@ func (c *checker) checkCluster(ctx context.Context) {
 	if published, err := c.state.highestRound(resultsDir); err != nil {
 		c.fail("state", err)
 	} else if published > status.NewestRound {
-		c.fail("round", refusal.New(refusal.VerificationFailed, "the cluster's newest round is %d, but this bank has fetched round %d; tell the operator", status.NewestRound, published))
+		c.fail("round", refusal.New(refusal.VerificationFailed,
+			"the cluster's newest round is %d, but this bank has fetched round %d; tell the operator",
+			status.NewestRound, published))
 	} else if status.OpenRound == 0 {
 		c.warn("round", "none is open, so the key and the bank's enrolment could not be checked. %s", status.Why)
 	} else {

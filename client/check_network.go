@@ -52,14 +52,16 @@ func (c *checker) checkNodes(ctx context.Context) bool {
 		}
 	}
 	if len(answered) == 0 {
-		c.fail("network", refusal.New(refusal.Unavailable, "none of the %d nodes that this bank knows of can be reached", len(nodes)))
+		c.fail("network", refusal.New(refusal.Unavailable,
+			"none of the %d nodes that this bank knows of can be reached", len(nodes)))
 		return false
 	}
 	c.pass("network", "%d of %d nodes answered%s", len(answered), len(nodes), viaProxy(nodes[slices.Index(errs, nil)]))
 	// The median is taken because one node's clock may be wrong too.
 	slices.Sort(answered)
 	if offset := answered[len(answered)/2].Abs(); offset > clockWarning {
-		c.warn("clock", "this machine's clock is %s away from the nodes'; set it, or certificates may be refused", offset.Round(time.Second))
+		c.warn("clock", "this machine's clock is %s away from the nodes'; set it, or certificates may be refused",
+			offset.Round(time.Second))
 	} else {
 		c.pass("clock", "this machine agrees with the nodes")
 	}
@@ -110,7 +112,8 @@ func (c *checker) explainNetworkError(err error) string {
 	case socket != nil && socket.Op == "proxyconnect":
 		return fmt.Sprintf("the proxy cannot be reached (%v); check HTTPS_PROXY", socket.Err)
 	case socket != nil && socket.Op == "remote error":
-		return fmt.Sprintf("it refused this bank's certificate (%v); check the clocks, or have the certificate renewed", socket.Err)
+		return fmt.Sprintf("it refused this bank's certificate (%v); check the clocks, or have the certificate renewed",
+			socket.Err)
 	case errors.As(err, new(*net.DNSError)):
 		return "its host name is not known here; if this network needs a proxy, set HTTPS_PROXY"
 	case errors.Is(err, context.DeadlineExceeded):
@@ -118,19 +121,23 @@ func (c *checker) explainNetworkError(err error) string {
 	case socket != nil && socket.Op == "dial":
 		return fmt.Sprintf("no connection could be made (%v); the node may be down, or a firewall in the way", socket.Err)
 	case socket != nil, errors.Is(err, io.EOF):
-		return "the connection was closed before the node answered; the node may be down, or a load balancer may have no route for its host name"
+		return "the connection was closed before the node answered; " +
+			"the node may be down, or a load balancer may have no route for its host name"
 	}
 	return err.Error()
 }
 
 func (c *checker) explainCertificate(cert *x509.Certificate) string {
-	switch _, err := cert.Verify(x509.VerifyOptions{Roots: c.kit.Credentials.ClientTLS("").RootCAs, CurrentTime: cert.NotBefore}); {
+	options := x509.VerifyOptions{Roots: c.kit.Credentials.ClientTLS("").RootCAs, CurrentTime: cert.NotBefore}
+	switch _, err := cert.Verify(options); {
 	case err != nil:
-		return fmt.Sprintf("the certificate there was issued by %q, not by this federation; if a proxy or firewall inspects TLS, "+
-			"have this host exempted, and otherwise check that this is the right kit", cert.Issuer)
+		return fmt.Sprintf(
+			"the certificate there was issued by %q, not by this federation; if a proxy or firewall inspects TLS, "+
+				"have this host exempted, and otherwise check that this is the right kit", cert.Issuer)
 	case time.Now().Before(cert.NotBefore) || time.Now().After(cert.NotAfter):
 		return fmt.Sprintf("its certificate is valid from %s to %s; if this machine's clock is right, tell the operator",
 			cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly))
 	}
-	return cert.Subject.CommonName + " answered instead; a load balancer must route by host name, and never choose among the nodes"
+	return cert.Subject.CommonName +
+		" answered instead; a load balancer must route by host name, and never choose among the nodes"
 }

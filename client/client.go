@@ -88,13 +88,15 @@ func open(kitDir string, o Options) (*Bank, error) {
 		return nil, err
 	}
 	if self := k.Credentials.Self(); self.Role != identity.Bank {
-		return nil, refusal.New(refusal.Forbidden, "this is the kit of %s, and only a bank can submit or fetch; use a bank's kit", self)
+		return nil, refusal.New(refusal.Forbidden,
+			"this is the kit of %s, and only a bank can submit or fetch; use a bank's kit", self)
 	}
 	if err := k.Credentials.CheckExpiry(); err != nil {
 		return nil, refusal.New(refusal.Forbidden, "%v", err)
 	}
 	if k.Federation.Terms.Quorum < 1 {
-		return nil, fmt.Errorf("the %s in %s names no quorum among its terms; get a new one from whoever dealt the kit", kit.FederationFile, kitDir)
+		return nil, fmt.Errorf("the %s in %s names no quorum among its terms; get a new one from whoever dealt the kit",
+			kit.FederationFile, kitDir)
 	}
 	b := &Bank{
 		kit: k, mailbox: mailbox{kit: k}, cluster: remote.New(k, nil), progress: o.Progress,

@@ -46,7 +46,8 @@ func TestCiphertextIsKeptUntilItsRoundPublishes(t *testing.T) {
 	must.Do(os.Remove(stateFile(c, "receipts/1.json")))
 	for _, value := range []float32{4, 5} {
 		_, err := clustertest.Bank(t, c, 0).Submit(ctx, 1, 1, constant(bank, value))
-		if refused, ok := errors.AsType[*client.Error](err); !ok || !errors.Is(err, client.ErrDuplicate) || refused.Receipt.Digest != receipt.Digest {
+		refused, ok := errors.AsType[*client.Error](err)
+		if !ok || !errors.Is(err, client.ErrDuplicate) || refused.Receipt.Digest != receipt.Digest {
 			t.Fatalf("submitting %v again: %v", value, err)
 		}
 		if now := spools(c); !slices.Equal(now, kept) {

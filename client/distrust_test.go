@@ -73,7 +73,9 @@ func TestRolledBackClusterIsRefused(t *testing.T) {
 	receipt := must.Get(os.ReadFile(stateFile(c, "receipts/1.json")))
 	rollBack()
 
-	for what, bank := range map[string]*client.Bank{"a receipt": sender, "a result": reader, "a later result": lateReader} {
+	for what, bank := range map[string]*client.Bank{
+		"a receipt": sender, "a result": reader, "a later result": lateReader,
+	} {
 		_, err := bank.Submit(ctx, 1, 1, constant(bank, 1))
 		wantCode(t, "submitting again with "+what, err, refusal.VerificationFailed)
 	}
@@ -173,7 +175,8 @@ func TestDamagedReceiptIsNotBlamedOnTheCluster(t *testing.T) {
 	path := stateFile(c, "receipts/1.json")
 	damaged := strings.Replace(string(must.Get(os.ReadFile(path))), `"weight":1`, `"weight":3`, 1)
 	must.Do(os.WriteFile(path, []byte(damaged), 0o600))
-	if _, err := clustertest.Bank(t, c, 0).Fetch(clustertest.Context(t), 1, clustertest.Patience); err == nil || !strings.Contains(err.Error(), path+" is damaged") {
+	_, err := clustertest.Bank(t, c, 0).Fetch(clustertest.Context(t), 1, clustertest.Patience)
+	if err == nil || !strings.Contains(err.Error(), path+" is damaged") {
 		t.Error(err)
 	}
 }
@@ -187,7 +190,8 @@ func TestCommandReportsWhatFailedBesideADuplicate(t *testing.T) {
 	must.Do(model.Encode(file, model.Flat(bank.Parameters()), constant(bank, 0)))
 	must.Do(file.Close())
 	submit := func() string {
-		out, _ := exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), "submit", "--kit", c.BankKit(0), "--round=1", "--weight=1", update).CombinedOutput()
+		out, _ := exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"),
+			"submit", "--kit", c.BankKit(0), "--round=1", "--weight=1", update).CombinedOutput()
 		return string(out)
 	}
 	submit()

@@ -87,7 +87,9 @@ func publicError(err, interruption error) error {
 	if !ok {
 		return err
 	}
-	public := &Error{Code: Code(refused.Code), RetryAfter: refused.RetryAfter(), SentTo: refused.SentTo, causes: []error{err}}
+	public := &Error{
+		Code: Code(refused.Code), RetryAfter: refused.RetryAfter(), SentTo: refused.SentTo, causes: []error{err},
+	}
 	if interruption != nil {
 		public.causes = append(public.causes, interruption)
 	}

@@ -106,7 +106,8 @@ func (b *Bank) await(ctx context.Context, number round.Number, wait time.Duratio
 		return nil, err
 	}
 	if n := publication.Manifest.Round; number == Latest && n < seen {
-		return nil, refusal.New(refusal.VerificationFailed, "the cluster's latest round is %d, but this bank has seen round %d; tell the operator", n, seen)
+		return nil, refusal.New(refusal.VerificationFailed,
+			"the cluster's latest round is %d, but this bank has seen round %d; tell the operator", n, seen)
 	}
 	return publication, b.state.keepNotices(b.cluster.Notices().All, kept)
 }
@@ -145,7 +146,8 @@ func (b *Bank) checkReceipt(m *record.Manifest) error {
 		return err
 	}
 	if entry, _ := m.Entry(receipt.Bank); entry.Weight != receipt.Weight || entry.Nonce != receipt.Nonce {
-		return refusal.New(refusal.VerificationFailed, "this bank has a receipt for round %d that is not in its manifest; tell the operator", m.Round)
+		return refusal.New(refusal.VerificationFailed,
+			"this bank has a receipt for round %d that is not in its manifest; tell the operator", m.Round)
 	}
 	return nil
 }
@@ -175,7 +177,9 @@ type countingReceiver struct {
 	wholeBytes int64
 }
 
-func newCountingReceiver(r *receive.Receiver, key *ckks.Key, m *record.Manifest, report func(done, total int64)) countingReceiver {
+func newCountingReceiver(
+	r *receive.Receiver, key *ckks.Key, m *record.Manifest, report func(done, total int64),
+) countingReceiver {
 	params := key.Params()
 	first := int64(params.Ciphertexts()) * int64(r.FirstPart().BytesEach(params, m.LowBits))
 	return countingReceiver{r, &progressCounter{total: first, report: report}, params.WholeAggregateBytes()}

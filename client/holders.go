@@ -70,7 +70,8 @@ func (b *Bank) newEncryptor(key *ckks.Key, use *ckks.Round, l *label) (*ckks.Enc
 		return encryptor, nil
 	}
 	encryptor, envelope, err := sharing.NewEncryptor(key, use, sharing.Upload{
-		Model: b.kit.Credentials.Model(), Round: l.Round, Bank: b.kit.Credentials, Weight: l.Weight, Terms: b.kit.Federation.Terms,
+		Model: b.kit.Credentials.Model(), Round: l.Round,
+		Bank: b.kit.Credentials, Weight: l.Weight, Terms: b.kit.Federation.Terms,
 		Unopened: l.Unopened,
 	})
 	if err != nil {

@@ -184,7 +184,8 @@ func TestAHolderWithAnEmptyDiskTakesNoPart(t *testing.T) {
 	data := must.Get(c.Node("holder-2")).DataDir
 	for _, lost := range []string{filepath.Join(data, "votes"), data} {
 		must.Do(os.RemoveAll(lost))
-		if err := c.Start(clustertest.Context(t), "holder-2"); err == nil || !strings.Contains(err.Error(), "sealedsum-holder init") {
+		err := c.Start(clustertest.Context(t), "holder-2")
+		if err == nil || !strings.Contains(err.Error(), "sealedsum-holder init") {
 			t.Fatalf("starting without %s: %v", lost, err)
 		}
 	}
@@ -198,7 +199,9 @@ func TestOneOperatorCannotReshapeTheHoldersAway(t *testing.T) {
 	c := withHolders(t, 4)
 	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
 	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
-	must.Get(operate.Order(ctx, operator, policy.Instruction{Reshape: &policy.Shape{Layout: operator.Federation().Model, Plan: key.Plan(), BaseKey: key.ID()}}))
+	must.Get(operate.Order(ctx, operator, policy.Instruction{
+		Reshape: &policy.Shape{Layout: operator.Federation().Model, Plan: key.Plan(), BaseKey: key.ID()},
+	}))
 	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
 	wantAverage(t, c, 1, 0)
 	bank := clustertest.Bank(t, c, 0)

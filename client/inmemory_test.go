@@ -113,7 +113,9 @@ func specOf(nodes, banks, holders int) dealer.Spec {
 		Name: "test", Model: model.Flat(100), Profile: plan.Compact, Bound: 8, Quorum: 3, Deadline: 10 * time.Second,
 	}}
 	for i := range nodes {
-		spec.Nodes = append(spec.Nodes, dealer.Node{Config: dealer.NewNodeConfig(nodeName(i), nodeName(i), "", 7000, kit.ExternalLedger{})})
+		spec.Nodes = append(spec.Nodes, dealer.Node{
+			Config: dealer.NewNodeConfig(nodeName(i), nodeName(i), "", 7000, kit.ExternalLedger{}),
+		})
 	}
 	for i := range banks {
 		spec.Banks = append(spec.Banks, dealer.Bank{Name: bankName(i), Cap: 10})
@@ -128,9 +130,16 @@ func specOf(nodes, banks, holders int) dealer.Spec {
 func inMemory(t *testing.T, spec dealer.Spec, test func(w *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, dir: filepath.Join(t.TempDir(), "kits"), store: ledgertest.NewMemory(), nodes: map[string]*memoryNode{}, running: map[string]func(){}}
+		w := &world{
+			T:       t,
+			dir:     filepath.Join(t.TempDir(), "kits"),
+			store:   ledgertest.NewMemory(),
+			nodes:   map[string]*memoryNode{},
+			running: map[string]func(){},
+		}
 		must.Get(dealer.Deal(spec, w.dir))
-		must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dealer.NodeDir(w.dir, nodeName(0)), kit.GenesisFile))), &w.genesis))
+		must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dealer.NodeDir(w.dir, nodeName(0)), kit.GenesisFile))),
+			&w.genesis))
 		operator := must.Get(kit.Open(dealer.OperatorDir(w.dir, dealer.DefaultOperator)))
 		w.operator = remote.New(operator, w.networkOf(operator))
 		w.ledger = ledger.New(w.store, must.Get(w.genesis.Policy(operator.Credentials)), "", discard)
@@ -186,7 +195,8 @@ func (w *world) start(name string) {
 		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
 		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: n.Status.Health}},
 		Admission: admission.New(admission.Config{
-			Self: round.NodeName(name), BufferBytes: 256e6, Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: discard,
+			Self: round.NodeName(name), BufferBytes: 256e6,
+			Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: discard,
 		}),
 	})
 	n.ctx = w.run(name, n.Run, func(ctx context.Context) { view.Run(ctx) })
@@ -203,7 +213,9 @@ func (w *world) node(name string) *memoryNode {
 
 func (w *world) startHolder(name string) {
 	k := must.Get(kit.Open(dealer.HolderDir(w.dir, name)))
-	h := must.Get(holder.Open(holder.Config{Dir: filepath.Join(k.Dir, holder.DataDir), Credentials: k.Credentials, Terms: k.Federation.Terms, Log: discard}))
+	h := must.Get(holder.Open(holder.Config{
+		Dir: filepath.Join(k.Dir, holder.DataDir), Credentials: k.Credentials, Terms: k.Federation.Terms, Log: discard,
+	}))
 	network := w.networkOf(k)
 	w.run(name, holder.NewServerOver(h, k.Federation.Nodes, func(a kit.Address) holder.Node {
 		return api.Dial(a.URL, k.Credentials.ClientTLS(a.Name), network)
@@ -311,7 +323,8 @@ func (l memoryLine) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, cmp.Or(r.Context().Err(), errors.New("the connection was lost"))
 	}
 	return &http.Response{
-		StatusCode: e.status, Header: e.header, Request: r, ContentLength: int64(len(e.answer)), Body: io.NopCloser(bytes.NewReader(e.answer)),
+		StatusCode: e.status, Header: e.header, Request: r,
+		ContentLength: int64(len(e.answer)), Body: io.NopCloser(bytes.NewReader(e.answer)),
 	}, nil
 }
 
@@ -364,7 +377,9 @@ func (p memoryPeers) KeepCopy(ctx context.Context, n round.Node, run ingest.Run)
 	return answer.Acks[0], nil
 }
 
-func (p memoryPeers) File(ctx context.Context, n round.Node, number round.Number, shard int, hash round.Hash) ([]byte, error) {
+func (p memoryPeers) File(
+	ctx context.Context, n round.Node, number round.Number, shard int, hash round.Hash,
+) ([]byte, error) {
 	return p.to(n).PeerFile(ctx, number, shard, hash, nil)
 }
 
@@ -380,7 +395,9 @@ func (p memoryPeers) Health(ctx context.Context, n round.Node) (*api.Health, err
 	return p.to(n).Health(ctx)
 }
 
-func (p memoryPeers) Sketch(ctx context.Context, n round.Node, number round.Number, shard int, piece round.Hash, r api.SketchRequest) ([]uint64, error) {
+func (p memoryPeers) Sketch(
+	ctx context.Context, n round.Node, number round.Number, shard int, piece round.Hash, r api.SketchRequest,
+) ([]uint64, error) {
 	return p.to(n).Sketch(ctx, number, shard, piece, r)
 }
 

@@ -138,7 +138,8 @@ func (b *Bank) keyOf(m *record.Manifest) (*ckks.Key, error) {
 		}
 		for _, since := range []round.Number{newer.fromRound, firstUse} {
 			if since != 0 && since <= m.Round {
-				return nil, refusal.New(refusal.VerificationFailed, "round %d is under key %s, which key %s replaced in round %d; tell the operator",
+				return nil, refusal.New(refusal.VerificationFailed,
+					"round %d is under key %s, which key %s replaced in round %d; tell the operator",
 					m.Round, base, newer.ID(), since)
 			}
 		}
@@ -149,7 +150,8 @@ func (b *Bank) keyOf(m *record.Manifest) (*ckks.Key, error) {
 		return nil, err
 	}
 	if key.ID() != m.Key.ID || !reflect.DeepEqual(key.Plan().Residue, m.Key.Residue) {
-		return nil, refusal.New(refusal.VerificationFailed, "the parameters of round %d are not those of its key; tell the operator", m.Round)
+		return nil, refusal.New(refusal.VerificationFailed,
+			"the parameters of round %d are not those of its key; tell the operator", m.Round)
 	}
 	return key, nil
 }

@@ -61,12 +61,15 @@ func (w *world) answerWith(path string, lie func(e *exchange)) {
 
 func (e *exchange) refuse(err *refusal.Error) {
 	problem := api.ProblemOf(err)
-	e.status, e.header, e.answer = problem.Status, http.Header{"Content-Type": {"application/problem+json"}}, must.Get(json.Marshal(problem))
+	e.status = problem.Status
+	e.header = http.Header{"Content-Type": {"application/problem+json"}}
+	e.answer = must.Get(json.Marshal(problem))
 }
 
 // manifest returns a published round's manifest as a bank gets it.
 func (w *world) manifest(n round.Number) *record.Manifest {
-	return must.Get(record.ParseManifest(record.Shorten(must.Get(w.operator.Manifest(w.Context(), n, record.Full, wait)).Bytes(), record.Short)))
+	return must.Get(record.ParseManifest(
+		record.Shorten(must.Get(w.operator.Manifest(w.Context(), n, record.Full, wait)).Bytes(), record.Short)))
 }
 
 // forge returns a changed manifest for which two nodes vouch.
@@ -112,10 +115,12 @@ func TestABankRefusesEachFalseManifest(t *testing.T) {
 			"another's manifest":           {manifest: forged(func(m *record.Manifest) { m.Federation[0]++ })},
 			"notices are not those":        {manifest: forged(func(m *record.Manifest) { m.Notices[0]++ })},
 			"that is not in its manifest":  {manifest: forged(func(m *record.Manifest) { m.Banks[0].Nonce[0]++ })},
-			"is not in its manifest":       {manifest: forged(func(m *record.Manifest) { m.Banks[0].Weight++; m.TotalWeight++ })},
-			"are not those of its key":     {manifest: forged(func(m *record.Manifest) { m.Key.Residue.MaxWeight++ })},
-			"not in this kit":              {forged(func(m *record.Manifest) { m.Key.ID[0]++ }), client.ErrWrongKey},
-			"this bank agreed to":          {forged(func(m *record.Manifest) { m.Quorum-- }), client.ErrTerms},
+			"is not in its manifest": {
+				manifest: forged(func(m *record.Manifest) { m.Banks[0].Weight++; m.TotalWeight++ }),
+			},
+			"are not those of its key": {manifest: forged(func(m *record.Manifest) { m.Key.Residue.MaxWeight++ })},
+			"not in this kit":          {forged(func(m *record.Manifest) { m.Key.ID[0]++ }), client.ErrWrongKey},
+			"this bank agreed to":      {forged(func(m *record.Manifest) { m.Quorum-- }), client.ErrTerms},
 		} {
 			w.answerWith("/1/manifest", func(e *exchange) { e.answer = c.manifest })
 			w.expectRefusal(noForgery, "a false manifest", w.fetch(0, 1), cmp.Or(c.code, client.ErrVerificationFailed), words)
@@ -168,7 +173,8 @@ func TestABankAndAnAuditorRefuseEachFalseShard(t *testing.T) {
 		})
 		w.expect(1, 0, 1, 2, 3)
 		w.answerWith("/aggregate", func(e *exchange) { e.answer[0] ^= 1 })
-		w.expectRefusal(noForgery, "a changed bit", w.fetch(0, 1), client.ErrVerificationFailed, "does not match the manifest's hash")
+		w.expectRefusal(noForgery, "a changed bit",
+			w.fetch(0, 1), client.ErrVerificationFailed, "does not match the manifest's hash")
 
 		// Two nodes can vouch for any bytes, but cannot make them decrypt or add up.
 		for i, data := range [][]byte{bytes.Repeat([]byte{7}, len(aggregate)), aggregate[1:]} {
@@ -180,7 +186,8 @@ func TestABankAndAnAuditorRefuseEachFalseShard(t *testing.T) {
 					e.answer = data
 				}
 			})
-			w.expectRefusal(noForgery, "other bytes", w.fetch(i+1, 1), client.ErrVerificationFailed, []string{"do not use this round", "wrong length"}[i])
+			w.expectRefusal(noForgery, "other bytes",
+				w.fetch(i+1, 1), client.ErrVerificationFailed, []string{"do not use this round", "wrong length"}[i])
 			if err := w.audit(1); !strings.Contains(fmt.Sprint(err), "is not its sum shrunk") {
 				w.Errorf("%s: an audit of other bytes gave %v", noForgery, err)
 			}
@@ -207,7 +214,9 @@ func TestABankHoldsEveryRoundToThoseThatItHasSeen(t *testing.T) {
 		fourth := w.forge(4, func(m *record.Manifest) {
 			m.PreviousManifest, m.Shortcuts = third.Hash(), record.ShortcutsOf(4, 3, third.Links())
 		})
-		skipping := w.forge(3, func(m *record.Manifest) { m.Previous, m.PreviousManifest, m.Shortcuts = 1, w.manifest(1).Hash(), nil })
+		skipping := w.forge(3, func(m *record.Manifest) {
+			m.Previous, m.PreviousManifest, m.Shortcuts = 1, w.manifest(1).Hash(), nil
+		})
 		unlinked := w.forge(4, func(m *record.Manifest) { m.PreviousManifest, m.Shortcuts = round.Hash{1}, nil })
 		refuses := func(proof string) {
 			w.Helper()
@@ -234,7 +243,8 @@ func TestABankHoldsEveryRoundToThoseThatItHasSeen(t *testing.T) {
 		refuses("no longer has the earlier manifest")
 		w.intercept(nil)
 		w.show(first, w.forge(2, func(m *record.Manifest) { m.PreviousManifest = first.Hash() }))
-		w.expectRefusal(promise, "a second past", w.fetch(0, 1), client.ErrVerificationFailed, "not the one that this bank fetched before")
+		w.expectRefusal(promise, "a second past", w.fetch(0, 1), client.ErrVerificationFailed,
+			"not the one that this bank fetched before")
 
 		w.answerWith("/rounds/", func(e *exchange) {
 			if strings.HasSuffix(e.URL.Path, "/4/manifest") {
@@ -243,16 +253,19 @@ func TestABankHoldsEveryRoundToThoseThatItHasSeen(t *testing.T) {
 				e.refuse(refusal.New(refusal.NotPublished, "no"))
 			}
 		})
-		w.expectRefusal(promise, "a link that leads nowhere", w.fetch(0, 4), client.ErrVerificationFailed, "which the cluster denies")
+		w.expectRefusal(promise, "a link that leads nowhere",
+			w.fetch(0, 4), client.ErrVerificationFailed, "which the cluster denies")
 		w.intercept(nil)
 		w.expect(4, 0, 1, 2)
 		w.expect(1, 0, 1, 2)
 
 		const inOrder = "promise 5, that rounds never go backwards"
 		w.answerWith("/latest", func(e *exchange) { e.refuse(refusal.New(refusal.NotPublished, "none")) })
-		w.expectRefusal(inOrder, "no latest round", w.fetch(0, client.Latest), client.ErrVerificationFailed, "has seen round 4")
+		w.expectRefusal(inOrder, "no latest round",
+			w.fetch(0, client.Latest), client.ErrVerificationFailed, "has seen round 4")
 		w.answerWith("/latest", func(e *exchange) { e.URL.Path = "/v1/rounds/3"; e.deliver() })
-		w.expectRefusal(inOrder, "an older latest round", w.fetch(0, client.Latest), client.ErrVerificationFailed, "has seen round 4")
+		w.expectRefusal(inOrder, "an older latest round",
+			w.fetch(0, client.Latest), client.ErrVerificationFailed, "has seen round 4")
 		w.intercept(nil)
 		must.Do(w.fetch(0, client.Latest))
 		w.answerWith("/begin", func(e *exchange) { e.refuse(refusal.New(refusal.RoundNotOpen, "not yet")) })
@@ -268,7 +281,8 @@ func TestABankCountsNoVoucherOfARevokedOrExpiredNode(t *testing.T) {
 		w.stop(nodeName(1))
 		w.submit(1, 0, 1, 2)
 		w.show(w.forge(1, func(*record.Manifest) {}))
-		w.expectRefusal(noForgery, "a revoked node's voucher", w.fetch(0, 1), client.ErrVerificationFailed, "had been revoked")
+		w.expectRefusal(noForgery, "a revoked node's voucher",
+			w.fetch(0, 1), client.ErrVerificationFailed, "had been revoked")
 		w.intercept(nil)
 		w.expect(1, 0, 1, 2)
 
@@ -281,7 +295,9 @@ func TestABankCountsNoVoucherOfARevokedOrExpiredNode(t *testing.T) {
 		w.intercept(nil)
 		m := w.forge(2, func(m *record.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour) })
 		authority := must.Get(identity.LoadAuthority(dealer.AuthorityDir(w.dir)))
-		old := must.Get(authority.Credentials(identity.Subject{Role: identity.Node, Name: nodeName(2), NotAfter: m.OpenedAt.Add(time.Minute)}))
+		old := must.Get(authority.Credentials(identity.Subject{
+			Role: identity.Node, Name: nodeName(2), NotAfter: m.OpenedAt.Add(time.Minute),
+		}))
 		w.show(roundtest.Vouch(m, w.nodeKit(nodeName(0)).Credentials, old))
 		w.expectRefusal(noForgery, "an expired node's voucher", w.fetch(0, 2), client.ErrVerificationFailed, "had expired")
 
@@ -318,11 +334,14 @@ func TestABankBelievesOnlyItsOwnSignedReceipt(t *testing.T) {
 		}
 		w.expectRefusal(promise, "its own receipt", showsDuplicate(own), client.ErrDuplicate, "")
 		signedAgain := changed
-		signedAgain.Signature = must.Get(w.nodeKit(nodeName(0)).Credentials.Sign(api.PurposeReceipt, changed.ReceiptMessage(2)))
-		w.expectRefusal(promise, "a second receipt", showsDuplicate(must.Get(json.Marshal(signedAgain))), client.ErrVerificationFailed, "two different receipts")
+		signedAgain.Signature = must.Get(w.nodeKit(nodeName(0)).Credentials.Sign(api.PurposeReceipt,
+			changed.ReceiptMessage(2)))
+		w.expectRefusal(promise, "a second receipt",
+			showsDuplicate(must.Get(json.Marshal(signedAgain))), client.ErrVerificationFailed, "two different receipts")
 		must.Do(os.Remove(w.stateOf(0, "receipts/2.json")))
 		for what, receipt := range map[string][]byte{
-			"no receipt": nil, "an earlier round's": earlier, "another bank's": anothers, "a changed receipt": must.Get(json.Marshal(changed)),
+			"no receipt": nil, "an earlier round's": earlier, "another bank's": anothers,
+			"a changed receipt": must.Get(json.Marshal(changed)),
 		} {
 			w.expectRefusal(promise, what, showsDuplicate(receipt), client.ErrVerificationFailed, "")
 		}
@@ -335,7 +354,9 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 		must.Get(operate.SetCap(w.Context(), w.operator, "bank-0", 9))
 		w.play(1, 0, 1, 2)
 		chain := w.state().Orders
-		unused := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(), policy.Instruction{Abandon: &policy.Abandonment{Round: 2, Reason: "a test"}}))
+		unused := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(), policy.Instruction{
+			Abandon: &policy.Abandonment{Round: 2, Reason: "a test"},
+		}))
 		forged := &policy.SignedOrder{Text: unused.Text, Signature: chain[0].Signature}
 		shows := func(liars int, orders ...*policy.SignedOrder) {
 			var lying []string
@@ -359,7 +380,8 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 		shows(3, chain[0], forged)
 		w.expectRefusal(promise, "only forged logs", w.fetch(0, 2), client.ErrVerificationFailed, "is forged")
 		shows(1, chain[0], unused)
-		w.expectRefusal(promise, "an order that was not carried out", w.fetch(0, 2), client.ErrUnavailable, "have not carried out")
+		w.expectRefusal(promise, "an order that was not carried out",
+			w.fetch(0, 2), client.ErrUnavailable, "have not carried out")
 
 		w.answerWith("/v1/", func(e *exchange) {
 			if strings.Contains(e.URL.Path, "/rounds/2") {
@@ -373,7 +395,8 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 		w.expectRefusal(promise, "another order in its place", w.fetch(0, 2), client.ErrUnavailable, "have not carried out")
 
 		// An operator's log must reach the order that the latest manifest names.
-		other := must.Get(policy.Tip{Position: round.Position{Hash: w.genesis.Hash()}}.Sign(w.operator.Credentials(), time.Now(), policy.Instruction{Open: 1}))
+		other := must.Get(policy.Tip{Position: round.Position{Hash: w.genesis.Hash()}}.Sign(w.operator.Credentials(),
+			time.Now(), policy.Instruction{Open: 1}))
 		for _, log := range [][]*policy.SignedOrder{nil, {other}} {
 			shows(3, log...)
 			if _, err := w.operator.Log(w.Context()); !strings.Contains(fmt.Sprint(err), "lacks order 1") {
@@ -415,7 +438,8 @@ func TestAFalseShortcutDoesNotJoinTwoHistories(t *testing.T) {
 		w.submit(6, 0, 1, 2)
 		w.within(wait, "round 7", func(s *rules.State) bool { return s.Newest == 7 })
 		w.forgeRound(7, func(r *round.Round) { r.Shortcuts = []round.Link{{Round: 5}} })
-		if got := fmt.Sprint(w.node(nodeName(0)).Control.Objection()); !strings.Contains(got, "round 5, which an operator gave up") {
+		got := fmt.Sprint(w.node(nodeName(0)).Control.Objection())
+		if !strings.Contains(got, "round 5, which an operator gave up") {
 			w.Errorf("%s: to a shortcut to an abandoned round, a node's objection is %q", promise, got)
 		}
 	})
@@ -444,7 +468,8 @@ func TestANodeVouchesForOneStatementARoundEvenAfterARestart(t *testing.T) {
 			report := s.CurrentReport(1, round.NodeName(honest))
 			m := s.ManifestOf(s.Rounds[1])
 			m.Shards[0], m.Vouchers = report.Results[0], []record.Voucher{{Results: report.Results, Signature: report.Signature}}
-			m.Vouchers = append(m.Vouchers, must.Get(record.Vouch(w.nodeKit(nodeName(1)).Credentials, m.Statement(), report.Results)))
+			m.Vouchers = append(m.Vouchers,
+				must.Get(record.Vouch(w.nodeKit(nodeName(1)).Credentials, m.Statement(), report.Results)))
 			if vouches := s.CheckVouchers(m) == nil; vouches != (m.Statement() == statement) {
 				w.Errorf("%s: that the node vouches for this statement is %v", noForgery, vouches)
 			}
@@ -477,7 +502,8 @@ func TestNodesNeitherFoldNorVouchForAForgedReceipt(t *testing.T) {
 		if s.Latest != 0 || s.IsReported(round.GroupShard{GroupID: round.GroupID{Round: 1}}, 4) {
 			w.Errorf("%s: an update that its bank never sent is in a sum", noForgery)
 		}
-		if err := w.node(nodeName(0)).Control.Objection(); !strings.Contains(fmt.Sprint(err), "a receipt in the ledger is forged") {
+		err := w.node(nodeName(0)).Control.Objection()
+		if !strings.Contains(fmt.Sprint(err), "a receipt in the ledger is forged") {
 			w.Errorf("%s: the node's objection to a forged receipt is %v", noForgery, err)
 		}
 	})
@@ -524,7 +550,8 @@ func TestWithHoldersTheSameValuesGoToOnlyOneSum(t *testing.T) {
 		w.answerWith("/commit", func(e *exchange) { e.refuse(refusal.New(refusal.RoundClosed, "too late")) })
 		w.expectRefusal(promise, "a false refusal", submit(1), client.ErrRoundClosed, "")
 		w.intercept(nil)
-		w.expectRefusal(promise, "another round before this one is known", submit(2), client.ErrNotPublished, "can go nowhere else")
+		w.expectRefusal(promise, "another round before this one is known",
+			submit(2), client.ErrNotPublished, "can go nowhere else")
 		w.manifest(1)
 		w.expectRefusal(promise, "values that are in a sum", submit(2), client.ErrTerms, "were sent to round 1")
 

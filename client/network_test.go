@@ -93,7 +93,8 @@ func behindHAProxy(t *testing.T, domain string) *devcluster.Cluster {
 	c := clustertest.Up(t, spec)
 
 	// The configuration is the one that operators are given, with this cluster's addresses.
-	config := strings.NewReplacer(":443", address, ".sealedsum.example.org", domain).Replace(string(must.Get(os.ReadFile("../deploy/haproxy.cfg"))))
+	config := strings.NewReplacer(":443", address, ".sealedsum.example.org", domain).
+		Replace(string(must.Get(os.ReadFile("../deploy/haproxy.cfg"))))
 	for i, n := range c.Nodes() {
 		config = strings.Replace(config, fmt.Sprintf("10.0.0.%d:7400", i+1), n.Listen, 1)
 	}
@@ -123,7 +124,8 @@ cache_log /dev/null
 pinger_enable off
 `, address,
 		writeFile(dir, "hosts", "127.0.0.1 node-1.allowed.test node-2.allowed.test node-3.allowed.test\n"),
-		writeFile(dir, "passwords", "#!/bin/sh\nwhile read line; do [ \"$line\" = 'alder secret' ] && echo OK || echo ERR; done\n"))
+		writeFile(dir, "passwords",
+			"#!/bin/sh\nwhile read line; do [ \"$line\" = 'alder secret' ] && echo OK || echo ERR; done\n"))
 	serve(t, address, exec.Command(squid, "-N", "-d1", "-f", writeFile(dir, "squid.conf", config)))
 	return address
 }
@@ -137,7 +139,8 @@ func useProxy(t *testing.T, proxy string) {
 
 func playRound(t *testing.T, c *devcluster.Cluster, n uint64) {
 	clustertest.Submit(t, c, n, 0, 1, 2, 3)
-	if a := must.Get(clustertest.Bank(t, c, 0).Fetch(clustertest.Context(t), n, clustertest.Patience)); len(a.Manifest.Banks) != 4 {
+	a := must.Get(clustertest.Bank(t, c, 0).Fetch(clustertest.Context(t), n, clustertest.Patience))
+	if len(a.Manifest.Banks) != 4 {
 		t.Errorf("%+v", a.Manifest)
 	}
 }
@@ -147,7 +150,8 @@ func wantFinding(t *testing.T, kitDir, words string, code error) {
 	t.Helper()
 	findings := client.Check(clustertest.Context(t), kitDir, client.Options{Patience: clustertest.Patience})
 	text := fmt.Sprintf("%+v", findings)
-	if !strings.Contains(text, words) || strings.Contains(text, ":secret") || !errors.Is(client.FirstFailure(findings), code) {
+	if !strings.Contains(text, words) || strings.Contains(text, ":secret") ||
+		!errors.Is(client.FirstFailure(findings), code) {
 		t.Errorf("want %q and the error %v in %s", words, code, text)
 	}
 }

@@ -34,19 +34,22 @@ func TestBankOutlivesEveryNodeInItsKit(t *testing.T) {
 	must.Do(dealt.Write(c.BankKit(0)))
 	playRound(t, c, 1)
 	for _, founder := range dealt.Nodes {
-		must.Get(operate.Drain(clustertest.Context(t), clustertest.Operator(t, c), round.NodeName(founder.Name), func(string) {}))
+		must.Get(operate.Drain(clustertest.Context(t), clustertest.Operator(t, c),
+			round.NodeName(founder.Name), func(string) {}))
 		must.Do(c.Kill(founder.Name))
 	}
 	playRound(t, c, 2)
 	wantFinding(t, c.BankKit(0), "3 of 6 nodes answered", nil)
 	status := func() error {
-		return exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), "status", "--kit", c.BankKit(0), "--retry-for=5s").Run()
+		return exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"),
+			"status", "--kit", c.BankKit(0), "--retry-for=5s").Run()
 	}
 	must.Do(status())
 
 	// Damaged addresses are not used, and are replaced once a node can be reached.
 	path := stateFile(c, "nodes.json")
-	must.Do(os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), `"from":"node-`, `"from":"mode-`, 1)), 0o600))
+	must.Do(os.WriteFile(path,
+		[]byte(strings.Replace(string(must.Get(os.ReadFile(path))), `"from":"node-`, `"from":"mode-`, 1)), 0o600))
 	wantFinding(t, c.BankKit(0), "none of the 3 nodes", client.ErrUnavailable)
 	must.Do(kit.SetNodes(c.BankKit(0), []kit.Address{c.Nodes()[3].Address()}))
 	must.Do(status())

@@ -22,7 +22,9 @@ const offersDir, leftOutDir = "offers", "left-out"
 
 // prepareOffer refuses values that may be in a sum of which this bank's caller knows nothing.
 // It returns a function that must succeed before the shares of the upload's key leave the bank.
-func (b *Bank) prepareOffer(ctx context.Context, key *ckks.Key, l label, values plaintext) (record func() error, err error) {
+func (b *Bank) prepareOffer(
+	ctx context.Context, key *ckks.Key, l label, values plaintext,
+) (record func() error, err error) {
 	if key.Holders() == nil {
 		return func() error { return nil }, nil
 	}
@@ -57,7 +59,8 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 	}
 	m, err := b.cluster.Manifest(ctx, n, record.Short, 0)
 	if err != nil && !refusal.Is(err, refusal.Abandoned, refusal.Expired) {
-		return fmt.Errorf("these same values were sent to round %d, so they can go nowhere else until it publishes: %w", n, err)
+		return fmt.Errorf("these same values were sent to round %d, so they can go nowhere else until it publishes: %w",
+			n, err)
 	}
 	if err == nil && record.CheckKeySums(panel, n, m.Banks, m.KeySums) == nil {
 		if _, isIn := m.Entry(b.cluster.Bank()); !isIn {

@@ -56,6 +56,8 @@ func (p Precision) Warning(previous, values []float32) string {
 	if changed == 0 || math.Sqrt(squares/changed) >= nearNoise*p.Noise {
 		return ""
 	}
-	return fmt.Sprintf("this update moves a typical value by %.1e, and encryption adds noise of up to %.1e to each average; "+
-		"train for longer between rounds, or have the federation rotate to a key with a finer tolerance", math.Sqrt(squares/changed), p.Noise)
+	return fmt.Sprintf(
+		"this update moves a typical value by %.1e, and encryption adds noise of up to %.1e to each average; "+
+			"train for longer between rounds, or have the federation rotate to a key with a finer tolerance",
+		math.Sqrt(squares/changed), p.Noise)
 }

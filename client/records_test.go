@@ -69,7 +69,9 @@ func TestABankStopsIfItCannotReadOrKeepARecord(t *testing.T) {
 				}
 			}
 		}
-		for _, c := range [][2]string{{"results", "is a file"}, {"abandoned", "is a file"}, {"outbox", "is a file"}, {"outbox", "cannot be made"}} {
+		for _, c := range [][2]string{
+			{"results", "is a file"}, {"abandoned", "is a file"}, {"outbox", "is a file"}, {"outbox", "cannot be made"},
+		} {
 			spoil(c[0], c[1])
 			if w.offer(0, 3, 0) == nil || w.state().Receipts[3].Of("bank-0") != nil {
 				w.Fatalf("promise 4, that a bank keeps what it has seen: it submitted though %s %s", c[0], c[1])
@@ -103,7 +105,8 @@ func TestARetrySendsTheKeptCiphertextOnlyForTheSameUpdate(t *testing.T) {
 		}{{1, 1}, {1, 1}, {2, 1}, {1, 2}} {
 			bank.Submit(w.Context(), 1, update.weight, constant(bank, update.value))
 			if isKept := nonces[len(nonces)-1] == nonces[0]; isKept != (i < 2) {
-				w.Errorf("promise 6, that the average is of what the banks sent: for try %d, the first ciphertext is sent: %v", i, isKept)
+				w.Errorf("promise 6, that the average is of what the banks sent: for try %d, the first ciphertext is sent: %v",
+					i, isKept)
 			}
 		}
 		w.expectRefusal("promise 6", "a value beyond the bound", w.offer(0, 1, 9), client.ErrBadUpdate, "")
@@ -127,7 +130,8 @@ func TestABankNeverGoesBackToAnOlderKey(t *testing.T) {
 		w.submit(2, 0, 1, 2)
 		w.show(w.forge(2, func(m *record.Manifest) { m.Key = sharing.ForNodes(old) }))
 		for _, bank := range []int{0, 2} {
-			w.expectRefusal(promise, "a result under the old key", w.fetch(bank, 2), client.ErrVerificationFailed, "replaced in round 2")
+			w.expectRefusal(promise, "a result under the old key",
+				w.fetch(bank, 2), client.ErrVerificationFailed, "replaced in round 2")
 		}
 		w.intercept(nil)
 		w.expect(2, 0, 1, 2)
@@ -142,7 +146,9 @@ func TestABankFollowsANewShapeOnlyWithinWhatItAgreedTo(t *testing.T) {
 		reshape := func(parameters int, bound float64, base round.KeyID) {
 			request := key.Plan().Request
 			request.Parameters, request.Bound = parameters, bound
-			must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Reshape: &policy.Shape{Layout: model.Flat(parameters), Plan: must.Get(plan.New(request)), BaseKey: base}}))
+			must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{
+				Reshape: &policy.Shape{Layout: model.Flat(parameters), Plan: must.Get(plan.New(request)), BaseKey: base},
+			}))
 		}
 		reshape(200, 8, key.ID())
 		w.play(1, 0, 1, 2)
@@ -172,7 +178,8 @@ func (w *world) changeShares(cheat func(*holders.Envelope)) {
 	w.intercept(func(e *exchange) {
 		var claim record.Claim
 		var envelope holders.Envelope
-		if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.body, &claim) == nil && json.Unmarshal(claim.Envelope, &envelope) == nil {
+		if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.body, &claim) == nil &&
+			json.Unmarshal(claim.Envelope, &envelope) == nil {
 			cheat(&envelope)
 			claim.Envelope = must.Get(json.Marshal(envelope))
 			e.body = must.Get(json.Marshal(claim))
@@ -191,7 +198,9 @@ func TestABankThatCheatsWithItsSharesGetsNoReceipt(t *testing.T) {
 		}{
 			{func(e *holders.Envelope) { e.Sealed = e.Sealed[1:] }, client.ErrBadUpdate, "not those of this upload"},
 			{func(e *holders.Envelope) { e.Sealed[1] = nil }, client.ErrBadUpdate, "not those of this upload"},
-			{func(e *holders.Envelope) { e.Sealed[1] = make([]byte, round.MaxSealedBytes+1) }, client.ErrBadUpdate, "not those of this upload"},
+			{func(e *holders.Envelope) {
+				e.Sealed[1] = make([]byte, round.MaxSealedBytes+1)
+			}, client.ErrBadUpdate, "not those of this upload"},
 			{func(e *holders.Envelope) { e.Header.Weight++ }, client.ErrBadUpdate, "not those of this upload"},
 			{func(e *holders.Envelope) { e.Header.Terms.Quorum++ }, client.ErrBadUpdate, "not those of this upload"},
 			{func(e *holders.Envelope) { e.Header.Unopened++ }, client.ErrStale, "in the belief"},
@@ -224,7 +233,8 @@ func TestABankThatCheatsWithItsSharesGetsNoReceipt(t *testing.T) {
 		// The round now needs each of the other three, and says whom it is waiting for.
 		w.stop("holder-3")
 		time.Sleep(30 * time.Second)
-		if described := fmt.Sprint(w.node(nodeName(0)).Relay.Describe(w.state())); w.state().Latest != 0 || !strings.Contains(described, "bank-3") {
+		described := fmt.Sprint(w.node(nodeName(0)).Relay.Describe(w.state()))
+		if w.state().Latest != 0 || !strings.Contains(described, "bank-3") {
 			w.Errorf("%s: the holders are %s", promise, described)
 		}
 		w.startHolder("holder-3")
@@ -260,7 +270,8 @@ func TestABankRefusesAPlacementThatDoesNotFitTheManifest(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		w.submit(1, 0, 1, 2)
 		w.show(w.forge(1, func(m *record.Manifest) { m.Key.Residue.Ciphertexts++; m.Shards = append(m.Shards, m.Shards[0]) }))
-		err := w.operator.Download(w.Context(), &remote.Publication{Manifest: must.Get(w.operator.Manifest(w.Context(), 1, record.Short, wait))}, api.Aggregate, nil)
+		err := w.operator.Download(w.Context(),
+			&remote.Publication{Manifest: must.Get(w.operator.Manifest(w.Context(), 1, record.Short, wait))}, api.Aggregate, nil)
 		if !strings.Contains(fmt.Sprint(err), "the placement and the manifest of round 1 disagree") {
 			w.Errorf("%s: %v", noForgery, err)
 		}
@@ -282,7 +293,9 @@ func TestANodeWhoseDiskFailsSignsNothingAndComesBack(t *testing.T) {
 		})
 		w.expect(1, 0, 1, 2)
 		node.isBroken.Store(false)
-		w.within(20*time.Second, "a node whose disk works again is used again", func(s *rules.State) bool { return len(s.UsableNodes()) == 4 })
+		w.within(20*time.Second, "a node whose disk works again is used again", func(s *rules.State) bool {
+			return len(s.UsableNodes()) == 4
+		})
 	})
 }
 
@@ -309,7 +322,9 @@ func TestANodeObjectsToALedgerThatTakesSomethingBack(t *testing.T) {
 		must.Get(operate.SetCap(w.Context(), w.operator, "bank-0", 9))
 		time.Sleep(5 * time.Second)
 		w.stop(nodeName(0))
-		must.Get(w.store.Txn(w.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}, {Key: "sealedsum/v1/state/tick", Value: []byte("ordinary")}}))
+		must.Get(w.store.Txn(w.Context(), nil, []ledger.Op{
+			{Key: "sealedsum/v1/state/order/"}, {Key: "sealedsum/v1/state/tick", Value: []byte("ordinary")},
+		}))
 		w.start(nodeName(0))
 		expect("order 1, which this node has seen, is gone")
 	})
@@ -321,7 +336,9 @@ func TestANewKeyNeedsConsentIfAnythingAboutItsHoldersDiffers(t *testing.T) {
 		return &holders.Panel{Threshold: threshold, Seats: []holders.Seat{{Card: card}}}
 	}
 	present := panel(3, 1, 1)
-	for next, same := range map[*holders.Panel]bool{panel(3, 1, 1): true, panel(2, 1, 1): false, panel(3, 2, 1): false, panel(3, 1, 2): false, nil: false} {
+	for next, same := range map[*holders.Panel]bool{
+		panel(3, 1, 1): true, panel(2, 1, 1): false, panel(3, 2, 1): false, panel(3, 1, 2): false, nil: false,
+	} {
 		if client.HaveSameHolders(present, next) != same {
 			t.Errorf("promise 13, that whoever makes a key cannot choose who holds it: %+v", next)
 		}

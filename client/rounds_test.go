@@ -71,7 +71,9 @@ func TestARoundClosesOnTimeRetiresAndExpires(t *testing.T) {
 		must.Do(w.audit(1))
 
 		w.submit(2, 0, 1, 2, 3)
-		w.within(2*time.Second, "the close of a round that every bank is in", func(s *rules.State) bool { return s.Latest == 2 })
+		w.within(2*time.Second, "the close of a round that every bank is in", func(s *rules.State) bool {
+			return s.Latest == 2
+		})
 		w.expect(2, 0, 1, 2, 3)
 		time.Sleep(wait)
 		for i := range 3 {
@@ -116,7 +118,9 @@ func TestGroupsOutliveADeadNode(t *testing.T) {
 		})
 		must.Do(w.audit(1))
 		w.start(string(dead))
-		w.within(5*time.Second, "a node that is back is used again", func(s *rules.State) bool { return len(s.UsableNodes()) == 7 })
+		w.within(5*time.Second, "a node that is back is used again", func(s *rules.State) bool {
+			return len(s.UsableNodes()) == 7
+		})
 
 		// A group may have no bank at all.
 		w.play(2, 0, 2, 4)
@@ -181,7 +185,8 @@ func TestKeyHoldersTakeTurnsAtBeingAway(t *testing.T) {
 		time.Sleep(time.Second)
 		w.submit(1, 1)
 		bank := w.bank(3)
-		if _, err := bank.Submit(w.Context(), 1, 1, constant(bank, 8)); !errors.Is(err, client.ErrRejectedUpdate) || !strings.Contains(err.Error(), "Clipping") {
+		_, err := bank.Submit(w.Context(), 1, 1, constant(bank, 8))
+		if !errors.Is(err, client.ErrRejectedUpdate) || !strings.Contains(err.Error(), "Clipping") {
 			w.Errorf("promise 13, that the screen refuses an update that is far too large: %v", err)
 		}
 		time.Sleep(time.Second)
@@ -193,7 +198,8 @@ func TestKeyHoldersTakeTurnsAtBeingAway(t *testing.T) {
 		// Two of four are too few to pass an upload, or to open a round.
 		w.stop("holder-3")
 		time.Sleep(5 * time.Second)
-		if _, err := bank.Submit(w.Context(), 2, 1, constant(bank, 0)); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "holder-2, holder-3") {
+		_, err = bank.Submit(w.Context(), 2, 1, constant(bank, 0))
+		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "holder-2, holder-3") {
 			w.Errorf("promise 13, that a receipt takes a threshold of holders: %v", err)
 		}
 	})

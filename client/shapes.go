@@ -92,7 +92,9 @@ func (b *Bank) openAddedModel(name string) error {
 	if err != nil {
 		return err
 	}
-	b.kit, b.cluster, b.shapes.first = b.kit.ForModel(origin), b.cluster.ForOrigin(origin), []policy.OrderedShape{origin.Shape}
+	b.kit = b.kit.ForModel(origin)
+	b.cluster = b.cluster.ForOrigin(origin)
+	b.shapes.first = []policy.OrderedShape{origin.Shape}
 	return nil
 }
 
@@ -161,8 +163,9 @@ func (b *Bank) keyFor(n round.Number, base *ckks.Key) (*ckks.Key, error) {
 	}
 	// An expelled bank still holds the older keys, and could derive whatever comes from them.
 	if shape.BaseKey != base.ID() {
-		return nil, refusal.New(refusal.WrongKey, "round %d of model %s is under a key derived from %s, and this bank's key is %x; "+
-			"ask the operator to publish the authority's newest file", n, name, shape.BaseKey, base.ID())
+		return nil, refusal.New(refusal.WrongKey,
+			"round %d of model %s is under a key derived from %s, and this bank's key is %x; "+
+				"ask the operator to publish the authority's newest file", n, name, shape.BaseKey, base.ID())
 	}
 	if err := b.checkConsent(shape); err != nil {
 		return nil, refusal.New(refusal.Terms, "the plan of model %s is not what this bank has agreed to: %v; "+
@@ -194,7 +197,9 @@ func (b *Bank) spoolKeys(n round.Number) keyring {
 }
 
 // submitInShape is submit for a bank that may not have heard of the round's shape yet.
-func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight uint64, values plaintext) (*Submission, error) {
+func (b *Bank) submitInShape(
+	ctx context.Context, n, latest round.Number, weight uint64, values plaintext,
+) (*Submission, error) {
 	before := b.layoutIn(n)
 	if err := b.settleKeyFor(ctx, n, values); err != nil {
 		return nil, err
@@ -214,7 +219,8 @@ func (b *Bank) submitInShape(ctx context.Context, n, latest round.Number, weight
 	}
 	// Even if the number of values is the same, they would land in the wrong tensors.
 	if after := b.layoutIn(n); !after.Equal(before) {
-		return nil, refusal.New(refusal.BadUpdate, "the model has a new shape in round %d, with %d parameters; 'sealedsum describe' lists its tensors",
+		return nil, refusal.New(refusal.BadUpdate,
+			"the model has a new shape in round %d, with %d parameters; 'sealedsum describe' lists its tensors",
 			n, after.Parameters())
 	}
 	return b.submit(ctx, n, latest, weight, values)

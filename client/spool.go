@@ -195,7 +195,15 @@ func (d stateDir) dropSpools(upTo round.Number) {
 }
 
 func (s *spool) upload() remote.Upload {
-	return remote.Upload{Round: s.Round, Key: s.Key, Nonce: s.Nonce, Weight: s.Weight, Source: s, Envelope: s.Envelope, Resume: s.seal == nil}
+	return remote.Upload{
+		Round:    s.Round,
+		Key:      s.Key,
+		Nonce:    s.Nonce,
+		Weight:   s.Weight,
+		Source:   s,
+		Envelope: s.Envelope,
+		Resume:   s.seal == nil,
+	}
 }
 
 func (s *spool) size() int64 { return int64(len(s.Fingerprints)) * int64(s.params.UploadBytes()) }

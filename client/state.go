@@ -160,7 +160,8 @@ func (d stateDir) keepReceipt(r *api.Receipt, sentAt time.Time) error {
 		return fmt.Errorf("the update is saved, but its receipt could not be kept; submit again to recover it: %w", err)
 	}
 	if first.Entry != r.Entry {
-		return refusal.New(refusal.VerificationFailed, "the cluster has given this bank two different receipts for round %d; tell the operator", r.Round)
+		return refusal.New(refusal.VerificationFailed,
+			"the cluster has given this bank two different receipts for round %d; tell the operator", r.Round)
 	}
 	return d.keepNewest(receiptsDir, keptRounds)
 }
@@ -169,7 +170,8 @@ func (d stateDir) keepReceipt(r *api.Receipt, sentAt time.Time) error {
 func (d stateDir) checkResult(n round.Number, manifest round.Hash) error {
 	first, err := readRecord[round.Hash](d.recordPath(resultsDir, n))
 	if first != nil && *first != manifest {
-		return refusal.New(refusal.VerificationFailed, "the cluster's result for round %d is not the one that this bank fetched before; tell the operator", n)
+		return refusal.New(refusal.VerificationFailed,
+			"the cluster's result for round %d is not the one that this bank fetched before; tell the operator", n)
 	}
 	return err
 }

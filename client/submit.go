@@ -52,7 +52,9 @@ func (b *Bank) SubmitIntegers(ctx context.Context, number uint64, values []int64
 	return b.submitPlaintext(ctx, number, uint64(newest), 1, integers(values))
 }
 
-func (b *Bank) submitPlaintext(ctx context.Context, number, base, weight uint64, values plaintext) (*Submission, error) {
+func (b *Bank) submitPlaintext(
+	ctx context.Context, number, base, weight uint64, values plaintext,
+) (*Submission, error) {
 	return call(ctx, b, func(ctx context.Context) (*Submission, error) {
 		submission, err := b.submitInShape(ctx, round.Number(number), round.Number(base), weight, values)
 		if refusal.Is(err, refusal.Duplicate) {
@@ -66,7 +68,9 @@ func (b *Bank) submitPlaintext(ctx context.Context, number, base, weight uint64,
 	})
 }
 
-func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64, values plaintext) (*Submission, error) {
+func (b *Bank) submit(
+	ctx context.Context, n, latest round.Number, weight uint64, values plaintext,
+) (*Submission, error) {
 	key, err := b.keyFor(n, b.keys().forUpload(n))
 	if err != nil {
 		return nil, b.refuseWithoutKey(ctx, n, err)
@@ -98,7 +102,8 @@ func (b *Bank) submit(ctx context.Context, n, latest round.Number, weight uint64
 	}
 	defer closeAll(kept)
 	for _, spool := range kept {
-		if spool.Key == wanted.Key && spool.Weight == weight && spool.Values == wanted.Values && spool.Unopened == wanted.Unopened {
+		if spool.Key == wanted.Key && spool.Weight == weight &&
+			spool.Values == wanted.Values && spool.Unopened == wanted.Unopened {
 			// Ciphertext that has rotted on the disk can simply be made again.
 			if submission, err := b.upload(ctx, spool, latest, recordOffer); !errors.Is(err, errDamaged) {
 				return submission, err
@@ -123,7 +128,9 @@ func (b *Bank) checkValues(n round.Number, key *ckks.Key, values plaintext) erro
 		return refusal.New(refusal.BadUpdate, "%v", err)
 	}
 	if layout.Parameters() != key.Plan().Parameters {
-		return refusal.New(refusal.WrongKey, "the key is for a model of %d parameters, not %d; get the federation's current key", key.Plan().Parameters, layout.Parameters())
+		return refusal.New(refusal.WrongKey,
+			"the key is for a model of %d parameters, not %d; get the federation's current key",
+			key.Plan().Parameters, layout.Parameters())
 	}
 	return nil
 }
@@ -146,11 +153,14 @@ func (b *Bank) refusePastRound(ctx context.Context, n round.Number, begin api.Be
 	if _, err := b.cluster.Begin(ctx, n, begin); err != nil && !refusal.Is(err, refusal.RoundNotOpen) {
 		return err
 	}
-	return refusal.New(refusal.VerificationFailed, "the cluster has forgotten round %d: this bank already has a receipt or a result "+
-		"for that round, or a later result. Nothing was uploaded; tell the operator", n)
+	return refusal.New(refusal.VerificationFailed,
+		"the cluster has forgotten round %d: this bank already has a receipt or a result "+
+			"for that round, or a later result. Nothing was uploaded; tell the operator", n)
 }
 
-func (b *Bank) upload(ctx context.Context, spool *spool, latest round.Number, recordOffer func() error) (*Submission, error) {
+func (b *Bank) upload(
+	ctx context.Context, spool *spool, latest round.Number, recordOffer func() error,
+) (*Submission, error) {
 	m := &progressCounter{total: spool.size(), report: b.progress}
 	upload := spool.upload()
 	upload.Unpublished = max(spool.Round, 1) - 1 - latest
@@ -162,7 +172,9 @@ func (b *Bank) upload(ctx context.Context, spool *spool, latest round.Number, re
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(b.state.keepReceipt(receipt, sentAt), b.state.keepFirstUse(b.baseKeyID(spool.Round, spool.Key), spool.Round)); err != nil {
+	err = errors.Join(b.state.keepReceipt(receipt, sentAt),
+		b.state.keepFirstUse(b.baseKeyID(spool.Round, spool.Key), spool.Round))
+	if err != nil {
 		return nil, err
 	}
 	b.state.dropSpools(spool.Round - 1)
@@ -174,7 +186,8 @@ func (b *Bank) upload(ctx context.Context, spool *spool, latest round.Number, re
 func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, duplicate error) error {
 	receipt, ok := remote.ReceiptIn(duplicate)
 	if !ok || receipt.Round != n || receipt.Bank != b.cluster.Bank() {
-		return refusal.New(refusal.VerificationFailed, "a node said that this bank has a receipt for round %d, and did not show it; tell the operator", n)
+		return refusal.New(refusal.VerificationFailed,
+			"a node said that this bank has a receipt for round %d, and did not show it; tell the operator", n)
 	}
 	if err := receipt.Verify(b.kit.Credentials); err != nil {
 		return err
@@ -183,7 +196,8 @@ func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, duplicate er
 		return err
 	}
 	if err := b.resend(ctx, n); err != nil {
-		return errors.Join(duplicate, fmt.Errorf("but the cluster could not be offered the pieces that it may have lost: %v", err))
+		return errors.Join(duplicate,
+			fmt.Errorf("but the cluster could not be offered the pieces that it may have lost: %v", err))
 	}
 	return duplicate
 }

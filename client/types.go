@@ -30,7 +30,9 @@ type Receipt struct {
 
 func receiptOf(r *api.Receipt) *Receipt {
 	signed, _ := json.Marshal(r) // numbers, strings and bytes always encode
-	return &Receipt{Round: uint64(r.Round), Bank: string(r.Bank), Weight: r.Weight, Digest: r.Digest.String(), Signed: signed}
+	return &Receipt{
+		Round: uint64(r.Round), Bank: string(r.Bank), Weight: r.Weight, Digest: r.Digest.String(), Signed: signed,
+	}
 }
 
 // Manifest says who is in a published round.
@@ -63,8 +65,10 @@ type Contribution struct {
 
 func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
 	public := &Manifest{
-		Round: uint64(m.Round), Hash: m.Hash().String(), Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
-		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt, Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded,
+		Round: uint64(m.Round), Hash: m.Hash().String(),
+		Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
+		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt,
+		Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded,
 	}
 	for _, e := range m.Banks {
 		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight})

@@ -15,7 +15,8 @@ import (
 func adminHandler(h *holder.Holder, server *holder.Server, credentials *identity.Credentials) http.Handler {
 	registry := prometheus.NewRegistry()
 	counter := func(name, help string, value func() uint64) prometheus.Collector {
-		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "sealedsum_holder_" + name, Help: help}, func() float64 { return float64(value()) })
+		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "sealedsum_holder_" + name, Help: help},
+			func() float64 { return float64(value()) })
 	}
 	gauge := func(name, help string, value func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sealedsum_holder_" + name, Help: help}, value)
@@ -25,10 +26,15 @@ func adminHandler(h *holder.Holder, server *holder.Server, credentials *identity
 		counter("passed_total", "Uploads that passed the screen.", h.Counts.Passed.Load),
 		counter("rejected_total", "Uploads that failed the screen.", h.Counts.Rejected.Load),
 		counter("caught_up_total", "Shares that arrived after this holder had been away.", h.Counts.CaughtUp.Load),
-		counter("refused_sets_total", "Sets of banks that a node should never have asked to open.", h.Counts.RefusedSets.Load),
-		gauge("opened_round", "The last round of the first model that this run helped to open.", func() float64 { return float64(h.Counts.Opened.Load()) }),
+		counter("refused_sets_total",
+			"Sets of banks that a node should never have asked to open.", h.Counts.RefusedSets.Load),
+		gauge("opened_round", "The last round of the first model that this run helped to open.", func() float64 {
+			return float64(h.Counts.Opened.Load())
+		}),
 		gauge("nodes_reached", "Nodes that answered their last poll.", func() float64 { return float64(server.Reached()) }),
-		gauge("certificate_expiry_seconds", "When the certificate ends, as Unix time.", func() float64 { return float64(credentials.Certificate().NotAfter.Unix()) }),
+		gauge("certificate_expiry_seconds", "When the certificate ends, as Unix time.", func() float64 {
+			return float64(credentials.Certificate().NotAfter.Unix())
+		}),
 	)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -37,7 +37,13 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "sealedsum-holder", Short: "A key holder of a SealedSum federation", Version: version.Program, SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{
+		Use:           "sealedsum-holder",
+		Short:         "A key holder of a SealedSum federation",
+		Version:       version.Program,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
 	root.CompletionOptions.DisableDefaultCmd = true
 	dir := root.PersistentFlags().String("kit", "", "the holder's kit")
 	cobra.CheckErr(root.MarkPersistentFlagRequired("kit"))
@@ -86,7 +92,9 @@ func run(ctx context.Context, dir string) error {
 		return fmt.Errorf("%s is the kit of %s: use a key holder's kit", dir, self)
 	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("holder", self.Name)
-	h, err := holder.Open(holder.Config{Dir: config.DataDir, Credentials: k.Credentials, Terms: k.Federation.Terms, Log: log})
+	h, err := holder.Open(holder.Config{
+		Dir: config.DataDir, Credentials: k.Credentials, Terms: k.Federation.Terms, Log: log,
+	})
 	if err != nil {
 		return err
 	}

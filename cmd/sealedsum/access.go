@@ -140,12 +140,14 @@ type bankFlags struct {
 // addState is add for a command that uses a bank's state folder.
 func (f *kitFlags) addState(cmd *cobra.Command, patience time.Duration) {
 	f.add(cmd, patience)
-	cmd.Flags().StringVar(&f.stateDir, "state-dir", "", "where a bank keeps receipts, unpublished ciphertext and the nodes' addresses (default: the kit's folder \"state\")")
+	cmd.Flags().StringVar(&f.stateDir, "state-dir", "",
+		"where a bank keeps receipts, unpublished ciphertext and the nodes' addresses (default: the kit's folder \"state\")")
 }
 
 func (f *bankFlags) add(cmd *cobra.Command) {
 	f.addState(cmd, client.DefaultPatience)
-	cmd.Flags().StringVar(&f.progress, "progress", "auto", "progress on standard error: auto (a bar on a terminal), json or none")
+	cmd.Flags().StringVar(&f.progress, "progress", "auto",
+		"progress on standard error: auto (a bar on a terminal), json or none")
 }
 
 func (f *bankFlags) bank(activity string) (*client.Bank, error) {

@@ -49,7 +49,8 @@ func newAuditCommand() *cobra.Command {
 			if cmd.Flags().Changed("proof") {
 				return auditProof(cmd, flags, proof)
 			} else if cmd.Flags().Changed("export") {
-				return auditExport(cmd, flags.dir, flags.model, export, round.Number(cmp.Or(number, first)), round.Number(cmp.Or(number, last)))
+				return auditExport(cmd, flags.dir, flags.model, export,
+					round.Number(cmp.Or(number, first)), round.Number(cmp.Or(number, last)))
 			} else if first+last > 0 {
 				return errors.New("--from and --to need --export; make one with 'sealedsum export'")
 			}
@@ -67,8 +68,10 @@ func newAuditCommand() *cobra.Command {
 			}
 			result.Unproven = operate.Consents(cmd.Context(), cluster, p.Manifest).Lacking(p.Manifest)
 			if result.Unproven != nil {
-				return failedResult{refusal.New(refusal.VerificationFailed, "no node that answers can show that %d of the banks in round %d signed their updates, %s for one; "+
-					"try again once every node is up, and then ask those banks (--json lists them)", len(result.Unproven), result.Round, result.Unproven[0]), result}
+				return failedResult{refusal.New(refusal.VerificationFailed,
+					"no node that answers can show that %d of the banks in round %d signed their updates, %s for one; "+
+						"try again once every node is up, and then ask those banks (--json lists them)",
+					len(result.Unproven), result.Round, result.Unproven[0]), result}
 			}
 			result.OK = true
 			return printResult(cmd, result, func(w io.Writer) {
@@ -104,7 +107,9 @@ func auditExport(cmd *cobra.Command, kitDir, model, dir string, first, last roun
 		err = refusal.New(refusal.NotPublished, "%s has no published round in that range; choose another", dir)
 	}
 	if err == nil && result.Unproven != nil {
-		err = refusal.New(refusal.VerificationFailed, "%s does not show that every bank signed its update in rounds %v; export them again, and then audit the cluster", dir, result.Unproven)
+		err = refusal.New(refusal.VerificationFailed,
+			"%s does not show that every bank signed its update in rounds %v; export them again, and then audit the cluster",
+			dir, result.Unproven)
 	}
 	if err != nil {
 		return failedResult{err, result}
@@ -113,7 +118,9 @@ func auditExport(cmd *cobra.Command, kitDir, model, dir string, first, last roun
 	return printResult(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "ok: the %d manifests of rounds %d to %d form one chain, which ends in %s\n",
 			result.Manifests, result.First, result.Last, result.LastManifest)
-		fmt.Fprintf(w, "%d of the rounds came with their ciphertext, and each is exactly the weighted sum of receipts that their banks signed\n", result.Sums)
+		fmt.Fprintf(w,
+			"%d of the rounds came with their ciphertext, "+
+				"and each is exactly the weighted sum of receipts that their banks signed\n", result.Sums)
 		for _, gap := range result.Unpublished {
 			fmt.Fprintf(w, "rounds %d to %d are not in the chain; 'sealedsum log' says why\n", gap[0], gap[1])
 		}
@@ -148,6 +155,7 @@ func auditProof(cmd *cobra.Command, flags kitFlags, path string) error {
 	return printResult(cmd, verdict, func(w io.Writer) {
 		fmt.Fprintf(w, "The proof holds: %s.\n", verdict.Contradiction)
 		fmt.Fprintf(w, "The one was vouched for by %v, and the other by %v.\n", verdict.Earlier, verdict.Later)
-		fmt.Fprintln(w, "Unless the cluster was restored or rolled back, a node has lied or has forged the ledger: see SealedSumLedgerTampered in docs/runbook.md.")
+		fmt.Fprintln(w, "Unless the cluster was restored or rolled back, a node has lied or has forged the ledger: "+
+			"see SealedSumLedgerTampered in docs/runbook.md.")
 	})
 }

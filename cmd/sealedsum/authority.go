@@ -23,7 +23,9 @@ func newCertRetireCommand() *cobra.Command {
 			"revoke the old authorities as 'sealedsum status' says, so that they can sign nothing more.")
 }
 
-func authorityCommand(name, short string, step func(a *identity.Authority, dir string) error, next string) *cobra.Command {
+func authorityCommand(
+	name, short string, step func(a *identity.Authority, dir string) error, next string,
+) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " --authority DIR --out DIR", Short: short, Args: cobra.NoArgs}
 	cmd.Example = "  sealedsum cert " + name + " --authority kits/authority --out trust"
 	dir := cmd.Flags().String("authority", "", "the authority folder that 'deal' wrote")

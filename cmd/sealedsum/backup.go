@@ -35,6 +35,7 @@ func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {
 	summary := *index
 	summary.Ledger, summary.Orders, summary.FirstModelOrders = nil, nil, nil
 	return printResult(cmd, summary, func(w io.Writer) {
-		fmt.Fprintf(w, "%s has the manifests of rounds %d to %d, and the ciphertext of %d of them.\n", dir, index.First, index.Last, len(index.WithSums))
+		fmt.Fprintf(w, "%s has the manifests of rounds %d to %d, and the ciphertext of %d of them.\n",
+			dir, index.First, index.Last, len(index.WithSums))
 	})
 }

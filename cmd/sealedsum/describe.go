@@ -19,7 +19,8 @@ func newDescribeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "describe --kit KIT",
 		Short: "Show what a bank's updates must look like",
-		Long:  "Show what a bank's updates must look like. It calls the cluster only with --refresh, or\nthe first time that the bank uses an added model.",
+		Long: "Show what a bank's updates must look like. It calls the cluster only with --refresh, or\n" +
+			"the first time that the bank uses an added model.",
 		Example: "  sealedsum describe --kit alder\n" +
 			"  sealedsum describe --kit alder --model cards --refresh",
 		Args: cobra.NoArgs,
@@ -48,7 +49,8 @@ func newDescribeCommand() *cobra.Command {
 					fmt.Fprintln(w, "They are summed exactly, and every bank's weight is 1.")
 				} else {
 					fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bank.Bound())
-					fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n", precision.ErrorBound, precision.Noise)
+					fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n",
+						precision.ErrorBound, precision.Noise)
 				}
 				if normLimit > 0 {
 					fmt.Fprintf(w, "%d key holders screen each update, and learn a sketch of it. Its L2 norm limit is %g.\n",

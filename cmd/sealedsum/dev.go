@@ -51,29 +51,38 @@ func newDevUpCommand() *cobra.Command {
 	flags.IntVar(&f.spec.Nodes, "nodes", 3, "number of nodes")
 	flags.StringSliceVar(&f.spec.Zones, "zones", nil, "zones, dealt to the nodes in turn")
 	flags.IntVar(&f.banks, "banks", 8, "number of banks")
-	flags.IntVar(&federation.LargestShare, "largest-share", 0, "the most of a round's weight that one bank may have, in percent (default: no limit)")
+	flags.IntVar(&federation.LargestShare, "largest-share", 0,
+		"the most of a round's weight that one bank may have, in percent (default: no limit)")
 	flags.IntVar(&federation.Quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
 	flags.IntVar(&f.parameters, "parameters", 100_000, "the model is one float32 tensor, 'base', of this many values")
-	flags.StringVar(&f.model, "model", "", "take the model's layout from this safetensors `file`; int64 tensors are summed, with weights of 1 and the planner's bound")
+	flags.StringVar(&f.model, "model", "",
+		"take the model's layout from this safetensors `file`; "+
+			"int64 tensors are summed, with weights of 1 and the planner's bound")
 	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)
 	addInitialDigestFlag(cmd, &federation.InitialDigest)
-	flags.IntVar(&f.spec.Holders, "holders", 0, "number of key holders, of whom 70% are needed (default: the banks share a secret)")
+	flags.IntVar(&f.spec.Holders, "holders", 0,
+		"number of key holders, of whom 70% are needed (default: the banks share a secret)")
 	flags.Float64Var(&federation.NormLimit, "norm-limit", 0, normLimitUsage)
-	flags.Uint64Var(&f.minWeight, "min-weight", 1, "each bank's least weight; the nearer to the cap, the smaller a compact upload")
+	flags.Uint64Var(&f.minWeight, "min-weight", 1,
+		"each bank's least weight; the nearer to the cap, the smaller a compact upload")
 	flags.Uint64Var(&f.maxWeight, "max-weight", 1_000_000, "each bank's weight cap")
-	flags.Uint64Var(&federation.TotalWeight, "total-weight", 0, "plan the key for this sum of caps, to leave room for more banks")
+	flags.Uint64Var(&federation.TotalWeight, "total-weight", 0,
+		"plan the key for this sum of caps, to leave room for more banks")
 	flags.DurationVar(&federation.Deadline, "deadline", time.Minute, "time from a round's opening to its close")
-	flags.DurationVar(&federation.Cadence, "cadence", 0, "time from one opening to the next (default: as soon as a round publishes)")
+	flags.DurationVar(&federation.Cadence, "cadence", 0,
+		"time from one opening to the next (default: as soon as a round publishes)")
 	flags.BoolVar(&federation.Manual, "manual", false, "leave the opening of every round to the operator")
 	flags.IntVar(&federation.RetainRounds, "retain-rounds", 0, "published aggregates to keep")
-	flags.StringSliceVar(&f.spec.External.Endpoints, "etcd", nil, "https `endpoints` of an existing etcd cluster to use as the ledger")
+	flags.StringSliceVar(&f.spec.External.Endpoints, "etcd", nil,
+		"https `endpoints` of an existing etcd cluster to use as the ledger")
 	flags.StringVar(&f.spec.External.CAFile, "etcd-ca", "", "absolute path of that cluster's CA certificate")
 	flags.StringVar(&f.spec.External.CertFile, "etcd-cert", "", "absolute path of a client certificate for it")
 	flags.StringVar(&f.spec.External.KeyFile, "etcd-key", "", "absolute path of that certificate's key")
 	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long to wait for the nodes")
-	flags.BoolVar(&f.attach, "attach", false, "keep running, and stop the nodes on a signal or at the end of standard input")
+	flags.BoolVar(&f.attach, "attach", false,
+		"keep running, and stop the nodes on a signal or at the end of standard input")
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("model", "parameters")
 	cmd.MarkFlagsMutuallyExclusive("cadence", "manual")
@@ -126,7 +135,9 @@ func waitForSignalOrEndOfInput(cmd *cobra.Command) {
 
 // newDevClusterCommand completes a command that acts on an existing cluster and
 // then shows its nodes.
-func newDevClusterCommand(cmd *cobra.Command, act func(context.Context, *devcluster.Cluster, []string) error) *cobra.Command {
+func newDevClusterCommand(
+	cmd *cobra.Command, act func(context.Context, *devcluster.Cluster, []string) error,
+) *cobra.Command {
 	dir := cmd.Flags().String("dir", "", "the folder given to 'dev up'")
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the nodes")
 	require(cmd, "dir")

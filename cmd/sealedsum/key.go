@@ -62,8 +62,10 @@ func newKeyNewCommand() *cobra.Command {
 	like := cmd.Flags().String("like", "",
 		"take the plan of this key `file`, or of the newest key in this kit or authority folder")
 	planFile := cmd.Flags().String("plan", "", "take the plan in this `file`, as 'sealedsum plan --json' prints it")
-	secretFile := cmd.Flags().String("secret", "", "`file` with the ceremony's secret, as 64 hexadecimal digits (default: draw one)")
-	cards := cmd.Flags().StringArray("holder", nil, "a key holder's card `file`; give one for each holder (default: the holders of --like)")
+	secretFile := cmd.Flags().String("secret", "",
+		"`file` with the ceremony's secret, as 64 hexadecimal digits (default: draw one)")
+	cards := cmd.Flags().StringArray("holder", nil,
+		"a key holder's card `file`; give one for each holder (default: the holders of --like)")
 	threshold := cmd.Flags().Int("threshold", 0, "how many of those holders must take part (default: 70%, rounded up)")
 	out := cmd.Flags().String("out", "", "`file` for the key")
 	require(cmd, "out")
@@ -110,7 +112,8 @@ func makeKey(cmd *cobra.Command, p plan.Plan, secretFile string) (*ckks.Key, err
 	}
 	secret, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
 	if err != nil {
-		return nil, fmt.Errorf("%s must hold only hexadecimal digits", secretFile) // The original error would quote the secret.
+		// The original error would quote the secret.
+		return nil, fmt.Errorf("%s must hold only hexadecimal digits", secretFile)
 	}
 	return ckks.ImportKey(p, secret)
 }
@@ -281,7 +284,8 @@ func printPublicInfo(cmd *cobra.Command, f publicKeyInfo) error {
 		fmt.Fprintf(w, "key %s: %s, %d parameters within ±%g, total weight up to %d\n",
 			f.ID, f.Plan.Profile, f.Plan.Parameters, f.Plan.Bound, f.Plan.Residue.MaxWeight)
 		if h := f.Holders; h != nil {
-			fmt.Fprintf(w, "norm limit %g; %d of these holders must take part, and %d may be corrupt:\n", f.Plan.NormLimit, h.Threshold, h.Corrupt())
+			fmt.Fprintf(w, "norm limit %g; %d of these holders must take part, and %d may be corrupt:\n",
+				f.Plan.NormLimit, h.Threshold, h.Corrupt())
 			for _, seat := range h.Seats {
 				fmt.Fprintf(w, "  %s  %s\n", f.Cards[seat.Name], seat.Name)
 			}

@@ -35,5 +35,6 @@ func runLab() error {
 			return syscall.Exec(path, append([]string{path}, os.Args[1:]...), os.Environ())
 		}
 	}
-	return errors.New(labProgram + " is neither beside this program nor on the PATH: run 'make build' in a checkout, and use bin/sealedsum")
+	return errors.New(labProgram +
+		" is neither beside this program nor on the PATH: run 'make build' in a checkout, and use bin/sealedsum")
 }

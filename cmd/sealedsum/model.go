@@ -44,7 +44,10 @@ func newModelListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		models := append([]api.ModelSummary{{Name: policy.FirstModel, OpenRound: s.OpenRound, LatestPublished: s.LatestPublished, Why: s.Why}}, s.Models...)
+		firstModel := api.ModelSummary{
+			Name: policy.FirstModel, OpenRound: s.OpenRound, LatestPublished: s.LatestPublished, Why: s.Why,
+		}
+		models := append([]api.ModelSummary{firstModel}, s.Models...)
 		return printResult(cmd, map[string]any{"models": models}, func(w io.Writer) { printModels(w, models) })
 	})
 }
@@ -79,7 +82,9 @@ func withDefaults(cmd *cobra.Command, l, defaults plan.Limits) plan.Limits {
 
 // planShape plans for the tensors of a file. What the limits leave out is as in the
 // model that c and its ledger are about.
-func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *policy.Snapshot, path string, limits plan.Limits, quorum int) (shape policy.Shape, err error) {
+func planShape(
+	cmd *cobra.Command, c *remote.Cluster, ledger *policy.Snapshot, path string, limits plan.Limits, quorum int,
+) (shape policy.Shape, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return shape, err
@@ -103,7 +108,10 @@ func planShape(cmd *cobra.Command, c *remote.Cluster, ledger *policy.Snapshot, p
 		request, usual.NormLimit = plan.Request{Profile: request.Profile, Summed: shape.Layout.Summed()}, 0
 	}
 	limits = withDefaults(cmd, limits, usual)
-	request.Parameters, request.Bound, request.Tolerance, request.NormLimit = shape.Layout.Parameters(), limits.Bound, limits.Tolerance, limits.NormLimit
+	request.Parameters = shape.Layout.Parameters()
+	request.Bound = limits.Bound
+	request.Tolerance = limits.Tolerance
+	request.NormLimit = limits.NormLimit
 	shape.Plan, err = plan.New(request.ForRoster(roster, quorum))
 	if err != nil {
 		return shape, err
@@ -157,7 +165,9 @@ func newModelAddCommand() *cobra.Command {
 			return err
 		}
 		m := policy.NewModel{
-			Name: args[0], Terms: round.Terms{Quorum: cmp.Or(*quorum, ledger.Terms.Quorum), LargestShare: cmp.Or(*share, ledger.Terms.LargestShare)},
+			Name: args[0], Terms: round.Terms{
+				Quorum: cmp.Or(*quorum, ledger.Terms.Quorum), LargestShare: cmp.Or(*share, ledger.Terms.LargestShare),
+			},
 			Settings: policy.Amendment{
 				Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline),
 				Cadence: valueIfSet(cmd, "cadence", cadence), Manual: valueIfSet(cmd, "manual", manual),
@@ -176,7 +186,9 @@ func newModelAddCommand() *cobra.Command {
 			return err
 		}
 		result := map[string]any{"model": m.Name, "plan": m.Shape.Plan, "open_round": status.OpenRound}
-		return printResult(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "Model %s has %s.\n%s\n", m.Name, &m.Shape, status.Why) })
+		return printResult(cmd, result, func(w io.Writer) {
+			fmt.Fprintf(w, "Model %s has %s.\n%s\n", m.Name, &m.Shape, status.Why)
+		})
 	})
 }
 
@@ -222,7 +234,8 @@ func newModelReshapeCommand() *cobra.Command {
 			return err
 		}
 		if shape.Layout.Summed() != c.Federation().Model.Summed() {
-			return refusal.New(refusal.BadRequest, "a model cannot change between a sum of int64 tensors and an average: add another model")
+			return refusal.New(refusal.BadRequest,
+				"a model cannot change between a sum of int64 tensors and an average: add another model")
 		}
 		outcome, err := operate.Order(ctx, c, policy.Instruction{Reshape: &shape})
 		if err != nil {

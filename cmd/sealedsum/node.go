@@ -28,12 +28,15 @@ func newNodeDrainCommand() *cobra.Command {
 		Example: "  sealedsum node drain --kit olga node-1",
 	}
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
-		outcome, err := operate.Drain(ctx, c, round.NodeName(args[0]), func(reason string) { cmd.PrintErrln("Waiting:", reason) })
+		outcome, err := operate.Drain(ctx, c, round.NodeName(args[0]), func(reason string) {
+			cmd.PrintErrln("Waiting:", reason)
+		})
 		if err != nil {
 			return err
 		}
 		return printResult(cmd, outcome, func(w io.Writer) {
-			fmt.Fprintf(w, "%s is removed. Stop it, and keep its disk until an export and its audit have passed without it.\n", args[0])
+			fmt.Fprintf(w,
+				"%s is removed. Stop it, and keep its disk until an export and its audit have passed without it.\n", args[0])
 		})
 	})
 }
@@ -73,6 +76,8 @@ func newNodeRefreshCommand() *cobra.Command {
 		if err := kit.SetNodes(cmd.Flag("kit").Value.String(), nodes); err != nil {
 			return err
 		}
-		return printResult(cmd, map[string][]kit.Address{"nodes": nodes}, func(w io.Writer) { fmt.Fprintf(w, "The kit names %d nodes.\n", len(nodes)) })
+		return printResult(cmd, map[string][]kit.Address{"nodes": nodes}, func(w io.Writer) {
+			fmt.Fprintf(w, "The kit names %d nodes.\n", len(nodes))
+		})
 	})
 }

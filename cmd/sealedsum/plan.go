@@ -17,7 +17,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-const toleranceUsage = "largest error allowed in any averaged value (default 1e-5, or the bound over 800,000 if that is more)"
+const toleranceUsage = "largest error allowed in any averaged value (default 1e-5, " +
+	"or the bound over 800,000 if that is more)"
 
 // maxPlannedBanks keeps a mistyped --banks from using up all memory.
 const maxPlannedBanks = 10_000_000
@@ -49,7 +50,8 @@ func newPlanCommand() *cobra.Command {
 	flags.StringVar(&f.clusterFile, "cluster", "", "take the model, the banks and the quorum from this cluster `file`")
 	flags.StringVar((*string)(&req.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.IntVar(&req.Parameters, "parameters", 0, "number of values in an update")
-	flags.BoolVar(&req.Summed, "summed", false, "plan the exact sum of int64 values, and show the largest that a bank may send")
+	flags.BoolVar(&req.Summed, "summed", false,
+		"plan the exact sum of int64 values, and show the largest that a bank may send")
 	flags.Float64Var(&req.Bound, "bound", 8, "largest magnitude of any value")
 	flags.Float64Var(&req.Tolerance, "tolerance", 0, toleranceUsage)
 	flags.Uint64Var(&req.TotalWeight, "total-weight", 0, "sum of all the banks' weight caps")
@@ -60,10 +62,14 @@ func newPlanCommand() *cobra.Command {
 	flags.Uint64Var(&f.weights.Least, "min-weight", 1, "each bank's least weight")
 	flags.Uint64Var(&f.weights.Cap, "max-weight", 0, "each bank's weight cap")
 	flags.DurationVar(&f.load.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time in which all banks upload")
-	flags.DurationVar(&f.load.DownloadWindow, "download-window", sizing.DefaultDownloadWindow, "time in which all banks download")
+	flags.DurationVar(&f.load.DownloadWindow, "download-window", sizing.DefaultDownloadWindow,
+		"time in which all banks download")
 	cmd.MarkFlagsOneRequired("cluster", "parameters")
 	cmd.MarkFlagsOneRequired("cluster", "total-weight", "max-weight", "summed")
-	for _, name := range []string{"profile", "parameters", "summed", "bound", "tolerance", "total-weight", "banks", "quorum", "min-weight", "max-weight", "holders"} {
+	for _, name := range []string{
+		"profile", "parameters", "summed", "bound", "tolerance", "total-weight",
+		"banks", "quorum", "min-weight", "max-weight", "holders",
+	} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	return cmd
@@ -84,7 +90,8 @@ func (f *planFlags) requestAndRoster(cmd *cobra.Command) (plan.Request, residue.
 	case !f.request.Summed && !given("max-weight") && !given("min-weight") && !given("quorum"):
 		return f.request, nil, nil
 	case f.load.Banks < 1 || f.load.Banks > maxPlannedBanks || f.weights.Least < 1 || f.weights.Cap < f.weights.Least:
-		return f.request, nil, errors.New("give --banks, and a --max-weight that is at least the --min-weight; or give a cluster file")
+		return f.request, nil, errors.New(
+			"give --banks, and a --max-weight that is at least the --min-weight; or give a cluster file")
 	case !given("quorum"):
 		f.quorum = (3*f.load.Banks + 3) / 4
 	case f.quorum < 1 || f.quorum > f.load.Banks:
@@ -133,7 +140,9 @@ func makePlan(req plan.Request, seats int) (plan.Plan, *residue.Params, planSize
 	if err != nil {
 		return p, nil, planSizes{}, err
 	}
-	return p, params, planSizes{params.WholeUpdateBytes() + holders.EnvelopeBytes(seats), params.WholeAggregateBytes() + holders.KeySumsBytes(seats)}, nil
+	return p, params, planSizes{
+		params.WholeUpdateBytes() + holders.EnvelopeBytes(seats), params.WholeAggregateBytes() + holders.KeySumsBytes(seats),
+	}, nil
 }
 
 func (f planFlags) run(cmd *cobra.Command) error {
@@ -210,14 +219,16 @@ func (r planReport) write(w io.Writer) {
 	}
 	fmt.Fprintf(w, "total weight  up to %d, %.2f times the %d asked for\n", r.MaxWeight, r.Headroom, p.TotalWeight)
 	if least := p.Residue.LeastTotal(p.Quorum); least > 1 {
-		fmt.Fprintf(w, "quorum        %d banks must weigh at least %d, and the lightest weigh %d\n", p.Quorum, least, p.QuorumWeight)
+		fmt.Fprintf(w, "quorum        %d banks must weigh at least %d, and the lightest weigh %d\n",
+			p.Quorum, least, p.QuorumWeight)
 	}
 	if p.Summed {
 		fmt.Fprintf(w, "error         none: each bank may send whole numbers within ±%.0f, and their sum is exact\n", p.Bound)
 	} else {
 		fmt.Fprintf(w, "error         at most %.2e, against a tolerance of %.2e\n", p.ErrorBound, p.Tolerance)
 	}
-	fmt.Fprintf(w, "security      a %d-bit modulus at degree %d, where 128-bit security allows %d\n", r.ModulusBits, p.Residue.Degree, r.SecureBits)
+	fmt.Fprintf(w, "security      a %d-bit modulus at degree %d, where 128-bit security allows %d\n",
+		r.ModulusBits, p.Residue.Degree, r.SecureBits)
 	if c := r.Cluster; c != nil {
 		fmt.Fprintf(w, "nodes         %d, of 2 cores and 4 GB, for %d shards\n", c.Nodes, c.Shards)
 		if c.Groups > 1 {
@@ -226,7 +237,8 @@ func (r planReport) write(w io.Writer) {
 		fmt.Fprintf(w, "node's disk   %.0f GB, and %.2f GB a year for manifests\n", c.DiskBytes/1e9, c.ArchiveBytes/1e9)
 		fmt.Fprintf(w, "node's link   %.2f Gbit/s in, %.2f Gbit/s out\n", c.InRate*8/1e9, c.OutRate*8/1e9)
 		if !c.Enough {
-			fmt.Fprintln(w, "warning       these are too few, and more would hold no shard; use larger machines or longer windows")
+			fmt.Fprintln(w,
+				"warning       these are too few, and more would hold no shard; use larger machines or longer windows")
 		}
 	}
 	if p.Summed {
@@ -239,7 +251,8 @@ func (r planReport) write(w io.Writer) {
 	}
 	table.Flush()
 	if p.Profile == plan.Compact && p.Quorum == 0 {
-		fmt.Fprintln(w, "\nThis plan allows a round of total weight 1. Give --cluster, or --banks with --min-weight and --max-weight,\n"+
-			"to see how much smaller the upload is when the banks have least weights.")
+		fmt.Fprintln(w,
+			"\nThis plan allows a round of total weight 1. Give --cluster, or --banks with --min-weight and --max-weight,\n"+
+				"to see how much smaller the upload is when the banks have least weights.")
 	}
 }

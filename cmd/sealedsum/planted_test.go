@@ -54,7 +54,8 @@ func TestCheckSlotsNeedNoFingerprint(t *testing.T) {
 	}
 	overlay := filepath.Join(bin, "overlay.json")
 	must.Do(os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": replace})), 0o600))
-	build := exec.CommandContext(t.Context(), "go", "build", "-trimpath", "-buildvcs=false", "-overlay", overlay, "-o", bin, ".", "../sealedsumd")
+	build := exec.CommandContext(t.Context(), "go", "build", "-trimpath",
+		"-buildvcs=false", "-overlay", overlay, "-o", bin, ".", "../sealedsumd")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building with the planted bugs: %v\n%s", err, output)
 	}

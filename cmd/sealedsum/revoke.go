@@ -29,7 +29,9 @@ func newRevokeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	var r round.Revocation
-	kinds := []string{string(identity.Bank), string(identity.Operator), string(identity.Node), string(identity.Holder), "serial"}
+	kinds := []string{
+		string(identity.Bank), string(identity.Operator), string(identity.Node), string(identity.Holder), "serial",
+	}
 	roles := kinds[:len(kinds)-1]
 	for _, role := range roles {
 		cmd.Flags().StringVar(&r.Name, role, "", "every certificate of the "+role+" with this `name`")
@@ -65,7 +67,8 @@ func printRevocation(cmd *cobra.Command, r round.Revocation, o *api.Outcome, unc
 	return printResult(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Revoked %s.\n", r)
 		if len(unconfirmed) > 0 {
-			fmt.Fprintf(w, "Not confirmed by %v: a node that is cut off still serves what it holds, until it hears of this.\n", unconfirmed)
+			fmt.Fprintf(w, "Not confirmed by %v: a node that is cut off still serves what it holds, until it hears of this.\n",
+				unconfirmed)
 		}
 		if r.Role == string(identity.Bank) {
 			fmt.Fprintf(w, "It still knows the secret key: have the authority run 'sealedsum key rotate "+

@@ -14,7 +14,8 @@ import (
 )
 
 func newRoundCommand() *cobra.Command {
-	return newGroup("round", "An operator's orders about a round", newRoundOpenCommand(), newRoundAbandonCommand(), newRoundResumeCommand())
+	return newGroup("round", "An operator's orders about a round",
+		newRoundOpenCommand(), newRoundAbandonCommand(), newRoundResumeCommand())
 }
 
 func newRoundOpenCommand() *cobra.Command {

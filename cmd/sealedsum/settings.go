@@ -26,12 +26,15 @@ func newSettingsCommand() *cobra.Command {
 	manual := flags.Bool("manual", false, "an operator opens each round; --manual=false ends that")
 	retain := flags.Int("retain-rounds", 0, "published aggregates to keep; lowering it deletes the others at once")
 	groupBanks := flags.Int("group-banks", 0, "the least number of banks in a group, if a round has several")
-	lowBits := flags.Int("low-bits", 0, "bits of each value that a bank with the last average downloads; 0 is the default, and 64 is all")
+	lowBits := flags.Int("low-bits", 0,
+		"bits of each value that a bank with the last average downloads; 0 is the default, and 64 is all")
 	replaceAfter := flags.Duration("replace-after", 0, "how long a node may be silent before its shards move")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		a := policy.Amendment{
-			Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline), Cadence: valueIfSet(cmd, "cadence", cadence),
-			Manual: valueIfSet(cmd, "manual", manual), RetainRounds: valueIfSet(cmd, "retain-rounds", retain), GroupBanks: valueIfSet(cmd, "group-banks", groupBanks),
+			Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline),
+			Cadence: valueIfSet(cmd, "cadence", cadence),
+			Manual:  valueIfSet(cmd, "manual", manual), RetainRounds: valueIfSet(cmd, "retain-rounds", retain),
+			GroupBanks:   valueIfSet(cmd, "group-banks", groupBanks),
 			ReplaceAfter: valueIfSet(cmd, "replace-after", replaceAfter), LowBits: valueIfSet(cmd, "low-bits", lowBits),
 		}
 		if a == (policy.Amendment{}) {
@@ -60,8 +63,10 @@ func showSettings(cmd *cobra.Command, c *remote.Cluster) error {
 	}
 	s := ledger.Settings
 	return printResult(cmd, s, func(w io.Writer) {
-		fmt.Fprintf(w, "key            %s\nquorum         %d\ndeadline       %s\ncadence        %s\n", s.Key.ID, s.Quorum, s.Deadline, s.Cadence)
-		fmt.Fprintf(w, "manual         %t\nretain-rounds  %d\nreplace-after  %s\ngroup-banks    %d\n", s.Manual, s.RetainRounds, s.ReplaceAfter, s.GroupBanks)
+		fmt.Fprintf(w, "key            %s\nquorum         %d\ndeadline       %s\ncadence        %s\n",
+			s.Key.ID, s.Quorum, s.Deadline, s.Cadence)
+		fmt.Fprintf(w, "manual         %t\nretain-rounds  %d\nreplace-after  %s\ngroup-banks    %d\n",
+			s.Manual, s.RetainRounds, s.ReplaceAfter, s.GroupBanks)
 		if lowBits := s.Key.Residue.LowBitsFor(s.LowBits); lowBits > 0 {
 			fmt.Fprintf(w, "low-bits       %d of %d\n", lowBits, s.Key.Residue.BodyBits)
 		} else {

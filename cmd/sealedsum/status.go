@@ -56,7 +56,8 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printStatus(w io.Writer, s *api.Status) {
-	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %d\n\n", s.Why, s.Receipts, s.Banks, s.Quorum, s.LatestPublished)
+	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %d\n\n",
+		s.Why, s.Receipts, s.Banks, s.Quorum, s.LatestPublished)
 	printWarnings(w, s)
 	if len(s.Models) > 0 {
 		printModels(w, s.Models)

@@ -36,7 +36,8 @@ func (r *windowReport) print(w io.Writer) {
 	if r == nil {
 		return
 	}
-	fmt.Fprintf(w, "\nThe low bits were too few in %d of this bank's last %d rounds. The cluster sends %d, and %d would have done for all.\n",
+	fmt.Fprintf(w, "\nThe low bits were too few in %d of this bank's last %d rounds. "+
+		"The cluster sends %d, and %d would have done for all.\n",
 		r.TooNarrow, r.Rounds, r.LowBits, r.Needed)
 	if r.TooNarrow > 0 {
 		fmt.Fprintf(w, "If that goes on, ask the operator to run 'sealedsum settings --low-bits %d'.\n", r.Needed)
@@ -57,7 +58,9 @@ func printShardsSent(w io.Writer, nodes []api.NodeStatus) {
 		return
 	}
 	percent := func(part, of int64) float64 { return 100 * float64(min(part, of)) / float64(of) }
-	fmt.Fprintf(w, "\nSince the nodes started, %.0f%% of downloads began with the low bits, and those were too few for %.0f%% of them.\n",
+	fmt.Fprintf(w,
+		"\nSince the nodes started, %.0f%% of downloads began with the low bits, "+
+			"and those were too few for %.0f%% of them.\n",
 		percent(sent[api.Low], sent[api.Low]+sent[api.Aggregate]), percent(sent[api.High], sent[api.Low]))
 	if sent[api.High] > 0 {
 		fmt.Fprintln(w, "Any bank's 'sealedsum status' says how many would do.")

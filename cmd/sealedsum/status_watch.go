@@ -74,12 +74,14 @@ func fetchFrame(ctx context.Context, cluster *remote.Cluster) (frame any, text f
 
 func printOverview(w io.Writer, o *api.Overview) {
 	verdict := strings.ToUpper(strings.ReplaceAll(string(o.Outlook), "_", " "))
-	fmt.Fprintf(w, "Round %d: %s  (as %s sees it)\n%s\n\n", o.NewestRound, verdict, o.Node, strings.TrimSpace(o.Why+"\n"+o.Forecast))
+	fmt.Fprintf(w, "Round %d: %s  (as %s sees it)\n%s\n\n",
+		o.NewestRound, verdict, o.Node, strings.TrimSpace(o.Why+"\n"+o.Forecast))
 	if o.NewestRound == 0 {
 		printNodes(w, o.Nodes[:min(len(o.Nodes), watchNodes)], true)
 		return
 	}
-	fmt.Fprintf(w, "receipts  %s  %d of %d, quorum %d\n", bar(float64(o.Receipts), float64(o.Banks)), o.Receipts, o.Banks, o.Quorum)
+	fmt.Fprintf(w, "receipts  %s  %d of %d, quorum %d\n",
+		bar(float64(o.Receipts), float64(o.Banks)), o.Receipts, o.Banks, o.Quorum)
 	if o.OpenRound != 0 {
 		left, word := time.Duration(o.DeadlineInS)*time.Second, "left"
 		if left < 0 {
@@ -173,6 +175,7 @@ func printPastRounds(w io.Writer, rounds []api.RoundSummary) {
 	fmt.Fprintln(table, "\nROUND\tBANKS IN\tOPEN FOR\tCLOSE TO PUBLISH\tMANIFEST")
 	for _, r := range slices.Backward(rounds[max(len(rounds)-watchRounds, 0):]) {
 		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%.16s\n", r.Round, r.BanksIn,
-			r.ClosedAt.Sub(r.OpenedAt).Round(100*time.Millisecond), r.PublishedAt.Sub(r.ClosedAt).Round(time.Millisecond), r.Manifest)
+			r.ClosedAt.Sub(r.OpenedAt).Round(100*time.Millisecond),
+			r.PublishedAt.Sub(r.ClosedAt).Round(time.Millisecond), r.Manifest)
 	}
 }

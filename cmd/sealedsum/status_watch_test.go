@@ -16,7 +16,8 @@ import (
 // it with success. The result reads on to a line that matches.
 func startWatch(t *testing.T, args ...string) (await func(pattern string)) {
 	ctx := clustertest.Context(t)
-	cmd := exec.CommandContext(ctx, filepath.Join(clustertest.Binaries(t), "sealedsum"), append([]string{"status", "--watch", "--retry-for", "1s"}, args...)...)
+	cmd := exec.CommandContext(ctx, filepath.Join(clustertest.Binaries(t), "sealedsum"),
+		append([]string{"status", "--watch", "--retry-for", "1s"}, args...)...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
 	output, err := cmd.StdoutPipe()
 	if err == nil {
@@ -50,7 +51,9 @@ func TestWatchOutlastsAnOutage(t *testing.T) {
 	}
 	t.Parallel()
 	c := clustertest.Up(t, clustertest.Small())
-	operator, script, bank := startWatch(t, "--kit", c.OperatorKit()), startWatch(t, "--json", "--kit", c.OperatorKit()), startWatch(t, "--kit", c.BankKit(0))
+	operator := startWatch(t, "--kit", c.OperatorKit())
+	script := startWatch(t, "--json", "--kit", c.OperatorKit())
+	bank := startWatch(t, "--kit", c.BankKit(0))
 	clustertest.Submit(t, c, 1, 0, 1, 2)
 	operator(`Round 1: ON TRACK`)
 	operator(`^receipts .* 3 of 4, quorum 3`)

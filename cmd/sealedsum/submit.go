@@ -60,11 +60,16 @@ func newSubmitCommand() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().Uint64Var(&update.round, "round", 0, "the open round")
 	cmd.Flags().Uint64Var(&update.base, "after", 0,
-		"the `round` that training started from, or 0 for the initial weights; the update is refused if a later one has published")
-	cmd.Flags().Uint64Var(&update.weight, "weight", 0, "the update's weight, from the bank's least weight to its cap; 1 in a summed model")
-	cmd.Flags().Float64Var(&flags.uplinkMBS, "uplink-mb-s", 0, "the speed of this bank's link; a very slow link then starts with one piece at a time")
-	cmd.Flags().StringVar(&update.previous, "previous", "", "the model `file` that training started from, to be warned if the step is near the noise")
-	cmd.Flags().BoolVar(&update.clip, "clip", false, "scale the update down if its L2 norm is above the key holders' limit")
+		"the `round` that training started from, or 0 for the initial weights; "+
+			"the update is refused if a later one has published")
+	cmd.Flags().Uint64Var(&update.weight, "weight", 0,
+		"the update's weight, from the bank's least weight to its cap; 1 in a summed model")
+	cmd.Flags().Float64Var(&flags.uplinkMBS, "uplink-mb-s", 0,
+		"the speed of this bank's link; a very slow link then starts with one piece at a time")
+	cmd.Flags().StringVar(&update.previous, "previous", "",
+		"the model `file` that training started from, to be warned if the step is near the noise")
+	cmd.Flags().BoolVar(&update.clip, "clip", false,
+		"scale the update down if its L2 norm is above the key holders' limit")
 	require(cmd, "round", "weight")
 	return cmd
 }
@@ -93,7 +98,8 @@ func (f *updateFlags) submitValues(cmd *cobra.Command, bank *client.Bank, path s
 
 func (f *updateFlags) submitIntegers(cmd *cobra.Command, bank *client.Bank, path string) (*client.Submission, error) {
 	if f.weight != 1 || f.clip || cmd.Flags().Changed("after") {
-		return nil, refusal.New(refusal.BadUpdate, "this model is summed exactly, so give a weight of 1, and neither --clip nor --after")
+		return nil, refusal.New(refusal.BadUpdate,
+			"this model is summed exactly, so give a weight of 1, and neither --clip nor --after")
 	}
 	values, err := readUpdate(cmd.Context(), path, bank, f.round, model.DecodeIntegers)
 	if err != nil {
@@ -102,7 +108,9 @@ func (f *updateFlags) submitIntegers(cmd *cobra.Command, bank *client.Bank, path
 	return bank.SubmitIntegers(cmd.Context(), f.round, values)
 }
 
-func warnOfNoise(cmd *cobra.Command, bank *client.Bank, round uint64, previousFile string, values []float32) (err error) {
+func warnOfNoise(
+	cmd *cobra.Command, bank *client.Bank, round uint64, previousFile string, values []float32,
+) (err error) {
 	var previous []float32
 	if previousFile != "" {
 		previous, err = readUpdate(cmd.Context(), previousFile, bank, round, model.Decode)

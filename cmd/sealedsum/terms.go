@@ -29,7 +29,8 @@ func newTermsCommand() *cobra.Command {
 func termsFlags(cmd *cobra.Command) *round.Terms {
 	terms := new(round.Terms)
 	cmd.Flags().IntVar(&terms.Quorum, "quorum", 0, "the fewest banks that a published round may have")
-	cmd.Flags().IntVar(&terms.LargestShare, "largest-share", 0, "the most of a round's weight that one bank may have, in `percent`; 0 is no limit")
+	cmd.Flags().IntVar(&terms.LargestShare, "largest-share", 0,
+		"the most of a round's weight that one bank may have, in `percent`; 0 is no limit")
 	require(cmd, "quorum", "largest-share")
 	return terms
 }
@@ -74,7 +75,9 @@ func newTermsProposeCommand() *cobra.Command {
 			return err
 		}
 		if outcome.Waiting != "" {
-			return printResult(cmd, outcome, func(w io.Writer) { fmt.Fprintf(w, "Proposed. Nothing has changed yet: %s.\n", outcome.Waiting) })
+			return printResult(cmd, outcome, func(w io.Writer) {
+				fmt.Fprintf(w, "Proposed. Nothing has changed yet: %s.\n", outcome.Waiting)
+			})
 		}
 		return printOutcome(cmd, outcome, fmt.Sprintf("The terms are %s", terms))
 	})
@@ -104,7 +107,9 @@ func newTermsAcceptCommand() *cobra.Command {
 		if err := federation.Write(*dir); err != nil {
 			return err
 		}
-		return printResult(cmd, map[string]any{"terms": terms}, func(w io.Writer) { fmt.Fprintf(w, "This kit now accepts %s.\n", terms) })
+		return printResult(cmd, map[string]any{"terms": terms}, func(w io.Writer) {
+			fmt.Fprintf(w, "This kit now accepts %s.\n", terms)
+		})
 	}
 	return cmd
 }

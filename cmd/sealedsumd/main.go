@@ -46,7 +46,13 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	var kitDir, logLevel string
-	root := &cobra.Command{Use: "sealedsumd", Short: "One node of a SealedSum cluster", Version: version.String(), SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{
+		Use:           "sealedsumd",
+		Short:         "One node of a SealedSum cluster",
+		Version:       version.String(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
 	root.PersistentFlags().StringVar(&kitDir, "kit", "", "the node's kit")
 	cobra.CheckErr(root.MarkPersistentFlagRequired("kit"))
 	root.CompletionOptions.DisableDefaultCmd = true
@@ -59,7 +65,8 @@ func newRootCommand() *cobra.Command {
 			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
 				return err
 			}
-			return daemon.Run(cmd.Context(), kitDir, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+			return daemon.Run(cmd.Context(), kitDir,
+				slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 		},
 	}
 	run.Flags().StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
@@ -68,9 +75,11 @@ func newRootCommand() *cobra.Command {
 		Example: "  sealedsumd init --kit /etc/sealedsum",
 		RunE:    func(*cobra.Command, []string) error { return daemon.Init(kitDir) },
 	}, &cobra.Command{
-		Use: "override", Short: "Let this stopped voter restart the ledger without voters that are gone for good", Args: cobra.NoArgs,
+		Use: "override", Short: "Let this stopped voter restart the ledger without voters that are gone for good",
+		Args: cobra.NoArgs,
 		Long: "Let this stopped voter restart the ledger without voters that are gone for good.\n\n" +
-			"Whatever only the missing voters held is lost, receipts included. They must\nreally be down, not just cut off. Four of five voters with sound disks\n" +
+			"Whatever only the missing voters held is lost, receipts included. They must\n" +
+			"really be down, not just cut off. Four of five voters with sound disks\n" +
 			"go on by themselves, and need no override.",
 		Example: "  sealedsumd override --kit /etc/sealedsum",
 		RunE:    func(*cobra.Command, []string) error { return daemon.Override(kitDir) },
@@ -81,7 +90,8 @@ func newRootCommand() *cobra.Command {
 func newRestoreCommand(kitDir *string) *cobra.Command {
 	var first uint64
 	cmd := &cobra.Command{
-		Use: "restore --first-round N BACKUP", Short: "Prepare a founding node of a cluster that carries on from a backup, once", Args: cobra.ExactArgs(1),
+		Use:   "restore --first-round N BACKUP",
+		Short: "Prepare a founding node of a cluster that carries on from a backup, once", Args: cobra.ExactArgs(1),
 		Long: "Prepare a founding node of a cluster that carries on from a backup. Run it in place of\n" +
 			"init, with the same backup and first round on every founder.\n\n" +
 			"A backup cannot know which rounds opened after it, and a round's number must never be\n" +

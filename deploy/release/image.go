@@ -44,7 +44,9 @@ func (r *release) writeImage(s service, path string, p platform) error {
 		"org.opencontainers.image.ref.name": "localhost/" + s.name + ":" + r.version, // Podman reads this one
 		"io.containerd.image.name":          "localhost/" + s.name + ":" + r.version, // and Docker this one
 	}
-	if err := folder.AppendImage(image, layout.WithAnnotations(name), layout.WithPlatform(v1.Platform{OS: p.os, Architecture: p.arch})); err != nil {
+	err = folder.AppendImage(image, layout.WithAnnotations(name),
+		layout.WithPlatform(v1.Platform{OS: p.os, Architecture: p.arch}))
+	if err != nil {
 		return err
 	}
 	archive, err := r.archive(dir, 0o644)
@@ -58,14 +60,17 @@ func (r *release) image(s service, path string, p platform) (v1.Image, error) {
 	root := filepath.Join(r.source, "root-"+s.name+"-"+p.arch)
 	bin := filepath.Join(root, "usr", "local", "bin")
 	executable, err := os.ReadFile(path)
-	if err := errors.Join(err, os.MkdirAll(bin, 0o755), os.WriteFile(filepath.Join(bin, s.name), executable, 0o755)); err != nil {
+	err = errors.Join(err, os.MkdirAll(bin, 0o755), os.WriteFile(filepath.Join(bin, s.name), executable, 0o755))
+	if err != nil {
 		return nil, err
 	}
 	files, err := r.archive(root, 0o755)
 	if err != nil {
 		return nil, err
 	}
-	layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(files)), nil }, tarball.WithMediaType(types.OCILayer))
+	layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(files)), nil
+	}, tarball.WithMediaType(types.OCILayer))
 	if err != nil {
 		return nil, err
 	}

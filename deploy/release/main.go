@@ -22,7 +22,9 @@ const versionVariable = "github.com/sealedsum/sealedsum/internal/shared/version.
 
 type platform struct{ os, arch string }
 
-var platforms = []platform{{"linux", "amd64"}, {"linux", "arm64"}, {"darwin", "amd64"}, {"darwin", "arm64"}, {"windows", "amd64"}}
+var platforms = []platform{
+	{"linux", "amd64"}, {"linux", "arm64"}, {"darwin", "amd64"}, {"darwin", "arm64"}, {"windows", "amd64"},
+}
 
 type release struct {
 	source  string // a fresh copy of the commit
@@ -76,7 +78,9 @@ func (r *release) checkOut() error {
 		return err
 	}
 	r.date = time.Unix(seconds, 0).UTC()
-	if _, err := run(".", nil, "sh", "-c", `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"`, commit, r.source); err != nil {
+	_, err = run(".", nil, "sh", "-c",
+		`git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"`, commit, r.source)
+	if err != nil {
 		return err
 	}
 	project, err := os.ReadFile(filepath.Join(r.source, "python", "pyproject.toml"))
@@ -97,7 +101,8 @@ func (r *release) checkOut() error {
 func (r *release) buildFor(p platform) error {
 	// Everything that changes the compiler's output is set, whatever the caller's environment has.
 	env := []string{
-		"GOOS=" + p.os, "GOARCH=" + p.arch, "GOAMD64=v1", "GOARM64=v8.0", "CGO_ENABLED=0", "GOFLAGS=-mod=readonly", "GOEXPERIMENT=", "GOWORK=off",
+		"GOOS=" + p.os, "GOARCH=" + p.arch, "GOAMD64=v1", "GOARM64=v8.0",
+		"CGO_ENABLED=0", "GOFLAGS=-mod=readonly", "GOEXPERIMENT=", "GOWORK=off",
 		"SOURCE_DATE_EPOCH=" + strconv.FormatInt(r.date.Unix(), 10), "SEALEDSUM_VERSION=" + r.version,
 	}
 	if _, err := r.buildProgram("sealedsum", p, env); err != nil {
@@ -118,7 +123,8 @@ func (r *release) buildFor(p platform) error {
 	if p.os == "windows" {
 		return nil
 	}
-	_, err := run(filepath.Join(r.source, "python"), env, r.python, "-m", "hatchling", "build", "--target", "wheel", "--directory", r.out)
+	_, err := run(filepath.Join(r.source, "python"), env, r.python, "-m",
+		"hatchling", "build", "--target", "wheel", "--directory", r.out)
 	return err
 }
 
@@ -128,7 +134,8 @@ func (r *release) buildProgram(name string, p platform, env []string) (string, e
 	if p.os == "windows" {
 		path += ".exe"
 	}
-	_, err := run(r.source, env, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -X "+versionVariable+"="+r.version, "-o", path, "./cmd/"+name)
+	_, err := run(r.source, env, "go", "build", "-trimpath", "-buildvcs=false",
+		"-ldflags=-s -w -X "+versionVariable+"="+r.version, "-o", path, "./cmd/"+name)
 	if err != nil {
 		return "", err
 	}

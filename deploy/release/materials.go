@@ -26,15 +26,20 @@ func (r *release) writeBillOfMaterials(name, executable string) error {
 		components = append(components, component)
 	}
 	bom := cdx.NewBOM()
-	bom.Metadata = &cdx.Metadata{Component: &cdx.Component{Type: cdx.ComponentTypeApplication, Name: name, Version: r.version}}
+	bom.Metadata = &cdx.Metadata{
+		Component: &cdx.Component{Type: cdx.ComponentTypeApplication, Name: name, Version: r.version},
+	}
 	bom.Components = &components
 	var text bytes.Buffer
-	if err := cdx.NewBOMEncoder(&text, cdx.BOMFileFormatJSON).SetPretty(true).EncodeVersion(bom, cdx.SpecVersion1_6); err != nil {
+	err = cdx.NewBOMEncoder(&text, cdx.BOMFileFormatJSON).SetPretty(true).EncodeVersion(bom, cdx.SpecVersion1_6)
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(executable+".cdx.json", text.Bytes(), 0o644)
 }
 
 func goModule(path, version string) cdx.Component {
-	return cdx.Component{Type: cdx.ComponentTypeLibrary, Name: path, Version: version, PackageURL: "pkg:golang/" + path + "@" + version}
+	return cdx.Component{
+		Type: cdx.ComponentTypeLibrary, Name: path, Version: version, PackageURL: "pkg:golang/" + path + "@" + version,
+	}
 }

@@ -74,13 +74,15 @@ func run(ctx context.Context, program string) (err error) {
 			return err
 		}
 	}
-	fmt.Printf("\nThree rounds published and checked in %.0f s. No node ever held the key. Cleaning up.\n", time.Since(start).Seconds())
+	fmt.Printf("\nThree rounds published and checked in %.0f s. No node ever held the key. Cleaning up.\n",
+		time.Since(start).Seconds())
 	return nil
 }
 
 func (d *demo) startCluster() (err error) {
 	heading("Five nodes and %d banks, of which 6 make a quorum", banks)
-	err = d.show("dev up --dir . --nodes 5 --banks %d --quorum 6 --parameters %d --profile compact --deadline 20s", banks, parameters)
+	err = d.show("dev up --dir . --nodes 5 --banks %d --quorum 6 --parameters %d --profile compact --deadline 20s",
+		banks, parameters)
 	if err == nil {
 		d.cluster, err = devcluster.Open(".", devcluster.Options{})
 	}
@@ -186,7 +188,8 @@ func (d *demo) fetchAndCheck(n int, receipted []int, start time.Time) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("  largest error against the plaintext average, over %d parameters: %.1e (promised: %.0e)\n", parameters, worst, tolerance)
+	fmt.Printf("  largest error against the plaintext average, over %d parameters: %.1e (promised: %.0e)\n",
+		parameters, worst, tolerance)
 	if !(worst <= tolerance) {
 		return errors.New("the error is beyond the promise")
 	}

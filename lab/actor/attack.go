@@ -22,11 +22,19 @@ import (
 // attack describes a call that must get the refusal want. Once the round has
 // closed, a node may say so instead.
 func (t *Turn) attack(what string, want refusal.Code) history.Event {
-	return history.Event{Op: history.Attack, Round: t.Number, Bank: t.Name, What: what, Want: []history.Outcome{want, refusal.RoundClosed}}
+	return history.Event{
+		Op:    history.Attack,
+		Round: t.Number,
+		Bank:  t.Name,
+		What:  what,
+		Want:  []history.Outcome{want, refusal.RoundClosed},
+	}
 }
 
 // sendAttack sends one such request, and records the answer if it is final.
-func (t *Turn) sendAttack(what string, want refusal.Code, send sender, req *http.Request) (resp *http.Response, outcome history.Outcome, err error) {
+func (t *Turn) sendAttack(
+	what string, want refusal.Code, send sender, req *http.Request,
+) (resp *http.Response, outcome history.Outcome, err error) {
 	e := t.attack(what, want)
 	e.Start = t.Now()
 	resp, e.Outcome, err = send(req)
@@ -97,14 +105,21 @@ func inRun(req *http.Request, what string) string {
 
 // replay sends the pieces of an earlier round's update as they were then.
 func (t *Turn) replay(ctx context.Context) {
-	t.sendForgeries(ctx, true, forgery{"a replayed piece", refusal.BadUpdate, func(h *record.Header, c []byte) []byte { h.Round = t.First.Round; return c }})
+	t.sendForgeries(ctx, true, forgery{
+		"a replayed piece", refusal.BadUpdate, func(h *record.Header, c []byte) []byte { h.Round = t.First.Round; return c },
+	})
 }
 
 // useWrongKey is refused before it sends any bytes. A client that names the right
 // key when it asks to begin must be refused too.
 func (t *Turn) useWrongKey(ctx context.Context) {
 	t.attackUpload(ctx, "an upload under another key", refusal.WrongKey, t.Upload(t.First))
-	t.sendForgeries(ctx, false, forgery{"a piece under another key", refusal.WrongKey, func(h *record.Header, c []byte) []byte { h.Key = t.First.Key.ID(); return c }})
+	t.sendForgeries(ctx, false, forgery{
+		"a piece under another key", refusal.WrongKey, func(h *record.Header, c []byte) []byte {
+			h.Key = t.First.Key.ID()
+			return c
+		},
+	})
 }
 
 func (t *Turn) impersonate(ctx context.Context) {
@@ -112,7 +127,12 @@ func (t *Turn) impersonate(ctx context.Context) {
 	if victim == t.Name {
 		victim = round.Bank(devcluster.BankName(1))
 	}
-	t.sendForgeries(ctx, false, forgery{"a piece in another bank's name", refusal.Forbidden, func(h *record.Header, c []byte) []byte { h.Bank = victim; return c }})
+	t.sendForgeries(ctx, false, forgery{
+		"a piece in another bank's name", refusal.Forbidden, func(h *record.Header, c []byte) []byte {
+			h.Bank = victim
+			return c
+		},
+	})
 	// Where it can, the bank is even told the hash of another's real piece.
 	for _, piece := range []*round.Hash{cmp.Or(t.overheard.Load(), new(round.Hash)), nil} {
 		e, ask := t.Pry(t.Number, 0, piece)
@@ -124,7 +144,9 @@ func (t *Turn) impersonate(ctx context.Context) {
 
 // Pry returns a request for a piece, or with none for the unshrunk sum. A bank
 // has the key, so it may read neither.
-func (b *Bank) Pry(n round.Number, shard int, piece *round.Hash) (history.Event, func(context.Context, *api.Conn) error) {
+func (b *Bank) Pry(
+	n round.Number, shard int, piece *round.Hash,
+) (history.Event, func(context.Context, *api.Conn) error) {
 	return history.Event{Op: history.Pry, Round: n, Bank: b.Name}, func(ctx context.Context, conn *api.Conn) (err error) {
 		if piece == nil {
 			_, err = conn.Shard(ctx, n, shard, api.Sum, nil)
@@ -140,8 +162,15 @@ func (t *Turn) sendMalformed(ctx context.Context) {
 	t.sendForgeries(ctx, false,
 		forgery{"a short piece", refusal.BadUpdate, func(_ *record.Header, c []byte) []byte { return c[:len(c)-1] }},
 		forgery{"a long piece", refusal.BadUpdate, func(_ *record.Header, c []byte) []byte { return append(c, ones...) }},
-		forgery{"a residue beyond the modulus", refusal.BadUpdate, func(_ *record.Header, c []byte) []byte { return append(c[:len(c)-len(ones)], ones...) }},
-		forgery{"a piece above the weight cap", refusal.BadUpdate, func(h *record.Header, c []byte) []byte { h.Weight = t.Cap + 1; return c }})
+		forgery{"a residue beyond the modulus", refusal.BadUpdate, func(_ *record.Header, c []byte) []byte {
+			return append(c[:len(c)-len(ones)], ones...)
+		}},
+		forgery{
+			"a piece above the weight cap", refusal.BadUpdate, func(h *record.Header, c []byte) []byte {
+				h.Weight = t.Cap + 1
+				return c
+			},
+		})
 	u := t.Upload(t.First)
 	u.Weight = t.Cap + 1
 	t.attackUpload(ctx, "an upload above the weight cap", refusal.BadUpdate, u)

@@ -39,15 +39,16 @@ func OpenAuditor(kits string, r *Recorder) (*Auditor, error) {
 // AwaitManifest returns once round n is published or abandoned, or ctx ends. It
 // records what the manifest says.
 func (a *Auditor) AwaitManifest(ctx context.Context, n round.Number) (p *remote.Publication, outcome history.Outcome) {
-	outcome = a.Persist(ctx, history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) (err error) {
-		p, err = a.Operator.Await(ctx, n, time.Second)
-		if err == nil {
-			e.Hash, e.Contents = p.Manifest.Hash(), contentsOf(p.Manifest)
-			// Await has checked them. Without a list of the revoked, this names all who signed.
-			e.Contents.Vouchers, _ = p.Manifest.CheckVouchers(a.Kit.Credentials, nil, p.Manifest.OpenedAt)
-		}
-		return err
-	})
+	outcome = a.Persist(ctx,
+		history.Event{Op: history.Manifest, Round: n}, func(ctx context.Context, e *history.Event) (err error) {
+			p, err = a.Operator.Await(ctx, n, time.Second)
+			if err == nil {
+				e.Hash, e.Contents = p.Manifest.Hash(), contentsOf(p.Manifest)
+				// Await has checked them. Without a list of the revoked, this names all who signed.
+				e.Contents.Vouchers, _ = p.Manifest.CheckVouchers(a.Kit.Credentials, nil, p.Manifest.OpenedAt)
+			}
+			return err
+		})
 	return p, outcome
 }
 
@@ -84,7 +85,8 @@ func (a *Auditor) Audit(ctx context.Context, n round.Number, params *residue.Par
 			fingerprint, sumErr := params.SumFingerprint(p.Manifest.Span(shard).First, sum)
 			shrunk, shrinkErr := params.Shrink(sum, p.Manifest.TotalWeight)
 			if err := errors.Join(sumErr, shrinkErr); err != nil || round.HashOf(shrunk) != p.Manifest.Shards[shard].Aggregate {
-				return refusal.New(refusal.VerificationFailed, "shard %d of the aggregate is not the sum shrunk (error: %v)", shard, err)
+				return refusal.New(refusal.VerificationFailed,
+					"shard %d of the aggregate is not the sum shrunk (error: %v)", shard, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()

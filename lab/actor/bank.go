@@ -175,10 +175,11 @@ func (t *Turn) Receipt() *history.Update {
 // Upload describes an update to the client.
 func (t *Turn) Upload(u *Update) remote.Upload {
 	t.note(func(traffic *Traffic) { traffic.EnvelopeBytes = int64(len(u.envelope)) })
-	return remote.Upload{Round: t.Number, Key: u.Key.ID(), Nonce: u.Nonce, Weight: u.Weight, Source: u, Envelope: u.envelope, Progress: func(bytes int) {
-		t.Acked.Add(int64(bytes))
-		t.note(func(traffic *Traffic) { traffic.AckedBytes += int64(bytes) })
-	}}
+	return remote.Upload{Round: t.Number, Key: u.Key.ID(), Nonce: u.Nonce,
+		Weight: u.Weight, Source: u, Envelope: u.envelope, Progress: func(bytes int) {
+			t.Acked.Add(int64(bytes))
+			t.note(func(traffic *Traffic) { traffic.AckedBytes += int64(bytes) })
+		}}
 }
 
 // AskForKey makes the calls with which a real bank finds out, before it uploads, which key the round has.
@@ -200,7 +201,9 @@ func (t *Turn) Submit(ctx context.Context, u remote.Upload) history.Outcome {
 // SubmitOnce is one upload by the real client, which hangs up after limit.
 func (t *Turn) SubmitOnce(ctx context.Context, limit time.Duration, u remote.Upload) history.Outcome {
 	began, sent := time.Now(), u.Source.(*Update).Update
-	return t.Call(ctx, limit, history.Event{Op: history.Submit, Round: u.Round, Bank: t.Name, Sent: &sent}, func(ctx context.Context, e *history.Event) error {
+	return t.Call(ctx, limit, history.Event{
+		Op: history.Submit, Round: u.Round, Bank: t.Name, Sent: &sent,
+	}, func(ctx context.Context, e *history.Event) error {
 		receipt, err := t.Cluster.Send(ctx, u)
 		e.Runs, e.FailedRuns = int(t.runs.Load()), int(t.failedRuns.Load())
 		if err == nil && t.OnReceipt != nil {

@@ -166,10 +166,11 @@ func (t *Turn) corrupt(ctx context.Context) {
 			resp, _, err := send(req)
 			return resp, err
 		}
-		resp, outcome, err := t.sendAttack(inRun(req, "a damaged piece"), refusal.BadUpdate, send, rewrite(req, func(piece []byte) []byte {
-			piece[(len(piece)+round.HeaderBytes)/2] ^= 1
-			return piece
-		}))
+		resp, outcome, err := t.sendAttack(inRun(req, "a damaged piece"),
+			refusal.BadUpdate, send, rewrite(req, func(piece []byte) []byte {
+				piece[(len(piece)+round.HeaderBytes)/2] ^= 1
+				return piece
+			}))
 		damaged.Store(outcome != history.Unknown)
 		return resp, err
 	}))

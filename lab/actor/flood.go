@@ -49,7 +49,9 @@ func (t *Turn) Flood() {
 	}
 }
 
-func (t *Turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundInfo, node round.NodeName) []func(i int) error {
+func (t *Turn) costlyCalls(
+	ctx context.Context, conn *api.Conn, info *api.RoundInfo, node round.NodeName,
+) []func(i int) error {
 	u := t.Second
 	begin := api.Begin{Key: u.Key.ID(), Weight: u.Weight}
 	// A bank that begins early has a true ticket too, which gives its pieces an early place.
@@ -63,9 +65,21 @@ func (t *Turn) costlyCalls(ctx context.Context, conn *api.Conn, info *api.RoundI
 	var pieces [][][]byte
 	for shard, replicas := range info.PieceReplicas {
 		ciphertexts, fingerprint, _ := u.Ciphertexts(ctx, info.Span(shard))
-		header := record.Header{Key: u.Key.ID(), Round: t.Number, Bank: t.Name, Nonce: u.Nonce, Weight: u.Weight, Shard: shard, Span: info.Span(shard), Fingerprint: fingerprint}
+		header := record.Header{
+			Key:         u.Key.ID(),
+			Round:       t.Number,
+			Bank:        t.Name,
+			Nonce:       u.Nonce,
+			Weight:      u.Weight,
+			Shard:       shard,
+			Span:        info.Span(shard),
+			Fingerprint: fingerprint,
+		}
 		piece := [][]byte{header.Bytes(), ciphertexts}
-		pieces, claim.Pieces = append(pieces, piece), append(claim.Pieces, record.PieceClaim{Hash: round.HashOf(slices.Concat(piece...)), Acks: []record.Ack{falseAck, falseAck}})
+		pieces = append(pieces, piece)
+		claim.Pieces = append(claim.Pieces, record.PieceClaim{
+			Hash: round.HashOf(slices.Concat(piece...)), Acks: []record.Ack{falseAck, falseAck},
+		})
 		if replicas.Has(node) {
 			shards = append(shards, shard)
 		}

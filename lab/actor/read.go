@@ -58,13 +58,14 @@ func (s *keptShard) part(part api.Part) *keptPart {
 // Await is the real client's wait for the round's manifest. It returns nil if
 // the bank gets none.
 func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
-	t.Call(ctx, 0, history.Event{Op: history.Manifest, Round: t.Number, Bank: t.Name}, func(ctx context.Context, e *history.Event) (err error) {
-		p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend)
-		if err == nil {
-			e.Hash = t.Result.takeManifest(p, t.Key)
-		}
-		return err
-	})
+	t.Call(ctx, 0, history.Event{Op: history.Manifest, Round: t.Number, Bank: t.Name},
+		func(ctx context.Context, e *history.Event) (err error) {
+			p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend)
+			if err == nil {
+				e.Hash = t.Result.takeManifest(p, t.Key)
+			}
+			return err
+		})
 	return p
 }
 
@@ -105,13 +106,14 @@ func (r *Result) takeManifest(p *remote.Publication, key *ckks.Key) round.Hash {
 
 // Download is the real client's download of the aggregate.
 func (t *Turn) Download(ctx context.Context, p *remote.Publication) {
-	t.Call(ctx, 0, history.Event{Op: history.Download, Round: t.Number, Bank: t.Name}, func(ctx context.Context, _ *history.Event) error {
-		err := t.Cluster.Receive(ctx, p, reader{t, t.fetched == p.Manifest.Previous})
-		if err == nil {
-			t.fetched = t.Number
-		}
-		return err
-	})
+	t.Call(ctx, 0, history.Event{Op: history.Download, Round: t.Number, Bank: t.Name},
+		func(ctx context.Context, _ *history.Event) error {
+			err := t.Cluster.Receive(ctx, p, reader{t, t.fetched == p.Manifest.Previous})
+			if err == nil {
+				t.fetched = t.Number
+			}
+			return err
+		})
 }
 
 // A reader is one bank's side of a Result. The real receiver decides what it downloads, and restores the
@@ -189,7 +191,9 @@ func (r *Round) Aggregate() (aggregate []byte) {
 		if data == nil {
 			return nil
 		}
-		r.Add(history.Event{Op: history.Shard, Start: r.Now(), Outcome: history.OK, Round: r.Number, Shard: i, Hash: round.HashOf(data)})
+		r.Add(history.Event{
+			Op: history.Shard, Start: r.Now(), Outcome: history.OK, Round: r.Number, Shard: i, Hash: round.HashOf(data),
+		})
 		aggregate = append(aggregate, data...)
 	}
 	return aggregate
@@ -215,32 +219,38 @@ func (t *Turn) Poll() {
 }
 
 // AskLatest asks one node for the latest round, with no failover to hide a wrong answer.
-func (b *Bank) AskLatest(ctx context.Context, r *Recorder, limit time.Duration, node string) (latest round.Number, outcome history.Outcome) {
-	outcome = r.Call(ctx, limit, history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
-		info, err := b.Cluster.Conn(round.NodeName(node)).Round(ctx, 0)
-		if err == nil {
-			e.Round, latest = info.Round, info.Round
-		}
-		return err
-	})
+func (b *Bank) AskLatest(
+	ctx context.Context, r *Recorder, limit time.Duration, node string,
+) (latest round.Number, outcome history.Outcome) {
+	outcome = r.Call(ctx, limit,
+		history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
+			info, err := b.Cluster.Conn(round.NodeName(node)).Round(ctx, 0)
+			if err == nil {
+				e.Round, latest = info.Round, info.Round
+			}
+			return err
+		})
 	return latest, outcome
 }
 
 // AskManifest asks one node for a manifest, and verifies it.
-func (b *Bank) AskManifest(ctx context.Context, r *Recorder, limit time.Duration, node string, n round.Number) history.Outcome {
-	return r.Call(ctx, limit, history.Event{Op: history.Manifest, Round: n, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
-		encoded, err := b.Cluster.Conn(round.NodeName(node)).Manifest(ctx, n, record.Short, 0)
-		if err != nil {
-			return err
-		}
-		m, err := record.ParseManifest(encoded)
-		if err == nil {
-			e.Hash = m.Hash()
-			_, err = m.CheckVouchers(b.Kit.Credentials, nil, m.OpenedAt)
-		}
-		if err != nil || m.Round != n {
-			return refusal.New(refusal.VerificationFailed, "%s sent a bad manifest of round %d: %v", node, n, err)
-		}
-		return nil
-	})
+func (b *Bank) AskManifest(
+	ctx context.Context, r *Recorder, limit time.Duration, node string, n round.Number,
+) history.Outcome {
+	return r.Call(ctx, limit, history.Event{Op: history.Manifest, Round: n, Nodes: []string{node}},
+		func(ctx context.Context, e *history.Event) error {
+			encoded, err := b.Cluster.Conn(round.NodeName(node)).Manifest(ctx, n, record.Short, 0)
+			if err != nil {
+				return err
+			}
+			m, err := record.ParseManifest(encoded)
+			if err == nil {
+				e.Hash = m.Hash()
+				_, err = m.CheckVouchers(b.Kit.Credentials, nil, m.OpenedAt)
+			}
+			if err != nil || m.Round != n {
+				return refusal.New(refusal.VerificationFailed, "%s sent a bad manifest of round %d: %v", node, n, err)
+			}
+			return nil
+		})
 }

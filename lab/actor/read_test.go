@@ -10,7 +10,8 @@ import (
 func TestAChangedShardIsNotTheSameResult(t *testing.T) {
 	r := &Result{shards: make([]keptShard, 1)}
 	first, same := r.takeShard(api.Aggregate, 0, []byte{1}), r.takeShard(api.Aggregate, 0, []byte{1})
-	if first != nil || same != nil || r.takeShard(api.Aggregate, 0, []byte{2}) == nil || r.takeShard(api.Aggregate, 1, nil) == nil {
+	if first != nil || same != nil || r.takeShard(api.Aggregate, 0, []byte{2}) == nil ||
+		r.takeShard(api.Aggregate, 1, nil) == nil {
 		t.Fail()
 	}
 }

@@ -40,13 +40,14 @@ type interceptorKey struct{}
 
 // intercept returns a context in which the requests that match go through i.
 func intercept(ctx context.Context, match func(*http.Request) bool, i interceptor) context.Context {
-	return context.WithValue(ctx, interceptorKey{}, interceptor(func(req *http.Request, send sender) (*http.Response, error) {
-		if match(req) {
-			return i(req, send)
-		}
-		resp, _, err := send(req)
-		return resp, err
-	}))
+	return context.WithValue(ctx, interceptorKey{},
+		interceptor(func(req *http.Request, send sender) (*http.Response, error) {
+			if match(req) {
+				return i(req, send)
+			}
+			resp, _, err := send(req)
+			return resp, err
+		}))
 }
 
 // These, and forge, are all that the banks know of the protocol's requests.
@@ -199,7 +200,9 @@ func rewrite(req *http.Request, change func(body []byte) []byte) *http.Request {
 
 // forge changes the last piece in a request, and names it by its new hash, so that the node has
 // to find the lie in its contents. In a run, the lie then comes after pieces that are sound.
-func forge(req *http.Request, ciphertextBytes int, change func(h *record.Header, ciphertexts []byte) []byte) *http.Request {
+func forge(
+	req *http.Request, ciphertextBytes int, change func(h *record.Header, ciphertexts []byte) []byte,
+) *http.Request {
 	hashes := strings.Split(path.Base(req.URL.Path), ",")
 	last := len(hashes) - 1
 	forged := rewrite(req, func(body []byte) []byte {

@@ -34,7 +34,8 @@ type Update struct {
 	Values workload.Update
 	// Kit signs the shares of the upload's key, if Key has holders.
 	Kit *kit.Kit
-	// These are for cheating. A Factor above 1 multiplies the values, and IsGarbage replaces the ciphertexts by random residues.
+	// These are for cheating. A Factor above 1 multiplies the values, and IsGarbage replaces the ciphertexts by
+	// random residues.
 	Factor    uint64
 	IsGarbage bool
 
@@ -63,7 +64,8 @@ func NewUpdate(params *residue.Params, dir string) (*Update, error) {
 	}
 	bytes, err := unix.Mmap(fd, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, flags)
 	if err != nil {
-		return nil, fmt.Errorf("no memory for another update of %d bytes (%w): share the banks among more generators", size, err)
+		return nil, fmt.Errorf("no memory for another update of %d bytes (%w): share the banks among more generators",
+			size, err)
 	}
 	return &Update{params: params, bytes: bytes, fingerprints: make([]residue.Fingerprint, params.Ciphertexts())}, nil
 }
@@ -139,7 +141,13 @@ func (u *Update) newEncryptor(use *ckks.Round) (*ckks.Encryptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	envelope, err := sharing.Share(u.Key, key, sharing.Upload{Model: u.Kit.Credentials.Model(), Round: u.Round, Bank: u.Kit.Credentials, Weight: u.Weight, Terms: u.Kit.Federation.Terms})
+	envelope, err := sharing.Share(u.Key, key, sharing.Upload{
+		Model:  u.Kit.Credentials.Model(),
+		Round:  u.Round,
+		Bank:   u.Kit.Credentials,
+		Weight: u.Weight,
+		Terms:  u.Kit.Federation.Terms,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,9 @@ import (
 
 func TestComparisonSeesAWrongAggregate(t *testing.T) {
 	w := parse(t, 1, 2, 2, 1, "")
-	key := must.Get(ckks.GenerateKey(must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: w.Federation.Parameters, Bound: 8, TotalWeight: 2}))))
+	key := must.Get(ckks.GenerateKey(must.Get(plan.New(plan.Request{
+		Profile: plan.Compact, Parameters: w.Federation.Parameters, Bound: 8, TotalWeight: 2,
+	}))))
 	params := key.Params()
 	sum, manifest := params.NewSum(0, params.Ciphertexts()), &record.Manifest{Round: 1}
 	for bank := range 2 {
@@ -37,7 +39,8 @@ func TestComparisonSeesAWrongAggregate(t *testing.T) {
 	if right.compared != w.Federation.Parameters || right.worst > w.Federation.Tolerance {
 		t.Errorf("three shares compared %d parameters, with an error of %g", right.compared, right.worst)
 	}
-	if other := newComparison(key, manifest, w, 1, nil); other.compare(aggregate, Share{0, 1}) != nil || other.worst <= w.Federation.Tolerance {
+	other := newComparison(key, manifest, w, 1, nil)
+	if other.compare(aggregate, Share{0, 1}) != nil || other.worst <= w.Federation.Tolerance {
 		t.Errorf("another plaintext is off by only %g", other.worst)
 	}
 	manifest.Round++

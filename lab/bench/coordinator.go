@@ -220,7 +220,8 @@ func (c *coordinator) awaitRetirement(ctx context.Context, next round.Number) er
 		return newest >= next || s.Phase != round.Published
 	})
 	if newest >= next {
-		return fmt.Errorf("round %d was opened by someone else: deal the cluster with 'sealedsum bench deal', and run one load test at a time", next)
+		return fmt.Errorf("round %d was opened by someone else: "+
+			"deal the cluster with 'sealedsum bench deal', and run one load test at a time", next)
 	}
 	return nil
 }
@@ -229,19 +230,20 @@ func (c *coordinator) awaitRetirement(ctx context.Context, next round.Number) er
 // zero if it could not be opened. A request that failed may have opened the round
 // all the same, so starting the clock at the retry would shorten every round time.
 func (c *coordinator) open(ctx context.Context, number round.Number) (opened time.Duration) {
-	if c.Call(ctx, c.patience(), history.Event{Op: history.Open, Round: number}, func(ctx context.Context, e *history.Event) error {
-		return c.Operator.Any(ctx, func(conn *api.Conn) error {
-			now := c.Now()
-			if opened != 0 {
-				if _, err := conn.Round(ctx, number); !refusal.Is(err, refusal.RoundNotOpen, refusal.NotPublished) {
-					return err
+	if c.Call(ctx, c.patience(),
+		history.Event{Op: history.Open, Round: number}, func(ctx context.Context, e *history.Event) error {
+			return c.Operator.Any(ctx, func(conn *api.Conn) error {
+				now := c.Now()
+				if opened != 0 {
+					if _, err := conn.Round(ctx, number); !refusal.Is(err, refusal.RoundNotOpen, refusal.NotPublished) {
+						return err
+					}
 				}
-			}
-			opened, e.Start = now, now
-			_, err := conn.Order(ctx, c.Operator.Credentials(), policy.Instruction{Open: number})
-			return err
-		})
-	}) != history.OK {
+				opened, e.Start = now, now
+				_, err := conn.Order(ctx, c.Operator.Credentials(), policy.Instruction{Open: number})
+				return err
+			})
+		}) != history.OK {
 		return 0
 	}
 	return opened
@@ -276,7 +278,11 @@ func (c *coordinator) follow(ctx context.Context, n int, r *ClusterRound) (publi
 	})
 	isStuck := c.stuckDetector(n)
 	stopWatching := every(waiting, tick, func(context.Context) {
-		o := &orders{Round: n, GiveUp: isStuck(c.Now()-r.Opened, c.observe(n), publication.Load() != nil), Hold: c.injector.Hold()}
+		o := &orders{
+			Round:  n,
+			GiveUp: isStuck(c.Now()-r.Opened, c.observe(n), publication.Load() != nil),
+			Hold:   c.injector.Hold(),
+		}
 		c.hub.orders.Store(o)
 		if o.GiveUp {
 			c.logf("round %d: giving up after %.0f s", n, (c.Now() - r.Opened).Seconds())
@@ -338,7 +344,8 @@ func (c *coordinator) conclude() {
 	c.cluster.Faults, c.cluster.Violations = c.injector.Report()
 	for _, s := range c.cluster.Faults {
 		if s.Unread {
-			c.cluster.Notes = append(c.cluster.Notes, fmt.Sprintf("round %d: %q struck %v, from which no reader wanted any bytes", s.Round, s.Fault, s.Nodes))
+			c.cluster.Notes = append(c.cluster.Notes,
+				fmt.Sprintf("round %d: %q struck %v, from which no reader wanted any bytes", s.Round, s.Fault, s.Nodes))
 		}
 	}
 	if c.own != nil {
@@ -346,11 +353,13 @@ func (c *coordinator) conclude() {
 		c.injector.Fail(c.own.rig.Revive()) // which notices any node that has stopped
 		for _, exit := range c.own.rig.Exits() {
 			if !exit.Excused {
-				c.cluster.Violations = append(c.cluster.Violations, fmt.Sprintf("%s stopped by itself; its log ends:\n%s", exit.Node, exit.Log))
+				c.cluster.Violations = append(c.cluster.Violations,
+					fmt.Sprintf("%s stopped by itself; its log ends:\n%s", exit.Node, exit.Log))
 			}
 		}
 		if inMemory(c.own.Dir) {
-			c.cluster.Notes = append(c.cluster.Notes, "the nodes' data was in memory, where fsync costs nothing: give --dir a folder on a disk")
+			c.cluster.Notes = append(c.cluster.Notes,
+				"the nodes' data was in memory, where fsync costs nothing: give --dir a folder on a disk")
 		}
 	}
 	c.cluster.Throttled = c.monitor.everThrottled()

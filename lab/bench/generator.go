@@ -77,7 +77,8 @@ func (s cpuSpan) share() float64 {
 	if s.began.IsZero() {
 		return 0
 	}
-	return float64(actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-s.cpu) / float64(time.Since(s.began)) / float64(runtime.GOMAXPROCS(0))
+	return float64(actor.CPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-s.cpu) /
+		float64(time.Since(s.began)) / float64(runtime.GOMAXPROCS(0))
 }
 
 // generate plays the whole run, in step with the coordinator.
@@ -142,9 +143,11 @@ func (g *generator) openKits() (err error) {
 		return err
 	}
 	p, f := g.key.Plan(), g.w.Federation
-	if p.Parameters != f.ModelParameters() || string(p.Profile) != f.Profile || p.Bound != f.Bound || p.Tolerance != f.Tolerance || (g.key.Holders() != nil) != (f.Holders > 0) ||
+	if p.Parameters != f.ModelParameters() || string(p.Profile) != f.Profile || p.Bound != f.Bound ||
+		p.Tolerance != f.Tolerance || (g.key.Holders() != nil) != (f.Holders > 0) ||
 		p.NormLimit != FederationOf(g.w).NormLimit {
-		return fmt.Errorf("the kits in %s were not dealt for this workload's parameters, profile, bound, tolerance, holders and norm limit: deal them with 'sealedsum bench deal'", g.Kits)
+		return fmt.Errorf("the kits in %s were not dealt for this workload's parameters, profile, "+
+			"bound, tolerance, holders and norm limit: deal them with 'sealedsum bench deal'", g.Kits)
 	}
 	g.foreignKey, err = ckks.GenerateKey(p)
 	return err
@@ -225,7 +228,8 @@ func (g *generator) encrypt(ctx context.Context, n int, parts []workload.Part, r
 	start := time.Now()
 	cpu, err := actor.Encrypt(ctx, updates...)
 	r.Encrypted, r.EncryptCoreS = len(updates), cpu.Seconds()
-	g.logf("round %d: encrypted %d updates in %.1f s, before the clock starts", n, len(updates), time.Since(start).Seconds())
+	g.logf("round %d: encrypted %d updates in %.1f s, before the clock starts",
+		n, len(updates), time.Since(start).Seconds())
 	return err
 }
 
@@ -235,7 +239,11 @@ func (g *generator) play(ctx context.Context, p *playing, parts []workload.Part,
 	p.Over, p.giveUp = context.WithCancel(ctx)
 	p.waits, p.transfers = socketsFor(int64(len(g.banks)))
 	p.uploading.Store(int64(len(g.banks)))
-	p.HoldBack.Update(fault.Hold{All: slices.ContainsFunc(g.w.Faults, func(f workload.Fault) bool { return f.At.Kind == workload.AtDownload && f.Rounds.Has(p.n) })})
+	p.HoldBack.Update(fault.Hold{
+		All: slices.ContainsFunc(g.w.Faults, func(f workload.Fault) bool {
+			return f.At.Kind == workload.AtDownload && f.Rounds.Has(p.n)
+		}),
+	})
 	g.playing.Store(p)
 	whole := startCPUSpan()
 
@@ -360,7 +368,8 @@ func (g *generator) reportProgress(ctx context.Context) {
 		now = progress{p.n, p.Receipts.Load(), p.Sent.Load(), p.Acked.Load(), p.Downloaded.Load(), awaited,
 			int64(len(awaited)) * p.Result.ShardBytes.Load(), p.Result.FirstBytes.Load()}
 	}
-	asking, cancel := context.WithTimeoutCause(ctx, maxSilence, fmt.Errorf("generator 0 has not answered for %v: see its output", maxSilence))
+	asking, cancel := context.WithTimeoutCause(ctx, maxSilence,
+		fmt.Errorf("generator 0 has not answered for %v: see its output", maxSilence))
 	defer cancel()
 	var o orders
 	if err := g.meet(asking, "progress", 0, now, &o); err != nil && ctx.Err() == nil {

@@ -114,7 +114,8 @@ func (h *hub) total(n int) (sum progress) {
 	defer h.mu.Unlock()
 	for _, p := range h.progress {
 		if p.Round == n {
-			sum = progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked, sum.Downloaded + p.Downloaded, append(sum.Awaited, p.Awaited...),
+			sum = progress{n, sum.Receipts + p.Receipts, sum.Sent + p.Sent, sum.Acked + p.Acked,
+				sum.Downloaded + p.Downloaded, append(sum.Awaited, p.Awaited...),
 				sum.Held + p.Held, max(sum.FirstBytes, p.FirstBytes)}
 		}
 	}

@@ -47,7 +47,8 @@ func idealOf(w *workload.Workload, n int, updateBytes int64, traffic ...actor.Tr
 		}
 		d.lastEvent = max(d.lastEvent, at)
 		switch p.Behaviour {
-		case workload.Absent, workload.Abandon, workload.Stall, workload.Replay, workload.WrongKey, workload.Garbage, workload.Oversize:
+		case workload.Absent, workload.Abandon, workload.Stall, workload.Replay,
+			workload.WrongKey, workload.Garbage, workload.Oversize:
 			at = math.Inf(1)
 		}
 		d.finish[bank] = at

@@ -29,7 +29,9 @@ const (
 // in this file are those that need the workload. An error means that the records
 // are not those of one whole run of w.
 func Judge(w *workload.Workload, records []*Record) (*Report, error) {
-	records = slices.SortedFunc(slices.Values(records), func(a, b *Record) int { return cmp.Compare(a.Share.Index, b.Share.Index) })
+	records = slices.SortedFunc(slices.Values(records), func(a, b *Record) int {
+		return cmp.Compare(a.Share.Index, b.Share.Index)
+	})
 	if err := checkHellos(w, records); err != nil {
 		return nil, err
 	}
@@ -39,7 +41,8 @@ func Judge(w *workload.Workload, records []*Record) (*Report, error) {
 	}
 	report := newReport(w, records)
 	events := []history.Event{{Op: history.Setup, Terms: &history.Terms{
-		Banks: f.Banks, Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Tolerance: f.Tolerance, Residue: records[0].Key.Residue,
+		Banks: f.Banks, Quorum: f.Quorum, Deadline: f.Deadline.Duration(),
+		Tolerance: f.Tolerance, Residue: records[0].Key.Residue,
 		First: cluster.First, Retained: retainRounds, Skew: skew * time.Duration(min(len(records)-1, 1)), LoadTest: true,
 	}}}
 	for i := range cluster.Rounds {
@@ -61,8 +64,10 @@ func Judge(w *workload.Workload, records []*Record) (*Report, error) {
 		report.Violations = append(report.Violations, v.Check+": "+v.Detail)
 	}
 	report.Violations = append(report.Violations, cluster.Violations...)
-	if last := len(cluster.Rounds) - 1; last+1 < w.Rounds && report.Rounds[last].Published && cluster.Rounds[last].Doomed == "" {
-		report.Violations = append(report.Violations, fmt.Sprintf("progress: the run ended after %d of its %d rounds", last+1, w.Rounds))
+	last := len(cluster.Rounds) - 1
+	if last+1 < w.Rounds && report.Rounds[last].Published && cluster.Rounds[last].Doomed == "" {
+		report.Violations = append(report.Violations,
+			fmt.Sprintf("progress: the run ended after %d of its %d rounds", last+1, w.Rounds))
 	}
 	report.OK = len(report.Violations) == 0
 	return report, nil
@@ -75,7 +80,8 @@ func checkHellos(w *workload.Workload, records []*Record) error {
 	for i, r := range records {
 		switch {
 		case r.Share != Share{i, len(records)}:
-			return fmt.Errorf("share %v is not one of %d different shares: give one record from each generator", r.Share, len(records))
+			return fmt.Errorf("share %v is not one of %d different shares: give one record from each generator",
+				r.Share, len(records))
 		case r.Workload != digestOf(w):
 			return fmt.Errorf("generator %d has another workload: give them all the same file", i)
 		case r.Key.ID != records[0].Key.ID:
@@ -112,7 +118,8 @@ func merge(w *workload.Workload, records []*Record, n int, report *Report) (_ *m
 	if m.Opened != 0 {
 		m.traffic = make([]actor.Traffic, w.Federation.Banks)
 		for i, record := range records {
-			if len(record.Rounds) < n || record.Rounds[n-1].Number != m.Number || len(record.Rounds[n-1].Traffic) != (len(m.traffic)-i-1)/len(records)+1 {
+			if len(record.Rounds) < n || record.Rounds[n-1].Number != m.Number ||
+				len(record.Rounds[n-1].Traffic) != (len(m.traffic)-i-1)/len(records)+1 {
 				return nil, fmt.Errorf("generator %d's record lacks its banks of round %d: it is of another run", i, m.Number)
 			}
 			m.generators, m.events = append(m.generators, record.Rounds[n-1]), append(m.events, record.Rounds[n-1].Events...)
@@ -137,7 +144,8 @@ func (m *mergedRound) seconds(at time.Duration) float64 {
 }
 
 func (m *mergedRound) fail(check, format string, args ...any) {
-	m.report.Violations = append(m.report.Violations, fmt.Sprintf("%s: round %d: %s", check, m.n, fmt.Sprintf(format, args...)))
+	m.report.Violations = append(m.report.Violations,
+		fmt.Sprintf("%s: round %d: %s", check, m.n, fmt.Sprintf(format, args...)))
 }
 
 func (m *mergedRound) note(format string, args ...any) {
@@ -155,7 +163,8 @@ func (m *mergedRound) check() {
 	} else if m.Opened == 0 {
 		m.fail("progress", "it could not be opened")
 	} else if m.manifest == nil {
-		m.fail("progress", "it had not published after %.0f s, although it could have closed after %.1f s", m.seconds(m.Ended), m.ideal.close)
+		m.fail("progress", "it had not published after %.0f s, although it could have closed after %.1f s",
+			m.seconds(m.Ended), m.ideal.close)
 	} else {
 		m.checkCompared()
 	}
@@ -175,7 +184,9 @@ func (m *mergedRound) due() []string {
 	for bank, part := range m.ideal.parts {
 		// A bank that is in the round has played its part, and these end in a refusal.
 		_, in := m.manifest.Digests[m.traffic[bank].Bank]
-		if in && slices.Contains([]workload.Behaviour{workload.Equivocate, workload.Malformed, workload.Impersonate}, part.Behaviour) {
+		if in &&
+			slices.Contains([]workload.Behaviour{workload.Equivocate, workload.Malformed, workload.Impersonate},
+				part.Behaviour) {
 			due = append(due, "refused")
 		}
 		if in && part.Behaviour == workload.Impersonate {
@@ -237,7 +248,8 @@ func (m *mergedRound) checkFairness() {
 	m.report.Applied["fairness"]++
 	for bank, t := range m.traffic {
 		if m.isLeftOut(bank) {
-			m.fail("fairness", "%s could have finished after %.1f s and was left out; left_out lists all such banks", t.Bank, m.ideal.finish[bank])
+			m.fail("fairness", "%s could have finished after %.1f s and was left out; left_out lists all such banks",
+				t.Bank, m.ideal.finish[bank])
 			return
 		}
 	}
@@ -248,10 +260,12 @@ func (m *mergedRound) checkFairness() {
 func (m *mergedRound) checkClose() {
 	seen := history.First(m.events, func(e history.Event) bool { return e.Round == m.Number && e.ShowsClosed() })
 	if m.closedAt > m.seconds(seen.End+skew) {
-		m.fail("deadline", "the manifest puts the close at %.2f s, but it was seen after %.2f s", m.closedAt, m.seconds(seen.End))
+		m.fail("deadline", "the manifest puts the close at %.2f s, but it was seen after %.2f s",
+			m.closedAt, m.seconds(seen.End))
 	}
 	if f := m.w.Federation; m.closedAt < float64(f.Deadline)-skew.Seconds() && len(m.manifest.Banks) < f.Banks {
-		m.fail("deadline", "it closed after %.2f s, before its deadline of %g s, with %d of %d banks", m.closedAt, f.Deadline, len(m.manifest.Banks), f.Banks)
+		m.fail("deadline", "it closed after %.2f s, before its deadline of %g s, with %d of %d banks",
+			m.closedAt, f.Deadline, len(m.manifest.Banks), f.Banks)
 	}
 }
 

@@ -55,7 +55,9 @@ var forgeries = []struct {
 }{
 	{"saved: .* not in the manifest", func(f forgery) { f.dropBanks(1) }},
 	{"saved: .* not in the manifest", func(f forgery) { f.event(history.Submit).Digest[0]++ }},
-	{"same-banks: .* never sent, or was refused", func(f forgery) { f.event(history.Submit).Outcome = refusal.RoundClosed }},
+	{"same-banks: .* never sent, or was refused", func(f forgery) {
+		f.event(history.Submit).Outcome = refusal.RoundClosed
+	}},
 	{"answered: .* got no answer", func(f forgery) { f.event(history.Submit).Outcome = history.Unknown }},
 	{"same-banks: .* at weight 2", func(f forgery) { f.manifest().Banks[0].Weight++ }},
 	{"same-banks: .* stranger", func(f forgery) { f.manifest().Banks[0].Bank = "stranger" }},
@@ -88,7 +90,9 @@ var forgeries = []struct {
 	{"refused: .* first receipt", func(f forgery) {
 		f.add(history.Submit, func(e *history.Event) { e.Start, e.Outcome = e.End+1, refusal.RoundClosed })
 	}},
-	{"refused: .* second receipt", func(f forgery) { f.add(history.Submit, func(e *history.Event) { e.Start = e.End + 1 }) }},
+	{"refused: .* second receipt", func(f forgery) {
+		f.add(history.Submit, func(e *history.Event) { e.Start = e.End + 1 })
+	}},
 	{"refused: .* second receipt", func(f forgery) {
 		f.add(history.Submit, func(e *history.Event) { e.Sent = &history.Update{Bank: e.Bank}; e.Receipt = e.Sent })
 	}},
@@ -97,11 +101,16 @@ var forgeries = []struct {
 			f.Events[i].Receipt = nil
 		}
 	}},
-	{"sealed: .* without TLS", func(f forgery) { f.add(history.Submit, func(e *history.Event) { e.Op = history.Plaintext }) }},
+	{"sealed: .* without TLS", func(f forgery) {
+		f.add(history.Submit, func(e *history.Event) { e.Op = history.Plaintext })
+	}},
 	{"safeguards: .* no fsync", func(f forgery) { f.cluster.Usage.Fsyncs = 0 }},
 	{"safeguards: .* shard 0 is on", func(f forgery) { f.cluster.Placement[0][0] = f.cluster.Placement[0][2] }},
 	{"deadline: .* before its deadline of", func(f forgery) { f.dropBanks(1) }},
-	{"deadline: .* lacks a bank, but was closed", func(f forgery) { f.dropBanks(1); f.manifest().ClosedAt = time.Now().Add(time.Hour) }},
+	{"deadline: .* lacks a bank, but was closed", func(f forgery) {
+		f.dropBanks(1)
+		f.manifest().ClosedAt = time.Now().Add(time.Hour)
+	}},
 	{"deadline: .* the manifest puts the close at", func(f forgery) { f.manifest().ClosedAt = time.Now().Add(time.Hour) }},
 	{"progress: .* had not published", func(f forgery) { f.cluster.Events = nil }},
 	{"progress: .* could not be opened", func(f forgery) { *f.cluster = ClusterRound{Number: 1} }},
@@ -154,7 +163,8 @@ func TestPercentilesAreNearestRanks(t *testing.T) {
 	for i := range lines {
 		lines[i].DoneS = float64(i + 1)
 	}
-	if got, slowest := rank(lines, func(l Timeline) float64 { return l.DoneS }); got != (Spread{150, 297, 300}) || slowest[0].DoneS != 300 {
+	got, slowest := rank(lines, func(l Timeline) float64 { return l.DoneS })
+	if got != (Spread{150, 297, 300}) || slowest[0].DoneS != 300 {
 		t.Errorf("%v, %v", got, slowest)
 	}
 }
@@ -177,8 +187,16 @@ func TestOnlyLossForGoodExcusesARound(t *testing.T) {
 		{"action = 'wipe'\nfor_s = 5", "d", []api.Lack{{Shard: 0}}, false},
 	} {
 		f := parse(t, 1, 3, 3, 1, "[[fault]]\nat = 'close'\n"+test.fault).Faults[0]
-		health := map[round.NodeName]api.Health{"a": {LedgerRole: "leader"}, "b": {LedgerRole: "voter"}, "c": {LedgerRole: "voter", Lacking: test.lacking}, "d": {}, "e": {}}
-		strikes := []fault.Strike{{Round: 1, Action: f.Action, ForGood: f.For == nil, Fired: true, Nodes: strings.Fields(test.nodes)}}
+		health := map[round.NodeName]api.Health{
+			"a": {LedgerRole: "leader"},
+			"b": {LedgerRole: "voter"},
+			"c": {LedgerRole: "voter", Lacking: test.lacking},
+			"d": {},
+			"e": {},
+		}
+		strikes := []fault.Strike{
+			{Round: 1, Action: f.Action, ForGood: f.For == nil, Fired: true, Nodes: strings.Fields(test.nodes)},
+		}
 		if got := fault.Doom(strikes, health, placement); (got != "") != test.doomed {
 			t.Errorf("%+v: %q", test, got)
 		}

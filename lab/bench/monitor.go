@@ -87,7 +87,8 @@ func (m *monitor) usage() (u Usage) {
 	}
 	for _, h := range m.health {
 		free := float64(h.FreeBytes) / workload.MB
-		u.RSSMB, u.LedgerMB = max(u.RSSMB, float64(h.RSSBytes)/workload.MB), max(u.LedgerMB, float64(h.LedgerBytes)/workload.MB)
+		u.RSSMB = max(u.RSSMB, float64(h.RSSBytes)/workload.MB)
+		u.LedgerMB = max(u.LedgerMB, float64(h.LedgerBytes)/workload.MB)
 		u.FreeMB = min(cmp.Or(u.FreeMB, free), free)
 	}
 	return u

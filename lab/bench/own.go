@@ -26,8 +26,10 @@ func FederationOf(w *workload.Workload) dealer.Federation {
 		f.NormLimit = 0
 	}
 	return dealer.Federation{
-		Name: "bench", Model: model.Flat(f.ModelParameters()), Profile: plan.Profile(f.Profile), Bound: f.Bound, Tolerance: f.Tolerance, NormLimit: f.NormLimit,
-		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true, RetainRounds: retainRounds, GroupBanks: w.Cluster.GroupBanks,
+		Name: "bench", Model: model.Flat(f.ModelParameters()), Profile: plan.Profile(f.Profile),
+		Bound: f.Bound, Tolerance: f.Tolerance, NormLimit: f.NormLimit,
+		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true,
+		RetainRounds: retainRounds, GroupBanks: w.Cluster.GroupBanks,
 	}
 }
 
@@ -48,7 +50,15 @@ func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
 		actions = append(actions, f.Action)
 	}
 	own := &ownCluster{rig: fault.NewRig(r.w.Seed, actions...), keep: r.Keep}
-	spec := devcluster.Spec{Dir: dir, Federation: FederationOf(r.w), Caps: r.w.BankWeights(), LeastWeights: r.w.LeastWeights(), Nodes: r.w.Cluster.Nodes, Holders: r.w.Federation.Holders, Options: r.Cluster}
+	spec := devcluster.Spec{
+		Dir:          dir,
+		Federation:   FederationOf(r.w),
+		Caps:         r.w.BankWeights(),
+		LeastWeights: r.w.LeastWeights(),
+		Nodes:        r.w.Cluster.Nodes,
+		Holders:      r.w.Federation.Holders,
+		Options:      r.Cluster,
+	}
 	own.rig.Shim(&spec.Options)
 	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
 	own.Cluster, err = devcluster.Create(ctx, spec)
@@ -83,7 +93,8 @@ func inMemory(dir string) bool {
 	mounts, _ := procfs.GetMounts() // only Linux tells
 	var holder procfs.MountInfo
 	for _, m := range mounts {
-		if strings.HasPrefix(dir+"/", strings.TrimSuffix(m.MountPoint, "/")+"/") && len(m.MountPoint) >= len(holder.MountPoint) {
+		if strings.HasPrefix(dir+"/", strings.TrimSuffix(m.MountPoint, "/")+"/") &&
+			len(m.MountPoint) >= len(holder.MountPoint) {
 			holder = *m
 		}
 	}

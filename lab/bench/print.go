@@ -22,7 +22,8 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, f := range r.Faults {
 		if f.Fired {
-			fmt.Fprintf(w, "Fault in round %d: %s struck %s after %.2f s.\n", f.Round, f.Fault, strings.Join(f.Nodes, ", "), f.AfterS)
+			fmt.Fprintf(w, "Fault in round %d: %s struck %s after %.2f s.\n",
+				f.Round, f.Fault, strings.Join(f.Nodes, ", "), f.AfterS)
 		}
 	}
 	fmt.Fprintf(w, "Nodes: %.1f s of CPU in all, and at most %.0f MB resident in any one.\n", r.NodeCPUS, r.PeakNodeRSSMB)
@@ -49,8 +50,10 @@ func (r RoundReport) print(w io.Writer) {
 		delayed = ", delayed for want of a quorum"
 	}
 	if r.Published {
-		fmt.Fprintf(w, "Round %d: %d banks of total weight %d%s; worst error %.2g\n", r.Round, r.BanksIn, r.TotalWeight, delayed, r.MaxError)
-		fmt.Fprintf(w, "  close         %.2f s (ideal %.2f s), published %.3f s later\n", r.CloseS, r.IdealCloseS, r.CloseToPublishS)
+		fmt.Fprintf(w, "Round %d: %d banks of total weight %d%s; worst error %.2g\n",
+			r.Round, r.BanksIn, r.TotalWeight, delayed, r.MaxError)
+		fmt.Fprintf(w, "  close         %.2f s (ideal %.2f s), published %.3f s later\n",
+			r.CloseS, r.IdealCloseS, r.CloseToPublishS)
 		fmt.Fprintf(w, "  round time    %v\n  added wait    %v\n", r.RoundTimeS, r.AddedWaitS)
 	} else {
 		fmt.Fprintf(w, "Round %d: not published%s\n", r.Round, delayed)
@@ -60,13 +63,15 @@ func (r RoundReport) print(w io.Writer) {
 	fmt.Fprintf(w, "  per bank      %.2f MB up and %.2f MB down, for an update of %.2f MB and an aggregate of %.2f MB\n",
 		float64(r.BytesUpPerBank)/workload.MB, float64(r.BytesDownPerBank)/workload.MB,
 		float64(r.UpdateBytes)/workload.MB, float64(r.AggregateBytes)/workload.MB)
-	fmt.Fprintf(w, "  nodes         %.1f s of CPU and %d fsyncs; afterwards at most %.0f MB resident, at least %.0f MB of disk free\n",
+	fmt.Fprintf(w,
+		"  nodes         %.1f s of CPU and %d fsyncs; afterwards at most %.0f MB resident, at least %.0f MB of disk free\n",
 		r.CPUS, r.Fsyncs, r.RSSMB, r.FreeMB)
 	if len(r.WireRefusals) > 0 {
 		fmt.Fprintf(w, "  refusals      %s; counting every call, %s\n", counts(r.Refusals), counts(r.WireRefusals))
 	}
 	if r.Unfinished > 0 {
-		fmt.Fprintf(w, "  unfinished    %d uploads, with %.1f MB acked\n", r.Unfinished, float64(r.UnfinishedBytes)/workload.MB)
+		fmt.Fprintf(w, "  unfinished    %d uploads, with %.1f MB acked\n",
+			r.Unfinished, float64(r.UnfinishedBytes)/workload.MB)
 	}
 	if len(r.LeftOut) > 0 {
 		fmt.Fprintf(w, "  left out      %d banks: %s\n", len(r.LeftOut), strings.Join(r.LeftOut, " "))
@@ -90,7 +95,8 @@ func (r RoundReport) printSlowest(w io.Writer) {
 	fmt.Fprintln(table, "  slowest\tbank\t\tstart\tfirst byte\tlast byte\treceipt\tmanifest\tdone")
 	for i, lines := range [][]Timeline{r.SlowestReceipts, r.SlowestReaders} {
 		for _, l := range lines[:min(shown, len(lines))] {
-			fmt.Fprintf(table, "  %s\t%s\t%s\t%.2f\t%s\t%s\t%s\t%s\t%s\n", []string{" to receipt", " to result"}[i], l.Bank, l.Behaviour, l.StartS,
+			fmt.Fprintf(table, "  %s\t%s\t%s\t%.2f\t%s\t%s\t%s\t%s\t%s\n",
+				[]string{" to receipt", " to result"}[i], l.Bank, l.Behaviour, l.StartS,
 				moment(l.FirstByteS), moment(l.LastByteS), moment(l.ReceiptS), moment(l.ManifestS), moment(l.DoneS))
 		}
 	}

@@ -20,7 +20,8 @@ type Share struct {
 // ParseShare reads a share written as "3/30".
 func ParseShare(text string) (Share, error) {
 	var s Share
-	if _, err := fmt.Sscanf(text, "%d/%d", &s.Index, &s.Of); err != nil || s.String() != text || s.Index < 0 || s.Index >= s.Of {
+	_, err := fmt.Sscanf(text, "%d/%d", &s.Index, &s.Of)
+	if err != nil || s.String() != text || s.Index < 0 || s.Index >= s.Of {
 		return Share{}, fmt.Errorf("%q is not a share: with 30 generators, write 0/30 to 29/30", text)
 	}
 	return s, nil

@@ -115,16 +115,19 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 		Name: w.Name, Violations: []string{}, Generators: len(records), Faults: cluster.Faults, Throttled: cluster.Throttled,
 		Applied:       history.Applied{"progress": 0, "fairness": 0, "safeguards": 0},
 		PeakNodeRSSMB: float64(cluster.PeakRSSBytes) / workload.MB, NodeCPUS: cluster.NodeCPUS,
-		Notes: append([]string{"the banks encrypted before the clock started, and each generator decrypted after it stopped"}, cluster.Notes...),
+		Notes: append([]string{"the banks encrypted before the clock started, and each generator decrypted after it stopped"},
+			cluster.Notes...),
 	}
 	if cluster.Throttled != nil {
-		report.Notes = append(report.Notes, fmt.Sprint("the cluster's status named these banks for asking too much: ", cluster.Throttled))
+		report.Notes = append(report.Notes,
+			fmt.Sprint("the cluster's status named these banks for asking too much: ", cluster.Throttled))
 	}
 	var encrypted, decrypted float64
 	for _, record := range records {
 		for _, r := range record.Rounds {
 			report.EncryptCoreS, encrypted = report.EncryptCoreS+r.EncryptCoreS, encrypted+float64(r.Encrypted)
-			report.DecryptCoreS, decrypted = report.DecryptCoreS+r.DecryptCoreS, decrypted+float64(r.Compared)/float64(w.Federation.ModelParameters())
+			report.DecryptCoreS += r.DecryptCoreS
+			decrypted += float64(r.Compared) / float64(w.Federation.ModelParameters())
 		}
 	}
 	report.EncryptCoreS /= max(encrypted, 1)
@@ -156,7 +159,8 @@ func (m *mergedRound) measure() RoundReport {
 		m.note("a generator used %.0f%% of its cores, and may have been the bottleneck", 100*r.GeneratorCPU)
 	}
 	if r.GeneratorDownloadCPU > busyShare && r.GeneratorCPU <= busyShare {
-		m.note("a generator used %.0f%% of its cores during the downloads, and may have been their bottleneck", 100*r.GeneratorDownloadCPU)
+		m.note("a generator used %.0f%% of its cores during the downloads, and may have been their bottleneck",
+			100*r.GeneratorDownloadCPU)
 	}
 	if slices.ContainsFunc(m.generators, func(g RoundRecord) bool { return g.ShortOfFiles }) {
 		m.note("banks waited for a generator's sockets: raise 'ulimit -n', or use more generators")
@@ -173,7 +177,13 @@ func (m *mergedRound) timelines(r *RoundReport) []Timeline {
 	lines, byName := make([]Timeline, len(m.traffic)), map[round.Bank]*Timeline{}
 	for bank, t := range m.traffic {
 		part := m.ideal.parts[bank]
-		lines[bank] = Timeline{Bank: string(t.Bank), Behaviour: part.Behaviour, StartS: part.Start.Seconds(), FirstByteS: m.seconds(t.FirstByte), LastByteS: m.seconds(t.LastByte)}
+		lines[bank] = Timeline{
+			Bank:       string(t.Bank),
+			Behaviour:  part.Behaviour,
+			StartS:     part.Start.Seconds(),
+			FirstByteS: m.seconds(t.FirstByte),
+			LastByteS:  m.seconds(t.LastByte),
+		}
 		byName[t.Bank] = &lines[bank]
 	}
 	for _, e := range m.events {
@@ -263,7 +273,8 @@ func (m *mergedRound) measureWaits(r *RoundReport, lines []Timeline) {
 			continue // the cluster is meant to slow it down
 		}
 		if line.DoneS > 0 {
-			line.AddedWaitS = line.DoneS - r.IdealCloseS - transfer(cmp.Or(m.traffic[bank].AggregateBytes, r.AggregateBytes), m.ideal.parts[bank].Down)
+			line.AddedWaitS = line.DoneS - r.IdealCloseS -
+				transfer(cmp.Or(m.traffic[bank].AggregateBytes, r.AggregateBytes), m.ideal.parts[bank].Down)
 		}
 		// Leaving the slowest banks out must not improve the receipt wait, so each
 		// of them counts with the time that it had waited at the close.

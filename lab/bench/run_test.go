@@ -41,7 +41,11 @@ func group(behaviour workload.Behaviour, rest string) string {
 }
 
 func ownOptions(t *testing.T) Options {
-	return Options{Dir: t.TempDir(), Log: t.Output(), Cluster: devcluster.Options{Binary: filepath.Join(clustertest.Binaries(t), "sealedsumd")}}
+	return Options{
+		Dir:     t.TempDir(),
+		Log:     t.Output(),
+		Cluster: devcluster.Options{Binary: filepath.Join(clustertest.Binaries(t), "sealedsumd")},
+	}
 }
 
 func play(t *testing.T, w *workload.Workload, options Options) []*Record {
@@ -75,14 +79,17 @@ func TestEveryBehaviour(t *testing.T) {
 	w := parse(t, 2, in+6, in, 1, "[weights]\nkind = 'zipf'\nmax = 100_000\n[values]\nkind = 'student-t'\n"+
 		"[arrival]\nkind = 'front'\nwindow_s = 0.3\nlink_mb_s = 20"+
 		group(workload.Equivocate, "pick = 'heaviest'")+group(workload.Absent, "pick = 'heaviest'")+
-		group(workload.Slow, "link_mb_s = 0.2")+group(workload.Abandon, "fraction = 1")+group(workload.Stall, "fraction = 0.4")+
-		group(workload.Resume, "fraction = 0.7\ndelay_s = 0.1")+group(workload.Duplicate, "times = 2")+group(workload.Corrupt, "")+
+		group(workload.Slow, "link_mb_s = 0.2")+group(workload.Abandon, "fraction = 1")+
+		group(workload.Stall, "fraction = 0.4")+
+		group(workload.Resume, "fraction = 0.7\ndelay_s = 0.1")+
+		group(workload.Duplicate, "times = 2")+group(workload.Corrupt, "")+
 		group(workload.LoseReceipt, "")+group(workload.Restart, "fraction = 0.5")+group(workload.Impersonate, "")+
 		group(workload.WrongKey, "")+group(workload.Malformed, "pick = 'lightest'")+group(workload.Poll, "times = 20")+
 		group(workload.Replay, "")+group(workload.Abandon, "fraction = 0"))
 	records := play(t, w, ownOptions(t))
 	for _, r := range pass(t, w, records).Rounds {
-		if r.BanksIn != in || r.Refusals[refusal.Duplicate] != 4 || r.Refusals[refusal.Forbidden] != 3 || r.Refusals[refusal.BadUpdate] < 6 {
+		if r.BanksIn != in || r.Refusals[refusal.Duplicate] != 4 ||
+			r.Refusals[refusal.Forbidden] != 3 || r.Refusals[refusal.BadUpdate] < 6 {
 			t.Errorf("round %d has %d banks, and the refusals %v", r.Round, r.BanksIn, r.Refusals)
 		}
 	}
@@ -96,7 +103,8 @@ func TestEveryBehaviour(t *testing.T) {
 func TestKinds(t *testing.T) {
 	t.Parallel()
 	for name, rest := range map[string]string{
-		"standard, at the bound": "profile = 'standard'\nbound = 0.1\n[weights]\nkind = 'equal'\nmax = 7\n[values]\nkind = 'at-bound'\n" +
+		"standard, at the bound": "profile = 'standard'\nbound = 0.1\n" +
+			"[weights]\nkind = 'equal'\nmax = 7\n[values]\nkind = 'at-bound'\n" +
 			"[arrival]\nkind = 'back'\nwindow_s = 0.2" + group(workload.Duplicate, ""),
 		"one giant, constant": "[weights]\nkind = 'one-giant'\nmax = 4_000_000_000\n[values]\nkind = 'constant'\nscale = -8",
 	} {
@@ -199,7 +207,9 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 	w := parse(t, 2, 7, 7, 600, "[weights]\nkind = 'zipf'\nmax = 1000"+group(workload.Equivocate, "pick = 'heaviest'")+
 		"[[fault]]\nat = 'receipts:50%'\naction = 'kill'\ntarget = 'busiest'\nrounds = [2]\n"+
 		"[[fault]]\nat = 'close'\naction = 'bitrot'\nrounds = [2]")
-	cluster := clustertest.Up(t, devcluster.Spec{Federation: FederationOf(w), Caps: w.BankWeights(), LeastWeights: w.LeastWeights(), Nodes: 3})
+	cluster := clustertest.Up(t, devcluster.Spec{
+		Federation: FederationOf(w), Caps: w.BankWeights(), LeastWeights: w.LeastWeights(), Nodes: 3,
+	})
 	port, err := devcluster.ReservePorts(cluster.Dir)
 	if err != nil {
 		t.Fatal(err)
@@ -211,7 +221,9 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 	all.Go(func() error { return asOperator(ctx, address, cluster) })
 	for i := range results {
 		all.Go(func() (err error) {
-			results[i], err = Run(ctx, w, Options{Kits: cluster.Dir, Share: Share{i, len(results)}, Coordinator: address, Log: io.Discard})
+			results[i], err = Run(ctx, w, Options{
+				Kits: cluster.Dir, Share: Share{i, len(results)}, Coordinator: address, Log: io.Discard,
+			})
 			return err
 		})
 	}
@@ -223,7 +235,8 @@ func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if v := report.Violations; !report.Faults[0].Fired || len(v) != 1 || !strings.Contains(v[0], `"bitrot aggregator at close" did not fire: it fell due`) {
+		if v := report.Violations; !report.Faults[0].Fired || len(v) != 1 ||
+			!strings.Contains(v[0], `"bitrot aggregator at close" did not fire: it fell due`) {
 			t.Errorf("faults %+v, violations %q", report.Faults, v)
 		}
 	}

@@ -22,7 +22,8 @@ func TestEveryBehaviourInRuns(t *testing.T) {
 		"a short piece", "a long piece", "a residue beyond the modulus", "a piece above the weight cap",
 	} {
 		isRefused := func(e history.Event) bool { return e.What == what+", in a run" && e.Outcome == e.Want[0] }
-		if history.First(records[0].Rounds[0].Events, isRefused) == nil && history.First(records[0].Rounds[1].Events, isRefused) == nil {
+		if history.First(records[0].Rounds[0].Events, isRefused) == nil &&
+			history.First(records[0].Rounds[1].Events, isRefused) == nil {
 			t.Errorf("no node refused %s in a run", what)
 		}
 	}

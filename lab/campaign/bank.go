@@ -37,8 +37,13 @@ type part func(*turn, context.Context)
 var (
 	behave, equivocate = as(workload.Ordinary), as(workload.Equivocate)
 
-	dependable = []part{behave, behave, (*turn).repeat, equivocate, (*turn).restart, as(workload.Resume, workload.Corrupt, workload.LoseReceipt)}
-	wayward    = []part{behave, equivocate, (*turn).raceClose, (*turn).raceClose, (*turn).beLate, (*turn).giveUp, (*turn).beEarly}
+	dependable = []part{
+		behave, behave, (*turn).repeat, equivocate, (*turn).restart,
+		as(workload.Resume, workload.Corrupt, workload.LoseReceipt),
+	}
+	wayward = []part{
+		behave, equivocate, (*turn).raceClose, (*turn).raceClose, (*turn).beLate, (*turn).giveUp, (*turn).beEarly,
+	}
 )
 
 // as returns the part that draws one of some behaviours.

@@ -100,7 +100,9 @@ func Local(ctx context.Context, c Cluster, o Options) (*history.Report, error) {
 	return local(ctx, c, o, (*nemesis).drainAtRandom)
 }
 
-func local(ctx context.Context, c Cluster, o Options, script func(*nemesis, context.Context) bool) (_ *history.Report, err error) {
+func local(
+	ctx context.Context, c Cluster, o Options, script func(*nemesis, context.Context) bool,
+) (_ *history.Report, err error) {
 	// Short times, so that faults of a few seconds meet every step of a round,
 	// the moving of shards and the deleting of old rounds.
 	spec := devcluster.Spec{
@@ -156,7 +158,9 @@ func layoutOf(parameters int, summed bool) model.Layout {
 
 // run keeps the load going while faults does its work, which ends in a calm and
 // reports whether the cluster recovered.
-func run(ctx context.Context, kits string, o Options, faults func(context.Context, *load) bool) (*history.Report, error) {
+func run(
+	ctx context.Context, kits string, o Options, faults func(context.Context, *load) bool,
+) (*history.Report, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	scratch, err := os.MkdirTemp("", "sealedsum-campaign-")
@@ -164,7 +168,9 @@ func run(ctx context.Context, kits string, o Options, faults func(context.Contex
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
-	l := &load{Options: o, kits: kits, scratch: scratch, abort: abort, newKeys: new(sync.Map), receipted: make(chan time.Time)}
+	l := &load{
+		Options: o, kits: kits, scratch: scratch, abort: abort, newKeys: new(sync.Map), receipted: make(chan time.Time),
+	}
 	if err := l.open(kits); err != nil {
 		return nil, err
 	}

@@ -191,7 +191,9 @@ func TestEachDisasterUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	for action, nodes := range map[workload.Action]int{fourOfFive: 5, fourWithAnOldDisk: 5, revokeNode: 3, override: 3, restore: 3} {
+	for action, nodes := range map[workload.Action]int{
+		fourOfFive: 5, fourWithAnOldDisk: 5, revokeNode: 3, override: 3, restore: 3,
+	} {
 		t.Run(string(action), func(t *testing.T) {
 			t.Parallel()
 			runOn(t, Cluster{Nodes: nodes}, options(t, 0), func(n *nemesis, ctx context.Context) bool {

@@ -127,7 +127,9 @@ func (n *nemesis) revokeNode(ctx context.Context, name string) bool {
 	_, err := n.rig.Apply(workload.Wipe, name)
 	n.must(err)
 	began := n.Now()
-	_, err = operate.Drain(ordering, n.Operator, round.NodeName(name), func(why string) { n.logf("drain %s: %s", name, why) })
+	_, err = operate.Drain(ordering, n.Operator, round.NodeName(name), func(why string) {
+		n.logf("drain %s: %s", name, why)
+	})
 	return err == nil || n.stalled(began, fmt.Sprintf("the drain of %s, which was revoked (%v)", name, err))
 }
 
@@ -195,5 +197,6 @@ func (n *nemesis) restore(ctx context.Context) bool {
 		n.Add(history.Event{Op: history.Abandon, Start: e.Start, Outcome: history.OK, Round: number, Note: string(restore)})
 	}
 	n.Add(e)
-	return (err == nil || n.stalled(e.Start, fmt.Sprintf("the order to resume (%v)", err))) && n.settle(ctx) && n.expectWhole(ctx)
+	return (err == nil || n.stalled(e.Start, fmt.Sprintf("the order to resume (%v)", err))) &&
+		n.settle(ctx) && n.expectWhole(ctx)
 }

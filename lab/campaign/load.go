@@ -124,7 +124,8 @@ func (l *load) findRound(ctx context.Context) error {
 		return err
 	}
 	if status.OpenRound == 0 || status.Receipts > 0 {
-		return fmt.Errorf("a campaign needs rounds that open by themselves, and one open with no receipts yet; the cluster says: %s", status.Why)
+		return fmt.Errorf("a campaign needs rounds that open by themselves, and one open with no receipts yet; "+
+			"the cluster says: %s", status.Why)
 	}
 	l.terms.First = status.OpenRound
 	l.terms.Due = l.due()
@@ -144,7 +145,8 @@ func (l *load) due() []string {
 		return due
 	}
 	due = append(due, "refused", "sealed", "deadline", "same-values")
-	if l.abandons(l.terms.First) || l.abandons(l.terms.First+1) || l.AbandonOneIn > 0 && l.Duration >= time.Duration(100*l.AbandonOneIn)*l.deadline {
+	if l.abandons(l.terms.First) || l.abandons(l.terms.First+1) ||
+		l.AbandonOneIn > 0 && l.Duration >= time.Duration(100*l.AbandonOneIn)*l.deadline {
 		due = append(due, "abandoned")
 	}
 	if l.Administer {
@@ -220,7 +222,10 @@ func isOver(o history.Outcome) bool { return o == history.OK || o == refusal.Aba
 func (l *load) playRound(ctx context.Context, n round.Number, turns *sync.WaitGroup) history.Outcome {
 	over, end := context.WithCancel(ctx)
 	defer end()
-	p := &play{l, &actor.Round{Recorder: l.Recorder, Number: n, Key: l.keyOf(ctx, n), Over: over, OnReceipt: l.noteReceipt}, time.Now()}
+	p := &play{
+		l, &actor.Round{Recorder: l.Recorder, Number: n, Key: l.keyOf(ctx, n), Over: over, OnReceipt: l.noteReceipt},
+		time.Now(),
+	}
 	held := l.holdUp.Swap(nil)
 	if held != nil {
 		held.taken <- p

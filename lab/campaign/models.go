@@ -46,9 +46,16 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	shape := policy.Shape{Layout: layoutOf(p.Parameters, p.Summed), Plan: p, BaseKey: l.key.ID(), Holders: sharing.ForNodes(l.key).Holders}
+	shape := policy.Shape{
+		Layout:  layoutOf(p.Parameters, p.Summed),
+		Plan:    p,
+		BaseKey: l.key.ID(),
+		Holders: sharing.ForNodes(l.key).Holders,
+	}
 	// It opens no round until its roster is settled.
-	asked := &policy.NewModel{Name: secondModel, Shape: shape, Terms: l.Kit.Federation.Terms, Settings: policy.Amendment{Manual: new(true)}}
+	asked := &policy.NewModel{
+		Name: secondModel, Shape: shape, Terms: l.Kit.Federation.Terms, Settings: policy.Amendment{Manual: new(true)},
+	}
 	if _, err := operate.Order(ctx, l.Operator, policy.Instruction{AddModel: asked}); err != nil {
 		return nil, err
 	}
@@ -56,11 +63,21 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 	if err != nil {
 		return nil, err
 	}
-	second := &load{Options: l.Options, kits: l.kits, scratch: l.scratch, abort: l.abort, receipted: l.receipted, deadline: l.deadline, terms: l.terms}
+	second := &load{
+		Options:   l.Options,
+		kits:      l.kits,
+		scratch:   l.scratch,
+		abort:     l.abort,
+		receipted: l.receipted,
+		deadline:  l.deadline,
+		terms:     l.terms,
+	}
 	second.Administer, second.Mail, second.Seed = false, false, l.Seed+1<<32
 	second.added = &addedModel{shape, l.key, l.newKeys}
 	recorder := &actor.Recorder{Began: l.Began, CallLimit: callLimit, Out: io.Discard}
-	second.Auditor = &actor.Auditor{Recorder: recorder, Kit: l.Kit.ForModel(origin), Operator: l.Operator.ForOrigin(origin)}
+	second.Auditor = &actor.Auditor{
+		Recorder: recorder, Kit: l.Kit.ForModel(origin), Operator: l.Operator.ForOrigin(origin),
+	}
 	second.key, err = l.key.ForShape(origin.Shape.Order, p)
 	if err != nil {
 		return nil, err
@@ -191,7 +208,9 @@ func (l *load) check() (*history.Report, error) {
 	}
 	l.second.logf("the second model had %d rounds and %d receipts", second.Rounds, second.Receipts)
 	report.OK, report.MaxError = report.OK && second.OK, max(report.MaxError, second.MaxError)
-	report.Rounds, report.Abandoned, report.Receipts = report.Rounds+second.Rounds, report.Abandoned+second.Abandoned, report.Receipts+second.Receipts
+	report.Rounds += second.Rounds
+	report.Abandoned += second.Abandoned
+	report.Receipts += second.Receipts
 	for outcome, calls := range second.Calls {
 		report.Calls[outcome] += calls
 	}

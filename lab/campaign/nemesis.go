@@ -34,12 +34,17 @@ const (
 
 var (
 	// passing faults leave every process and every synced byte as it was.
-	passing = []workload.Action{workload.Pause, workload.Partition, workload.Isolate, fault.Mute, fault.Deafen, fault.Firewall, workload.SlowDisk}
+	passing = []workload.Action{
+		workload.Pause, workload.Partition, workload.Isolate, fault.Mute, fault.Deafen, fault.Firewall, workload.SlowDisk,
+	}
 	// ending faults may end a process.
-	ending = []workload.Action{workload.Kill, workload.Kill, fault.PowerLoss, fault.PowerLoss, workload.DiskFull, fault.FailFsync}
+	ending = []workload.Action{
+		workload.Kill, workload.Kill, fault.PowerLoss, fault.PowerLoss, workload.DiskFull, fault.FailFsync,
+	}
 	// destructive faults destroy one node's copy of confirmed data. That may be one
 	// of only two, so there is no second until the cluster has made up for it.
-	destructive = []workload.Action{workload.Wipe, workload.Wipe, workload.Rollback, workload.Rollback, workload.Bitrot, blackout, replace,
+	destructive = []workload.Action{workload.Wipe, workload.Wipe,
+		workload.Rollback, workload.Rollback, workload.Bitrot, blackout, replace,
 		workload.LedgerRot, fault.LedgerLogRot, fault.LedgerPageRot, rottenOutage}
 )
 
@@ -81,7 +86,8 @@ type nemesis struct {
 func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
 	return &nemesis{
 		load: l, cluster: cluster, rig: rig, nodes: l.nodeNames(),
-		draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"), holderDraws: l.draws(0, "holders"), harshDraws: l.draws(0, "harsh"),
+		draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"),
+		holderDraws: l.draws(0, "holders"), harshDraws: l.draws(0, "harsh"),
 		disasterDraws: l.draws(0, "disasters"),
 	}
 }
@@ -263,7 +269,8 @@ func (n *nemesis) awaitRepair(ctx context.Context, action workload.Action, nodes
 	if action == workload.Bitrot {
 		clock.Sleep(ctx, scrubTime)
 	}
-	if n.everyModel(func(l *load) bool { return l.awaitFreshRound(ctx) }) && n.awaitStatus(ctx, func(s *api.Status) bool { return isWhole(s, nodes) }) {
+	if n.everyModel(func(l *load) bool { return l.awaitFreshRound(ctx) }) &&
+		n.awaitStatus(ctx, func(s *api.Status) bool { return isWhole(s, nodes) }) {
 		n.damaged.Store(false)
 	}
 }

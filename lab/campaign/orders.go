@@ -53,10 +53,11 @@ func (t *turn) administer(ctx context.Context) {
 	t.wait(t.deadline)
 	if t.Number == t.terms.First+revokeAfter {
 		expelled := t.banks[len(t.banks)-1].Name
-		t.Persist(ctx, history.Event{Op: history.Revoke, Round: t.Number, Bank: expelled}, func(ctx context.Context, _ *history.Event) error {
-			_, err := operate.Revoke(ctx, t.Operator, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
-			return err
-		})
+		t.Persist(ctx, history.Event{Op: history.Revoke, Round: t.Number, Bank: expelled},
+			func(ctx context.Context, _ *history.Event) error {
+				_, err := operate.Revoke(ctx, t.Operator, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
+				return err
+			})
 	}
 	if !t.Mail && (t.Number-t.terms.First)%rotateOneIn == 0 && t.rotating.TryLock() {
 		defer t.rotating.Unlock()
@@ -108,7 +109,8 @@ func (l *load) keyOf(ctx context.Context, n round.Number) *ckks.Key {
 func (n *nemesis) drainAtRandom(ctx context.Context) bool {
 	n.must(n.rig.Snapshot())
 	for {
-		if recovered := n.addNode() && n.settle(ctx) && n.expectWhole(ctx) && n.drainNode(ctx); !recovered || n.Now() > n.Duration {
+		recovered := n.addNode() && n.settle(ctx) && n.expectWhole(ctx) && n.drainNode(ctx)
+		if !recovered || n.Now() > n.Duration {
 			return recovered
 		}
 	}
@@ -130,7 +132,10 @@ func (n *nemesis) drainNode(ctx context.Context) bool {
 	go func() {
 		// A drain is rightly refused while too few other nodes work.
 		for pause := head; !gone.Load() && clock.Sleep(ctx, pause); pause = time.Second {
-			if _, err := operate.Drain(ctx, n.Operator, round.NodeName(leaving), func(why string) { n.logf("drain %s: %s", leaving, why) }); err == nil {
+			_, err := operate.Drain(ctx, n.Operator, round.NodeName(leaving), func(why string) {
+				n.logf("drain %s: %s", leaving, why)
+			})
+			if err == nil {
 				_, err = n.rig.Apply(workload.Wipe, leaving)
 				n.must(err)
 				n.Add(e)

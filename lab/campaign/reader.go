@@ -36,7 +36,9 @@ func (l *load) probeNodes(ctx context.Context) {
 	probes.SetLimit(maxProbes)
 	for random := l.draws(0, "probes"); clock.Sleep(ctx, probeEvery); {
 		nodes, current := l.nodeNames(), round.Number(l.current.Load())
-		node, place, n := nodes[random.IntN(len(nodes))], random.Float64(), max(l.terms.First, current-round.Number(random.IntN(2)))
+		node := nodes[random.IntN(len(nodes))]
+		place := random.Float64()
+		n := max(l.terms.First, current-round.Number(random.IntN(2)))
 		if random.IntN(4) == 0 {
 			n = l.terms.First + round.Number(random.Uint64N(uint64(current-l.terms.First+1)))
 		}
@@ -57,17 +59,18 @@ func (l *load) probe(ctx context.Context, draw int, node string, n round.Number,
 		b.AskLatest(ctx, l.Recorder, probeLimit, node)
 	case draw < 16:
 		// The status's latest round is held to the same promise as any other.
-		l.Call(ctx, probeLimit, history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
-			status, err := l.Operator.Conn(round.NodeName(node)).Status(ctx)
-			if err == nil && status.LatestPublished == 0 && l.restored.Load() {
-				return refusal.New(refusal.Unavailable, "a restored cluster does not know its latest round")
-			}
-			if err == nil {
-				e.Round = status.LatestPublished
-				l.status.Store(status)
-			}
-			return err
-		})
+		l.Call(ctx, probeLimit,
+			history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
+				status, err := l.Operator.Conn(round.NodeName(node)).Status(ctx)
+				if err == nil && status.LatestPublished == 0 && l.restored.Load() {
+					return refusal.New(refusal.Unavailable, "a restored cluster does not know its latest round")
+				}
+				if err == nil {
+					e.Round = status.LatestPublished
+					l.status.Store(status)
+				}
+				return err
+			})
 	case draw < 28:
 		b.AskManifest(ctx, l.Recorder, probeLimit, node, n)
 	case draw < 38:
@@ -104,7 +107,8 @@ func (l *load) verify(ctx context.Context, n round.Number) {
 	var readers sync.WaitGroup
 	for _, i := range l.readersOf(n) {
 		readers.Go(func() {
-			l.Persist(ctx, history.Event{Op: history.Fetch, Round: n, Bank: l.banks[i].Name}, func(ctx context.Context, e *history.Event) error { return l.fetch(ctx, l.banks[i], e) })
+			l.Persist(ctx, history.Event{Op: history.Fetch, Round: n, Bank: l.banks[i].Name},
+				func(ctx context.Context, e *history.Event) error { return l.fetch(ctx, l.banks[i], e) })
 		})
 	}
 	l.Audit(ctx, n, l.key.Params())

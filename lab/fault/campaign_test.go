@@ -34,15 +34,17 @@ func TestCampaign(t *testing.T) {
 func TestCampaignBeyondTheLimits(t *testing.T) {
 	runCampaign(t, func(seed int) string {
 		r := rand.New(rand.NewPCG(uint64(seed), 1))
-		return randomWorkload(seed) + fmt.Sprintf("[[fault]]\naction = 'bitrot'\ntarget = 'same-shard'\ncount = 2\nrounds = [%d]\nat = %q\n",
-			rounds, pick(r, "receipts:10%", "receipts:60%", "close"))
+		return randomWorkload(seed) +
+			fmt.Sprintf("[[fault]]\naction = 'bitrot'\ntarget = 'same-shard'\ncount = 2\nrounds = [%d]\nat = %q\n",
+				rounds, pick(r, "receipts:10%", "receipts:60%", "close"))
 	}, rounds-1)
 }
 
 // These match a fault whose moment did not come. Whether so many bytes ever pass is chance, in a workload that
 // was drawn. But a round that publishes has had its receipts and its close, and only the last may stay unpublished.
 var (
-	missedByChance = regexp.MustCompile(`^round \d+: the fault "[^"]* at (bytes:\d+%|download:\d+%|time:0\.2)"` + neverCame)
+	missedByChance = regexp.MustCompile(
+		`^round \d+: the fault "[^"]* at (bytes:\d+%|download:\d+%|time:0\.2)"` + neverCame)
 	afterLastRound = regexp.MustCompile(fmt.Sprintf(`^round %d: the fault "[^"]* at publish"`, rounds) + neverCame)
 )
 
@@ -113,7 +115,8 @@ func randomWorkload(seed int) string {
 	}
 	profile, parameters, nodes := pick(r, "compact", "standard"), pick(r, 1000, 30_000, 150_000), pick(r, 3, 3, 4, 5, 7)
 	table("name = 'random'; seed = %d; rounds = %d; give_up_s = 120", seed, rounds)
-	table("[federation]; banks = 10; quorum = 6; parameters = %d; profile = %q; deadline_s = %d", parameters, profile, pick(r, 2, 6))
+	table("[federation]; banks = 10; quorum = 6; parameters = %d; profile = %q; deadline_s = %d",
+		parameters, profile, pick(r, 2, 6))
 	table("[cluster]; nodes = %d; group_banks = %d", nodes, 1+seed%2*199) // seven nodes are enough for two groups
 	table("[weights]; kind = %q; max = 1_000_000; skew = 1.2", pick(r, "equal", "zipf", "one-giant"))
 	table("[values]; kind = %q; scale = 0.5", pick(r, "gaussian", "student-t", "at-bound", "constant"))
@@ -138,7 +141,8 @@ func randomWorkload(seed int) string {
 				}
 			}
 			table("[[fault]]; action = %q; target = %q; count = %d; rounds = [%d]; at = %q", action, target, count, n,
-				pick(r, "time:0", "time:0.2", "bytes:20%", "bytes:50%", "receipts:10%", "receipts:60%", "close", "publish", "download:30%"))
+				pick(r, "time:0", "time:0.2", "bytes:20%", "bytes:50%",
+					"receipts:10%", "receipts:60%", "close", "publish", "download:30%"))
 			if n == forGood && nodes > 3 {
 				break
 			}

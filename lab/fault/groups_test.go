@@ -70,7 +70,9 @@ func TestUpdatesSurviveTwoWipedDisks(t *testing.T) {
 			w.submit(1, 0, 1, 2)
 			w.finished(1)
 			replicas := w.groups(1)[0][0]
-			if sums, _ := filepath.Glob(filepath.Join(must.Get(w.cluster.Node(string(replicas[2]))).DataDir, "store/rounds/1/partials/0/*")); len(sums) == 0 {
+			sums, _ := filepath.Glob(filepath.Join(must.Get(w.cluster.Node(string(replicas[2]))).DataDir,
+				"store/rounds/1/partials/0/*"))
+			if len(sums) == 0 {
 				t.Fatal("the standby has no partial sum")
 			}
 			w.apply(workload.Wipe, string(replicas[0]), string(replicas[1]))()
@@ -113,16 +115,17 @@ func TestLostDiskMakesNoBankSendAgainWhatAnotherReplicaHolds(t *testing.T) {
 			bank := remote.New(bankKit, func(next http.RoundTripper) http.RoundTripper { return pieceCounter{next, &sent} })
 			key, victim := must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0])), string(w.groups(1)[0][0][seat])
 			commits := 0
-			_, err := bank.Send(w.ctx, remote.Upload{Round: 1, Key: key.ID(), Weight: 1000, Source: zeros{key.Params()}, BeforeCommit: func() error {
-				commits++
-				if commits == 1 {
-					w.apply(workload.Wipe, victim)()
-					w.must(w.cluster.WaitReady(w.ctx, victim))
-					w.settled()
-					sent.Store(0)
-				}
-				return nil
-			}})
+			_, err := bank.Send(w.ctx,
+				remote.Upload{Round: 1, Key: key.ID(), Weight: 1000, Source: zeros{key.Params()}, BeforeCommit: func() error {
+					commits++
+					if commits == 1 {
+						w.apply(workload.Wipe, victim)()
+						w.must(w.cluster.WaitReady(w.ctx, victim))
+						w.settled()
+						sent.Store(0)
+					}
+					return nil
+				}})
 			if err != nil || commits < 2 || sent.Load() > 0 {
 				t.Errorf("the bank sent %d pieces again, and tried %d commits: %v", sent.Load(), commits, err)
 			}

@@ -113,7 +113,9 @@ type pending struct {
 
 // New returns the injector of a workload's faults. kits is the folder of the
 // cluster's deal, and nodes has addresses that no fault cuts, if there are such.
-func New(w *workload.Workload, executor Executor, kits string, nodes []kit.Address, logf func(string, ...any)) (_ *Injector, err error) {
+func New(
+	w *workload.Workload, executor Executor, kits string, nodes []kit.Address, logf func(string, ...any),
+) (_ *Injector, err error) {
 	in := &Injector{workload: w, executor: executor, logf: logf}
 	if len(w.Faults) > 0 {
 		in.targeter, err = newTargeter(executor, kits, nodes)
@@ -190,10 +192,13 @@ func (in *Injector) Observe(now Progress) {
 		r.setNearClose()
 	}
 	const rounding = 1e-9
-	shares := map[workload.TriggerKind]float64{workload.AtReceipts: now.Receipts, workload.AtBytes: now.Bytes, workload.AtDownload: now.Download}
+	shares := map[workload.TriggerKind]float64{
+		workload.AtReceipts: now.Receipts, workload.AtBytes: now.Bytes, workload.AtDownload: now.Download,
+	}
 	for _, p := range r.faults {
 		// At 0%, a download's fault waits for the first byte.
-		if share, ok := shares[p.At.Kind]; ok && share+rounding >= p.At.Fraction && (p.At.Kind != workload.AtDownload || share > 0) {
+		share, ok := shares[p.At.Kind]
+		if ok && share+rounding >= p.At.Fraction && (p.At.Kind != workload.AtDownload || share > 0) {
 			p.setDue()
 		}
 	}
@@ -261,7 +266,8 @@ func (in *Injector) follow(r *roundFaults, p *pending) {
 			s.Why = err.Error()
 			return
 		}
-		s.Unread = p.At.Kind == workload.AtDownload && !slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(awaited, node) })
+		s.Unread = p.At.Kind == workload.AtDownload &&
+			!slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(awaited, node) })
 		in.logf("round %d: %s struck %v", r.n, p.Fault, nodes)
 	})
 	if p.For != nil && heal != nil {

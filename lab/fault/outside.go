@@ -63,7 +63,9 @@ func (o *Outside) State(name string) State {
 	if slices.ContainsFunc(o.Status().Holders, func(h api.HolderStatus) bool { return h.Name == name && !h.Away }) {
 		return Sound
 	}
-	if _, wasFit := o.before[name]; wasFit && slices.ContainsFunc(o.Status().Nodes, func(n api.NodeStatus) bool { return string(n.Name) == name && IsFit(n) }) {
+	_, wasFit := o.before[name]
+	if wasFit &&
+		slices.ContainsFunc(o.Status().Nodes, func(n api.NodeStatus) bool { return string(n.Name) == name && IsFit(n) }) {
 		return Sound
 	}
 	return Dead
@@ -71,7 +73,9 @@ func (o *Outside) State(name string) State {
 
 // Execute implements Executor. If the operator chooses other nodes than those that
 // were announced, they count too.
-func (o *Outside) Execute(ctx context.Context, n int, f workload.Fault, targets []string) (struck []string, _ func() error, _ error) {
+func (o *Outside) Execute(
+	ctx context.Context, n int, f workload.Fault, targets []string,
+) (struck []string, _ func() error, _ error) {
 	targets = slices.DeleteFunc(slices.Clone(targets), func(node string) bool { return o.State(node) == Dead })
 	if silences(f.Action) {
 		o.countNamed(targets, +1)
@@ -158,7 +162,8 @@ func (o *Outside) affected(ctx context.Context, f workload.Fault, targets []stri
 			case !wasFit:
 			case silences(f.Action):
 				// A ping finds an outage that is too short for the status to show.
-				shows[i] = now.Incarnation != before.Incarnation || now.Down || (f.Action == workload.Partition && isTarget && h == nil) ||
+				shows[i] = now.Incarnation != before.Incarnation || now.Down ||
+					(f.Action == workload.Partition && isTarget && h == nil) ||
 					((isTarget || h == nil) && o.failsPing(ctx, now.Name))
 			case f.Action == workload.DiskFull:
 				shows[i] = now.Down || (h != nil && (h.Problem != "" || h.FreeBytes <= 0))
@@ -195,7 +200,8 @@ func (o *Outside) servesSlowly(ctx context.Context, node round.NodeName, linkMBs
 	if err != nil {
 		return false
 	}
-	shard, start := slices.IndexFunc(info.PieceReplicas, func(replicas round.ReplicaSet) bool { return replicas.Has(node) }), time.Now()
+	shard := slices.IndexFunc(info.PieceReplicas, func(replicas round.ReplicaSet) bool { return replicas.Has(node) })
+	start := time.Now()
 	data, err := o.Operator.Conn(node).Shard(ctx, info.Round, max(shard, 0), api.Aggregate, nil)
 	return err == nil && float64(len(data))/time.Since(start).Seconds() < slack*linkMBs*workload.MB
 }

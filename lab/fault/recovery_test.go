@@ -34,7 +34,9 @@ func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
 				w.apply(workload.Wipe, victim)
 				lost = append(lost, victim)
 				w.until("its shards have moved", func(*api.Status) bool {
-					return !slices.ContainsFunc(w.placement(1), func(rs round.ReplicaSet) bool { return rs.Has(round.NodeName(victim)) })
+					return !slices.ContainsFunc(w.placement(1), func(rs round.ReplicaSet) bool {
+						return rs.Has(round.NodeName(victim))
+					})
 				})
 			}
 			w.apply(workload.Wipe, w.leader(lost...))
@@ -167,7 +169,9 @@ func TestRotIsRepaired(t *testing.T) {
 		"by the scrub": func(w *world, shards int) {
 			// Two files for each shard and one of signatures, of two rounds.
 			before := repairs(w.settled(), "node-1")
-			w.until("the scrub has been round", func(s *api.Status) bool { return repairs(s, "node-1") >= before+int64(4*shards+2) })
+			w.until("the scrub has been round", func(s *api.Status) bool {
+				return repairs(s, "node-1") >= before+int64(4*shards+2)
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -255,18 +259,23 @@ func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
 		w.until("the next round is open", func(s *api.Status) bool { return s.OpenRound == n+1 })
 	}
 	info := must.Get(w.operator.Round(w.ctx, n))
-	h := record.Header{Key: key.ID(), Round: n, Bank: bank.Bank(), Weight: 1, Shard: slices.IndexFunc(info.PieceReplicas, heldBy)}
+	h := record.Header{
+		Key: key.ID(), Round: n, Bank: bank.Bank(), Weight: 1, Shard: slices.IndexFunc(info.PieceReplicas, heldBy),
+	}
 	h.Span = info.Span(h.Shard)
 	zeros := make([]byte, h.Count*key.Params().UploadBytes())
 	h.Fingerprint = must.Get(key.Params().Check(h.First, zeros))
 
 	w.apply(fault.FailFsync, string(failing))
-	healthy := slices.DeleteFunc(slices.Clone(info.PieceReplicas[h.Shard][:]), func(name round.NodeName) bool { return name == failing })
+	healthy := slices.DeleteFunc(slices.Clone(info.PieceReplicas[h.Shard][:]), func(name round.NodeName) bool {
+		return name == failing
+	})
 	w.apply(workload.Kill, string(healthy[0]))
 	w.until("the ledger has a leader", func(s *api.Status) bool { return len(s.WithLedgerRole("leader")) == 1 })
 	piece := append(h.Bytes(), zeros...)
 	for range 3 { // a second fsync of the same bytes may succeed, and means nothing
-		if acks, err := bank.Conn(healthy[1]).PutPiece(w.ctx, n, round.HashOf(piece), "", piece); !strings.Contains(fmt.Sprint(err), "cannot write") {
+		acks, err := bank.Conn(healthy[1]).PutPiece(w.ctx, n, round.HashOf(piece), "", piece)
+		if !strings.Contains(fmt.Sprint(err), "cannot write") {
 			t.Fatalf("got the acks %+v, and %v", acks, err)
 		}
 	}
@@ -348,7 +357,8 @@ func TestEveryCopyOfAPieceIsGone(t *testing.T) {
 			restart()
 			w.submit(1, 1, 2, 3)
 			w.until("the status names the loss", func(s *api.Status) bool {
-				return s.Phase == round.Closed && strings.Contains(s.Why, "bank-0001") && strings.Contains(s.Why, "every copy is gone")
+				return s.Phase == round.Closed && strings.Contains(s.Why, "bank-0001") &&
+					strings.Contains(s.Why, "every copy is gone")
 			})
 			if _, err := w.banks[1].Fetch(w.ctx, 1, 2*time.Second); !refusal.Is(err, refusal.NotPublished) {
 				t.Fatalf("got %v", err)

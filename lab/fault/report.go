@@ -83,7 +83,8 @@ func losses(strikes []Strike) (log, pieces map[round.NodeName]bool) {
 	for _, s := range strikes {
 		gone := s.ForGood && (silences(s.Action) || s.Action == workload.DiskFull)
 		// What was destroyed in an earlier round has been made up for.
-		destroyed := s.Round == strikes[len(strikes)-1].Round && slices.Contains([]workload.Action{workload.Wipe, workload.Rollback, workload.Bitrot}, s.Action)
+		destroyed := s.Round == strikes[len(strikes)-1].Round &&
+			slices.Contains([]workload.Action{workload.Wipe, workload.Rollback, workload.Bitrot}, s.Action)
 		for _, node := range s.Nodes {
 			name := round.NodeName(node)
 			log[name] = log[name] || (s.Fired && (gone || (destroyed && s.Action == workload.Wipe)))
@@ -95,5 +96,7 @@ func losses(strikes []Strike) (log, pieces map[round.NodeName]bool) {
 
 // silences reports whether an action keeps a node from answering its peers.
 func silences(action workload.Action) bool {
-	return slices.Contains([]workload.Action{workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback}, action)
+	return slices.Contains([]workload.Action{
+		workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback,
+	}, action)
 }

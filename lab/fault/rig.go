@@ -45,7 +45,8 @@ const (
 // Actions lists all that a Rig can do.
 var Actions = []workload.Action{
 	workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback,
-	workload.Bitrot, workload.DiskFull, workload.SlowDisk, workload.SlowLink, PowerLoss, FailFsync, HungDisk, LateStore, Mute, Deafen, Firewall,
+	workload.Bitrot, workload.DiskFull, workload.SlowDisk, workload.SlowLink,
+	PowerLoss, FailFsync, HungDisk, LateStore, Mute, Deafen, Firewall,
 	workload.LedgerRot, LedgerLogRot, LedgerPageRot, Stop,
 }
 
@@ -89,10 +90,12 @@ func (r *Rig) can(action workload.Action) bool { return slices.Contains(r.action
 // Shim sets the Advertise and Launch options of the cluster to be. On a system
 // that lacks what a shim needs, the cluster fails with errors.ErrUnsupported.
 func (r *Rig) Shim(options *devcluster.Options) {
-	if r.can(workload.SlowLink) || slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := cuts[a]; return ok }) {
+	if r.can(workload.SlowLink) ||
+		slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := cuts[a]; return ok }) {
 		options.Advertise = r.advertise
 	}
-	if r.can(PowerLoss) || slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := conditions[a]; return ok }) {
+	if r.can(PowerLoss) ||
+		slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := conditions[a]; return ok }) {
 		options.Launch = r.launch
 	}
 }
@@ -206,7 +209,9 @@ func (r *Rig) State(name string) State {
 }
 
 // Execute implements Executor. Rot waits until each node has something to rot.
-func (r *Rig) Execute(ctx context.Context, _ int, f workload.Fault, nodes []string) (struck []string, heal func() error, err error) {
+func (r *Rig) Execute(
+	ctx context.Context, _ int, f workload.Fault, nodes []string,
+) (struck []string, heal func() error, err error) {
 	if f.Action != workload.Bitrot && f.Action != workload.LedgerRot {
 		heal, err = r.applyAll(f, nodes)
 		return nodes, heal, err

@@ -154,7 +154,9 @@ func (t *targeter) learn(n *nodeView, health *api.Health) {
 func (t *targeter) askRound(ctx context.Context, place *int) round.Phase {
 	first := *place % len(t.nodes)
 	nodes := slices.Concat(t.nodes[first:], t.nodes[:first])
-	best := slices.MaxFunc(nodes, func(a, b *nodeView) int { return cmp.Compare(t.executor.State(a.name), t.executor.State(b.name)) })
+	best := slices.MaxFunc(nodes, func(a, b *nodeView) int {
+		return cmp.Compare(t.executor.State(a.name), t.executor.State(b.name))
+	})
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	info, err := best.asOperator.Round(ctx, t.number)

@@ -51,7 +51,8 @@ func TestWorkloads(t *testing.T) {
 			}
 			t.Parallel()
 			report := runBench(t, path)
-			if !report.OK || len(report.Rounds) != w.Rounds || !report.Rounds[w.Rounds-1].Published || len(report.Faults) != len(w.Faults) {
+			if !report.OK || len(report.Rounds) != w.Rounds ||
+				!report.Rounds[w.Rounds-1].Published || len(report.Faults) != len(w.Faults) {
 				t.Errorf("%+v", report)
 			}
 		})
@@ -66,7 +67,8 @@ func TestAFaultThatDoesNotFireFailsTheRun(t *testing.T) {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if report := runBench(t, path); report.OK || len(report.Violations) != 1 || !strings.Contains(report.Violations[0], "did not fire") {
+	report := runBench(t, path)
+	if report.OK || len(report.Violations) != 1 || !strings.Contains(report.Violations[0], "did not fire") {
 		t.Errorf("%+v", report)
 	}
 }
@@ -82,7 +84,8 @@ type benchReport struct {
 
 func runBench(t *testing.T, path string) (report benchReport) {
 	dir := t.TempDir()
-	cmd := exec.CommandContext(t.Context(), filepath.Join(clustertest.LabBinaries(t), "sealedsum"), "bench", path, "--json", "--dir", dir, "--keep")
+	cmd := exec.CommandContext(t.Context(), filepath.Join(clustertest.LabBinaries(t), "sealedsum"),
+		"bench", path, "--json", "--dir", dir, "--keep")
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
 	output, _ := cmd.Output() // the report says whether it passed

@@ -190,7 +190,8 @@ func (w *world) settled(lost ...string) *api.Status {
 		if len(s.Nodes) >= 5 {
 			voters = min(5, len(s.Nodes)-len(lost))
 		}
-		return slices.Min(revisions) == slices.Max(revisions) && len(s.WithLedgerRole("leader")) == 1 && len(s.WithLedgerRole("voter")) == voters-1
+		return slices.Min(revisions) == slices.Max(revisions) &&
+			len(s.WithLedgerRole("leader")) == 1 && len(s.WithLedgerRole("voter")) == voters-1
 	})
 }
 

@@ -19,7 +19,8 @@ func (r *record) countCases(applied Applied) {
 		}
 		isOK := e.Outcome == OK
 		count("immutable/low-or-high-bits", e.Op == Shard && isOK && e.What != Whole)
-		count("immutable/after-256-rounds", e.Op == Manifest && isOK && newest >= r.First+bundledRounds && e.Round < bundledRounds)
+		count("immutable/after-256-rounds",
+			e.Op == Manifest && isOK && newest >= r.First+bundledRounds && e.Round < bundledRounds)
 		count("accurate/exact-sums", e.Op == Fetch && isOK && r.Summed)
 		count("delivered/to-a-node", e.Op == Collect && isOK && e.Bank == "")
 		count("recovers/other-build", e.Op == Upgrade)

@@ -91,7 +91,9 @@ func Check(events []Event) (*Report, error) {
 	r.countCases(report.Applied)
 	for _, name := range r.Due {
 		if report.Applied[name] == 0 {
-			report.Violations = append(report.Violations, Violation{name, "it checked nothing, in a run that was meant to show it"})
+			report.Violations = append(report.Violations, Violation{
+				name, "it checked nothing, in a run that was meant to show it",
+			})
 		}
 	}
 	report.OK = len(report.Violations) == 0
@@ -249,5 +251,6 @@ func (e Event) ShowsClosed() bool {
 // showsPublished reports whether a client could conclude from e that e.Round is
 // published.
 func (e Event) showsPublished() bool {
-	return e.Outcome == refusal.Expired || (e.Outcome == OK && slices.Contains([]Op{Latest, Manifest, Shard, Download, Fetch, Audit}, e.Op))
+	return e.Outcome == refusal.Expired ||
+		(e.Outcome == OK && slices.Contains([]Op{Latest, Manifest, Shard, Download, Fetch, Audit}, e.Op))
 }

@@ -13,7 +13,9 @@ import (
 )
 
 var (
-	ring = residue.Literal{Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1 << 30}
+	ring = residue.Literal{
+		Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1 << 30,
+	}
 
 	alder      = Update{Bank: "alder", Weight: 1_000_000, Fingerprint: residue.Fingerprint{3, 5}}
 	otherAlder = Update{Bank: "alder", Weight: 1_000_000, Fingerprint: residue.Fingerprint{4, 6}}
@@ -28,28 +30,47 @@ type story map[string]*Event
 // late; round 2, which publishes once a node is back; and round 3, abandoned.
 func soundStory() story {
 	first := &Contents{Quorum: 2, Banks: []Update{alder, birch}, TotalWeight: 1_000_001, Shards: []round.Hash{{10}, {11}}}
-	second := &Contents{Quorum: 2, Banks: []Update{birch, cedar}, TotalWeight: 3, Shards: []round.Hash{{20}, {21}}, Previous: 1, PreviousManifest: round.Hash{1}}
+	second := &Contents{
+		Quorum:           2,
+		Banks:            []Update{birch, cedar},
+		TotalWeight:      3,
+		Shards:           []round.Hash{{20}, {21}},
+		Previous:         1,
+		PreviousManifest: round.Hash{1},
+	}
 	node := []string{"node-1"}
 	return story{
-		"alder":       {Op: Submit, Start: 10, End: 20, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder},
-		"birch":       {Op: Submit, Start: 10, End: 15, Outcome: Unknown, Round: 1, Sent: &birch},
-		"again":       {Op: Submit, Start: 21, End: 25, Outcome: refusal.Duplicate, Round: 1, Sent: &otherAlder, Receipt: &alder},
-		"none yet":    {Op: Latest, Start: 26, End: 28, Outcome: refusal.NotPublished},
-		"late":        {Op: Submit, Start: 30, End: 35, Outcome: refusal.RoundClosed, Round: 1, Sent: &cedar},
-		"not yet":     {Op: Manifest, Start: 36, End: 45, Outcome: refusal.NotPublished, Round: 1},
-		"manifest":    {Op: Manifest, Start: 40, End: 42, Outcome: OK, Round: 1, Hash: round.Hash{1}, Contents: first},
-		"shard":       {Op: Shard, Start: 50, End: 51, Outcome: OK, Round: 1, Shard: 1, Hash: round.Hash{11}, Nodes: node},
-		"fetch":       {Op: Fetch, Start: 50, End: 55, Outcome: OK, Round: 1, Hash: round.Hash{1}, MaxError: 5e-4},
-		"audit":       {Op: Audit, Start: 50, End: 55, Outcome: OK, Round: 1, Hash: round.Hash{1}, Sum: residue.Fingerprint{3_000_007, 5_000_011}},
-		"pry":         {Op: Pry, Start: 56, End: 57, Outcome: refusal.Forbidden, Round: 1},
-		"latest":      {Op: Latest, Start: 58, End: 59, Outcome: OK, Round: 1},
-		"fault":       {Op: Fault, Start: 45, End: 60, Note: "kill", Nodes: node},
-		"calm":        {Op: Calm, Start: 60, End: 100, Nodes: node},
-		"birch 2":     {Op: Submit, Start: 61, End: 65, Outcome: OK, Round: 2, Sent: &birch, Receipt: &birch},
-		"cedar 2":     {Op: Submit, Start: 61, End: 66, Outcome: OK, Round: 2, Sent: &cedar, Receipt: &cedar},
-		"lost":        {Op: Submit, Start: 61, End: 62, Outcome: Unknown, Round: 2, Sent: &alder},
-		"fetch 2":     {Op: Fetch, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Contents: second},
-		"audit 2":     {Op: Audit, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Sum: residue.Fingerprint{33, 45}},
+		"alder": {Op: Submit, Start: 10, End: 20, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder},
+		"birch": {Op: Submit, Start: 10, End: 15, Outcome: Unknown, Round: 1, Sent: &birch},
+		"again": {
+			Op: Submit, Start: 21, End: 25, Outcome: refusal.Duplicate, Round: 1, Sent: &otherAlder, Receipt: &alder,
+		},
+		"none yet": {Op: Latest, Start: 26, End: 28, Outcome: refusal.NotPublished},
+		"late":     {Op: Submit, Start: 30, End: 35, Outcome: refusal.RoundClosed, Round: 1, Sent: &cedar},
+		"not yet":  {Op: Manifest, Start: 36, End: 45, Outcome: refusal.NotPublished, Round: 1},
+		"manifest": {Op: Manifest, Start: 40, End: 42, Outcome: OK, Round: 1, Hash: round.Hash{1}, Contents: first},
+		"shard":    {Op: Shard, Start: 50, End: 51, Outcome: OK, Round: 1, Shard: 1, Hash: round.Hash{11}, Nodes: node},
+		"fetch":    {Op: Fetch, Start: 50, End: 55, Outcome: OK, Round: 1, Hash: round.Hash{1}, MaxError: 5e-4},
+		"audit": {
+			Op:      Audit,
+			Start:   50,
+			End:     55,
+			Outcome: OK,
+			Round:   1,
+			Hash:    round.Hash{1},
+			Sum:     residue.Fingerprint{3_000_007, 5_000_011},
+		},
+		"pry":     {Op: Pry, Start: 56, End: 57, Outcome: refusal.Forbidden, Round: 1},
+		"latest":  {Op: Latest, Start: 58, End: 59, Outcome: OK, Round: 1},
+		"fault":   {Op: Fault, Start: 45, End: 60, Note: "kill", Nodes: node},
+		"calm":    {Op: Calm, Start: 60, End: 100, Nodes: node},
+		"birch 2": {Op: Submit, Start: 61, End: 65, Outcome: OK, Round: 2, Sent: &birch, Receipt: &birch},
+		"cedar 2": {Op: Submit, Start: 61, End: 66, Outcome: OK, Round: 2, Sent: &cedar, Receipt: &cedar},
+		"lost":    {Op: Submit, Start: 61, End: 62, Outcome: Unknown, Round: 2, Sent: &alder},
+		"fetch 2": {Op: Fetch, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Contents: second},
+		"audit 2": {
+			Op: Audit, Start: 70, End: 75, Outcome: OK, Round: 2, Hash: round.Hash{2}, Sum: residue.Fingerprint{33, 45},
+		},
 		"latest 2":    {Op: Latest, Start: 80, End: 81, Outcome: OK, Round: 2, Nodes: node},
 		"slow reader": {Op: Latest, Start: 60, End: 90, Outcome: OK, Round: 1},
 		"order 2":     {Op: Abandon, Start: 67, End: 77, Outcome: refusal.BadRequest, Round: 2},
@@ -66,7 +87,17 @@ func (s story) brokenChecks(t *testing.T) (names []string) {
 	out := json.NewEncoder(&file)
 	_, loadTest := s["load test"]
 	due := append(DueOfAnyRound(), "refused", "sealed")
-	out.Encode(Event{Op: Setup, Terms: &Terms{Due: due, LoadTest: loadTest, Quorum: 2, Banks: 3, Deadline: clockSlack + 30, Tolerance: 1e-3, Residue: ring, First: 1, Retained: 1}})
+	out.Encode(Event{Op: Setup, Terms: &Terms{
+		Due:       due,
+		LoadTest:  loadTest,
+		Quorum:    2,
+		Banks:     3,
+		Deadline:  clockSlack + 30,
+		Tolerance: 1e-3,
+		Residue:   ring,
+		First:     1,
+		Retained:  1,
+	}})
 	for _, e := range s {
 		out.Encode(e)
 	}
@@ -104,7 +135,9 @@ func (s story) post() *Event {
 	s.rotate(30, 2)
 	s["fetch 2"].Contents.Key = newKey
 	s["renew"] = &Event{Op: Renew, Start: 32, End: 33, Outcome: OK, Expires: renewed}
-	s["collect"] = &Event{Op: Collect, Start: 59, End: 60, Outcome: OK, Round: 2, Bank: "birch", Key: newKey, Expires: renewed}
+	s["collect"] = &Event{
+		Op: Collect, Start: 59, End: 60, Outcome: OK, Round: 2, Bank: "birch", Key: newKey, Expires: renewed,
+	}
 	return s["collect"]
 }
 
@@ -127,7 +160,10 @@ func TestSoundRecordsPass(t *testing.T) {
 		"two copies of one upload both succeed": func(s story) {
 			s["twin"] = &Event{Op: Submit, Start: 12, End: 22, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder}
 		},
-		"an order to abandon lands after its timeout": func(s story) { s["order"].Outcome = Unknown; s.move("order", 106, 107) },
+		"an order to abandon lands after its timeout": func(s story) {
+			s["order"].Outcome = Unknown
+			s.move("order", 106, 107)
+		},
 		"a bank is revoked after a commit that it never heard of": func(s story) {
 			s["birch 2"].Outcome, s["birch 2"].Receipt = refusal.Forbidden, nil
 			s.revoke("birch", 63)
@@ -156,9 +192,13 @@ var badRecords = []struct {
 	{"saved", "a receipt's round never publishes", func(s story) {
 		s["next"] = &Event{Op: Submit, Start: 90, End: 91, Outcome: OK, Round: 4, Sent: &alder, Receipt: &alder}
 	}},
-	{"exactly-once", "a bank of weight 1 is folded twice", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_014, 5_000_022} }},
+	{"exactly-once", "a bank of weight 1 is folded twice", func(s story) {
+		s["audit"].Sum = residue.Fingerprint{3_000_014, 5_000_022}
+	}},
 	{"exactly-once", "it is not folded", func(s story) { s["audit"].Sum = residue.Fingerprint{3_000_000, 5_000_000} }},
-	{"exactly-once", "the aggregate is not the sum shrunk", func(s story) { s["audit"].Outcome = refusal.VerificationFailed }},
+	{"exactly-once", "the aggregate is not the sum shrunk", func(s story) {
+		s["audit"].Outcome = refusal.VerificationFailed
+	}},
 	{"exactly-once", "the sum is never served", func(s story) { s["audit"].Outcome = Unknown }},
 	{"same-banks", "a bank has another weight", func(s story) { s["manifest"].Contents.Banks[1].Weight++ }},
 	{"same-banks", "a bank is listed twice", func(s story) { s["manifest"].Contents.Banks[1] = alder }},
@@ -184,16 +224,23 @@ var badRecords = []struct {
 	{"quorum", "a shard is served of a round that never publishes", func(s story) { s["shard"].Round = 3 }},
 	{"saved", "the manifest names other pieces", func(s story) { s["alder"].Digest[0]++ }},
 	{"quorum", "the manifest claims a lower one", func(s story) { s["manifest"].Contents.Quorum = 1 }},
-	{"refused", "a bad piece is taken", func(s story) { s["pry"].Op, s["pry"].Outcome, s["pry"].Want = Attack, OK, []Outcome{refusal.BadUpdate} }},
+	{"refused", "a bad piece is taken", func(s story) {
+		s["pry"].Op, s["pry"].Outcome, s["pry"].Want = Attack, OK, []Outcome{refusal.BadUpdate}
+	}},
 	{"sealed", "an answer is not encrypted", func(s story) { s["pry"].Op = Plaintext }},
 	{"answered", "a load test's banks get no aggregate", func(s story) { s["load test"] = &Event{} }},
 	{"deadline", "a round closes early without a bank", func(s story) { s.move("fetch 2", 64, 65) }},
 	{"sealed", "a bank reads the sum", func(s story) { s["pry"].Outcome = OK }},
 	{"abandoned", "a round is given up unasked", func(s story) { delete(s, "order") }},
 	{"abandoned", "a published round is given up", func(s story) { s["order 2"].Outcome = OK }},
-	{"abandoned", "an order is refused for no reason", func(s story) { s["order"].Outcome = refusal.BadRequest; delete(s, "gone") }},
+	{"abandoned", "an order is refused for no reason", func(s story) {
+		s["order"].Outcome = refusal.BadRequest
+		delete(s, "gone")
+	}},
 	{"refused", "an abandoned round takes an upload", func(s story) { s.move("alder 3", 113, 114) }},
-	{"one-history", "an abandoned round is said to be on its way", func(s story) { s["gone"].Outcome = refusal.NotPublished }},
+	{"one-history", "an abandoned round is said to be on its way", func(s story) {
+		s["gone"].Outcome = refusal.NotPublished
+	}},
 	{"one-history", "a receipt is forgotten before the order", func(s story) {
 		s.move("again 3", 106, 107)
 		s["gone"].Outcome = refusal.NotPublished
@@ -212,7 +259,10 @@ var badRecords = []struct {
 	{"readable", "a listed shard does not exist", func(s story) { s["shard"].Outcome = refusal.BadRequest }},
 	{"revoked", "a revoked bank gets a receipt", func(s story) { s.revoke("cedar", 50) }},
 	{"revoked", "it hears of none, and is counted", func(s story) { s.revoke("birch", 1); delete(s, "birch 2") }},
-	{"refused", "a bank is barred before the order", func(s story) { s["lost"].Outcome = refusal.Forbidden; s.revoke("alder", 130) }},
+	{"refused", "a bank is barred before the order", func(s story) {
+		s["lost"].Outcome = refusal.Forbidden
+		s.revoke("alder", 130)
+	}},
 	{"rotated", "the old key stays in use", func(s story) { s.rotate(30, 2) }},
 	{"rotated", "the new key is put off", func(s story) { s.rotate(30, 9) }},
 	{"rotated", "an open round changes its key", func(s story) { s.rotate(67, 3); s["fetch 2"].Contents.Key = newKey }},
@@ -222,13 +272,23 @@ var badRecords = []struct {
 	{"delivered", "a bank lacks the round's key", func(s story) { s.post().Key = round.KeyID{} }},
 	{"delivered", "a bank's letter is refused", func(s story) { s.post().Outcome = refusal.WrongKey }},
 	{"expelled", "a revoked node still vouches", func(s story) { s.expel("node-1", "node-3") }},
-	{"backed-up", "a backup fails its audit", func(s story) { s["backup"] = &Event{Op: Backup, Outcome: refusal.VerificationFailed} }},
-	{"immutable", "a backup has another manifest", func(s story) { s["fetch"].Op, s["fetch"].Hash = Backup, round.Hash{9} }},
+	{"backed-up", "a backup fails its audit", func(s story) {
+		s["backup"] = &Event{Op: Backup, Outcome: refusal.VerificationFailed}
+	}},
+	{"immutable", "a backup has another manifest", func(s story) {
+		s["fetch"].Op, s["fetch"].Hash = Backup, round.Hash{9}
+	}},
 	{"recovers", "nothing publishes in the calm", func(s story) { s.move("calm", 76, 100) }},
 	{"recovers", "a node stays away", func(s story) { s["latest 2"].Outcome = Unknown }},
-	{"readable", "a reader asks for one shard too many", func(s story) { s["shard"].Outcome, s["shard"].Shard = refusal.BadRequest, 2 }},
+	{"readable", "a reader asks for one shard too many", func(s story) {
+		s["shard"].Outcome, s["shard"].Shard = refusal.BadRequest, 2
+	}},
 	{"sealed", "no bank that pried was ever answered", func(s story) { s["pry"].Outcome = Unknown }},
-	{"refused", "no upload was late or repeated", func(s story) { delete(s, "again"); delete(s, "late"); delete(s, "again 3") }},
+	{"refused", "no upload was late or repeated", func(s story) {
+		delete(s, "again")
+		delete(s, "late")
+		delete(s, "again 3")
+	}},
 	{"recovers", "there is no calm", func(s story) { delete(s, "calm") }},
 	{"recovers", "a node crashes", func(s story) { s["fault"].Op = Exit }},
 	{"recovers", "a vote never moves", func(s story) { s["fault"].Op = Stall }},

@@ -14,7 +14,8 @@ func withRevocations(events []Event) []Event {
 	events = slices.Clone(events)
 	for _, order := range only(events, Revoke, OK, Unknown) {
 		for i, e := range events {
-			if e.Op == Submit && e.Outcome == refusal.Forbidden && e.Sent != nil && e.Sent.Bank == order.Bank && order.Start < e.End {
+			if e.Op == Submit && e.Outcome == refusal.Forbidden &&
+				e.Sent != nil && e.Sent.Bank == order.Bank && order.Start < e.End {
 				events[i].Outcome = Unknown
 			}
 		}
@@ -139,7 +140,8 @@ func checkRotated(r *record, complain complain) (applied int) {
 		if first >= 0 {
 			applied++
 		}
-		if first >= 0 && slices.ContainsFunc(only(n.events, Submit, OK), func(e Event) bool { return e.End < orders[first].Start }) {
+		if first >= 0 &&
+			slices.ContainsFunc(only(n.events, Submit, OK), func(e Event) bool { return e.End < orders[first].Start }) {
 			complain("round %d was open before its key was ordered", n.number)
 		}
 	}

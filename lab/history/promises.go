@@ -71,7 +71,8 @@ func checkSameBanks(r *record, complain complain) (applied int) {
 				complain("round %d lists %s twice", n.number, u.Bank)
 			}
 			if !sent[u] {
-				complain("round %d lists an update of %s at weight %d that was never sent, or was refused", n.number, u.Bank, u.Weight)
+				complain("round %d lists an update of %s at weight %d that was never sent, or was refused",
+					n.number, u.Bank, u.Weight)
 			}
 			listed[u.Bank], total = true, total+u.Weight
 		}
@@ -175,7 +176,9 @@ func checkRefused(r *record, complain complain) (applied int) {
 				applied++
 			}
 			switch {
-			case !slices.Contains([]Outcome{OK, Unknown, refusal.Duplicate, refusal.RoundClosed, refusal.RoundNotOpen}, e.Outcome):
+			case !slices.Contains([]Outcome{
+				OK, Unknown, refusal.Duplicate, refusal.RoundClosed, refusal.RoundNotOpen,
+			}, e.Outcome):
 				complain("the %s was sound, but: %s", e, e.Note)
 			case e.Outcome == refusal.RoundNotOpen && r.isBefore(opened, e):
 				complain("the %s came after the %s", e, opened)
@@ -230,7 +233,8 @@ func checkQuorum(r *record, complain complain) (applied int) {
 		if i := slices.IndexFunc(n.events, Event.showsPublished); i >= 0 && n.manifest == nil {
 			complain("the %s, but the round has no manifest", n.events[i])
 		} else if n.manifest != nil && (len(n.manifest.Banks) < r.Quorum || n.manifest.Quorum != r.Quorum) {
-			complain("round %d published with %d banks and a quorum of %d, and the quorum is %d", n.number, len(n.manifest.Banks), n.manifest.Quorum, r.Quorum)
+			complain("round %d published with %d banks and a quorum of %d, and the quorum is %d",
+				n.number, len(n.manifest.Banks), n.manifest.Quorum, r.Quorum)
 		}
 	}
 	return len(r.published())
@@ -259,7 +263,8 @@ func checkDeadline(r *record, complain complain) (applied int) {
 		}
 		applied++
 		if closed := First(n.events, Event.ShowsClosed); closed.End+r.Skew+clockSlack < unopenedAt+r.Deadline {
-			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s", n.number, unopenedAt.Seconds(), closed)
+			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s",
+				n.number, unopenedAt.Seconds(), closed)
 		}
 	}
 	return applied
@@ -279,7 +284,9 @@ func (n *roundRecord) lastAnswer(outcome Outcome) (start time.Duration, found bo
 func (r *record) revokedAndAbsent(n *roundRecord) int {
 	banks := map[round.Bank]bool{}
 	for _, order := range only(r.events, Revoke, OK, Unknown) {
-		publishedBefore := slices.ContainsFunc(n.events, func(e Event) bool { return e.showsPublished() && e.End < order.Start })
+		publishedBefore := slices.ContainsFunc(n.events, func(e Event) bool {
+			return e.showsPublished() && e.End < order.Start
+		})
 		if !publishedBefore && !slices.ContainsFunc(n.manifest.Banks, func(u Update) bool { return u.Bank == order.Bank }) {
 			banks[order.Bank] = true
 		}
@@ -322,7 +329,8 @@ func checkAbandoned(r *record, complain complain) (applied int) {
 				complain("the %s, but the round published", e)
 			case e.Outcome == refusal.Abandoned && !slices.ContainsFunc(only(n.events, Abandon, OK, Unknown), ordered):
 				complain("the %s, but nobody had ordered that", e)
-			case e.Op == Abandon && e.Outcome != OK && e.Outcome != Unknown && n.manifest == nil && slices.ContainsFunc(only(n.events, Submit, OK), opened):
+			case e.Op == Abandon && e.Outcome != OK && e.Outcome != Unknown &&
+				n.manifest == nil && slices.ContainsFunc(only(n.events, Submit, OK), opened):
 				complain("the %s, though the round had opened and never published", e)
 			}
 		}
@@ -373,12 +381,14 @@ func checkRecovers(r *record, complain complain) (applied int) {
 			}
 		}
 		if during <= max(before, r.First-1) {
-			complain("no round published from %.0f to %.0f s, with every fault healed: %s", calm.Start.Seconds(), calm.End.Seconds(), calm.Note)
+			complain("no round published from %.0f to %.0f s, with every fault healed: %s",
+				calm.Start.Seconds(), calm.End.Seconds(), calm.Note)
 			continue
 		}
 		for _, node := range calm.Nodes {
 			if served[node] <= before {
-				complain("%s did not come back from %.0f to %.0f s, with every fault healed", node, calm.Start.Seconds(), calm.End.Seconds())
+				complain("%s did not come back from %.0f to %.0f s, with every fault healed",
+					node, calm.Start.Seconds(), calm.End.Seconds())
 			}
 		}
 	}

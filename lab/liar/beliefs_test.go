@@ -38,8 +38,12 @@ type orderKeeper struct {
 // keepOrders answers with one node's kit. meanwhile runs before it says that an order is done.
 func (f *forger) keepOrders(node int, meanwhile func()) *orderKeeper {
 	k, mux := new(orderKeeper), http.NewServeMux()
-	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
-	mux.HandleFunc("GET /v1/orders/tip", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(f.state().Tip()) })
+	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNoContent)
+	})
+	mux.HandleFunc("GET /v1/orders/tip", func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(f.state().Tip())
+	})
 	mux.HandleFunc("POST /v1/orders", func(w http.ResponseWriter, r *http.Request) {
 		order := new(policy.SignedOrder)
 		must.Do(json.NewDecoder(r.Body).Decode(order))
@@ -54,7 +58,9 @@ func (f *forger) keepOrders(node int, meanwhile func()) *orderKeeper {
 		}
 		json.NewEncoder(w).Encode(page)
 	})
-	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(api.Status{}) })
+	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(api.Status{})
+	})
 	mux.HandleFunc("GET /v1/rounds/", func(w http.ResponseWriter, _ *http.Request) {
 		problem := api.ProblemOf(refusal.New(refusal.Abandoned, "so says this node"))
 		w.WriteHeader(problem.Status)
@@ -202,7 +208,8 @@ func TestNodeCannotFileAnUpdateAgainstItsBanksBelief(t *testing.T) {
 	f := v.forger()
 	f.staleUpload()
 	f.wantNoVouchers(2, "round 1 had not published")
-	if sums := f.state().Groups[round.GroupID{Round: 2}].Sums[0]; slices.ContainsFunc(sums, func(h rules.SignedSum) bool { return h.Receipts == 4 }) {
+	sums := f.state().Groups[round.GroupID{Round: 2}].Sums[0]
+	if slices.ContainsFunc(sums, func(h rules.SignedSum) bool { return h.Receipts == 4 }) {
 		t.Error("a node has added the update to its sum")
 	}
 }

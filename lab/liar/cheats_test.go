@@ -26,7 +26,8 @@ import (
 )
 
 func (e *escrow) submit(bank int, n uint64, value float32) error {
-	_, err := clustertest.Bank(e.t, e.Cluster, bank).Submit(clustertest.Context(e.t), n, 1, slices.Repeat([]float32{value}, e.key.Plan().Parameters))
+	_, err := clustertest.Bank(e.t, e.Cluster, bank).Submit(clustertest.Context(e.t),
+		n, 1, slices.Repeat([]float32{value}, e.key.Plan().Parameters))
 	return err
 }
 
@@ -87,7 +88,8 @@ func TestABankCannotDisableAHolderByUsingUpItsAttemptsThere(t *testing.T) {
 	// Each node counts attempts too, but only its own and only in memory.
 	must.Do(e.Kill("node-1", "node-2", "node-3"))
 	must.Do(e.Start(clustertest.Context(t), "node-1", "node-2", "node-3"))
-	if err := e.send(0, e.honest(0), clustertest.Patience); !refusal.Is(err, refusal.Forbidden) || !strings.Contains(err.Error(), "holder-1") {
+	err := e.send(0, e.honest(0), clustertest.Patience)
+	if !refusal.Is(err, refusal.Forbidden) || !strings.Contains(err.Error(), "holder-1") {
 		t.Errorf("an upload that one holder will never take: %v", err)
 	}
 }
@@ -124,16 +126,20 @@ func TestOneOperatorCannotLowerTheHoldersThreshold(t *testing.T) {
 // Invented banks could be a victim's only company in a set, and so reveal its update.
 func TestHoldersCountNoBankOfARetiredAuthority(t *testing.T) {
 	e := newEscrow(t, 4)
-	leaked, authority := must.Get(identity.LoadAuthority(e.AuthorityDir())), must.Get(identity.LoadAuthority(e.AuthorityDir()))
+	leaked := must.Get(identity.LoadAuthority(e.AuthorityDir()))
+	authority := must.Get(identity.LoadAuthority(e.AuthorityDir()))
 	must.Do(authority.Rotate(e.AuthorityDir()))
 	must.Do(authority.Retire(e.AuthorityDir()))
-	must.Do(authority.Issue(e.Nodes()[0].Dir, identity.Subject{Role: identity.Node, Name: "node-1", Hosts: []string{"127.0.0.1"}}))
+	must.Do(authority.Issue(e.Nodes()[0].Dir, identity.Subject{
+		Role: identity.Node, Name: "node-1", Hosts: []string{"127.0.0.1"},
+	}))
 	for _, h := range e.Holders() {
 		must.Do(authority.Issue(h.Dir, identity.Subject{Role: identity.Holder, Name: h.Name}))
 	}
 	e.playNodes()
 	for issuer, wantTaken := range map[*identity.Authority]bool{leaked: false, authority: true} {
-		z := e.encrypt(must.Get(issuer.Credentials(identity.Subject{Role: identity.Bank, Name: "invented"})), round.Terms{Quorum: 3})
+		z := e.encrypt(must.Get(issuer.Credentials(identity.Subject{Role: identity.Bank, Name: "invented"})),
+			round.Terms{Quorum: 3})
 		if a := e.check(0, z.Header, z.Sealed[0]); (a.Refusal == nil) != wantTaken {
 			t.Errorf("a share that should be taken (%t): %v", wantTaken, a.Refusal)
 		}

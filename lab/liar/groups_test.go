@@ -32,14 +32,21 @@ func TestNodeCannotAddABankToAGroupsSummary(t *testing.T) {
 		id := round.GroupID{Round: 1, Group: 1}
 		receipts, _ := s.ReceiptsOf(id)
 		entries := append(record.EntriesOf(receipts), record.Entry{Bank: "bank-0004", Weight: 1})
-		c.Summary = &record.GroupSummary{GroupID: id, Weights: round.Weights{Banks: 2, Heaviest: 1, Total: 2}, Final: true, Entries: entries, Revision: s.Groups[id].Summary.Revision}
+		c.Summary = &record.GroupSummary{
+			GroupID:  id,
+			Weights:  round.Weights{Banks: 2, Heaviest: 1, Total: 2},
+			Final:    true,
+			Entries:  entries,
+			Revision: s.Groups[id].Summary.Revision,
+		}
 		c.Rounds = []*round.Round{new(*s.Rounds[1])}
 		c.Rounds[0].Phase = round.Closed
 	})
 	// The group's own replicas see that the quorum is missing. The others see a
 	// quorum, but find no sum that two nodes have signed for that list.
 	for _, name := range f.state().Rounds[1].Groups[1][0] {
-		v.until(slices.IndexFunc(v.Nodes(), func(n devcluster.Node) bool { return n.Name == string(name) }), "fewer banks than the quorum")
+		v.until(slices.IndexFunc(v.Nodes(), func(n devcluster.Node) bool { return n.Name == string(name) }),
+			"fewer banks than the quorum")
 	}
 	for name, report := range f.state().Reports[1] {
 		if report.Signature.Value != nil {
@@ -73,7 +80,9 @@ func TestTermsCannotBeWeakenedAfterTheUpdatesWereAdded(t *testing.T) {
 	})
 	f, id := v.forger(), round.GroupID{Round: 1, Group: 0}
 	clustertest.Submit(t, v.Cluster, 1, 0, 2, 4)
-	f.await("a partial sum of all three", func(s *rules.State) bool { return s.DueSum(id) == 3 && s.IsCheckpointAgreed(id) })
+	f.await("a partial sum of all three", func(s *rules.State) bool {
+		return s.DueSum(id) == 3 && s.IsCheckpointAgreed(id)
+	})
 	f.write(func(s *rules.State, c *rules.Change) {
 		tip := policy.Tip{Position: s.Position()}
 		for _, operator := range []round.Signer{v.operator.Credentials(), v.member(identity.Operator, "oscar")} {
@@ -116,7 +125,8 @@ func TestRunningSumCannotBeRelabelled(t *testing.T) {
 	relabelled := true
 	for shard := range r.Shards() {
 		sum := s.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, 3)[0]
-		got, relabelled = r.Params.AddScaled(got, sum.Fingerprint, 1), relabelled && sum.Entries == record.HashEntries(record.RulesOf(r), record.EntriesOf(swapped))
+		got = r.Params.AddScaled(got, sum.Fingerprint, 1)
+		relabelled = relabelled && sum.Entries == record.HashEntries(record.RulesOf(r), record.EntriesOf(swapped))
 	}
 	if relabelled && got != want {
 		t.Error("two nodes signed the sum of other updates than those that it names")

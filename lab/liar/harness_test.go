@@ -75,7 +75,8 @@ func (v *victim) credentials(node int) *identity.Credentials {
 
 // member has the authority certify one more bank or operator.
 func (v *victim) member(role identity.Role, name string) *identity.Credentials {
-	return must.Get(must.Get(identity.LoadAuthority(v.AuthorityDir())).Credentials(identity.Subject{Role: role, Name: name}))
+	return must.Get(
+		must.Get(identity.LoadAuthority(v.AuthorityDir())).Credentials(identity.Subject{Role: role, Name: name}))
 }
 
 // until asks one node for the operator's status until it says something.
@@ -112,9 +113,11 @@ func (v *victim) forger() *forger {
 		urls = append(urls, node.Ledger.ClientURL)
 	}
 	dir := v.Nodes()[0].Dir
-	conn := must.Get(etcdconn.Dial(urls, filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile), filepath.Join(dir, identity.NodeCAFile)))
+	conn := must.Get(etcdconn.Dial(urls, filepath.Join(dir, identity.CertFile),
+		filepath.Join(dir, identity.KeyFile), filepath.Join(dir, identity.NodeCAFile)))
 	f := &forger{victim: v, kit: must.Get(kit.Open(dir)), kv: ledger.Etcd{Connection: conn}}
-	f.ledger = ledger.New(f.kv, must.Get(must.Get(f.kit.Genesis()).Policy(f.kit.Credentials)), "", slog.New(slog.DiscardHandler))
+	f.ledger = ledger.New(f.kv, must.Get(must.Get(f.kit.Genesis()).Policy(f.kit.Credentials)),
+		"", slog.New(slog.DiscardHandler))
 	var running sync.WaitGroup
 	running.Go(func() { _ = f.ledger.Run(v.t.Context()) }) // a failure shows in the next write
 	v.t.Cleanup(func() { running.Wait(); conn.Close() })
@@ -182,7 +185,11 @@ type impostor struct {
 // impostor serves a copy of a bank's kit, with all that the bank remembers but the nodes' addresses.
 func (v *victim) impostor(node, bank int) *impostor {
 	credentials := v.credentials(node)
-	i := &impostor{name: round.NodeName(credentials.Self().Name), manifests: map[round.Number]*record.Manifest{}, aggregates: map[round.Hash][]byte{}}
+	i := &impostor{
+		name:       round.NodeName(credentials.Self().Name),
+		manifests:  map[round.Number]*record.Manifest{},
+		aggregates: map[round.Hash][]byte{},
+	}
 	server := httptest.NewUnstartedServer(i.routes())
 	server.TLS = credentials.ServerTLS()
 	server.StartTLS()
@@ -215,7 +222,9 @@ func (i *impostor) routes() http.Handler {
 			w.Write(data)
 		})
 	}
-	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNoContent)
+	})
 	handle("GET /v1/rounds/{round}", func(_ *http.Request, m *record.Manifest) any {
 		return api.RoundInfo{
 			Round: m.Round, Phase: round.Published, Key: m.Key, Nodes: []api.Address{{Name: i.name, URL: i.url}},

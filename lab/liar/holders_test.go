@@ -115,7 +115,10 @@ func (e *escrow) ask(seat int, call holders.Call) holders.Answer {
 }
 
 func (e *escrow) check(seat int, header holders.SignedHeader, sealed []byte) holders.Answer {
-	return e.ask(seat, holders.Call{Scope: header.Scope, Check: &holders.Check{Charter: e.charter, Share: holders.Share{Header: header, Sealed: sealed}}})
+	return e.ask(seat, holders.Call{
+		Scope: header.Scope,
+		Check: &holders.Check{Charter: e.charter, Share: holders.Share{Header: header, Sealed: sealed}},
+	})
 }
 
 // sharedUpload is an encrypted update of zeros.
@@ -141,7 +144,8 @@ func (e *escrow) encrypt(signer round.Signer, terms round.Terms) *sharedUpload {
 	must.Do(err)
 	z := &sharedUpload{key: key, params: e.key.Params()}
 	z.Envelope = must.Get(sharing.Share(e.key, key, sharing.Upload{Round: 1, Bank: signer, Weight: 1, Terms: terms}))
-	for i, values := range slices.Collect(slices.Chunk(make([]float32, e.key.Plan().Parameters), e.key.Plan().ValuesPerCiphertext)) {
+	for i, values := range slices.Collect(slices.Chunk(make([]float32, e.key.Plan().Parameters),
+		e.key.Plan().ValuesPerCiphertext)) {
 		ciphertext := make([]byte, z.params.UploadBytes())
 		must.Do(encryptor.Encrypt(ciphertext, i, values))
 		z.ciphertexts = append(z.ciphertexts, ciphertext...)
@@ -212,14 +216,16 @@ func TestNodesCannotHaveTwoSetsOpened(t *testing.T) {
 
 func TestHoldersRefuseASetThatIsShortRepeatsABankOrInventsOne(t *testing.T) {
 	e := newEscrow(t, 4).playNodes()
-	list := e.hand(e.honest(0), e.honest(1), e.honest(1), e.encrypt(e.bank(2).Credentials, round.Terms{Quorum: 4}), e.honest(3))
+	list := e.hand(e.honest(0), e.honest(1), e.honest(1),
+		e.encrypt(e.bank(2).Credentials, round.Terms{Quorum: 4}), e.honest(3))
 	lax := e.hand(e.encrypt(e.bank(3).Credentials, round.Terms{Quorum: 1}))
 	byNode := e.encrypt(must.Get(kit.Open(e.Nodes()[0].Dir)).Credentials, round.Terms{Quorum: 3})
 	if a := e.check(0, byNode.Header, byNode.Sealed[0]); a.Refusal == nil {
 		t.Error("a holder took a node for a bank")
 	}
 	for name, banks := range map[string][]holders.Listed{
-		"empty": nil, "short": list[:2], "short, with its banks' consent": lax, "one upload twice": {list[0], list[1], list[1]},
+		"empty": nil, "short": list[:2], "short, with its banks' consent": lax,
+		"one upload twice":        {list[0], list[1], list[1]},
 		"two uploads of one bank": list[:3], "an invented bank": {list[0], list[1], byNode.listed()},
 		"below one bank's terms": {list[0], list[1], list[3]},
 	} {
@@ -278,7 +284,9 @@ func TestAnUploadHasOneChallengeAndOneSetOfMasks(t *testing.T) {
 	// Masks come from the key's id, which is in the charter.
 	other := *e.charter
 	other.Key[0]++
-	call = holders.Call{Check: &holders.Check{Charter: &other, Share: holders.Share{Header: z.Header, Sealed: z.Sealed[0]}}}
+	call = holders.Call{
+		Check: &holders.Check{Charter: &other, Share: holders.Share{Header: z.Header, Sealed: z.Sealed[0]}},
+	}
 	call.Scope = (holders.Scope{Charter: other.Hash(), Round: 1})
 	if e.ask(0, call).Refusal == nil {
 		t.Error("a holder sketched a share under another charter's masks")
@@ -298,7 +306,8 @@ func (e *escrow) send(bank int, z *sharedUpload, patience time.Duration) error {
 	cluster := remote.New(e.bank(bank), nil)
 	cluster.Patience = patience
 	_, err := cluster.Send(clustertest.Context(e.t), remote.Upload{
-		Round: 1, Key: e.key.ID(), Nonce: z.Header.Nonce(), Weight: 1, Source: z, Envelope: must.Get(json.Marshal(z.Envelope)),
+		Round: 1, Key: e.key.ID(), Nonce: z.Header.Nonce(), Weight: 1,
+		Source: z, Envelope: must.Get(json.Marshal(z.Envelope)),
 	})
 	return err
 }
@@ -339,14 +348,19 @@ func TestSharesMustBeThoseOfTheUpload(t *testing.T) {
 	e := newEscrow(t, 4)
 	must.Do(e.Start(clustertest.Context(t)))
 	cluster, z := remote.New(e.bank(0), nil), e.honest(0)
-	for name, envelope := range map[string][]byte{"no shares": nil, "another upload's shares": must.Get(json.Marshal(e.honest(0).Envelope))} {
-		_, err := cluster.Send(clustertest.Context(t), remote.Upload{Round: 1, Key: e.key.ID(), Nonce: z.Header.Nonce(), Weight: 1, Source: z, Envelope: envelope})
+	for name, envelope := range map[string][]byte{
+		"no shares": nil, "another upload's shares": must.Get(json.Marshal(e.honest(0).Envelope)),
+	} {
+		_, err := cluster.Send(clustertest.Context(t), remote.Upload{
+			Round: 1, Key: e.key.ID(), Nonce: z.Header.Nonce(), Weight: 1, Source: z, Envelope: envelope,
+		})
 		if !refusal.Is(err, refusal.BadUpdate) {
 			t.Errorf("with %s: %v", name, err)
 		}
 	}
 	// The holders would refuse to open a round that is weaker than the terms in these shares.
-	if err := e.send(0, e.encrypt(e.bank(0).Credentials, round.Terms{Quorum: 4}), clustertest.Patience); !refusal.Is(err, refusal.Terms) {
+	err := e.send(0, e.encrypt(e.bank(0).Credentials, round.Terms{Quorum: 4}), clustertest.Patience)
+	if !refusal.Is(err, refusal.Terms) {
 		t.Errorf("with stricter terms than the round's: %v", err)
 	}
 }

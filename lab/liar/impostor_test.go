@@ -33,7 +33,9 @@ import (
 // issue returns another certificate for a node, such as one from before or after a renewal.
 func (v *victim) issue(node int, notAfter time.Time) *identity.Credentials {
 	authority := must.Get(identity.LoadAuthority(v.AuthorityDir()))
-	return must.Get(authority.Credentials(identity.Subject{Role: identity.Node, Name: devcluster.NodeName(node), NotAfter: notAfter}))
+	return must.Get(authority.Credentials(identity.Subject{
+		Role: identity.Node, Name: devcluster.NodeName(node), NotAfter: notAfter,
+	}))
 }
 
 func TestOneNodeCannotShowABankAnotherModel(t *testing.T) {
@@ -46,7 +48,9 @@ func TestOneNodeCannotShowABankAnotherModel(t *testing.T) {
 			"with its own voucher twice":        func(m *record.Manifest) { roundtest.Vouch(m, own, own) },
 			"with two certificates of its own":  func(m *record.Manifest) { roundtest.Vouch(m, own, v.issue(0, time.Time{})) },
 			"with an operator's voucher":        func(m *record.Manifest) { roundtest.Vouch(m, own, v.operator.Credentials()) },
-			"with another federation's node":    func(m *record.Manifest) { roundtest.Vouch(m, own, roundtest.New().Node("node-2")) },
+			"with another federation's node": func(m *record.Manifest) {
+				roundtest.Vouch(m, own, roundtest.New().Node("node-2"))
+			},
 			"with its own and the true vouchers": func(m *record.Manifest) {
 				honest := m.Vouchers
 				m.Vouchers = append(roundtest.Vouch(m, own).Vouchers, honest[:2]...)
@@ -82,7 +86,10 @@ func TestRevokedAndExpiredNodesCannotVouch(t *testing.T) {
 
 	// It backdates the round to when an old certificate was good.
 	expired := v.issue(1, time.Now().Add(-time.Minute))
-	i.forge(p.Manifest, func(m *record.Manifest) { m.OpenedAt = m.OpenedAt.Add(-time.Hour); roundtest.Vouch(m, own, expired) })
+	i.forge(p.Manifest, func(m *record.Manifest) {
+		m.OpenedAt = m.OpenedAt.Add(-time.Hour)
+		roundtest.Vouch(m, own, expired)
+	})
 	_, err = i.bank.Fetch(v.ctx, 3, 0)
 	v.want("an expired certificate's voucher", err, refusal.VerificationFailed, "had expired")
 
@@ -123,7 +130,10 @@ func TestTwoHistoriesEndInProof(t *testing.T) {
 		// The bank skips round 2, and the fork is in that one.
 		"round 2 follows another result for round 1": func(i *impostor) uint64 {
 			var forged round.Hash
-			i.forge(second.Manifest, func(m *record.Manifest) { m.PreviousManifest[0]++; forged = roundtest.Vouch(m, colluders...).Hash() })
+			i.forge(second.Manifest, func(m *record.Manifest) {
+				m.PreviousManifest[0]++
+				forged = roundtest.Vouch(m, colluders...).Hash()
+			})
 			i.forge(third.Manifest, func(m *record.Manifest) { m.PreviousManifest = forged; roundtest.Vouch(m, colluders...) })
 			return 3
 		},
@@ -138,14 +148,17 @@ func TestTwoHistoriesEndInProof(t *testing.T) {
 		}
 		// Another bank checks it, with nothing but its own kit.
 		audit := func() ([]byte, error) {
-			return exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), "audit", "--json", "--kit", v.BankKit(2), "--proof", proof[1]).Output()
+			return exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"),
+				"audit", "--json", "--kit", v.BankKit(2), "--proof", proof[1]).Output()
 		}
 		var verdict record.Verdict
 		must.Do(json.Unmarshal(must.Get(audit()), &verdict))
-		if !strings.Contains(verdict.Contradiction, contradiction) || !slices.Equal(verdict.Later, []round.NodeName{"node-1", "node-2"}) {
+		if !strings.Contains(verdict.Contradiction, contradiction) ||
+			!slices.Equal(verdict.Later, []round.NodeName{"node-1", "node-2"}) {
 			t.Errorf("the verdict is %+v", verdict)
 		}
-		must.Do(os.WriteFile(proof[1], must.Get(json.Marshal(record.Fork{Earlier: first.Encoded, Later: second.Encoded})), 0o600))
+		must.Do(os.WriteFile(proof[1],
+			must.Get(json.Marshal(record.Fork{Earlier: first.Encoded, Later: second.Encoded})), 0o600))
 		if _, err := audit(); err == nil {
 			t.Error("two honest manifests passed for a proof")
 		}
@@ -169,7 +182,8 @@ func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
 	shards := p.Manifest.Key.Residue.Ciphertexts
 	p.Manifest.Shards = nil
 	for data := range slices.Chunk(whole, len(whole)/shards) {
-		p.Manifest.Shards, honest.aggregates[round.HashOf(data)] = append(p.Manifest.Shards, round.Result{Aggregate: round.HashOf(data)}), data
+		p.Manifest.Shards, honest.aggregates[round.HashOf(data)] =
+			append(p.Manifest.Shards, round.Result{Aggregate: round.HashOf(data)}), data
 	}
 	honest.forge(roundtest.Vouch(p.Manifest, colluders...), func(*record.Manifest) {})
 	must.Get(honest.bank.Fetch(v.ctx, 1, 0))
@@ -207,7 +221,10 @@ func TestNodeCannotTalkItsWayOutOfItsRevocation(t *testing.T) {
 	f, stolen := v.forger(), round.Revocation{Role: "node", Name: "node-4"}
 	f.write(func(s *rules.State, c *rules.Change) {
 		misled := policy.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}
-		c.Orders, c.FirstOrder = []*policy.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), policy.Instruction{Revoke: &stolen}))}, 1
+		c.Orders = []*policy.SignedOrder{
+			must.Get(misled.Sign(v.operator.Credentials(), time.Now(), policy.Instruction{Revoke: &stolen})),
+		}
+		c.FirstOrder = 1
 	})
 	i := v.impostor(3, 0)
 	k := must.Get(kit.Open(v.OperatorKit()))
@@ -223,8 +240,12 @@ func TestRevocationCountsFromTheRoundThatBroughtIt(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
 	stolen, own := v.credentials(3), v.credentials(0)
 	v.forger().write(func(s *rules.State, c *rules.Change) {
-		misled, revoke := policy.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}, &round.Revocation{Role: "node", Name: "node-4"}
-		c.Orders, c.FirstOrder = []*policy.SignedOrder{must.Get(misled.Sign(v.operator.Credentials(), time.Now(), policy.Instruction{Revoke: revoke}))}, 1
+		misled := policy.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1 << 40, Latest: 1 << 40}}
+		revoke := &round.Revocation{Role: "node", Name: "node-4"}
+		c.Orders = []*policy.SignedOrder{
+			must.Get(misled.Sign(v.operator.Credentials(), time.Now(), policy.Instruction{Revoke: revoke})),
+		}
+		c.FirstOrder = 1
 	})
 	v.play(1)
 	must.Get(v.bank(0).Fetch(v.ctx, 1, 0))
@@ -239,10 +260,14 @@ func TestRevocationCountsFromTheRoundThatBroughtIt(t *testing.T) {
 func TestRevokedAuthorityCanSignNothing(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Create(t, clustertest.Small())
-	leaked, authority := must.Get(identity.LoadAuthority(c.AuthorityDir())), must.Get(identity.LoadAuthority(c.AuthorityDir()))
+	leaked := must.Get(identity.LoadAuthority(c.AuthorityDir()))
+	authority := must.Get(identity.LoadAuthority(c.AuthorityDir()))
 	must.Do(authority.Rotate(c.AuthorityDir()))
 	must.Do(authority.Retire(c.AuthorityDir()))
-	for _, dir := range []string{c.Nodes()[0].Dir, c.Nodes()[1].Dir, c.Nodes()[2].Dir, c.OperatorKit(), c.BankKit(0), c.BankKit(1), c.BankKit(2), c.BankKit(3)} {
+	for _, dir := range []string{
+		c.Nodes()[0].Dir, c.Nodes()[1].Dir, c.Nodes()[2].Dir, c.OperatorKit(),
+		c.BankKit(0), c.BankKit(1), c.BankKit(2), c.BankKit(3),
+	} {
 		self := must.Get(identity.Load(dir)).Self()
 		renewed := identity.Subject{Role: self.Role, Name: self.Name}
 		if self.Role == identity.Node {
@@ -268,7 +293,8 @@ func TestRevokedAuthorityCanSignNothing(t *testing.T) {
 	v.want("a node's voucher", err, refusal.VerificationFailed, "had been revoked")
 
 	f := v.forger()
-	order := must.Get(f.state().Tip().Sign(mint(identity.Operator, "operator"), time.Now(), policy.Instruction{Cap: &policy.CapChange{Bank: "bank-0001", Cap: 1}}))
+	order := must.Get(f.state().Tip().Sign(mint(identity.Operator, "operator"),
+		time.Now(), policy.Instruction{Cap: &policy.CapChange{Bank: "bank-0001", Cap: 1}}))
 	if _, err := f.state().CarryOut(order, time.Now(), rules.Handover{}); !refusal.Is(err, refusal.Forbidden) {
 		t.Errorf("an operator's order: %v", err)
 	}

@@ -29,7 +29,9 @@ import (
 func (f *forger) upload(n round.Number, bank round.Bank) *record.Receipt {
 	state := f.state()
 	r := state.Rounds[n]
-	receipt := &record.Receipt{Round: n, Entry: record.Entry{Bank: bank, Weight: 1}, Consent: record.Consent{Terms: r.Terms()}}
+	receipt := &record.Receipt{
+		Round: n, Entry: record.Entry{Bank: bank, Weight: 1}, Consent: record.Consent{Terms: r.Terms()},
+	}
 	for shard := range r.Shards() {
 		ciphertexts := make([]byte, r.Span(shard).Count*r.Params.UploadBytes())
 		h := record.Header{Key: r.Key.ID, Round: n, Bank: bank, Weight: 1, Shard: shard, Span: r.Span(shard)}
@@ -40,7 +42,8 @@ func (f *forger) upload(n round.Number, bank round.Bank) *record.Receipt {
 			must.Get(conn.CopyPiece(f.ctx, n, round.HashOf(piece), 0, piece))
 			conn.CloseIdle()
 		}
-		receipt.Pieces, receipt.Fingerprint = append(receipt.Pieces, round.HashOf(piece)), r.Params.AddScaled(receipt.Fingerprint, h.Fingerprint, 1)
+		receipt.Pieces = append(receipt.Pieces, round.HashOf(piece))
+		receipt.Fingerprint = r.Params.AddScaled(receipt.Fingerprint, h.Fingerprint, 1)
 	}
 	receipt.Digest = record.Digest(receipt.Pieces)
 	return receipt
@@ -197,7 +200,8 @@ func TestNodeCannotGiveOrRewriteOrders(t *testing.T) {
 	} {
 		for sequence := range uint64(2) {
 			f.write(func(s *rules.State, c *rules.Change) {
-				c.Orders, c.FirstOrder = []*policy.SignedOrder{must.Get(s.Tip().Sign(f.kit.Credentials, time.Now(), what))}, sequence+1
+				c.Orders = []*policy.SignedOrder{must.Get(s.Tip().Sign(f.kit.Credentials, time.Now(), what))}
+				c.FirstOrder = sequence + 1
 			})
 		}
 	}
@@ -298,7 +302,8 @@ func TestOverrideLeadsToNoSecondSumOfARound(t *testing.T) {
 	for _, node := range v.Nodes()[1:] {
 		must.Do(os.RemoveAll(filepath.Join(node.DataDir, "ledger")))
 	}
-	must.Get(exec.CommandContext(v.ctx, filepath.Join(clustertest.Binaries(t), "sealedsumd"), "override", "--kit", v.Nodes()[0].Dir).Output())
+	must.Get(exec.CommandContext(v.ctx, filepath.Join(clustertest.Binaries(t), "sealedsumd"),
+		"override", "--kit", v.Nodes()[0].Dir).Output())
 	must.Do(v.Start(v.ctx))
 
 	f := v.forger()

@@ -114,7 +114,8 @@ func (v *victim) lyingBank(answer *api.Mail, alone bool) (bank *client.Bank, upl
 func TestOneOperatorOrNodeCannotGiveABankAKey(t *testing.T) {
 	v := newVictim(t, nil)
 	byOperator, key := v.forgedLetter(v.operator.Credentials())
-	v.want("an operator's letter", operate.PostMail(v.ctx, v.operator, byOperator, 1<<50), refusal.BadRequest, "did not sign")
+	v.want("an operator's letter",
+		operate.PostMail(v.ctx, v.operator, byOperator, 1<<50), refusal.BadRequest, "did not sign")
 
 	// A node writes its letter straight into the ledger, and hands it out itself. An operator even orders its key.
 	byNode, _ := v.forgedLetter(v.credentials(0))

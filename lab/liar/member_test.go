@@ -73,7 +73,8 @@ func TestOneOperatorCannotExposeABank(t *testing.T) {
 		t.Errorf("the round is %s", status.Phase)
 	}
 	// The victim can read who did that. A node that joins in gets no further.
-	v.wantOutput("log", v.BankKit(0), `"operator":"operator","what":"let bank-0002 take part with a cap of 1 from round 1"`)
+	v.wantOutput("log", v.BankKit(0),
+		`"operator":"operator","what":"let bank-0002 take part with a cap of 1 from round 1"`)
 	f := v.forger()
 	f.editRound(1, func(r *round.Round) { r.Phase, r.Orders = round.Closed, uint64(len(f.state().Orders)) })
 	f.wantNoVouchers(1, "one bank has more than 40% of the weight")
@@ -139,7 +140,9 @@ func TestRoundThatNobodyCanDecryptRaisesAnAlarm(t *testing.T) {
 	v := newVictim(t, nil)
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
 	key := must.Get(operate.Snapshot(v.ctx, v.operator)).Settings.Key
-	must.Get(remoteOf(v.BankKit(3)).Send(v.ctx, remote.Upload{Round: 1, Key: key.ID, Weight: 1, Source: zeros{must.Get(residue.New(key.Residue))}}))
+	must.Get(remoteOf(v.BankKit(3)).Send(v.ctx, remote.Upload{
+		Round: 1, Key: key.ID, Weight: 1, Source: zeros{must.Get(residue.New(key.Residue))},
+	}))
 	for bank := range 2 {
 		_, err := v.bank(bank).Fetch(v.ctx, 1, clustertest.Patience)
 		v.want("fetching", err, refusal.VerificationFailed, "ciphertext")
@@ -151,7 +154,8 @@ func TestRoundThatNobodyCanDecryptRaisesAnAlarm(t *testing.T) {
 	})
 	for i, node := range v.Nodes() {
 		v.until(i, "Round 1 was refused as undecryptable by bank-0001, bank-0002.")
-		if overview := must.Get(v.operator.Conn(round.NodeName(node.Name)).Overview(v.ctx)); overview.Outlook != api.Refused && overview.Outlook != api.Unknown {
+		overview := must.Get(v.operator.Conn(round.NodeName(node.Name)).Overview(v.ctx))
+		if overview.Outlook != api.Refused && overview.Outlook != api.Unknown {
 			t.Errorf("%s calls the outlook %s", node.Name, overview.Outlook)
 		}
 		response := must.Get(http.Get(node.AdminURL() + "/metrics"))

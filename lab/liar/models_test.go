@@ -21,7 +21,9 @@ func (v *victim) newModel(name string, change func(*plan.Request)) *policy.NewMo
 	if change != nil {
 		change(&request)
 	}
-	shape := policy.Shape{Layout: model.Flat(request.Parameters), Plan: must.Get(plan.New(request)), BaseKey: ledger.Settings.Key.ID}
+	shape := policy.Shape{
+		Layout: model.Flat(request.Parameters), Plan: must.Get(plan.New(request)), BaseKey: ledger.Settings.Key.ID,
+	}
 	return &policy.NewModel{Name: name, Shape: shape, Terms: ledger.Terms}
 }
 
@@ -71,7 +73,9 @@ func TestOneOperatorCannotWeakenAnythingThroughAModel(t *testing.T) {
 	added := v.addModel(v.newModel("honest", nil))
 	_, err := operate.Amend(v.ctx, added, policy.Amendment{Quorum: new(2)})
 	v.want("a lower quorum", err, refusal.Terms, "")
-	must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{Reshape: &v.newModel("", func(r *plan.Request) { r.Tolerance *= 10 }).Shape}))
+	must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{
+		Reshape: &v.newModel("", func(r *plan.Request) { r.Tolerance *= 10 }).Shape,
+	}))
 	v.play(1)
 	v.want("a coarser shape", v.submit(0, 2, 1), refusal.Terms, "tolerance")
 }

@@ -122,7 +122,8 @@ func TestOneNodeCannotPutARotationOff(t *testing.T) {
 		}
 		return true
 	})
-	outcome := must.Get(operate.Amend(v.ctx, v.operatorAskingFirst(liar), policy.Amendment{Key: new(sharing.ForNodes(key))}))
+	outcome := must.Get(operate.Amend(v.ctx, v.operatorAskingFirst(liar),
+		policy.Amendment{Key: new(sharing.ForNodes(key))}))
 	if outcome.NextRound != 1001 {
 		t.Errorf("the operator was told that the key counts from round %d", outcome.NextRound)
 	}

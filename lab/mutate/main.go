@@ -30,8 +30,9 @@ var (
 	again      = flag.String("again", "", "try only the mutants that this earlier report does not have as caught")
 	reportTo   = flag.String("report", "bin/mutants.tsv", "the file that gets the outcome of every mutant")
 	excuses    = flag.String("excuses", "lab/mutate/survivors.txt", "the checks that may survive, with the reasons")
-	budget     = flag.Duration("budget", 10*time.Second, "the most that the tests of one mutant may take, when they pass; a guard gets three times that")
-	processes  = flag.Int("processes", runtime.NumCPU(), "how many tests run at once")
+	budget     = flag.Duration("budget", 10*time.Second,
+		"the most that the tests of one mutant may take, when they pass; a guard gets three times that")
+	processes = flag.Int("processes", runtime.NumCPU(), "how many tests run at once")
 )
 
 func main() {
@@ -75,7 +76,9 @@ func run(ctx context.Context) error {
 		return err
 	}
 
-	sites = slices.DeleteFunc(sites, func(s *site) bool { return !filter.MatchString(s.file+" "+s.name()) || *onlyGuards && !s.guards() })
+	sites = slices.DeleteFunc(sites, func(s *site) bool {
+		return !filter.MatchString(s.file+" "+s.name()) || *onlyGuards && !s.guards()
+	})
 	if err := recall(*again, sites); err != nil {
 		return err
 	}

@@ -60,7 +60,8 @@ func report(sites []*site) error {
 		for _, name := range slices.Sorted(maps.Keys(rows)) {
 			n := rows[name]
 			share := 100 * float64(n["fails"]+n["hangs"]) / float64(n["all"])
-			fmt.Fprintf(table, "%s\t%d\t%.1f%%\t%d\t%d\t%d\t\n", name, n["all"], share, n["hangs"], n["survives"], n["unreached"])
+			fmt.Fprintf(table, "%s\t%d\t%.1f%%\t%d\t%d\t%d\t\n", name,
+				n["all"], share, n["hangs"], n["survives"], n["unreached"])
 		}
 		fmt.Fprintln(table, "\t\t\t\t\t\t")
 	}
@@ -78,7 +79,8 @@ func report(sites []*site) error {
 		}
 	}
 	if unexcused > 0 {
-		return fmt.Errorf("no test needs these %d checks: test each, delete it, or say in %s why it stays", unexcused, *excuses)
+		return fmt.Errorf("no test needs these %d checks: test each, delete it, or say in %s why it stays",
+			unexcused, *excuses)
 	}
 	return nil
 }

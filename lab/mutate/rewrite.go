@@ -40,13 +40,22 @@ var topics = []struct {
 	name  string
 	words *regexp.Regexp
 }{
-	{"signature", regexp.MustCompile(`(?i)\bverify\b|\.verify|sign(ed|er|ing|ature)|revoked|NotAfter|Voucher|IsSound|isCurrent\(node|CheckReceipt|\bby\.Name`)},
+	{
+		"signature",
+		regexp.MustCompile(
+			`(?i)\bverify\b|\.verify|sign(ed|er|ing|ature)|revoked|NotAfter|Voucher|IsSound|isCurrent\(node|CheckReceipt|\bby\.Name`),
+	},
 	{"threshold", regexp.MustCompile(`Needed\b|\bReplicas\b|Threshold|Quorum|Corrupt\(|LargestShare|Lopsided`)},
-	{"hash", regexp.MustCompile(`(?i)hash|digest|fingerprint|basis|charter|genesis|\.Entries [!=]=|[!=]= \S*(?-i:Manifest|\.Entries)\b|IsMadeFrom|isVerifiedSince|countUnverified`)},
+	{
+		"hash",
+		regexp.MustCompile(
+			`(?i)hash|digest|fingerprint|basis|charter|genesis|\.Entries [!=]=|[!=]= \S*(?-i:Manifest|\.Entries)\b|IsMadeFrom|isVerifiedSince|countUnverified`),
+	},
 }
 
 // deletes matches the functions that decide what is deleted.
-var deletes = regexp.MustCompile(`(?i)retire|expire$|remove|delete|collect|prune|sweep|discard|StillNeeded|lacking$|manifestCopies`)
+var deletes = regexp.MustCompile(
+	`(?i)retire|expire$|remove|delete|collect|prune|sweep|discard|StillNeeded|lacking$|manifestCopies`)
 
 var (
 	looksAtError = regexp.MustCompile(`^\w*[eE]rr [!=]= nil$`)
@@ -236,7 +245,14 @@ func (r *rewriter) add(e ast.Expr, change string) int {
 	if onlyError {
 		text = r.lastCall + "; " + text
 	}
-	s := &site{id: len(r.sites) + 1, file: r.file, line: r.lines.Line(e.Pos()), function: r.function, change: change, text: text}
+	s := &site{
+		id:       len(r.sites) + 1,
+		file:     r.file,
+		line:     r.lines.Line(e.Pos()),
+		function: r.function,
+		change:   change,
+		text:     text,
+	}
 	s.topic = topicOf(r.function, text, onlyError && !isCheck.MatchString(r.lastCall))
 	r.sites = append(r.sites, s)
 	return s.id

@@ -24,7 +24,8 @@ func accept(votes int, late bool) error {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := parser.ParseFile(token.NewFileSet(), "", rewritten, 0); err != nil || strings.Count(string(rewritten), "\n") != 10 {
+	_, err = parser.ParseFile(token.NewFileSet(), "", rewritten, 0)
+	if err != nil || strings.Count(string(rewritten), "\n") != 10 {
 		t.Fatalf("%v\n%s", err, rewritten)
 	}
 	const nested = "mutant.Inverted(4, mutant.Never(5, mutant.Less(7, votes , Threshold)) || mutant.Never(6, late))"

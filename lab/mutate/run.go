@@ -114,7 +114,8 @@ func (w workshop) survey(ctx context.Context, t *test, budget time.Duration) err
 	outcome := w.run(ctx, t, budget, mutant.Log+"="+file)
 	t.took = time.Since(began)
 	if outcome != "" {
-		log.Printf("%s of %s is left out: with no mutant it %s", t.name, t.folder, strings.Replace(outcome, "hangs", "is too slow", 1))
+		log.Printf("%s of %s is left out: with no mutant it %s",
+			t.name, t.folder, strings.Replace(outcome, "hangs", "is too slow", 1))
 		return nil
 	}
 	reached, err := os.ReadFile(file)
@@ -138,7 +139,8 @@ func (w workshop) try(ctx context.Context, s *site, budget time.Duration) {
 		limit, active := 5*t.took+3*time.Second, fmt.Sprint(mutant.Active, "=", s.id)
 		s.outcome = w.run(ctx, t, limit, active)
 		// A busy machine is no evidence. A hang counts only if the test is quick without the mutant just afterwards.
-		for s.outcome == "hangs" && ctx.Err() == nil && limit < time.Minute && w.run(ctx, t, limit/2, mutant.Active+"=0") != "" {
+		for s.outcome == "hangs" && ctx.Err() == nil && limit < time.Minute &&
+			w.run(ctx, t, limit/2, mutant.Active+"=0") != "" {
 			limit *= 2
 			s.outcome = w.run(ctx, t, limit, active)
 		}
@@ -163,7 +165,8 @@ func (w workshop) run(ctx context.Context, t *test, limit time.Duration, variabl
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	// A mutant may allocate without end, so it gets 3 GB.
-	cmd := exec.CommandContext(ctx, "sh", "-c", `ulimit -d 3000000; exec "$@"`, "sh", w.program(t.folder), "-test.short", "-test.failfast", "-test.run", "^"+t.name+"$")
+	cmd := exec.CommandContext(ctx, "sh", "-c", `ulimit -d 3000000; exec "$@"`, "sh",
+		w.program(t.folder), "-test.short", "-test.failfast", "-test.run", "^"+t.name+"$")
 	cmd.Dir, cmd.Env = w.path("tree", t.folder), append(os.Environ(), variable, "TMPDIR="+scratch, "GOMAXPROCS=2")
 	if cmd.Run() == nil {
 		return ""

@@ -23,7 +23,8 @@ import (
 // newAdmission gives some nodes room for only a piece or two, so that queues form and the gate shuts.
 func (w *world) newAdmission(m *machine, log *slog.Logger) *admission.Controller {
 	return admission.New(admission.Config{
-		Self: m.record.Name, BufferBytes: pick(newDice(w.Seed, 1), 3000, 12_000, 1<<30, 1<<30), Signer: ticketSigner{}, Log: log,
+		Self: m.record.Name, BufferBytes: pick(newDice(w.Seed, 1), 3000, 12_000, 1<<30, 1<<30),
+		Signer: ticketSigner{}, Log: log,
 	})
 }
 
@@ -56,7 +57,9 @@ func (p *process) loadOf(number round.Number) admission.Round {
 	return admission.Round{Number: number, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
 }
 
-func (p *process) begin(ctx context.Context, number round.Number, bank round.Bank, b api.Begin) (*api.RoundInfo, error) {
+func (p *process) begin(
+	ctx context.Context, number round.Number, bank round.Bank, b api.Begin,
+) (*api.RoundInfo, error) {
 	info, err := p.node.Ingest.Begin(ctx, number, bank, b)
 	if err != nil {
 		return nil, err
@@ -71,7 +74,9 @@ func (p *process) begin(ctx context.Context, number round.Number, bank round.Ban
 }
 
 // probe finds that the bank's padding took as long as it is told.
-func (p *process) probe(ctx context.Context, number round.Number, bank round.Bank, took time.Duration) (api.Probed, error) {
+func (p *process) probe(
+	ctx context.Context, number round.Number, bank round.Bank, took time.Duration,
+) (api.Probed, error) {
 	load := p.loadOf(number)
 	if load.Number == 0 {
 		return api.Probed{}, nil
@@ -82,7 +87,9 @@ func (p *process) probe(ctx context.Context, number round.Number, bank round.Ban
 
 // withRun runs use with a run in leased memory. Each piece's memory is wiped when its last
 // user releases it, so a node that goes on reading it stores a damaged piece.
-func (p *process) withRun(ctx context.Context, r admission.Request, run ingest.Run, use func(ingest.Run, func()) error) error {
+func (p *process) withRun(
+	ctx context.Context, r admission.Request, run ingest.Run, use func(ingest.Run, func()) error,
+) error {
 	r.Round = p.loadOf(run.Round)
 	for _, piece := range run.Pieces {
 		r.Pieces, r.Sizes, r.Bytes = append(r.Pieces, piece.Hash), append(r.Sizes, len(piece.Data)), r.Bytes+len(piece.Data)
@@ -119,7 +126,9 @@ func (p *process) withRun(ctx context.Context, r admission.Request, run ingest.R
 	return err
 }
 
-func (p *process) putRun(ctx context.Context, bank round.Bank, ticket string, run ingest.Run) (acks []record.Ack, err error) {
+func (p *process) putRun(
+	ctx context.Context, bank round.Bank, ticket string, run ingest.Run,
+) (acks []record.Ack, err error) {
 	err = p.withRun(ctx, fromBank(bank, ticket), run, func(run ingest.Run, release func()) (err error) {
 		acks, err = p.node.Ingest.Accept(ctx, bank, run, release)
 		return err
@@ -127,7 +136,9 @@ func (p *process) putRun(ctx context.Context, bank round.Bank, ticket string, ru
 	return acks, err
 }
 
-func (p *process) ackAgain(ctx context.Context, bank round.Bank, ticket string, number round.Number, shard int, hash round.Hash) (acks []record.Ack, err error) {
+func (p *process) ackAgain(
+	ctx context.Context, bank round.Bank, ticket string, number round.Number, shard int, hash round.Hash,
+) (acks []record.Ack, err error) {
 	piece := ingest.Piece{Hash: hash}
 	if state, _ := p.node.View.State(); state.Rounds[number] != nil {
 		piece.Data = make([]byte, state.Rounds[number].PieceBytes(shard))
@@ -141,7 +152,9 @@ func (p *process) ackAgain(ctx context.Context, bank round.Bank, ticket string, 
 }
 
 func fromBank(bank round.Bank, ticket string) admission.Request {
-	return admission.Request{Caller: admission.Caller{Kind: admission.Bank, Name: string(bank)}, Use: admission.BankPiece, Token: ticket}
+	return admission.Request{
+		Caller: admission.Caller{Kind: admission.Bank, Name: string(bank)}, Use: admission.BankPiece, Token: ticket,
+	}
 }
 
 func (p *process) keepCopy(ctx context.Context, run ingest.Run) (answer api.Acks, err error) {
@@ -160,7 +173,8 @@ func (w *world) checkAdmission() {
 	holds := func(m *machine) bool { return m.process != nil && m.process.admission.HeldBytes() > 0 }
 	for until := time.Now().Add(patience); slices.ContainsFunc(w.machines, holds) && w.sleep(w.ctx, time.Second); {
 		if i := slices.IndexFunc(w.machines, holds); i >= 0 && time.Now().After(until) {
-			w.violate("memory leaked: %s holds %d bytes with nothing under way", w.machines[i].name, w.machines[i].process.admission.HeldBytes())
+			w.violate("memory leaked: %s holds %d bytes with nothing under way",
+				w.machines[i].name, w.machines[i].process.admission.HeldBytes())
 		}
 	}
 }

@@ -163,11 +163,16 @@ var (
 		{"a false fingerprint", func(h *record.Header, body []byte) []byte { h.Fingerprint[1] ^= 1; return body }},
 		{"another key", func(h *record.Header, body []byte) []byte { h.Key[0]++; return body }},
 		{"another round", func(h *record.Header, body []byte) []byte { h.Round--; return body }},
-		{"another bank's name", func(h *record.Header, body []byte) []byte { h.Bank = bankName(int(h.Bank[5]-'0') % 2); return body }},
+		{"another bank's name", func(h *record.Header, body []byte) []byte {
+			h.Bank = bankName(int(h.Bank[5]-'0') % 2)
+			return body
+		}},
 		{"another range", func(h *record.Header, body []byte) []byte { h.First++; return body }},
 		{"a weight beyond the cap", func(h *record.Header, body []byte) []byte { h.Weight++; return body }},
 		{"a short piece", func(_ *record.Header, body []byte) []byte { return body[:len(body)-1] }},
-		{"residues beyond the modulus", func(_ *record.Header, body []byte) []byte { return slices.Repeat([]byte{0xff}, len(body)) }},
+		{"residues beyond the modulus", func(_ *record.Header, body []byte) []byte {
+			return slices.Repeat([]byte{0xff}, len(body))
+		}},
 	}
 	claimLies = []struct {
 		name string

@@ -117,12 +117,15 @@ func (o overlay) build(ctx context.Context, dir string, flags ...string) (string
 	}
 	// A toolchain that go has downloaded lies in the module cache, whose paths
 	// an overlay cannot name. So the build knows it by another path.
-	goroot, binary, index := filepath.Join(dir, "go"), filepath.Join(dir, "simulation.test"), filepath.Join(dir, "overlay.json")
+	goroot := filepath.Join(dir, "go")
+	binary := filepath.Join(dir, "simulation.test")
+	index := filepath.Join(dir, "overlay.json")
 	if err := os.Symlink(strings.TrimSpace(string(installed)), goroot); err != nil {
 		return "", err
 	}
 	if err := o.patch(filepath.Join(goroot, "src"), txtar.Parse(runtimePatches).Files); err != nil {
-		return "", fmt.Errorf("testdata/runtime.txtar does not fit %s; bring it up to date, or set GOTOOLCHAIN to the version in go.mod: %w", runtime.Version(), err)
+		return "", fmt.Errorf("testdata/runtime.txtar does not fit %s; "+
+			"bring it up to date, or set GOTOOLCHAIN to the version in go.mod: %w", runtime.Version(), err)
 	}
 	o["patched.go"] = useRuntime
 	if err := o.patch("../..", txtar.Parse(liarsWiring).Files); err != nil {

@@ -11,7 +11,10 @@ import (
 func oneWrongClock(seed uint64) Scenario {
 	s := NewScenario(seed)
 	s.Handicap, s.MishapRate, s.FaultGap = nil, 0, 2*time.Second
-	s.Settings.Manual, s.Settings.Quorum, s.Settings.Deadline, s.Settings.Cadence = false, 1, 20*time.Second, 25*time.Second
+	s.Settings.Manual = false
+	s.Settings.Quorum = 1
+	s.Settings.Deadline = 20 * time.Second
+	s.Settings.Cadence = 25 * time.Second
 	var once sync.Once
 	s.Faults = []Fault{{"one wrong clock", func(w *world, m *machine, _ dice, _ time.Duration) {
 		once.Do(func() {

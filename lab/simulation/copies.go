@@ -180,7 +180,8 @@ func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
 	if it.kind == aPartial {
 		return !o.w.Reckless && o.isNeeded(it) && o.needsDrive(v, it)
 	}
-	if it.kind == aPiece && (o.w.Reckless || o.isSummedElsewhere(v, it)) || it.kind == aResult && !o.w.Reckless && len(it.keepers) < 3 {
+	if it.kind == aPiece && (o.w.Reckless || o.isSummedElsewhere(v, it)) ||
+		it.kind == aResult && !o.w.Reckless && len(it.keepers) < 3 {
 		return false
 	}
 	return len(it.keepers) > 1 && o.isNeeded(it) && !slices.ContainsFunc(o.w.machines, func(m *machine) bool {

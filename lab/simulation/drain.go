@@ -38,9 +38,10 @@ func (w *world) drain(m *machine, _ dice, _ time.Duration) {
 func (c client) handover() rules.Handover {
 	h := rules.Handover{Holdings: map[round.NodeName]round.Holding{}}
 	for _, name := range c.w.oracle.state.UsableNodes() {
-		holding, err := ask(c, c.w.machine(name), "holding", func(_ context.Context, n *aggregator.Node) (round.Holding, error) {
-			return n.Blobs.Holding()
-		})
+		holding, err := ask(c, c.w.machine(name),
+			"holding", func(_ context.Context, n *aggregator.Node) (round.Holding, error) {
+				return n.Blobs.Holding()
+			})
 		if err == nil {
 			h.Holdings[name] = holding
 		}
@@ -67,7 +68,8 @@ func (o *oracle) checkRemoval(m *machine) {
 			if copies := o.keptSince(0, it, others); trusted && o.isNeeded(it) && copies < 2 {
 				o.w.violate("removed too early: %s has %s, of which the others have %d copies", m.name, name, copies)
 			} else if copies := o.keptSince(m.drainedAt, it, others); trusted && o.isNeeded(it) && copies < 2 {
-				o.w.violate("removed despite older damage: %s has %s, of which the others have had %d copies since its drain began", m.name, name, copies)
+				o.w.violate("removed despite older damage: %s has %s, of which the others have had %d copies since its drain began",
+					m.name, name, copies)
 			}
 		}
 	}
@@ -87,7 +89,8 @@ func (w *world) spareLastCopies(m *machine, others []round.NodeName) {
 		for _, other := range others {
 			v := w.machine(other).drive
 			isLast := func(it *item) bool {
-				return v.destroyed[it.hash] >= m.drainedAt && w.oracle.promisedSince(m.drainedAt, it.hash, others) >= round.Replicas &&
+				return v.destroyed[it.hash] >= m.drainedAt &&
+					w.oracle.promisedSince(m.drainedAt, it.hash, others) >= round.Replicas &&
 					w.oracle.isIrreplaceable(m.drive, it) && !w.hasReadRotten(it, others)
 			}
 			if w.machine(other).lost || !slices.ContainsFunc(c.items, isLast) {

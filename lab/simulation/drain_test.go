@@ -14,7 +14,10 @@ func rotThenDrain(seed uint64, kind string) Scenario {
 	s := NewScenario(seed)
 	s.Nodes, s.UsedRounds, s.Handicap, s.MishapRate, s.Mischief, s.Reckless, s.DoubleLoss = 4, 0, nil, 0, 0, false, false
 	s.Latency, s.StormRounds, s.StormLength = 2*time.Millisecond, 1, time.Minute
-	s.Settings.Manual, s.Settings.Quorum, s.Settings.Deadline, s.Settings.RetainRounds = false, len(s.Weights), 30*time.Second, 12
+	s.Settings.Manual = false
+	s.Settings.Quorum = len(s.Weights)
+	s.Settings.Deadline = 30 * time.Second
+	s.Settings.RetainRounds = 12
 	s.Settings.ReplaceAfter = time.Second
 	filesOf := func(m *machine) []string {
 		return slices.DeleteFunc(m.drive.durable.names(), func(name string) bool {
@@ -54,7 +57,8 @@ func TestRotBeforeADrainLosesNothing(t *testing.T) {
 			o := play(t, rotThenDrain(seed, kind), nil)
 			removals += o.Counts["node removed"]
 			if o.Violation != "" || o.Counts["fault undone"] > 0 {
-				t.Errorf("a %s, seed %d: the verdict is %q, with %d files given back", kind, seed, o.Violation, o.Counts["fault undone"])
+				t.Errorf("a %s, seed %d: the verdict is %q, with %d files given back",
+					kind, seed, o.Violation, o.Counts["fault undone"])
 			}
 		}
 		if removals == 0 {

@@ -28,7 +28,8 @@ var Faults = []Fault{
 	{"full disk", fillDisk},
 	{"failing disk", failDisk},
 	{"slow disk", slowDisk},
-	{"slow node", func(w *world, m *machine, d dice, length time.Duration) { slowDisk(w, m, d, 4*length) }}, // long enough to be marked
+	// Long enough to be marked.
+	{"slow node", func(w *world, m *machine, d dice, length time.Duration) { slowDisk(w, m, d, 4*length) }},
 	{"hung disk", hangDisk},
 	{"partition", (*world).partition},
 	{"one-way partition", (*world).cutOneWay},
@@ -142,7 +143,9 @@ func (w *world) blackOut(_ *machine, d dice, length time.Duration) {
 // destroy leaves a drive with other files, unless that would take the last
 // copy of something that no system could then get back.
 func (w *world) destroy(v *drive, left files) bool {
-	if slices.ContainsFunc(v.durable.without(left), func(it *item) bool { return !left.holds(it.hash) && w.oracle.isIrreplaceable(v, it) }) {
+	if slices.ContainsFunc(v.durable.without(left), func(it *item) bool {
+		return !left.holds(it.hash) && w.oracle.isIrreplaceable(v, it)
+	}) {
 		w.note("fault withheld", "", "")
 		return false
 	}
@@ -173,7 +176,9 @@ func (w *world) rot(m *machine, d dice, _ time.Duration) {
 	}
 	// Manifests are few and can never be made again, so they get more than their share.
 	isManifest := func(it *item) bool { return it.kind == aManifest }
-	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.ContainsFunc(m.drive.durable[name].items, isManifest) })
+	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !slices.ContainsFunc(m.drive.durable[name].items, isManifest)
+	})
 	if len(manifests) > 0 && d.chance(0.3) {
 		names = manifests
 	}
@@ -210,7 +215,8 @@ func (w *world) loseNode(m *machine, d dice, _ time.Duration) {
 		return
 	}
 	m.scrap()
-	if left := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.lost || m.leaving }); len(left) < 3 || d.chance(0.3) {
+	left := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.lost || m.leaving })
+	if len(left) < 3 || d.chance(0.3) {
 		w.addMachine()
 	}
 }

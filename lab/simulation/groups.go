@@ -24,7 +24,9 @@ var GroupFaults = []Fault{
 func (w *world) regroup(m *machine, d dice, _ time.Duration) {
 	c, banks := w.newClient("operator"), pick(d, 1, 2, 3, 100)
 	w.spawn(func() {
-		_ = c.order(m, fmt.Sprint("regroup ", banks), policy.Instruction{Amend: &policy.Amendment{GroupBanks: &banks}}, rules.Handover{}) // it need not work
+		// It need not work.
+		_ = c.order(m, fmt.Sprint("regroup ", banks),
+			policy.Instruction{Amend: &policy.Amendment{GroupBanks: &banks}}, rules.Handover{})
 	})
 }
 
@@ -74,7 +76,12 @@ func (w *world) forgePartialSum(m *machine, d dice, _ time.Duration) {
 	}
 	span := r.Span(id.Shard)
 	data := exactSum(r.Key.Residue, span, []*update{newUpdate(r, "nobody", 1, d)})
-	sum := record.PartialSum{Shard: id.Shard, Receipts: len(receipts), Entries: record.HashEntries(record.RulesOf(r), record.EntriesOf(receipts)), Hash: round.HashOf(data)}
+	sum := record.PartialSum{
+		Shard:    id.Shard,
+		Receipts: len(receipts),
+		Entries:  record.HashEntries(record.RulesOf(r), record.EntriesOf(receipts)),
+		Hash:     round.HashOf(data),
+	}
 	sum.Fingerprint, _ = r.Params.SumFingerprint(span.First, data) // the sum is well formed
 	w.oracle.forged[sum.Hash] = m
 	m.drive.visible[fmt.Sprintf("rounds/%d/partials/%d/%s", r.Number, id.Shard, sum.Hash)] = &content{data: data}
@@ -106,7 +113,8 @@ func (o *oracle) checkView(p *process) {
 			receipts, known := view.ReceiptsOf(round.GroupID{Round: r.Number, Group: group})
 			has, want := len(receipts), len(o.history(r.Number).groups[group])
 			if (r.Phase == round.Closed || r.Phase == round.Published) && known && has != want {
-				o.w.violate("torn view: %s sees round %d %s, with %d of the %d receipts of group %d", p.name, r.Number, r.Phase, has, want, group)
+				o.w.violate("torn view: %s sees round %d %s, with %d of the %d receipts of group %d",
+					p.name, r.Number, r.Phase, has, want, group)
 			}
 		}
 	}

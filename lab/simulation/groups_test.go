@@ -66,5 +66,6 @@ func TestGroupsChangeAndReplicasAreReplacedTwice(t *testing.T) {
 		s.Faults, s.FaultGap, s.StormRounds, s.Mischief = GroupFaults, 2*time.Second, 4, 0.5
 		s.Settings.ReplaceAfter = time.Second
 		return s
-	}, "number of groups changed", "replaced twice", "standby made a sum", "stray pieces refused", "fault: forged partial sum")
+	}, "number of groups changed", "replaced twice", "standby made a sum",
+		"stray pieces refused", "fault: forged partial sum")
 }

@@ -36,7 +36,8 @@ func (w *world) handicap(f Fault) {
 		return
 	}
 	for _, it := range w.oracle.items {
-		if it.kind == aPiece && len(it.keepers) > 0 && w.oracle.isNeeded(it) && w.oracle.intact(it.hash, m.drive) == 0 && !w.oracle.isSummedElsewhere(m.drive, it) {
+		if it.kind == aPiece && len(it.keepers) > 0 && w.oracle.isNeeded(it) &&
+			w.oracle.intact(it.hash, m.drive) == 0 && !w.oracle.isSummedElsewhere(m.drive, it) {
 			return
 		}
 	}

@@ -53,7 +53,9 @@ type HolderScenario struct {
 
 // addHolders gives a scenario key holders and their faults.
 func (s *Scenario) addHolders(d dice) {
-	h := &HolderScenario{Ciphertexts: pick(d, 1, 1, 2), Weak: d.IntN(holderCount), Fragile: d.chance(0.6), Splits: d.chance(0.3)}
+	h := &HolderScenario{
+		Ciphertexts: pick(d, 1, 1, 2), Weak: d.IntN(holderCount), Fragile: d.chance(0.6), Splits: d.chance(0.3),
+	}
 	s.Holders, s.Weights = h, s.Weights[:min(len(s.Weights), 5)]
 	s.Settings.Quorum = min(s.Settings.Quorum, len(s.Weights))
 	for i := range s.Weights {
@@ -100,7 +102,9 @@ func (w *world) seatHolders() {
 	var cards []holders.Card
 	for seat := range holderCount {
 		name := fmt.Sprintf("holder-%d", seat+1)
-		m := &holderMachine{machine: &machine{name: name}, seat: seat, disk: newHolderDrive(), asked: map[uint64]holders.Call{}}
+		m := &holderMachine{
+			machine: &machine{name: name}, seat: seat, disk: newHolderDrive(), asked: map[uint64]holders.Call{},
+		}
 		m.credentials = w.federation.Issue(identity.Subject{Role: identity.Holder, Name: name})
 		files := holderFiles{w.newProcess(m.machine), m}
 		w.unlocked(func() {
@@ -154,13 +158,21 @@ func kitAddresses(machines []*machine) (addresses []kit.Address) {
 func (w *world) bootHolder(m *holderMachine) {
 	m.useClock()
 	p := w.newProcess(m.machine)
-	config := holder.Config{Dir: holderDir, Files: holderFiles{p, m}, Credentials: m.credentials, Terms: w.oracle.state.Terms, Log: p.logger()}
+	config := holder.Config{
+		Dir:         holderDir,
+		Files:       holderFiles{p, m},
+		Credentials: m.credentials,
+		Terms:       w.oracle.state.Terms,
+		Log:         p.logger(),
+	}
 	var server *holder.Server
 	var err error
 	w.unlocked(func() {
 		m.holder, err = holder.Open(config)
 		if err == nil {
-			server = holder.NewServerOver(m.holder, m.kit, func(a kit.Address) holder.Node { return holderLink{p, m, round.NodeName(a.Name)} })
+			server = holder.NewServerOver(m.holder, m.kit, func(a kit.Address) holder.Node {
+				return holderLink{p, m, round.NodeName(a.Name)}
+			})
 		}
 	})
 	if (err != nil) != m.lost {
@@ -211,25 +223,26 @@ func (l holderLink) Poll(ctx context.Context, wait bool) (api.Calls, error) {
 	defer l.enter()()
 	ctx, cancel := context.WithTimeout(ctx, api.PollWait+callTimeout)
 	defer cancel()
-	return callPeer(ctx, peers{l.process}, opHealth, round.Node{Name: l.node}, "poll", func(ctx context.Context, n *aggregator.Node) (api.Calls, error) {
-		var length time.Duration
-		if wait {
-			length = api.PollWait
-		}
-		answer := api.Calls{Calls: n.Relay.Poll(ctx, l.name, length)}
-		state, _ := n.View.State()
-		if len(answer.Calls) == 0 {
-			for _, node := range state.Nodes {
-				answer.Nodes = append(answer.Nodes, api.Address{Name: node.Name, URL: node.URL})
+	return callPeer(ctx, peers{l.process}, opHealth, round.Node{Name: l.node},
+		"poll", func(ctx context.Context, n *aggregator.Node) (api.Calls, error) {
+			var length time.Duration
+			if wait {
+				length = api.PollWait
 			}
-		}
-		l.w.mu.Lock()
-		defer l.w.mu.Unlock()
-		for _, call := range answer.Calls {
-			l.m.asked[call.ID] = call
-		}
-		return answer, nil
-	})
+			answer := api.Calls{Calls: n.Relay.Poll(ctx, l.name, length)}
+			state, _ := n.View.State()
+			if len(answer.Calls) == 0 {
+				for _, node := range state.Nodes {
+					answer.Nodes = append(answer.Nodes, api.Address{Name: node.Name, URL: node.URL})
+				}
+			}
+			l.w.mu.Lock()
+			defer l.w.mu.Unlock()
+			for _, call := range answer.Calls {
+				l.m.asked[call.ID] = call
+			}
+			return answer, nil
+		})
 }
 
 func (l holderLink) Answer(ctx context.Context, a holders.Answer) error {
@@ -240,10 +253,11 @@ func (l holderLink) Answer(ctx context.Context, a holders.Answer) error {
 	l.w.oracle.checkAnswer(l.m, l.m.asked[a.ID], a)
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	_, err := callPeer(ctx, peers{l.process}, opAnswer, round.Node{Name: l.node}, fmt.Sprint("answer ", a.ID), func(_ context.Context, n *aggregator.Node) (any, error) {
-		n.Relay.Deliver(l.name, a)
-		return nil, nil
-	})
+	_, err := callPeer(ctx, peers{l.process}, opAnswer, round.Node{Name: l.node},
+		fmt.Sprint("answer ", a.ID), func(_ context.Context, n *aggregator.Node) (any, error) {
+			n.Relay.Deliver(l.name, a)
+			return nil, nil
+		})
 	return err
 }
 

@@ -54,7 +54,9 @@ func (c client) encrypt(r *round.Round, weight uint64, cheat string) *update {
 	if cheat == cheatInconsistent {
 		shares[c.IntN(holderCount)][c.IntN(len(uploadKey))] ^= 1
 	}
-	of := sharing.Upload{Round: r.Number, Bank: c.w.federation.Bank(round.Bank(c.name)), Weight: weight, Terms: c.w.oracle.state.Terms}
+	of := sharing.Upload{
+		Round: r.Number, Bank: c.w.federation.Bank(round.Bank(c.name)), Weight: weight, Terms: c.w.oracle.state.Terms,
+	}
 	s.envelope = must.Get(sharing.Enclose(c.w.panel.charter, of, shares))
 	if s.hasBadShare {
 		s.envelope.Sealed[c.victim()][0] ^= 1
@@ -91,7 +93,8 @@ func (c client) victim() int {
 // cheatHolders submits an update that the holders should refuse. The oracle judges the answer.
 func (c client) cheatHolders(r *round.Round, weight uint64) {
 	c.dice = newDice(c.Uint64(), 0)
-	cheat := pick(c.dice, cheatTooLarge, cheatGarbage, cheatOtherKey, cheatInconsistent, cheatOneBadShare, cheatOneBadShare)
+	cheat := pick(c.dice, cheatTooLarge, cheatGarbage, cheatOtherKey,
+		cheatInconsistent, cheatOneBadShare, cheatOneBadShare)
 	if c.w.Holders.NoScreen {
 		cheat = pick(c.dice, cheatInconsistent, cheatOneBadShare)
 	}
@@ -135,7 +138,8 @@ func (c client) askToOpen(m *holderMachine, n round.Number, set []*update) {
 	var ids []byte
 	for _, u := range set {
 		id := u.envelope.Header.ID()
-		call.Open.Banks, ids = append(call.Open.Banks, holders.Listed{Bank: u.header.Bank, Nonce: u.header.Nonce}), append(ids, id[:]...)
+		call.Open.Banks = append(call.Open.Banks, holders.Listed{Bank: u.header.Bank, Nonce: u.header.Nonce})
+		ids = append(ids, id[:]...)
 	}
 	for seat, vote := range o.votes[nameOfSet(call.Open.Banks)] {
 		call.Open.Votes[seat] = vote

@@ -11,17 +11,36 @@ import (
 
 // HolderFaults may strike any number of holders at once, since they only keep them away for a while.
 var HolderFaults = []Fault{
-	{"holder killed", onHolder(func(w *world, m *holderMachine, _ dice, length time.Duration) { w.restartHolder(m, length) })},
+	{
+		"holder killed", onHolder(func(w *world, m *holderMachine, _ dice, length time.Duration) {
+			w.restartHolder(m, length)
+		}),
+	},
 	{"holder loses power", onHolder((*world).cutHoldersPower)},
 	{"all holders lose power", onHolder(func(w *world, _ *holderMachine, d dice, length time.Duration) {
 		for _, m := range w.panel.seats {
 			w.cutHoldersPower(m, d, d.upTo(length))
 		}
 	})},
-	{"holder paused", onHolder(func(w *world, m *holderMachine, d dice, length time.Duration) { pause(w, m.machine, d, length) })},
-	{"holder cut off", onHolder(func(w *world, m *holderMachine, d dice, length time.Duration) { w.partition(m.machine, d, length) })},
-	{"holder cut one way", onHolder(func(w *world, m *holderMachine, d dice, length time.Duration) { w.cutOneWay(m.machine, d, length) })},
-	{"holder's disk fails", onHolder(func(w *world, m *holderMachine, _ dice, length time.Duration) { w.extend(&m.disk.failingUntil, length) })},
+	{
+		"holder paused", onHolder(func(w *world, m *holderMachine, d dice, length time.Duration) {
+			pause(w, m.machine, d, length)
+		}),
+	},
+	{
+		"holder cut off", onHolder(func(w *world, m *holderMachine, d dice, length time.Duration) {
+			w.partition(m.machine, d, length)
+		}),
+	},
+	{
+		"holder cut one way", onHolder(func(w *world, m *holderMachine, d dice, length time.Duration) {
+			w.cutOneWay(m.machine, d, length)
+		}),
+	},
+	{
+		"holder's disk fails",
+		onHolder(func(w *world, m *holderMachine, _ dice, length time.Duration) { w.extend(&m.disk.failingUntil, length) }),
+	},
 	{"node cut off from holders", cutFrom(func(end string) bool { return strings.HasPrefix(end, "holder") })},
 }
 
@@ -146,7 +165,8 @@ func (f holderFiles) step(path string) error {
 		return errDead
 	}
 	f.m.disk.steps++
-	if d := newDice(f.w.dice(f.name, path).Uint64(), f.m.disk.steps); f.w.mishap(d) || d.chance(0.5) && time.Now().Before(f.m.disk.failingUntil) {
+	d := newDice(f.w.dice(f.name, path).Uint64(), f.m.disk.steps)
+	if f.w.mishap(d) || d.chance(0.5) && time.Now().Before(f.m.disk.failingUntil) {
 		f.w.note("holder's write failed", f.name, path)
 		return errIO
 	}
@@ -232,7 +252,9 @@ func (f holderFiles) RemoveAll(folder string) error {
 	if err := f.step(folder); err != nil {
 		return err
 	}
-	maps.DeleteFunc(f.m.disk.visible, func(path string, _ []byte) bool { return path == folder || filepath.Dir(path) == folder })
+	maps.DeleteFunc(f.m.disk.visible, func(path string, _ []byte) bool {
+		return path == folder || filepath.Dir(path) == folder
+	})
 	return nil
 }
 

@@ -127,7 +127,8 @@ func (o *oracle) checkShares(u *update) {
 			}
 		}
 		if !slices.Contains(keepers, seat) && len(keepers) < 2 {
-			o.w.violate("receipt without durable shares: in round %d, the share of %s for seat %d is with the seats %v", u.header.Round, u.header.Bank, seat, keepers)
+			o.w.violate("receipt without durable shares: in round %d, the share of %s for seat %d is with the seats %v",
+				u.header.Round, u.header.Bank, seat, keepers)
 		}
 		if !slices.Contains(keepers, seat) {
 			o.w.note("receipt with a holder away", "oracle", "")

@@ -11,7 +11,9 @@ import (
 // withHolderFaults is a scenario with key holders in which only these faults strike, and often.
 func withHolderFaults(seed uint64, names ...string) Scenario {
 	s := calm(FirstHolderSeed + seed)
-	s.Faults = slices.DeleteFunc(slices.Concat(HolderFaults, holderDiskFaults), func(f Fault) bool { return !slices.Contains(names, f.Name) })
+	s.Faults = slices.DeleteFunc(slices.Concat(HolderFaults, holderDiskFaults), func(f Fault) bool {
+		return !slices.Contains(names, f.Name)
+	})
 	s.FaultGap, s.StormRounds, s.Mischief = 300*time.Millisecond, 2, 0.5
 	// With a low quorum there are other sets of banks that a holder must refuse only because it has voted.
 	s.Weights, s.Settings.Quorum = []uint64{1, 2, 3, 4}, 2

@@ -33,7 +33,8 @@ func (k kv) exchange(ctx context.Context, kind string, d dice, effect func()) er
 func (k kv) Revision(ctx context.Context, key string) (int64, error) {
 	defer k.enter()()
 	var revision int64
-	if err := k.exchange(ctx, opRead, k.w.dice(k.name, key), func() { revision, _ = k.w.store.Revision(ctx, key) }); err != nil {
+	err := k.exchange(ctx, opRead, k.w.dice(k.name, key), func() { revision, _ = k.w.store.Revision(ctx, key) })
+	if err != nil {
 		return 0, err
 	}
 	return revision, nil
@@ -42,7 +43,8 @@ func (k kv) Revision(ctx context.Context, key string) (int64, error) {
 func (k kv) List(ctx context.Context, prefix string) ([]ledger.Entry, error) {
 	defer k.enter()()
 	var entries []ledger.Entry
-	if err := k.exchange(ctx, opRead, k.w.dice(k.name, prefix), func() { entries, _ = k.w.store.List(ctx, prefix) }); err != nil {
+	err := k.exchange(ctx, opRead, k.w.dice(k.name, prefix), func() { entries, _ = k.w.store.List(ctx, prefix) })
+	if err != nil {
 		return nil, err
 	}
 	k.w.note("ledger list", k.name, "")

@@ -109,7 +109,8 @@ func (w *world) boot(m *machine) {
 	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), m.record.Name, log)
 	p.node = aggregator.New(aggregator.Config{
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
-		Ledger: view, Disk: disk{p}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name), Workers: w.Workers, CacheBytes: w.CacheBytes, Log: log,
+		Ledger: view, Disk: disk{p}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name),
+		Workers: w.Workers, CacheBytes: w.CacheBytes, Log: log,
 	})
 	p.admission = w.newAdmission(m, log)
 	m.process = p

@@ -116,9 +116,10 @@ func (p peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (rec
 	for i, piece := range run.Pieces {
 		run.Pieces[i].Data = slices.Clone(piece.Data) // the copy may arrive after this call has ended
 	}
-	answer, err := callPeer(ctx, p, opCall, to, "copy "+run.Pieces[0].Hash.String(), func(ctx context.Context, _ *aggregator.Node) (api.Acks, error) {
-		return serving(ctx).keepCopy(ctx, run)
-	})
+	answer, err := callPeer(ctx, p, opCall, to, "copy "+run.Pieces[0].Hash.String(),
+		func(ctx context.Context, _ *aggregator.Node) (api.Acks, error) {
+			return serving(ctx).keepCopy(ctx, run)
+		})
 	if err != nil {
 		return record.Ack{}, err
 	}
@@ -128,11 +129,14 @@ func (p peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (rec
 	return answer.Acks[0], nil
 }
 
-func (p peers) File(ctx context.Context, from round.Node, number round.Number, shard int, hash round.Hash) ([]byte, error) {
+func (p peers) File(
+	ctx context.Context, from round.Node, number round.Number, shard int, hash round.Hash,
+) ([]byte, error) {
 	defer p.enter()()
-	data, err := callPeer(ctx, p, opCall, from, "file "+hash.String(), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.Blobs.File(number, shard, hash)
-	})
+	data, err := callPeer(ctx, p, opCall, from, "file "+hash.String(),
+		func(_ context.Context, n *aggregator.Node) ([]byte, error) {
+			return n.Blobs.File(number, shard, hash)
+		})
 	if d := p.w.dice(p.name, hash.String()); err == nil && p.w.mishap(d) {
 		data = flipBit(data, d)
 	}
@@ -141,16 +145,18 @@ func (p peers) File(ctx context.Context, from round.Node, number round.Number, s
 
 func (p peers) ArchivedManifest(ctx context.Context, from round.Node, number round.Number) ([]byte, error) {
 	defer p.enter()()
-	return callPeer(ctx, p, opCall, from, fmt.Sprint("manifest ", number), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.Blobs.ArchivedManifest(number)
-	})
+	return callPeer(ctx, p, opCall, from,
+		fmt.Sprint("manifest ", number), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
+			return n.Blobs.ArchivedManifest(number)
+		})
 }
 
 func (p peers) Consents(ctx context.Context, from round.Node, number round.Number) ([]byte, error) {
 	defer p.enter()()
-	return callPeer(ctx, p, opCall, from, fmt.Sprint("consents ", number), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.Blobs.Consents(number)
-	})
+	return callPeer(ctx, p, opCall, from,
+		fmt.Sprint("consents ", number), func(_ context.Context, n *aggregator.Node) ([]byte, error) {
+			return n.Blobs.Consents(number)
+		})
 }
 
 func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
@@ -216,9 +222,12 @@ func askUntil[T any](ctx context.Context, c client, to *machine, what string, h 
 	return value, err
 }
 
-func (p peers) Sketch(ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash, r api.SketchRequest) ([]uint64, error) {
+func (p peers) Sketch(
+	ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash, r api.SketchRequest,
+) ([]uint64, error) {
 	defer p.enter()()
-	return callPeer(ctx, p, opCall, from, "sketch "+hash.String(), func(_ context.Context, node *aggregator.Node) ([]uint64, error) {
-		return node.Ingest.Sketch(n, shard, hash, r.Challenge, nil)
-	})
+	return callPeer(ctx, p, opCall, from, "sketch "+hash.String(),
+		func(_ context.Context, node *aggregator.Node) ([]uint64, error) {
+			return node.Ingest.Sketch(n, shard, hash, r.Challenge, nil)
+		})
 }

@@ -66,7 +66,8 @@ func newOracle(w *world) *oracle {
 	first := w.federation.Policy(w.genesis())
 	o := &oracle{
 		w: w, state: &rules.State{Policy: first}, changed: make(chan struct{}),
-		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{}, items: map[round.Hash]*item{}, forged: map[round.Hash]*machine{},
+		rounds: map[round.Number]*history{}, updates: map[round.Hash]*update{},
+		items: map[round.Hash]*item{}, forged: map[round.Hash]*machine{},
 	}
 	founder := ledger.New(w.store, first, "", slog.New(slog.DiscardHandler))
 	if err := founder.Create(w.ctx, w.genesis()); err != nil {
@@ -82,7 +83,8 @@ func newOracle(w *world) *oracle {
 			head.Newest, head.RestoredAt = n, n+1
 			return &rules.Change{Head: &head}, nil
 		}
-		setup = append(setup, restore, rulestest.Order(w.federation, "restorer", policy.Instruction{Resume: true}, rules.Handover{}))
+		setup = append(setup, restore,
+			rulestest.Order(w.federation, "restorer", policy.Instruction{Resume: true}, rules.Handover{}))
 	}
 	for _, rule := range setup {
 		_, err := founder.Sync(ctx)
@@ -172,7 +174,8 @@ func (o *oracle) checkReceipts(before *rules.State, n round.Number) {
 		default:
 			for shard, p := range u.pieces {
 				if copies := o.promised(p.Hash, before.Rounds[n].Groups[receipt.Group][shard][:]); copies < 2 {
-					o.w.violate("receipt without two durable copies: %s in round %d has %d of shard %d", receipt.Bank, n, copies, shard)
+					o.w.violate("receipt without two durable copies: %s in round %d has %d of shard %d",
+						receipt.Bank, n, copies, shard)
 				}
 			}
 			h.updates, h.entries[receipt.Bank] = append(h.updates, u), receipt.Entry
@@ -218,8 +221,10 @@ func (o *oracle) checkStep(before *rules.State, was, is *round.Round) {
 // checkOpening checks that a round keeps the cadence, and starts its clock.
 func (o *oracle) checkOpening(r *round.Round) {
 	last := o.history(r.Number - 1).openedAt
-	if gap := time.Since(last); !o.w.Settings.Manual && !last.IsZero() && gap < o.w.Settings.Cadence && o.wrongClocks() < 2 {
-		o.w.violate("opened early: round %d came %s after the last, with a cadence of %s", r.Number, gap, o.w.Settings.Cadence)
+	gap := time.Since(last)
+	if !o.w.Settings.Manual && !last.IsZero() && gap < o.w.Settings.Cadence && o.wrongClocks() < 2 {
+		o.w.violate("opened early: round %d came %s after the last, with a cadence of %s",
+			r.Number, gap, o.w.Settings.Cadence)
 	}
 	o.history(r.Number).openedAt = time.Now()
 	for _, m := range o.w.machines {
@@ -240,8 +245,10 @@ func (o *oracle) wrongClocks() (wrong int) {
 
 func (o *oracle) checkClose(r *round.Round) {
 	h := o.history(r.Number)
-	if age := time.Since(h.openedAt); age < o.w.Settings.Deadline && len(h.updates) < len(o.w.Weights) && o.wrongClocks() < 2 {
-		o.w.violate("closed early: round %d closed after %s of %s, with %d of %d banks", r.Number, age, o.w.Settings.Deadline, len(h.updates), len(o.w.Weights))
+	age := time.Since(h.openedAt)
+	if age < o.w.Settings.Deadline && len(h.updates) < len(o.w.Weights) && o.wrongClocks() < 2 {
+		o.w.violate("closed early: round %d closed after %s of %s, with %d of %d banks",
+			r.Number, age, o.w.Settings.Deadline, len(h.updates), len(o.w.Weights))
 	}
 	h.closed = true
 	if len(h.updates) < o.w.Settings.Quorum {
@@ -276,7 +283,8 @@ func (o *oracle) checkPublication(before *rules.State, r *round.Round) {
 			o.w.violate("published with a shard missing: round %d, shard %d", r.Number, shard)
 			return
 		}
-		if got := r.Results[shard]; got.Sum != round.HashOf(want[api.Sum]) || got.Aggregate != round.HashOf(want[api.Aggregate]) {
+		got := r.Results[shard]
+		if got.Sum != round.HashOf(want[api.Sum]) || got.Aggregate != round.HashOf(want[api.Aggregate]) {
 			o.w.violate("published a wrong sum: round %d, shard %d", r.Number, shard)
 		} else if r.LowBits > 0 && (got.Low != round.HashOf(want[api.Low]) || got.High != round.HashOf(want[api.High])) {
 			o.w.violate("published the hashes of other low or high bits: round %d, shard %d", r.Number, shard)
@@ -285,10 +293,12 @@ func (o *oracle) checkPublication(before *rules.State, r *round.Round) {
 	o.checkCopies(r, "published", 2)
 	signed := o.state.ManifestOf(r)
 	m := &record.Manifest{
-		Federation: o.state.Genesis, Orders: signed.Orders, Notices: signed.Notices, Vouchers: signed.Vouchers, KeySums: r.KeySums,
+		Federation: o.state.Genesis, Orders: signed.Orders,
+		Notices: signed.Notices, Vouchers: signed.Vouchers, KeySums: r.KeySums,
 		Round: r.Number, Previous: before.Latest, PreviousManifest: before.LatestManifest, Key: o.w.Settings.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: o.w.Settings.Quorum, Shards: r.Results, Salt: r.Salt,
-		Shortcuts: record.ShortcutsOf(r.Number, before.Latest, before.LatestLinks), LowBits: o.w.Settings.Key.Residue.LowBitsFor(0),
+		Shortcuts: record.ShortcutsOf(r.Number, before.Latest, before.LatestLinks),
+		LowBits:   o.w.Settings.Key.Residue.LowBitsFor(0),
 	}
 	for _, bank := range slices.Sorted(maps.Keys(h.entries)) {
 		m.Banks, m.TotalWeight = append(m.Banks, h.entries[bank]), m.TotalWeight+h.entries[bank].Weight
@@ -320,7 +330,9 @@ func (o *oracle) checkDrop(r *round.Round) {
 		}
 		return
 	}
-	kept := slices.DeleteFunc(o.state.SortedRounds(), func(k *round.Round) bool { return !k.IsPublished() || k.Number < r.Number })
+	kept := slices.DeleteFunc(o.state.SortedRounds(), func(k *round.Round) bool {
+		return !k.IsPublished() || k.Number < r.Number
+	})
 	if len(kept) < o.w.Settings.RetainRounds {
 		o.w.violate("round %d expired with only %d later rounds retained", r.Number, len(kept))
 	}
@@ -340,7 +352,8 @@ func (o *oracle) answered(u *update, got record.Entry, err error) {
 	case refusal.Is(err, refusal.RoundClosed) && h.closed && (!has || h.abandoned()):
 	case refusal.Is(err, refusal.RejectedUpdate) && u.sealed != nil && (u.lie != "" || u.hasBadShare):
 	default:
-		o.w.violate("wrong answer: %s was told %q in round %d (receipt: %t, closed: %t)", bank, codeOf(err), u.header.Round, has, h.closed)
+		o.w.violate("wrong answer: %s was told %q in round %d (receipt: %t, closed: %t)",
+			bank, codeOf(err), u.header.Round, has, h.closed)
 	}
 	o.w.note("answer: "+string(codeOf(err)), string(bank), "")
 }

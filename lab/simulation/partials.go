@@ -14,7 +14,8 @@ func (o *oracle) expectPartialSums(r *round.Round, group int, u *update) {
 	h := o.history(r.Number)
 	h.groups[group] = append(h.groups[group], u)
 	for shard, p := range u.pieces {
-		place, receipts := round.GroupShard{GroupID: round.GroupID{Round: r.Number, Group: group}, Shard: shard}, len(h.groups[group])
+		place := round.GroupShard{GroupID: round.GroupID{Round: r.Number, Group: group}, Shard: shard}
+		receipts := len(h.groups[group])
 		hash := partialID(round.HashOf(exactSum(r.Key.Residue, r.Span(shard), h.groups[group])))
 		o.register(item{hash: hash, kind: aPartial, round: r.Number, update: u, place: place, receipts: receipts})
 		h.sums[place] = append(h.sums[place], o.items[hash])
@@ -52,7 +53,9 @@ func (o *oracle) isSuperseded(it *item, left files) bool {
 
 // isSummedElsewhere reports whether a drive other than except has an agreed sum that includes a piece.
 func (o *oracle) isSummedElsewhere(except *drive, piece *item) bool {
-	return slices.ContainsFunc(o.sumsCovering(piece), func(sum *item) bool { return o.intact(sum.hash, except) > 0 && o.isAgreed(sum) })
+	return slices.ContainsFunc(o.sumsCovering(piece), func(sum *item) bool {
+		return o.intact(sum.hash, except) > 0 && o.isAgreed(sum)
+	})
 }
 
 // needsDrive reports whether one of the pieces in a partial sum survives on no drive but v, in any form.
@@ -68,7 +71,8 @@ func (o *oracle) needsDrive(v *drive, sum *item) bool {
 func (o *oracle) keptSince(revision int64, it *item, nodes []round.NodeName) (copies int) {
 	for _, node := range nodes {
 		if slices.ContainsFunc(append([]*item{it}, o.sumsCovering(it)...), func(form *item) bool {
-			return o.promisedSince(revision, form.hash, []round.NodeName{node}) > 0 && (form.kind != aPartial || slices.Contains(o.signersOf(form), node))
+			return o.promisedSince(revision, form.hash, []round.NodeName{node}) > 0 &&
+				(form.kind != aPartial || slices.Contains(o.signersOf(form), node))
 		}) {
 			copies++
 		}

@@ -39,7 +39,8 @@ func TestInnerBuild(t *testing.T) {
 	if here, there := tracesOf(t, os.Args[0], 1, 5), tracesOf(t, binary, 1, 5); !slices.Equal(here, there) {
 		t.Errorf("with no bug switched on, the two builds differ:\n%q\n%q", here, there)
 	}
-	out, err := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run="+*innerRuns, "-test.timeout=8m", "-inner").CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), binary, "-test.v",
+		"-test.run="+*innerRuns, "-test.timeout=8m", "-inner").CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {
 		t.Fatal(err)
@@ -70,7 +71,8 @@ func plant(t *testing.T, bugs string) {
 
 // checkReplay does what a failing seed says to do, and expects the same failure.
 func checkReplay(t *testing.T, seed uint64, o Outcome) {
-	out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestReplay$", fmt.Sprint("-first=", seed), "-replay="+traceOf(o)).CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestReplay$",
+		fmt.Sprint("-first=", seed), "-replay="+traceOf(o)).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "violation "+o.Violation) {
 		t.Errorf("seed %d does not replay (%v); it ends:\n%s", seed, err, out[max(len(out)-1000, 0):])
 	}
@@ -141,9 +143,11 @@ func mayShow(s Scenario, bugs string) bool {
 	case "bank joins any group":
 		return s.Settings.GroupBanks == 1 && s.Nodes >= 6
 	case "one clock decides":
-		return len(s.Faults) < 12 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "clock step across a restart" })
+		return len(s.Faults) < 12 &&
+			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "clock step across a restart" })
 	case "no scrub":
-		return len(s.Faults) < 8 && s.StormRounds > 1 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
+		return len(s.Faults) < 8 && s.StormRounds > 1 &&
+			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
 	case "report outlives restart":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
 	}
@@ -179,8 +183,10 @@ func TestFingerprintStopsMiscounts(t *testing.T) {
 					s.Nodes, s.Settings.GroupBanks, s.Weights = 6, 1, []uint64{1 << 31, 1, 1<<31 - 1}
 				}
 				o := play(t, s, nil)
-				if !strings.HasPrefix(o.Violation, c.verdict) || (o.Violation == "") != (c.verdict == "") || !regexp.MustCompile(c.why).MatchString(o.Why) {
-					t.Errorf("seed %d: the verdict is %q and the status %q, want %q and %q", seed, o.Violation, o.Why, c.verdict, c.why)
+				if !strings.HasPrefix(o.Violation, c.verdict) || (o.Violation == "") != (c.verdict == "") ||
+					!regexp.MustCompile(c.why).MatchString(o.Why) {
+					t.Errorf("seed %d: the verdict is %q and the status %q, want %q and %q",
+						seed, o.Violation, o.Why, c.verdict, c.why)
 				}
 				if n := o.Counts["round published"]; c.verdict == "no progress" && n > 0 {
 					t.Errorf("seed %d: %d rounds published", seed, n)

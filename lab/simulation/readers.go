@@ -57,9 +57,10 @@ func (c client) readLatest(from *machine) {
 func (c client) readManifest(from *machine, number round.Number) error {
 	h := c.w.oracle.history(number)
 	was, wait := h.manifest != nil, pick(c.dice, 0, c.upTo(time.Second))
-	m, err := ask(c, from, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
-		return n.Download.Manifest(ctx, number, wait)
-	})
+	m, err := ask(c, from,
+		fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
+			return n.Download.Manifest(ctx, number, wait)
+		})
 	if err == nil && (h.manifest == nil || !bytes.Equal(m.Encoded, h.manifest)) {
 		c.w.violate("%s served a manifest of round %d that was not published", from.name, number)
 	}
@@ -70,9 +71,10 @@ func (c client) readManifest(from *machine, number round.Number) error {
 func (c client) readShard(from *machine, number round.Number, shard int, part api.Part) error {
 	h := c.w.oracle.history(number)
 	was := h.manifest != nil
-	data, err := ask(c, from, fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.Download.Shard(ctx, number, shard, part)
-	})
+	data, err := ask(c, from,
+		fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {
+			return n.Download.Shard(ctx, number, shard, part)
+		})
 	if err == nil && (h.manifest == nil || shard >= len(h.results) || !bytes.Equal(data, h.results[shard][part])) {
 		c.w.violate("%s served a %s of round %d, shard %d that was not published", from.name, part, number, shard)
 	}
@@ -128,7 +130,8 @@ func (w *world) operate() {
 }
 
 func (c client) abandon(at *machine, n round.Number) {
-	err := c.order(at, fmt.Sprint("abandon ", n), policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: "a drill"}}, rules.Handover{})
+	err := c.order(at, fmt.Sprint("abandon ", n),
+		policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: "a drill"}}, rules.Handover{})
 	if err == nil && !c.w.oracle.history(n).abandoned() {
 		c.w.violate("%s said that it had abandoned round %d, and had not", at.name, n)
 	}
@@ -149,7 +152,9 @@ func (w *world) rescue() {
 	c := w.newClient("rescuer")
 	abandons := c.chance(0.3)
 	for w.sleep(w.ctx, 2*time.Second+c.upTo(time.Second)) {
-		status, err := ask(c, c.anyNode(), "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) { return n.Status.Status(ctx) })
+		status, err := ask(c, c.anyNode(), "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) {
+			return n.Status.Status(ctx)
+		})
 		if err != nil {
 			continue
 		}

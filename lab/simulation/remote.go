@@ -99,39 +99,46 @@ func (r remoteNode) Suspect() bool            { return false }
 func (r remoteNode) CloseIdle()               {}
 
 func (r remoteNode) Round(ctx context.Context, number round.Number) (*api.RoundInfo, error) {
-	return askRemote(ctx, r, fmt.Sprint("round ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
-		return n.Download.Round(ctx, number, round.Bank(r.name))
-	})
+	return askRemote(ctx, r,
+		fmt.Sprint("round ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
+			return n.Download.Round(ctx, number, round.Bank(r.name))
+		})
 }
 
 func (r remoteNode) Placement(ctx context.Context, number round.Number) (*api.RoundInfo, error) {
-	return askRemote(ctx, r, fmt.Sprint("placement ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
-		return n.Download.Placement(ctx, number, round.Bank(r.name))
-	})
+	return askRemote(ctx, r,
+		fmt.Sprint("placement ", number), func(ctx context.Context, n *aggregator.Node) (*api.RoundInfo, error) {
+			return n.Download.Placement(ctx, number, round.Bank(r.name))
+		})
 }
 
 func (r remoteNode) Begin(ctx context.Context, number round.Number, b api.Begin) (*api.RoundInfo, error) {
-	return askRemote(ctx, r, fmt.Sprint("begin ", number, b.Weight), func(ctx context.Context, _ *aggregator.Node) (*api.RoundInfo, error) {
-		return serving(ctx).begin(ctx, number, round.Bank(r.name), b)
-	})
+	return askRemote(ctx, r,
+		fmt.Sprint("begin ", number, b.Weight), func(ctx context.Context, _ *aggregator.Node) (*api.RoundInfo, error) {
+			return serving(ctx).begin(ctx, number, round.Bank(r.name), b)
+		})
 }
 
 // Probe finds some banks slow, although simulated links have no speed.
 func (r remoteNode) Probe(ctx context.Context, number round.Number, _ []byte) (api.Probed, error) {
 	took := time.Duration(environment{client: r.client}.IntN(int(time.Second / 2)))
-	return askRemote(ctx, r, fmt.Sprint("probe ", number), func(ctx context.Context, _ *aggregator.Node) (api.Probed, error) {
-		return serving(ctx).probe(ctx, number, round.Bank(r.name), took)
-	})
+	return askRemote(ctx, r,
+		fmt.Sprint("probe ", number), func(ctx context.Context, _ *aggregator.Node) (api.Probed, error) {
+			return serving(ctx).probe(ctx, number, round.Bank(r.name), took)
+		})
 }
 
-func (r remoteNode) PutRun(ctx context.Context, number round.Number, ticket string, pieces []api.Piece) ([]record.Ack, error) {
+func (r remoteNode) PutRun(
+	ctx context.Context, number round.Number, ticket string, pieces []api.Piece,
+) ([]record.Ack, error) {
 	run := ingest.Run{Round: number}
 	for _, piece := range pieces {
 		run.Pieces = append(run.Pieces, ingest.Piece{Hash: piece.Hash, Data: slices.Concat(piece.Header, piece.Ciphertexts)})
 	}
-	acks, err := askRemote(ctx, r, "piece "+pieces[0].Hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]record.Ack, error) {
-		return serving(ctx).putRun(ctx, round.Bank(r.name), ticket, run)
-	})
+	acks, err := askRemote(ctx, r, "piece "+pieces[0].Hash.String(),
+		func(ctx context.Context, _ *aggregator.Node) ([]record.Ack, error) {
+			return serving(ctx).putRun(ctx, round.Bank(r.name), ticket, run)
+		})
 	if len(pieces) > 1 {
 		r.w.mu.Lock()
 		defer r.w.mu.Unlock()
@@ -140,26 +147,33 @@ func (r remoteNode) PutRun(ctx context.Context, number round.Number, ticket stri
 	return acks, err
 }
 
-func (r remoteNode) AckAgain(ctx context.Context, number round.Number, shard int, hash round.Hash, ticket string) ([]record.Ack, error) {
-	return askRemote(ctx, r, "ack again "+hash.String(), func(ctx context.Context, _ *aggregator.Node) ([]record.Ack, error) {
-		return serving(ctx).ackAgain(ctx, round.Bank(r.name), ticket, number, shard, hash)
-	})
+func (r remoteNode) AckAgain(
+	ctx context.Context, number round.Number, shard int, hash round.Hash, ticket string,
+) ([]record.Ack, error) {
+	return askRemote(ctx, r, "ack again "+hash.String(),
+		func(ctx context.Context, _ *aggregator.Node) ([]record.Ack, error) {
+			return serving(ctx).ackAgain(ctx, round.Bank(r.name), ticket, number, shard, hash)
+		})
 }
 
 func (r remoteNode) Commit(ctx context.Context, number round.Number, claim record.Claim) (*api.Receipt, error) {
 	claim.Pieces = slices.Clone(claim.Pieces) // the node may read it after the bank has given up
-	return askRemote(ctx, r, fmt.Sprint("commit ", number, claim.Nonce), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
-		entry, err := n.Ingest.Commit(ctx, number, round.Bank(r.name), claim)
-		return r.receipt(number, entry), err
-	})
+	return askRemote(ctx, r,
+		fmt.Sprint("commit ", number, claim.Nonce), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
+			entry, err := n.Ingest.Commit(ctx, number, round.Bank(r.name), claim)
+			return r.receipt(number, entry), err
+		})
 }
 
 // AwaitManifest has one pulse stand for all, so a node is late only once the wait is over.
-func (r remoteNode) AwaitManifest(ctx context.Context, number round.Number, detail record.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
+func (r remoteNode) AwaitManifest(
+	ctx context.Context, number round.Number, detail record.Detail, wait time.Duration, heard func(api.Pulse),
+) ([]byte, error) {
 	heard(api.Pulse{Next: wait})
-	m, err := askRemote(ctx, r, fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
-		return n.Download.Manifest(ctx, number, wait)
-	})
+	m, err := askRemote(ctx, r,
+		fmt.Sprint("manifest ", number), func(ctx context.Context, n *aggregator.Node) (*blobs.Manifest, error) {
+			return n.Download.Manifest(ctx, number, wait)
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -167,20 +181,24 @@ func (r remoteNode) AwaitManifest(ctx context.Context, number round.Number, deta
 }
 
 func (r remoteNode) Notices(ctx context.Context, after int) ([]*policy.SignedOrder, error) {
-	return askRemote(ctx, r, fmt.Sprint("notices ", after), func(ctx context.Context, n *aggregator.Node) ([]*policy.SignedOrder, error) {
-		state, err := n.View.Fresh(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return state.Notices[min(after, len(state.Notices)):], nil
-	})
+	return askRemote(ctx, r,
+		fmt.Sprint("notices ", after), func(ctx context.Context, n *aggregator.Node) ([]*policy.SignedOrder, error) {
+			state, err := n.View.Fresh(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return state.Notices[min(after, len(state.Notices)):], nil
+		})
 }
 
 // Complain is never called: package client complains, and no simulated node lies.
 func (r remoteNode) Complain(context.Context, record.Complaint) error { return errors.ErrUnsupported }
 
-func (r remoteNode) Shard(ctx context.Context, number round.Number, shard int, part api.Part, _ []byte) ([]byte, error) {
-	return askRemote(ctx, r, fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {
-		return n.Download.Shard(ctx, number, shard, part)
-	})
+func (r remoteNode) Shard(
+	ctx context.Context, number round.Number, shard int, part api.Part, _ []byte,
+) ([]byte, error) {
+	return askRemote(ctx, r,
+		fmt.Sprint(part, " ", number, shard), func(ctx context.Context, n *aggregator.Node) ([]byte, error) {
+			return n.Download.Shard(ctx, number, shard, part)
+		})
 }

@@ -36,14 +36,17 @@ func TestLiarsWithRuns(t *testing.T) {
 		t.Skip("long: updates of several megabytes")
 	}
 	runs := 0
-	runLiars(t, liarsBinary(t), "", seedsOfLiars(liars.FirstRunSeed+*first, max(*liarSeeds/10, 4), ""), func(o liars.Outcome) bool {
-		if o.Violation != "" {
-			t.Errorf("seed %d: %s\nto see why: go test ./lab/simulation -v -run TestLiarsReplay -first %d -replay %016x", o.Seed, o.Violation, o.Seed, o.Trace)
-		}
-		runs += o.Counts["run of pieces: 200"]
-		t.Logf("seed %d: %d runs taken, and %d refused as bad", o.Seed, o.Counts["run of pieces: 200"], o.Counts["run of pieces: 422"])
-		return true
-	})
+	runLiars(t, liarsBinary(t), "",
+		seedsOfLiars(liars.FirstRunSeed+*first, max(*liarSeeds/10, 4), ""), func(o liars.Outcome) bool {
+			if o.Violation != "" {
+				t.Errorf("seed %d: %s\nto see why: go test ./lab/simulation -v -run TestLiarsReplay -first %d -replay %016x",
+					o.Seed, o.Violation, o.Seed, o.Trace)
+			}
+			runs += o.Counts["run of pieces: 200"]
+			t.Logf("seed %d: %d runs taken, and %d refused as bad",
+				o.Seed, o.Counts["run of pieces: 200"], o.Counts["run of pieces: 422"])
+			return true
+		})
 	if runs == 0 {
 		t.Error("no node took a run")
 	}

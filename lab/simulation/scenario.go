@@ -65,15 +65,24 @@ func NewScenario(seed uint64) Scenario {
 	d := newDice(seed, 0)
 	s := Scenario{
 		Seed: seed, Nodes: pick(d, 3, 3, 4, 4, 5, 6), Zones: 1 + d.IntN(3), Workers: pick(d, 1, 2, 64, 64),
-		Mischief: pick(d, 0.1, 0.5), Latency: pick[time.Duration](d, 2, 20, 100) * time.Millisecond, MishapRate: pick(d, 0, 0.005, 0.03, 0.1),
-		FaultGap: pick[time.Duration](d, 300, 1000, 4000) * time.Millisecond, StormRounds: round.Number(1 + d.IntN(3)), StormLength: 30 * time.Second,
+		Mischief: pick(d, 0.1, 0.5), Latency: pick[time.Duration](d, 2, 20, 100) * time.Millisecond,
+		MishapRate:  pick(d, 0, 0.005, 0.03, 0.1),
+		FaultGap:    pick[time.Duration](d, 300, 1000, 4000) * time.Millisecond,
+		StormRounds: round.Number(1 + d.IntN(3)), StormLength: 30 * time.Second,
 		Reckless: d.chance(0.3), Skewed: d.chance(0.3),
 	}
 	banks := 2 + d.IntN(3)
 	for range banks {
 		s.Weights = append(s.Weights, pick(d, 1, 1+d.Uint64N(1000), maxWeight/uint64(banks)))
 	}
-	format := residue.Literal{Degree: degree, Primes: []uint64{firstPrime}, BodyBits: 16, MaskBits: 24, Ciphertexts: pick(d, 1, 2, 2, 3, 7), MaxWeight: maxWeight}
+	format := residue.Literal{
+		Degree:      degree,
+		Primes:      []uint64{firstPrime},
+		BodyBits:    16,
+		MaskBits:    24,
+		Ciphertexts: pick(d, 1, 2, 2, 3, 7),
+		MaxWeight:   maxWeight,
+	}
 	format.CommonMask = d.chance(0.5)
 	if format.CommonMask {
 		format.MaskBits = 0
@@ -82,7 +91,8 @@ func NewScenario(seed uint64) Scenario {
 	}
 	s.Settings = policy.Settings{
 		Key: round.Key{ID: round.KeyID(d.bytes(len(round.KeyID{}))), Residue: format}, Quorum: 1 + d.IntN(banks),
-		Deadline: 200*time.Millisecond + d.upTo(pick[time.Duration](d, 1, 3, 3, 12)*time.Second), Cadence: pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
+		Deadline: 200*time.Millisecond + d.upTo(pick[time.Duration](d, 1, 3, 3, 12)*time.Second),
+		Cadence:  pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
 		RetainRounds: pick(d, 1, 2, 12), ReplaceAfter: pick[time.Duration](d, 1, 3, 20) * time.Second,
 	}
 	if d.chance(0.15) {

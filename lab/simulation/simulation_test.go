@@ -54,7 +54,8 @@ func TestSeeds(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		o := play(t, NewScenario(seed), nil)
 		if o.Violation != "" {
-			t.Errorf("seed %d: %s\nto see why: go test ./lab/simulation -v -run TestReplay -first %d -replay %s", seed, o.Violation, seed, traceOf(o))
+			t.Errorf("seed %d: %s\nto see why: go test ./lab/simulation -v -run TestReplay -first %d -replay %s",
+				seed, o.Violation, seed, traceOf(o))
 		}
 		if *traces {
 			fmt.Printf("%s%d %s\n", tracePrefix, seed, traceOf(o))
@@ -111,7 +112,8 @@ func TestReplay(t *testing.T) {
 	s := NewScenario(*first)
 	fmt.Printf("%+v %+v\n", s, s.Holders)
 	if got := traceOf(play(t, s, os.Stdout)); got != *trace {
-		t.Errorf("this run has trace %s, not %s; replay it with the code and the version of Go that it failed on", got, *trace)
+		t.Errorf("this run has trace %s, not %s; replay it with the code and the version of Go that it failed on",
+			got, *trace)
 	}
 }
 
@@ -121,7 +123,9 @@ func traceOf(o Outcome) string { return fmt.Sprintf("%016x", o.Trace) }
 func tracesOf(t *testing.T, binary string, from, count uint64) []string {
 	out, _ := exec.CommandContext(t.Context(), binary, "-test.run=^TestSeeds$", "-traces",
 		fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", count)).CombinedOutput() // TestSeeds judges the seeds
-	lines := slices.DeleteFunc(strings.Split(string(out), "\n"), func(line string) bool { return !strings.HasPrefix(line, tracePrefix) })
+	lines := slices.DeleteFunc(strings.Split(string(out), "\n"), func(line string) bool {
+		return !strings.HasPrefix(line, tracePrefix)
+	})
 	if len(lines) != int(count) {
 		t.Errorf("%d seeds from %d did not finish:\n%s", count, from, out)
 	}

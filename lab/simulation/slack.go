@@ -27,7 +27,8 @@ func (o *oracle) expectSlack(u *update) {
 		}
 		for shard := range u.pieces {
 			if disks := o.disksWith(u, shard); disks < round.Replicas {
-				o.w.violate("no slack: %s after its receipt, shard %d of %s in round %d is on %d disks", slackWithin, shard, u.header.Bank, u.header.Round, disks)
+				o.w.violate("no slack: %s after its receipt, shard %d of %s in round %d is on %d disks",
+					slackWithin, shard, u.header.Bank, u.header.Round, disks)
 			}
 		}
 		u.hasSlack = true
@@ -55,7 +56,9 @@ func (c client) lostUpdate(n round.Number) *update {
 func (o *oracle) disksWith(u *update, shard int) (disks int) {
 	piece, r := o.items[u.pieces[shard].Hash], o.state.Rounds[u.header.Round]
 	for _, m := range o.w.machines {
-		isSummed := slices.ContainsFunc(o.sumsCovering(piece), func(sum *item) bool { return m.drive.keeps(sum.hash) && o.isAgreed(sum) })
+		isSummed := slices.ContainsFunc(o.sumsCovering(piece), func(sum *item) bool {
+			return m.drive.keeps(sum.hash) && o.isAgreed(sum)
+		})
 		isPublished := r.IsPublished() && m.drive.keeps(r.Results[shard].Sum) && m.drive.keeps(r.Results[shard].Aggregate)
 		if m.drive.keeps(piece.hash) || isSummed || isPublished {
 			disks++

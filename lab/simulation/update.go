@@ -30,13 +30,19 @@ type update struct {
 
 // newUpdate makes random ciphertexts. To a server they are as good as real ones.
 func newUpdate(r *round.Round, bank round.Bank, weight uint64, d dice) *update {
-	return buildUpdate(r, bank, weight, round.Nonce(d.bytes(len(round.Nonce{}))), func(int) [][]uint64 { return randomRows(r.Key.Residue, d) })
+	return buildUpdate(r, bank, weight, round.Nonce(d.bytes(len(round.Nonce{}))), func(int) [][]uint64 {
+		return randomRows(r.Key.Residue, d)
+	})
 }
 
 // buildUpdate packs the rows of each ciphertext into pieces, and makes their claim.
-func buildUpdate(r *round.Round, bank round.Bank, weight uint64, nonce round.Nonce, rowsOf func(index int) [][]uint64) *update {
+func buildUpdate(
+	r *round.Round, bank round.Bank, weight uint64, nonce round.Nonce, rowsOf func(index int) [][]uint64,
+) *update {
 	u := &update{header: record.Header{Key: r.Key.ID, Round: r.Number, Bank: bank, Weight: weight, Nonce: nonce}}
-	u.claim = record.Claim{Key: r.Key.ID, Nonce: u.header.Nonce, Weight: weight, Pieces: make([]record.PieceClaim, r.Shards())}
+	u.claim = record.Claim{
+		Key: r.Key.ID, Nonce: u.header.Nonce, Weight: weight, Pieces: make([]record.PieceClaim, r.Shards()),
+	}
 	u.pieces = make([]ingest.Piece, r.Shards())
 	for shard := range r.Shards() {
 		h := u.header
@@ -81,7 +87,14 @@ func (u *update) setPiece(shard int, h record.Header, body []byte) {
 }
 
 func (u *update) forRemote() remote.Upload {
-	return remote.Upload{Round: u.header.Round, Key: u.header.Key, Nonce: u.header.Nonce, Weight: u.header.Weight, Source: u, Envelope: u.claim.Envelope}
+	return remote.Upload{
+		Round:    u.header.Round,
+		Key:      u.header.Key,
+		Nonce:    u.header.Nonce,
+		Weight:   u.header.Weight,
+		Source:   u,
+		Envelope: u.claim.Envelope,
+	}
 }
 
 // Ciphertexts implements remote.Source.

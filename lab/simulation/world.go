@@ -1,6 +1,7 @@
 // Package simulation runs the real code of the nodes, and the banks' real retries,
 // over a simulated etcd, disks and network that fail in every way their contracts
-// allow. From FirstHolderSeed on, it runs the real key holders too. An oracle checks the promises at every change of the ledger, every
+// allow. From FirstHolderSeed on, it runs the real key holders too. An oracle checks the promises at every
+// change of the ledger, every
 // deletion and every answer, and demands progress once the faults have healed.
 //
 // Time is that of testing/synctest, which moves only when every goroutine
@@ -95,7 +96,8 @@ func Run(s Scenario, log io.Writer) Outcome {
 func newWorld(s Scenario, log io.Writer) *world {
 	w := &world{
 		Scenario: s, Outcome: Outcome{Counts: map[string]int{}}, log: log, began: time.Now(),
-		store: ledgertest.NewMemory(), cuts: map[link]time.Time{}, hung: map[string]*machine{}, addressBooks: map[string]*addressBook{}, committed: func() {},
+		store: ledgertest.NewMemory(), cuts: map[link]time.Time{}, hung: map[string]*machine{},
+		addressBooks: map[string]*addressBook{}, committed: func() {},
 		federation: roundtest.New(),
 	}
 	w.ctx, w.end = context.WithCancel(context.Background())

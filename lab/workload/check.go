@@ -40,7 +40,8 @@ func (w *Workload) check() error {
 	p.need(f.Bound > 0 && f.Bound <= math.MaxFloat32, "federation.bound must be above 0")
 	p.need(f.Deadline > 0 && f.Deadline <= maxSeconds, "federation.deadline_s must be above 0")
 	p.need(f.Tolerance > 0 && f.Tolerance <= math.MaxFloat32, "federation.tolerance must be above 0")
-	p.need(f.Holders == 0 || f.Holders >= 4 && f.Profile == "compact", "federation.holders must be 0, or at least 4 with the compact profile")
+	p.need(f.Holders == 0 || f.Holders >= 4 && f.Profile == "compact",
+		"federation.holders must be 0, or at least 4 with the compact profile")
 	p.need(f.Holders == 0 || within(f.NormLimit, 0, math.MaxFloat32), "federation.norm_limit must not be negative")
 	p.need(within(w.Weights.Vary, 1, math.MaxFloat64), "weights.vary must be at least 1")
 	p.need(w.Cluster.GroupBanks >= 0, "cluster.group_banks must not be negative")
@@ -79,14 +80,16 @@ func (g Group) check(p *problems, where string, w *Workload) {
 	p.need(within(*g.Fraction, 0, 1), "%sfraction must be from 0 to 1", where)
 	p.need(within(*g.Times, 0, 1e6), "%stimes must be from 0 to a million", where)
 	p.need(g.Behaviour != Duplicate || *g.Times == math.Trunc(*g.Times), "%stimes must be a whole number", where)
-	p.need(g.Behaviour != Garbage && g.Behaviour != Oversize || w.Federation.Holders > 0, "%s%s needs federation.holders", where, g.Behaviour)
+	p.need(g.Behaviour != Garbage && g.Behaviour != Oversize || w.Federation.Holders > 0,
+		"%s%s needs federation.holders", where, g.Behaviour)
 	p.need(g.Behaviour != Oversize || *g.Times >= 2, "%stimes must be at least 2", where)
 	g.Rounds.check(p, where)
 }
 
 func (f Fault) check(p *problems, where string, w *Workload) {
 	oneOf(p, where+"at", f.At.Kind, AtReceipts, AtBytes, AtDownload, AtTime, AtClose, AtPublish)
-	oneOf(p, where+"action", f.Action, Kill, Pause, Partition, Isolate, Wipe, Rollback, Bitrot, DiskFull, SlowDisk, SlowLink, LedgerRot)
+	oneOf(p, where+"action", f.Action, Kill, Pause, Partition, Isolate,
+		Wipe, Rollback, Bitrot, DiskFull, SlowDisk, SlowLink, LedgerRot)
 	oneOf(p, where+"target", f.Target, Aggregator, Busiest, SameShard, Leader, Holder, All)
 	if f.Target == Holder {
 		p.need(f.Count >= 1 && f.Count <= w.Federation.Holders, "%scount must be from 1 to the number of holders", where)
@@ -96,9 +99,11 @@ func (f Fault) check(p *problems, where string, w *Workload) {
 	}
 	p.need(f.Target != SameShard || f.Count <= replicas, "%sa shard has only %d replicas", where, replicas)
 	p.need(f.For == nil || within(*f.For, 0, maxSeconds), "%sfor_s must not be negative", where)
-	p.need(f.Action != SlowLink || within(f.LinkMBs, 1e-3, math.MaxFloat32), "%sslow-link needs a link_mb_s of at least 0.001", where)
+	p.need(f.Action != SlowLink || within(f.LinkMBs, 1e-3, math.MaxFloat32),
+		"%sslow-link needs a link_mb_s of at least 0.001", where)
 	destroys := f.Action == Wipe || f.Action == Rollback || f.Action == Bitrot
-	p.need(!destroys || f.Target != All, "%snothing could survive a %s of all nodes; choose another target", where, f.Action)
+	p.need(!destroys || f.Target != All,
+		"%snothing could survive a %s of all nodes; choose another target", where, f.Action)
 	p.need(f.Action != LedgerRot || f.Target == Leader, "%sthe target of ledger-rot must be leader", where)
 	f.Rounds.check(p, where)
 }

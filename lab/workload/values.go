@@ -32,7 +32,9 @@ func (w *Workload) Update(n, bank, version int) Update {
 }
 
 func (w *Workload) draw(kind ValueKind, scale float64, purpose string, index ...int) Update {
-	u := Update{kind: kind, scale: float32(scale), bound: float32(w.Federation.Bound), key: w.Rand(purpose, index...).Uint64()}
+	u := Update{
+		kind: kind, scale: float32(scale), bound: float32(w.Federation.Bound), key: w.Rand(purpose, index...).Uint64(),
+	}
 	if float64(u.bound) > w.Federation.Bound {
 		u.bound = math.Nextafter32(u.bound, 0)
 	}
@@ -45,7 +47,9 @@ func (w *Workload) draw(kind ValueKind, scale float64, purpose string, index ...
 func (w *Workload) Oversize(n, bank int, times float64) (_ Update, factor uint64) {
 	each := times * w.Federation.NormLimit / math.Sqrt(float64(w.Federation.ModelParameters()))
 	factor = uint64(each/w.Federation.Bound) + 1
-	return Update{kind: AtBound, bound: float32(each / float64(factor)), key: w.Rand("values", n, bank, 0).Uint64()}, factor
+	return Update{
+		kind: AtBound, bound: float32(each / float64(factor)), key: w.Rand("values", n, bank, 0).Uint64(),
+	}, factor
 }
 
 // spanning is the kind of a SpanningUpdate, and cannot be written in a file.

@@ -9,7 +9,8 @@ import (
 	"time"
 )
 
-const base = "seed = 7\nrounds = 2\n[federation]\nbanks = 100\nquorum = 80\nparameters = 1000\nbound = 8\ndeadline_s = 30\n"
+const base = "seed = 7\nrounds = 2\n[federation]\nbanks = 100\n" +
+	"quorum = 80\nparameters = 1000\nbound = 8\ndeadline_s = 30\n"
 
 func parse(t testing.TB, extra string) *Workload {
 	t.Helper()
@@ -65,7 +66,8 @@ func TestFaults(t *testing.T) {
 	w := parse(t, "[[fault]]\nat = 'bytes:50%'\naction = 'kill'\nfor_s = 20\nrounds = [2]\n"+
 		"[[fault]]\nat = 'time:12.5'\naction = 'pause'\ntarget = 'all'\ncount = 99\n")
 	first, second := w.Faults[0], w.Faults[1]
-	if first.At != (Trigger{Kind: AtBytes, Fraction: 0.5}) || *first.For != 20 || first.Rounds.Has(1) || !first.Rounds.Has(2) {
+	if first.At != (Trigger{Kind: AtBytes, Fraction: 0.5}) ||
+		*first.For != 20 || first.Rounds.Has(1) || !first.Rounds.Has(2) {
 		t.Errorf("first fault: %+v", first)
 	}
 	if second.String() != "pause all at time:12.5" || second.For != nil || !second.Rounds.Has(1) {
@@ -74,7 +76,9 @@ func TestFaults(t *testing.T) {
 }
 
 func TestWeights(t *testing.T) {
-	for kind, want := range map[string][3]uint64{"equal": {1000, 1000, 1000}, "zipf": {1000, 250, 1}, "one-giant": {1000, 1, 1}} {
+	for kind, want := range map[string][3]uint64{
+		"equal": {1000, 1000, 1000}, "zipf": {1000, 250, 1}, "one-giant": {1000, 1, 1},
+	} {
 		weights := parse(t, "[weights]\nmax = 1000\nskew = 2\nkind = '"+kind+"'").BankWeights()
 		slices.Sort(weights)
 		if got := [3]uint64{weights[99], weights[98], weights[0]}; got != want {
@@ -181,7 +185,8 @@ func TestValuesAreFixedByTheSeed(t *testing.T) {
 	}
 	w.Values.Kind, w.Federation.Bound = AtBound, 0.1 // which float32 would round up
 	v = values(w.Update(1, 5, 0), 0, 100)
-	if top := slices.Max(v); !slices.Equal(v, values(w.Update(1, 6, 0), 0, 100)) || float64(top) > 0.1 || slices.Min(v) != -top {
+	top := slices.Max(v)
+	if !slices.Equal(v, values(w.Update(1, 6, 0), 0, 100)) || float64(top) > 0.1 || slices.Min(v) != -top {
 		t.Errorf("at-bound: %v", v)
 	}
 }
@@ -198,7 +203,8 @@ func TestWeightsVaryWithinTheirRanges(t *testing.T) {
 	if least := w.LeastWeights()[0]; least != 251 {
 		t.Errorf("the least weight is %d, want 251", least)
 	}
-	if weights := w.WeightsIn(1); slices.Min(weights) < 251 || slices.Max(weights) > 1001 || slices.Equal(weights, w.WeightsIn(2)) {
+	weights := w.WeightsIn(1)
+	if slices.Min(weights) < 251 || slices.Max(weights) > 1001 || slices.Equal(weights, w.WeightsIn(2)) {
 		t.Errorf("the weights are %v, and then %v", weights, w.WeightsIn(2))
 	}
 	if w := parse(t, "[weights]\nmax = 1001"); !slices.Equal(w.WeightsIn(1), w.BankWeights()) {

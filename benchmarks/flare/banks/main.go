@@ -161,7 +161,9 @@ func run(args []string) error {
 		return err
 	}
 	first := banks[0]
-	if slices.ContainsFunc(banks, func(b *bank) bool { return !slices.Equal(b.aggregate.Values, first.aggregate.Values) }) {
+	if slices.ContainsFunc(banks, func(b *bank) bool {
+		return !slices.Equal(b.aggregate.Values, first.aggregate.Values)
+	}) {
 		return errors.New("the banks decrypted different aggregates")
 	}
 	figures := map[string]any{

@@ -185,7 +185,8 @@ func (e *Export) walk(first round.Number, visit func(*record.Manifest) error) er
 }
 
 func brokenChain(n round.Number) error {
-	return refusal.New(refusal.VerificationFailed, "the manifest of round %d is not the one that the chain names; tell the consortium", n)
+	return refusal.New(refusal.VerificationFailed,
+		"the manifest of round %d is not the one that the chain names; tell the consortium", n)
 }
 
 // CheckBackup reports whether a cluster can be restored from the export.
@@ -199,7 +200,8 @@ func (e *Export) CheckBackup() error {
 	for _, r := range e.Ledger.Rounds {
 		m, hash, err := e.folder.manifest(e.policy, r.Number)
 		if err != nil || hash != r.Manifest || !slices.Equal(m.Shards, r.Results) || !slices.Contains(e.WithSums, r.Number) {
-			return errors.Join(fmt.Errorf("the ledger in %s does not match round %d: use another backup", e.folder, r.Number), err)
+			return errors.Join(fmt.Errorf("the ledger in %s does not match round %d: use another backup",
+				e.folder, r.Number), err)
 		}
 	}
 	_, err := e.Audit(0, 0)

@@ -87,7 +87,9 @@ func TestBackup(t *testing.T) {
 	duplicate := func(t *testing.T) forger {
 		dir := t.TempDir()
 		must.Do(os.CopyFS(dir, os.DirFS(original)))
-		return forger{folder(dir), []*identity.Credentials{must.Get(identity.Load(c.Nodes()[0].Dir)), must.Get(identity.Load(c.Nodes()[1].Dir))}}
+		return forger{folder(dir), []*identity.Credentials{
+			must.Get(identity.Load(c.Nodes()[0].Dir)), must.Get(identity.Load(c.Nodes()[1].Dir)),
+		}}
 	}
 	open := func(f forger) *Export { return must.Get(Open(string(f.folder), must.Get(kit.Open(c.OperatorKit())))) }
 

@@ -42,7 +42,8 @@ func (s Source) Export(ctx context.Context, dir string, first, last round.Number
 	}
 	index := &Index{Version: version.Backup.Current, First: max(first, 1), Last: last}
 	if index.Last < index.First {
-		return nil, refusal.New(refusal.NotPublished, "no round in that range is published; the latest is %d", ledger.Head.Latest)
+		return nil, refusal.New(refusal.NotPublished,
+			"no round in that range is published; the latest is %d", ledger.Head.Latest)
 	}
 	if err := s.copyRounds(ctx, folder(dir), index, ledger); err != nil {
 		return nil, err
@@ -77,7 +78,9 @@ func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
 			return nil, fmt.Errorf("model %s: %w", name, err)
 		}
 	}
-	ledger.Rounds = slices.DeleteFunc(ledger.Rounds, func(r *round.Round) bool { return !slices.Contains(index.WithSums, r.Number) })
+	ledger.Rounds = slices.DeleteFunc(ledger.Rounds, func(r *round.Round) bool {
+		return !slices.Contains(index.WithSums, r.Number)
+	})
 	return index, f.writeJSON(f.indexPath(), index)
 }
 
@@ -156,7 +159,9 @@ func (s Source) copyRound(ctx context.Context, f folder, p *remote.Publication, 
 		return err
 	}
 	for _, part := range []api.Part{api.Aggregate, api.Sum} {
-		err := s.cluster.Download(ctx, p, part, func(shard int, data []byte) error { return f.write(f.shardPath(n, shard, part), data) })
+		err := s.cluster.Download(ctx, p, part, func(shard int, data []byte) error {
+			return f.write(f.shardPath(n, shard, part), data)
+		})
 		if err != nil {
 			return err
 		}

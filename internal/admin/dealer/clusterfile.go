@@ -180,9 +180,12 @@ func (c *clusterFile) federation() Federation {
 		t.LargestShare = round.SafeShare
 	}
 	f := Federation{
-		Name: t.Name, Model: model.Flat(t.Parameters), LowBits: t.LowBits, WholeDownloads: t.WholeDownloads, InitialDigest: t.InitialDigest,
-		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance, TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
-		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare, Manual: t.Manual, RetainRounds: t.RetainRounds,
+		Name: t.Name, Model: model.Flat(t.Parameters), LowBits: t.LowBits,
+		WholeDownloads: t.WholeDownloads, InitialDigest: t.InitialDigest,
+		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance,
+		TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
+		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare,
+		Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),
 		Cadence:      c.duration("cadence", t.Cadence),
 		ReplaceAfter: c.duration("replace_after", t.ReplaceAfter),
@@ -208,10 +211,12 @@ func (c *clusterFile) federation() Federation {
 		c.refuse(`federation.deadline is missing: say how long a round takes uploads, such as "150s"`)
 	}
 	if least := f.terms().Quorum; least < round.MinQuorum {
-		c.refuse("a quorum of %d lets a bank work out another's update: set federation.quorum to at least %d", least, round.MinQuorum)
+		c.refuse("a quorum of %d lets a bank work out another's update: set federation.quorum to at least %d",
+			least, round.MinQuorum)
 	}
 	if f.Cadence > 0 && f.Cadence < f.Deadline {
-		c.refuse("rounds cannot open every %v if each takes %v: raise federation.cadence or lower federation.deadline", f.Cadence, f.Deadline)
+		c.refuse("rounds cannot open every %v if each takes %v: raise federation.cadence or lower federation.deadline",
+			f.Cadence, f.Deadline)
 	}
 	if f.Cadence > 0 && f.Manual {
 		c.refuse("rounds open either on a cadence or by hand: remove federation.cadence or federation.manual")
@@ -271,11 +276,13 @@ func (c *clusterFile) checkTopology() {
 	for i, a := range c.Nodes {
 		zones[a.Zone]++
 		if isLoopback(a.Host) != isLoopback(c.Nodes[0].Host) {
-			c.refuse("nodes %q and %q could not reach each other: do not mix loopback hosts with others", c.Nodes[0].Name, a.Name)
+			c.refuse("nodes %q and %q could not reach each other: do not mix loopback hosts with others",
+				c.Nodes[0].Name, a.Name)
 		}
 		for _, b := range c.Nodes[:i] {
 			if u, err := url.Parse(a.URL); err == nil && a.URL != "" && a.URL == b.URL && net.ParseIP(u.Hostname()) == nil {
-				c.refuse("nodes %q and %q share a url, so a load balancer could not tell them apart: give each its own host name there", b.Name, a.Name)
+				c.refuse("nodes %q and %q share a url, so a load balancer could not tell them apart: "+
+					"give each its own host name there", b.Name, a.Name)
 			}
 			if gap := c.port(a) - c.port(b); a.Host == b.Host && gap > -PortsPerNode && gap < PortsPerNode {
 				c.refuse("nodes %q and %q share a host: set their ports at least %d apart", b.Name, a.Name, PortsPerNode)
@@ -286,7 +293,8 @@ func (c *clusterFile) checkTopology() {
 	case len(zones) > 1 && zones[""] > 0:
 		c.refuse("some nodes have no zone: give one to every node, or to none")
 	case len(zones) == 2:
-		c.refuse("with two zones, one holds two of a shard's three replicas, and its loss stops every round: use three zones, or one")
+		c.refuse("with two zones, one holds two of a shard's three replicas, and its loss stops every round: " +
+			"use three zones, or one")
 	}
 	if e := c.External; len(e.Endpoints) == 0 && e.CertFile+e.KeyFile+e.CAFile != "" {
 		c.refuse("external_ledger has no endpoints: list them, or remove the table")

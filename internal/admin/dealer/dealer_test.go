@@ -67,7 +67,8 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 	}
 
 	bank := must.Get(kit.Open(BankDir(out, "alder")))
-	if got := must.Get(ckks.ParseKey(must.Get(bank.SecretKeys())[0])); got.ID() != key.ID() || len(bank.Federation.Nodes) != 3 {
+	got := must.Get(ckks.ParseKey(must.Get(bank.SecretKeys())[0]))
+	if got.ID() != key.ID() || len(bank.Federation.Nodes) != 3 {
 		t.Errorf("alder has %v and %+v", got, bank.Federation)
 	}
 	if self := must.Get(kit.Open(OperatorDir(out, DefaultOperator))).Credentials.Self(); self.Role != identity.Operator {
@@ -82,7 +83,8 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 	}
 	var genesis policy.Genesis
 	err = json.Unmarshal(must.Get(os.ReadFile(filepath.Join(node.Dir, kit.GenesisFile))), &genesis)
-	if err != nil || genesis.Hash() != node.Federation.Genesis || genesis.Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
+	if err != nil || genesis.Hash() != node.Federation.Genesis ||
+		genesis.Settings.Key.ID != key.ID() || len(genesis.Members) != 4 {
 		t.Errorf("%+v, %v", genesis, err)
 	}
 

@@ -191,10 +191,12 @@ func (s Spec) key() (*ckks.Key, error) {
 	if request.Summed {
 		request.Bound, request.Tolerance = p.Bound, p.Tolerance
 	}
-	if p.Profile != request.Profile || p.Summed != request.Summed || p.Parameters != request.Parameters || p.Bound != request.Bound || p.NormLimit != request.NormLimit ||
+	if p.Profile != request.Profile || p.Summed != request.Summed || p.Parameters != request.Parameters ||
+		p.Bound != request.Bound || p.NormLimit != request.NormLimit ||
 		p.ErrorBound > request.Tolerance || p.Residue.MaxWeight < request.TotalWeight {
-		return nil, fmt.Errorf("the key is for profile %s, %d parameters, bound %g, a norm limit of %g, an error of %g and a total weight of %d: "+
-			"make the federation's settings agree with it, or have a key made for them",
+		return nil, fmt.Errorf(
+			"the key is for profile %s, %d parameters, bound %g, a norm limit of %g, an error of %g and a total weight of %d: "+
+				"make the federation's settings agree with it, or have a key made for them",
 			p.Profile, p.Parameters, p.Bound, p.NormLimit, p.ErrorBound, p.Residue.MaxWeight)
 	}
 	return f.Key, p.Residue.CheckRoster(s.Roster(), request.Quorum)

@@ -79,7 +79,8 @@ func TestThreeHundredBanksWithZipfCapsUploadAtMost21MBByDefault(t *testing.T) {
 func TestInASummedModelEveryBankWeighsOne(t *testing.T) {
 	header := `{"counts":{"dtype":"I64","shape":[3],"data_offsets":[0,24]}}`
 	file := save(t, append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...))
-	text := fmt.Sprintf("[federation]\nname = 'test'\nprofile = 'compact'\nmodel = %q\ndeadline = '1m'\nquorum = 4\n", file)
+	text := fmt.Sprintf("[federation]\nname = 'test'\nprofile = 'compact'\nmodel = %q\ndeadline = '1m'\nquorum = 4\n",
+		file)
 	for i, limit := range []int{1_000_000, 100, 100, 0} {
 		text += fmt.Sprintf("[[bank]]\nname = 'bank-%d'\ncap = %d\n", i+1, limit)
 	}

@@ -118,7 +118,8 @@ func Create(ctx context.Context, spec Spec) (_ *Cluster, err error) {
 		return nil, err
 	}
 	if _, err := os.Stat(dealer.AuthorityDir(c.Dir)); err == nil {
-		return nil, fmt.Errorf("%s already holds a cluster: restart it with 'sealedsum dev start', or choose another folder", spec.Dir)
+		return nil, fmt.Errorf(
+			"%s already holds a cluster: restart it with 'sealedsum dev start', or choose another folder", spec.Dir)
 	}
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return nil, err

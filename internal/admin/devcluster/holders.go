@@ -24,7 +24,9 @@ func (c *Cluster) newHolders(count int) (list []dealer.Holder, err error) {
 		if err != nil {
 			return nil, err
 		}
-		list = append(list, dealer.Holder{Name: dealer.HolderName(i), AdminListen: net.JoinHostPort(loopback, strconv.Itoa(port))})
+		list = append(list, dealer.Holder{
+			Name: dealer.HolderName(i), AdminListen: net.JoinHostPort(loopback, strconv.Itoa(port)),
+		})
 	}
 	return list, nil
 }
@@ -41,7 +43,8 @@ func (c *Cluster) readHolders() error {
 			return err
 		}
 		c.holders = append(c.holders, Node{
-			NodeConfig: kit.NodeConfig{Name: name, DataDir: config.DataDir, AdminListen: config.AdminListen}, Dir: dir, isHolder: true,
+			NodeConfig: kit.NodeConfig{Name: name, DataDir: config.DataDir, AdminListen: config.AdminListen},
+			Dir:        dir, isHolder: true,
 		})
 	}
 }

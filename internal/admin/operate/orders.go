@@ -127,7 +127,9 @@ func Remove(ctx context.Context, c *remote.Cluster, name round.NodeName) (*api.O
 
 // Drain takes a node out of service, waits until nothing needs it, and removes
 // it. It tells waiting each new reason to wait.
-func Drain(ctx context.Context, c *remote.Cluster, name round.NodeName, waiting func(reason string)) (*api.Outcome, error) {
+func Drain(
+	ctx context.Context, c *remote.Cluster, name round.NodeName, waiting func(reason string),
+) (*api.Outcome, error) {
 	// The kit may name no node but this one, which will soon stop answering. The status names the others.
 	if _, err := c.Status(ctx); err != nil {
 		return nil, err
@@ -170,7 +172,8 @@ func revokeInModels(ctx context.Context, c *remote.Cluster, r round.Revocation, 
 		defer model.CloseIdle()
 		outcome, err := revoke(ctx, model, r)
 		switch {
-		case refusal.Is(err, refusal.BadRequest) && r.Role == string(identity.Bank): // the first model took the order, so this is a bank that is not on this roster
+		case refusal.Is(err, refusal.BadRequest) && r.Role == string(identity.Bank):
+			// The first model took the order, so this is a bank that is not on this roster.
 		case err != nil:
 			return fmt.Errorf("model %s has yet to revoke %s, so give the order again: %w", name, r, err)
 		case outcome.Warning != "":

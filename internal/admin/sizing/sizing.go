@@ -86,7 +86,8 @@ func For(l Load) (Cluster, error) {
 	largest := l.on(most)
 	// Start where a perfectly even load would fit.
 	even := float64(l.Banks) * (float64(l.Params.WholeUpdateBytes()) + bankCost) / l.UploadWindow.Seconds() / uploadRate
-	for nodes := round.Replicas * max(int(even/round.Replicas), 1); largest.Enough && nodes < most; nodes += round.Replicas * (1 + nodes/150) {
+	fewest := round.Replicas * max(int(even/round.Replicas), 1)
+	for nodes := fewest; largest.Enough && nodes < most; nodes += round.Replicas * (1 + nodes/150) {
 		if c := l.on(nodes); c.Enough {
 			return c, nil
 		}
@@ -103,11 +104,13 @@ func (l Load) on(nodes int) Cluster {
 	stored := banks * taken * float64(p.UploadBytes())
 	manifest := float64(l.Banks) * entryBytes
 	in := stored / l.UploadWindow.Seconds()
-	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas + float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
+	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas +
+		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
 	work := in / round.ActiveReplicas * (1 + bankCost/float64(p.WholeUpdateBytes()))
 	return Cluster{
 		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: work <= uploadRate && served <= downloadRate,
-		DiskBytes:    roundsOnDisk*stored + policy.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
+		DiskBytes: roundsOnDisk*stored +
+			policy.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}

@@ -13,7 +13,9 @@ import (
 )
 
 func loadOf(t *testing.T, banks, parameters int, profile plan.Profile) sizing.Load {
-	p, err := plan.New(plan.Request{Profile: profile, Parameters: parameters, Bound: 8, Tolerance: 1e-3, TotalWeight: 50_000_000})
+	p, err := plan.New(plan.Request{
+		Profile: profile, Parameters: parameters, Bound: 8, Tolerance: 1e-3, TotalWeight: 50_000_000,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -21,7 +23,12 @@ func loadOf(t *testing.T, banks, parameters int, profile plan.Profile) sizing.Lo
 	if err != nil {
 		t.Fatal(err)
 	}
-	return sizing.Load{Banks: banks, Params: params, UploadWindow: sizing.DefaultUploadWindow, DownloadWindow: sizing.DefaultDownloadWindow}
+	return sizing.Load{
+		Banks:          banks,
+		Params:         params,
+		UploadWindow:   sizing.DefaultUploadWindow,
+		DownloadWindow: sizing.DefaultDownloadWindow,
+	}
 }
 
 func TestTheDocumentedTableIsCurrent(t *testing.T) {
@@ -42,7 +49,8 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 		if err != nil || !c.Enough {
 			t.Fatalf("%+v: %+v, %v", row, c, err)
 		}
-		line := fmt.Sprintf("| %d | %d million | %s | %.0f MB | %d | %.0f GB | %.2f | %.2f |", row.banks, row.millions, row.profile,
+		line := fmt.Sprintf("| %d | %d million | %s | %.0f MB | %d | %.0f GB | %.2f | %.2f |",
+			row.banks, row.millions, row.profile,
 			float64(load.Params.WholeUpdateBytes())/1e6, c.Nodes, c.DiskBytes/1e9, c.InRate*8/1e9, c.OutRate*8/1e9)
 		if !strings.Contains(string(document), line) {
 			t.Errorf("docs/sizing.md lacks the row\n%s", line)

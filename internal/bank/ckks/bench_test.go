@@ -12,7 +12,8 @@ import (
 // BenchmarkUpdate times each step on a whole update of 5 million parameters.
 func BenchmarkUpdate(b *testing.B) {
 	for _, profile := range profiles {
-		k := newTestKey(plan.Request{Profile: profile, Parameters: 5_000_000, Bound: 8}.ForRoster(rosterOf(zipf(300), 4), 240))
+		k := newTestKey(
+			plan.Request{Profile: profile, Parameters: 5_000_000, Bound: 8}.ForRoster(rosterOf(zipf(300), 4), 240))
 		p, values := k.params, uniform(0, k.plan)
 		r, kept := thisRound(k), thisRound(k).WithMasksKept()
 		upload, bank := encryptUpdate(r, "bank", 1e7, values)

@@ -139,7 +139,8 @@ func TestParseKeyRefusesAnInsecurePlan(t *testing.T) {
 	weak := k.Plan()
 	weak.Residue.Degree = 1024
 	file := slices.Concat(k.file[:1+secretBytes], must.Get(json.Marshal(weak)))
-	if _, err := ParseKey(pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: file})); err == nil || !strings.Contains(err.Error(), "128-bit") {
+	_, err := ParseKey(pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: file}))
+	if err == nil || !strings.Contains(err.Error(), "128-bit") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -33,7 +33,8 @@ func TestCheckSlotsSeeTheLightestBankInAnyCiphertext(t *testing.T) {
 		"invented":              {giant, light, stranger},
 		"an earlier encryption": {giant, again},
 	} {
-		for index, share := range slices.Collect(slices.Chunk(make([]float32, k.plan.Parameters), k.plan.ValuesPerCiphertext)) {
+		for index, share := range slices.Collect(slices.Chunk(make([]float32, k.plan.Parameters),
+			k.plan.ValuesPerCiphertext)) {
 			sum := p.NewSum(index, 1)
 			for _, upload := range uploads {
 				sum.Add(upload[index*p.UploadBytes():][:p.UploadBytes()], 1)
@@ -87,7 +88,8 @@ func TestOnlyAKeyThatEncryptsTwiceShowsTheDifference(t *testing.T) {
 		t.Error("one Encryptor encrypted the same ciphertext twice")
 	}
 	// A bank that starts again has the same name, round and weight, but a new nonce.
-	if share := shareNear(difference(k, weight, first, encrypt(r.NewEncryptor("bank", weight), zeros)), secret); share > 0.01 {
+	share := shareNear(difference(k, weight, first, encrypt(r.NewEncryptor("bank", weight), zeros)), secret)
+	if share > 0.01 {
 		t.Errorf("a second encryption gave away %.0f%% of the values", 100*share)
 	}
 	e.done[0].Store(false) // Nothing outside this package can do this.
@@ -98,7 +100,9 @@ func TestOnlyAKeyThatEncryptsTwiceShowsTheDifference(t *testing.T) {
 
 func TestNoMaskServesTwice(t *testing.T) {
 	k, seen := smallKey(plan.Compact), map[[4]uint64]bool{}
-	for _, r := range []*Round{k.Round(1), k.Round(2), modelKey(k, 1).Round(1), modelKey(k, 2).Round(1), smallKey(plan.Compact).Round(1)} {
+	for _, r := range []*Round{
+		k.Round(1), k.Round(2), modelKey(k, 1).Round(1), modelKey(k, 2).Round(1), smallKey(plan.Compact).Round(1),
+	} {
 		for index := range k.params.Ciphertexts() {
 			start := [4]uint64(r.mask(k.workspace(), index).Coeffs[0])
 			if seen[start] {

@@ -13,7 +13,8 @@ import (
 func (k *Key) ForShape(order [sha256.Size]byte, p plan.Plan) (*Key, error) {
 	// The profile decides who can read an upload, so it is never an operator's to choose.
 	if p.Profile != k.plan.Profile {
-		return nil, fmt.Errorf("the plan has the %s profile, and the federation's key the %s profile", p.Profile, k.plan.Profile)
+		return nil, fmt.Errorf("the plan has the %s profile, and the federation's key the %s profile",
+			p.Profile, k.plan.Profile)
 	}
 	derived, err := ImportKey(p, k.expand(append([]byte(shapeLabel), order[:]...)))
 	// Without the holders, every bank could read the uploads made under the new key.

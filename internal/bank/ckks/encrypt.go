@@ -105,7 +105,8 @@ func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T)
 	}
 	clear(w.values[len(values):]) // This is the padding and the check slots.
 	if e.done[index].Swap(true) {
-		return fmt.Errorf("ciphertext %d has been encrypted already: send the same bytes again, or encrypt the whole update anew", index)
+		return fmt.Errorf(
+			"ciphertext %d has been encrypted already: send the same bytes again, or encrypt the whole update anew", index)
 	}
 	if k.plan.Profile == plan.Standard {
 		return e.encryptStandard(w, dst, index)

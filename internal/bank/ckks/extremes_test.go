@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	parameters = flag.Int("parameters", 10_000, "model size for TestExtremeWeights and TestEveryQuorumOfARoster; the journal's figures use 5000000")
-	crowd      = flag.Int("crowd", 100, "distinct encryptions in the standard profile's TestTenThousandBanks, up to 10000")
-	huge       = flag.Bool("huge", false, "run TestHundredMillionParameters, which needs 4 GB")
+	parameters = flag.Int("parameters", 10_000,
+		"model size for TestExtremeWeights and TestEveryQuorumOfARoster; the journal's figures use 5000000")
+	crowd = flag.Int("crowd", 100, "distinct encryptions in the standard profile's TestTenThousandBanks, up to 10000")
+	huge  = flag.Bool("huge", false, "run TestHundredMillionParameters, which needs 4 GB")
 )
 
 func zipf(banks int) []uint64 {
@@ -34,7 +35,9 @@ func TestExtremeWeights(t *testing.T) {
 
 func testExtremeWeights(t *testing.T, tolerance float64) {
 	forProfiles(t, func(t *testing.T, profile plan.Profile) {
-		k := newTestKey(plan.Request{Profile: profile, Parameters: *parameters, Bound: 8, Tolerance: tolerance, TotalWeight: 1 << 32})
+		k := newTestKey(plan.Request{
+			Profile: profile, Parameters: *parameters, Bound: 8, Tolerance: tolerance, TotalWeight: 1 << 32,
+		})
 		limit := k.params.MaxWeight()
 		weights := map[string][]uint64{
 			"one light bank":  {1},
@@ -44,7 +47,9 @@ func testExtremeWeights(t *testing.T, tolerance float64) {
 			"giant absent":    {1, 1, 1, 1},
 			"two to the 32nd": {1 << 31, 1 << 31},
 		}
-		patterns := map[string]pattern{"uniform": uniform, "at bound": atBound, "all high": constant(1), "all low": constant(-1)}
+		patterns := map[string]pattern{
+			"uniform": uniform, "at bound": atBound, "all high": constant(1), "all low": constant(-1),
+		}
 		for weightName, w := range weights {
 			for patternName, values := range patterns {
 				t.Run(weightName+"/"+patternName, func(t *testing.T) { checkRound(t, k, w, values) })
@@ -116,7 +121,8 @@ func TestEveryQuorumOfARoster(t *testing.T) {
 			// These are the lightest sum and the worst gain that the plan allows any roster.
 			lightest := slices.Repeat([]uint64{(lit.LeastTotal(240) + 239) / 240}, 240)
 			checkAggregate(t, k, runSharedRound(r, lightest, uniform, 1))
-			checkAggregate(t, k, runSharedRound(r, slices.Repeat([]uint64{max(lit.MaxWeight/480+1, lightest[0])}, 240), uniform, 1))
+			checkAggregate(t, k,
+				runSharedRound(r, slices.Repeat([]uint64{max(lit.MaxWeight/480+1, lightest[0])}, 240), uniform, 1))
 		})
 	}
 }
@@ -170,7 +176,8 @@ func TestHundredMillionParameters(t *testing.T) {
 		t.Skip("give -huge to run this")
 	}
 	roster := rosterOf(zipf(4), 1)
-	checkRound(t, newTestKey(plan.Request{Profile: plan.Compact, Parameters: 1e8, Bound: 8}.ForRoster(roster, 3)), leastWeights(roster, 3), uniform)
+	checkRound(t, newTestKey(plan.Request{Profile: plan.Compact, Parameters: 1e8, Bound: 8}.ForRoster(roster, 3)),
+		leastWeights(roster, 3), uniform)
 }
 
 // heaviestOn returns the legal update that makes one coefficient of the first

@@ -154,7 +154,8 @@ func checkAggregate(t *testing.T, k *Key, a aggregate) {
 		squares += math.Pow(float64(v)-a.average[i], 2)
 	}
 	// Noise leaves out the conversion to float32, which a bound of 8 makes small.
-	if noise := math.Sqrt(squares / float64(len(got))); len(got) >= 4000 && k.plan.Bound == 8 && noise > 1.1*k.plan.Noise() {
+	noise := math.Sqrt(squares / float64(len(got)))
+	if len(got) >= 4000 && k.plan.Bound == 8 && noise > 1.1*k.plan.Noise() {
 		t.Errorf("the error has a deviation of %g, and the plan says at most %g", noise, k.plan.Noise())
 	}
 }

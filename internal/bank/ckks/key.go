@@ -85,7 +85,8 @@ func ParseKey(data []byte) (*Key, error) {
 
 func newKey(file []byte) (*Key, error) {
 	if len(file) <= 1+secretBytes || file[0] != keyVersion {
-		return nil, errors.New("the key file is damaged or of another version: get a fresh copy that was made by this version")
+		return nil, errors.New(
+			"the key file is damaged or of another version: get a fresh copy that was made by this version")
 	}
 	k := &Key{file: file, secret: file[1 : 1+secretBytes]}
 	// A random secret has so few different bytes less than once in 2^64.

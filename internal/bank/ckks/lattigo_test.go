@@ -32,7 +32,9 @@ func readRows(rows [][]uint64, packed []byte, width int) {
 
 // decodeWithLattigo has Lattigo's own Decryptor and Encoder read a ciphertext.
 func decodeWithLattigo(k *Key, ciphertext *rlwe.Ciphertext, secret ring.Poly, values any) {
-	ciphertext.IsNTT, ciphertext.IsBatched, ciphertext.Scale = false, k.plan.Profile == plan.Standard, rlwe.NewScale(k.plan.Scale)
+	ciphertext.IsNTT = false
+	ciphertext.IsBatched = k.plan.Profile == plan.Standard
+	ciphertext.Scale = rlwe.NewScale(k.plan.Scale)
 	key := rlwe.NewSecretKey(k.scheme)
 	key.Value.Q.Copy(secret)
 	must.Do(lattigo.NewEncoder(k.scheme).Decode(rlwe.NewDecryptor(k.scheme, key).DecryptNew(ciphertext), values))

@@ -52,7 +52,9 @@ func TestSmallStepsAddUp(t *testing.T) {
 			{"a coarse tolerance", 8, 1e-3, false, false},
 			{"differences within 0.08", 0.08, 1e-3, true, true},
 		} {
-			k := newTestKey(plan.Request{Profile: profile, Parameters: *parameters, Bound: c.bound, Tolerance: c.tolerance, TotalWeight: 8e6})
+			k := newTestKey(plan.Request{
+				Profile: profile, Parameters: *parameters, Bound: c.bound, Tolerance: c.tolerance, TotalWeight: 8e6,
+			})
 			mean, worst := train(k, 1e-4, c.differences)
 			t.Logf("%s: the weights moved by %.3e on average, and the worst is %.1e from 2e-3; %.1f MB up, %.1f MB down",
 				c.name, mean, worst, float64(k.params.WholeUpdateBytes())/1e6, float64(k.params.WholeAggregateBytes())/1e6)

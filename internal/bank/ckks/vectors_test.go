@@ -17,7 +17,8 @@ import (
 // readVectors decodes the nth JSON block of the specification.
 func readVectors(t *testing.T, n int, vectors any) {
 	t.Helper()
-	blocks := regexp.MustCompile("(?s)```json(.*?)```").FindAllSubmatch(must.Get(os.ReadFile("../../../docs/ciphertexts.md")), -1)
+	blocks := regexp.MustCompile("(?s)```json(.*?)```").
+		FindAllSubmatch(must.Get(os.ReadFile("../../../docs/ciphertexts.md")), -1)
 	if err := json.Unmarshal(blocks[n][1], vectors); err != nil {
 		t.Fatal(err)
 	}

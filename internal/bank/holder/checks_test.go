@@ -25,7 +25,10 @@ func expectAnswer(t *testing.T, what string, a holders.Answer, refusedWith strin
 }
 
 func checkOf(e *holders.Envelope, seat int) holders.Call {
-	return holders.Call{Scope: e.Header.Scope, Check: &holders.Check{Charter: &e.Charter, Share: holders.Share{Header: e.Header, Sealed: e.Sealed[seat]}}}
+	return holders.Call{
+		Scope: e.Header.Scope,
+		Check: &holders.Check{Charter: &e.Charter, Share: holders.Share{Header: e.Header, Sealed: e.Sealed[seat]}},
+	}
 }
 
 func TestAHolderTakesOnlySharesThatTheirBankSigned(t *testing.T) {
@@ -43,8 +46,9 @@ func TestAHolderTakesOnlySharesThatTheirBankSigned(t *testing.T) {
 	otherRound.Round++
 	for what, call := range map[string]holders.Call{
 		"another bank's signature": signedBy(p.kits.Bank("bank-1")), "a node's": signedBy(p.kits.Node("bank-0")),
-		"another federation's": signedBy(roundtest.New().Bank("bank-0")), "a long expired certificate": signedBy(expiredFor(expiryGrace + time.Hour)),
-		"a share of another round": otherRound,
+		"another federation's":       signedBy(roundtest.New().Bank("bank-0")),
+		"a long expired certificate": signedBy(expiredFor(expiryGrace + time.Hour)),
+		"a share of another round":   otherRound,
 	} {
 		expectAnswer(t, what, p.holders[0].Answer(call), "did not sign these shares")
 	}
@@ -52,7 +56,9 @@ func TestAHolderTakesOnlySharesThatTheirBankSigned(t *testing.T) {
 
 	// Only a bank's signature starts a round, and only under the charter that the bank named.
 	next := p.encrypt(0, 2)
-	expectAnswer(t, "a round with no share", p.holders[0].Answer(holders.Call{Scope: next.Header.Scope, Keep: &holders.Keep{Charter: &next.Charter}}), "has no share of round 2")
+	expectAnswer(t, "a round with no share",
+		p.holders[0].Answer(holders.Call{Scope: next.Header.Scope, Keep: &holders.Keep{Charter: &next.Charter}}),
+		"has no share of round 2")
 	next.Charter.Key[0]++
 	expectAnswer(t, "another charter", p.holders[0].Answer(checkOf(next, 0)), "not the one that the call names")
 	stranger := t.TempDir()
@@ -60,7 +66,8 @@ func TestAHolderTakesOnlySharesThatTheirBankSigned(t *testing.T) {
 	must.Do(err)
 	config := p.holders[0].Config
 	config.Dir = stranger
-	expectAnswer(t, "a holder with other keys", must.Get(Open(config)).Answer(checkOf(p.envelopes[0], 0)), "none of this holder's keys")
+	expectAnswer(t, "a holder with other keys",
+		must.Get(Open(config)).Answer(checkOf(p.envelopes[0], 0)), "none of this holder's keys")
 	config.Terms.Quorum = 0
 	if _, err := Open(config); err == nil {
 		t.Error("promise 13: a holder started with no quorum")
@@ -130,7 +137,10 @@ func TestAHolderUsesNoFileThatHasRotted(t *testing.T) {
 	folder := must.Get(filepath.Glob(filepath.Join(p.holders[0].Dir, "shares", "*")))[0]
 	for _, path := range must.Get(filepath.Glob(filepath.Join(folder, "*"))) {
 		sound := must.Get(os.ReadFile(path))
-		for _, rotten := range [][]byte{sound[1:], bytes.Replace(sound, []byte(":1,"), []byte(":2,"), 1), bytes.Replace(sound, []byte(":8,"), []byte(":9,"), 1)} {
+		for _, rotten := range [][]byte{
+			sound[1:], bytes.Replace(sound, []byte(":1,"), []byte(":2,"), 1),
+			bytes.Replace(sound, []byte(":8,"), []byte(":9,"), 1),
+		} {
 			must.Do(os.WriteFile(path, rotten, 0o600))
 			p.restart(0)
 			a := p.ask(0, holders.Call{Open: &holders.Open{Banks: p.without(-1)}})
@@ -151,13 +161,15 @@ func TestAHolderTakesOnlySoManySoundSharesFromABank(t *testing.T) {
 	expectAnswer(t, "a bad share that it missed", p.ask(0, holders.Call{Keep: missed}), "is rejected")
 	upload := holders.Upload{Bank: "bank-0", ID: spoilt.Header.ID()}
 	expectAnswer(t, "a sketch of that share", p.ask(0, holders.Call{Part: &upload}), "no share of that upload")
-	expectAnswer(t, "a verdict on that share", p.ask(0, holders.Call{Judge: &holders.Judge{Upload: upload}}), "no share of that upload")
+	expectAnswer(t, "a verdict on that share",
+		p.ask(0, holders.Call{Judge: &holders.Judge{Upload: upload}}), "no share of that upload")
 	for range maxAttempts - 1 {
 		expectAnswer(t, "another upload", h.Answer(checkOf(p.encrypt(0, 1), 0)), "")
 	}
 	expectAnswer(t, "one upload too many", h.Answer(checkOf(p.encrypt(0, 1), 0)), "uploads checked")
 	expectAnswer(t, "an earlier upload again", h.Answer(checkOf(p.envelopes[0], 0)), "")
-	expectAnswer(t, "a model with no name", h.Answer(holders.Call{Scope: holders.Scope{Model: "../x"}}), "no model can be called")
+	expectAnswer(t, "a model with no name",
+		h.Answer(holders.Call{Scope: holders.Scope{Model: "../x"}}), "no model can be called")
 	expectAnswer(t, "a call for nothing", p.ask(0, holders.Call{}), "asks for nothing")
 	for _, seat := range []int{-1, round.MaxHolders} {
 		expectAnswer(t, "the spares of no holder", p.ask(0, holders.Call{Spares: &holders.Spares{Seat: seat}}), "")
@@ -173,11 +185,14 @@ func TestAHolderOpensOnlyOneOfTwoRoundsThatABankTakesForOne(t *testing.T) {
 	voteIn := func(seat int, n round.Number) holders.Answer {
 		call := holders.Call{Open: &holders.Open{}}
 		for _, first := range p.envelopes {
-			upload := sharing.Upload{Round: n, Bank: p.kits.Bank(first.Header.Bank), Weight: 1, Terms: first.Header.Terms, Unopened: 1}
+			upload := sharing.Upload{
+				Round: n, Bank: p.kits.Bank(first.Header.Bank), Weight: 1, Terms: first.Header.Terms, Unopened: 1,
+			}
 			_, e, err := sharing.NewEncryptor(p.key, p.key.Round(uint64(n)), upload)
 			must.Do(err)
 			p.holders[seat].Answer(checkOf(e, seat))
-			call.Scope, call.Open.Banks = e.Header.Scope, append(call.Open.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
+			call.Scope = e.Header.Scope
+			call.Open.Banks = append(call.Open.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
 		}
 		return p.holders[seat].Answer(call)
 	}
@@ -189,11 +204,14 @@ func TestAHolderOpensOnlyOneOfTwoRoundsThatABankTakesForOne(t *testing.T) {
 	expectAnswer(t, "a far round", voteIn(2, maxRounds+2), "no round has published since")
 }
 
-// A holder cannot open another's share, so only the checksum keeps it from passing on rot, for which the bank would be blamed.
+// A holder cannot open another's share, so only the checksum keeps it from passing on rot, for which the
+// bank would be blamed.
 func TestAHolderPassesOnNoSpareShareThatHasRotted(t *testing.T) {
 	p := newPanelWithLimit(t, 0)
 	e := p.envelopes[0]
-	judge := &holders.Judge{Upload: holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}, Spares: map[int][]byte{1: []byte("spare")}}
+	judge := &holders.Judge{
+		Upload: holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}, Spares: map[int][]byte{1: []byte("spare")},
+	}
 	expectAnswer(t, "a spare share", p.ask(0, holders.Call{Judge: judge}), "")
 	encode := base64.StdEncoding.EncodeToString
 	for _, path := range must.Get(filepath.Glob(filepath.Join(p.holders[0].Dir, "shares", "*", "*.json"))) {

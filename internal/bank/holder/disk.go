@@ -91,10 +91,12 @@ func (d disk) keyFiles() (paths []string) {
 func (d disk) readKeys() (all []*sharing.Keys, err error) {
 	files := d.keyFiles()
 	if len(files) == 0 {
-		return nil, fmt.Errorf("%s has no keys: run 'sealedsum-holder init', and have the banks make a key with the new card", d.dir)
+		return nil, fmt.Errorf(
+			"%s has no keys: run 'sealedsum-holder init', and have the banks make a key with the new card", d.dir)
 	}
 	if _, err := d.List(d.path("votes")); err != nil {
-		return nil, fmt.Errorf("%s has keys and no record of their votes, so they could vote twice: delete it and run 'sealedsum-holder init'", d.dir)
+		return nil, fmt.Errorf("%s has keys and no record of their votes, so they could vote twice: "+
+			"delete it and run 'sealedsum-holder init'", d.dir)
 	}
 	for _, file := range files {
 		text, err := d.ReadSecret(file)
@@ -175,7 +177,8 @@ func extension(scope holders.Scope) string {
 // readCharter returns nil if there is none, or it is damaged. The next share brings another copy.
 func (d disk) readCharter(scope holders.Scope) *holders.Charter {
 	charter := new(holders.Charter)
-	if text, err := d.Read(d.roundPath(scope, "charter")); err != nil || json.Unmarshal(text, charter) != nil || charter.Hash() != scope.Charter {
+	text, err := d.Read(d.roundPath(scope, "charter"))
+	if err != nil || json.Unmarshal(text, charter) != nil || charter.Hash() != scope.Charter {
 		return nil
 	}
 	return charter
@@ -183,7 +186,8 @@ func (d disk) readCharter(scope holders.Scope) *holders.Charter {
 
 func (d disk) startRound(scope holders.Scope, charter *holders.Charter) error {
 	if rounds, _ := d.List(d.path("shares")); len(rounds) >= maxRounds {
-		return fmt.Errorf("this holder keeps the shares of %d rounds that were never opened; delete them from %s", len(rounds), d.path("shares"))
+		return fmt.Errorf("this holder keeps the shares of %d rounds that were never opened; delete them from %s",
+			len(rounds), d.path("shares"))
 	}
 	text, err := json.Marshal(charter)
 	if err == nil {
@@ -199,7 +203,8 @@ func (d disk) deleteRoundsBefore(opened holders.Scope) error {
 	rounds, err := d.List(d.path("shares"))
 	for _, name := range rounds {
 		var number round.Number
-		if _, scanErr := fmt.Sscanf(name, "%d-", &number); scanErr == nil && number < opened.Round && filepath.Ext(name) == extension(opened) {
+		_, scanErr := fmt.Sscanf(name, "%d-", &number)
+		if scanErr == nil && number < opened.Round && filepath.Ext(name) == extension(opened) {
 			err = errors.Join(err, d.endRound(name))
 		}
 	}

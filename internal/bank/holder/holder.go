@@ -63,7 +63,12 @@ func Open(c Config) (*Holder, error) {
 	if c.Files == nil {
 		c.Files = localFiles{}
 	}
-	h := &Holder{Config: c, disk: disk{c.Files, c.Dir}, cores: make(chan struct{}, runtime.GOMAXPROCS(0)), rounds: map[holders.Scope]*roundShares{}}
+	h := &Holder{
+		Config: c,
+		disk:   disk{c.Files, c.Dir},
+		cores:  make(chan struct{}, runtime.GOMAXPROCS(0)),
+		rounds: map[holders.Scope]*roundShares{},
+	}
 	var err error
 	h.keys, err = h.disk.readKeys()
 	return h, err
@@ -160,7 +165,8 @@ func (h *Holder) sit(scope holders.Scope, charter *holders.Charter) (*sharing.Se
 			return keys.Sit(charter, scope.Model, scope.Round)
 		}
 	}
-	return nil, refusal.New(refusal.WrongKey, "none of this holder's keys is in key %s; the banks must make a key with its present card", charter.Key)
+	return nil, refusal.New(refusal.WrongKey,
+		"none of this holder's keys is in key %s; the banks must make a key with its present card", charter.Key)
 }
 
 // forgetBefore deletes the shares of a model's earlier rounds. A quorum of banks has moved on from

@@ -41,10 +41,15 @@ func newPanelWithLimit(t *testing.T, normLimit float64) *panel {
 		card, _, err := Init(dir, fmt.Sprint("holder-", i))
 		must.Do(err)
 		cards = append(cards, card)
-		p.holders = append(p.holders, must.Get(Open(Config{Dir: dir, Credentials: kits.Operator("any"), Terms: terms, Log: slog.New(slog.DiscardHandler)})))
+		p.holders = append(p.holders, must.Get(Open(Config{
+			Dir: dir, Credentials: kits.Operator("any"), Terms: terms, Log: slog.New(slog.DiscardHandler),
+		})))
 	}
-	request := plan.Request{Profile: plan.Compact, Parameters: 4000, Bound: 8, TotalWeight: 10, LargestCap: 1, NormLimit: normLimit}
-	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request)))).WithHolders(must.Get(sharing.NewPanel(cards, 5))))
+	request := plan.Request{
+		Profile: plan.Compact, Parameters: 4000, Bound: 8, TotalWeight: 10, LargestCap: 1, NormLimit: normLimit,
+	}
+	key := must.Get(
+		must.Get(ckks.GenerateKey(must.Get(plan.New(request)))).WithHolders(must.Get(sharing.NewPanel(cards, 5))))
 	p.kits, p.key = kits, key
 	p.encrypt = func(bank int, n round.Number) *holders.Envelope {
 		upload := sharing.Upload{Round: n, Bank: kits.Bank(round.Bank(fmt.Sprint("bank-", bank))), Weight: 1, Terms: terms}
@@ -57,7 +62,10 @@ func newPanelWithLimit(t *testing.T, normLimit float64) *panel {
 	}
 	for seat := range p.holders {
 		for _, e := range p.envelopes {
-			if a := p.ask(seat, holders.Call{Check: &holders.Check{Charter: &e.Charter, Share: holders.Share{Header: e.Header, Sealed: e.Sealed[seat]}}}); a.Refusal != nil {
+			a := p.ask(seat, holders.Call{
+				Check: &holders.Check{Charter: &e.Charter, Share: holders.Share{Header: e.Header, Sealed: e.Sealed[seat]}},
+			})
+			if a.Refusal != nil {
 				t.Fatal(a.Refusal)
 			}
 		}
@@ -150,7 +158,8 @@ func TestASpareShareThatWasNotSavedIsNotOwed(t *testing.T) {
 	h, e := p.holders[0], p.envelopes[0]
 	r := must.Get(h.round(e.Header.Scope, nil))
 	must.Do(os.Remove(h.disk.roundPath(r.Scope, e.Header.ID().String()+".json")))
-	if err := r.keepSpares(r.find(e.Header.Bank, e.Header.Nonce()), map[int][]byte{1: e.Sealed[1]}); err == nil || len(r.behind()) > 0 {
+	err := r.keepSpares(r.find(e.Header.Bank, e.Header.Nonce()), map[int][]byte{1: e.Sealed[1]})
+	if err == nil || len(r.behind()) > 0 {
 		t.Errorf("the error is %v, and the seats %v are behind", err, r.behind())
 	}
 }
@@ -164,10 +173,13 @@ func TestARottenShareIsNotUsedAndNotBlamedOnItsBank(t *testing.T) {
 	must.Do(os.WriteFile(path, text, 0o600))
 	p.restart(0)
 	ballot := holders.Call{Open: &holders.Open{Banks: p.without(-1)}}
-	if a := p.ask(0, ballot); a.Refusal == nil || a.Refusal.Code != refusal.NotHeld || p.holders[0].Counts.Rejected.Load() != 0 {
+	a := p.ask(0, ballot)
+	if a.Refusal == nil || a.Refusal.Code != refusal.NotHeld || p.holders[0].Counts.Rejected.Load() != 0 {
 		t.Errorf("with a rotten share: %v", a.Refusal)
 	}
-	p.ask(0, holders.Call{Keep: &holders.Keep{Charter: &e.Charter, Shares: []holders.Share{{Header: e.Header, Sealed: e.Sealed[0]}}}})
+	p.ask(0, holders.Call{
+		Keep: &holders.Keep{Charter: &e.Charter, Shares: []holders.Share{{Header: e.Header, Sealed: e.Sealed[0]}}},
+	})
 	if a := p.ask(0, ballot); a.Vote == nil {
 		t.Errorf("with the share given back: %v", a.Refusal)
 	}

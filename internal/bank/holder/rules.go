@@ -26,7 +26,8 @@ func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader
 	by, err := h.Credentials.ForModel(scope.Model).Verify(identity.Bank, holders.PurposeHeader, id[:], header.Signature)
 	if err != nil || by.Name != string(header.Bank) || header.Scope != scope || time.Since(by.NotAfter) > expiryGrace ||
 		h.Credentials.IsFromRetiredAuthority(header.Signature) {
-		return refusal.New(refusal.BadUpdate, "%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
+		return refusal.New(refusal.BadUpdate,
+			"%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
 	}
 	return nil
 }
@@ -131,7 +132,8 @@ func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err
 	}
 	if refusal.Is(err, refusal.Terms, refusal.Stale, refusal.Forbidden, refusal.BadRequest) {
 		h.Counts.RefusedSets.Add(1)
-		h.Log.Error("refused to open a set of banks; if the terms have not changed, a node is lying", "round", r.Round, "reason", err)
+		h.Log.Error("refused to open a set of banks; if the terms have not changed, a node is lying",
+			"round", r.Round, "reason", err)
 	}
 	if err != nil {
 		return a, err
@@ -171,7 +173,8 @@ func (h *Holder) keepUnopened(scope holders.Scope, uploads []*upload) error {
 	for ; earlier.Round < scope.Round; earlier.Round++ {
 		err := h.disk.recordVote(earlier, round.Hash{})
 		if refusal.Is(err, refusal.Forbidden) {
-			return refusal.New(refusal.Stale, "a bank believes that round %d did not publish, and this holder voted to open it", earlier.Round)
+			return refusal.New(refusal.Stale,
+				"a bank believes that round %d did not publish, and this holder voted to open it", earlier.Round)
 		}
 		if err != nil {
 			return err
@@ -197,11 +200,13 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 		uploads, ids = append(uploads, u), append(ids, u.id[:]...)
 	}
 	if !h.Terms.MetBy(weights) {
-		return nil, set, refusal.New(refusal.Terms, "these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
+		return nil, set, refusal.New(refusal.Terms,
+			"these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
 	}
 	for _, u := range uploads {
 		if !u.header.Terms.MetBy(weights) {
-			return nil, set, refusal.New(refusal.Terms, "these %d banks do not meet the terms of %s, which are %s", len(banks), u.header.Bank, u.header.Terms)
+			return nil, set, refusal.New(refusal.Terms,
+				"these %d banks do not meet the terms of %s, which are %s", len(banks), u.header.Bank, u.header.Terms)
 		}
 	}
 	return uploads, round.HashOf(ids), nil

@@ -224,5 +224,6 @@ func reject(h holders.Header, why error) error {
 }
 
 func tooManyAttempts(h holders.Header) error {
-	return refusal.New(refusal.Forbidden, "%s has had %d uploads checked in round %d; wait for the next round", h.Bank, maxAttempts, h.Round)
+	return refusal.New(refusal.Forbidden,
+		"%s has had %d uploads checked in round %d; wait for the next round", h.Bank, maxAttempts, h.Round)
 }

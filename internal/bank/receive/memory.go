@@ -81,7 +81,9 @@ type memory struct {
 }
 
 func openMemory(dir string, key *ckks.Key, m *record.Manifest) *memory {
-	mem := &memory{dir: dir, key: key, lowBits: m.LowBits, last: readLabel(dir), next: label{Round: m.Round, Key: key.ID()}}
+	mem := &memory{
+		dir: dir, key: key, lowBits: m.LowBits, last: readLabel(dir), next: label{Round: m.Round, Key: key.ID()},
+	}
 	// Only the round just before will do. Every bank then has the same guess, so all the banks
 	// together tell a node no more than one does.
 	if mem.last.Round == m.Previous && mem.last.Key == key.ID() {

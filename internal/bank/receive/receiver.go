@@ -72,7 +72,8 @@ func New(key *ckks.Key, m *record.Manifest, dir string) *Receiver {
 	r.decryptor = sync.OnceValues(func() (*ckks.Decryptor, error) {
 		decryptor, err := sharing.NewDecryptor(key, key.Round(uint64(m.Round)), m)
 		if err != nil {
-			return nil, refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the other banks", err, m.Round)
+			return nil, refusal.New(refusal.VerificationFailed,
+				"%v; do not use round %d, and tell the other banks", err, m.Round)
 		}
 		return decryptor, nil
 	})
@@ -180,7 +181,8 @@ func (r *Receiver) join(d *ckks.Decryptor, s *scratch, shard int, high []byte) e
 	whole, err := r.key.Params().Join(low, high, r.manifest.LowBits)
 	if err != nil || round.HashOf(whole) != r.manifest.Shards[shard].Aggregate {
 		return refusal.New(refusal.VerificationFailed,
-			"the low and high bits of shard %d of round %d do not make its aggregate; tell the operator", shard, r.manifest.Round)
+			"the low and high bits of shard %d of round %d do not make its aggregate; tell the operator",
+			shard, r.manifest.Round)
 	}
 	return r.decrypt(d, s, shard, whole)
 }
@@ -195,7 +197,8 @@ func (r *Receiver) decrypt(d *ckks.Decryptor, s *scratch, shard int, whole []byt
 			err = d.Decrypt(share(r.Values, r.key, index), index, ciphertext)
 		}
 		if err != nil {
-			return refusal.New(refusal.VerificationFailed, "ciphertext %d of round %d: %v; do not use this round", index, r.manifest.Round, err)
+			return refusal.New(refusal.VerificationFailed,
+				"ciphertext %d of round %d: %v; do not use this round", index, r.manifest.Round, err)
 		}
 		index++
 	}

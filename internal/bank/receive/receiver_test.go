@@ -31,7 +31,9 @@ type training struct {
 }
 
 func newTraining(t *testing.T, tolerance float64) *training {
-	p := must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: 20_000, Bound: 8, Tolerance: tolerance, TotalWeight: 1000}))
+	p := must.Get(plan.New(plan.Request{
+		Profile: plan.Compact, Parameters: 20_000, Bound: 8, Tolerance: tolerance, TotalWeight: 1000,
+	}))
 	x := &training{t: t, key: must.Get(ckks.GenerateKey(p)), dir: t.TempDir(), weight: 1000, manifest: &record.Manifest{}}
 	x.model, x.lowBits = make([]float32, p.Parameters), p.Residue.LowBitsFor(0)
 	for i := range x.model {
@@ -57,7 +59,8 @@ func (x *training) publish(step float32) {
 		span := x.manifest.Span(shard)
 		sum := make([]byte, span.Count*params.UploadBytes())
 		for i := range span.Count {
-			must.Do(encryptor.Encrypt(sum[i*params.UploadBytes():][:params.UploadBytes()], span.First+i, share(x.model, x.key, span.First+i)))
+			must.Do(encryptor.Encrypt(sum[i*params.UploadBytes():][:params.UploadBytes()],
+				span.First+i, share(x.model, x.key, span.First+i)))
 		}
 		whole := must.Get(params.Shrink(sum, x.weight))
 		low, high := params.Split(whole, x.lowBits)
@@ -93,7 +96,8 @@ func (x *training) want(what string, parts ...api.Part) {
 	asked, got, err := x.receive(x.dir)
 	_, whole, _ := x.receive("")
 	if err != nil || !slices.Equal(asked, parts) || !slices.Equal(got, whole) {
-		x.t.Fatalf("%s: asked for %v, want %v; the same values: %t; error: %v", what, asked, parts, slices.Equal(got, whole), err)
+		x.t.Fatalf("%s: asked for %v, want %v; the same values: %t; error: %v",
+			what, asked, parts, slices.Equal(got, whole), err)
 	}
 	for i, v := range got {
 		if math.Abs(float64(v-x.model[i])) > x.key.Plan().Tolerance {

@@ -43,7 +43,9 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 // AwaitAndMend is Await for a bank that still has its update. Two disks that are lost
 // within seconds of its receipt can take a piece with them, and the round then stays
 // closed. In that case it calls resend, which should offer those shards to [Cluster.Resend].
-func (c *Cluster) AwaitAndMend(ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, shards []int)) (*Publication, error) {
+func (c *Cluster) AwaitAndMend(
+	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, shards []int),
+) (*Publication, error) {
 	w, wasClosed := &waiter{Cluster: c}, false
 	for until := c.env.Now().Add(wait); ; {
 		began := c.env.Now()
@@ -139,7 +141,9 @@ func (w *waiter) shardsHaveMoved() bool {
 
 // askForManifest waits at one node for as long as its pulses come on time. The grace
 // doubles with each move, so that banks do not chase round an overloaded cluster.
-func (w *waiter) askForManifest(ctx context.Context, node Node, n round.Number, detail record.Detail, wait time.Duration) (encoded []byte, err error) {
+func (w *waiter) askForManifest(
+	ctx context.Context, node Node, n round.Number, detail record.Detail, wait time.Duration,
+) (encoded []byte, err error) {
 	var mu sync.Mutex
 	info, grace := w.info, pulseGrace<<min(w.moves, 6)
 	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)

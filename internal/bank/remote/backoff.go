@@ -71,5 +71,7 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 	if b.expired != nil && b.refused == nil {
 		return b.expired
 	}
-	return refusal.New(refusal.Unavailable, "the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", cmp.Or(b.refused, b.cause))
+	return refusal.New(refusal.Unavailable,
+		"the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)",
+		cmp.Or(b.refused, b.cause))
 }

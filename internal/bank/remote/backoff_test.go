@@ -29,7 +29,9 @@ func (r *reply) RoundTrip() time.Duration { return 0 }
 
 func (r *reply) Round(_ context.Context, n round.Number) (*api.RoundInfo, error) {
 	time.Sleep(r.after)
-	info := &api.RoundInfo{Round: n, PieceReplicas: make([]round.ReplicaSet, 1), Nodes: append([]api.Address{{}}, r.nodes...)}
+	info := &api.RoundInfo{
+		Round: n, PieceReplicas: make([]round.ReplicaSet, 1), Nodes: append([]api.Address{{}}, r.nodes...),
+	}
 	info.Key.Residue.Ciphertexts = 1
 	return info, r.err
 }
@@ -50,7 +52,8 @@ func TestBankFindsOtherNodesThroughOneThatRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cutOff := refusal.New(refusal.Unavailable, "no ledger")
 		cutOff.Others = []refusal.Node{{Name: "b", URL: "https://b"}}
-		cluster := scripted(map[string]*reply{"https://a": {err: cutOff}, "https://b": {}}, api.Address{Name: "a", URL: "https://a"})
+		cluster := scripted(map[string]*reply{"https://a": {err: cutOff}, "https://b": {}},
+			api.Address{Name: "a", URL: "https://a"})
 		cluster.Patience = time.Minute
 		if _, err := cluster.Round(t.Context(), 1); err != nil {
 			t.Error(err)
@@ -88,7 +91,9 @@ func TestPatience(t *testing.T) {
 		verdict     refusal.Code
 		least, most time.Duration
 	}{
-		"an outage":                    {[]*reply{cutOff, cutOff, cutOff}, refusal.Unavailable, time.Minute, 90 * time.Second},
+		"an outage": {
+			[]*reply{cutOff, cutOff, cutOff}, refusal.Unavailable, time.Minute, 90 * time.Second,
+		},
 		"full disks":                   {[]*reply{full, full, full}, refusal.Overloaded, time.Minute, 70 * time.Second},
 		"a long queue":                 {[]*reply{busy, busy, busy}, refusal.Overloaded, 10 * time.Minute, time.Hour},
 		"a long queue and a dead node": {[]*reply{busy, busy, dead}, refusal.Unavailable, 10 * time.Minute, time.Hour},

@@ -13,8 +13,12 @@ import (
 // awaitAdmission is Begin for a bank that will wait until the cluster has room.
 // On a cluster that has room it takes one round trip. It also returns the size of a
 // probe, or 0 if the bank's link has been measured meanwhile, and whether the bank had to wait.
-func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (info *api.RoundInfo, probeBytes int, waited bool, err error) {
-	firstCall := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Begin(ctx, n, b) })
+func (c *Cluster) awaitAdmission(
+	ctx context.Context, n round.Number, b api.Begin,
+) (info *api.RoundInfo, probeBytes int, waited bool, err error) {
+	firstCall := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+		return node.Begin(ctx, n, b)
+	})
 	info, err = c.roundInfo(ctx, n, func(node Node) (*api.RoundInfo, error) {
 		if b.Ticket == "" {
 			info, err := firstCall(node)

@@ -16,7 +16,8 @@ func TestAnUploadEndsWhateverTheListOfNodes(t *testing.T) {
 		info := infoFor(6, 1, 60)
 		info.Nodes = nil
 		s := newUploader(scripted(nil).newTransfer(info, nil), Upload{})
-		if err := s.run(t.Context(), s.allShards(), s.window(), func(context.Context, shardRequest) error { return nil }); err != nil {
+		err := s.run(t.Context(), s.allShards(), s.window(), func(context.Context, shardRequest) error { return nil })
+		if err != nil {
 			t.Error(err)
 		}
 	})

@@ -54,7 +54,8 @@ const triesPerPause = round.Replicas
 func NewIn(env Environment, pinned Pinned, addresses []api.Address) *Cluster {
 	c := &Cluster{
 		Detail: record.Short, Pinned: pinned,
-		env: env, bank: round.Bank(env.Self().Name), firstReplica: env.IntN(round.ActiveReplicas), firstShard: env.IntN(1 << 20),
+		env: env, bank: round.Bank(env.Self().Name),
+		firstReplica: env.IntN(round.ActiveReplicas), firstShard: env.IntN(1 << 20),
 		nodes: nodeList{env: env, byName: map[round.NodeName]*knownNode{}},
 	}
 	c.nodes.learn(addresses)
@@ -75,7 +76,9 @@ func (c *Cluster) closeIdleButOne() {
 }
 
 // try calls one node. The answer is final unless another node might do better.
-func (c *Cluster) try(ctx context.Context, name round.NodeName, retry *backoff, call func(Node) error) (final bool, err error) {
+func (c *Cluster) try(
+	ctx context.Context, name round.NodeName, retry *backoff, call func(Node) error,
+) (final bool, err error) {
 	conn, began := c.nodes.conn(name), c.env.Now()
 	err = call(conn)
 	_, refused := errors.AsType[*refusal.Error](err)
@@ -111,7 +114,8 @@ func (c *Cluster) onAnyNode(ctx context.Context, call func(Node) error) error {
 	for retry := c.backoff(); ; {
 		names, tries := c.nodes.names(), 0
 		if len(names) == 0 {
-			return refusal.New(refusal.BadRequest, "the kit lists no node with an https address; get a new one from the operator")
+			return refusal.New(refusal.BadRequest,
+				"the kit lists no node with an https address; get a new one from the operator")
 		}
 		for name := range c.nodes.healthyFirst(names) {
 			final, err := c.try(ctx, name, retry, call)
@@ -129,7 +133,9 @@ func (c *Cluster) onAnyNode(ctx context.Context, call func(Node) error) error {
 }
 
 // Ask passes a call that has an answer to onAnyNode or Any.
-func Ask[N, T any](ctx context.Context, onAny func(context.Context, func(N) error) error, call func(N) (T, error)) (answer T, err error) {
+func Ask[N, T any](
+	ctx context.Context, onAny func(context.Context, func(N) error) error, call func(N) (T, error),
+) (answer T, err error) {
 	err = onAny(ctx, func(node N) (err error) {
 		answer, err = call(node)
 		return err
@@ -139,10 +145,13 @@ func Ask[N, T any](ctx context.Context, onAny func(context.Context, func(N) erro
 
 // Round tells where round n's shards are. Round 0 is the latest published.
 func (c *Cluster) Round(ctx context.Context, n round.Number) (*api.RoundInfo, error) {
-	return c.roundInfo(ctx, n, impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Round(ctx, n) }))
+	call := func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Round(ctx, n) }
+	return c.roundInfo(ctx, n, impatientOnce(ctx, c, answerWithin, call))
 }
 
-func (c *Cluster) roundInfo(ctx context.Context, n round.Number, call func(Node) (*api.RoundInfo, error)) (*api.RoundInfo, error) {
+func (c *Cluster) roundInfo(
+	ctx context.Context, n round.Number, call func(Node) (*api.RoundInfo, error),
+) (*api.RoundInfo, error) {
 	return Ask(ctx, c.onAnyNode, func(node Node) (*api.RoundInfo, error) {
 		info, err := call(node)
 		if err != nil {

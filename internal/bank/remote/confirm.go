@@ -18,7 +18,8 @@ func (c *Cluster) OnTwoNodes(ctx context.Context, call func(*api.Conn) error) er
 	for retry, hasListed := c.backoff(), false; ; {
 		var refused, failure error
 		names := c.nodes.names()
-		for name := range c.nodes.healthyFirst(slices.DeleteFunc(slices.Clone(names), func(n round.NodeName) bool { return n == agreed })) {
+		others := slices.DeleteFunc(slices.Clone(names), func(n round.NodeName) bool { return n == agreed })
+		for name := range c.nodes.healthyFirst(others) {
 			final, err := c.try(ctx, name, retry, func(node Node) error { return call(node.(*api.Conn)) })
 			switch {
 			case err == nil && agreed != "":
@@ -48,7 +49,8 @@ func (c *Cluster) OnTwoNodes(ctx context.Context, call func(*api.Conn) error) er
 			continue
 		}
 		if agreed != "" {
-			retry.refused = refusal.New(refusal.Unavailable, "only %s says that the order was carried out, and that takes two nodes (%v)",
+			retry.refused = refusal.New(refusal.Unavailable,
+				"only %s says that the order was carried out, and that takes two nodes (%v)",
 				agreed, cmp.Or[any](refused, failure, "no other is known"))
 		}
 		if err := retry.wait(ctx, cmp.Or(failure, retry.refused)); err != nil {

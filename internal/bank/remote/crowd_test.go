@@ -62,7 +62,8 @@ func TestABankInACrowdKeepsToOneConnectionANodeAndLeavesNoneThatIsOnlyBusy(t *te
 			read := readInACrowd(t, func(name round.NodeName) time.Duration { return millis[name] * time.Millisecond })
 			for name, want := range map[round.NodeName]int{"node-000": 4, "node-001": 3, "node-002": 2} {
 				if read.asked[name] != want || read.connections[name] != 1 {
-					t.Errorf("%s was asked for %d shards on %d connections, want %d on one", name, read.asked[name], read.connections[name], want)
+					t.Errorf("%s was asked for %d shards on %d connections, want %d on one",
+						name, read.asked[name], read.connections[name], want)
 				}
 			}
 		})

@@ -17,7 +17,9 @@ var shardBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Download reads one part of every shard, and gives each to use once its hash
 // matches the manifest. use is called concurrently and must not keep data.
-func (c *Cluster) Download(ctx context.Context, p *Publication, part api.Part, use func(shard int, data []byte) error) error {
+func (c *Cluster) Download(
+	ctx context.Context, p *Publication, part api.Part, use func(shard int, data []byte) error,
+) error {
 	defer c.CloseIdle()
 	t, err := c.newDownload(ctx, p)
 	if err != nil {
@@ -67,7 +69,8 @@ func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer,
 		}
 	}
 	if len(info.PieceReplicas) != len(p.Manifest.Shards) {
-		return nil, refusal.New(refusal.VerificationFailed, "the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
+		return nil, refusal.New(refusal.VerificationFailed,
+			"the placement and the manifest of round %d disagree; tell the operator", p.Manifest.Round)
 	}
 	t := c.newTransfer(info, fetchInfo)
 	t.isDownload = true
@@ -77,7 +80,9 @@ func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer,
 	return t, nil
 }
 
-func (t *transfer) readAll(ctx context.Context, m *record.Manifest, part api.Part, use func(shard int, data []byte) error) error {
+func (t *transfer) readAll(
+	ctx context.Context, m *record.Manifest, part api.Part, use func(shard int, data []byte) error,
+) error {
 	params, err := residue.New(m.Key.Residue)
 	if err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
@@ -106,7 +111,9 @@ func (t *transfer) downloadWindow() window {
 }
 
 // read returns one file of a shard, from the first replica whose copy is right.
-func (t *transfer) read(ctx context.Context, m *record.Manifest, r shardRequest, part api.Part, buf []byte) (data []byte, err error) {
+func (t *transfer) read(
+	ctx context.Context, m *record.Manifest, r shardRequest, part api.Part, buf []byte,
+) (data []byte, err error) {
 	want := part.HashIn(m.Shards[r.shard])
 	damaged := 0
 	err = t.onReplica(ctx, r, func(ctx context.Context, node Node) error {
@@ -118,7 +125,8 @@ func (t *transfer) read(ctx context.Context, m *record.Manifest, r shardRequest,
 		if damaged < maxDamaged {
 			return refusal.New(refusal.Unavailable, "a replica sent a damaged copy of shard %d", r.shard)
 		}
-		return refusal.New(refusal.VerificationFailed, "shard %d of round %d does not match the manifest's hash; tell the operator", r.shard, m.Round)
+		return refusal.New(refusal.VerificationFailed,
+			"shard %d of round %d does not match the manifest's hash; tell the operator", r.shard, m.Round)
 	})
 	return data, err
 }

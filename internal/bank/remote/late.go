@@ -28,7 +28,9 @@ const (
 )
 
 // unlessLate makes a call, and ends it with errLate once timeLeft is no longer positive.
-func (c *Cluster) unlessLate(ctx context.Context, timeLeft func() time.Duration, call func(context.Context) error) error {
+func (c *Cluster) unlessLate(
+	ctx context.Context, timeLeft func() time.Duration, call func(context.Context) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -50,7 +52,9 @@ func isLate(ctx context.Context) bool { return context.Cause(ctx) == errLate }
 
 // impatientOnce wraps a small call so that the first node to be asked gets only so long.
 // Later nodes get as long as they need: if two are slow, the cause is probably load.
-func impatientOnce[T any](ctx context.Context, c *Cluster, limit time.Duration, call func(context.Context, Node) (T, error)) func(Node) (T, error) {
+func impatientOnce[T any](
+	ctx context.Context, c *Cluster, limit time.Duration, call func(context.Context, Node) (T, error),
+) func(Node) (T, error) {
 	isFirst := true
 	return func(node Node) (answer T, err error) {
 		if !isFirst {

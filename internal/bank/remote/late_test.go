@@ -19,7 +19,9 @@ import (
 
 // readAll runs a download in which serve stands for each request. It returns how
 // long that took by the test's own clock, and how many requests were repeated.
-func readAll(t *testing.T, info *api.RoundInfo, serve func(ctx context.Context, node round.NodeName, shard int)) (took time.Duration, repeated int) {
+func readAll(
+	t *testing.T, info *api.RoundInfo, serve func(ctx context.Context, node round.NodeName, shard int),
+) (took time.Duration, repeated int) {
 	replies := map[string]*reply{}
 	var addresses []api.Address
 	for _, replicas := range info.PieceReplicas {
@@ -29,13 +31,14 @@ func readAll(t *testing.T, info *api.RoundInfo, serve func(ctx context.Context, 
 	tr, began := scripted(replies, addresses...).newTransfer(info, nil), time.Now()
 	tr.pace.lateness = lateDownload
 	var requests atomic.Int64
-	err := tr.run(t.Context(), tr.allShards(), window{firstUploadWindow, maxUploadWindow}, func(ctx context.Context, r shardRequest) error {
-		return tr.onReplica(ctx, r, func(ctx context.Context, node Node) error {
-			requests.Add(1)
-			serve(ctx, tr.nodes.nameOf(node), r.shard)
-			return ctx.Err()
+	err := tr.run(t.Context(), tr.allShards(),
+		window{firstUploadWindow, maxUploadWindow}, func(ctx context.Context, r shardRequest) error {
+			return tr.onReplica(ctx, r, func(ctx context.Context, node Node) error {
+				requests.Add(1)
+				serve(ctx, tr.nodes.nameOf(node), r.shard)
+				return ctx.Err()
+			})
 		})
-	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -110,7 +113,9 @@ type pulsing struct {
 	silentAt time.Time
 }
 
-func (p *pulsing) AwaitManifest(ctx context.Context, _ round.Number, _ record.Detail, wait time.Duration, heard func(api.Pulse)) ([]byte, error) {
+func (p *pulsing) AwaitManifest(
+	ctx context.Context, _ round.Number, _ record.Detail, wait time.Duration, heard func(api.Pulse),
+) ([]byte, error) {
 	const every = 300 * time.Millisecond
 	for until := time.Now().Add(wait); time.Now().Before(until); clock.Sleep(ctx, every) {
 		if ctx.Err() != nil {
@@ -146,7 +151,8 @@ func TestRequestsToASilentNodeAreLateTogether(t *testing.T) {
 	}
 	p.start("silent", at(500))
 	p.start("sound", at(500))
-	if silent, sound := p.timeLeft("silent", at(500), at(600), 0), p.timeLeft("sound", at(500), at(600), 0); silent > 0 || sound <= 0 {
+	silent, sound := p.timeLeft("silent", at(500), at(600), 0), p.timeLeft("sound", at(500), at(600), 0)
+	if silent > 0 || sound <= 0 {
 		t.Errorf("a new request has %s left at the silent node, and %s at the sound one", silent, sound)
 	}
 }

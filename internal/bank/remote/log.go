@@ -85,7 +85,9 @@ func (c *Cluster) Log(ctx context.Context) ([]policy.Action, error) {
 		return nil, err
 	}
 	if n := vouched.Count; n > uint64(len(orders)) || n > 0 && orders[n-1].Hash() != vouched.Hash {
-		return nil, refusal.New(refusal.VerificationFailed, "the log lacks order %d, which the manifest of round %d names; tell the other banks and operators", n, status.LatestPublished)
+		return nil, refusal.New(refusal.VerificationFailed,
+			"the log lacks order %d, which the manifest of round %d names; tell the other banks and operators",
+			n, status.LatestPublished)
 	}
 	log, _, err := policy.ReadLog(c.Credentials(), c.Genesis, orders)
 	return log, err

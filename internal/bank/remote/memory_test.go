@@ -13,7 +13,9 @@ func TestOneNodeCannotPushOutAnothersListing(t *testing.T) {
 	honest := Listing{"node-1", []api.Address{{Name: "node-4", URL: "https://four"}}}
 	listings := []Listing{honest}
 	for i := range 2 * maxListings {
-		listings, _ = withListing(listings, Listing{"liar", []api.Address{{Name: "node-4", URL: fmt.Sprint("https://false-", i)}}})
+		listings, _ = withListing(listings, Listing{
+			"liar", []api.Address{{Name: "node-4", URL: fmt.Sprint("https://false-", i)}},
+		})
 	}
 	if len(listings) != 2 || !slices.Equal(listings[1].Nodes, honest.Nodes) {
 		t.Errorf("%+v", listings)
@@ -24,7 +26,9 @@ func TestAListThatDoesNotChangeIsWrittenOnlyTwice(t *testing.T) {
 	var listings []Listing
 	for i, want := range []bool{true, true, false, false} {
 		var changed bool
-		listings, changed = withListing(listings, Listing{round.NodeName(fmt.Sprint("node-", i)), []api.Address{{Name: "node-1"}}})
+		listings, changed = withListing(listings, Listing{
+			round.NodeName(fmt.Sprint("node-", i)), []api.Address{{Name: "node-1"}},
+		})
 		if changed != want {
 			t.Errorf("listing %d: changed is %v", i, changed)
 		}

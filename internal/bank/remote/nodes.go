@@ -192,7 +192,10 @@ func (l *nodeList) health(name round.NodeName) (known, healthy bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n := l.byName[name]
-	return n != nil, n != nil && !n.Down && !n.Slow && l.env.Now().After(n.avoidUntil) && (n.conn == nil || !n.conn.Suspect())
+	if n == nil {
+		return false, false
+	}
+	return true, !n.Down && !n.Slow && l.env.Now().After(n.avoidUntil) && (n.conn == nil || !n.conn.Suspect())
 }
 
 func (l *nodeList) isHealthy(name round.NodeName) bool {

@@ -36,7 +36,8 @@ func (s *uploader) piecesInRun() int {
 	return int(min(record.MaxRunBytes/max(pieceBytes, 1), record.MaxRunPieces))
 }
 
-// takeRun takes from the line those requests that can join r, and returns all the shards. It returns nil if there are none.
+// takeRun takes from the line those requests that can join r, and returns all the shards. It returns nil if
+// there are none.
 func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 	run := []int{r.shard}
 	s.waiting = slices.DeleteFunc(s.waiting, func(other shardRequest) bool {

@@ -52,7 +52,8 @@ func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.P
 	first := must.Get(record.ParseHeader(run[0].Header)).Shard
 	for i, piece := range run[1:] {
 		shard := must.Get(record.ParseHeader(piece.Header)).Shard
-		if k.info.PieceReplicas[shard] != k.info.PieceReplicas[first] || shard <= must.Get(record.ParseHeader(run[i].Header)).Shard {
+		if k.info.PieceReplicas[shard] != k.info.PieceReplicas[first] ||
+			shard <= must.Get(record.ParseHeader(run[i].Header)).Shard {
 			return nil, refusal.New(refusal.Forbidden, "this is no run")
 		}
 	}

@@ -137,7 +137,9 @@ func (s *schedule) favourFreeNode(placement []round.ReplicaSet, isHealthy func(r
 	isFree := func(name round.NodeName) bool { return slices.Contains(free, name) }
 	i := slices.IndexFunc(s.waiting, func(r shardRequest) bool { return isFree(r.planned) })
 	if i < 0 {
-		i = slices.IndexFunc(s.waiting, func(r shardRequest) bool { return slices.ContainsFunc(placement[r.shard][:], isFree) })
+		i = slices.IndexFunc(s.waiting, func(r shardRequest) bool {
+			return slices.ContainsFunc(placement[r.shard][:], isFree)
+		})
 	}
 	if i < 0 {
 		return

@@ -57,7 +57,9 @@ func (t *transfer) schedule(shards []int, w window) *schedule {
 
 // run calls do for each of the shards, a few at a time, and stops at the first error.
 // It leaves the quickest node first in line for the next call, with its connection open.
-func (t *transfer) run(ctx context.Context, shards []int, w window, do func(context.Context, shardRequest) error) (failure error) {
+func (t *transfer) run(
+	ctx context.Context, shards []int, w window, do func(context.Context, shardRequest) error,
+) (failure error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -121,7 +123,9 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(cont
 		failure := error(refusal.New(refusal.Unavailable, "no replica of shard %d is known", r.shard))
 		for name := range t.nodes.healthyFirst(replicas[:]) {
 			var final bool
-			final, failure = t.try(ctx, name, retry, func(node Node) error { return t.paced(ctx, name, node, replicas, atLeast, call) })
+			final, failure = t.try(ctx, name, retry, func(node Node) error {
+				return t.paced(ctx, name, node, replicas, atLeast, call)
+			})
 			if final {
 				return failure
 			}
@@ -140,7 +144,14 @@ func (t *transfer) onReplica(ctx context.Context, r shardRequest, call func(cont
 
 // paced makes one request. It gives that up if it is late, has run for at least some
 // time, and another replica seems better.
-func (t *transfer) paced(ctx context.Context, name round.NodeName, node Node, replicas round.ReplicaSet, atLeast time.Duration, call func(context.Context, Node) error) error {
+func (t *transfer) paced(
+	ctx context.Context,
+	name round.NodeName,
+	node Node,
+	replicas round.ReplicaSet,
+	atLeast time.Duration,
+	call func(context.Context, Node) error,
+) error {
 	started := t.env.Now()
 	isBetter := func(other round.NodeName) bool {
 		_, healthy := t.nodes.health(other)
@@ -187,7 +198,8 @@ func (t *transfer) refresh(ctx context.Context, stale *api.RoundInfo) error {
 		return err
 	}
 	if len(info.PieceReplicas) != len(stale.PieceReplicas) {
-		return refusal.New(refusal.VerificationFailed, "round %d changed its number of shards; tell the operator", stale.Round)
+		return refusal.New(refusal.VerificationFailed,
+			"round %d changed its number of shards; tell the operator", stale.Round)
 	}
 	// The first ticket is kept, so that an upload does not lose its place in the queue.
 	info.Ticket = stale.Ticket

@@ -45,7 +45,8 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 				for shard, replicas := range info.PieceReplicas {
 					for _, node := range replicas.Active() {
 						if got := requests[fmt.Sprint(shard, node, node)]; got != 1 {
-							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 2 banks", nodes, zones, ciphertexts, node, shard, got)
+							t.Fatalf("%d nodes, %d zones, %d ciphertexts: %s serves shard %d to %d of 2 banks",
+								nodes, zones, ciphertexts, node, shard, got)
 						}
 					}
 				}
@@ -60,27 +61,31 @@ func TestTransferSendsMoreToFasterReplicas(t *testing.T) {
 		info := infoFor(6, 1, 611)
 		tr := scripted(nil).newTransfer(info, nil)
 		var requests, atSlow atomic.Int64
-		err := tr.run(t.Context(), tr.allShards(), window{usualWindow, usualWindow}, func(_ context.Context, at shardRequest) error {
-			requests.Add(1)
-			if !info.PieceReplicas[at.shard].Has(at.node) {
-				return fmt.Errorf("%s does not hold shard %d", at.node, at.shard)
-			}
-			time.Sleep(10 * time.Millisecond)
-			if at.node == slow {
-				atSlow.Add(1)
-				time.Sleep(time.Second)
-			}
-			return nil
-		})
+		err := tr.run(t.Context(), tr.allShards(),
+			window{usualWindow, usualWindow}, func(_ context.Context, at shardRequest) error {
+				requests.Add(1)
+				if !info.PieceReplicas[at.shard].Has(at.node) {
+					return fmt.Errorf("%s does not hold shard %d", at.node, at.shard)
+				}
+				time.Sleep(10 * time.Millisecond)
+				if at.node == slow {
+					atSlow.Add(1)
+					time.Sleep(time.Second)
+				}
+				return nil
+			})
 		if err != nil || int(requests.Load()) != len(info.PieceReplicas) || atSlow.Load() > 4 {
-			t.Errorf("%d requests for %d shards, %d at the slow node: %v", requests.Load(), len(info.PieceReplicas), atSlow.Load(), err)
+			t.Errorf("%d requests for %d shards, %d at the slow node: %v",
+				requests.Load(), len(info.PieceReplicas), atSlow.Load(), err)
 		}
 	})
 }
 
 func TestSlowLinkHoldsFewBuffers(t *testing.T) {
 	for uplink, want := range map[float64]int{0: firstUploadWindow, 0.1: 1, 1: 3, 1e300: firstUploadWindow} {
-		s := newUploader((&Cluster{UplinkMBS: uplink}).newTransfer(&api.RoundInfo{UpdateBytes: 20e6, PieceReplicas: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3)}, nil), Upload{})
+		s := newUploader((&Cluster{UplinkMBS: uplink}).newTransfer(&api.RoundInfo{
+			UpdateBytes: 20e6, PieceReplicas: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3),
+		}, nil), Upload{})
 		w := s.window()
 		first := w.size
 		w.adjust(2 * slowRequest)

@@ -37,7 +37,9 @@ func (c *Cluster) Remember(notices ...policy.Notice) {
 
 // Manifest returns round n's manifest, from the first node whose copy two nodes
 // vouch for in every shard. It waits up to wait for the round to publish.
-func (c *Cluster) Manifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) (*record.Manifest, error) {
+func (c *Cluster) Manifest(
+	ctx context.Context, n round.Number, detail record.Detail, wait time.Duration,
+) (*record.Manifest, error) {
 	w := &waiter{Cluster: c}
 	err := w.fetchManifest(ctx, n, detail, wait)
 	return w.Publication.Manifest, err
@@ -67,7 +69,9 @@ type forgery struct{ error }
 
 // verify believes new notices only once the manifest that names them has passed
 // with those very notices. Otherwise one node could make a bank distrust the others.
-func (c *Cluster) verify(ctx context.Context, node Node, encoded []byte, n round.Number, detail record.Detail) (*record.Manifest, error) {
+func (c *Cluster) verify(
+	ctx context.Context, node Node, encoded []byte, n round.Number, detail record.Detail,
+) (*record.Manifest, error) {
 	// The list of banks may be long, and grows when it is parsed. So it is read only once two nodes vouch for it.
 	bare := record.Shorten(encoded, record.Bare)
 	if len(bare) > maxBareManifestBytes {

@@ -75,7 +75,8 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 		return nil, err
 	}
 	begin.Ticket = info.Ticket
-	s := newUploader(c.newTransfer(info, func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, begin) }), u)
+	beginAgain := func(ctx context.Context) (*api.RoundInfo, error) { return c.Begin(ctx, u.Round, begin) }
+	s := newUploader(c.newTransfer(info, beginAgain), u)
 	s.place.ticket, s.place.probeBytes = info.Ticket, probeBytes
 	// A late piece is moved to another replica, but not when resuming: the pieces that
 	// the cluster already has are answered at once, and would make the others seem late.
@@ -90,8 +91,10 @@ func (c *Cluster) Send(ctx context.Context, u Upload) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if receipt.Round != u.Round || receipt.Bank != c.Bank() || receipt.Weight != u.Weight || receipt.Digest != s.claim.Digest() {
-		return nil, refusal.New(refusal.VerificationFailed, "the receipt is not for the update that was sent; tell the operator")
+	if receipt.Round != u.Round || receipt.Bank != c.Bank() ||
+		receipt.Weight != u.Weight || receipt.Digest != s.claim.Digest() {
+		return nil, refusal.New(refusal.VerificationFailed,
+			"the receipt is not for the update that was sent; tell the operator")
 	}
 	return receipt, receipt.Verify(c.env)
 }
@@ -113,7 +116,9 @@ func (c *Cluster) Resend(ctx context.Context, u Upload, only ...int) error {
 	}
 	u.Resume = true
 	s := newUploader(c.newTransfer(info, fetchInfo), u)
-	shards := slices.DeleteFunc(s.allShards(), func(shard int) bool { return len(only) > 0 && !slices.Contains(only, shard) })
+	shards := slices.DeleteFunc(s.allShards(), func(shard int) bool {
+		return len(only) > 0 && !slices.Contains(only, shard)
+	})
 	if len(shards) == 0 {
 		return nil
 	}
@@ -186,9 +191,10 @@ func (s *uploader) commit(ctx context.Context) (*api.Receipt, error) {
 	if s.pace.isPatient() {
 		limit = timing.Idle
 	}
-	return Ask(ctx, s.onAnyNode, impatientOnce(ctx, s.Cluster, limit, func(ctx context.Context, node Node) (*api.Receipt, error) {
+	commit := func(ctx context.Context, node Node) (*api.Receipt, error) {
 		return node.Commit(ctx, s.Round, s.claim)
-	}))
+	}
+	return Ask(ctx, s.onAnyNode, impatientOnce(ctx, s.Cluster, limit, commit))
 }
 
 // piece makes a shard's piece, and enters it in the claim.

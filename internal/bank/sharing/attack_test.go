@@ -45,7 +45,9 @@ func correlation(a, b []float64) float64 {
 func TestTheOpenedSumDoesNotSingleOutAGiantsNoise(t *testing.T) {
 	f := newFederation(plan.LeastScreened)
 	zeros := make([]float32, plan.LeastScreened)
-	uploads := []*upload{f.encrypt("a", heavy, heavy, zeros), f.encrypt("b", light, light, zeros), f.encrypt("c", light, light, zeros)}
+	uploads := []*upload{
+		f.encrypt("a", heavy, heavy, zeros), f.encrypt("b", light, light, zeros), f.encrypt("c", light, light, zeros),
+	}
 	banks, sums := f.sums(uploads, func(int, ckks.UploadKey) {})
 	opened := f.residual(must.Get(OpenSums(f.key, testRound, banks, sums)), uploads...)
 	for _, u := range uploads {
@@ -110,7 +112,8 @@ func TestTheLightestQuorumMeetsTheBoundAndALighterSumIsRefused(t *testing.T) {
 	least := (f.key.Plan().Residue.LeastTotal(3) + 2) / 3
 	for _, weight := range []uint64{light, least} {
 		if worst, err := average(weight); err != nil || worst > f.key.Plan().ErrorBound {
-			t.Errorf("at weight %d the largest error is %g, against a bound of %g: %v", weight, worst, f.key.Plan().ErrorBound, err)
+			t.Errorf("at weight %d the largest error is %g, against a bound of %g: %v",
+				weight, worst, f.key.Plan().ErrorBound, err)
 		}
 	}
 	if _, err := average(least - 1); err == nil {

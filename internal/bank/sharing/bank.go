@@ -134,7 +134,8 @@ func OpenSums(key *ckks.Key, n round.Number, banks []record.Entry, sums []round.
 	shares := map[int][]uint64{}
 	for _, sum := range sums {
 		// A sum that cannot be read is one holder's fault, and the others may be enough.
-		if plain, err := unseal(private, sumInfo(holders.Scope{Charter: panel.Charter, Round: n}, sum.Seat), sum.Sealed); err == nil {
+		plain, err := unseal(private, sumInfo(holders.Scope{Charter: panel.Charter, Round: n}, sum.Seat), sum.Sealed)
+		if err == nil {
 			if share, err := decode(plain, charter.Plan.Residue.Degree); err == nil {
 				shares[sum.Seat] = share
 			}

@@ -32,7 +32,8 @@ func interpolate(shares map[int][]uint64, needed, agreeing int) ([]uint64, bool)
 		}
 		wrong := 0
 		for _, seat := range seats {
-			if wrong <= len(seats)-agreeing && !slices.Contains(basis, seat) && !slices.Equal(evaluate(shares, basis, seat+1), shares[seat]) {
+			if wrong <= len(seats)-agreeing && !slices.Contains(basis, seat) &&
+				!slices.Equal(evaluate(shares, basis, seat+1), shares[seat]) {
 				wrong++
 			}
 		}

@@ -78,7 +78,9 @@ func CharterOf(key *ckks.Key) (*holders.Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &holders.Charter{Key: key.ID(), Plan: key.Plan(), Panel: *key.Holders(), BanksKey: banks.PublicKey().Bytes()}, nil
+	return &holders.Charter{
+		Key: key.ID(), Plan: key.Plan(), Panel: *key.Holders(), BanksKey: banks.PublicKey().Bytes(),
+	}, nil
 }
 
 // ForNodes returns what nodes may know of a key, with or without holders.

@@ -67,7 +67,8 @@ func (s *Seat) OpenShare(h holders.Header, sealed []byte) (ckks.UploadKey, error
 		return nil, errors.New("a share of its key cannot be opened")
 	}
 	share, err := decode(plain, s.charter.Plan.Residue.Degree)
-	if err != nil || round.HashOf(plain) != h.Shares[s.Index] || !slices.Equal(checksOf(share, checkCoefficients(h, len(share))), checks[s.Index]) {
+	if err != nil || round.HashOf(plain) != h.Shares[s.Index] ||
+		!slices.Equal(checksOf(share, checkCoefficients(h, len(share))), checks[s.Index]) {
 		return nil, errors.New("a share of its key is not the one in its header")
 	}
 	return share, nil

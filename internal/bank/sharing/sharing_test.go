@@ -33,7 +33,8 @@ type federation struct {
 }
 
 func newFederation(parameters int) *federation {
-	roster := append(residue.Roster{{Least: heavy, Cap: heavy}}, slices.Repeat(residue.Roster{{Least: light, Cap: light}}, 4)...)
+	roster := append(residue.Roster{{Least: heavy, Cap: heavy}},
+		slices.Repeat(residue.Roster{{Least: light, Cap: light}}, 4)...)
 	request := plan.Request{Profile: plan.Compact, Parameters: parameters, Bound: 8, Tolerance: 1e-3, NormLimit: normLimit}
 	var all []*Keys
 	var cards []holders.Card
@@ -43,7 +44,8 @@ func newFederation(parameters int) *federation {
 		all = append(all, must.Get(NewKeys(seed)))
 		cards = append(cards, all[i].Card(fmt.Sprint("holder-", i)))
 	}
-	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request.ForRoster(roster, 3))))).WithHolders(must.Get(NewPanel(cards, 7))))
+	key := must.Get(must.Get(ckks.GenerateKey(must.Get(plan.New(request.ForRoster(roster, 3))))).
+		WithHolders(must.Get(NewPanel(cards, 7))))
 	f := &federation{key: must.Get(ckks.ParseKey(key.Marshal())), kits: roundtest.New()}
 	f.use = f.key.Round(testRound)
 	for _, keys := range all {
@@ -134,15 +136,27 @@ func TestTheScreen(t *testing.T) {
 		"zeros":                    {func(w uint64) *upload { return f.encrypt("a", w, w, f.withNorm(0, n)) }, ""},
 		"at the limit":             {func(w uint64) *upload { return f.encrypt("a", w, w, f.withNorm(normLimit, n)) }, ""},
 		"at the limit, and sparse": {func(w uint64) *upload { return f.encrypt("a", w, w, f.withNorm(normLimit, 640)) }, ""},
-		"twice the limit":          {func(w uint64) *upload { return f.encrypt("a", w, w, f.withNorm(2*normLimit, n)) }, "norm"},
-		"three times its weight":   {func(w uint64) *upload { return f.encrypt("a", w, 3*w, f.withNorm(normLimit, n)) }, "norm"},
-		"ten times the limit":      {func(w uint64) *upload { return f.encrypt("a", w, 4*w, f.withNorm(2.5*normLimit, n)) }, "norm"},
-		"garbage":                  {func(w uint64) *upload { return f.change(f.encrypt("a", w, w, f.withNorm(0, n)), garbage) }, "garbage"},
+		"twice the limit": {
+			func(w uint64) *upload { return f.encrypt("a", w, w, f.withNorm(2*normLimit, n)) }, "norm",
+		},
+		"three times its weight": {
+			func(w uint64) *upload { return f.encrypt("a", w, 3*w, f.withNorm(normLimit, n)) }, "norm",
+		},
+		"ten times the limit": {
+			func(w uint64) *upload { return f.encrypt("a", w, 4*w, f.withNorm(2.5*normLimit, n)) }, "norm",
+		},
+		"garbage": {
+			func(w uint64) *upload { return f.change(f.encrypt("a", w, w, f.withNorm(0, n)), garbage) }, "garbage",
+		},
 		"garbage but for the check slots": {func(w uint64) *upload {
-			return f.change(f.encrypt("a", w, w, f.withNorm(0, n)), func(body []uint64, prime uint64) { garbage(body[:len(body)-plan.CheckSlots], prime) })
+			return f.change(f.encrypt("a", w, w, f.withNorm(0, n)), func(body []uint64, prime uint64) {
+				garbage(body[:len(body)-plan.CheckSlots], prime)
+			})
 		}, "norm"},
 		"one check slot": {func(w uint64) *upload {
-			return f.change(f.encrypt("a", w, w, f.withNorm(0, n)), func(body []uint64, prime uint64) { body[len(body)-1] = (body[len(body)-1] + 100) % prime })
+			return f.change(f.encrypt("a", w, w, f.withNorm(0, n)), func(body []uint64, prime uint64) {
+				body[len(body)-1] = (body[len(body)-1] + 100) % prime
+			})
 		}, "garbage"},
 		"another key than was shared": {func(w uint64) *upload {
 			u := f.encrypt("a", w, w, f.withNorm(0, n))
@@ -151,7 +165,8 @@ func TestTheScreen(t *testing.T) {
 		}, "garbage"},
 	} {
 		for _, weight := range []uint64{light, heavy, light, heavy} {
-			if err := f.screen(c.make(weight)); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			err := f.screen(c.make(weight))
+			if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 				t.Errorf("%s at weight %d: %v, want %q", name, weight, err, c.want)
 			}
 		}
@@ -176,7 +191,8 @@ func TestAHolderChecksItsShareAlone(t *testing.T) {
 	shares[9][4095] ^= 1
 	h.Checks[9] = checksOf(shares[9], checkCoefficients(h, 4096))
 	shares[9][4095] ^= 1
-	if _, err := f.seats[9].OpenShare(h, must.Get(seal(charter.Seats[9].SealKey, shareInfo(h.ID(), 9), encode(shares[9])))); err == nil {
+	_, err := f.seats[9].OpenShare(h, must.Get(seal(charter.Seats[9].SealKey, shareInfo(h.ID(), 9), encode(shares[9]))))
+	if err == nil {
 		t.Error("a holder took a share that does not match its checks")
 	}
 	if _, err := seat.OpenShare(u.Header.Header, u.Sealed[1]); err == nil {
@@ -199,7 +215,9 @@ func TestAWrongPartGivesNoVerdict(t *testing.T) {
 }
 
 // sums returns the banks of some uploads, and each holder's sum after a change of its choosing.
-func (f *federation) sums(uploads []*upload, change func(seat int, sum ckks.UploadKey)) (banks []record.Entry, sums []round.KeySum) {
+func (f *federation) sums(
+	uploads []*upload, change func(seat int, sum ckks.UploadKey),
+) (banks []record.Entry, sums []round.KeySum) {
 	for _, u := range uploads {
 		banks = append(banks, record.Entry{Bank: u.Header.Bank, Weight: u.Header.Weight, Nonce: u.Header.Nonce()})
 	}
@@ -230,7 +248,8 @@ func (f *federation) decrypt(summed []*upload, banks []record.Entry, key ckks.Up
 		contributors, weight = append(contributors, ckks.Contributor{Bank: string(e.Bank), Weight: e.Weight}), weight+e.Weight
 	}
 	values := make([]float32, min(f.key.Plan().Parameters, f.key.Plan().ValuesPerCiphertext))
-	return values, f.use.NewDecryptorWithKeySum(contributors, key).Decrypt(values, 0, must.Get(params.Shrink(packed, weight)))
+	return values, f.use.NewDecryptorWithKeySum(contributors, key).Decrypt(values,
+		0, must.Get(params.Shrink(packed, weight)))
 }
 
 func (f *federation) ones() (uploads []*upload) {
@@ -238,7 +257,9 @@ func (f *federation) ones() (uploads []*upload) {
 	for bank, weight := range map[round.Bank]uint64{"a": heavy, "b": light, "c": light} {
 		uploads = append(uploads, f.encrypt(bank, weight, weight, ones))
 	}
-	slices.SortFunc(uploads, func(a, b *upload) int { return strings.Compare(string(a.Header.Bank), string(b.Header.Bank)) })
+	slices.SortFunc(uploads, func(a, b *upload) int {
+		return strings.Compare(string(a.Header.Bank), string(b.Header.Bank))
+	})
 	return uploads
 }
 
@@ -250,7 +271,11 @@ func TestTheKeySumOpensTheSumAndNothingElse(t *testing.T) {
 	if values := must.Get(f.decrypt(uploads, banks, key)); math.Abs(float64(values[0])-1) > 1e-3 {
 		t.Errorf("the average is %v", values[0])
 	}
-	for name, summed := range map[string][]*upload{"one upload": uploads[:1], "the lightest dropped": uploads[:2], "the lightest doubled": append(uploads, uploads[2])} {
+	for name, summed := range map[string][]*upload{
+		"one upload":           uploads[:1],
+		"the lightest dropped": uploads[:2],
+		"the lightest doubled": append(uploads, uploads[2]),
+	} {
 		if _, err := f.decrypt(summed, banks, key); err == nil {
 			t.Errorf("%s was decrypted", name)
 		}
@@ -261,7 +286,8 @@ func TestTheKeySumOpensTheSumAndNothingElse(t *testing.T) {
 		"other banks":   second(OpenSums(f.key, testRound, banks[1:], sums)),
 		"another round": second(OpenSums(f.key, testRound+1, banks, sums)),
 		// With holders, no upload's key may come from the secret that all banks have.
-		"the banks' secret": f.use.NewEncryptor("a", 1).Encrypt(make([]byte, f.key.Params().UploadBytes()), 0, make([]float32, plan.LeastScreened)),
+		"the banks' secret": f.use.NewEncryptor("a", 1).Encrypt(make([]byte, f.key.Params().UploadBytes()),
+			0, make([]float32, plan.LeastScreened)),
 	} {
 		if err == nil {
 			t.Errorf("%s: no error", name)
@@ -314,7 +340,8 @@ func TestCheckSlotsAloneDoNotExposeAWrongKeySum(t *testing.T) {
 			t.Error("seven sums with a lie among them were believed")
 		}
 	}
-	if values := must.Get(f.decrypt(uploads, banks, must.Get(OpenSums(f.key, testRound, banks, sums)))); math.Abs(float64(values[0])-1) > 1e-3 {
+	if values := must.Get(f.decrypt(uploads, banks,
+		must.Get(OpenSums(f.key, testRound, banks, sums)))); math.Abs(float64(values[0])-1) > 1e-3 {
 		t.Errorf("with seven true sums and three lies, the average is %v", values[0])
 	}
 }

@@ -98,7 +98,12 @@ func New(c Config) *Controller {
 	a := &Controller{Config: c, spares: new(spareBuffers), accounts: map[Caller]*account{}}
 	a.gate.line, a.turns, a.probes = newQueue(1), newQueue(turns), newQueue(probesAtOnce)
 	a.scratch = newQueue(scratchFactor * c.BufferBytes)
-	sizes := [uses]int{BankPiece: c.BufferBytes * 2 / 3, PeerPiece: c.BufferBytes / 3, Download: c.BufferBytes / 4, Message: c.BufferBytes / 8}
+	sizes := [uses]int{
+		BankPiece: c.BufferBytes * 2 / 3,
+		PeerPiece: c.BufferBytes / 3,
+		Download:  c.BufferBytes / 4,
+		Message:   c.BufferBytes / 8,
+	}
 	for use, size := range sizes {
 		a.pools[use] = newQueue(size)
 	}

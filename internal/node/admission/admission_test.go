@@ -73,7 +73,14 @@ func awaitTicket(ctx context.Context, a *Controller, bank round.Bank, timeForAll
 }
 
 func piece(bank round.Bank, token string, hash byte) Request {
-	return Request{Caller: bankCaller(bank), Use: BankPiece, Bytes: pieceBytes, Round: large, Token: token, Pieces: []round.Hash{{hash}}}
+	return Request{
+		Caller: bankCaller(bank),
+		Use:    BankPiece,
+		Bytes:  pieceBytes,
+		Round:  large,
+		Token:  token,
+		Pieces: []round.Hash{{hash}},
+	}
 }
 
 func TestIdleGateHoldsNobodyForLong(t *testing.T) {
@@ -101,7 +108,8 @@ func TestBusyGateServesTheLongestWaitFirstWhereverItBegan(t *testing.T) {
 		var tokens []string
 		for i := range 4 {
 			ticket, _ := elsewhere.Admit(t.Context(), bankName(i), large, "", never)
-			if _, err := elsewhere.Admit(t.Context(), bankName(i), large, ticket.Token, never); ticket.Admitted || !refusal.Is(err, refusal.Overloaded) {
+			_, err := elsewhere.Admit(t.Context(), bankName(i), large, ticket.Token, never)
+			if ticket.Admitted || !refusal.Is(err, refusal.Overloaded) {
 				t.Fatalf("a busy gate gave %+v, and then said %v", ticket, err)
 			}
 			tokens = append(tokens, ticket.Token)
@@ -170,7 +178,8 @@ func TestOnlyABanksOwnAdmittedTicketPassesAShutGate(t *testing.T) {
 		} {
 			a := newNode()
 			open := keepShut(a)
-			if lease, err := a.Acquire(t.Context(), piece("alder", token, 0)); (err == nil) != passes || passes && lease.Place != own.Place {
+			lease, err := a.Acquire(t.Context(), piece("alder", token, 0))
+			if (err == nil) != passes || passes && lease.Place != own.Place {
 				t.Errorf("with the token %q: %v", token, err)
 			}
 			open()

@@ -33,7 +33,9 @@ const (
 // takes too long, a bank's first call gets a ticket that is not yet admitted, and a
 // call with such a ticket gets the refusal Overloaded. While timeForAll reports that
 // the rest of the round is little work, nobody is held back.
-func (a *Controller) Admit(ctx context.Context, bank round.Bank, r Round, token string, timeForAll func() bool) (Ticket, error) {
+func (a *Controller) Admit(
+	ctx context.Context, bank round.Bank, r Round, token string, timeForAll func() bool,
+) (Ticket, error) {
 	ticket := a.ticket(bank, r.Number, token)
 	if ticket.Admitted {
 		return ticket, nil

@@ -89,7 +89,17 @@ type Lease struct {
 // bank's piece, and for memory. If that takes too long it returns the refusal Overloaded.
 func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
 	nothing := func() {}
-	l := &Lease{Place: r.Place, a: a, caller: r.Caller, pool: a.pools[r.Use], bytes: r.Bytes, leave: nothing, refund: nothing, endTurn: nothing, giveBack: nothing}
+	l := &Lease{
+		Place:    r.Place,
+		a:        a,
+		caller:   r.Caller,
+		pool:     a.pools[r.Use],
+		bytes:    r.Bytes,
+		leave:    nothing,
+		refund:   nothing,
+		endTurn:  nothing,
+		giveBack: nothing,
+	}
 	l.sizes = r.Sizes
 	if l.sizes == nil {
 		l.sizes = []int{r.Bytes}
@@ -120,7 +130,8 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 		if ticket := l.a.ticket(round.Bank(r.Caller.Name), r.Round.Number, r.Token); ticket.Admitted {
 			l.Place = ticket.Place
 		} else if l.a.gate.isShut() {
-			return refusal.New(refusal.Overloaded, "the cluster is busy with earlier uploads; call begin, and send the ticket that it gives")
+			return refusal.New(refusal.Overloaded,
+				"the cluster is busy with earlier uploads; call begin, and send the ticket that it gives")
 		}
 		if err := l.takeTurn(ctx, l.Place); err != nil {
 			return err
@@ -155,7 +166,8 @@ func (a *Controller) enter(r Request) (leave func(), err error) {
 	held := &account.leases[r.Use]
 	hoards := bytes > 0 && account.downloadBytes > 0 && account.downloadBytes+bytes > a.BufferBytes/downloadShares
 	if r.Caller.Kind != Node && *held >= quotas[r.Use] || hoards {
-		return nil, refusal.New(refusal.Overloaded, "%s has %d such requests under way at this node; send fewer at once", r.Caller.Name, *held)
+		return nil, refusal.New(refusal.Overloaded,
+			"%s has %d such requests under way at this node; send fewer at once", r.Caller.Name, *held)
 	}
 	*held, account.downloadBytes = *held+1, account.downloadBytes+bytes
 	return func() {
@@ -210,7 +222,8 @@ func (l *Lease) MustYield(silence time.Duration) bool {
 	l.a.mu.Lock()
 	hoards := l.caller.Kind == Bank && l.a.account(l.caller).leases[BankPiece] > maxSlowPieces
 	l.a.mu.Unlock()
-	return (silence > MaxSilenceWhenBusy || hoards && time.Since(l.since) > slowPiece) && l.pool.wanted() && !l.spilled.Load()
+	return (silence > MaxSilenceWhenBusy || hoards && time.Since(l.since) > slowPiece) &&
+		l.pool.wanted() && !l.spilled.Load()
 }
 
 // Done ends the request's turn and its claim on the caller's quota. The bank pays

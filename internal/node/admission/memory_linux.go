@@ -18,7 +18,8 @@ func allocate(bytes int) (data []byte, free func()) {
 		usable := bytes + bytes/8
 		// The kernel aligns a mapping of whole huge pages.
 		whole := (usable + hugePageBytes - 1) / hugePageBytes * hugePageBytes
-		if mapped, err := unix.Mmap(-1, 0, whole, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
+		mapped, err := unix.Mmap(-1, 0, whole, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		if err == nil {
 			// The last huge page may be up to a quarter empty. The advice fails only where there are none.
 			huge := (bytes + hugePageBytes/4) / hugePageBytes * hugePageBytes
 			_ = unix.Madvise(mapped[:huge], unix.MADV_HUGEPAGE)

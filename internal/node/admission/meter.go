@@ -135,7 +135,9 @@ func (a *Controller) notePieces(bank round.Bank, n round.Number, hashes []round.
 }
 
 // charge serves a bank's calls in order, at the speed of its budget.
-func (a *Controller) charge(ctx context.Context, bank round.Bank, w work, r Round, bytes int) (refund func(), err error) {
+func (a *Controller) charge(
+	ctx context.Context, bank round.Bank, w work, r Round, bytes int,
+) (refund func(), err error) {
 	b := budgetOf(w, r)
 	cost, burst := seconds(float64(bytes)/b.perSecond), seconds(b.burst/b.perSecond)
 	a.mu.Lock()
@@ -165,7 +167,8 @@ func (a *Controller) charge(ctx context.Context, bank round.Bank, w work, r Roun
 			m.paidAt[w] = m.paidAt[w].Add(-cost)
 		}, nil
 	}
-	return nil, refusal.New(refusal.Overloaded, "%s has asked this node for far more %s than a round needs; slow down", bank, workNames[w])
+	return nil, refusal.New(refusal.Overloaded,
+		"%s has asked this node for far more %s than a round needs; slow down", bank, workNames[w])
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

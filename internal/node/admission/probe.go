@@ -41,7 +41,9 @@ func (r Round) ProbeBytes() int {
 // receive, which reads ProbeBytes from the bank and returns how long they took to
 // arrive. Probe returns an admitted ticket for a straggler, and otherwise reports
 // whether the bank should send another probe.
-func (a *Controller) Probe(ctx context.Context, bank round.Bank, r Round, receive func() (time.Duration, error)) (ticket Ticket, again bool, err error) {
+func (a *Controller) Probe(
+	ctx context.Context, bank round.Bank, r Round, receive func() (time.Duration, error),
+) (ticket Ticket, again bool, err error) {
 	endTurn, err := a.probes.take(ctx, 1, placeNow())
 	if err != nil {
 		return Ticket{}, false, err
@@ -63,7 +65,8 @@ func (a *Controller) Probe(ctx context.Context, bank round.Bank, r Round, receiv
 	case !a.countStraggler(r.Number):
 		return Ticket{}, false, nil
 	}
-	a.Log.Info("a bank on a slow link starts first", "bank", bank, "round", r.Number, "needs", time.Duration(needs).Round(time.Second))
+	a.Log.Info("a bank on a slow link starts first",
+		"bank", bank, "round", r.Number, "needs", time.Duration(needs).Round(time.Second))
 	ticket, err = a.issue(bank, r.Number, placeNow()-r.Deadline.Milliseconds(), true)
 	return ticket, false, err
 }

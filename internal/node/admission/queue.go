@@ -99,7 +99,8 @@ func (s *supply) grant() {
 // line is, it cannot keep another from an equal share.
 func (s *supply) next() (next *queue) {
 	for _, q := range s.queues {
-		if len(q.waiters) > 0 && (next == nil || cmp.Or(cmp.Compare(q.lent, next.lent), cmp.Compare(q.waiters[0].place, next.waiters[0].place)) < 0) {
+		if len(q.waiters) > 0 &&
+			(next == nil || cmp.Or(cmp.Compare(q.lent, next.lent), cmp.Compare(q.waiters[0].place, next.waiters[0].place)) < 0) {
 			next = q
 		}
 	}

@@ -29,7 +29,8 @@ func TestPiecesInAnotherRunAreStillRepeated(t *testing.T) {
 			lease.Done(nil)
 			lease.Release()
 		}
-		if fresh, repeated := int(paidFor(newPieces)/1000+0.5), int(paidFor(repeatedPieces)/1000+0.5); fresh != 4 || repeated != 2 {
+		fresh, repeated := int(paidFor(newPieces)/1000+0.5), int(paidFor(repeatedPieces)/1000+0.5)
+		if fresh != 4 || repeated != 2 {
 			t.Errorf("the bank paid for %d new pieces and %d repeated ones", fresh, repeated)
 		}
 	})

@@ -46,7 +46,9 @@ func (a *Controller) issue(bank round.Bank, n round.Number, place Place, admitte
 	if err != nil {
 		return Ticket{}, err
 	}
-	return a.remember(bank, n, Ticket{place, admitted, base64.StdEncoding.EncodeToString(append(fields, signature...))}), nil
+	return a.remember(bank, n, Ticket{
+		place, admitted, base64.StdEncoding.EncodeToString(append(fields, signature...)),
+	}), nil
 }
 
 // ticket returns the better of the ticket in a token and the one that this node

@@ -86,13 +86,26 @@ func New(c Config) *Node {
 	} else {
 		n.Speed, mailboxes = c.First.Speed, c.First.Relay.Mailboxes
 	}
-	n.Blobs = blobs.New(blobs.Config{Self: c.Self.Name, View: n.View, Disk: c.Disk, MayStore: c.MayStore, Peers: c.Peers, Late: n.Speed.Suspect, Log: c.Log})
-	n.Control = control.New(control.Config{View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Heard: n.Speed.Hear, Log: c.Log})
-	n.Fold = fold.New(fold.Config{View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log})
+	n.Blobs = blobs.New(blobs.Config{
+		Self:     c.Self.Name,
+		View:     n.View,
+		Disk:     c.Disk,
+		MayStore: c.MayStore,
+		Peers:    c.Peers,
+		Late:     n.Speed.Suspect,
+		Log:      c.Log,
+	})
+	n.Control = control.New(control.Config{
+		View: n.View, Blobs: n.Blobs, Peers: c.Peers, Signer: c.Signer, Heard: n.Speed.Hear, Log: c.Log,
+	})
+	n.Fold = fold.New(fold.Config{
+		View: n.View, Files: n.Blobs, Peers: c.Peers, Workers: c.Workers, CacheBytes: c.CacheBytes, Log: c.Log,
+	})
 	n.Relay = relay.New(relay.Config{View: n.View, Peers: c.Peers, Mailboxes: mailboxes, Log: c.Log})
 	n.Ingest = ingest.New(ingest.Config{
 		Screen: n.Relay.Screen,
-		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey, Stored: n.Fold.CachePiece, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,
+		View:   n.View, Blobs: n.Blobs, Peers: c.Peers, AckKey: c.AckKey,
+		Stored: n.Fold.CachePiece, RoundAge: n.Control.RoundAge, Late: n.Speed.Suspect,
 	})
 	n.Download = &download.Service{View: n.View, Blobs: n.Blobs, Lacking: n.Fold.Lacking}
 	n.Status = status.New(status.Config{

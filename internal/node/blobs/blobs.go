@@ -85,8 +85,14 @@ type Store struct {
 func New(c Config) *Store {
 	return &Store{
 		Stored: clock.NewSignal(), self: c.Self, view: c.View, log: c.Log, damageFound: clock.NewSignal(),
-		disk:      &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, diskHealth: new(diskHealth)},
-		fetcher:   &fetcher{self: c.Self, peers: c.Peers, late: c.Late, slots: make(chan struct{}, maxFetches), overtakenAt: map[round.NodeName]time.Time{}},
+		disk: &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, diskHealth: new(diskHealth)},
+		fetcher: &fetcher{
+			self:        c.Self,
+			peers:       c.Peers,
+			late:        c.Late,
+			slots:       make(chan struct{}, maxFetches),
+			overtakenAt: map[round.NodeName]time.Time{},
+		},
 		inventory: &inventory{entries: map[File]entry{}},
 		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
 		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},

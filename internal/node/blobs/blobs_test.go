@@ -49,7 +49,9 @@ type fakeCluster struct{ *fixture }
 func (c fakeCluster) Head() (*rules.State, <-chan struct{}) { return c.ledger, nil }
 func (c fakeCluster) Incarnation() uint64                   { return 1 }
 
-func (c fakeCluster) File(ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash) ([]byte, error) {
+func (c fakeCluster) File(
+	ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash,
+) ([]byte, error) {
 	if from.Name == "hung" {
 		clock.Sleep(ctx, time.Hour)
 	}
@@ -78,7 +80,15 @@ var (
 			Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1,
 		}},
 	}}
-	manifestContent = roundtest.Vouch(&record.Manifest{Federation: genesis.Hash(), Round: 1, Quorum: 1, TotalWeight: 1, Shards: make([]round.Result, 1), Banks: []record.Entry{{Bank: "bank", Weight: 1, Digest: record.Digest(nil)}}, Key: round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}}}, kits.Node("a"), kits.Node("b")).Bytes()
+	manifestContent = roundtest.Vouch(&record.Manifest{
+		Federation:  genesis.Hash(),
+		Round:       1,
+		Quorum:      1,
+		TotalWeight: 1,
+		Shards:      make([]round.Result, 1),
+		Banks:       []record.Entry{{Bank: "bank", Weight: 1, Digest: record.Digest(nil)}},
+		Key:         round.Key{Residue: residue.Literal{Ciphertexts: 1, MaxWeight: 1}},
+	}, kits.Node("a"), kits.Node("b")).Bytes()
 
 	// In each case one file is needed by a retired round.
 	cases = []struct {
@@ -105,8 +115,10 @@ func newFixture(t *testing.T, phase round.Phase) *fixture {
 	x.ledger = &rules.State{
 		Head: round.Head{Newest: 1, Nodes: []round.Node{{Name: "leaving"}, {Name: "other"}, {Name: "self"}}},
 		Rounds: map[round.Number]*round.Round{1: {
-			Number: 1, Phase: phase, ResultReplicas: []round.ReplicaSet{{"self", "other", "gone"}}, Former: []round.NodeName{"leaving"},
-			Results: []round.Result{{Sum: hash, Aggregate: hash}}, Manifest: must.Get(record.ParseManifest(manifestContent)).Hash(),
+			Number: 1, Phase: phase, ResultReplicas: []round.ReplicaSet{{"self", "other", "gone"}},
+			Former:   []round.NodeName{"leaving"},
+			Results:  []round.Result{{Sum: hash, Aggregate: hash}},
+			Manifest: must.Get(record.ParseManifest(manifestContent)).Hash(),
 		}},
 		Groups: map[round.GroupID]rules.Group{}, Receipts: map[round.Number]rules.Receipts{},
 	}
@@ -126,7 +138,13 @@ func newFixture(t *testing.T, phase round.Phase) *fixture {
 }
 
 func (x *fixture) restart() {
-	x.Store = New(Config{Self: "self", View: fakeCluster{x}, Disk: failingDisk{x.real, &x.syncErr}, Peers: fakeCluster{x}, Log: slog.New(slog.DiscardHandler)})
+	x.Store = New(Config{
+		Self:  "self",
+		View:  fakeCluster{x},
+		Disk:  failingDisk{x.real, &x.syncErr},
+		Peers: fakeCluster{x},
+		Log:   slog.New(slog.DiscardHandler),
+	})
 }
 
 func (x *fixture) rot(f File) {
@@ -164,7 +182,11 @@ func TestNodeVouchesOnlyForWhatItHasVerifiedSinceTheDrainBegan(t *testing.T) {
 			{"a pass", x.pass, true},
 			{"rot, a new drain of the same node and a pass", func() { x.rot(c.file); x.drain(); x.pass() }, false},
 			{"a wrong copy from a peer", func() { x.remote[c.file] = []byte("wrong"); x.pass() }, false},
-			{"a sound copy whose sync failed", func() { x.remote[c.file], x.syncErr = c.data, errors.New("no sync"); x.pass() }, false},
+			{"a sound copy whose sync failed", func() {
+				x.remote[c.file] = c.data
+				x.syncErr = errors.New("no sync")
+				x.pass()
+			}, false},
 			{"reading that copy", func() { must.Get(x.Load(c.file, nil)) }, false},
 			{"writing it again", func() { x.syncErr = nil; x.pass() }, true},
 			{"meeting rot in a read", func() { x.rot(c.file); _, _ = x.Load(c.file, nil) }, false},
@@ -242,7 +264,8 @@ func TestRestartedNodeBelievesOnlyFilesThatItHasRead(t *testing.T) {
 			}
 			x.pass()
 			if x.vouches() == rotten || (x.Unfinished(x.ledger) > 0) != rotten {
-				t.Errorf("%s is rotten: %t; the node vouches: %t, and misses %d files", c.file.name(), rotten, x.vouches(), x.Unfinished(x.ledger))
+				t.Errorf("%s is rotten: %t; the node vouches: %t, and misses %d files",
+					c.file.name(), rotten, x.vouches(), x.Unfinished(x.ledger))
 			}
 		}
 	}
@@ -360,7 +383,8 @@ func TestPeerThatHungIsAskedLast(t *testing.T) {
 		names := []round.NodeName{"down", "hung", "well"}
 		expect := func(want ...round.NodeName) {
 			t.Helper()
-			if got := x.fetcher.responsiveFirst(x.ledger, names); !slices.EqualFunc(got, want, func(n round.Node, name round.NodeName) bool { return n.Name == name }) {
+			got := x.fetcher.responsiveFirst(x.ledger, names)
+			if !slices.EqualFunc(got, want, func(n round.Node, name round.NodeName) bool { return n.Name == name }) {
 				t.Errorf("got %v, want %v", got, want)
 			}
 		}

@@ -22,7 +22,10 @@ func TestANodeTakesOnlyThePublishedManifestFromAnother(t *testing.T) {
 		return m.Bytes()
 	}
 	for what, sent := range map[string][]byte{
-		"another result":    changed(func(m *record.Manifest) { m.Shards[0].Sum[0]++; roundtest.Vouch(m, kits.Node("a"), kits.Node("b")) }),
+		"another result": changed(func(m *record.Manifest) {
+			m.Shards[0].Sum[0]++
+			roundtest.Vouch(m, kits.Node("a"), kits.Node("b"))
+		}),
 		"only one voucher":  changed(func(m *record.Manifest) { m.Vouchers = m.Vouchers[:1] }),
 		"none of its banks": changed(func(m *record.Manifest) { m.Detail = record.Bare }),
 	} {
@@ -79,7 +82,9 @@ func TestARestoreAndARunningNodeGiveEachManifestTheSameThreeArchivists(t *testin
 	for i := range 5 {
 		g.Nodes = append(g.Nodes, round.Node{Name: round.NodeName(fmt.Sprint("node-", i))})
 	}
-	g.Past.Rounds = []*round.Round{{Number: 1, ResultReplicas: []round.ReplicaSet{{"node-0"}}, Results: []round.Result{{Sum: hash, Aggregate: hash}}}}
+	g.Past.Rounds = []*round.Round{
+		{Number: 1, ResultReplicas: []round.ReplicaSet{{"node-0"}}, Results: []round.Result{{Sum: hash, Aggregate: hash}}},
+	}
 	state, copies := &rules.State{Head: round.Head{Nodes: g.Nodes, Latest: backup.latest}}, map[round.Number]int{}
 	for _, node := range g.Nodes {
 		disk := must.Get(store.Open(t.TempDir(), 0))

@@ -100,7 +100,8 @@ func (s *Store) CheckRoom(bytes int) error {
 // works again. Nothing else would try, because a node that is down gets no pieces.
 func (s *Store) ProbeDisk() {
 	bytes, failure := s.disk.lastFailure()
-	if failure != nil && s.disk.Free() >= int64(bytes) && s.disk.write(probeFile, make([]byte, min(bytes, maxProbeBytes))) == nil {
+	if failure != nil && s.disk.Free() >= int64(bytes) &&
+		s.disk.write(probeFile, make([]byte, min(bytes, maxProbeBytes))) == nil {
 		_ = s.disk.Remove(probeFile) // if it stays, the next probe replaces it
 	}
 }

@@ -35,7 +35,9 @@ type fetcher struct {
 }
 
 // fetch is fetchFromAny within the limit on fetches.
-func (x *fetcher) fetch(ctx context.Context, latest func() *rules.State, f File, names []round.NodeName) ([]byte, error) {
+func (x *fetcher) fetch(
+	ctx context.Context, latest func() *rules.State, f File, names []round.NodeName,
+) ([]byte, error) {
 	select {
 	case x.slots <- struct{}{}:
 		defer func() { <-x.slots }()
@@ -46,7 +48,9 @@ func (x *fetcher) fetch(ctx context.Context, latest func() *rules.State, f File,
 }
 
 // fetchFromAny gets a file from the first of some nodes that sends the right content.
-func (x *fetcher) fetchFromAny(ctx context.Context, state *rules.State, names []round.NodeName, f File) ([]byte, error) {
+func (x *fetcher) fetchFromAny(
+	ctx context.Context, state *rules.State, names []round.NodeName, f File,
+) ([]byte, error) {
 	return x.askInTurn(ctx, state, names, f, func(ctx context.Context, peer round.Node) (data []byte, err error) {
 		if f.kind == manifest {
 			data, err = x.peers.ArchivedManifest(ctx, peer, f.Round)

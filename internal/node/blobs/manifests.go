@@ -33,7 +33,8 @@ func parseManifest(state *rules.State, number round.Number, data []byte) (*Manif
 		return nil, err
 	}
 	m := &Manifest{Manifest: parsed, Encoded: data, Hash: parsed.Hash()}
-	if r := state.Rounds[number]; m.Round != number || m.Detail != record.Full || r != nil && r.IsPublished() && m.Hash != r.Manifest {
+	r := state.Rounds[number]
+	if m.Round != number || m.Detail != record.Full || r != nil && r.IsPublished() && m.Hash != r.Manifest {
 		return nil, fmt.Errorf("the manifest of round %d is not the one that was published", number)
 	}
 	return m, nil
@@ -70,7 +71,8 @@ func (s *Store) Manifest(ctx context.Context, state *rules.State, number round.N
 	m, err, _ := s.manifests.finding.Do(fmt.Sprint(number), func() (any, error) {
 		data, err := s.findManifest(context.WithoutCancel(ctx), state, number)
 		if err != nil {
-			return nil, refusal.New(refusal.Unavailable, "no node that answers holds the manifest of round %d; try again", number)
+			return nil, refusal.New(refusal.Unavailable,
+				"no node that answers holds the manifest of round %d; try again", number)
 		}
 		m, err := parseManifest(state, number, data)
 		if err == nil {
@@ -78,7 +80,8 @@ func (s *Store) Manifest(ctx context.Context, state *rules.State, number round.N
 			err = state.CheckVouchers(m.Manifest)
 		}
 		if err != nil {
-			return nil, refusal.New(refusal.Unavailable, "%s has no sound manifest of round %d (%v); try another node", s.self, number, err)
+			return nil, refusal.New(refusal.Unavailable,
+				"%s has no sound manifest of round %d (%v); try another node", s.self, number, err)
 		}
 		s.manifests.add(m)
 		return m, nil
@@ -128,7 +131,8 @@ func (s *Store) HoldsManifest(number round.Number) bool { return s.Holds(manifes
 // manifestsToKeep lists the manifests that a node is an archivist of, the newest first.
 func manifestsToKeep(state *rules.State, name round.NodeName) (files []File) {
 	for first := round.Number(0); first <= state.Latest; first += place.ArchiveRun {
-		if ranking := place.Archivists(&state.Head, first); !slices.Contains(ranking[:min(round.Replicas, len(ranking))], name) {
+		ranking := place.Archivists(&state.Head, first)
+		if !slices.Contains(ranking[:min(round.Replicas, len(ranking))], name) {
 			continue
 		}
 		for number := first; number < first+place.ArchiveRun && number <= state.Latest; number++ {

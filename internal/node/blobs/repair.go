@@ -103,7 +103,9 @@ func (s *Store) survey(state *rules.State) (unverified, sound []File) {
 // damaged. It reports whether all of them are sound now.
 func (s *Store) repair(ctx context.Context, files []File, headChanged <-chan struct{}) bool {
 	// Those that failed most recently go last, so that a lost file holds up no other.
-	slices.SortStableFunc(files, func(a, b File) int { return s.inventory.get(a).failedAt.Compare(s.inventory.get(b).failedAt) })
+	slices.SortStableFunc(files, func(a, b File) int {
+		return s.inventory.get(a).failedAt.Compare(s.inventory.get(b).failedAt)
+	})
 	var g errgroup.Group
 	g.SetLimit(maxFetches)
 	until := time.Now().Add(passLength)
@@ -171,7 +173,8 @@ func (s *Store) deleteUnneeded(state *rules.State) {
 		case isGone(state, id.Round):
 			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)))
 		case isUnneeded(state, File{Shard: id, kind: piece}):
-			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)+"/"+piece), s.disk.Remove(roundFolder(id.Round)+"/"+partial))
+			err = errors.Join(err, s.disk.Remove(roundFolder(id.Round)+"/"+piece),
+				s.disk.Remove(roundFolder(id.Round)+"/"+partial))
 		}
 	}
 	if err != nil {

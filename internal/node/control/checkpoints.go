@@ -53,7 +53,9 @@ func (c *Controller) markCheckpoints(ctx context.Context) {
 }
 
 // markGroup writes what is due for one group, and says when to look again.
-func (c *Controller) markGroup(ctx context.Context, state *rules.State, id round.GroupID, t *groupTimers, turn time.Duration) time.Duration {
+func (c *Controller) markGroup(
+	ctx context.Context, state *rules.State, id round.GroupID, t *groupTimers, turn time.Duration,
+) time.Duration {
 	r, last := state.Rounds[id.Round], state.Groups[id].CheckpointRevision
 	summarize := func(s *rules.State) (*rules.Change, error) {
 		return s.Summarize(id, c.timer.agreedAge(id.Round) >= r.Deadline), nil
@@ -79,7 +81,14 @@ func (c *Controller) markGroup(ctx context.Context, state *rules.State, id round
 }
 
 // commitAfter commits a rule once it has had something to do for some time, and says when to look again.
-func (c *Controller) commitAfter(ctx context.Context, state *rules.State, what string, rule func(*rules.State) (*rules.Change, error), since *time.Time, wait time.Duration) time.Duration {
+func (c *Controller) commitAfter(
+	ctx context.Context,
+	state *rules.State,
+	what string,
+	rule func(*rules.State) (*rules.Change, error),
+	since *time.Time,
+	wait time.Duration,
+) time.Duration {
 	if change, _ := rule(state); change == nil {
 		*since = time.Time{}
 		return timing.Idle
@@ -129,7 +138,8 @@ func (c *Controller) reportPartials(ctx context.Context) {
 
 func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
 	_, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
-		return s.ReportPartials(round.GroupID{Round: report.Round, Group: report.Group}, c.self, report.Sums, c.Signer, time.Now())
+		return s.ReportPartials(round.GroupID{Round: report.Round, Group: report.Group},
+			c.self, report.Sums, c.Signer, time.Now())
 	})
 	if err != nil {
 		clock.Sleep(ctx, timing.Retry)
@@ -159,7 +169,8 @@ func (c *Controller) newPartialReports(state *rules.State) (reports []*record.Pa
 			}
 		}
 		for i, sums := range slices.Concat(due, older) {
-			if report := state.NewPartialReport(round.GroupID{Round: r.Number, Group: i % len(r.Groups)}, c.self, sums); report != nil {
+			report := state.NewPartialReport(round.GroupID{Round: r.Number, Group: i % len(r.Groups)}, c.self, sums)
+			if report != nil {
 				reports = append(reports, report)
 			}
 		}

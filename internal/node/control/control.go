@@ -55,7 +55,9 @@ func New(c Config) *Controller {
 // Run does the work of a node that has joined, until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){c.takeSteps, c.watchDeadline, c.markCheckpoints, c.reportPartials, c.report, c.trackNodes} {
+	for _, loop := range []func(context.Context){
+		c.takeSteps, c.watchDeadline, c.markCheckpoints, c.reportPartials, c.report, c.trackNodes,
+	} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

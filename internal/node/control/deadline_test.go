@@ -37,7 +37,10 @@ func TestDeadlineComesWhenASecondClockReachesIt(t *testing.T) {
 		want  time.Duration
 	}{
 		{"all agree", clocks{round: 2, rates: map[round.NodeName]float64{"a": 1, "b": 1}}, deadline},
-		{"this clock runs twice as fast as the others", clocks{round: 2, rates: map[round.NodeName]float64{"a": 0.5, "b": 0.5}}, 2 * deadline},
+		{
+			"this clock runs twice as fast as the others",
+			clocks{round: 2, rates: map[round.NodeName]float64{"a": 0.5, "b": 0.5}}, 2 * deadline,
+		},
 		{"one other is slow", clocks{round: 2, rates: map[round.NodeName]float64{"a": 0.1, "b": 1}}, deadline},
 		{"one other hangs", clocks{round: 2, rates: map[round.NodeName]float64{"b": 1}}, deadline},
 		{"the others still time the last round", clocks{round: 1, rates: map[round.NodeName]float64{"a": 1, "b": 1}}, never},

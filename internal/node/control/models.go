@@ -28,7 +28,10 @@ func (c *Controller) copyNodes(ctx context.Context) {
 			continue
 		}
 		c.View.AwaitHead(ctx, state, c.turn(first))
-		if _, err := c.update(ctx, "copy the list of nodes", func(s *rules.State) (*rules.Change, error) { return s.CopyNodes(first), nil }); err != nil {
+		_, err := c.update(ctx, "copy the list of nodes", func(s *rules.State) (*rules.Change, error) {
+			return s.CopyNodes(first), nil
+		})
+		if err != nil {
 			clock.Sleep(ctx, timing.Retry)
 		}
 		c.View.AwaitHead(ctx, state, timing.Retry)

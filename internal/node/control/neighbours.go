@@ -113,7 +113,9 @@ func (c *Controller) mark(ctx context.Context, node round.Node, down bool) {
 // neighbours returns the next nodes on a ring ordered by hash, so that nodes
 // which fail together are rarely each other's only watchers.
 func (c *Controller) neighbours(s *rules.State) []round.Node {
-	ring := slices.DeleteFunc(slices.Clone(s.Nodes), func(node round.Node) bool { return node.Down && node.Name != c.self })
+	ring := slices.DeleteFunc(slices.Clone(s.Nodes), func(node round.Node) bool {
+		return node.Down && node.Name != c.self
+	})
 	position := map[round.NodeName]round.Hash{}
 	for _, node := range ring {
 		position[node.Name] = round.HashOf([]byte(node.Name))

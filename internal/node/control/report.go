@@ -43,7 +43,10 @@ func (c *Controller) report(ctx context.Context) {
 				pause, waiting = left, true
 				continue
 			}
-			if _, err := c.update(ctx, "report results", func(s *rules.State) (*rules.Change, error) { return s.Report(report), nil }); err != nil {
+			_, err := c.update(ctx, "report results", func(s *rules.State) (*rules.Change, error) {
+				return s.Report(report), nil
+			})
+			if err != nil {
 				pause = timing.Retry
 			}
 		}

@@ -118,7 +118,8 @@ func (v *vouching) checkBeliefs(state *rules.State, n round.Number) error {
 	}
 	for _, receipt := range state.Receipts[n].All() {
 		if receipt.CheckFollows(n, published) != nil {
-			return fmt.Errorf("%s believes that round %d did not publish, and this node saw that it did", receipt.Bank, published)
+			return fmt.Errorf("%s believes that round %d did not publish, and this node saw that it did",
+				receipt.Bank, published)
 		}
 	}
 	return nil
@@ -127,7 +128,8 @@ func (v *vouching) checkBeliefs(state *rules.State, n round.Number) error {
 // vouch signs a report, if it is about the closed round that the node has committed to.
 func (c *Controller) vouch(report *rules.Report) {
 	v := &c.vouching
-	if v.checked == nil || v.checked.Number != report.Round || v.durable.Statement != v.wanted.Statement || len(report.Results) == 0 {
+	if v.checked == nil || v.checked.Number != report.Round ||
+		v.durable.Statement != v.wanted.Statement || len(report.Results) == 0 {
 		return
 	}
 	// A node that forges the ledger can make this one copy a result, or add up another list.

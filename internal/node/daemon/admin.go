@@ -28,7 +28,9 @@ func (m *machine) adminHandler() http.Handler {
 	mux.HandleFunc("GET /readyz", m.ready)
 	mux.Handle("GET /metrics", m.metrics.Handler())
 	if m.config.Profiling {
-		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		for path, handler := range map[string]http.HandlerFunc{
+			"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace,
+		} {
 			mux.Handle("GET /debug/pprof/"+path, page.LocalOnly(handler))
 		}
 	}

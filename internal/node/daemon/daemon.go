@@ -117,7 +117,8 @@ func (m *machine) unlessLedgerFails(run func() error) error {
 
 func (m *machine) makeParts() error {
 	var err error
-	m.disk, err = store.Open(filepath.Join(m.config.DataDir, storeDir), int64(cmp.Or(m.config.ReserveMB, defaultReserveMB))*1e6)
+	m.disk, err = store.Open(filepath.Join(m.config.DataDir, storeDir),
+		int64(cmp.Or(m.config.ReserveMB, defaultReserveMB))*1e6)
 	if err != nil {
 		return err
 	}
@@ -150,7 +151,8 @@ func (m *machine) run(stop context.Context, listener, adminListener net.Listener
 	g.Go(func() error { m.disk.ProbeDisk(work); return nil })
 	g.Go(func() error { return served(public.Serve(transport.Listen(listener, m.kit.Credentials.ServerTLS()))) })
 	g.Go(func() error { return served(admin.Serve(adminListener)) })
-	m.log.Info("started", "version", version.Program, "formats", version.Formats(), "url", m.config.URL, "admin", m.config.AdminListen)
+	m.log.Info("started", "version", version.Program, "formats", version.Formats(),
+		"url", m.config.URL, "admin", m.config.AdminListen)
 
 	select {
 	case <-stop.Done():

@@ -29,7 +29,8 @@ import (
 func asOperator(t *testing.T, c *devcluster.Cluster, args ...string) {
 	t.Helper()
 	program := filepath.Join(clustertest.Binaries(t), "sealedsum")
-	output, err := exec.CommandContext(clustertest.Context(t), program, append(args, "--kit", c.OperatorKit())...).CombinedOutput()
+	output, err := exec.CommandContext(clustertest.Context(t), program, append(args, "--kit", c.OperatorKit())...).
+		CombinedOutput()
 	t.Logf("%v:\n%s", args, output)
 	if err != nil {
 		t.Fatal(err)
@@ -55,7 +56,8 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 		tr.awaitRound()
 	}
 	operator := clustertest.Operator(t, c)
-	if _, err := operate.SetDraining(clustertest.Context(t), operator, "node-1", true); !refusal.Is(err, refusal.BadRequest) {
+	_, err := operate.SetDraining(clustertest.Context(t), operator, "node-1", true)
+	if !refusal.Is(err, refusal.BadRequest) {
 		t.Fatalf("draining one of three nodes: %v", err)
 	}
 	for _, founder := range c.Nodes() {
@@ -72,7 +74,8 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 	if nodes := index.Ledger.Head.UsableNodes(); len(index.Ledger.Head.Nodes) != 3 || nodes[0] != "node-4" {
 		t.Errorf("the nodes are %v", index.Ledger.Head.Nodes)
 	}
-	if found := must.Get(must.Get(backup.Open(dir, must.Get(kit.Open(c.OperatorKit())))).Audit(0, 0)); found.Manifests != int(index.Last) {
+	found := must.Get(must.Get(backup.Open(dir, must.Get(kit.Open(c.OperatorKit())))).Audit(0, 0))
+	if found.Manifests != int(index.Last) {
 		t.Errorf("of %d rounds: %+v", index.Last, found)
 	}
 }
@@ -92,7 +95,9 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 	values := make([]float32, tr.banks[0].Parameters())
 	must.Get(tr.banks[0].Submit(ctx, uint64(open), 1, values))
 	placements := func() [][]round.ReplicaSet {
-		return [][]round.ReplicaSet{must.Get(operator.Round(ctx, 1)).PieceReplicas, must.Get(operator.Round(ctx, open)).PieceReplicas}
+		return [][]round.ReplicaSet{
+			must.Get(operator.Round(ctx, 1)).PieceReplicas, must.Get(operator.Round(ctx, open)).PieceReplicas,
+		}
 	}
 	before, result := placements(), must.Get(operator.Await(ctx, 1, 0)).Manifest.Shards[0]
 	leaving := before[0][0][slices.IndexFunc(before[0][0][:], before[1][0].Has)] // it holds shard 0 of both
@@ -161,7 +166,9 @@ func TestRevokedNodeIsShutOutOfTheLedger(t *testing.T) {
 	for ctx := clustertest.Context(t); ask(open) == nil; time.Sleep(50 * time.Millisecond) {
 		must.Do(ctx.Err())
 	}
-	for address, protocol := range map[string]string{voter.Ledger.ListenPeer: "http/1.1", voter.Ledger.ListenClient: "h2"} {
+	for address, protocol := range map[string]string{
+		voter.Ledger.ListenPeer: "http/1.1", voter.Ledger.ListenClient: "h2",
+	} {
 		if conn, err := dial(address, protocol); err == nil {
 			if ask(conn) == nil {
 				t.Errorf("%s answers a revoked node", address)

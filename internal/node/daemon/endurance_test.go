@@ -42,7 +42,8 @@ func TestEndurance(t *testing.T) {
 	operator, tr := remote.New(k, nil), startTraffic(t, c, len(spec.Caps))
 
 	var halves [2]footprint
-	t.Log("rounds | seconds | ledger MB | its folder MB | resident MB | open files | files | MB | archive files | archive MB")
+	t.Log(
+		"rounds | seconds | ledger MB | its folder MB | resident MB | open files | files | MB | archive files | archive MB")
 	for stage, start := 1, time.Now(); stage <= stages; stage++ {
 		var peak footprint
 		for tr.rounds.Load() < int64(*enduranceRounds*stage/stages) {
@@ -51,12 +52,14 @@ func TestEndurance(t *testing.T) {
 		}
 		halves[(stage-1)*2/stages].raiseTo(peak)
 		t.Logf("%d | %.0f | %.1f | %.0f | %.0f | %d | %d | %.1f | %d | %.2f", tr.rounds.Load(), time.Since(start).Seconds(),
-			mb(peak.ledgerBytes), mb(peak.ledgerDirBytes), mb(peak.rssBytes), peak.openFiles, peak.files, mb(peak.bytes), peak.archiveFiles, mb(peak.archiveBytes))
+			mb(peak.ledgerBytes), mb(peak.ledgerDirBytes), mb(peak.rssBytes), peak.openFiles,
+			peak.files, mb(peak.bytes), peak.archiveFiles, mb(peak.archiveBytes))
 	}
 	early, late := halves[0], halves[1]
 	for what, sizes := range map[string][2]int64{
 		"the ledger": {early.ledgerBytes, late.ledgerBytes}, "memory": {early.rssBytes, late.rssBytes},
-		"open files": {early.openFiles, late.openFiles}, "files": {early.files, late.files}, "the store": {early.bytes, late.bytes},
+		"open files": {early.openFiles, late.openFiles},
+		"files":      {early.files, late.files}, "the store": {early.bytes, late.bytes},
 	} {
 		// Whatever grows with the rounds would have doubled.
 		if sizes[1] > sizes[0]*3/2 {
@@ -70,8 +73,10 @@ func mb(bytes int64) float64 { return float64(bytes) / 1e6 }
 
 func (f *footprint) raiseTo(g footprint) {
 	*f = footprint{
-		max(f.ledgerBytes, g.ledgerBytes), max(f.ledgerDirBytes, g.ledgerDirBytes), max(f.rssBytes, g.rssBytes), max(f.openFiles, g.openFiles),
-		max(f.files, g.files), max(f.bytes, g.bytes), max(f.archiveFiles, g.archiveFiles), max(f.archiveBytes, g.archiveBytes),
+		max(f.ledgerBytes, g.ledgerBytes), max(f.ledgerDirBytes, g.ledgerDirBytes),
+		max(f.rssBytes, g.rssBytes), max(f.openFiles, g.openFiles),
+		max(f.files, g.files), max(f.bytes, g.bytes),
+		max(f.archiveFiles, g.archiveFiles), max(f.archiveBytes, g.archiveBytes),
 	}
 }
 

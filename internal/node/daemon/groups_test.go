@@ -42,7 +42,8 @@ func newThreeGroups(t *testing.T) *region {
 func (r *region) submit(banks ...int) {
 	r.Helper()
 	for _, i := range banks {
-		_, err := r.banks[i].Submit(clustertest.Context(r), 1, 1, slices.Repeat([]float32{float32(i)}, r.banks[i].Parameters()))
+		_, err := r.banks[i].Submit(clustertest.Context(r), 1, 1,
+			slices.Repeat([]float32{float32(i)}, r.banks[i].Parameters()))
 		if !errors.Is(err, client.ErrDuplicate) {
 			r.must(err)
 		}
@@ -64,7 +65,8 @@ func (r *region) checkAverage() {
 func (r *region) checkLastGroup() {
 	info, err := remote.New(must.Get(kit.Open(r.cluster.BankKit(2))), nil).Round(clustertest.Context(r), 1)
 	r.must(err)
-	if len(info.Nodes) != 3 || slices.ContainsFunc(lastGroup, func(name string) bool { return !info.Uses(round.NodeName(name)) }) {
+	if len(info.Nodes) != 3 ||
+		slices.ContainsFunc(lastGroup, func(name string) bool { return !info.Uses(round.NodeName(name)) }) {
 		r.Fatalf("the last group has %v", info.Nodes)
 	}
 }
@@ -120,7 +122,8 @@ func TestEveryNodeShowsTheReceiptsOfEveryGroup(t *testing.T) {
 		for ctx := clustertest.Context(t); ; time.Sleep(100 * time.Millisecond) {
 			o, err := r.operator.Conn(round.NodeName(node.Name)).Overview(ctx)
 			r.must(err)
-			if o.Receipts == 3 && o.Groups == 3 && slices.EqualFunc(o.Roster, want, func(p api.BankProgress, s api.BankState) bool { return p.State == s }) {
+			if o.Receipts == 3 && o.Groups == 3 &&
+				slices.EqualFunc(o.Roster, want, func(p api.BankProgress, s api.BankState) bool { return p.State == s }) {
 				break
 			}
 		}

@@ -53,7 +53,8 @@ func Init(kitDir string) error {
 
 func checkUnused(config kit.NodeConfig) error {
 	if _, err := os.Stat(filepath.Join(config.DataDir, storeDir)); err == nil {
-		return fmt.Errorf("%s has been used before; init and restore are only for a new cluster, so just run the node", config.DataDir)
+		return fmt.Errorf("%s has been used before; init and restore are only for a new cluster, so just run the node",
+			config.DataDir)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cannot tell whether the data folder has been used: %w", err)
 	}
@@ -140,7 +141,8 @@ func (m *machine) createLedger(ctx context.Context) error {
 		return err
 	}
 	// Every founder could write it. They take turns, so that usually one does.
-	turn := time.Duration(max(slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == m.config.Name }), 0)) * timing.SlowRetry
+	position := slices.IndexFunc(genesis.Nodes, func(n round.Node) bool { return string(n.Name) == m.config.Name })
+	turn := time.Duration(max(position, 0)) * timing.SlowRetry
 	for due := time.After(turn); ctx.Err() == nil; {
 		state, changed := m.ledger.State()
 		if state.HeadRevision != 0 {

@@ -161,7 +161,8 @@ func (m *machine) modelPage(w http.ResponseWriter, r *http.Request) {
 // hasJoinedAll reports whether every model that the ledger names is being served.
 func (m *machine) hasJoinedAll(state *rules.State) bool {
 	all := m.models.all()
-	return len(all) > len(state.Models) && !slices.ContainsFunc(all, func(md *model) bool { return !md.node.View.Joined() })
+	return len(all) > len(state.Models) &&
+		!slices.ContainsFunc(all, func(md *model) bool { return !md.node.View.Joined() })
 }
 
 // addModelsHealth counts the added models' work as the node's. Otherwise an operator could
@@ -173,6 +174,8 @@ func (m *machine) addModelsHealth(h *api.Health) {
 	}
 	for _, md := range m.models.all()[1:] {
 		its := md.node.Status.Health()
-		h.Unfinished, h.IngestBytes, h.Repairs = h.Unfinished+its.Unfinished, h.IngestBytes+its.IngestBytes, h.Repairs+its.Repairs
+		h.Unfinished += its.Unfinished
+		h.IngestBytes += its.IngestBytes
+		h.Repairs += its.Repairs
 	}
 }

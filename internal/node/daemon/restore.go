@@ -81,7 +81,9 @@ func restoreModels(k *kit.Kit, backupDir string, disk blobs.Disk, g policy.Genes
 	return nil
 }
 
-func restoreModel(k *kit.Kit, backupDir string, disk blobs.Disk, g policy.Genesis, m *policy.AddedModel) (*policy.Past, error) {
+func restoreModel(
+	k *kit.Kit, backupDir string, disk blobs.Disk, g policy.Genesis, m *policy.AddedModel,
+) (*policy.Past, error) {
 	b, err := backup.OpenModel(backupDir, k, m.Name)
 	if err != nil {
 		return nil, err

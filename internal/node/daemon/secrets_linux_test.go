@@ -47,7 +47,8 @@ type needles map[string][]byte
 func (n needles) addKey(file []byte) {
 	block, _ := pem.Decode(file)
 	secret := block.Bytes[1:33] // docs/ciphertexts.md has the format
-	n["key"], n["key in hex"], n["key in decimal"] = secret, hex.AppendEncode(nil, secret), bytes.Trim(fmt.Append(nil, secret), "[]")
+	n["key"], n["key in hex"], n["key in decimal"] =
+		secret, hex.AppendEncode(nil, secret), bytes.Trim(fmt.Append(nil, secret), "[]")
 	for skip := range 3 {
 		n[fmt.Sprint("key in base64, alignment ", skip)] = base64.StdEncoding.AppendEncode(nil, secret[skip:skip+30])
 	}
@@ -134,7 +135,8 @@ func (n needles) inMemory(t *testing.T, pid int) []string {
 		var entry [8]byte
 		for at, run := start, start; at <= end; at += page {
 			const presentOrSwapped = 3 << 62
-			if _, err := io.ReadFull(entries, entry[:]); err == nil && binary.NativeEndian.Uint64(entry[:])&presentOrSwapped != 0 {
+			_, err := io.ReadFull(entries, entry[:])
+			if err == nil && binary.NativeEndian.Uint64(entry[:])&presentOrSwapped != 0 {
 				continue
 			}
 			if at > run {
@@ -151,7 +153,8 @@ func (n needles) inMemory(t *testing.T, pid int) []string {
 func (n needles) expectIn(t *testing.T, node devcluster.Node, when string, want []string) {
 	t.Helper()
 	for place, got := range map[string][]string{
-		"memory": n.inMemory(t, node.Pid()), "disk": n.inFiles(t, node.Dir), "data": n.inFiles(t, node.DataDir), "log": n.inFiles(t, node.LogPath()),
+		"memory": n.inMemory(t, node.Pid()), "disk": n.inFiles(t, node.Dir),
+		"data": n.inFiles(t, node.DataDir), "log": n.inFiles(t, node.LogPath()),
 	} {
 		if !slices.Equal(got, want) {
 			t.Errorf("%s, the %s of %s has %q, want %q", when, place, node.Name, got, want)
@@ -209,7 +212,8 @@ func TestNodesHoldNoKeyAndNoPlaintext(t *testing.T) {
 	node := c.Nodes()[0]
 	plant(t, node, bytes.Join(slices.Collect(maps.Values(secrets)), nil))
 	secrets.expectIn(t, node, "after planting", slices.Sorted(maps.Keys(secrets)))
-	if got := secrets.inFiles(t, c.BankKit(0)); !slices.ContainsFunc(got, func(name string) bool { return strings.HasPrefix(name, "key") }) {
+	got := secrets.inFiles(t, c.BankKit(0))
+	if !slices.ContainsFunc(got, func(name string) bool { return strings.HasPrefix(name, "key") }) {
 		t.Errorf("the search finds only %q in a bank's kit", got)
 	}
 }
@@ -223,7 +227,9 @@ func (n needles) addResidues(name string, residues []uint64) {
 
 // addSketches adds an upload's key, the sketch of the masks times that key, and the opened
 // sketch of its plaintext, as the holders work it out.
-func (n needles) addSketches(t *testing.T, key *ckks.Key, bank round.Bank, challenge sketch.Challenge, shares []ckks.UploadKey, ciphertexts []byte) {
+func (n needles) addSketches(
+	t *testing.T, key *ckks.Key, bank round.Bank, challenge sketch.Challenge, shares []ckks.UploadKey, ciphertexts []byte,
+) {
 	// With two shares to a key, the key is twice the first less the second.
 	uploadKey := slices.Clone(shares[0])
 	uploadKey.Add(shares[0])
@@ -269,7 +275,8 @@ func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 		ciphertexts[round.Bank(clustertest.Bank(t, c, i).Name())] = must.Get(os.ReadFile(spool))
 	}
 	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
-	m := must.Get(record.ParseManifest(must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 1, clustertest.Patience)).Manifest.Encoded))
+	m := must.Get(
+		record.ParseManifest(must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 1, clustertest.Patience)).Manifest.Encoded))
 	secrets.addResidues("the sum of the keys", must.Get(sharing.OpenSums(key, 1, m.Banks, m.KeySums)))
 	shares := map[round.Bank][]ckks.UploadKey{}
 	for _, holder := range c.Holders()[:3] {

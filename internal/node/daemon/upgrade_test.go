@@ -32,7 +32,8 @@ func runIn(t *testing.T, dir, program string, args ...string) {
 // buildAs builds both programs from a source folder under some version's name, and returns their folder.
 func buildAs(t *testing.T, name, source string, flags ...string) string {
 	dir := t.TempDir()
-	flags = append(flags, "-trimpath", "-buildvcs=false", "-ldflags=-X github.com/sealedsum/sealedsum/internal/shared/version.Program="+name, "-o", dir, "./cmd/...")
+	flags = append(flags, "-trimpath", "-buildvcs=false",
+		"-ldflags=-X github.com/sealedsum/sealedsum/internal/shared/version.Program="+name, "-o", dir, "./cmd/...")
 	runIn(t, source, "go", append([]string{"build"}, flags...)...)
 	return dir
 }
@@ -40,13 +41,15 @@ func buildAs(t *testing.T, name, source string, flags ...string) string {
 // buildWithProtocol builds this tree with another protocol number, and no other change.
 func buildWithProtocol(t *testing.T, name string, protocol int) string {
 	dir, original := t.TempDir(), must.Get(filepath.Abs(root+"/internal/shared/version/version.go"))
-	before, after, found := strings.Cut(string(must.Get(os.ReadFile(original))), fmt.Sprint("const Protocol = ", version.Protocol))
+	before, after, found := strings.Cut(string(must.Get(os.ReadFile(original))),
+		fmt.Sprint("const Protocol = ", version.Protocol))
 	if !found {
 		t.Fatalf("%s no longer defines Protocol as this test expects", original)
 	}
 	patched, overlay := filepath.Join(dir, "version.go"), filepath.Join(dir, "overlay.json")
 	must.Do(os.WriteFile(patched, fmt.Appendf(nil, "%sconst Protocol = %d%s", before, protocol, after), 0o644))
-	must.Do(os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})), 0o644))
+	must.Do(os.WriteFile(overlay,
+		must.Get(json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})), 0o644))
 	return buildAs(t, name, root, "-overlay", overlay)
 }
 
@@ -55,8 +58,9 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 func buildPrevious(t *testing.T) string {
 	revision := os.Getenv("SEALEDSUM_PREVIOUS")
 	if revision == "" {
-		t.Logf("The previous build is THIS TREE patched to speak protocol %d. Its formats are the same as the current build's. "+
-			"Set SEALEDSUM_PREVIOUS to a git revision to test against older code.", version.Protocol-1)
+		t.Logf(
+			"The previous build is THIS TREE patched to speak protocol %d. Its formats are the same as the current build's. "+
+				"Set SEALEDSUM_PREVIOUS to a git revision to test against older code.", version.Protocol-1)
 		return buildWithProtocol(t, "previous", version.Protocol-1)
 	}
 	t.Logf("The previous build is git revision %s.", revision)
@@ -121,7 +125,8 @@ func wantVersion(t *testing.T, c *devcluster.Cluster, node devcluster.Node, want
 	}
 	metrics := must.Get(http.Get(node.AdminURL() + "/metrics"))
 	defer metrics.Body.Close()
-	wantText(t, "the metrics", string(must.Get(io.ReadAll(metrics.Body))), fmt.Sprintf("sealedsum_build_info{version=%q} 1", want), `sealedsum_format_version{format="protocol"}`)
+	wantText(t, "the metrics", string(must.Get(io.ReadAll(metrics.Body))),
+		fmt.Sprintf("sealedsum_build_info{version=%q} 1", want), `sealedsum_format_version{format="protocol"}`)
 	wantText(t, "the log", string(must.Get(os.ReadFile(node.LogPath()))), fmt.Sprintf(`"version":%q`, want))
 }
 
@@ -142,15 +147,19 @@ func TestWhatIsTooOldIsRefusedWithTheRemedy(t *testing.T) {
 		return string(text)
 	}
 	for _, command := range []string{"status", "check"} {
-		wantText(t, "a client's "+command, output(ancient, "sealedsum", command, "--kit", c.BankKit(0), "--json"), `"incompatible"`, "upgrade this program")
+		wantText(t, "a client's "+command,
+			output(ancient, "sealedsum", command, "--kit", c.BankKit(0), "--json"), `"incompatible"`, "upgrade this program")
 	}
 
 	node := c.Nodes()[0]
 	must.Do(c.Stop(clustertest.Context(t), node.Name))
-	wantText(t, "a peer", output(ancient, "sealedsumd", "run", "--kit", node.Dir), "the other nodes refuse this one", "upgrade this program")
+	wantText(t, "a peer", output(ancient, "sealedsumd", "run", "--kit", node.Dir),
+		"the other nodes refuse this one", "upgrade this program")
 
 	marker := func(format int) string { return filepath.Join(node.DataDir, fmt.Sprint("format-", format)) }
-	for format, remedy := range map[int]string{version.Data.Oldest - 1: "let this node catch up", version.Data.Current + 1: "upgrade the program"} {
+	for format, remedy := range map[int]string{
+		version.Data.Oldest - 1: "let this node catch up", version.Data.Current + 1: "upgrade the program",
+	} {
 		must.Do(os.Rename(marker(version.Data.Current), marker(format)))
 		wantText(t, "a data folder", output(current, "sealedsumd", "run", "--kit", node.Dir), remedy)
 		must.Do(os.Rename(marker(format), marker(version.Data.Current)))
@@ -158,6 +167,8 @@ func TestWhatIsTooOldIsRefusedWithTheRemedy(t *testing.T) {
 	// None of these refusals has harmed the node.
 	must.Do(c.Start(clustertest.Context(t), node.Name))
 
-	must.Do(os.WriteFile(filepath.Join(c.BankKit(0), "federation.json"), fmt.Appendf(nil, `{"version": %d, "model": 7}`, version.Kit.Oldest-1), 0o644))
-	wantText(t, "a kit", output(current, "sealedsum", "status", "--kit", c.BankKit(0), "--json"), `"incompatible"`, "get a new kit")
+	must.Do(os.WriteFile(filepath.Join(c.BankKit(0), "federation.json"),
+		fmt.Appendf(nil, `{"version": %d, "model": 7}`, version.Kit.Oldest-1), 0o644))
+	wantText(t, "a kit", output(current, "sealedsum", "status", "--kit", c.BankKit(0), "--json"), `"incompatible"`,
+		"get a new kit")
 }

@@ -39,7 +39,9 @@ type traffic struct {
 }
 
 // A player submits a bank's update to a round, and fetches the result.
-type player func(ctx context.Context, round, weight uint64, values []float32) (banksIn int, average []float32, err error)
+type player func(
+	ctx context.Context, round, weight uint64, values []float32,
+) (banksIn int, average []float32, err error)
 
 func libraryPlayer(bank *client.Bank) player {
 	return func(ctx context.Context, round, weight uint64, values []float32) (int, []float32, error) {
@@ -60,8 +62,11 @@ func commandPlayer(program, kit, file string) player {
 		must.Do(model.Encode(&update, model.Flat(len(values)), values))
 		must.Do(os.WriteFile(file, update.Bytes(), 0o600))
 		var fetched struct{ Manifest struct{ Banks []any } }
-		for _, args := range [][]string{{"submit", fmt.Sprint("--weight=", weight), file}, {"fetch", "--wait", clustertest.Patience.String(), "--out", file}} {
-			args = append(args, "--json", "--kit", kit, fmt.Sprint("--round=", round), "--retry-for", clustertest.Patience.String())
+		for _, args := range [][]string{
+			{"submit", fmt.Sprint("--weight=", weight), file}, {"fetch", "--wait", clustertest.Patience.String(), "--out", file},
+		} {
+			args = append(args, "--json", "--kit", kit, fmt.Sprint("--round=", round),
+				"--retry-for", clustertest.Patience.String())
 			output, err := exec.CommandContext(ctx, program, args...).Output()
 			if err := errors.Join(err, json.Unmarshal(output, &fetched)); err != nil {
 				return 0, nil, fmt.Errorf("%s: %w: %s", args[0], err, output)

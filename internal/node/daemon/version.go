@@ -53,7 +53,9 @@ const peersToAsk = 4
 // ledger. It takes a majority of those asked, so that one faulty node cannot keep the rest
 // from starting. A node that does not answer raises no objection.
 func checkPeers(ctx context.Context, k *kit.Kit) error {
-	peers := slices.DeleteFunc(slices.Clone(k.Federation.Nodes), func(a kit.Address) bool { return a.Name == k.Credentials.Self().Name })
+	peers := slices.DeleteFunc(slices.Clone(k.Federation.Nodes), func(a kit.Address) bool {
+		return a.Name == k.Credentials.Self().Name
+	})
 	peers = peers[max(len(peers)-peersToAsk, 0):]
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()

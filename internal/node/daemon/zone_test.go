@@ -31,7 +31,9 @@ type region struct {
 func newRegion(t testing.TB, nodes, banks, parameters int, replaceAfter time.Duration) *region {
 	spec := clustertest.Small()
 	spec.Nodes, spec.Zones, spec.Caps = nodes, []string{"a", "b", "c"}, slices.Repeat([]uint64{1000}, banks)
-	spec.Federation.Model, spec.Federation.Quorum, spec.Federation.ReplaceAfter = model.Flat(parameters), banks, replaceAfter
+	spec.Federation.Model = model.Flat(parameters)
+	spec.Federation.Quorum = banks
+	spec.Federation.ReplaceAfter = replaceAfter
 	r := &region{TB: t, cluster: clustertest.Up(t, spec)}
 	r.operator = clustertest.Operator(t, r.cluster)
 	for i := range banks {
@@ -127,7 +129,9 @@ func TestAZoneIsLostForGoodUnderLoad(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	const nodes, banks = 9, 12
-	for name, replaceAfter := range map[string]time.Duration{"with no repair": time.Hour, "and then another node": 3 * time.Second} {
+	for name, replaceAfter := range map[string]time.Duration{
+		"with no repair": time.Hour, "and then another node": 3 * time.Second,
+	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRegion(t, nodes, banks, 100_000, replaceAfter)
 			zone := worstZone(r.until("the ledger has its voters", hasFiveVoters))
@@ -151,7 +155,9 @@ func TestAZoneIsLostForGoodUnderLoad(t *testing.T) {
 			if replaceAfter < time.Hour {
 				// The survivors are now the only holders of some pieces, unless they repair.
 				r.until("the zone's shards have moved", r.hasMoved)
-				status := r.until("the cluster is whole", func(s *api.Status) bool { return s.Receipts == banks-1 && r.isWhole(s) && hasFiveVoters(s) })
+				status := r.until("the cluster is whole", func(s *api.Status) bool {
+					return s.Receipts == banks-1 && r.isWhole(s) && hasFiveVoters(s)
+				})
 				r.lose(worstZone(status)[0])
 			}
 			play(1, banks-1, banks)

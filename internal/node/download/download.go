@@ -74,7 +74,8 @@ func retained(s *rules.State, number round.Number) (*round.Round, error) {
 		return nil, err
 	}
 	if s.Rounds[number] == nil {
-		return nil, refusal.New(refusal.Expired, "the aggregate of round %d is no longer kept; fetch the latest, round %d", number, s.Latest)
+		return nil, refusal.New(refusal.Expired,
+			"the aggregate of round %d is no longer kept; fetch the latest, round %d", number, s.Latest)
 	}
 	return s.Rounds[number], nil
 }
@@ -88,7 +89,9 @@ func (d *Service) Manifest(ctx context.Context, number round.Number, wait time.D
 
 // AwaitManifest is Manifest, and calls waiting whenever it starts to wait. That says
 // how soon it wants to be called again.
-func (d *Service) AwaitManifest(ctx context.Context, number round.Number, wait time.Duration, waiting func(*rules.State) time.Duration) (*blobs.Manifest, error) {
+func (d *Service) AwaitManifest(
+	ctx context.Context, number round.Number, wait time.Duration, waiting func(*rules.State) time.Duration,
+) (*blobs.Manifest, error) {
 	mark, until := d.View.Ledger.Now(), time.Now().Add(wait)
 	state, err := d.View.Current()
 	if err != nil {
@@ -126,7 +129,8 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 		case r.LowBits == 0 && (part == api.Low || part == api.High):
 			return refusal.New(refusal.BadRequest, "round %d has only whole aggregates", number)
 		case !r.Serves(d.View.Self.Name, index):
-			return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", d.View.Self.Name, index)
+			return refusal.New(refusal.Unavailable,
+				"%s is not a replica of shard %d; ask for the placement again", d.View.Self.Name, index)
 		}
 		return nil
 	})
@@ -149,7 +153,8 @@ func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.
 		return nil, err
 	}
 	if !slices.Equal(m.Shards, r.Results) || m.LowBits != r.LowBits || r.Key.Residue.BodyBits != m.Key.Residue.BodyBits {
-		return nil, refusal.New(refusal.Unavailable, "the ledger's record of round %d is not its manifest; tell the operator", number)
+		return nil, refusal.New(refusal.Unavailable,
+			"the ledger's record of round %d is not its manifest; tell the operator", number)
 	}
 	id, result := blobs.Shard{Round: number, Index: index}, r.Results[index]
 	if part == api.Aggregate || part == api.Sum {

@@ -65,7 +65,9 @@ func withNode(t *testing.T, test func(t *testing.T, x fixture)) {
 		v := view.New(round.Node{Name: "a", AckKey: make(ed25519.PublicKey, ed25519.PublicKeySize)}, l, log)
 		must.Do(v.Join(t.Context(), func(*rules.State) {}))
 		peers := &archivists{}
-		files := blobs.New(blobs.Config{Self: "a", View: v, Disk: must.Get(store.Open(t.TempDir(), 0)), Peers: peers, Log: log})
+		files := blobs.New(blobs.Config{
+			Self: "a", View: v, Disk: must.Get(store.Open(t.TempDir(), 0)), Peers: peers, Log: log,
+		})
 		must.Do(files.Put(theShard.Result(result.Sum), sum))
 		must.Do(files.Put(theShard.Result(result.Aggregate), aggregate))
 		x := fixture{&Service{View: v, Blobs: files}, t, peers}
@@ -79,7 +81,8 @@ func (x fixture) commit(rule ledger.Rule) {
 	must.Get(x.View.Fresh(x.t.Context()))
 }
 
-// publish archives a manifest that two nodes have vouched for, and writes a record of the round that names the given result.
+// publish archives a manifest that two nodes have vouched for, and writes a record of the round that names
+// the given result.
 func (x fixture) publish(recorded round.Result) {
 	m := roundtest.Vouch(&record.Manifest{
 		Federation: genesis.Hash(), Round: 1, Key: genesis.Settings.Key, Quorum: 1, TotalWeight: 1,

@@ -104,7 +104,9 @@ func (x *cluster) upload(value uint64, replicas ...*testNode) {
 	must.Do(claim.Sign(x.kits.Bank(bank), s.Genesis, 1, s.Terms))
 	entry := record.Entry{Bank: bank, Weight: 1, Digest: claim.Digest(), Fingerprint: h.Fingerprint}
 	x.commit(func(*rules.State) (*rules.Change, error) {
-		return &rules.Change{Receipt: &record.Receipt{Round: 1, Entry: entry, Pieces: []round.Hash{hash}, Consent: claim.Consent}}, nil
+		return &rules.Change{
+			Receipt: &record.Receipt{Round: 1, Entry: entry, Pieces: []round.Hash{hash}, Consent: claim.Consent},
+		}, nil
 	})
 }
 

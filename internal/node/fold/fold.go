@@ -180,7 +180,8 @@ func (s *Service) runTask(ctx context.Context, t task) {
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			s.Log.Warn("shard is held up", "round", t.Round, "group", t.Group, "shard", t.Shard, "result", t.isResult, "error", err)
+			s.Log.Warn("shard is held up",
+				"round", t.Round, "group", t.Group, "shard", t.Shard, "result", t.isResult, "error", err)
 			clock.Sleep(ctx, timing.SlowRetry)
 		} else if pause > 0 {
 			clock.Await(ctx, changed, stored, pause)

@@ -72,7 +72,8 @@ func (s *Service) spreadNews(ctx context.Context) {
 		if state != told && dueAt.IsZero() {
 			dueAt = time.Now().Add(foldWithin)
 		}
-		isUrgent := told == nil || urgencyOf(state) != urgencyOf(told) || s.CacheBytes-s.cache.free() >= s.CacheBytes/waitingShare
+		isUrgent := told == nil || urgencyOf(state) != urgencyOf(told) ||
+			s.CacheBytes-s.cache.free() >= s.CacheBytes/waitingShare
 		if state != told && (isUrgent || !time.Now().Before(dueAt)) {
 			told, dueAt = state, time.Time{}
 			s.news.tell()

@@ -65,7 +65,9 @@ func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, In
 
 // step does what can be done now, and says how long it may be until the next.
 // It only gathers the facts and acts. situation.next, in choice.go, decides.
-func (r *replica) step(ctx context.Context, state *rules.State, theRound *round.Round) (pause time.Duration, err error) {
+func (r *replica) step(
+	ctx context.Context, state *rules.State, theRound *round.Round,
+) (pause time.Duration, err error) {
 	receipts, known := state.ReceiptsOf(r.id.GroupID)
 	if !known {
 		return timing.Idle, nil
@@ -141,7 +143,8 @@ func (r *replica) copyAgreed(
 	held := r.Files.Partial(r.id)
 	r.copyAfter = time.Time{}
 	for _, sum := range agreed {
-		if sum.Receipts > len(receipts) || sum.Entries != record.HashEntries(record.RulesOf(theRound), record.EntriesOf(receipts[:sum.Receipts])) {
+		if sum.Receipts > len(receipts) ||
+			sum.Entries != record.HashEntries(record.RulesOf(theRound), record.EntriesOf(receipts[:sum.Receipts])) {
 			continue // only a forged ledger has such a sum
 		}
 		var failedWrite error
@@ -149,7 +152,8 @@ func (r *replica) copyAgreed(
 			failedWrite = r.Files.PutPartial(r.id, sum, data)
 			return nil
 		}
-		if r.Files.RecoverPartial(r.id, sum) || r.fetch(ctx, r.files().Partial(sum.Hash), sources(theRound, r.id, state.SignersOf(r.id, sum)...), store) == nil {
+		if r.Files.RecoverPartial(r.id, sum) ||
+			r.fetch(ctx, r.files().Partial(sum.Hash), sources(theRound, r.id, state.SignersOf(r.id, sum)...), store) == nil {
 			if r.running != nil && (r.running.receipts < sum.Receipts || len(r.running.missing) > 0) {
 				r.running = nil
 			}
@@ -169,7 +173,9 @@ func (r *replica) deleteSuperseded(state *rules.State, held record.PartialSum) {
 }
 
 // startFrom begins a running sum with a partial sum on this node's disk, or with nothing.
-func (r *replica) startFrom(ctx context.Context, theRound *round.Round, held record.PartialSum, receipts []*record.Receipt) error {
+func (r *replica) startFrom(
+	ctx context.Context, theRound *round.Round, held record.PartialSum, receipts []*record.Receipt,
+) error {
 	r.running = nil
 	entries := record.EntriesOf(receipts[:min(held.Receipts, len(receipts))])
 	if held.Receipts > 0 && held.Entries != record.HashEntries(record.RulesOf(theRound), entries) {
@@ -188,14 +194,22 @@ func (r *replica) startFrom(ctx context.Context, theRound *round.Round, held rec
 			sum.AddSum(data)
 			buf = data
 		}
-		r.running = &runningSum{Sum: sum, expected: held.Fingerprint, receipts: held.Receipts, entries: entries, rules: record.RulesOf(theRound)}
+		r.running = &runningSum{
+			Sum:      sum,
+			expected: held.Fingerprint,
+			receipts: held.Receipts,
+			entries:  entries,
+			rules:    record.RulesOf(theRound),
+		}
 		return buf
 	})
 	return errors.Join(err, failure)
 }
 
 // foldUpTo adds the receipts' pieces that are here, and fetches a few that are not.
-func (r *replica) foldUpTo(ctx context.Context, state *rules.State, theRound *round.Round, receipts []*record.Receipt) error {
+func (r *replica) foldUpTo(
+	ctx context.Context, state *rules.State, theRound *round.Round, receipts []*record.Receipt,
+) error {
 	sum := r.running
 	for ; sum.receipts < len(receipts); sum.receipts++ {
 		receipt := receipts[sum.receipts]
@@ -291,7 +305,11 @@ func (r *replica) add(theRound *round.Round, receipt *record.Receipt, piece []by
 
 // storeRunningSum makes the running sum durable. Only then can it be reported.
 func (r *replica) storeRunningSum(ctx context.Context, theRound *round.Round) error {
-	partial := record.PartialSum{Shard: r.id.Shard, Receipts: r.running.receipts, Entries: record.HashEntries(r.running.rules, r.running.entries)}
+	partial := record.PartialSum{
+		Shard:    r.id.Shard,
+		Receipts: r.running.receipts,
+		Entries:  record.HashEntries(r.running.rules, r.running.entries),
+	}
 	var data []byte
 	var malformed error
 	if err := r.work(ctx, func(buf []byte) []byte {

@@ -193,7 +193,8 @@ func TestReplicaCopiesNoSumOfOtherReceipts(t *testing.T) {
 			x.a.restart()
 			x.a.Files.RecoverPartial(theShard, x.b.sum())
 			if _, err := x.a.step(t.Context(), &s, s.Rounds[1]); err == nil {
-				t.Fatalf("promise 2, that a sum is of just the receipted updates: a replica went on from its own for %s receipts", what)
+				t.Fatalf("promise 2, that a sum is of just the receipted updates: a replica went on from its own for %s receipts",
+					what)
 			}
 		}
 	})
@@ -238,15 +239,20 @@ func TestAResultIsMadeOnlyFromASumOfTheRoundsReceipts(t *testing.T) {
 			must.Do(x.a.Files.PutPartial(theShard, sum, data))
 			(&resultReplica{Service: x.a.Service, task: task{GroupShard: theShard}}).step(t.Context(), s, &theRound)
 			result, made := x.a.Files.Result(x.a.files())
-			if made && (!x.a.Files.IsMadeFrom(x.a.files(), result, s.Basis(&theRound)) || x.a.Files.IsMadeFrom(x.a.files(), result, round.Hash{})) {
+			if made &&
+				(!x.a.Files.IsMadeFrom(x.a.files(), result, s.Basis(&theRound)) ||
+					x.a.Files.IsMadeFrom(x.a.files(), result, round.Hash{})) {
 				t.Error("promise 12, that a node vouches only for what it added up: the result has another basis")
 			}
 			return made
 		}
 		for what, change := range map[string]func(*record.PartialSum, *round.Round){
-			"other receipts":           func(sum *record.PartialSum, _ *round.Round) { sum.Entries[0]++ },
-			"another fingerprint":      func(sum *record.PartialSum, _ *round.Round) { sum.Fingerprint[0] ^= 1 },
-			"another published result": func(_ *record.PartialSum, r *round.Round) { r.Phase, r.Results = round.Published, []round.Result{{}} },
+			"other receipts":      func(sum *record.PartialSum, _ *round.Round) { sum.Entries[0]++ },
+			"another fingerprint": func(sum *record.PartialSum, _ *round.Round) { sum.Fingerprint[0] ^= 1 },
+			"another published result": func(_ *record.PartialSum, r *round.Round) {
+				r.Phase = round.Published
+				r.Results = []round.Result{{}}
+			},
 		} {
 			if makes(change) {
 				t.Errorf("%s: a result was made in spite of %s", exactlyOnce, what)

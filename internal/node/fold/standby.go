@@ -25,10 +25,17 @@ type patience struct {
 }
 
 var (
-	whileOpen = patience{beforeProbe: time.Second, probe: timing.ProbeTimeout, afterFirst: 3 * time.Second, total: 10 * time.Second}
+	whileOpen = patience{
+		beforeProbe: time.Second, probe: timing.ProbeTimeout, afterFirst: 3 * time.Second, total: 10 * time.Second,
+	}
 	// After the close every bank is waiting for the result, so the standby takes over sooner.
 	// With these, it takes over from a paused replica after 0.65 s (journal/round-trips.md).
-	afterClose = patience{beforeProbe: 125 * time.Millisecond, probe: 500 * time.Millisecond, afterFirst: time.Second, total: 4 * time.Second}
+	afterClose = patience{
+		beforeProbe: 125 * time.Millisecond,
+		probe:       500 * time.Millisecond,
+		afterFirst:  time.Second,
+		total:       4 * time.Second,
+	}
 )
 
 // standby is what the third replica of a shard remembers in order to know when to take over.
@@ -66,8 +73,11 @@ func (r *replica) shouldFold(ctx context.Context, state *rules.State, theRound *
 		s.firstReportAt = time.Now()
 	}
 	waited := time.Since(s.waitingSince)
-	s.takenOver = s.takenOver || waited >= wait.total || !s.firstReportAt.IsZero() && time.Since(s.firstReportAt) >= wait.afterFirst ||
-		waited >= wait.beforeProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
+	waitedTooLong, mayProbe := waited >= wait.total, waited >= wait.beforeProbe
+	oneIsFarBehind := !s.firstReportAt.IsZero() && time.Since(s.firstReportAt) >= wait.afterFirst
+	if !s.takenOver {
+		s.takenOver = waitedTooLong || oneIsFarBehind || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
+	}
 	return s.takenOver, 125 * time.Millisecond
 }
 
@@ -100,7 +110,9 @@ func (p *prober) last(name round.NodeName) answer {
 }
 
 // allAnswer reports whether each of some nodes says, in time, that it is working.
-func (p *prober) allAnswer(ctx context.Context, state *rules.State, names []round.NodeName, timeout time.Duration) bool {
+func (p *prober) allAnswer(
+	ctx context.Context, state *rules.State, names []round.NodeName, timeout time.Duration,
+) bool {
 	var wg sync.WaitGroup
 	for _, name := range names {
 		if time.Since(p.last(name).at) > timing.RoundTrip {

@@ -96,7 +96,8 @@ func newCaller(t *testing.T, c *devcluster.Cluster, by *identity.Authority, s id
 
 func (c *caller) call(ctx context.Context, pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
-	path = strings.NewReplacer("{round}", "1", "{shard}", "0", "{hash}", round.Hash{}.String(), "{name}", "nobody").Replace(path)
+	path = strings.NewReplacer("{round}", "1", "{shard}", "0", "{hash}", round.Hash{}.String(), "{name}", "nobody").
+		Replace(path)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeStart: func() { c.redialled.Store(true) }})
 	resp, err := c.transport.RoundTrip(must.Get(http.NewRequestWithContext(ctx, method, c.url+path, nil)))
 	if err != nil {
@@ -161,7 +162,8 @@ func TestAccess(t *testing.T) {
 		holder.expect(ctx, t, "revoked, on a new connection", forbidden)
 	}
 	for _, s := range []identity.Subject{
-		{Role: identity.Bank, Name: "bank-0001"}, {Role: identity.Operator, Name: "olga"}, {Role: identity.Node, Name: "node-4"},
+		{Role: identity.Bank, Name: "bank-0001"},
+		{Role: identity.Operator, Name: "olga"}, {Role: identity.Node, Name: "node-4"},
 	} {
 		newCaller(t, c, theirs, s).expect(ctx, t, "of another federation", noHandshake)
 		expired := s

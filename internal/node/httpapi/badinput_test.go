@@ -45,7 +45,8 @@ func TestBadInputChangesNothing(t *testing.T) {
 		must.Get(b.Send(ctx, b.upload))
 	}
 	aggregate := must.Get(must.Get(client.Open(c.BankKit(3), client.Options{})).Fetch(ctx, 1, clustertest.Patience))
-	if i := slices.IndexFunc(aggregate.Values, func(v float32) bool { return !(math.Abs(float64(v)-1.5) <= 1e-3) }); i >= 0 {
+	i := slices.IndexFunc(aggregate.Values, func(v float32) bool { return !(math.Abs(float64(v)-1.5) <= 1e-3) })
+	if i >= 0 {
 		t.Errorf("value %d is %v, want 1.5", i, aggregate.Values[i])
 	}
 }
@@ -68,11 +69,13 @@ func badPieces(ctx context.Context, t *testing.T, b *bank, info *api.RoundInfo) 
 		want  refusal.Code
 		spoil func(*piece)
 	}{
-		"truncated":         {refusal.BadUpdate, func(p *piece) { p.data = p.data[:len(p.data)-1] }},
-		"oversized":         {refusal.BadUpdate, func(p *piece) { p.data = append(p.data, 0) }},
-		"half a header":     {refusal.BadUpdate, func(p *piece) { p.inWire = func(w []byte) []byte { return w[:50] } }},
-		"another format":    {refusal.BadUpdate, func(p *piece) { p.inWire = func(w []byte) []byte { w[3]++; return w } }},
-		"damaged":           {refusal.BadUpdate, func(p *piece) { p.inWire = func(w []byte) []byte { w[len(w)/2] ^= 1; return w } }},
+		"truncated":      {refusal.BadUpdate, func(p *piece) { p.data = p.data[:len(p.data)-1] }},
+		"oversized":      {refusal.BadUpdate, func(p *piece) { p.data = append(p.data, 0) }},
+		"half a header":  {refusal.BadUpdate, func(p *piece) { p.inWire = func(w []byte) []byte { return w[:50] } }},
+		"another format": {refusal.BadUpdate, func(p *piece) { p.inWire = func(w []byte) []byte { w[3]++; return w } }},
+		"damaged": {
+			refusal.BadUpdate, func(p *piece) { p.inWire = func(w []byte) []byte { w[len(w)/2] ^= 1; return w } },
+		},
 		"beyond modulus":    {refusal.BadUpdate, func(p *piece) { p.data = bytes.Repeat([]byte{0xff}, len(p.data)) }},
 		"false fingerprint": {refusal.BadUpdate, func(p *piece) { p.Fingerprint[0] ^= 1 }},
 		"wrong span":        {refusal.BadUpdate, func(p *piece) { p.First++ }},
@@ -103,39 +106,64 @@ func badClaims(ctx context.Context, t *testing.T, b, victim *bank, info *api.Rou
 		want  refusal.Code
 		spoil func(*record.Claim)
 	}{
-		"a piece short":       {refusal.BadUpdate, func(c *record.Claim) { c.Pieces = c.Pieces[1:] }},
-		"weight over cap":     {refusal.BadUpdate, func(c *record.Claim) { c.Weight = 1001 }},
-		"another weight":      {refusal.MissingAcks, func(c *record.Claim) { c.Weight = 2 }},
-		"another upload":      {refusal.MissingAcks, func(c *record.Claim) { c.Nonce[0]++ }},
-		"another hash":        {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Hash[0]++ }},
-		"false fingerprint":   {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Fingerprint[0] ^= 1 }},
-		"one ack":             {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Acks = c.Pieces[0].Acks[:1] }},
-		"one ack twice":       {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Acks = slices.Repeat(c.Pieces[0].Acks[:1], 2) }},
+		"a piece short":     {refusal.BadUpdate, func(c *record.Claim) { c.Pieces = c.Pieces[1:] }},
+		"weight over cap":   {refusal.BadUpdate, func(c *record.Claim) { c.Weight = 1001 }},
+		"another weight":    {refusal.MissingAcks, func(c *record.Claim) { c.Weight = 2 }},
+		"another upload":    {refusal.MissingAcks, func(c *record.Claim) { c.Nonce[0]++ }},
+		"another hash":      {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Hash[0]++ }},
+		"false fingerprint": {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Fingerprint[0] ^= 1 }},
+		"one ack":           {refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Acks = c.Pieces[0].Acks[:1] }},
+		"one ack twice": {
+			refusal.MissingAcks, func(c *record.Claim) { c.Pieces[0].Acks = slices.Repeat(c.Pieces[0].Acks[:1], 2) },
+		},
 		"another's acks":      {refusal.MissingAcks, func(c *record.Claim) { *c = victims }},
 		"unsigned":            {refusal.BadUpdate, func(c *record.Claim) { c.Signature = identity.Signature{} }},
 		"another's signature": {refusal.BadUpdate, func(c *record.Claim) { c.Signature = victims.Signature }},
-		"stricter terms":      {refusal.Terms, func(c *record.Claim) { must.Do(c.Sign(b.Credentials(), b.Genesis, 1, round.Terms{Quorum: 4})) }},
-		"wrong key":           {refusal.WrongKey, func(c *record.Claim) { c.Key[0]++ }},
+		"stricter terms": {
+			refusal.Terms, func(c *record.Claim) { must.Do(c.Sign(b.Credentials(), b.Genesis, 1, round.Terms{Quorum: 4})) },
+		},
+		"wrong key": {refusal.WrongKey, func(c *record.Claim) { c.Key[0]++ }},
 	} {
 		claim := honest
 		claim.Pieces = slices.Clone(honest.Pieces)
 		lie.spoil(&claim)
 		expect(ctx, t, name, lie.want, func() error { _, err := conn.Commit(ctx, 1, claim); return err })
 	}
-	expect(ctx, t, "not a claim", refusal.BadRequest, func() error { return conn.Call(ctx, http.MethodPost, "/v1/rounds/1/commit", "x", nil) })
-	expect(ctx, t, "acks for another's piece", refusal.NotHeld, func() error { _, err := conn.AckAgain(ctx, 1, 0, victims.Pieces[0].Hash, ""); return err })
-	expect(ctx, t, "another's piece", refusal.Forbidden, func() error { _, err := conn.PeerFile(ctx, 1, 0, victims.Pieces[0].Hash, nil); return err })
-	expect(ctx, t, "a partial sum", refusal.Forbidden, func() error { _, err := conn.Shard(ctx, 1, 0, api.Sum, nil); return err })
-	expect(ctx, t, "an early aggregate", refusal.NotPublished, func() error { _, err := conn.Shard(ctx, 1, 0, api.Aggregate, nil); return err })
-	expect(ctx, t, "an early manifest", refusal.NotPublished, func() error { _, err := conn.Manifest(ctx, 1, record.Short, time.Millisecond); return err })
+	expect(ctx, t, "not a claim", refusal.BadRequest, func() error {
+		return conn.Call(ctx, http.MethodPost, "/v1/rounds/1/commit", "x", nil)
+	})
+	expect(ctx, t, "acks for another's piece", refusal.NotHeld, func() error {
+		_, err := conn.AckAgain(ctx, 1, 0, victims.Pieces[0].Hash, "")
+		return err
+	})
+	expect(ctx, t, "another's piece", refusal.Forbidden, func() error {
+		_, err := conn.PeerFile(ctx, 1, 0, victims.Pieces[0].Hash, nil)
+		return err
+	})
+	expect(ctx, t, "a partial sum", refusal.Forbidden, func() error {
+		_, err := conn.Shard(ctx, 1, 0, api.Sum, nil)
+		return err
+	})
+	expect(ctx, t, "an early aggregate", refusal.NotPublished, func() error {
+		_, err := conn.Shard(ctx, 1, 0, api.Aggregate, nil)
+		return err
+	})
+	expect(ctx, t, "an early manifest", refusal.NotPublished, func() error {
+		_, err := conn.Manifest(ctx, 1, record.Short, time.Millisecond)
+		return err
+	})
 }
 
 // unknownBank has a good certificate, and is not on the roster.
 func unknownBank(ctx context.Context, t *testing.T, c *devcluster.Cluster) {
 	dir, node := t.TempDir(), c.Nodes()[0]
-	must.Do(must.Get(identity.LoadAuthority(c.AuthorityDir())).Issue(dir, identity.Subject{Role: identity.Bank, Name: "stranger"}))
+	must.Do(must.Get(identity.LoadAuthority(c.AuthorityDir())).Issue(dir,
+		identity.Subject{Role: identity.Bank, Name: "stranger"}))
 	conn := api.Dial(node.URL, must.Get(identity.Load(dir)).ClientTLS(node.Name), nil)
-	expect(ctx, t, "begin", refusal.Forbidden, func() error { _, err := conn.Begin(ctx, 1, api.Begin{Weight: 1}); return err })
+	expect(ctx, t, "begin", refusal.Forbidden, func() error {
+		_, err := conn.Begin(ctx, 1, api.Begin{Weight: 1})
+		return err
+	})
 	expect(ctx, t, "status", refusal.Forbidden, func() error { _, err := conn.Status(ctx); return err })
 }
 
@@ -158,7 +186,8 @@ func TestRestartedNodesAckAgain(t *testing.T) {
 		holder := b.Conn(p.Acks[0].Node)
 		must.Do(steadily(ctx, func() (err error) { p.Acks, err = holder.AckAgain(ctx, 1, shard, p.Hash, ""); return err }))
 	}
-	if err := steadily(ctx, func() error { _, err := conn.Commit(ctx, 1, claim); return err }); err != nil && !refusal.Is(err, refusal.Duplicate) {
+	err := steadily(ctx, func() error { _, err := conn.Commit(ctx, 1, claim); return err })
+	if err != nil && !refusal.Is(err, refusal.Duplicate) {
 		t.Fatal(err)
 	}
 }
@@ -175,7 +204,8 @@ func TestOneBanksUnfinishedUploadsAreBounded(t *testing.T) {
 	const allowed, mostAcked = 8, 8 * round.Replicas / round.AcksNeeded
 	for acked := 0; ; acked++ {
 		err := steadily(ctx, func() error {
-			_, err := b.Conn(info.PieceReplicas[0][0]).PutPiece(ctx, 1, round.HashOf(append(h.Bytes(), data...)), "", h.Bytes(), data)
+			_, err := b.Conn(info.PieceReplicas[0][0]).PutPiece(ctx, 1,
+				round.HashOf(append(h.Bytes(), data...)), "", h.Bytes(), data)
 			return err
 		})
 		if refusal.Is(err, refusal.Forbidden) && acked >= allowed {

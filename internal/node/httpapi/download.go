@@ -38,7 +38,8 @@ func (s *Server) manifest(c *call) error {
 		return refusal.New(refusal.BadRequest, "the detail must be full, short or bare")
 	}
 	if detail == record.Full && c.caller.Role != identity.Operator {
-		return refusal.New(refusal.Forbidden, "a full manifest has each upload's fingerprint, which no bank may see; ask for the short one")
+		return refusal.New(refusal.Forbidden,
+			"a full manifest has each upload's fingerprint, which no bank may see; ask for the short one")
 	}
 	if err := s.holdDownload(c, s.manifestBytes()); err != nil {
 		return err
@@ -48,7 +49,8 @@ func (s *Server) manifest(c *call) error {
 	if c.URL.Query().Get("pulse") == "1" {
 		waiting = func(state *rules.State) time.Duration { return s.pulse(c, state) }
 	}
-	m, err := s.Node.Download.AwaitManifest(c.Context(), c.round, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait), waiting)
+	m, err := s.Node.Download.AwaitManifest(c.Context(), c.round,
+		min(time.Duration(waitMs)*time.Millisecond, api.MaxWait), waiting)
 	if err == nil {
 		err = s.Node.View.Authorize(c.Context(), c.caller) // it may have been revoked while it waited
 	}
@@ -66,7 +68,9 @@ func (s *Server) complain(c *call) error {
 	if _, err := s.Node.View.Fresh(c.Context()); err != nil {
 		return err
 	}
-	change, err := s.Node.View.Update(c.Context(), func(state *rules.State) (*rules.Change, error) { return state.FileComplaint(complaint) })
+	change, err := s.Node.View.Update(c.Context(), func(state *rules.State) (*rules.Change, error) {
+		return state.FileComplaint(complaint)
+	})
 	if err != nil {
 		return err
 	}
@@ -103,7 +107,8 @@ func (s *Server) peerFile(c *call) error {
 	if !s.Node.View.Joined() {
 		return refusal.New(refusal.Unavailable, "this node is starting; try another")
 	}
-	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: max(s.pieceSize(c), s.fileSize(c, api.Sum))}); err != nil {
+	err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: max(s.pieceSize(c), s.fileSize(c, api.Sum))})
+	if err != nil {
 		return err
 	}
 	return c.sendBytes(s.Node.Blobs.File(c.round, c.shard, c.hash))

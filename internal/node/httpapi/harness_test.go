@@ -33,7 +33,8 @@ func newBank(c *devcluster.Cluster, i int, value float32, wrap api.Wrap) *bank {
 	b.upload = remote.Upload{Round: 1, Key: b.key.ID(), Weight: 1, Source: b}
 	encryptor, plan := b.key.Round(1).NewEncryptor(string(b.Bank()), 1), b.key.Plan()
 	b.upload.Nonce = encryptor.Nonce()
-	for index, share := range slices.Collect(slices.Chunk(slices.Repeat([]float32{value}, plan.Parameters), plan.ValuesPerCiphertext)) {
+	for index, share := range slices.Collect(slices.Chunk(slices.Repeat([]float32{value}, plan.Parameters),
+		plan.ValuesPerCiphertext)) {
 		ciphertext := make([]byte, b.key.Params().UploadBytes())
 		must.Do(encryptor.Encrypt(ciphertext, index, share))
 		b.ciphertexts = append(b.ciphertexts, ciphertext...)

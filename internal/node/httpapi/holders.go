@@ -44,12 +44,15 @@ func (s *Server) sketchPiece(c *call) error {
 	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: s.pieceSize(c), Place: 1}); err != nil {
 		return err
 	}
-	return c.sendJSON(s.Node.Ingest.Sketch(c.round, c.shard, c.hash, request.Challenge, c.leases[len(c.leases)-1].Buffer()))
+	buf := c.leases[len(c.leases)-1].Buffer()
+	return c.sendJSON(s.Node.Ingest.Sketch(c.round, c.shard, c.hash, request.Challenge, buf))
 }
 
 // Sketch implements aggregator.Peers. A node asks even itself over the network, so that
 // the piece's memory is leased in one place.
-func (p *Peers) Sketch(ctx context.Context, from round.Node, n round.Number, shard int, piece round.Hash, r api.SketchRequest) ([]uint64, error) {
+func (p *Peers) Sketch(
+	ctx context.Context, from round.Node, n round.Number, shard int, piece round.Hash, r api.SketchRequest,
+) ([]uint64, error) {
 	conn, err := p.conn(from)
 	if err != nil {
 		return nil, err

@@ -35,7 +35,12 @@ func (s TicketSigner) Verify(message, encoded []byte) error {
 	return err
 }
 
-var callerKinds = map[identity.Role]admission.CallerKind{identity.Bank: admission.Bank, identity.Operator: admission.Operator, identity.Node: admission.Node, identity.Holder: admission.Holder}
+var callerKinds = map[identity.Role]admission.CallerKind{
+	identity.Bank:     admission.Bank,
+	identity.Operator: admission.Operator,
+	identity.Node:     admission.Node,
+	identity.Holder:   admission.Holder,
+}
 
 func (s *Server) state() *rules.State {
 	state, _ := s.Node.View.State()
@@ -56,11 +61,13 @@ func (s *Server) loadOf(n round.Number) admission.Round {
 // chargeCall meters every call of a bank, and leases the memory for a large JSON body.
 func (s *Server) chargeCall(c *call) error {
 	jsonBytes := 0
-	if c.Pattern != putPiecePattern && c.Pattern != copyPiecePattern && c.Pattern != probePattern && c.Pattern != trialPattern && c.Method != http.MethodGet {
+	if c.Pattern != putPiecePattern && c.Pattern != copyPiecePattern &&
+		c.Pattern != probePattern && c.Pattern != trialPattern && c.Method != http.MethodGet {
 		jsonBytes = c.jsonBytes()
 	}
 	if c.caller.Role == identity.Bank {
-		if err := s.Admission.ChargeCall(c.Context(), c.bank(), s.loadOf(s.state().Newest), s.signedBytes(jsonBytes)); err != nil {
+		err := s.Admission.ChargeCall(c.Context(), c.bank(), s.loadOf(s.state().Newest), s.signedBytes(jsonBytes))
+		if err != nil {
 			return err
 		}
 	}

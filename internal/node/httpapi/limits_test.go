@@ -45,7 +45,8 @@ func TestBankThatLoopsOnAcksIsNamedAndEverybodyGetsIn(t *testing.T) {
 	if !strings.HasSuffix(warnings[0], ": bank-0001.") || must.Get(newBank(c, 1, 1, nil).Status(ctx)).Warnings != nil {
 		t.Errorf("the status must name the flooder alone, and only to operators, but says %q", warnings)
 	}
-	if log := must.Get(os.ReadFile(must.Get(c.Node(string(node))).LogPath())); !strings.Contains(string(log), `"bank":"bank-0001","too_many"`) {
+	log := must.Get(os.ReadFile(must.Get(c.Node(string(node))).LogPath()))
+	if !strings.Contains(string(log), `"bank":"bank-0001","too_many"`) {
 		t.Error("the log does not name the flooder")
 	}
 }
@@ -82,7 +83,8 @@ func TestSlowProbesEarnATicketThatEveryNodeAccepts(t *testing.T) {
 	begin := api.Begin{Key: slow.key.ID(), Weight: 1}
 	info := must.Get(slow.Begin(ctx, 1, begin))
 	padding := make([]byte, info.ProbeBytes)
-	first, second := must.Get(slow.Conn("node-1").Probe(ctx, 1, padding)), must.Get(slow.Conn("node-1").Probe(ctx, 1, padding))
+	first := must.Get(slow.Conn("node-1").Probe(ctx, 1, padding))
+	second := must.Get(slow.Conn("node-1").Probe(ctx, 1, padding))
 	if !first.Again || first.Ticket != "" || second.Ticket == "" {
 		t.Fatalf("two slow probes got %+v and %+v", first, second)
 	}

@@ -60,7 +60,8 @@ func TestAckAgainKeepsToTheMemoryLimit(t *testing.T) {
 	put := peak()
 	storm(true)
 	again := peak()
-	t.Logf("piece %d bytes, buffer_mb 24; peak MiB: idle %d, 320 PUTs %d, 320 ack requests %d", len(data), idle, put, again)
+	t.Logf("piece %d bytes, buffer_mb 24; peak MiB: idle %d, 320 PUTs %d, 320 ack requests %d",
+		len(data), idle, put, again)
 	if again > put+100 {
 		t.Error("ack requests are outside the memory limit")
 	}

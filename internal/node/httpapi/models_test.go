@@ -36,17 +36,28 @@ type holdsEverything struct {
 func (l holdsEverything) RoundTrip(r *http.Request) (*http.Response, error) {
 	s, _ := l.State()
 	node, _ := s.Node(l.name)
-	text := must.Get(json.Marshal(round.Holding{Incarnation: node.Incarnation, ManifestsCompleteFor: s.UsableNodes(), RereadFor: s.LastDrain()}))
-	return &http.Response{StatusCode: http.StatusOK, Request: r, ContentLength: int64(len(text)), Body: io.NopCloser(bytes.NewReader(text))}, nil
+	text := must.Get(json.Marshal(round.Holding{
+		Incarnation: node.Incarnation, ManifestsCompleteFor: s.UsableNodes(), RereadFor: s.LastDrain(),
+	}))
+	return &http.Response{
+		StatusCode:    http.StatusOK,
+		Request:       r,
+		ContentLength: int64(len(text)),
+		Body:          io.NopCloser(bytes.NewReader(text)),
+	}, nil
 }
 
 func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kits, log := roundtest.New(), slog.New(slog.DiscardHandler)
-		shape := policy.Shape{Layout: model.Flat(9), Plan: must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: 9, Bound: 1, TotalWeight: 9}))}
+		shape := policy.Shape{
+			Layout: model.Flat(9),
+			Plan:   must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: 9, Bound: 1, TotalWeight: 9})),
+		}
 		g := policy.Genesis{
 			Settings: policy.Settings{Key: round.Key{Residue: shape.Plan.Residue}, Quorum: 1, Deadline: time.Minute},
-			Members:  []policy.Member{{Bank: "x", Cap: 1}}, Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
+			Members:  []policy.Member{{Bank: "x", Cap: 1}},
+			Nodes:    []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
 		}
 		first := ledger.New(ledgertest.NewMemory(), kits.Policy(g), "", log)
 		must.Do(first.Create(t.Context(), g))
@@ -60,19 +71,27 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 			v := view.New(round.Node{Name: "a", AckKey: []byte{1}}, l, log)
 			v.First = first
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
-			return &Server{Config: Config{Node: &aggregator.Node{View: v}, Peers: peers, Voters: func() []string { return nil }, Log: log}}
+			return &Server{
+				Config: Config{Node: &aggregator.Node{View: v}, Peers: peers, Voters: func() []string { return nil }, Log: log},
+			}
 		}
 		s := serverOf(first, nil)
 		give := func(what policy.Instruction) (outcome api.Outcome) {
-			order, w := must.Get(must.Get(first.Sync(t.Context())).Tip().Sign(kits.Operator("olga"), time.Now(), what)), httptest.NewRecorder()
-			must.Do(s.order(&call{w: w, Request: httptest.NewRequest("POST", "/v1/orders", bytes.NewReader(must.Get(json.Marshal(order))))}))
+			order := must.Get(must.Get(first.Sync(t.Context())).Tip().Sign(kits.Operator("olga"), time.Now(), what))
+			w := httptest.NewRecorder()
+			must.Do(s.order(&call{
+				w:       w,
+				Request: httptest.NewRequest("POST", "/v1/orders", bytes.NewReader(must.Get(json.Marshal(order)))),
+			}))
 			must.Do(json.Unmarshal(w.Body.Bytes(), &outcome))
 			return outcome
 		}
 		expectWaiting := func(words string) {
 			t.Helper()
-			if waiting := give(policy.Instruction{Remove: "b"}).Waiting; (waiting == "") != (words == "") || !strings.Contains(waiting, words) {
-				t.Fatalf("promise 10, that a node is removed only when no model needs it: the drain waits for %q, want %q", waiting, words)
+			waiting := give(policy.Instruction{Remove: "b"}).Waiting
+			if (waiting == "") != (words == "") || !strings.Contains(waiting, words) {
+				t.Fatalf("promise 10, that a node is removed only when no model needs it: the drain waits for %q, want %q",
+					waiting, words)
 			}
 		}
 		give(policy.Instruction{AddModel: &policy.NewModel{Name: "cards", Shape: shape, Terms: round.Terms{Quorum: 1}}})
@@ -92,7 +111,8 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 			return s.CopyNodes(must.Get(first.Sync(t.Context()))), nil
 		})
 		expectWaiting("in model cards, its shards of round 1 have no successors yet")
-		commit(rulestest.Order(kits, "olga", policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}}, rules.Handover{}))
+		commit(rulestest.Order(kits, "olga",
+			policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}}, rules.Handover{}))
 		expectWaiting("")
 	})
 }

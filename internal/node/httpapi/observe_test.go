@@ -36,13 +36,16 @@ func TestBanksSeeLessThanOperators(t *testing.T) {
 	expect(ctx, t, "activity", refusal.Forbidden, func() error { _, err := conn.Activity(ctx); return err })
 	response := must.Get(http.Get(c.Nodes()[0].AdminURL() + "/metrics"))
 	defer response.Body.Close()
-	if !regexp.MustCompile(`sealedsum_refusals_total\{code="forbidden"\} [1-9]`).Match(must.Get(io.ReadAll(response.Body))) {
+	if !regexp.MustCompile(`sealedsum_refusals_total\{code="forbidden"\} [1-9]`).
+		Match(must.Get(io.ReadAll(response.Body))) {
 		t.Error("the refusals were not counted")
 	}
 
 	// A bank cannot wipe the others off the page by naming a round that is far ahead.
 	expect(ctx, t, "begin", refusal.RoundNotOpen, func() error { _, err := conn.Begin(ctx, 99, api.Begin{}); return err })
-	if a := must.Get(api.Dial(c.Nodes()[0].PeerURL, must.Get(identity.Load(c.Nodes()[1].Dir)).ClientTLS("node-1"), nil).Activity(ctx)); a.Round > 1 {
+	a := must.Get(api.Dial(c.Nodes()[0].PeerURL, must.Get(identity.Load(c.Nodes()[1].Dir)).ClientTLS("node-1"), nil).
+		Activity(ctx))
+	if a.Round > 1 {
 		t.Errorf("node-1 is recording round %d", a.Round)
 	}
 }

@@ -90,7 +90,9 @@ func validating(t *testing.T, seen *sync.Map) api.Wrap {
 				return nil, err
 			}
 			resp.Body = io.NopCloser(bytes.NewReader(body))
-			out := &openapi3filter.ResponseValidationInput{RequestValidationInput: in, Status: resp.StatusCode, Header: resp.Header}
+			out := &openapi3filter.ResponseValidationInput{
+				RequestValidationInput: in, Status: resp.StatusCode, Header: resp.Header,
+			}
 			if err := openapi3filter.ValidateResponse(r.Context(), out.SetBodyBytes(body)); err != nil {
 				t.Errorf("%s: %v", r.URL.Path, err)
 			}

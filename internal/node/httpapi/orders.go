@@ -68,7 +68,8 @@ func (s *Server) order(c *call) error {
 func outcomeOf(signed *policy.SignedOrder, after *rules.State, handover rules.Handover) *api.Outcome {
 	o := signed.Peek()
 	outcome := &api.Outcome{
-		Revision: after.Revision, NextRound: after.AppliesFrom(signed), Warning: after.Shortfall(), Models: after.ModelNames(),
+		Revision: after.Revision, NextRound: after.AppliesFrom(signed),
+		Warning: after.Shortfall(), Models: after.ModelNames(),
 	}
 	if _, present := after.Node(o.Remove); present {
 		outcome.Waiting = cmp.Or(after.StillNeeded(o.Remove, handover), "the cluster has changed meanwhile")

@@ -30,7 +30,9 @@ type connections struct {
 
 // NewPeers returns the calls of one node. health answers its calls to itself.
 func NewPeers(c *identity.Credentials, health func() *api.Health, a *admission.Controller) *Peers {
-	return &Peers{credentials: c, health: health, admission: a, connections: &connections{conns: map[round.NodeName]*api.Conn{}}}
+	return &Peers{
+		credentials: c, health: health, admission: a, connections: &connections{conns: map[round.NodeName]*api.Conn{}},
+	}
 }
 
 // ForModel returns the calls of an added model, over the same connections.

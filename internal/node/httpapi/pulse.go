@@ -32,7 +32,8 @@ func (s *Server) pulse(c *call, state *rules.State) time.Duration {
 	}
 	p := api.Pulse{Next: slowPulse}
 	if r := state.Rounds[c.round]; r != nil && s.isNearEnd(state, r) {
-		p.Next, p.Connect = quickPulse, r.Banks*min(r.Shards(), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
+		p.Next = quickPulse
+		p.Connect = r.Banks*min(r.Shards(), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
 		// Only banks that may connect can act on the news, so the others get no extra pulse.
 		if ago, ends := s.sinceClose(state, r); ends && p.Connect {
 			p.Overdue = ago >= overdueAfter

@@ -54,14 +54,18 @@ func TestRunIsCheckedPieceByPieceAndAckedAsAWhole(t *testing.T) {
 		t.Errorf("refused runs left %v", files)
 	}
 
-	honest := record.Claim{Key: b.upload.Key, Nonce: b.upload.Nonce, Weight: 1, Pieces: make([]record.PieceClaim, len(info.PieceReplicas))}
+	honest := record.Claim{
+		Key: b.upload.Key, Nonce: b.upload.Nonce, Weight: 1, Pieces: make([]record.PieceClaim, len(info.PieceReplicas)),
+	}
 	for first := range info.Nodes {
 		shards := shardsLike(info, first)
 		run := b.run(info, shards, nil)
 		must.Do(steadily(ctx, func() error {
 			acks, err := b.Conn(info.PieceReplicas[first][0]).PutRun(ctx, 1, "", run)
 			for i, shard := range shards {
-				honest.Pieces[shard] = record.PieceClaim{Hash: run[i].Hash, Fingerprint: must.Get(record.ParseHeader(run[i].Header)).Fingerprint, Acks: acks}
+				honest.Pieces[shard] = record.PieceClaim{
+					Hash: run[i].Hash, Fingerprint: must.Get(record.ParseHeader(run[i].Header)).Fingerprint, Acks: acks,
+				}
 			}
 			return err
 		}))
@@ -92,7 +96,8 @@ func TestRunIsCheckedPieceByPieceAndAckedAsAWhole(t *testing.T) {
 		must.Get(b.Send(ctx, b.upload))
 	}
 	aggregate := must.Get(must.Get(client.Open(c.BankKit(3), client.Options{})).Fetch(ctx, 1, clustertest.Patience))
-	if i := slices.IndexFunc(aggregate.Values, func(v float32) bool { return !(math.Abs(float64(v)-1.5) <= 1e-3) }); i >= 0 {
+	i := slices.IndexFunc(aggregate.Values, func(v float32) bool { return !(math.Abs(float64(v)-1.5) <= 1e-3) })
+	if i >= 0 {
 		t.Errorf("value %d is %v, want 1.5", i, aggregate.Values[i])
 	}
 }

@@ -144,7 +144,8 @@ func (s *Server) unknownEndpoint(c *call) error {
 			return err
 		}
 	}
-	return cmp.Or(c.checkProtocol(), error(refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version")))
+	return cmp.Or(c.checkProtocol(),
+		error(refusal.New(refusal.BadRequest, "there is no such endpoint; check the client's version")))
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
@@ -194,7 +195,8 @@ func (s *Server) authorize(route Route, c *call) error {
 		return err
 	}
 	if !slices.Contains(route.Roles, c.caller.Role) {
-		return refusal.New(refusal.Forbidden, "a %s may not call %s; use a kit of the right role", c.caller.Role, route.Pattern)
+		return refusal.New(refusal.Forbidden,
+			"a %s may not call %s; use a kit of the right role", c.caller.Role, route.Pattern)
 	}
 	return s.Node.View.Authorize(c.Context(), c.caller)
 }

@@ -73,7 +73,8 @@ func (s *Server) newScratchFile(start [][]byte, runBytes int) (*os.File, error) 
 // memory. The pieces' hashes are checked afterwards, so the file needs no checks of its own.
 func finishIn(c *call, file *os.File, lease *admission.Lease, body io.Reader, restBytes int64) error {
 	err := lease.WithoutMemory(c.Context(), func() error {
-		_, err := io.CopyN(struct{ io.Writer }{file}, body, restBytes) // File.ReadFrom would report the network's errors as its own
+		// File.ReadFrom would report the network's errors as its own.
+		_, err := io.CopyN(struct{ io.Writer }{file}, body, restBytes)
 		return err
 	})
 	if err == nil {

@@ -27,14 +27,19 @@ func (s *Server) begin(c *call) error {
 		return err
 	}
 	load, arrived := s.loadOf(c.round), time.Now()
-	ticket, err := s.Admission.Admit(c.Context(), c.bank(), load, b.Ticket, func() bool { return s.Node.Ingest.HasTimeForAll(c.round) })
+	ticket, err := s.Admission.Admit(c.Context(), c.bank(), load, b.Ticket, func() bool {
+		return s.Node.Ingest.HasTimeForAll(c.round)
+	})
 	if err == nil && time.Since(arrived) > 500*time.Millisecond {
 		info, err = s.Node.Ingest.Begin(c.Context(), c.round, c.bank(), b) // the round may have closed meanwhile
 	}
 	if err != nil {
 		return err
 	}
-	info.Ticket, info.Wait, info.UpdateBytes, info.ProbeBytes = ticket.Token, !ticket.Admitted, load.UpdateBytes, load.ProbeBytes()
+	info.Ticket = ticket.Token
+	info.Wait = !ticket.Admitted
+	info.UpdateBytes = load.UpdateBytes
+	info.ProbeBytes = load.ProbeBytes()
 	return c.sendJSON(info, nil)
 }
 
@@ -85,7 +90,8 @@ func (s *Server) copyPiece(c *call) error {
 		return err
 	}
 	place, _ := strconv.ParseInt(c.Header.Get(api.HeaderPlace), 10, 64) // 0 is the back of the queue
-	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: int(c.ContentLength), Sizes: sizes, Place: place}); err != nil {
+	err = s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: int(c.ContentLength), Sizes: sizes, Place: place})
+	if err != nil {
 		return err
 	}
 	run, err := s.readRun(c, headers, c.leases[len(c.leases)-1])
@@ -134,7 +140,8 @@ func (s *Server) readHeaders(c *call) (headers []record.Acked, sizes []int, err 
 		sizes, total = append(sizes, r.PieceBytes(h.Shard)), total+r.PieceBytes(h.Shard)
 	}
 	if c.ContentLength != int64(total) {
-		return nil, nil, refusal.New(refusal.BadUpdate, "the request for shard %d must have %d bytes, not %d; check the model and the key",
+		return nil, nil, refusal.New(refusal.BadUpdate,
+			"the request for shard %d must have %d bytes, not %d; check the model and the key",
 			headers[0].Shard, total, c.ContentLength)
 	}
 	return headers, sizes, nil
@@ -147,7 +154,8 @@ func (s *Server) readRun(c *call, headers []record.Acked, lease *admission.Lease
 			return errStalled()
 		}
 		// A straggler hears of the close now, not when its piece ends.
-		if _, err := s.Node.Ingest.Expect(c.Context(), c.round, headers); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
+		_, err := s.Node.Ingest.Expect(c.Context(), c.round, headers)
+		if refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
 			return err
 		}
 		return nil
@@ -161,7 +169,9 @@ func (s *Server) readRun(c *call, headers []record.Acked, lease *admission.Lease
 	}
 	for i, buf := range lease.Buffers() {
 		copy(buf, headers[i].Bytes())
-		run.Pieces = append(run.Pieces, ingest.Piece{Hash: headers[i].Hash, Data: buf, Retain: func() func() { return lease.Retain(i) }})
+		run.Pieces = append(run.Pieces, ingest.Piece{
+			Hash: headers[i].Hash, Data: buf, Retain: func() func() { return lease.Retain(i) },
+		})
 	}
 	return run, nil
 }
@@ -190,7 +200,8 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 		if c.leases[0].MustYield(time.Since(began) - timing.Stall) {
 			return refusal.New(refusal.Overloaded, "the claim arrives too slowly; send it again")
 		}
-		if err := s.Node.Ingest.ExpectClaim(c.Context(), c.round, c.bank()); refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
+		err := s.Node.Ingest.ExpectClaim(c.Context(), c.round, c.bank())
+		if refusal.Is(err, refusal.RoundClosed, refusal.Duplicate) {
 			return err
 		}
 		return nil

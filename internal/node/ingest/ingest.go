@@ -54,7 +54,8 @@ type Service struct {
 func New(c Config) *Service {
 	return &Service{
 		Config: c, self: c.View.Self.Name,
-		versions: versions{seen: map[round.Number]map[bankShard][]round.Hash{}}, copies: copyStats{nodes: map[round.NodeName]copyStat{}},
+		versions: versions{seen: map[round.Number]map[bankShard][]round.Hash{}},
+		copies:   copyStats{nodes: map[round.NodeName]copyStat{}},
 	}
 }
 
@@ -98,7 +99,9 @@ type checkedRun struct {
 }
 
 // Begin tells a bank whether it may upload, before it sends any ciphertext.
-func (s *Service) Begin(ctx context.Context, number round.Number, bank round.Bank, b api.Begin) (*api.RoundInfo, error) {
+func (s *Service) Begin(
+	ctx context.Context, number round.Number, bank round.Bank, b api.Begin,
+) (*api.RoundInfo, error) {
 	state, err := s.View.Fresh(ctx)
 	if err != nil {
 		return nil, err
@@ -123,7 +126,8 @@ func (s *Service) Expect(ctx context.Context, number round.Number, run []record.
 	bank, bytes := run[0].Bank, 0
 	for i, p := range run[1:] {
 		if p.Bank != bank || p.Nonce != run[0].Nonce || p.Shard <= run[i].Shard {
-			return nil, refusal.New(refusal.BadUpdate, "the pieces of a run must be of one upload, and in the order of their shards")
+			return nil, refusal.New(refusal.BadUpdate,
+				"the pieces of a run must be of one upload, and in the order of their shards")
 		}
 	}
 	err = s.View.Check(ctx, func(state *rules.State) error {
@@ -134,7 +138,8 @@ func (s *Service) Expect(ctx context.Context, number round.Number, run []record.
 			}
 			_, isFollowed := state.ReceiptOf(number, bank)
 			if !state.ReplicasFor(r, bank)[p.Shard].Has(s.self) || !isFollowed {
-				return refusal.New(refusal.Unavailable, "%s is not a replica of shard %d; ask for the placement again", s.self, p.Shard)
+				return refusal.New(refusal.Unavailable,
+					"%s is not a replica of shard %d; ask for the placement again", s.self, p.Shard)
 			}
 		}
 		return nil
@@ -146,7 +151,8 @@ func (s *Service) Expect(ctx context.Context, number round.Number, run []record.
 		bytes += r.PieceBytes(p.Shard)
 	}
 	if len(run) > 1 && bytes > record.MaxRunBytes {
-		return nil, refusal.New(refusal.BadUpdate, "a run has at most %d bytes; send fewer pieces in one request", record.MaxRunBytes)
+		return nil, refusal.New(refusal.BadUpdate,
+			"a run has at most %d bytes; send fewer pieces in one request", record.MaxRunBytes)
 	}
 	return r, s.Blobs.CheckRoom(bytes)
 }
@@ -183,14 +189,16 @@ func (s *Service) check(ctx context.Context, run Run) (c *checkedRun, err error)
 
 func checkPiece(r *round.Round, h record.Header, p Piece) error {
 	if len(p.Data) != r.PieceBytes(h.Shard) || round.HashOf(p.Data) != p.Hash {
-		return refusal.New(refusal.BadUpdate, "the piece does not match its length or hash, so it was damaged on the way; send it again")
+		return refusal.New(refusal.BadUpdate,
+			"the piece does not match its length or hash, so it was damaged on the way; send it again")
 	}
 	fingerprint, err := r.Params.Check(h.First, p.Data[round.HeaderBytes:])
 	if err != nil {
 		return refusal.New(refusal.BadUpdate, "%v; encrypt the update again", err)
 	}
 	if fingerprint != h.Fingerprint {
-		return refusal.New(refusal.BadUpdate, "the piece's fingerprint is not the one in its header; encrypt the update again")
+		return refusal.New(refusal.BadUpdate,
+			"the piece's fingerprint is not the one in its header; encrypt the update again")
 	}
 	return nil
 }
@@ -253,7 +261,9 @@ func (s *Service) Accept(ctx context.Context, bank round.Bank, run Run, release 
 
 // AckAgain gives a bank new acks for a piece that this node already holds. It
 // reads the piece into buf, and calls release as Accept does.
-func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Number, shard int, hash round.Hash, buf []byte, release func()) ([]record.Ack, error) {
+func (s *Service) AckAgain(
+	ctx context.Context, bank round.Bank, number round.Number, shard int, hash round.Hash, buf []byte, release func(),
+) ([]record.Ack, error) {
 	if _, err := s.View.Current(); err != nil {
 		release()
 		return nil, err
@@ -269,7 +279,9 @@ func (s *Service) AckAgain(ctx context.Context, bank round.Bank, number round.Nu
 
 // findPiece reads a piece from the disk, or else from another replica. A bank
 // should not have to send again what one lost disk had, while another still has it.
-func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard, hash round.Hash, buf []byte) ([]byte, error) {
+func (s *Service) findPiece(
+	ctx context.Context, bank round.Bank, id blobs.Shard, hash round.Hash, buf []byte,
+) ([]byte, error) {
 	state, _ := s.View.State()
 	r := state.Rounds[id.Round]
 	// A published round needs no acks. Its nonces are known, so a bank could work out the hash of
@@ -288,7 +300,9 @@ func (s *Service) findPiece(ctx context.Context, bank round.Bank, id blobs.Shard
 
 // Commit turns a bank's acks into its receipt, in three steps: check, screen and commit.
 // Only a round with key holders needs the first two.
-func (s *Service) Commit(ctx context.Context, number round.Number, bank round.Bank, claim record.Claim) (record.Entry, error) {
+func (s *Service) Commit(
+	ctx context.Context, number round.Number, bank round.Bank, claim record.Claim,
+) (record.Entry, error) {
 	toScreen, err := s.checkBeforeScreen(ctx, number, bank, claim)
 	if err != nil {
 		return record.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
@@ -372,7 +386,9 @@ func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number 
 
 // refuseDuplicate refuses a bank whose receipt is in the ledger. It asks the ledger
 // itself if the view does not follow the bank's group.
-func (s *Service) refuseDuplicate(ctx context.Context, state *rules.State, number round.Number, bank round.Bank) (err error) {
+func (s *Service) refuseDuplicate(
+	ctx context.Context, state *rules.State, number round.Number, bank round.Bank,
+) (err error) {
 	receipt, known := state.ReceiptOf(number, bank)
 	if !known {
 		receipt, err = s.View.Ledger.Receipt(ctx, state.GroupOf(state.Rounds[number], bank), bank)
@@ -384,7 +400,9 @@ func (s *Service) refuseDuplicate(ctx context.Context, state *rules.State, numbe
 }
 
 // Sketch returns the sketch of a piece that this node holds, which it reads into buf if it fits.
-func (s *Service) Sketch(number round.Number, shard int, hash round.Hash, c sketch.Challenge, buf []byte) ([]uint64, error) {
+func (s *Service) Sketch(
+	number round.Number, shard int, hash round.Hash, c sketch.Challenge, buf []byte,
+) ([]uint64, error) {
 	state, _ := s.View.State()
 	r := state.Rounds[number]
 	if r == nil || r.Key.Holders == nil || shard >= r.Shards() {

@@ -45,7 +45,8 @@ func (s *Service) HasTimeForAll(number round.Number) bool {
 	}
 	// A node serves one group, and stores two of every three pieces of its shards.
 	share, _ := r.ShareOf(s.self)
-	missing := float64(r.Banks-state.ReceiptCount(r)) * float64(share) * round.ActiveReplicas / float64(round.Replicas*len(r.Groups))
+	missing := float64(r.Banks-state.ReceiptCount(r)) * float64(share) *
+		round.ActiveReplicas / float64(round.Replicas*len(r.Groups))
 	return isAmple(r.Deadline-s.RoundAge(state), missing, s.rate.add(0))
 }
 

@@ -219,5 +219,6 @@ func (s *Service) whyNoCopies(ctx context.Context, run *checkedRun, failures []e
 			return err
 		}
 	}
-	return refusal.New(refusal.Unavailable, "%s could not get %d copies of the piece (%v); try another replica", s.self, round.AcksNeeded, errors.Join(failures...))
+	return refusal.New(refusal.Unavailable, "%s could not get %d copies of the piece (%v); try another replica",
+		s.self, round.AcksNeeded, errors.Join(failures...))
 }

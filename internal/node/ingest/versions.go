@@ -40,7 +40,9 @@ func (v *versions) admit(state *rules.State, h record.Header, hash round.Hash) e
 		return nil
 	}
 	if len(seen[key]) >= maxVersions {
-		return refusal.New(refusal.Forbidden, "%s has started %d different uploads in round %d; finish one of them or wait for the next round", h.Bank, maxVersions, h.Round)
+		return refusal.New(refusal.Forbidden,
+			"%s has started %d different uploads in round %d; finish one of them or wait for the next round",
+			h.Bank, maxVersions, h.Round)
 	}
 	seen[key] = append(seen[key], hash)
 	return nil

@@ -20,7 +20,9 @@ func (b *builder) applyComplaint(n round.Number, e Entry) error {
 	}
 	c := new(record.Complaint)
 	err := json.Unmarshal(e.Value, c)
-	others := slices.DeleteFunc(slices.Clone(b.Complaints[n]), func(other *record.Complaint) bool { return other.Bank == c.Bank })
+	others := slices.DeleteFunc(slices.Clone(b.Complaints[n]), func(other *record.Complaint) bool {
+		return other.Bank == c.Bank
+	})
 	b.Complaints[n] = append(others, c)
 	return err
 }

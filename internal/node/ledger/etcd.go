@@ -108,7 +108,8 @@ func (e Etcd) Watch(ctx context.Context, prefix string, after int64, apply func(
 		case <-ctx.Done():
 		}
 	}()
-	for resp := range client.Watch(clientv3.WithRequireLeader(ctx), prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1)) {
+	responses := client.Watch(clientv3.WithRequireLeader(ctx), prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1))
+	for resp := range responses {
 		if resp.CompactRevision != 0 {
 			return Compacted{resp.CompactRevision}
 		}

@@ -43,7 +43,8 @@ func TestEtcdConforms(t *testing.T) {
 
 	kv := ledger.Etcd{Connection: conn}
 	client, _ := conn.Client()
-	if _, err := kv.Txn(t.Context(), nil, []ledger.Op{{Key: "big", Value: make([]byte, 2<<20)}}); !errors.Is(err, ledger.ErrRejected) {
+	_, err = kv.Txn(t.Context(), nil, []ledger.Op{{Key: "big", Value: make([]byte, 2<<20)}})
+	if !errors.Is(err, ledger.ErrRejected) {
 		t.Errorf("a write that etcd refuses: %v", err)
 	}
 	sound, _ := client.Get(t.Context(), "g/a")

@@ -139,7 +139,9 @@ func receipt(bank round.Bank) ledger.Rule {
 }
 
 func report(s *rules.State) (*rules.Change, error) {
-	return s.Report(rules.Report{Round: 1, Node: "a", Results: map[int]round.Result{0: {Sum: round.Hash{byte(s.Revision)}}}}), nil
+	return s.Report(rules.Report{
+		Round: 1, Node: "a", Results: map[int]round.Result{0: {Sum: round.Hash{byte(s.Revision)}}},
+	}), nil
 }
 
 func banksOf(s *rules.State) string {

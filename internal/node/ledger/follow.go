@@ -108,7 +108,9 @@ func (l *Ledger) load(ctx context.Context, everything bool) (err error) {
 	}
 	state, positions := *view.State, maps.Clone(view.positions)
 	state.Followed = wanted
-	maps.DeleteFunc(positions, func(s stream, _ position) bool { return s != sharedStream && !slices.Contains(wanted, int(s)) })
+	maps.DeleteFunc(positions, func(s stream, _ position) bool {
+		return s != sharedStream && !slices.Contains(wanted, int(s))
+	})
 	return l.publish(snapshot{&state, positions})
 }
 

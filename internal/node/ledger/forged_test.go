@@ -28,7 +28,10 @@ func TestAReceiptCountsOnlyUnderItsOwnKey(t *testing.T) {
 		for what, op := range map[string]ledger.Op{
 			"under another bank's name": {Key: strings.Replace(real.Key, "bank-0", "bank-4", 1), Value: real.Value},
 			"in another group":          {Key: strings.Replace(real.Key, "/group/0/", "/group/1/", 1), Value: real.Value},
-			"for another round":         {Key: strings.Replace(real.Key, "bank-0", "bank-2", 1), Value: (&record.Receipt{Round: 2, Entry: entry}).Bytes()},
+			"for another round": {
+				Key:   strings.Replace(real.Key, "bank-0", "bank-2", 1),
+				Value: (&record.Receipt{Round: 2, Entry: entry}).Bytes(),
+			},
 		} {
 			stream, _, _ := strings.Cut(op.Key, "of-round")
 			must.Get(store.Txn(t.Context(), nil, []ledger.Op{op, {Key: stream + "tick", Value: []byte("ordinary")}}))
@@ -44,7 +47,8 @@ func TestAReceiptCountsOnlyUnderItsOwnKey(t *testing.T) {
 func TestAPartialReportCountsOnlyIfItsNodeSignedIt(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
 		id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, record.PartialSum{Receipts: 1}
-		honest := must.Get(watcher.sync().ReportPartials(id.GroupID, "a", []record.PartialSum{sum}, kits.Node("a"), time.Now()))
+		honest := must.Get(watcher.sync().ReportPartials(id.GroupID,
+			"a", []record.PartialSum{sum}, kits.Node("a"), time.Now()))
 		renamed, unsigned := *honest.Partial, record.PartialReport{Round: 1, Node: "c", Sums: honest.Partial.Sums}
 		renamed.Node = "b"
 		for _, report := range []*record.PartialReport{honest.Partial, &renamed, &unsigned} {
@@ -64,7 +68,9 @@ func TestEachModelHasALedgerOfItsOwn(t *testing.T) {
 		policy.Model = "cards"
 		added := node{first.ForModel(policy, slog.New(slog.DiscardHandler)), t, nil}
 		go added.Run(t.Context())
-		added.commit(func(s *rules.State) (*rules.Change, error) { return s.CopyNodes(first.sync()), nil }, next, receipt("bank-1"))
+		added.commit(func(s *rules.State) (*rules.Change, error) {
+			return s.CopyNodes(first.sync()), nil
+		}, next, receipt("bank-1"))
 		first.commit(receipt("bank-2"))
 		if got := banksOf(first.sync()) + " and " + banksOf(added.sync()); got != "bank-2 and bank-1" {
 			t.Errorf("promise 3, that a round has just its own banks: the two models have %s", got)
@@ -89,7 +95,8 @@ func TestRetiringARoundForgetsOnlyThatRound(t *testing.T) {
 		s := watcher.sync()
 		receipts, _ := s.ReceiptsOf(round.GroupID{Round: 2})
 		if len(receipts) != 1 || len(s.Groups) != 1 || len(s.Complaints[1]) > 0 {
-			t.Errorf("promise 1, that a receipted update is saved: after round 1 has gone, the view has %v and %v", s.Groups, s.Complaints)
+			t.Errorf("promise 1, that a receipted update is saved: after round 1 has gone, the view has %v and %v",
+				s.Groups, s.Complaints)
 		}
 	})
 }
@@ -98,12 +105,15 @@ func TestRetiringARoundForgetsOnlyThatRound(t *testing.T) {
 func TestARecordThatCannotBeReadIsNotPassedOver(t *testing.T) {
 	const state, first = "sealedsum/v1/state/", "00000000000000000001"
 	for _, key := range []string{
-		state + "round/" + first, state + "report/" + first + "/a", state + "of-round/" + first + "/summary/0", state + "of-round/" + first + "/partial/x",
+		state + "round/" + first, state + "report/" + first + "/a",
+		state + "of-round/" + first + "/summary/0", state + "of-round/" + first + "/partial/x",
 		state + "of-round/" + first + "/receipt/x/", state + "of-round/" + first + "/news", state + "news",
 	} {
 		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
 			before := watcher.sync().Revision
-			must.Get(store.Txn(t.Context(), nil, []ledger.Op{{Key: key, Value: []byte("?")}, {Key: state + "tick", Value: []byte("ordinary")}}))
+			must.Get(store.Txn(t.Context(), nil, []ledger.Op{
+				{Key: key, Value: []byte("?")}, {Key: state + "tick", Value: []byte("ordinary")},
+			}))
 			time.Sleep(time.Minute)
 			if watcher.view().Revision != before || len(watcher.ended) == 0 {
 				t.Errorf("promise 10, that a damaged record is never acted on: the node went on after %s", key)

@@ -36,10 +36,12 @@ func TestListingAndWatchingGiveOneView(t *testing.T) {
 				t.Errorf("after step %d, the views differ:\n%+v\n%+v", i, watched, listed)
 			}
 		}
-		if opened.Rounds[1].Phase != round.Open || banksOf(opened) != "" || len(opened.Reports) != 0 || len(opened.Members) != 250 {
+		if opened.Rounds[1].Phase != round.Open || banksOf(opened) != "" ||
+			len(opened.Reports) != 0 || len(opened.Members) != 250 {
 			t.Error("an old view has changed")
 		}
-		if actions, _, err := policy.ReadLog(kits.Bank("x"), opened.Genesis, watcher.sync().Orders); err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
+		actions, _, err := policy.ReadLog(kits.Bank("x"), opened.Genesis, watcher.sync().Orders)
+		if err != nil || len(actions) != 1 || actions[0].Operator != "ops" {
 			t.Errorf("the log of actions is %v, %v", actions, err)
 		}
 	})
@@ -122,7 +124,8 @@ func TestUpdateSettlesAnUnknownOutcome(t *testing.T) {
 				return false, errLost
 			}
 			_, err := start(t, kv).Update(t.Context(), receipt("x"))
-			if banks := banksOf(healthy.sync()); banks != "x" || applied != refusal.Is(err, refusal.Duplicate) || !applied && err != nil {
+			banks := banksOf(healthy.sync())
+			if banks != "x" || applied != refusal.Is(err, refusal.Duplicate) || !applied && err != nil {
 				t.Errorf("applied %t: the answer is %v and the receipts are %q", applied, err, banks)
 			}
 		})
@@ -233,7 +236,8 @@ func TestSyncWithoutAMajorityIsUnavailable(t *testing.T) {
 		kv.revision = func(context.Context, string) (int64, error) { return 0, errLost }
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := start(t, kv).Sync(ctx); !refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), errLost.Error()) {
+		_, err := start(t, kv).Sync(ctx)
+		if !refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), errLost.Error()) {
 			t.Error(err)
 		}
 	})

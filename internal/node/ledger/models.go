@@ -34,7 +34,9 @@ func (l *Ledger) createModels(ctx context.Context, g policy.Genesis) error {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(g.Past.Models)) {
-		if err := l.ForModel(policy.Policy{Model: name}, l.log).Create(ctx, policy.Genesis{Nodes: g.Nodes, Past: g.Past.Models[name]}); err != nil {
+		err := l.ForModel(policy.Policy{Model: name}, l.log).Create(ctx,
+			policy.Genesis{Nodes: g.Nodes, Past: g.Past.Models[name]})
+		if err != nil {
 			return err
 		}
 	}

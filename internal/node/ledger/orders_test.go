@@ -22,11 +22,12 @@ func TestForgedOrdersChangeNothing(t *testing.T) {
 		}
 	}
 	for name, forge := range map[string]func(*rules.State) (uint64, *policy.SignedOrder){
-		"signed by a node":               signedBy(kits.Node("a"), suspend),
-		"signed by a bank":               signedBy(kits.Bank("bank-1"), suspend),
-		"signed in another federation":   signedBy(roundtest.New().Operator("ops"), suspend),
-		"signed by a revoked operator":   signedBy(kits.Operator("former"), suspend),
-		"signed, but against the terms":  signedBy(kits.Operator("ops"), policy.Instruction{Amend: &policy.Amendment{Quorum: new(0)}}),
+		"signed by a node":             signedBy(kits.Node("a"), suspend),
+		"signed by a bank":             signedBy(kits.Bank("bank-1"), suspend),
+		"signed in another federation": signedBy(roundtest.New().Operator("ops"), suspend),
+		"signed by a revoked operator": signedBy(kits.Operator("former"), suspend),
+		"signed, but against the terms": signedBy(kits.Operator("ops"),
+			policy.Instruction{Amend: &policy.Amendment{Quorum: new(0)}}),
 		"an earlier order, played again": func(s *rules.State) (uint64, *policy.SignedOrder) { return 2, s.Orders[0] },
 		"altered after it was signed": func(s *rules.State) (uint64, *policy.SignedOrder) {
 			_, o := signedBy(kits.Operator("ops"), suspend)(s)
@@ -47,7 +48,8 @@ func TestForgedOrdersChangeNothing(t *testing.T) {
 					return &rules.Change{Head: &s.Head, Orders: []*policy.SignedOrder{o}, FirstOrder: sequence}, nil
 				})
 				after := n.sync()
-				if after.Position() != before.Position() || after.Members["bank-0"].Cap != 1 || after.Members["bank-1"].Cap != 1 || after.Settings.Quorum != 1 {
+				if after.Position() != before.Position() || after.Members["bank-0"].Cap != 1 ||
+					after.Members["bank-1"].Cap != 1 || after.Settings.Quorum != 1 {
 					t.Error("the forgery changed the policy")
 				}
 				if after.Tampering == "" {

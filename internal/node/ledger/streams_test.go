@@ -22,7 +22,8 @@ import (
 // twoGroups has nodes a, b and c in group 0, and d, e and f in group 1.
 func twoGroups() policy.Genesis {
 	g := genesis()
-	g.Nodes, g.Settings.GroupBanks = append(g.Nodes, round.Node{Name: "d"}, round.Node{Name: "e"}, round.Node{Name: "f"}), 1
+	g.Nodes = append(g.Nodes, round.Node{Name: "d"}, round.Node{Name: "e"}, round.Node{Name: "f"})
+	g.Settings.GroupBanks = 1
 	return g
 }
 
@@ -46,7 +47,9 @@ func withTwoGroups(t *testing.T, test func(t *testing.T, store *ledgertest.Memor
 
 func receiptIn(group int, bank round.Bank) ledger.Rule {
 	return func(*rules.State) (*rules.Change, error) {
-		return &rules.Change{Receipt: &record.Receipt{Round: 1, Group: group, Entry: record.Entry{Bank: bank, Weight: 1}}}, nil
+		return &rules.Change{
+			Receipt: &record.Receipt{Round: 1, Group: group, Entry: record.Entry{Bank: bank, Weight: 1}},
+		}, nil
 	}
 }
 
@@ -81,10 +84,12 @@ func (n node) view() *rules.State {
 func TestNodeReadsOnlyItsOwnGroupsReceipts(t *testing.T) {
 	withTwoGroups(t, func(t *testing.T, store *ledgertest.Memory, writer node) {
 		watcher := startAs(t, "a", store)
-		writer.commit(receiptIn(0, "x"), receiptIn(1, "y"), checkpoint(0), checkpoint(1), receiptIn(0, "z"), receiptIn(1, "w"))
+		writer.commit(receiptIn(0, "x"), receiptIn(1, "y"), checkpoint(0),
+			checkpoint(1), receiptIn(0, "z"), receiptIn(1, "w"))
 		for how, s := range map[string]*rules.State{"watching": watcher.sync(), "listing": startAs(t, "a", store).sync()} {
 			// It has heard of y through its group's checkpoint, and not of w.
-			if count := s.ReceiptCount(s.Rounds[1]); banksOf(s) != "x z" || count != 3 || s.DueSum(round.GroupID{Round: 1}) != 1 {
+			count := s.ReceiptCount(s.Rounds[1])
+			if banksOf(s) != "x z" || count != 3 || s.DueSum(round.GroupID{Round: 1}) != 1 {
 				t.Errorf("%s gives the receipts %q, a count of %d and the groups %+v", how, banksOf(s), count, s.Groups)
 			}
 		}
@@ -102,7 +107,8 @@ func TestCloseIsSeenOnlyTogetherWithEveryReceiptBeforeIt(t *testing.T) {
 			}
 			release()
 			if n.view().Rounds[1].Phase != round.Closed || banksOf(n.view()) != "x" {
-				t.Errorf("with the stream %s the round is %s, with the receipts %q", late, n.view().Rounds[1].Phase, banksOf(n.view()))
+				t.Errorf("with the stream %s the round is %s, with the receipts %q",
+					late, n.view().Rounds[1].Phase, banksOf(n.view()))
 			}
 		})
 	}

@@ -27,7 +27,9 @@ const (
 // In each group, and once more for the results, a shard gets a node of the ring and its
 // next neighbours in other zones. The nodes get equal shares, and each is the standby for a
 // third of its shards. Each round is placed afresh: its pieces do not exist yet, so nothing moves.
-func Groups(nodes []round.Node, banks, groupBanks, ciphertexts, ciphertextBytes int) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
+func Groups(
+	nodes []round.Node, banks, groupBanks, ciphertexts, ciphertextBytes int,
+) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
 	ring := ringOf(nodes)
 	if others := withoutVoters(ring); groupCount(banks, groupBanks, len(others)) > 1 {
 		ring = ringOf(others) // so that the zones take turns again
@@ -124,7 +126,9 @@ func ringOf(nodes []round.Node) []round.Node {
 // ReplaceUnfit returns the placements with every replica that is not fit swapped for
 // a spare node, where there is one, and whether anything changed. The other
 // replicas stay, so only what must move does.
-func ReplaceUnfit(h *round.Head, isFit func(round.Node) bool, placements ...[]round.ReplicaSet) ([][]round.ReplicaSet, bool) {
+func ReplaceUnfit(
+	h *round.Head, isFit func(round.Node) bool, placements ...[]round.ReplicaSet,
+) ([][]round.ReplicaSet, bool) {
 	load := map[round.NodeName]int{}
 	for _, replicas := range slices.Concat(placements...) {
 		for position, name := range replicas {
@@ -168,7 +172,9 @@ func loadAt(position int) int {
 
 // spareFor picks the least loaded node that keeps the set spread over zones. A slow
 // node is picked last, and only in place of one that is unusable.
-func spareFor(h *round.Head, replicas round.ReplicaSet, leaving round.NodeName, load map[round.NodeName]int) (round.NodeName, bool) {
+func spareFor(
+	h *round.Head, replicas round.ReplicaSet, leaving round.NodeName, load map[round.NodeName]int,
+) (round.NodeName, bool) {
 	var staying, spares, slowSpares []round.Node
 	for _, n := range h.Nodes {
 		switch {

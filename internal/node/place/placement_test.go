@@ -16,7 +16,9 @@ func cluster(zoneSizes ...int) *round.Head {
 	h := &round.Head{}
 	for zone, size := range zoneSizes {
 		for range size {
-			h.Nodes = append(h.Nodes, round.Node{Name: round.NodeName(fmt.Sprintf("n%03d", len(h.Nodes))), Zone: fmt.Sprint(zone)})
+			h.Nodes = append(h.Nodes, round.Node{
+				Name: round.NodeName(fmt.Sprintf("n%03d", len(h.Nodes))), Zone: fmt.Sprint(zone),
+			})
 		}
 	}
 	return h
@@ -45,7 +47,9 @@ func loads(placement []round.ReplicaSet) []int {
 const ciphertexts, ciphertextBytes = 1221, 163840
 
 func TestPlacementSpreadsOverZones(t *testing.T) {
-	for _, sizes := range [][]int{{3}, {4}, {30}, {100}, {1, 1, 1}, {10, 10, 10}, {5, 5}, {2, 2, 1}, {34, 33, 33}, {8, 1, 1}, {3, 3, 3, 3, 3}} {
+	for _, sizes := range [][]int{
+		{3}, {4}, {30}, {100}, {1, 1, 1}, {10, 10, 10}, {5, 5}, {2, 2, 1}, {34, 33, 33}, {8, 1, 1}, {3, 3, 3, 3, 3},
+	} {
 		h := cluster(sizes...)
 		placement := place.Place(h.Nodes, ciphertexts, ciphertextBytes)
 		for shard, replicas := range placement {
@@ -103,7 +107,10 @@ func TestReplacementKeepsZonesAndSharesTheLoad(t *testing.T) {
 	h.Newest = 1
 	before := place.Place(h.Nodes, ciphertexts, ciphertextBytes)
 	h.Nodes[7].Down = true
-	s := &rules.State{Head: *h, Rounds: map[round.Number]*round.Round{1: {Number: 1, Phase: round.Open, Quorum: 1, ResultReplicas: before}}}
+	s := &rules.State{
+		Head:   *h,
+		Rounds: map[round.Number]*round.Round{1: {Number: 1, Phase: round.Open, Quorum: 1, ResultReplicas: before}},
+	}
 	s.Settings.RetainRounds = 1
 	change, err := s.Next(rules.Clock{})
 	if err != nil || change == nil {
@@ -126,11 +133,13 @@ func TestArchivistsBarelyChange(t *testing.T) {
 	for n := round.Number(1); n < 20*place.ArchiveRun; n += place.ArchiveRun {
 		h := cluster(4, 4, 4)
 		before := place.Archivists(h, n)
-		if zonesOf(h, before[:3]) != 3 || len(before) != len(h.Nodes) || !slices.Equal(before, place.Archivists(h, n+place.ArchiveRun-2)) {
+		if zonesOf(h, before[:3]) != 3 || len(before) != len(h.Nodes) ||
+			!slices.Equal(before, place.Archivists(h, n+place.ArchiveRun-2)) {
 			t.Fatalf("round %d has archivists %v", n, before)
 		}
 		h.Nodes[slices.IndexFunc(h.Nodes, func(node round.Node) bool { return node.Name == before[0] })].Down = true
-		if after := place.Archivists(h, n); !slices.Contains(after[:3], before[1]) || !slices.Contains(after[:3], before[2]) || after[len(after)-1] != before[0] {
+		if after := place.Archivists(h, n); !slices.Contains(after[:3], before[1]) ||
+			!slices.Contains(after[:3], before[2]) || after[len(after)-1] != before[0] {
 			t.Errorf("without %s, round %d has archivists %v in place of %v", before[0], n, after, before)
 		}
 	}

@@ -26,7 +26,8 @@ func placeAtRandom(nodes []round.Node, shards int) []round.ReplicaSet {
 	placement := make([]round.ReplicaSet, shards)
 	for shard := range placement {
 		for zone := range round.Replicas {
-			placement[shard][zone] = nodes[zone+round.Replicas*random.IntN((len(nodes)-zone+round.Replicas-1)/round.Replicas)].Name
+			placement[shard][zone] = nodes[zone+
+				round.Replicas*random.IntN((len(nodes)-zone+round.Replicas-1)/round.Replicas)].Name
 		}
 	}
 	return placement
@@ -59,7 +60,12 @@ func exposureOf(nodes []round.Node, placement []round.ReplicaSet) (e exposure) {
 	pairs, sets, load := map[[2]round.NodeName]bool{}, map[round.ReplicaSet]bool{}, map[round.NodeName]float64{}
 	for _, set := range placement {
 		slices.Sort(set[:])
-		sets[set], pairs[[2]round.NodeName{set[0], set[1]}], pairs[[2]round.NodeName{set[0], set[2]}], pairs[[2]round.NodeName{set[1], set[2]}] = true, true, true, true
+		sets[set], pairs[[2]round.NodeName{
+			set[0], set[1],
+		}], pairs[[2]round.NodeName{set[0], set[2]}], pairs[[2]round.NodeName{
+			set[1], set[2],
+		}] =
+			true, true, true, true
 		for _, name := range set {
 			load[name]++
 			e.fullest = max(e.fullest, load[name]*float64(len(nodes))/float64(round.Replicas*len(placement)))
@@ -83,7 +89,9 @@ func exposureOf(nodes []round.Node, placement []round.ReplicaSet) (e exposure) {
 			}
 		}
 		share := 1 / float64(len(load))
-		e.sources, e.successors, e.busiest = e.sources+share*float64(len(sent)), e.successors+share*float64(len(fetched)), e.busiest+share*busiest
+		e.sources += share * float64(len(sent))
+		e.successors += share * float64(len(fetched))
+		e.busiest += share * busiest
 	}
 	return e
 }
@@ -93,9 +101,12 @@ func TestTwoFailuresRarelyMeetInAShard(t *testing.T) {
 	nodes := zonedNodes(comparedNodes, round.Replicas)
 	for _, ciphertexts := range []int{77, 611, 1526, 12_209} {
 		ring := Place(nodes, ciphertexts, comparedCiphertextBytes)
-		for i, placement := range [][]round.ReplicaSet{ring, placeAtRandom(nodes, len(ring)), placeInTriples(nodes, len(ring))} {
+		for i, placement := range [][]round.ReplicaSet{
+			ring, placeAtRandom(nodes, len(ring)), placeInTriples(nodes, len(ring)),
+		} {
 			e := exposureOf(nodes, placement)
-			t.Logf("| %d | %s | %.1f%% | %.3f%% | %.2f | %.1f | %.1f | %.2f |", len(ring), []string{"ring", "random", "triples"}[i],
+			t.Logf("| %d | %s | %.1f%% | %.3f%% | %.2f | %.1f | %.1f | %.2f |",
+				len(ring), []string{"ring", "random", "triples"}[i],
 				100*e.stall, 100*e.loss, e.fullest, e.sources, e.successors, e.busiest)
 			if i == 0 && (e.stall > 0.045 || e.fullest > 1.7) {
 				t.Errorf("%d shards on the ring: %+v", len(ring), e)

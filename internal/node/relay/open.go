@@ -78,7 +78,9 @@ func (p panel) open(ctx context.Context, state *rules.State, theRound *round.Rou
 			sums = append(sums, *sum)
 		}
 	}
-	_, err = p.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.RecordKeySums(theRound.Number, sums) })
+	_, err = p.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
+		return s.RecordKeySums(theRound.Number, sums)
+	})
 	return err
 }
 

@@ -30,7 +30,9 @@ const (
 // Peers calls other nodes.
 type Peers interface {
 	// Sketch asks a replica, which may be this node, for the sketch of a piece that it holds.
-	Sketch(ctx context.Context, from round.Node, n round.Number, shard int, piece round.Hash, r api.SketchRequest) ([]uint64, error)
+	Sketch(
+		ctx context.Context, from round.Node, n round.Number, shard int, piece round.Hash, r api.SketchRequest,
+	) ([]uint64, error)
 }
 
 // Config is all that a Relay needs.
@@ -72,7 +74,9 @@ type panel struct {
 
 func (r *Relay) panelOf(theRound *round.Round) panel {
 	state, _ := r.View.State()
-	return panel{r, theRound.Key.Holders, holders.Scope{Model: state.Model, Charter: theRound.Key.Holders.Charter, Round: theRound.Number}}
+	return panel{r, theRound.Key.Holders, holders.Scope{
+		Model: state.Model, Charter: theRound.Key.Holders.Charter, Round: theRound.Number,
+	}}
 }
 
 func (p panel) ask(ctx context.Context, seat int, call holders.Call) (holders.Answer, error) {
@@ -97,7 +101,9 @@ type outcome struct {
 
 // askAll calls some holders at once. It returns when all have answered, or when enough
 // have. If it is patient, the others then get as long again, so that they need not catch up later.
-func (p panel) askAll(ctx context.Context, seats []int, enough int, patient bool, callFor func(seat int) holders.Call) outcome {
+func (p panel) askAll(
+	ctx context.Context, seats []int, enough int, patient bool, callFor func(seat int) holders.Call,
+) outcome {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	o, began := outcome{map[int]holders.Answer{}, map[int]error{}}, time.Now()
@@ -139,7 +145,8 @@ func (p panel) shortfall(o outcome) error {
 			missing = append(missing, holder.Name)
 		}
 	}
-	return refusal.New(refusal.Unavailable, "round %d needs %d key holders, and is waiting for %s", p.scope.Round, p.Threshold, strings.Join(missing, ", "))
+	return refusal.New(refusal.Unavailable, "round %d needs %d key holders, and is waiting for %s",
+		p.scope.Round, p.Threshold, strings.Join(missing, ", "))
 }
 
 func (p panel) noteTrouble(seat int, t trouble) {
@@ -163,7 +170,8 @@ func (p panel) trouble(seat int) trouble {
 }
 
 func (r *Relay) noteRejection(rejection api.Rejection) {
-	r.Log.Warn("the key holders rejected an update", "bank", rejection.Bank, "round", rejection.Round, "reason", rejection.Reason)
+	r.Log.Warn("the key holders rejected an update",
+		"bank", rejection.Bank, "round", rejection.Round, "reason", rejection.Reason)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !slices.Contains(r.rejections, rejection) {
@@ -175,7 +183,9 @@ func (r *Relay) noteRejection(rejection api.Rejection) {
 func (r *Relay) Rejections(state *rules.State) []api.Rejection {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(r.rejections), func(e api.Rejection) bool { return state.Rounds[e.Round] == nil })
+	return slices.DeleteFunc(slices.Clone(r.rejections), func(e api.Rejection) bool {
+		return state.Rounds[e.Round] == nil
+	})
 }
 
 // Describe says how the holders of the newest round look from this node.
@@ -186,7 +196,9 @@ func (r *Relay) Describe(state *rules.State) (described []api.HolderStatus) {
 	}
 	p := r.panelOf(theRound)
 	for seat, holder := range p.Seats {
-		described = append(described, api.HolderStatus{Name: holder.Name, Away: !p.mailbox(holder.Name).isPresent(), Problem: p.trouble(seat).why})
+		described = append(described, api.HolderStatus{
+			Name: holder.Name, Away: !p.mailbox(holder.Name).isPresent(), Problem: p.trouble(seat).why,
+		})
 	}
 	return described
 }

@@ -70,7 +70,8 @@ func (r *Relay) Screen(ctx context.Context, theRound *round.Round, bank round.Ba
 func (s *screening) readEnvelope() error {
 	e := &s.envelope
 	if err := json.Unmarshal(s.claim.Envelope, e); err != nil {
-		return refusal.New(refusal.BadUpdate, "round %d has key holders, and the claim has no shares for them; check the client's version", s.scope.Round)
+		return refusal.New(refusal.BadUpdate,
+			"round %d has key holders, and the claim has no shares for them; check the client's version", s.scope.Round)
 	}
 	// Every earlier round has either published or been given up, unless a node lies.
 	if n := e.Header.Unopened; n != 0 {
@@ -80,7 +81,8 @@ func (s *screening) readEnvelope() error {
 	h := e.Header
 	// An operator tells the nodes who the holders are, and could name a lower threshold than the banks' key has.
 	if !reflect.DeepEqual(e.Charter.Holders(), s.Holders) {
-		return refusal.New(refusal.WrongKey, "round %d has other key holders, or another threshold, than this bank's key; tell the other banks", s.scope.Round)
+		return refusal.New(refusal.WrongKey,
+			"round %d has other key holders, or another threshold, than this bank's key; tell the other banks", s.scope.Round)
 	}
 	// A share that is too large could not be brought to a holder that was away.
 	isMalformed := func(sealed []byte) bool { return len(sealed) == 0 || len(sealed) > round.MaxSealedBytes }
@@ -129,7 +131,9 @@ func (s *screening) run(ctx context.Context) error {
 			return err
 		}
 	}
-	judged := s.askAll(ctx, checked.seats(), s.Threshold, false, func(int) holders.Call { return holders.Call{Judge: judge} })
+	judged := s.askAll(ctx, checked.seats(), s.Threshold, false, func(int) holders.Call {
+		return holders.Call{Judge: judge}
+	})
 	// Honest holders all come to the same verdict, so it takes more than the corrupt ones to reject.
 	return s.verdict(judged, s.Corrupt()+1)
 }
@@ -139,11 +143,14 @@ func (s *screening) parts(ctx context.Context, checked outcome, upload holders.U
 	seats, enough := checked.seats(), s.Threshold
 	if !s.isRetry {
 		rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
-		slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(checked.answers[a].Queue, checked.answers[b].Queue) })
+		slices.SortStableFunc(seats, func(a, b int) int {
+			return cmp.Compare(checked.answers[a].Queue, checked.answers[b].Queue)
+		})
 		seats, enough = seats[:s.PartsNeeded()], s.PartsNeeded()
 	}
 	parts := map[int][]byte{}
-	for seat, answer := range s.askAll(ctx, seats, enough, false, func(int) holders.Call { return holders.Call{Part: &upload} }).answers {
+	askForPart := func(int) holders.Call { return holders.Call{Part: &upload} }
+	for seat, answer := range s.askAll(ctx, seats, enough, false, askForPart).answers {
 		parts[seat] = answer.Part
 	}
 	if len(parts) < s.PartsNeeded() {
@@ -168,7 +175,9 @@ func (s *screening) verdict(o outcome, objectionsNeeded int) error {
 		return refusal.New(refusal.RejectedUpdate, "%.400s", reason)
 	}
 	for _, code := range []refusal.Code{refusal.Forbidden, refusal.BadUpdate} {
-		refusals := slices.DeleteFunc(slices.Collect(maps.Values(o.failures)), func(err error) bool { return !refusal.Is(err, code) })
+		refusals := slices.DeleteFunc(slices.Collect(maps.Values(o.failures)), func(err error) bool {
+			return !refusal.Is(err, code)
+		})
 		if len(refusals) > s.Corrupt() && len(o.answers) < s.Threshold {
 			return refusal.New(code, "%.400s", refusal.From(refusals[0]).Message)
 		}
@@ -208,7 +217,8 @@ func (s *screening) sketch(ctx context.Context, challenge sketch.Challenge) ([]u
 	}
 	if err := g.Wait(); err != nil {
 		// Asking for the acks again makes the bank send any piece that the replicas have lost.
-		e := refusal.New(refusal.MissingAcks, "%d pieces could not be read for the screen (%v); ask for their acks again", len(lacking), err)
+		e := refusal.New(refusal.MissingAcks,
+			"%d pieces could not be read for the screen (%v); ask for their acks again", len(lacking), err)
 		e.Shards = lacking
 		return nil, e
 	}
@@ -220,7 +230,8 @@ func (s *screening) sketchPiece(ctx context.Context, shard int, challenge sketch
 	piece, prime := s.claim.Pieces[shard], s.record.Key.Residue.Primes[0]
 	var acked []round.Node
 	for _, node := range state.Nodes {
-		if slices.ContainsFunc(piece.Acks, func(a record.Ack) bool { return a.Node == node.Name }) && state.ReplicasFor(s.record, s.bank)[shard].Has(node.Name) {
+		if slices.ContainsFunc(piece.Acks, func(a record.Ack) bool { return a.Node == node.Name }) &&
+			state.ReplicasFor(s.record, s.bank)[shard].Has(node.Name) {
 			acked = append(acked, node)
 		}
 	}

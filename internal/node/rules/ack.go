@@ -42,7 +42,8 @@ func (c *ackChecker) covers(a record.Ack, shard int) bool {
 	if !known || a.Incarnation != node.Incarnation || len(node.AckKey) != ed25519.PublicKeySize {
 		return false
 	}
-	if len(a.Signature) != ed25519.SignatureSize || len(a.Shards) > record.MaxRunPieces || !slices.Contains(a.Shards, shard) {
+	if len(a.Signature) != ed25519.SignatureSize ||
+		len(a.Shards) > record.MaxRunPieces || !slices.Contains(a.Shards, shard) {
 		return false
 	}
 	key := fmt.Sprintf("%s %v %s", a.Node, a.Shards, a.Signature)

@@ -22,7 +22,8 @@ func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) 
 		return nil, nil
 	}
 	if s.Tip() != (policy.Tip{Position: o.After, Moment: o.At}) {
-		return nil, refusal.New(refusal.Unavailable, "another order was given, or a round opened or published, since this order was signed; sign it again")
+		return nil, refusal.New(refusal.Unavailable,
+			"another order was given, or a round opened or published, since this order was signed; sign it again")
 	}
 	if effect, err := s.Decide(o, by); effect == nil {
 		return nil, err

@@ -28,7 +28,8 @@ func TestEveryByteOfAManifestIsSignedOrChecked(t *testing.T) {
 		}
 	}
 	m.Federation[0]++
-	expectRefusal(t, "promise 12", "another federation's manifest", f.CheckVouchers(roundtest.Vouch(m, f.kits.Node("a"), f.kits.Node("b"))), "another federation's")
+	expectRefusal(t, "promise 12", "another federation's manifest",
+		f.CheckVouchers(roundtest.Vouch(m, f.kits.Node("a"), f.kits.Node("b"))), "another federation's")
 }
 
 func TestAForkIsProvedOnlyByTwoVouchedManifestsThatContradictEachOther(t *testing.T) {
@@ -54,8 +55,10 @@ func TestAForkIsProvedOnlyByTwoVouchedManifestsThatContradictEachOther(t *testin
 		"the next round":     {after(2, 1, f.LatestManifest), "the two manifests do not contradict each other"},
 		"a much later round": {after(9, 8, round.Hash{8}), "the two manifests do not contradict each other"},
 		"one node's word":    {signed(other, "b"), "fewer than 2 different nodes vouch for shard 0 of round 1"},
-		"another federation": {signed(func(m *record.Manifest) { m.Federation[0]++ }, "b", "c"), "the manifest is another federation's"},
-		"no manifest":        {nil, "manifest: unknown format"},
+		"another federation": {
+			signed(func(m *record.Manifest) { m.Federation[0]++ }, "b", "c"), "the manifest is another federation's",
+		},
+		"no manifest": {nil, "manifest: unknown format"},
 	} {
 		verdict, err := record.Fork{Earlier: first, Later: c.later}.Check(f.kits.Bank("x"), f.Genesis)
 		got := fmt.Sprint(verdict.Contradiction, ", by ", verdict.Both)
@@ -73,7 +76,9 @@ func TestAnAuditTiesTheAggregateToTheFingerprint(t *testing.T) {
 	f := published(t)
 	m, params := f.ManifestOf(f.Rounds[1]), f.Rounds[1].Params
 	sumOf := func(value uint64) []byte {
-		body, row, sum := make([]byte, params.UploadBytes()), slices.Repeat([]uint64{value}, testKey.Residue.Degree), params.NewSum(0, 1)
+		body := make([]byte, params.UploadBytes())
+		row := slices.Repeat([]uint64{value}, testKey.Residue.Degree)
+		sum := params.NewSum(0, 1)
 		params.PackUpload(body, [][]uint64{row, row})
 		sum.Add(body, 1)
 		return sum.Bytes()
@@ -85,10 +90,12 @@ func TestAnAuditTiesTheAggregateToTheFingerprint(t *testing.T) {
 	m.Shards[0] = m.Shards[0].WithAggregate(shrunk(sum), params, m.LowBits)
 	expectRefusal(t, promise, "a sound shard", m.AuditShard(params, 0, sum, shrunk(sum)), "")
 	expectRefusal(t, promise, "another sum", m.AuditShard(params, 0, other, shrunk(other)), "fingerprint")
-	expectRefusal(t, promise, "a longer sum", m.AuditShard(params, 0, append(sum, sumOf(0)...), shrunk(sum)), "fingerprint")
+	expectRefusal(t, promise, "a longer sum",
+		m.AuditShard(params, 0, append(sum, sumOf(0)...), shrunk(sum)), "fingerprint")
 	expectRefusal(t, promise, "another aggregate", m.AuditShard(params, 0, sum, shrunk(other)), "is not its sum shrunk")
 	m.Shards[0].Fingerprint = round.Result{}.Fingerprint
-	expectRefusal(t, promise, "residues out of range", m.AuditShard(params, 0, bytes.Repeat([]byte{0xff}, len(sum)), nil), "fingerprint")
+	expectRefusal(t, promise, "residues out of range",
+		m.AuditShard(params, 0, bytes.Repeat([]byte{0xff}, len(sum)), nil), "fingerprint")
 }
 
 func TestAnAuditTakesOnlyTheBanksOwnSignatures(t *testing.T) {
@@ -104,12 +111,16 @@ func TestAnAuditTakesOnlyTheBanksOwnSignatures(t *testing.T) {
 func TestTermsAtTheirEdges(t *testing.T) {
 	const promise = "promise 8, that no round is weaker than a bank has agreed to"
 	terms := func(quorum, share int) round.Terms { return round.Terms{Quorum: quorum, LargestShare: share} }
-	for given, sound := range map[round.Terms]bool{terms(1, 0): true, terms(1, 99): true, terms(0, 0): false, terms(1, -1): false, terms(1, 100): false} {
+	for given, sound := range map[round.Terms]bool{
+		terms(1, 0): true, terms(1, 99): true, terms(0, 0): false, terms(1, -1): false, terms(1, 100): false,
+	} {
 		if (given.Check() == nil) != sound {
 			t.Errorf("%s: %+v", promise, given)
 		}
 	}
-	for given, honours := range map[round.Terms]bool{terms(3, 50): true, terms(4, 1): true, terms(2, 50): false, terms(3, 51): false, terms(3, 0): false} {
+	for given, honours := range map[round.Terms]bool{
+		terms(3, 50): true, terms(4, 1): true, terms(2, 50): false, terms(3, 51): false, terms(3, 0): false,
+	} {
 		if (given.CheckAgreed(1, terms(3, 50)) == nil) != honours {
 			t.Errorf("%s: %s, for a bank that agreed to 3 and 50%%", promise, given)
 		}

@@ -20,8 +20,10 @@ func (s *State) drain(o *policy.Order, name round.NodeName, draining bool) (*Cha
 		return nil, refusal.New(refusal.BadRequest, "there is no node %q; check its spelling", name)
 	case !known || s.Nodes[i].Draining == draining:
 		return nil, nil
-	case draining && len(slices.DeleteFunc(s.UsableNodes(), func(n round.NodeName) bool { return n == name })) < round.Replicas:
-		return nil, refusal.New(refusal.BadRequest, "fewer than %d working nodes would be left without %s; add one first", round.Replicas, name)
+	case draining &&
+		len(slices.DeleteFunc(s.UsableNodes(), func(n round.NodeName) bool { return n == name })) < round.Replicas:
+		return nil, refusal.New(refusal.BadRequest,
+			"fewer than %d working nodes would be left without %s; add one first", round.Replicas, name)
 	}
 	c := s.edit()
 	c.Head.Nodes[i].Draining = draining
@@ -52,7 +54,8 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 		case holding.Incarnation != node.Incarnation:
 			return fmt.Sprintf("%s has not said what it holds", other)
 		case holding.Unreadable != 0:
-			return fmt.Sprintf("%s cannot read the manifest of round %d, and is looking for a sound copy", other, holding.Unreadable)
+			return fmt.Sprintf("%s cannot read the manifest of round %d, and is looking for a sound copy",
+				other, holding.Unreadable)
 		case !slices.Equal(holding.ManifestsCompleteFor, usable):
 			return fmt.Sprintf("%s is copying manifests", other)
 		case holding.RereadFor < leaving.DrainOrder:

@@ -52,7 +52,8 @@ func TestEncodingsRoundTripAndRefuseOtherLengths(t *testing.T) {
 		}
 		for length := range encoded {
 			// A manifest may end after its vouchers, or after its list of banks.
-			mayEnd := name == "manifest" && (length == len(record.Shorten(encoded, record.Bare)) || length == len(record.Shorten(encoded, record.Short)))
+			mayEnd := name == "manifest" &&
+				(length == len(record.Shorten(encoded, record.Bare)) || length == len(record.Shorten(encoded, record.Short)))
 			if _, err := c.parse(encoded[:length]); (err == nil) != mayEnd {
 				t.Errorf("%s: took %d of %d bytes", name, length, len(encoded))
 			}
@@ -93,21 +94,23 @@ func TestManifestMustAgreeWithItself(t *testing.T) {
 
 func TestGenesisRefusesWhatCannotWork(t *testing.T) {
 	for name, spoil := range map[string]func(*policy.Genesis){
-		"two nodes":               func(g *policy.Genesis) { g.Nodes = g.Nodes[:2] },
-		"a node twice":            func(g *policy.Genesis) { g.Nodes[3] = g.Nodes[0] },
-		"a bank twice":            func(g *policy.Genesis) { g.Members[2] = g.Members[0] },
-		"a name that is too long": func(g *policy.Genesis) { g.Members[0].Bank = round.Bank(strings.Repeat("x", round.MaxNameBytes+1)) },
-		"caps that overflow":      func(g *policy.Genesis) { g.Members[0].Cap = 981 },
-		"caps that wrap":          func(g *policy.Genesis) { g.Members[1].Cap = 1<<64 - 5 },
-		"a quorum of 0":           func(g *policy.Genesis) { g.Settings.Quorum = 0 },
-		"a quorum out of reach":   func(g *policy.Genesis) { g.Members[0].Cap, g.Members[1].Cap = 0, 0 },
-		"no deadline":             func(g *policy.Genesis) { g.Settings.Deadline = 0 },
-		"a negative cadence":      func(g *policy.Genesis) { g.Settings.Cadence = -1 },
-		"no time to replace":      func(g *policy.Genesis) { g.Settings.ReplaceAfter = -1 },
-		"groups of no banks":      func(g *policy.Genesis) { g.Settings.GroupBanks = -1 },
-		"nothing retained":        func(g *policy.Genesis) { g.Settings.RetainRounds = -1 },
-		"a bank with no name":     func(g *policy.Genesis) { g.Members[0].Bank = "" },
-		"no format":               func(g *policy.Genesis) { g.Settings.Key = round.Key{} },
+		"two nodes":    func(g *policy.Genesis) { g.Nodes = g.Nodes[:2] },
+		"a node twice": func(g *policy.Genesis) { g.Nodes[3] = g.Nodes[0] },
+		"a bank twice": func(g *policy.Genesis) { g.Members[2] = g.Members[0] },
+		"a name that is too long": func(g *policy.Genesis) {
+			g.Members[0].Bank = round.Bank(strings.Repeat("x", round.MaxNameBytes+1))
+		},
+		"caps that overflow":    func(g *policy.Genesis) { g.Members[0].Cap = 981 },
+		"caps that wrap":        func(g *policy.Genesis) { g.Members[1].Cap = 1<<64 - 5 },
+		"a quorum of 0":         func(g *policy.Genesis) { g.Settings.Quorum = 0 },
+		"a quorum out of reach": func(g *policy.Genesis) { g.Members[0].Cap, g.Members[1].Cap = 0, 0 },
+		"no deadline":           func(g *policy.Genesis) { g.Settings.Deadline = 0 },
+		"a negative cadence":    func(g *policy.Genesis) { g.Settings.Cadence = -1 },
+		"no time to replace":    func(g *policy.Genesis) { g.Settings.ReplaceAfter = -1 },
+		"groups of no banks":    func(g *policy.Genesis) { g.Settings.GroupBanks = -1 },
+		"nothing retained":      func(g *policy.Genesis) { g.Settings.RetainRounds = -1 },
+		"a bank with no name":   func(g *policy.Genesis) { g.Members[0].Bank = "" },
+		"no format":             func(g *policy.Genesis) { g.Settings.Key = round.Key{} },
 	} {
 		g := testGenesis()
 		spoil(&g)
@@ -140,7 +143,9 @@ func FuzzPieceHeader(f *testing.F) {
 			t.Fatal("an ack would sign other bytes than the piece's")
 		}
 		r, err := fed.Wants(round.Number(number), h, round.Hash{})
-		if err == nil && (h.Round != 2 || r.Number != 2 || h.Key != testKey.ID || h.Weight-1 > 9 || h.Span != r.Span(h.Shard) || len(h.Bank) != 1) {
+		if err == nil &&
+			(h.Round != 2 || r.Number != 2 || h.Key != testKey.ID ||
+				h.Weight-1 > 9 || h.Span != r.Span(h.Shard) || len(h.Bank) != 1) {
 			t.Fatalf("took %+v", h)
 		}
 	})
@@ -161,7 +166,8 @@ func FuzzClaim(f *testing.F) {
 		if json.Unmarshal(data, &claim) != nil {
 			return
 		}
-		if change, err := fed.Commit(round.Number(number), round.Bank(bank), claim); err == nil && !reflect.DeepEqual(change, genuine) {
+		change, err := fed.Commit(round.Number(number), round.Bank(bank), claim)
+		if err == nil && !reflect.DeepEqual(change, genuine) {
 			t.Fatalf("gave the receipt %+v", change.Receipt)
 		}
 	})

@@ -167,7 +167,12 @@ func (s *State) Summarize(id round.GroupID, overdue bool) *Change {
 // newSummary returns nil if there is nothing new to say, or nobody to say it to.
 func (s *State) newSummary(r *round.Round, id round.GroupID) *record.GroupSummary {
 	g := s.Groups[id]
-	summary := &record.GroupSummary{GroupID: id, Weights: round.Weights{Banks: len(g.receipts)}, Final: r.Phase != round.Open, Revision: g.Summary.Revision}
+	summary := &record.GroupSummary{
+		GroupID:  id,
+		Weights:  round.Weights{Banks: len(g.receipts)},
+		Final:    r.Phase != round.Open,
+		Revision: g.Summary.Revision,
+	}
 	if len(r.Groups) == 1 || g.Summary.Final || !summary.Final && summary.Banks <= g.Summary.Banks {
 		return nil
 	}

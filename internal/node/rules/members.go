@@ -37,8 +37,9 @@ func (s *State) reachable(r *round.Round) int {
 func (s *State) Shortfall() string {
 	var advice []string
 	if r := s.Current(); r != nil && r.Phase == round.Open && s.reachable(r) < r.Quorum {
-		advice = append(advice, fmt.Sprintf("Round %d cannot reach its quorum of %d with the %d banks left to it: abandon it.",
-			r.Number, r.Quorum, s.reachable(r)))
+		advice = append(advice,
+			fmt.Sprintf("Round %d cannot reach its quorum of %d with the %d banks left to it: abandon it.",
+				r.Number, r.Quorum, s.reachable(r)))
 	}
 	if r := s.Current(); r != nil && r.Phase == round.Open && s.ReceiptCount(r) >= s.reachable(r) && s.isLopsided(r) {
 		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than "+
@@ -47,11 +48,14 @@ func (s *State) Shortfall() string {
 			r.Number, r.LargestShare))
 	}
 	if s.awaitsResumption() {
-		advice = append(advice, "The cluster was restored from a backup. Give again every order that came after the backup, and then run 'sealedsum round resume'.")
+		advice = append(advice,
+			"The cluster was restored from a backup. "+
+				"Give again every order that came after the backup, and then run 'sealedsum round resume'.")
 	}
 	if banks := s.banksIn(s.Newest + 1); banks < s.Settings.Quorum {
-		advice = append(advice, fmt.Sprintf("Round %d will not open with %d active banks for a quorum of %d: enrol more or lower the quorum.",
-			s.Newest+1, banks, s.Settings.Quorum))
+		advice = append(advice,
+			fmt.Sprintf("Round %d will not open with %d active banks for a quorum of %d: enrol more or lower the quorum.",
+				s.Newest+1, banks, s.Settings.Quorum))
 	}
 	return strings.Join(advice, " ")
 }

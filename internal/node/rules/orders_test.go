@@ -39,7 +39,9 @@ func TestNodesAndBanksRefuseTheSameForgedOrders(t *testing.T) {
 	}
 	good, elsewhere := sign(olga, enrol), f.Tip()
 	elsewhere.Position.Hash[0]++
-	expired := f.kits.Issue(identity.Subject{Role: identity.Operator, Name: "olga", NotAfter: time.Now().Add(-time.Minute)})
+	expired := f.kits.Issue(identity.Subject{
+		Role: identity.Operator, Name: "olga", NotAfter: time.Now().Add(-time.Minute),
+	})
 	for what, c := range map[string]struct {
 		order *policy.SignedOrder
 		want  string
@@ -76,7 +78,8 @@ func TestNodesAndBanksRefuseTheSameForgedOrders(t *testing.T) {
 		}
 	}
 	end := f.Position()
-	if !f.Extends(round.Position{}) || !f.Extends(end) || f.Extends(round.Position{Count: end.Count}) || f.Extends(round.Position{Count: end.Count + 1}) {
+	if !f.Extends(round.Position{}) || !f.Extends(end) ||
+		f.Extends(round.Position{Count: end.Count}) || f.Extends(round.Position{Count: end.Count + 1}) {
 		t.Errorf("%s: a node could not tell that the chain of orders has been cut or replaced", onlyOperators)
 	}
 }
@@ -99,8 +102,10 @@ func TestTheLogSaysWhatEachOrderDidAndFromWhichRound(t *testing.T) {
 	actions, revoked, err := policy.ReadLog(f.kits.Bank("x"), f.Genesis, f.Orders)
 	must.Do(err)
 	for i, want := range []string{
-		"open round 1", "abandon round 1: a test", "let u take part with a cap of 5 from round 2", "let u take part with weights of 2 to 5 from round 2",
-		"suspend u from round 2", "set quorum 3 from round 2", "set key 02", "propose a quorum of 3 and a largest share of 50% from round 2",
+		"open round 1", "abandon round 1: a test", "let u take part with a cap of 5 from round 2",
+		"let u take part with weights of 2 to 5 from round 2",
+		"suspend u from round 2", "set quorum 3 from round 2", "set key 02",
+		"propose a quorum of 3 and a largest share of 50% from round 2",
 		"drain a", "stop draining a", "revoke bank z", "give the model 100 parameters within",
 	} {
 		if !strings.HasPrefix(actions[i].What, want) {
@@ -111,8 +116,11 @@ func TestTheLogSaysWhatEachOrderDidAndFromWhichRound(t *testing.T) {
 		t.Errorf("%s: a bank reads the revocations %v, and a node %v", onlyOperators, revoked, f.Revoked)
 	}
 	for what, want := range map[*policy.Instruction]string{
-		{Remove: "a"}: "remove a", {Resume: true}: "resume with round 1", {Revoke: &round.Revocation{Serial: "1f"}}: "revoke certificate 1f",
-		{AddModel: &policy.NewModel{Name: "cards", Terms: round.Terms{Quorum: 3}}}: "add model cards, with a quorum of 3 and no limit",
+		{Remove: "a"}: "remove a", {Resume: true}: "resume with round 1",
+		{Revoke: &round.Revocation{Serial: "1f"}}: "revoke certificate 1f",
+		{
+			AddModel: &policy.NewModel{Name: "cards", Terms: round.Terms{Quorum: 3}},
+		}: "add model cards, with a quorum of 3 and no limit",
 	} {
 		if got := (&policy.Order{Instruction: *what}).String(); !strings.HasPrefix(got, want) {
 			t.Errorf("an order reads %q, want %q", got, want)
@@ -154,9 +162,11 @@ func TestRevocationsMustNameSomething(t *testing.T) {
 	own := f.kits.Operator("olga").Self()
 	for r, want := range map[round.Revocation]string{
 		{Serial: "1f"}: "ok", round.Revocation{Serial: "00:2A"}.Canonical(): "ok", {Serial: strings.Repeat("f", 40)}: "ok",
-		{Serial: "2B"}: "bad_request", {Serial: "0"}: "bad_request", round.Revocation{Serial: "no"}.Canonical(): "bad_request",
-		{Serial: strings.Repeat("f", 41)}: "bad_request", {Serial: "3c", Name: "a"}: "bad_request",
-		{Role: "king", Name: "a"}: "bad_request", {Role: "node", Name: "a/b"}: "bad_request", {Role: "bank", Name: "stranger"}: "bad_request",
+		{Serial: "2B"}: "bad_request", {Serial: "0"}: "bad_request",
+		round.Revocation{Serial: "no"}.Canonical(): "bad_request",
+		{Serial: strings.Repeat("f", 41)}:          "bad_request", {Serial: "3c", Name: "a"}: "bad_request",
+		{Role: "king", Name: "a"}: "bad_request", {Role: "node", Name: "a/b"}: "bad_request",
+		{Role: "bank", Name: "stranger"}: "bad_request",
 		{Role: "operator", Name: "olga"}: "bad_request", {Serial: own.Serial}: "bad_request",
 	} {
 		if got := f.order(policy.Instruction{Revoke: &r}); got != want {
@@ -183,11 +193,14 @@ func TestABankReadsJustTheNoticesThatAManifestNames(t *testing.T) {
 		revoke c node`)
 	until := f.ManifestOf(f.Rounds[1]).Notices
 	read := func(orders ...*policy.SignedOrder) ([]policy.Notice, error) {
-		return policy.ReadNotices(f.kits.Bank("x"), f.Genesis, until, func(after int) []*policy.SignedOrder { return orders[after:min(after+1, len(orders))] })
+		return policy.ReadNotices(f.kits.Bank("x"), f.Genesis, until, func(after int) []*policy.SignedOrder {
+			return orders[after:min(after+1, len(orders))]
+		})
 	}
 	notices, err := read(f.Notices...)
 	known := policy.Notices{}.With(notices...).With(notices...)
-	if got := fmt.Sprint(len(known.All), known.Revoked); err != nil || got != "2 map[node d:{1 0} operator mallory:{0 0}]" || !known.Has(until) || known.Has(f.Genesis) {
+	got := fmt.Sprint(len(known.All), known.Revoked)
+	if err != nil || got != "2 map[node d:{1 0} operator mallory:{0 0}]" || !known.Has(until) || known.Has(f.Genesis) {
 		t.Errorf("%s: it knows of %s, %v", banksLearn, got, err)
 	}
 	byMallory := must.Get(f.Tip().Sign(f.kits.Operator("mallory"), time.Now(), policy.Instruction{Resume: true}))
@@ -207,7 +220,8 @@ func TestANodeCannotPutItsRevocationOff(t *testing.T) {
 	if got := (policy.Notice{At: far, Revoked: a}).Before(5).At; got != (round.Moment{Newest: 90, Latest: 4}) {
 		t.Errorf("%s: a revocation that round 5 names counts from %v", banksLearn, got)
 	}
-	restore := policy.Notices{}.With(policy.Notice{At: round.Moment{Newest: 90, Latest: 2}}.Before(5), policy.Notice{Hash: round.Hash{1}, At: far, Revoked: a})
+	restore := policy.Notices{}.With(policy.Notice{At: round.Moment{Newest: 90, Latest: 2}}.Before(5),
+		policy.Notice{Hash: round.Hash{1}, At: far, Revoked: a})
 	for n, want := range map[round.Number]bool{2: false, 3: true, 4: true, 5: false, 85: false} {
 		resume := policy.Order{At: round.Moment{Newest: 4, Latest: 2}, Instruction: policy.Instruction{Resume: true}}
 		abandon := policy.Order{At: resume.At, Instruction: policy.Instruction{Abandon: &policy.Abandonment{Round: 4}}}
@@ -222,12 +236,14 @@ func TestANodeCannotPutItsRevocationOff(t *testing.T) {
 		{far, far}, {round.Moment{Newest: 90, Latest: 7}, round.Moment{Newest: 90, Latest: 7}},
 		{round.Moment{Newest: 8, Latest: 7}, round.Moment{Newest: 8, Latest: 7}}, {far, round.Moment{Newest: 8, Latest: 7}},
 	} {
-		order := must.Get(policy.Tip{Position: f.Position(), Moment: step.signed}.Sign(f.kits.Operator("olga"), time.Now(), policy.Instruction{Revoke: a}))
+		order := must.Get(policy.Tip{Position: f.Position(), Moment: step.signed}.Sign(f.kits.Operator("olga"),
+			time.Now(), policy.Instruction{Revoke: a}))
 		f.Policy = must.Get(f.With(order))
 		_, inLog, _ := policy.ReadLog(f.kits.Bank("x"), f.Genesis, f.Orders)
 		restore = restore.With(policy.Notice{Hash: order.Hash(), At: step.signed, Revoked: a})
 		if f.Revoked[*a] != step.counts || inLog[*a] != step.counts || restore.Revoked[*a] != step.counts {
-			t.Errorf("%s: it counts from %v at a node, %v in the log and %v at a bank, want %v", banksLearn, f.Revoked[*a], inLog[*a], restore.Revoked[*a], step.counts)
+			t.Errorf("%s: it counts from %v at a node, %v in the log and %v at a bank, want %v",
+				banksLearn, f.Revoked[*a], inLog[*a], restore.Revoked[*a], step.counts)
 		}
 	}
 }
@@ -243,7 +259,8 @@ func TestABankChecksHowAModelBegan(t *testing.T) {
 		reshape 300`)
 	bank, olga := f.kits.Bank("x"), f.kits.Operator("olga")
 	origin, err := policy.ReadOrigin(bank, f.Genesis, f.Orders, "cards")
-	if err != nil || origin.Shape.Order != f.AddedModel("cards").Shape.Order || len(origin.Revoked) != 1 || origin.Revoked[0].Revoked.Name != "d" {
+	if err != nil || origin.Shape.Order != f.AddedModel("cards").Shape.Order ||
+		len(origin.Revoked) != 1 || origin.Revoked[0].Revoked.Name != "d" {
 		t.Errorf("%s: %+v, %v", promise, origin, err)
 	}
 	if shapes, err := policy.ShapesIn(f.Orders); err != nil || len(shapes) != 1 || shapes[0].Order != f.Shape.Order {
@@ -258,10 +275,13 @@ func TestABankChecksHowAModelBegan(t *testing.T) {
 	unplanned := shapeOf(100)
 	unplanned.Plan.Bound *= 1000
 	for _, shape := range []policy.Shape{shapeOf(0), unplanned} {
-		added := must.Get(f.Tip().Sign(olga, time.Now(), policy.Instruction{AddModel: &policy.NewModel{Name: "bad", Shape: shape}}))
+		added := must.Get(f.Tip().Sign(olga, time.Now(),
+			policy.Instruction{AddModel: &policy.NewModel{Name: "bad", Shape: shape}}))
 		_, err = policy.ReadOrigin(bank, f.Genesis, append(slices.Clone(f.Orders), added), "bad")
 		expectRefusal(t, promise, "a spoilt model", err, "no honest node would accept")
-		_, err = policy.ShapesIn([]*policy.SignedOrder{must.Get(f.Tip().Sign(olga, time.Now(), policy.Instruction{Reshape: &shape}))})
+		_, err = policy.ShapesIn([]*policy.SignedOrder{
+			must.Get(f.Tip().Sign(olga, time.Now(), policy.Instruction{Reshape: &shape})),
+		})
 		expectRefusal(t, promise, "a spoilt shape", err, "no honest node would accept")
 	}
 
@@ -300,8 +320,10 @@ func TestARestoredClusterReusesNoRoundAndWaitsForAnOperator(t *testing.T) {
 		first  round.Number
 		want   string
 	}{
-		{3, f.Orders, 2, "had opened"}, {3, f.Orders, 1<<48 + 1, "at most"}, {2, f.Orders, 9, "at least 3 nodes"}, {4, f.Orders, 9, "revoked for good"},
-		{3, f.Orders[:1], 9, "some are missing"}, {3, append(slices.Clone(f.Orders), nil), 9, "some are missing"}, {3, f.Orders, 3, ""},
+		{3, f.Orders, 2, "had opened"}, {3, f.Orders, 1<<48 + 1, "at most"},
+		{2, f.Orders, 9, "at least 3 nodes"}, {4, f.Orders, 9, "revoked for good"},
+		{3, f.Orders[:1], 9, "some are missing"},
+		{3, append(slices.Clone(f.Orders), nil), 9, "some are missing"}, {3, f.Orders, 3, ""},
 	} {
 		_, err := restore(c.nodes, c.orders, c.first)
 		expectRefusal(t, promise, "a restore", err, c.want)
@@ -312,10 +334,12 @@ func TestARestoredClusterReusesNoRoundAndWaitsForAnOperator(t *testing.T) {
 	expectRefusal(t, promise, "the latest round after a restore", f.CheckLatest(), "is unknown")
 	resume := policy.Instruction{Resume: true}
 	reads := func() string {
-		return fmt.Sprint(answer(f.Readable(1)), " ", answer(f.Readable(2)), " ", answer(f.Readable(8)), " ", answer(f.Readable(9)))
+		return fmt.Sprint(answer(f.Readable(1)), " ", answer(f.Readable(2)),
+			" ", answer(f.Readable(8)), " ", answer(f.Readable(9)))
 	}
 	for i, step := range [][2]string{
-		{f.do("next", nil), "nothing"}, {f.do("open", []string{"9"}), "bad_request"}, {reads(), "ok abandoned abandoned not_published"},
+		{f.do("next", nil), "nothing"}, {f.do("open", []string{"9"}), "bad_request"},
+		{reads(), "ok abandoned abandoned not_published"},
 		{f.order(resume), "ok"}, {f.order(resume), "nothing"}, {reads(), "ok abandoned abandoned not_published"},
 		{fmt.Sprint(len(f.Gaps), len(f.Notices)), "1 2"}, {f.do("next", nil), "9 open"},
 		{fmt.Sprint(f.AppliesFrom(must.Get(f.Tip().Sign(olga, time.Now(), resume)))), "9"},

@@ -38,7 +38,9 @@ func (s *State) SignerOf(report *record.PartialReport) (identity.Signer, error) 
 func (s *State) counts(h SignedSum) bool { return s.CheckMayVouch(h.Signer, time.Now()) == nil }
 
 // ReportPartials signs and records those of a node's sums that the ledger still needs to hear of.
-func (s *State) ReportPartials(id round.GroupID, node round.NodeName, sums []record.PartialSum, signer round.Signer, now time.Time) (change *Change, err error) {
+func (s *State) ReportPartials(
+	id round.GroupID, node round.NodeName, sums []record.PartialSum, signer round.Signer, now time.Time,
+) (change *Change, err error) {
 	report := s.NewPartialReport(id, node, sums)
 	if report == nil {
 		return nil, nil
@@ -104,7 +106,8 @@ func (s *State) SignersOf(id round.GroupShard, sum record.PartialSum) []round.No
 func (s *State) AgreedSums(id round.GroupShard, leastReceipts int) []record.PartialSum {
 	var agreed []record.PartialSum
 	for _, h := range s.signedSums(id) {
-		if h.Receipts >= leastReceipts && !slices.Contains(agreed, h.PartialSum) && len(s.SignersOf(id, h.PartialSum)) >= round.VouchersNeeded {
+		if h.Receipts >= leastReceipts && !slices.Contains(agreed, h.PartialSum) &&
+			len(s.SignersOf(id, h.PartialSum)) >= round.VouchersNeeded {
 			agreed = append(agreed, h.PartialSum)
 		}
 	}
@@ -154,7 +157,9 @@ func (s *State) Checkpoint(id round.GroupID) *Change {
 
 // NewPartialReport returns a report of those of a node's sums that the ledger
 // still needs to hear of, or nil. The sums must all be final, or none of them.
-func (s *State) NewPartialReport(id round.GroupID, node round.NodeName, sums []record.PartialSum) *record.PartialReport {
+func (s *State) NewPartialReport(
+	id round.GroupID, node round.NodeName, sums []record.PartialSum,
+) *record.PartialReport {
 	r := s.Rounds[id.Round]
 	if r == nil || r.Phase == round.Retired || !s.Follows(id.Group) || len(sums) == 0 {
 		return nil

@@ -12,10 +12,12 @@ func (s *State) CheckHeader(r *round.Round, h record.Header) error {
 		return err
 	}
 	if h.Round != r.Number {
-		return refusal.New(refusal.BadUpdate, "this piece was made for round %d; encrypt the update again for round %d", h.Round, r.Number)
+		return refusal.New(refusal.BadUpdate,
+			"this piece was made for round %d; encrypt the update again for round %d", h.Round, r.Number)
 	}
 	if h.Shard < 0 || h.Shard >= r.Shards() || h.Span != r.Span(h.Shard) {
-		return refusal.New(refusal.BadUpdate, "ciphertexts %d+%d are not shard %d of round %d; cut the update as the round says",
+		return refusal.New(refusal.BadUpdate,
+			"ciphertexts %d+%d are not shard %d of round %d; cut the update as the round says",
 			h.First, h.Count, h.Shard, r.Number)
 	}
 	return nil
@@ -28,7 +30,8 @@ func (s *State) checkKeyAndWeight(r *round.Round, bank round.Bank, key round.Key
 	case limit == 0:
 		return refusal.New(refusal.Forbidden, "%q is not enrolled for round %d; ask the operator", bank, r.Number)
 	case key != r.Key.ID:
-		return refusal.New(refusal.WrongKey, "round %d uses key %s, not %s; get the federation's current key", r.Number, r.Key.ID, key)
+		return refusal.New(refusal.WrongKey,
+			"round %d uses key %s, not %s; get the federation's current key", r.Number, r.Key.ID, key)
 	case weight < least || weight > limit:
 		return refusal.New(refusal.BadUpdate, "weight %d is outside %d to %d, the least weight and the cap of %s; "+
 			"declare a weight in that range, or have an operator change it with 'sealedsum bank cap "+
@@ -41,7 +44,8 @@ func (s *State) checkKeyAndWeight(r *round.Round, bank round.Bank, key round.Key
 // Wants returns round n if its replicas should store this piece: because the
 // piece may yet get a receipt, or because it has one and is a repair.
 func (s *State) Wants(n round.Number, h record.Header, hash round.Hash) (*round.Round, error) {
-	if receipt := s.Receipts[n].Of(h.Bank); receipt != nil && h.Shard >= 0 && h.Shard < len(receipt.Pieces) && receipt.Pieces[h.Shard] == hash {
+	receipt := s.Receipts[n].Of(h.Bank)
+	if receipt != nil && h.Shard >= 0 && h.Shard < len(receipt.Pieces) && receipt.Pieces[h.Shard] == hash {
 		return s.Rounds[n], nil
 	}
 	r, err := s.OpenTo(n, h.Bank)

@@ -44,7 +44,8 @@ func (s *State) OpenTo(n round.Number, bank round.Bank) (*round.Round, error) {
 	r := s.Rounds[n]
 	switch {
 	case n > s.Newest || n == 0:
-		return nil, refusal.New(refusal.RoundNotOpen, "round %d is not open, and the newest round is %d; ask the status for the open round", n, s.Newest)
+		return nil, refusal.New(refusal.RoundNotOpen,
+			"round %d is not open, and the newest round is %d; ask the status for the open round", n, s.Newest)
 	case s.Receipts[n].Of(bank) != nil:
 		return nil, record.Duplicate(n, bank)
 	case r == nil || r.Phase != round.Open:
@@ -70,11 +71,13 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 		return nil, err
 	}
 	if len(c.Pieces) != r.Shards() {
-		return nil, refusal.New(refusal.BadUpdate, "round %d has %d shards, not %d; send one piece for each", n, r.Shards(), len(c.Pieces))
+		return nil, refusal.New(refusal.BadUpdate,
+			"round %d has %d shards, not %d; send one piece for each", n, r.Shards(), len(c.Pieces))
 	}
 	group := s.GroupOf(r, bank).Group
 	if !s.Follows(group) {
-		return nil, refusal.New(refusal.Unavailable, "this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
+		return nil, refusal.New(refusal.Unavailable,
+			"this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
 	}
 	receipt := &record.Receipt{Round: n, Group: group, Entry: record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce}}
 	acks := ackChecker{head: &s.Head, isValid: map[string]bool{}}
@@ -94,7 +97,8 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 		receipt.Fingerprint = r.Params.AddScaled(receipt.Fingerprint, p.Fingerprint, 1)
 	}
 	if lacking != nil {
-		e := refusal.New(refusal.MissingAcks, "%d pieces lack acks from %d current replicas; ask for their acks again", len(lacking), round.AcksNeeded)
+		e := refusal.New(refusal.MissingAcks,
+			"%d pieces lack acks from %d current replicas; ask for their acks again", len(lacking), round.AcksNeeded)
 		e.Shards = lacking
 		return nil, e
 	}

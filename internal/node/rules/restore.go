@@ -15,10 +15,13 @@ import (
 // Snapshot returns what a backup keeps of s.
 func (s *State) Snapshot() *policy.Snapshot {
 	return &policy.Snapshot{
-		Head: s.Head, Orders: s.Position(), Settings: s.Settings, Terms: s.Terms, Proposals: s.Proposals, Members: s.Roster(), Gaps: s.Gaps,
+		Head: s.Head, Orders: s.Position(), Settings: s.Settings, Terms: s.Terms,
+		Proposals: s.Proposals, Members: s.Roster(), Gaps: s.Gaps,
 		Shape: s.Shape, Models: s.ModelNames(),
-		Revoked: slices.SortedFunc(maps.Keys(s.Revoked), func(a, b round.Revocation) int { return cmp.Compare(a.String(), b.String()) }),
-		Rounds:  slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() }),
+		Revoked: slices.SortedFunc(maps.Keys(s.Revoked), func(a, b round.Revocation) int {
+			return cmp.Compare(a.String(), b.String())
+		}),
+		Rounds: slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() }),
 	}
 }
 
@@ -29,7 +32,9 @@ const maxFirstRound round.Number = 1 << 48
 // snapshot and its orders. first, the next round, must be above any that the lost
 // cluster ever opened, which the snapshot cannot know: two sums of one round would
 // give away their difference.
-func Restore(b *policy.Snapshot, g policy.Genesis, v round.Verifier, orders []*policy.SignedOrder, first round.Number) (policy.Genesis, error) {
+func Restore(
+	b *policy.Snapshot, g policy.Genesis, v round.Verifier, orders []*policy.SignedOrder, first round.Number,
+) (policy.Genesis, error) {
 	p, err := g.Policy(v)
 	if err != nil {
 		return g, err
@@ -38,7 +43,9 @@ func Restore(b *policy.Snapshot, g policy.Genesis, v round.Verifier, orders []*p
 }
 
 // RestoreModel is Restore for any model, whose policy before its first order is p.
-func RestoreModel(b *policy.Snapshot, g policy.Genesis, p policy.Policy, orders []*policy.SignedOrder, first round.Number) (policy.Genesis, error) {
+func RestoreModel(
+	b *policy.Snapshot, g policy.Genesis, p policy.Policy, orders []*policy.SignedOrder, first round.Number,
+) (policy.Genesis, error) {
 	if first <= b.Head.Newest {
 		return g, fmt.Errorf("round %d had opened when the backup was made, and more may have since: "+
 			"give a first round above any that was ever opened", b.Head.Newest)
@@ -52,7 +59,8 @@ func RestoreModel(b *policy.Snapshot, g policy.Genesis, p policy.Policy, orders 
 	}
 	p, err = p.With(orders...)
 	if err != nil || p.Position() != b.Orders {
-		return g, errors.Join(errors.New("the backup's orders are not this federation's, or some are missing: use another backup"), err)
+		return g, errors.Join(
+			errors.New("the backup's orders are not this federation's, or some are missing: use another backup"), err)
 	}
 	for _, n := range g.Nodes {
 		if p.Revoked.Has(round.RevocationOfNode(n.Name)) {

@@ -75,12 +75,14 @@ func (s *State) open(c *Change, now time.Time) error {
 	}
 	c.Head.Newest++
 	r := &round.Round{
-		Number: c.Head.Newest, Phase: round.Open, Key: set.Key, Quorum: set.Quorum, LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
+		Number: c.Head.Newest, Phase: round.Open, Key: set.Key, Quorum: set.Quorum,
+		LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
 		Previous: c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
 	r.LowBits = set.RoundLowBits()
 	r.Banks, r.Shortcuts = s.banksIn(r.Number), record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
-	r.Groups, r.ResultReplicas = place.Groups(c.Head.Nodes, r.Banks, set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
+	r.Groups, r.ResultReplicas = place.Groups(c.Head.Nodes, r.Banks,
+		set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
 	r.GroupBanks = make([]int, len(r.Groups))
 	for _, m := range s.Members {
 		if m.CapIn(r.Number) > 0 {

@@ -19,7 +19,8 @@ func nameOf(bank int) round.Bank { return round.Bank(fmt.Sprintf("bank-%05d", ba
 
 // largeManifest has weights of up to a million, and two shards on different nodes.
 func largeManifest(kits *roundtest.Federation) *record.Manifest {
-	m, random := &record.Manifest{Round: 1, Quorum: 3, Key: testKey, Shards: make([]round.Result, 2)}, rand.New(rand.NewPCG(1, 2))
+	m := &record.Manifest{Round: 1, Quorum: 3, Key: testKey, Shards: make([]round.Result, 2)}
+	random := rand.New(rand.NewPCG(1, 2))
 	m.Key.Residue.MaxWeight = 1 << 40
 	for bank := range manyBanks {
 		m.Banks = append(m.Banks, record.Entry{Bank: nameOf(bank), Weight: 1 + random.Uint64N(1_000_000)})
@@ -65,7 +66,8 @@ func BenchmarkReplay(b *testing.B) {
 	var orders []*policy.SignedOrder
 	tip := policy.Tip{Position: round.Position{Hash: g.Hash()}}
 	for bank := range 1000 {
-		order := must.Get(tip.Sign(kits.Operator("olga"), time.Now(), policy.Instruction{Cap: &policy.CapChange{Bank: nameOf(bank), Cap: 11}}))
+		order := must.Get(tip.Sign(kits.Operator("olga"), time.Now(),
+			policy.Instruction{Cap: &policy.CapChange{Bank: nameOf(bank), Cap: 11}}))
 		orders, tip.Position = append(orders, order), round.Position{Count: uint64(bank + 1), Hash: order.Hash()}
 	}
 	for i := 0; b.Loop(); i++ {

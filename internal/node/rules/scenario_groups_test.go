@@ -99,7 +99,9 @@ func (f *federation) view() *rules.State {
 	return &s
 }
 
-func (f *federation) reportPartials(group round.GroupID, receipts int, signer string, flags []string) (*rules.Change, error) {
+func (f *federation) reportPartials(
+	group round.GroupID, receipts int, signer string, flags []string,
+) (*rules.Change, error) {
 	var sums []record.PartialSum
 	for shard := range f.Rounds[group.Round].Shards() {
 		sum := record.PartialSum{Shard: shard, Receipts: receipts, Hash: round.Hash{byte(receipts), byte(shard)}}

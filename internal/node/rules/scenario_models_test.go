@@ -13,7 +13,9 @@ import (
 
 // shapeOf returns a shape that the scenarios' banks fit into. One of no parameters is spoilt.
 func shapeOf(parameters int) policy.Shape {
-	request := plan.Request{Profile: plan.Compact, Parameters: max(parameters, 1), Bound: 1, Tolerance: 1e-3, TotalWeight: 100}
+	request := plan.Request{
+		Profile: plan.Compact, Parameters: max(parameters, 1), Bound: 1, Tolerance: 1e-3, TotalWeight: 100,
+	}
 	return policy.Shape{Layout: model.Flat(max(parameters, 2)), Plan: must.Get(plan.New(request))}
 }
 
@@ -23,7 +25,8 @@ func (f *federation) manageModels(command string, args []string) string {
 	switch command {
 	case "add-model": // NAME PARAMETERS LEAST_QUORUM QUORUM
 		return f.order(policy.Instruction{AddModel: &policy.NewModel{
-			Name: args[0], Shape: shapeOf(atoi(args[1])), Terms: round.Terms{Quorum: atoi(args[2])}, Settings: policy.Amendment{Quorum: new(atoi(args[3]))},
+			Name: args[0], Shape: shapeOf(atoi(args[1])), Terms: round.Terms{Quorum: atoi(args[2])},
+			Settings: policy.Amendment{Quorum: new(atoi(args[3]))},
 		}})
 	case "model": // NAME, which the following commands are about
 		if f.models[args[0]] == nil {

@@ -43,7 +43,9 @@ func (f *federation) checkSignatures(command string, args []string) string {
 		s := f.forged(n, args[1])
 		_, err := s.CheckedStatement(s.Rounds[n])
 		return answer(err)
-	case "accept": // ROUND SIGNERS: a bank gets the manifest with their vouchers. "a:0" is for one shard, and "a:different" for other results
+	case "accept":
+		// ROUND SIGNERS: a bank gets the manifest with their vouchers. "a:0" is for one shard, and "a:different"
+		// for other results.
 		return f.accept(n, words)
 	case "fetch": // ROUND: a bank gets the manifest as it was published
 		m, err := record.ParseManifest(f.ManifestOf(f.Rounds[n]).Bytes())
@@ -97,11 +99,15 @@ func (f *federation) forged(n round.Number, what string) *rules.State {
 		"signed-for-z":   func() { first.Bank = "z"; signAgain(f.kits.Bank("z")) },
 		"signed-by-node": func() { signAgain(f.kits.Node(round.NodeName(first.Bank))) },
 		"signed-expired": func() {
-			signAgain(f.kits.Issue(identity.Subject{Role: identity.Bank, Name: string(first.Bank), NotAfter: time.Now().Add(-time.Minute)}))
+			signAgain(f.kits.Issue(identity.Subject{
+				Role: identity.Bank, Name: string(first.Bank), NotAfter: time.Now().Add(-time.Minute),
+			}))
 		},
 	}
 	forgeries[what]()
-	s.Rounds, s.Groups, s.Receipts = map[round.Number]*round.Round{n: &r}, map[round.GroupID]rules.Group{}, map[round.Number]rules.Receipts{}
+	s.Rounds = map[round.Number]*round.Round{n: &r}
+	s.Groups = map[round.GroupID]rules.Group{}
+	s.Receipts = map[round.Number]rules.Receipts{}
 	// The first receipt lies among those of round n, whichever round it names.
 	named := first.Round
 	first.Round = n
@@ -147,7 +153,9 @@ func holderKey(seat int) ed25519.PrivateKey {
 func panel(seats, threshold int) *round.Holders {
 	h := &round.Holders{Threshold: threshold}
 	for seat := range seats {
-		h.Seats = append(h.Seats, round.Seat{Name: fmt.Sprint("holder-", seat), SignKey: holderKey(seat).Public().(ed25519.PublicKey)})
+		h.Seats = append(h.Seats, round.Seat{
+			Name: fmt.Sprint("holder-", seat), SignKey: holderKey(seat).Public().(ed25519.PublicKey),
+		})
 	}
 	return h
 }
@@ -173,7 +181,8 @@ func (f *federation) holdKeys(command string, args []string) string {
 		key := testKey
 		key.ID[0], key.Holders = 0xff, panel(atoi(args[0]), atoi(args[1]))
 		return f.order(policy.Instruction{Amend: &policy.Amendment{Key: &key}})
-	case "key-sums": // ROUND SEATS. "1:fewer-banks" signs for another set, "1:other-round", "1:by-0" and "1:huge" as they say
+	case "key-sums":
+		// ROUND SEATS. "1:fewer-banks" signs for another set, "1:other-round", "1:by-0" and "1:huge" as they say.
 		n := round.Number(atoi(args[0]))
 		var sums []round.KeySum
 		for _, word := range strings.Fields(strings.Join(args[1:], " ")) {

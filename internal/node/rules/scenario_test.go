@@ -167,10 +167,14 @@ func (f *federation) do(command string, args []string) string {
 	case "resend": // BANK ROUND
 		_, err := f.Wants(round.Number(number(1)), f.header(bank, 0), f.claims[bank].Pieces[0].Hash)
 		return answer(err)
-	case "report": // NODE ROUND, and any of: manifest, no-signatures, miscounted, different, unsigned, again, or a signer such as a:expired
+	case "report":
+		// NODE ROUND, and any of: manifest, no-signatures, miscounted, different, unsigned, again, or a signer
+		// such as a:expired.
 		return f.apply(f.Report(f.report(node, round.Number(number(1)), args[2:])), nil)
 	default:
-		for _, more := range []func(string, []string) string{f.administer, f.sumInGroups, f.checkSignatures, f.holdKeys, f.manageModels} {
+		for _, more := range []func(string, []string) string{
+			f.administer, f.sumInGroups, f.checkSignatures, f.holdKeys, f.manageModels,
+		} {
 			if answer := more(command, args); answer != noSuchCommand {
 				return answer
 			}
@@ -220,7 +224,8 @@ func (f *federation) administer(command string, args []string) string {
 	case "needed": // NODE
 		return cmp.Or(f.StillNeeded(node, f.handover(node, nil)), "no")
 	case "remove": // NODE, and then the voters
-		return f.apply(rulestest.Order(f.kits, f.operator, policy.Instruction{Remove: node}, f.handover(node, args[1:]))(f.State))
+		return f.apply(
+			rulestest.Order(f.kits, f.operator, policy.Instruction{Remove: node}, f.handover(node, args[1:]))(f.State))
 	default:
 		return noSuchCommand
 	}
@@ -246,7 +251,12 @@ func (f *federation) handover(leaving round.NodeName, voters []string) rules.Han
 
 func (f *federation) holding(name round.NodeName, lacks []string) round.Holding {
 	node, _ := f.Node(name)
-	h := round.Holding{Incarnation: node.Incarnation, Finished: map[round.Number]int64{}, ManifestsCompleteFor: f.UsableNodes(), RereadFor: f.LastDrain()}
+	h := round.Holding{
+		Incarnation:          node.Incarnation,
+		Finished:             map[round.Number]int64{},
+		ManifestsCompleteFor: f.UsableNodes(),
+		RereadFor:            f.LastDrain(),
+	}
 	for n, r := range f.Rounds {
 		h.Finished[n] = r.Revision
 	}
@@ -300,7 +310,8 @@ func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
 		p := record.PieceClaim{Hash: round.HashOf(h.Bytes()), Fingerprint: h.Fingerprint}
 		for _, name := range ackers {
 			node, _ := f.Node(round.NodeName(name))
-			p.Acks = append(p.Acks, record.SignAck(f.keys[node.Name], node.Name, node.Incarnation, record.Acked{Header: h, Hash: p.Hash}))
+			p.Acks = append(p.Acks,
+				record.SignAck(f.keys[node.Name], node.Name, node.Incarnation, record.Acked{Header: h, Hash: p.Hash}))
 		}
 		claim.Pieces = append(claim.Pieces, p)
 	}
@@ -309,7 +320,13 @@ func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
 
 func (f *federation) report(name round.NodeName, n round.Number, flags []string) rules.Report {
 	node, _ := f.Node(name)
-	report := rules.Report{Round: n, Node: name, Incarnation: node.Incarnation, Results: map[int]round.Result{}, HasManifest: slices.Contains(flags, "manifest")}
+	report := rules.Report{
+		Round:       n,
+		Node:        name,
+		Incarnation: node.Incarnation,
+		Results:     map[int]round.Result{},
+		HasManifest: slices.Contains(flags, "manifest"),
+	}
 	r := f.Rounds[n]
 	if r.IsPublished() && !slices.Contains(flags, "no-signatures") {
 		report.Consents = r.GroupsOf(name)
@@ -331,7 +348,8 @@ func (f *federation) report(name round.NodeName, n round.Number, flags []string)
 	if strings.Contains(flags[0], ":") {
 		signer = flags[0]
 	}
-	if known := f.CurrentReport(n, name); maps.Equal(known.Results, report.Results) && known.Signature.Value != nil && !slices.Contains(flags, "again") {
+	known := f.CurrentReport(n, name)
+	if maps.Equal(known.Results, report.Results) && known.Signature.Value != nil && !slices.Contains(flags, "again") {
 		report.Signature = known.Signature
 	} else if statement, err := f.CheckedStatement(r); err == nil && !slices.Contains(flags, "unsigned") {
 		report.Signature = must.Get(record.Vouch(f.signer(signer), statement, report.Results)).Signature

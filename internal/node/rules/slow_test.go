@@ -50,7 +50,8 @@ func TestOnlyRoundsUnderWayMoveOffASlowNode(t *testing.T) {
 				t.Errorf("%d nodes: a shard is still on %v", nodes, replicas)
 			}
 		}
-		if next := placeOneGroup(s.Nodes, 100, 300_000); (&round.Round{ResultReplicas: next}).Involves(s.Nodes[1].Name) != (nodes == round.Replicas) {
+		next := placeOneGroup(s.Nodes, 100, 300_000)
+		if (&round.Round{ResultReplicas: next}).Involves(s.Nodes[1].Name) != (nodes == round.Replicas) {
 			t.Errorf("%d nodes: the next round is placed on %v", nodes, next)
 		}
 	}

@@ -47,7 +47,8 @@ func (s *State) vouchersFor(r *round.Round, m *record.Manifest, now time.Time) (
 				continue
 			}
 			tried[name] = true
-			if s.CheckSignedByNode(name, record.PurposeVoucher, record.VoucherMessage(statement, report.Results), report.Signature, now) == nil {
+			if s.CheckSignedByNode(name, record.PurposeVoucher,
+				record.VoucherMessage(statement, report.Results), report.Signature, now) == nil {
 				v := record.Voucher{Results: report.Results, Signature: report.Signature}
 				vouchers = append(vouchers, v)
 				for _, agreed := range v.AgreesOn(m.Shards) {

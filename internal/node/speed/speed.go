@@ -234,7 +234,9 @@ func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
 
 func (j *Judge) mark(ctx context.Context, node round.Node, slow bool) {
 	// If the ledger cannot be reached, later trials lead here again.
-	change, _ := j.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.MarkSlow(node.Name, node.Incarnation, slow), nil })
+	change, _ := j.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
+		return s.MarkSlow(node.Name, node.Incarnation, slow), nil
+	})
 	if change != nil {
 		j.Log.Warn("marked a node", "other", node.Name, "slow", slow)
 	}

@@ -67,7 +67,9 @@ func (p peers) Trial(ctx context.Context, of round.Node, _ int) error {
 }
 
 // play returns the nodes that are marked in the end, and how often a mark changed.
-func play(t *testing.T, length time.Duration, takes func(from int, of round.Node, now time.Duration) time.Duration) (marked []int, marks int) {
+func play(
+	t *testing.T, length time.Duration, takes func(from int, of round.Node, now time.Duration) time.Duration,
+) (marked []int, marks int) {
 	synctest.Test(t, func(t *testing.T) {
 		c, began := &cluster{state: &rules.State{}, changed: make(chan struct{})}, time.Now()
 		c.takes = func(from int, of round.Node) time.Duration { return takes(from, of, time.Since(began)) }
@@ -122,7 +124,9 @@ func TestWhoIsMarked(t *testing.T) {
 		"one recovers": {func(_ int, of round.Node, now time.Duration) time.Duration {
 			return when(of.Name == name(4) && now < time.Minute, slow)
 		}, nil, 2},
-		"one has stopped": {func(_ int, of round.Node, _ time.Duration) time.Duration { return when(of.Name == name(4), stopped) }, nil, 0},
+		"one has stopped": {
+			func(_ int, of round.Node, _ time.Duration) time.Duration { return when(of.Name == name(4), stopped) }, nil, 0,
+		},
 		"one node alone finds another slow": {func(from int, of round.Node, _ time.Duration) time.Duration {
 			return when(from == 3 && of.Name == name(4), slow)
 		}, nil, 0},

@@ -47,7 +47,8 @@ func complaints(state *rules.State, withNames bool) (sentences []string) {
 func (s *Service) unrevokedAuthorities(state *rules.State) (sentences []string) {
 	for _, serial := range s.RetiredAuthorities {
 		if !state.Revoked.Has(round.Revocation{Serial: serial}) {
-			sentences = append(sentences, fmt.Sprintf("A retired authority's certificates can still sign: run 'sealedsum revoke --serial %s'.", serial))
+			sentences = append(sentences,
+				fmt.Sprintf("A retired authority's certificates can still sign: run 'sealedsum revoke --serial %s'.", serial))
 		}
 	}
 	return sentences

@@ -40,8 +40,10 @@ func (s *Service) describeHolders(state *rules.State, status *api.Status, isSurv
 	switch r := state.Current(); {
 	case r == nil || r.Key.Holders == nil || status.Blocked:
 	case len(status.Holders)-len(missing) < r.Key.Holders.Threshold && r.KeySums == nil:
-		status.Why = fmt.Sprintf("Round %d needs %d key holders, and is waiting for %s.", r.Number, r.Key.Holders.Threshold, strings.Join(missing, ", "))
+		status.Why = fmt.Sprintf("Round %d needs %d key holders, and is waiting for %s.",
+			r.Number, r.Key.Holders.Threshold, strings.Join(missing, ", "))
 	case missing != nil:
-		status.Warnings = append(status.Warnings, "Key holders that the round is doing without: "+strings.Join(missing, ", ")+".")
+		status.Warnings = append(status.Warnings,
+			"Key holders that the round is doing without: "+strings.Join(missing, ", ")+".")
 	}
 }

@@ -26,9 +26,13 @@ func (s *Service) describeModels(state *rules.State, status *api.Status) {
 		if other, ok := found.(*Service); ok && other.View.Joined() {
 			its, _ := other.View.State()
 			described := other.Describe(its, nil)
-			summary.OpenRound, summary.LatestPublished, summary.Why = described.OpenRound, described.LatestPublished, described.Why
+			summary.OpenRound = described.OpenRound
+			summary.LatestPublished = described.LatestPublished
+			summary.Why = described.Why
 			if missing := len(its.UnheededRevocations(&state.Policy)); missing > 0 {
-				status.Warnings = append(status.Warnings, fmt.Sprintf("Model %s lacks %s that 'sealedsum log' shows: give the order again.", name, count(missing, "revocation")))
+				status.Warnings = append(status.Warnings,
+					fmt.Sprintf("Model %s lacks %s that 'sealedsum log' shows: give the order again.",
+						name, count(missing, "revocation")))
 			}
 		}
 		status.Models = append(status.Models, summary)

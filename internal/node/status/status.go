@@ -125,7 +125,9 @@ func (s *Service) Describe(state *rules.State, nodes []api.NodeStatus) *api.Stat
 			nodes[i].Version = node.Health.Version
 		}
 	}
-	status := &api.Status{LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes, Warnings: warnings(nodes)}
+	status := &api.Status{
+		LatestPublished: state.Latest, NewestRound: state.Newest, Nodes: nodes, Warnings: warnings(nodes),
+	}
 	isSurveyed := slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Health != nil })
 	status.Warnings = slices.Concat(complaints(state, isSurveyed), status.Warnings, s.unrevokedAuthorities(state))
 	if isSurveyed && state.Model == "" {
@@ -137,7 +139,8 @@ func (s *Service) Describe(state *rules.State, nodes []api.NodeStatus) *api.Stat
 	for _, r := range state.SortedRounds() {
 		status.Rounds = append(status.Rounds, api.RoundSummary{
 			Round: r.Number, Phase: r.Phase, OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, PublishedAt: r.PublishedAt,
-			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: receiptCount(state, r, nodes), TotalWeight: r.TotalWeight, Manifest: r.Manifest,
+			Complaints: len(state.ComplaintsAbout(r.Number)), BanksIn: receiptCount(state, r, nodes),
+			TotalWeight: r.TotalWeight, Manifest: r.Manifest,
 		})
 	}
 	s.describeModels(state, status)
@@ -208,10 +211,12 @@ func (s *Service) obstacle(state *rules.State, nodes []api.NodeStatus) string {
 		return ""
 	}
 	if s.Control.Objection() != nil {
-		return fmt.Sprintf("Round %d will not publish, because the ledger has been forged. Find and revoke the node that wrote it, and abandon the round.", r.Number)
+		return fmt.Sprintf("Round %d will not publish, because the ledger has been forged. "+
+			"Find and revoke the node that wrote it, and abandon the round.", r.Number)
 	}
 	if miscount := s.Control.Miscount(); miscount != nil {
-		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.", r.Number, miscount)
+		return fmt.Sprintf("Round %d will not publish: %v. Restart the nodes to fold it again, or abandon it.",
+			r.Number, miscount)
 	}
 	return lostPieces(state, r, nodes)
 }
@@ -222,15 +227,19 @@ func (s *Service) why(state *rules.State, status *api.Status) string {
 	case r == nil && state.Settings.Manual:
 		return fmt.Sprintf("Round %d opens when an operator opens it.", state.Newest+1)
 	case r == nil:
-		return fmt.Sprintf("Round %d opens in %s.", state.Newest+1, max(state.Settings.Cadence-s.Control.RoundAge(state), 0).Round(time.Second))
+		return fmt.Sprintf("Round %d opens in %s.",
+			state.Newest+1, max(state.Settings.Cadence-s.Control.RoundAge(state), 0).Round(time.Second))
 	case r.Phase == round.Closed:
 		return whyUnpublished(state, r)
 	case status.Receipts >= r.Quorum:
-		return fmt.Sprintf("Round %d has its quorum, and closes at its deadline or after %s.", r.Number, count(r.Banks-status.Receipts, "more receipt"))
+		return fmt.Sprintf("Round %d has its quorum, and closes at its deadline or after %s.",
+			r.Number, count(r.Banks-status.Receipts, "more receipt"))
 	case status.DeadlineInS < 0:
-		return fmt.Sprintf("Round %d is delayed: it has %s and needs %d. It takes uploads until it has them.", r.Number, count(status.Receipts, "receipt"), r.Quorum)
+		return fmt.Sprintf("Round %d is delayed: it has %s and needs %d. It takes uploads until it has them.",
+			r.Number, count(status.Receipts, "receipt"), r.Quorum)
 	default:
-		return fmt.Sprintf("Round %d is open, and needs %s for its quorum.", r.Number, count(r.Quorum-status.Receipts, "more receipt"))
+		return fmt.Sprintf("Round %d is open, and needs %s for its quorum.",
+			r.Number, count(r.Quorum-status.Receipts, "more receipt"))
 	}
 }
 
@@ -268,7 +277,8 @@ func lostPieces(state *rules.State, r *round.Round, nodes []api.NodeStatus) stri
 		if hopes != nil {
 			what = "no copy can be reached, unless " + strings.Join(hopes, " or ") + " comes back"
 		}
-		return fmt.Sprintf("Round %d cannot publish: %s has a receipt, but of its piece for shard %d %s. The bank can submit the same update again, or an operator can abandon the round.",
+		return fmt.Sprintf("Round %d cannot publish: %s has a receipt, but of its piece for shard %d %s. "+
+			"The bank can submit the same update again, or an operator can abandon the round.",
 			r.Number, lack.Bank, lack.Shard, what)
 	}
 	return ""
@@ -279,7 +289,8 @@ func lostPieces(state *rules.State, r *round.Round, nodes []api.NodeStatus) stri
 func whyUnpublished(state *rules.State, r *round.Round) string {
 	for group := range r.Groups {
 		if replicas, waiting := awaitedInGroup(state, r, group); waiting {
-			return fmt.Sprintf("Round %d is closed. Group %d has yet to add up its banks' updates, on %s, %s and %s.", r.Number, group, replicas[0], replicas[1], replicas[2])
+			return fmt.Sprintf("Round %d is closed. Group %d has yet to add up its banks' updates, on %s, %s and %s.",
+				r.Number, group, replicas[0], replicas[1], replicas[2])
 		}
 	}
 	switch state.Stage(r) {
@@ -303,7 +314,8 @@ func awaitedInGroup(state *rules.State, r *round.Round, group int) (_ round.Repl
 	id := round.GroupID{Round: r.Number, Group: group}
 	entries, known := state.GroupEntries(id)
 	for shard, replicas := range r.Groups[group] {
-		isSummed := known && (len(entries) == 0 || len(state.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, len(entries))) > 0)
+		isSummed := known &&
+			(len(entries) == 0 || len(state.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, len(entries))) > 0)
 		if len(r.Groups) > 1 && !isSummed {
 			return replicas, true
 		}

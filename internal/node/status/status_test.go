@@ -26,7 +26,8 @@ func surveyed(healths ...*api.Health) (nodes []api.NodeStatus) {
 func TestACertificateIsReportedUntilItIsRenewedOrLongUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Config{Log: slog.New(slog.DiscardHandler)})
-		north, south := identity.Identity{Role: identity.Bank, Name: "north"}, identity.Identity{Role: identity.Bank, Name: "south"}
+		north := identity.Identity{Role: identity.Bank, Name: "north"}
+		south := identity.Identity{Role: identity.Bank, Name: "south"}
 		want := func(when string, owners ...identity.Identity) {
 			t.Helper()
 			got := s.expiries.list()
@@ -49,7 +50,8 @@ func TestWarningsNameEachBankAndVersionOnce(t *testing.T) {
 		t.Errorf("a cluster with nothing to attend to has the warnings %q", got)
 	}
 	throttled := []round.Bank{"north"}
-	got := warnings(surveyed(&api.Health{Version: "v2", Throttled: throttled}, &api.Health{Version: "v1", Throttled: throttled}, &api.Health{Version: "v1"}))
+	got := warnings(surveyed(&api.Health{Version: "v2", Throttled: throttled},
+		&api.Health{Version: "v1", Throttled: throttled}, &api.Health{Version: "v1"}))
 	if len(got) != 2 || !strings.HasSuffix(got[0], ": north.") || !strings.Contains(got[1], ": v1, v2.") {
 		t.Errorf("the warnings are %q", got)
 	}

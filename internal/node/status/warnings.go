@@ -86,7 +86,8 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 		sentences = append(sentences, "Certificates that expire soon: "+someOf(expiring)+".")
 	}
 	if len(versions) > 0 && slices.Min(versions) != slices.Max(versions) {
-		sentences = append(sentences, "The nodes run different versions: "+someOf(versions)+". Finish the upgrade before starting another.")
+		sentences = append(sentences,
+			"The nodes run different versions: "+someOf(versions)+". Finish the upgrade before starting another.")
 	}
 	return sentences
 }

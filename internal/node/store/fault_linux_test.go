@@ -26,7 +26,8 @@ func failing(t *testing.T, call uint32, errno unix.Errno, f func() error) error 
 	go func() {
 		runtime.LockOSThread()
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
-		_, _, unsupported = unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program)))
+		_, _, unsupported = unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP,
+			unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program)))
 		result <- f()
 	}()
 	err := <-result
@@ -68,7 +69,8 @@ func TestOpenFailsIfItCannotSync(t *testing.T) {
 func TestNoSpaceIsErrFull(t *testing.T) {
 	s := open(t, t.TempDir())
 	for _, call := range []uint32{unix.SYS_MKDIRAT, unix.SYS_FSYNC} {
-		if err := failing(t, call, unix.ENOSPC, func() error { return s.Put("r1/a", []byte("x")) }); !errors.Is(err, ErrFull) {
+		err := failing(t, call, unix.ENOSPC, func() error { return s.Put("r1/a", []byte("x")) })
+		if !errors.Is(err, ErrFull) {
 			t.Errorf("call %d: got %v", call, err)
 		}
 		wantFiles(t, s)

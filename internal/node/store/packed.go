@@ -37,7 +37,12 @@ type Packed struct {
 
 // Pack returns s with every folder of the given name as a pack.
 func (s *Store) Pack(folder string) *Packed {
-	return &Packed{Store: s, element: "/" + folder + "/", appending: semaphore.NewWeighted(maxAppendingBytes), packs: map[string]*pack{}}
+	return &Packed{
+		Store:     s,
+		element:   "/" + folder + "/",
+		appending: semaphore.NewWeighted(maxAppendingBytes),
+		packs:     map[string]*pack{},
+	}
 }
 
 // pack is the index of one folder.

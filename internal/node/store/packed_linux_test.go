@@ -100,7 +100,8 @@ func TestSegmentIsLeftAfterAFailure(t *testing.T) {
 		p := open(t, t.TempDir()).Pack("p")
 		mustPut(t, p, "r/p/kept", []byte("durable"))
 		failed := onlySegment(t, p)
-		if err := failing(t, call, unix.EIO, func() error { return p.Put("r/p/lost", []byte("x")) }); !errors.Is(err, unix.EIO) {
+		err := failing(t, call, unix.EIO, func() error { return p.Put("r/p/lost", []byte("x")) })
+		if !errors.Is(err, unix.EIO) {
 			t.Errorf("got %v", err)
 		}
 		if _, err := p.Get("r/p/lost", nil); !errors.Is(err, fs.ErrNotExist) {
@@ -119,7 +120,8 @@ func TestSegmentThatFailedToScanIsTriedAgain(t *testing.T) {
 		p := open(t, t.TempDir()).Pack("p")
 		mustPut(t, p, "r/p/a", []byte("the last copy"))
 		later := open(t, p.root).Pack("p")
-		if err := failing(t, call, unix.EIO, func() error { _, err := later.Get("r/p/a", nil); return err }); !errors.Is(err, unix.EIO) {
+		err := failing(t, call, unix.EIO, func() error { _, err := later.Get("r/p/a", nil); return err })
+		if !errors.Is(err, unix.EIO) {
 			t.Errorf("with system call %d failing, the read's error is %v", call, err)
 		}
 		wantPacked(t, later, "r/p/a", []byte("the last copy"))

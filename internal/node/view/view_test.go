@@ -167,7 +167,8 @@ func TestANodeThatIsCutOffNamesOthersAndKeepsOutARevokedBank(t *testing.T) {
 			t.Error("the node has not noticed that it is cut off")
 		}
 		_, err := v.Fresh(t.Context())
-		if !refusal.Is(err, refusal.Unavailable) || !slices.Equal(refusal.From(err).Others, []refusal.Node{{Name: "b"}, {Name: "c"}}) {
+		if !refusal.Is(err, refusal.Unavailable) ||
+			!slices.Equal(refusal.From(err).Others, []refusal.Node{{Name: "b"}, {Name: "c"}}) {
 			t.Errorf("a fresh read gave %#v", err)
 		}
 		if err := v.Authorize(t.Context(), bank("south")); !refusal.Is(err, refusal.Forbidden) {

@@ -30,7 +30,9 @@ func (c *cluster) awaitVoters(voters ...*node) {
 	}
 	slices.Sort(names)
 	c.await(fmt.Sprint("the voters are ", names), func() bool {
-		return !slices.ContainsFunc(voters, func(n *node) bool { return !n.votes() || !slices.Equal(n.status().Voters, names) })
+		return !slices.ContainsFunc(voters, func(n *node) bool {
+			return !n.votes() || !slices.Equal(n.status().Voters, names)
+		})
 	})
 }
 

@@ -237,7 +237,8 @@ func (k *campaign) recover() {
 		voting := 0
 		for _, n := range k.nodes {
 			s := n.status()
-			if s.Leader == "" || s.Role == RoleWaiting || s.Role == RoleLearner || len(s.Voters) != placement.WantedVoters(len(k.nodes)) {
+			if s.Leader == "" || s.Role == RoleWaiting || s.Role == RoleLearner ||
+				len(s.Voters) != placement.WantedVoters(len(k.nodes)) {
 				return false
 			}
 			if _, err := n.call(call{Timeout: time.Second}); err != nil {

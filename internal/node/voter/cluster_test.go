@@ -128,7 +128,8 @@ func (c *cluster) end() {
 
 // note adds a line of the test's own to the nodes' log.
 func (c *cluster) note(format string, args ...any) {
-	fmt.Fprintf(c.log, "time=%s TEST %s\n", time.Now().Format("2006-01-02T15:04:05.000Z07:00"), fmt.Sprintf(format, args...))
+	fmt.Fprintf(c.log, "time=%s TEST %s\n",
+		time.Now().Format("2006-01-02T15:04:05.000Z07:00"), fmt.Sprintf(format, args...))
 }
 
 func peersOf(nodes []*node) []Peer {

@@ -38,7 +38,8 @@ func TestDial(t *testing.T) {
 	must(t, conn.Do(ctx, put))
 
 	refusal, calls := errors.New("refused"), 0
-	if err := conn.Do(ctx, func(context.Context, *clientv3.Client) error { calls++; return refusal }); err != refusal || calls != 1 {
+	err = conn.Do(ctx, func(context.Context, *clientv3.Client) error { calls++; return refusal })
+	if err != refusal || calls != 1 {
 		t.Errorf("the caller's own error came back as %v after %d calls", err, calls)
 	}
 
@@ -72,14 +73,17 @@ func TestStrangersAreRefused(t *testing.T) {
 	c, other := startCluster(t, 1), newCluster(t, 1)
 	c.verify(c.nodes...)
 	stranger, addrs := other.nodes[0].cfg, c.nodes[0].addrs()
-	conn, err := etcdconn.Dial([]string{"https://" + addrs.Client}, stranger.CertFile, stranger.KeyFile, c.nodes[0].cfg.CAFile)
+	conn, err := etcdconn.Dial([]string{"https://" + addrs.Client},
+		stranger.CertFile, stranger.KeyFile, c.nodes[0].cfg.CAFile)
 	must(t, err)
 	defer conn.Close()
 	client, _ := conn.Client()
 	if _, err := client.Get(t.Context(), "key"); err == nil {
 		t.Error("a stranger read from the client port")
 	}
-	config, err := (transport.TLSInfo{CertFile: stranger.CertFile, KeyFile: stranger.KeyFile, TrustedCAFile: c.nodes[0].cfg.CAFile}).ClientConfig()
+	config, err := (transport.TLSInfo{
+		CertFile: stranger.CertFile, KeyFile: stranger.KeyFile, TrustedCAFile: c.nodes[0].cfg.CAFile,
+	}).ClientConfig()
 	must(t, err)
 	if resp, err := newPeerClient(config).Get("https://" + addrs.Peer + logPath); err == nil {
 		resp.Body.Close()

@@ -112,7 +112,8 @@ func TestScrubFindsNothingInASoundLedger(t *testing.T) {
 func (c *cluster) checkValue(n *node) {
 	must(c.t, n.do(func(ctx context.Context, client *clientv3.Client) error {
 		resp, err := client.Get(ctx, "key0")
-		if err == nil && (len(resp.Kvs) != 1 || string(resp.Kvs[0].Key) != "key0" || resp.Kvs[0].ModRevision != c.written["key0"]) {
+		if err == nil &&
+			(len(resp.Kvs) != 1 || string(resp.Kvs[0].Key) != "key0" || resp.Kvs[0].ModRevision != c.written["key0"]) {
 			c.t.Errorf("%v reads %v", n, resp.Kvs)
 		}
 		return err

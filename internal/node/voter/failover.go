@@ -146,7 +146,8 @@ func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
 		// They stand one after another, so that they do not split the vote.
 		slices.Sort(agreeing)
 		turn := time.Duration(slices.Index(agreeing, v.cfg.Self.Name)) * timing.ProbeEvery
-		if len(agreeing) > len(voters)/2 && clock.Sleep(ctx, turn) && s.etcd.Lead() == leader.ID && s.lateLeader.Load() == leader.ID {
+		if len(agreeing) > len(voters)/2 && clock.Sleep(ctx, turn) &&
+			s.etcd.Lead() == leader.ID && s.lateLeader.Load() == leader.ID {
 			v.log.Warn("standing for election, because the ledger's leader is too slow to answer", "leader", leader.Name)
 			s.tellRaft(ctx, raftpb.MsgTimeoutNow)
 			clock.Sleep(ctx, timing.Election)

@@ -87,7 +87,9 @@ func (v *Voter) serveClients(ctx context.Context, s *server) {
 	}
 	listener, config := v.revocation.guard(clientListener{ctx, s.clients}, config)
 	server := v3rpc.Server(s.etcd, config, nil, grpc.WaitForHandlers(true), grpc.ConnectionTimeout(stallTimeout),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: etcdconn.Keepalive / 2, PermitWithoutStream: true}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
+			MinTime: etcdconn.Keepalive / 2, PermitWithoutStream: true,
+		}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * etcdconn.Keepalive, Timeout: etcdconn.Keepalive}))
 	defer server.Stop()
 	s.dbBytes.Store(s.etcd.Backend().Size())

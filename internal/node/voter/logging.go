@@ -14,9 +14,12 @@ import (
 // etcdLogger passes on etcd's warnings and errors, each message at most once a
 // minute. Where etcd would end the process it calls fail instead.
 func etcdLogger(log *slog.Logger, fail func(error)) *zap.Logger {
-	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg", EncodeDuration: zapcore.StringDurationEncoder})
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{
+		MessageKey: "msg", EncodeDuration: zapcore.StringDurationEncoder,
+	})
 	core := zapcore.NewCore(encoder, zapcore.AddSync(logWriter{log.With("part", "etcd")}), zapcore.WarnLevel)
-	return zap.New(zapcore.NewSamplerWithOptions(core, timing.Idle, 1, 0), zap.WithFatalHook(haltHook(fail)), zap.WithPanicHook(haltHook(fail)))
+	return zap.New(zapcore.NewSamplerWithOptions(core, timing.Idle, 1, 0),
+		zap.WithFatalHook(haltHook(fail)), zap.WithPanicHook(haltHook(fail)))
 }
 
 type logWriter struct{ *slog.Logger }

@@ -244,7 +244,9 @@ func (v *Voter) ask(ctx context.Context, p Peer, query string, timeout time.Dura
 
 // survey asks peers at once, and returns the reports of those that answer in
 // time. It waits for no more once one has answered as the leader.
-func (v *Voter) survey(ctx context.Context, peers []Peer, query string, timeout time.Duration) (reports []recovery.Report) {
+func (v *Voter) survey(
+	ctx context.Context, peers []Peer, query string, timeout time.Duration,
+) (reports []recovery.Report) {
 	answers := make(chan answer, len(peers))
 	for _, p := range peers {
 		go func() {

@@ -55,7 +55,8 @@ func (d *driver) do(ctx context.Context, a recovery.Action) (in recovery.Input) 
 			d.log.Info("took a log for the ledger", "from", cmp.Or(a.From.Name, "itself"), "index", d.copy.Log.Last().Index)
 		}
 	case recovery.Override:
-		d.log.Warn("overriding: this node becomes the ledger's only voter", "log_from", cmp.Or(a.From.Name, "itself"), "obstacle", a.Reason)
+		d.log.Warn("overriding: this node becomes the ledger's only voter",
+			"log_from", cmp.Or(a.From.Name, "itself"), "obstacle", a.Reason)
 		in.Err = d.overrideWith(ctx, d.source(a), a.Term)
 	case recovery.DropLog:
 		in.Err = d.known.save()
@@ -135,7 +136,8 @@ func (d *driver) install(c *etcdfiles.Copy, term uint64) error {
 
 func (d *driver) overrideWith(ctx context.Context, c *etcdfiles.Copy, term uint64) error {
 	defer c.Discard()
-	alone, err := d.folder.Alone(c, newMember(mathrand.Uint64()>>1, d.cfg.Self), term, func(c *etcdfiles.Copy) (int64, error) {
+	self := newMember(mathrand.Uint64()>>1, d.cfg.Self)
+	alone, err := d.folder.Alone(c, self, term, func(c *etcdfiles.Copy) (int64, error) {
 		s, err := d.newServer(c) // Nobody can reach this one.
 		if err != nil {
 			return 0, err
@@ -201,7 +203,9 @@ func (v *Voter) idleReport() recovery.Report {
 	membership, _ := v.known.membership()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	r := recovery.Report{Name: v.cfg.Self.Name, Run: v.run, Membership: membership, Override: v.override, Damaged: v.damaged}
+	r := recovery.Report{
+		Name: v.cfg.Self.Name, Run: v.run, Membership: membership, Override: v.override, Damaged: v.damaged,
+	}
 	if v.copy != nil {
 		r.Log = v.copy.Summary()
 	}

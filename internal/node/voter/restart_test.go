@@ -332,7 +332,8 @@ func TestRottenValueIsReplaced(t *testing.T) {
 		must(t, err)
 	}
 	c.announce(nil, nil)
-	must(t, c.nodes[1].churn(churn{Keys: keptRevisions + 100, Prefix: "later/", Bytes: 1, Timeout: patience})) // brings on a compaction
+	// Brings on a compaction.
+	must(t, c.nodes[1].churn(churn{Keys: keptRevisions + 100, Prefix: "later/", Bytes: 1, Timeout: patience}))
 	c.await("it has a sound copy", func() bool {
 		now, data := database()
 		return bytes.Contains(data, sound) && (now != path || !bytes.Contains(data, rotten))

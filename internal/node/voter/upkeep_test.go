@@ -81,7 +81,9 @@ func TestWritesResumeAfterQuotaAlarm(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: status.Header.MemberId}
+			alarm := &pb.AlarmRequest{
+				Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: status.Header.MemberId,
+			}
 			if _, err := pb.NewMaintenanceClient(client.ActiveConnection()).Alarm(ctx, alarm); err != nil {
 				return err
 			}

@@ -219,7 +219,8 @@ func lacksCopies(name string, s Status, nodes []Node) bool {
 }
 
 func awaitsVote(name string, s Status, nodes []Node) bool {
-	return s.Role == RoleWaiting || s.Role == RoleLearner || s.Role == RoleNone && placement.VoteIsDue(name, s.Voters, nodes)
+	return s.Role == RoleWaiting || s.Role == RoleLearner ||
+		s.Role == RoleNone && placement.VoteIsDue(name, s.Voters, nodes)
 }
 
 func (v *Voter) running() *server {

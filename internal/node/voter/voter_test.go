@@ -42,10 +42,14 @@ func TestAwaitsVote(t *testing.T) {
 func TestLogIsKeptUntilTheNewerMembershipIsOnDisk(t *testing.T) {
 	dir, self := t.TempDir(), Peer{Name: "c"}
 	v := &Voter{cfg: Config{Self: self}, folder: etcdfiles.Folder(dir)}
-	must(t, errors.Join(v.openFolder(), os.Mkdir(filepath.Join(dir, "log-1"), 0o700), os.Mkdir(filepath.Join(dir, peersNote), 0o700)))
+	must(t, errors.Join(v.openFolder(), os.Mkdir(filepath.Join(dir, "log-1"), 0o700),
+		os.Mkdir(filepath.Join(dir, peersNote), 0o700)))
 	v.known.connect(etcdconn.New(nil))
 	defer v.known.conn.Close()
-	newer := recovery.Membership{At: recovery.Position{Term: 2, Index: 20}, Members: recovery.Members{newMember(1, Peer{Name: "d", ClientURL: "http://d:1"})}}
+	newer := recovery.Membership{
+		At:      recovery.Position{Term: 2, Index: 20},
+		Members: recovery.Members{newMember(1, Peer{Name: "d", ClientURL: "http://d:1"})},
+	}
 	v.known.learn(newer)
 	drop := func() (logIsLeft bool, err error) {
 		in := (&driver{Voter: v}).do(t.Context(), recovery.Action{Kind: recovery.DropLog})

@@ -67,7 +67,8 @@ func (v *Voter) placeVotes(ctx context.Context, s *server) {
 		defer cancel()
 		p := &placer{
 			Voter: v, server: s, firstSeen: map[uint64]time.Time{}, lastListed: map[uint64]time.Time{},
-			passedOver: map[string]time.Time{}, silent: map[string]time.Time{}, probing: map[string]time.Time{}, answers: make(chan answer),
+			passedOver: map[string]time.Time{}, silent: map[string]time.Time{},
+			probing: map[string]time.Time{}, answers: make(chan answer),
 		}
 		for ctx.Err() == nil && s.leads() {
 			p.step(ctx)
@@ -82,7 +83,9 @@ func (v *Voter) placeVotes(ctx context.Context, s *server) {
 }
 
 func (p *placer) step(ctx context.Context) {
-	state := &placement.State{Leader: p.cfg.Self.Name, Members: p.server.db.Members(), Nodes: slices.Clone(p.known.nodes())}
+	state := &placement.State{
+		Leader: p.cfg.Self.Name, Members: p.server.db.Members(), Nodes: slices.Clone(p.known.nodes()),
+	}
 	if len(state.Nodes) == 0 || !p.noteMembers(state) {
 		return
 	}
@@ -162,7 +165,8 @@ func (p *placer) probe(ctx context.Context, state *placement.State) {
 		delete(p.probing, name)
 		if a.err != nil {
 			// Behind a proxy, a refusal arrives as a reset.
-			refused[name] = errors.Is(a.err, syscall.ECONNREFUSED) || errors.Is(a.err, syscall.ECONNRESET) || errors.Is(a.err, syscall.EPIPE)
+			refused[name] = errors.Is(a.err, syscall.ECONNREFUSED) ||
+				errors.Is(a.err, syscall.ECONNRESET) || errors.Is(a.err, syscall.EPIPE)
 			p.silent[name] = cmp.Or(p.silent[name], sent.Add(-p.overslept))
 			continue
 		}

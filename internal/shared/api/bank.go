@@ -43,7 +43,9 @@ func (c *Conn) Begin(ctx context.Context, n round.Number, b Begin) (*RoundInfo, 
 
 // PutPiece sends a bank's piece to one of its replicas, which copies it to the
 // others.
-func (c *Conn) PutPiece(ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte) ([]record.Ack, error) {
+func (c *Conn) PutPiece(
+	ctx context.Context, n round.Number, hash round.Hash, ticket string, piece ...[]byte,
+) ([]record.Ack, error) {
 	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hash), http.Header{HeaderTicket: {ticket}}, piece)
 	return answer.Acks, err
 }
@@ -59,15 +61,21 @@ func (c *Conn) put(ctx context.Context, path string, header http.Header, piece [
 // Probe sends padding, once the node is ready to time it.
 func (c *Conn) Probe(ctx context.Context, n round.Number, padding []byte) (answer Probed, err error) {
 	header := http.Header{"Content-Type": {"application/octet-stream"}, "Expect": {"100-continue"}}
-	err = c.Do(ctx, transport.Request{Method: http.MethodPost, Path: fmt.Sprintf("/v1/rounds/%d/probe", n), Body: [][]byte{padding}, Header: header}, readJSON(&answer))
+	request := transport.Request{
+		Method: http.MethodPost, Path: fmt.Sprintf("/v1/rounds/%d/probe", n), Body: [][]byte{padding}, Header: header,
+	}
+	err = c.Do(ctx, request, readJSON(&answer))
 	return answer, err
 }
 
 // AckAgain asks a replica for new acks of a piece that it may already hold.
-func (c *Conn) AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]record.Ack, error) {
+func (c *Conn) AckAgain(
+	ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string,
+) ([]record.Ack, error) {
 	var answer Acks
 	path := fmt.Sprintf("/v1/rounds/%d/shards/%d/acks/%s", n, shard, hash)
-	err := c.Do(ctx, transport.Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}, readJSONUpTo(maxAcksBytes, &answer))
+	request := transport.Request{Method: http.MethodPost, Path: path, Header: http.Header{HeaderTicket: {ticket}}}
+	err := c.Do(ctx, request, readJSONUpTo(maxAcksBytes, &answer))
 	return answer.Acks, err
 }
 
@@ -83,7 +91,9 @@ func (c *Conn) Manifest(ctx context.Context, n round.Number, detail record.Detai
 
 // AwaitManifest is Manifest for a caller who wants to hear the node's pulses meanwhile.
 // The start of the answer counts as a last pulse, since the rest may need a slow link.
-func (c *Conn) AwaitManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration, heard func(Pulse)) (encoded []byte, err error) {
+func (c *Conn) AwaitManifest(
+	ctx context.Context, n round.Number, detail record.Detail, wait time.Duration, heard func(Pulse),
+) (encoded []byte, err error) {
 	path := fmt.Sprintf("/v1/rounds/%d/manifest?wait_ms=%d", n, wait.Milliseconds())
 	for name, each := range Details {
 		if each == detail {

@@ -45,7 +45,8 @@ type Rejection struct {
 // Poll asks a node for its calls to this key holder. It may wait up to PollWait for some.
 func (c *Conn) Poll(ctx context.Context, wait bool) (calls Calls, err error) {
 	path := fmt.Sprint("/v1/holder/calls?wait=", wait)
-	if err = c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path, Quiet: PollWait}, readJSONUpTo(maxMessageBytes, &calls)); err != nil {
+	request := transport.Request{Method: http.MethodGet, Path: path, Quiet: PollWait}
+	if err = c.Do(ctx, request, readJSONUpTo(maxMessageBytes, &calls)); err != nil {
 		return Calls{}, err
 	}
 	return calls, nil
@@ -57,7 +58,10 @@ func (c *Conn) Answer(ctx context.Context, a holders.Answer) error {
 }
 
 // Sketch asks another node for the sketch of a piece that it holds.
-func (c *Conn) Sketch(ctx context.Context, n round.Number, shard int, piece round.Hash, r SketchRequest) (residues []uint64, err error) {
-	err = c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/sketches/%s", n, shard, piece), r, &residues)
+func (c *Conn) Sketch(
+	ctx context.Context, n round.Number, shard int, piece round.Hash, r SketchRequest,
+) (residues []uint64, err error) {
+	err = c.Call(ctx, http.MethodPost,
+		fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/sketches/%s", n, shard, piece), r, &residues)
 	return residues, err
 }

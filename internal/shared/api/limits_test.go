@@ -40,7 +40,8 @@ func TestANodeCannotHoldACallWithAByteNowAndThen(t *testing.T) {
 
 func TestAShardMustFitItsBuffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, err := dialTrickle().Shard(t.Context(), 1, 0, Aggregate, make([]byte, 1000)); err == nil || errors.Is(err, errTrickle) {
+		_, err := dialTrickle().Shard(t.Context(), 1, 0, Aggregate, make([]byte, 1000))
+		if err == nil || errors.Is(err, errTrickle) {
 			t.Errorf("got %v", err)
 		}
 	})

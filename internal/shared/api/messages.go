@@ -91,7 +91,8 @@ type RoundInfo struct {
 	Banks int `json:"banks,omitempty"`
 	// Lacking lists the shards of the bank's receipted update that the answering node can get from nowhere.
 	Lacking []int `json:"lacking,omitempty"`
-	// Groups is for operators, if the round has several groups of banks. It has the replicas that take each group's pieces.
+	// Groups is for operators, if the round has several groups of banks. It has the replicas that take each
+	// group's pieces.
 	Groups [][]round.ReplicaSet `json:"groups,omitempty"`
 	// Ticket is the cluster's signed record of an upload's place in the queue. A busy
 	// node serves the earliest first, so that started updates finish before new ones get going.
@@ -110,7 +111,8 @@ func (r *RoundInfo) Check(n round.Number) error {
 	switch {
 	case r.Round == 0 || n != 0 && r.Round != n:
 		return fmt.Errorf("asked about round %d, and was told of round %d", n, r.Round)
-	case len(r.PieceReplicas) == 0 || len(r.PieceReplicas) > min(ciphertexts, round.MaxShards) || ciphertexts > residue.MaxCiphertexts:
+	case len(r.PieceReplicas) == 0 || len(r.PieceReplicas) > min(ciphertexts, round.MaxShards) ||
+		ciphertexts > residue.MaxCiphertexts:
 		return errors.New("the node sent an impossible placement")
 	case len(r.Nodes) == 0 || len(r.Nodes) > MaxNodes:
 		return errors.New("the node sent an impossible list of nodes")

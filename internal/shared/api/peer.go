@@ -13,7 +13,9 @@ import (
 // The calls that only nodes may make.
 
 // CopyPiece sends a piece from one replica to another.
-func (c *Conn) CopyPiece(ctx context.Context, n round.Number, hash round.Hash, place int64, piece []byte) (Acks, error) {
+func (c *Conn) CopyPiece(
+	ctx context.Context, n round.Number, hash round.Hash, place int64, piece []byte,
+) (Acks, error) {
 	return c.CopyRun(ctx, n, place, []Piece{{Hash: hash, Ciphertexts: piece}})
 }
 
@@ -37,7 +39,12 @@ const TrialBytes = 2 << 20
 
 // Trial sends padding to another node, which stores a file, reads it back and sends it.
 func (c *Conn) Trial(ctx context.Context, padding []byte) error {
-	r := transport.Request{Method: http.MethodPost, Path: "/v1/peer/trial", Body: [][]byte{padding}, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
+	r := transport.Request{
+		Method: http.MethodPost,
+		Path:   "/v1/peer/trial",
+		Body:   [][]byte{padding},
+		Header: http.Header{"Content-Type": {"application/octet-stream"}},
+	}
 	return c.Do(ctx, r, func(resp *http.Response) error {
 		_, err := io.CopyN(io.Discard, resp.Body, TrialBytes)
 		return err

@@ -47,7 +47,8 @@ type Subject struct {
 // NewAuthority creates the two authorities of a new federation.
 func NewAuthority(federation string) (*Authority, error) {
 	a := &Authority{keys: map[*x509.Certificate]*ecdsa.PrivateKey{}}
-	return a, errors.Join(a.addGeneration(&a.nodes, federation, "SealedSum node CA"), a.addGeneration(&a.members, federation, "SealedSum member CA"))
+	return a, errors.Join(a.addGeneration(&a.nodes, federation, "SealedSum node CA"),
+		a.addGeneration(&a.members, federation, "SealedSum member CA"))
 }
 
 func (a *Authority) addGeneration(g *generations, federation, name string) error {

@@ -60,8 +60,10 @@ func TestWhoGetsIn(t *testing.T) {
 	for name, client := range map[string]*tls.Config{
 		"no certificate":     {InsecureSkipVerify: true},
 		"another federation": trusting(issue(t, theirs, Subject{Role: Bank, Name: "bank-1"})),
-		"expired":            trusting(issue(t, ours, Subject{Role: Bank, Name: "bank-1", NotAfter: time.Now().Add(-time.Minute)})),
-		"TLS 1.2":            old,
+		"expired": trusting(issue(t, ours, Subject{
+			Role: Bank, Name: "bank-1", NotAfter: time.Now().Add(-time.Minute),
+		})),
+		"TLS 1.2": old,
 	} {
 		if _, err := connect(t, node.ServerTLS(), client); err == nil {
 			t.Errorf("%s: got in", name)
@@ -89,7 +91,8 @@ func TestClientAcceptsOnlyTheNamedNode(t *testing.T) {
 func TestMemberAuthorityCannotMakeANode(t *testing.T) {
 	a := must.Get(NewAuthority("ours"))
 	node := issue(t, a, Subject{Role: Node, Name: "node-1"})
-	forged := issue(t, &Authority{trust{nodes: a.members, members: a.members}, a.keys}, Subject{Role: Node, Name: "node-2"})
+	forged := issue(t, &Authority{trust{nodes: a.members, members: a.members}, a.keys},
+		Subject{Role: Node, Name: "node-2"})
 
 	client := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{forged.current().cert}}
 	if peer, err := node.Peer(must.Get(connect(t, node.ServerTLS(), client))); err == nil {
@@ -200,7 +203,8 @@ func TestASignatureCountsInOnlyOneModel(t *testing.T) {
 		signature := must.Get(bank.ForModel(signedIn).Sign("claim", nil))
 		for _, shownIn := range []string{"", "cards", "loans"} {
 			if _, err := bank.ForModel(shownIn).Verify(Bank, "claim", nil, signature); (err == nil) != (shownIn == signedIn) {
-				t.Errorf("promise 12, that an update enters only the sum that it was signed for: from %q to %q: %v", signedIn, shownIn, err)
+				t.Errorf("promise 12, that an update enters only the sum that it was signed for: from %q to %q: %v",
+					signedIn, shownIn, err)
 			}
 		}
 	}

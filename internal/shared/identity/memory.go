@@ -24,6 +24,11 @@ func (a *Authority) Credentials(s Subject) (*Credentials, error) {
 		return nil, err
 	}
 	self, err := Of(leaf)
-	pair := &keyPair{self: self, key: key, cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, sessions: tls.NewLRUClientSessionCache(resumableSessions)}
+	pair := &keyPair{
+		self:     self,
+		key:      key,
+		cert:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf},
+		sessions: tls.NewLRUClientSessionCache(resumableSessions),
+	}
 	return &Credentials{trust: a.trust, pair: pair}, err
 }

@@ -38,7 +38,8 @@ func NewRequest(dir, name string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", NextKeyFile, err)
 	}
-	der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: name}}, key)
+	der, err := x509.CreateCertificateRequest(rand.Reader,
+		&x509.CertificateRequest{Subject: pkix.Name{CommonName: name}}, key)
 	if err != nil {
 		return nil, err
 	}

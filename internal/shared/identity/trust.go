@@ -169,8 +169,10 @@ func InstallTrust(dir, from string) error {
 	for file, g := range next.byFile() {
 		was := old.byFile()[file]
 		for _, cert := range was.all() {
-			if !slices.ContainsFunc(g.all(), cert.Equal) || slices.ContainsFunc(was.retired, cert.Equal) && slices.ContainsFunc(g.active, cert.Equal) {
-				return fmt.Errorf("%s is older than the kit's own, or is another federation's: get the newest from the authority", filepath.Join(from, file))
+			if !slices.ContainsFunc(g.all(), cert.Equal) ||
+				slices.ContainsFunc(was.retired, cert.Equal) && slices.ContainsFunc(g.active, cert.Equal) {
+				return fmt.Errorf("%s is older than the kit's own, or is another federation's: get the newest from the authority",
+					filepath.Join(from, file))
 			}
 		}
 	}
@@ -192,7 +194,8 @@ func ReadProtected(path string) ([]byte, error) {
 	}
 	// Windows has no such bits, and reports every writable file as writable by all.
 	if info.Mode().Perm()&0o022 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf("other users can write to %s: check that it is the file you were given, and run 'chmod go-w' on it", path)
+		return nil, fmt.Errorf(
+			"other users can write to %s: check that it is the file you were given, and run 'chmod go-w' on it", path)
 	}
 	return os.ReadFile(path)
 }

@@ -36,7 +36,8 @@ func WriteGenesis(dir string, g policy.Genesis) error {
 func (k *Kit) Genesis() (policy.Genesis, error) {
 	g, err := ReadGenesis(k.Dir)
 	if err == nil && g.Hash() != k.Federation.Genesis {
-		err = fmt.Errorf("the %s in %s is not the one that %s names: copy it again from the dealer", GenesisFile, k.Dir, FederationFile)
+		err = fmt.Errorf("the %s in %s is not the one that %s names: copy it again from the dealer",
+			GenesisFile, k.Dir, FederationFile)
 	}
 	return g, err
 }

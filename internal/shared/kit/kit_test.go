@@ -63,7 +63,8 @@ func TestOpenNodeResolvesPaths(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if config.DataDir != filepath.Join(dir, "data") || config.Ledger.External.CAFile != filepath.Join(dir, identity.NodeCAFile) {
+	if config.DataDir != filepath.Join(dir, "data") ||
+		config.Ledger.External.CAFile != filepath.Join(dir, identity.NodeCAFile) {
 		t.Errorf("%+v", config)
 	}
 	if _, err := k.SecretKeys(); err == nil {
@@ -101,7 +102,8 @@ func TestOpenNodeFindsAKeyAnywhere(t *testing.T) {
 	}
 
 	dir, elsewhere := newKit(t, identity.Node), t.TempDir()
-	err := errors.Join(os.Symlink(elsewhere, filepath.Join(dir, "linked")), os.Symlink(dir, filepath.Join(elsewhere, "loop")))
+	err := errors.Join(os.Symlink(elsewhere, filepath.Join(dir, "linked")),
+		os.Symlink(dir, filepath.Join(elsewhere, "loop")))
 	if _, _, opening := OpenNode(dir); err != nil || opening != nil {
 		t.Fatal(err, opening)
 	}

@@ -102,7 +102,8 @@ func OpenNode(dir string) (*Kit, NodeConfig, error) {
 		return nil, NodeConfig{}, err
 	}
 	if config.Name != self.Name {
-		return nil, NodeConfig{}, fmt.Errorf("%s names %q, but the certificate is that of %s: do not mix two kits", NodeFile, config.Name, self)
+		return nil, NodeConfig{}, fmt.Errorf("%s names %q, but the certificate is that of %s: do not mix two kits",
+			NodeFile, config.Name, self)
 	}
 	config.resolvePaths(dir)
 	k, err = OpenWithState(dir, config.DataDir)
@@ -194,7 +195,8 @@ func (l LedgerConfig) check() error {
 		errs = append(errs, checkURL("ledger.external.endpoints", endpoint))
 	}
 	for _, seed := range l.Seeds {
-		errs = append(errs, checkURL("ledger.seeds.client_url", seed.ClientURL), checkURL("ledger.seeds.peer_url", seed.PeerURL))
+		errs = append(errs, checkURL("ledger.seeds.client_url", seed.ClientURL),
+			checkURL("ledger.seeds.peer_url", seed.PeerURL))
 	}
 	if len(l.Seeds) > 0 {
 		errs = append(errs,

@@ -118,7 +118,8 @@ func (l Layout) CheckValues(values []float32, bound float64) error {
 			if math.IsNaN(float64(v)) || math.IsInf(float64(v), 0) {
 				return fmt.Errorf("tensor %q has %v at %v: check whether training diverged", t.Name, v, t.position(i))
 			}
-			return fmt.Errorf("tensor %q has %v at %v, beyond the federation's bound of %v: keep the weights smaller, or ask for a larger bound",
+			return fmt.Errorf(
+				"tensor %q has %v at %v, beyond the federation's bound of %v: keep the weights smaller, or ask for a larger bound",
 				t.Name, v, t.position(i), bound)
 		}
 		values = values[n:]

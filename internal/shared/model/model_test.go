@@ -113,8 +113,10 @@ func TestCheckValues(t *testing.T) {
 
 func TestMalformedLayouts(t *testing.T) {
 	for _, l := range []Layout{
-		nil, Flat(0), Flat(-1), {{Name: "b", Shape: nil}, {Name: "a", Shape: nil}}, {{Name: "a", Shape: nil}, {Name: "a", Shape: nil}},
-		{{Name: "a", Shape: []int{1 << 30, 1 << 30, 16}}}, {{Name: "a", Shape: []int{1 << 30}}, {Name: "b", Shape: []int{1 << 30}}}, {{Name: metadataKey, Shape: nil}},
+		nil, Flat(0), Flat(-1), {{Name: "b", Shape: nil}, {Name: "a", Shape: nil}},
+		{{Name: "a", Shape: nil}, {Name: "a", Shape: nil}},
+		{{Name: "a", Shape: []int{1 << 30, 1 << 30, 16}}},
+		{{Name: "a", Shape: []int{1 << 30}}, {Name: "b", Shape: []int{1 << 30}}}, {{Name: metadataKey, Shape: nil}},
 	} {
 		if l.Check() == nil {
 			t.Errorf("accepted %v", l)

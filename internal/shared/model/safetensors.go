@@ -111,7 +111,8 @@ func (h header) spans(l Layout) ([]span, error) {
 			return nil, fmt.Errorf("tensor %q has shape %v, but the federation's model needs %v", t.Name, e.Shape, t.Shape)
 		}
 		if t.Dtype == Int64 && e.Dtype != integerDtype {
-			return nil, fmt.Errorf("tensor %q has type %s, but the federation's model is summed exactly: save it as int64", t.Name, e.Dtype)
+			return nil, fmt.Errorf("tensor %q has type %s, but the federation's model is summed exactly: save it as int64",
+				t.Name, e.Dtype)
 		}
 		if t.Dtype != Int64 && e.Dtype == integerDtype {
 			return nil, fmt.Errorf("tensor %q is int64, but the federation's model is averaged: "+
@@ -133,7 +134,8 @@ func (h header) spans(l Layout) ([]span, error) {
 	for _, s := range spans {
 		end := offset + int64(s.count)*int64(dtypeBytes[s.Dtype])
 		if s.Offsets != [2]int64{offset, end} {
-			return nil, fmt.Errorf("tensor %q lies at bytes %v, not [%d %d]: the file is damaged", s.name, s.Offsets, offset, end)
+			return nil, fmt.Errorf("tensor %q lies at bytes %v, not [%d %d]: the file is damaged",
+				s.name, s.Offsets, offset, end)
 		}
 		offset = end
 	}

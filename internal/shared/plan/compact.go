@@ -157,7 +157,8 @@ func (p Plan) CheckSumLimit() float64 {
 func (p Plan) compactVariance() float64 {
 	lit := p.Residue
 	divisor, downloadStep := p.Scale*float64(max(lit.LightWeight, 1)), math.Ldexp(p.turn(), -lit.BodyBits)
-	return float64(max(lit.LightBanks, 1))*p.uploadVariance()/(divisor*divisor) + downloadStep*downloadStep*roundingVariance
+	return float64(max(lit.LightBanks, 1))*p.uploadVariance()/(divisor*divisor) +
+		downloadStep*downloadStep*roundingVariance
 }
 
 // compactDownloadError is all of the error that arises after the sum. It is certain.

@@ -196,8 +196,10 @@ func (req Request) check() error {
 		return fmt.Errorf("the tolerance must be a positive number, not %g", req.Tolerance)
 	case req.TotalWeight < 1:
 		return errors.New("the total weight must be at least 1: give the sum of the banks' weight caps")
-	case req.Quorum < 0 || req.QuorumWeight < uint64(req.Quorum) || req.QuorumWeight > req.TotalWeight || req.Quorum == 0 && req.QuorumWeight > 0:
-		return fmt.Errorf("a quorum of %d banks cannot weigh %d when the caps add up to %d: check the least weights", req.Quorum, req.QuorumWeight, req.TotalWeight)
+	case req.Quorum < 0 || req.QuorumWeight < uint64(req.Quorum) ||
+		req.QuorumWeight > req.TotalWeight || req.Quorum == 0 && req.QuorumWeight > 0:
+		return fmt.Errorf("a quorum of %d banks cannot weigh %d when the caps add up to %d: check the least weights",
+			req.Quorum, req.QuorumWeight, req.TotalWeight)
 	case !(req.NormLimit >= 0) || math.IsInf(req.NormLimit, 0):
 		return fmt.Errorf("the norm limit must be a positive number, not %g", req.NormLimit)
 	case req.NormLimit > 0 && (req.Profile != Compact || req.LargestCap < 1):

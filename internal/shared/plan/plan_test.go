@@ -55,7 +55,8 @@ func TestSizesForFiveMillion(t *testing.T) {
 		{"10,000 Zipf", Compact, zipf(10_000, 1), 17.5, 10.5},
 	} {
 		for _, tolerance := range []float64{1e-3, 0} {
-			req := Request{Profile: c.profile, Parameters: 5e6, Bound: 8, Tolerance: tolerance}.ForRoster(c.roster, len(c.roster)*4/5)
+			req := Request{Profile: c.profile, Parameters: 5e6, Bound: 8, Tolerance: tolerance}.ForRoster(c.roster,
+				len(c.roster)*4/5)
 			p, params := mustPlan(t, req)
 			up, down := float64(params.WholeUpdateBytes())/1e6, float64(params.WholeAggregateBytes())/1e6
 			t.Logf("%s, tolerance %g: %.2f MB up, %.2f MB down", c.name, p.Tolerance, up, down)
@@ -81,9 +82,12 @@ func TestAPlanForAnyWeightsTakesAnyQuorum(t *testing.T) {
 func TestNormLimitLeavesRoomForTheScreen(t *testing.T) {
 	roster := zipf(300, 1)
 	for _, limit := range []float64{10, 112, 200, 5000} {
-		p, _ := mustPlan(t, Request{Profile: Compact, Parameters: 5e6, Bound: 8, Tolerance: 1e-3, NormLimit: limit}.ForRoster(roster, 240))
-		if norm := p.Scale * float64(p.Residue.MaxCap) * limit / p.Modulus(); norm > screenReach || p.Residue.CheckRoster(roster, 240) != nil {
-			t.Errorf("limit %g: the largest cap is %d, where an honest norm is %g times the modulus", limit, p.Residue.MaxCap, norm)
+		p, _ := mustPlan(
+			t, Request{Profile: Compact, Parameters: 5e6, Bound: 8, Tolerance: 1e-3, NormLimit: limit}.ForRoster(roster, 240))
+		norm := p.Scale * float64(p.Residue.MaxCap) * limit / p.Modulus()
+		if norm > screenReach || p.Residue.CheckRoster(roster, 240) != nil {
+			t.Errorf("limit %g: the largest cap is %d, where an honest norm is %g times the modulus",
+				limit, p.Residue.MaxCap, norm)
 		}
 	}
 }
@@ -119,19 +123,29 @@ func TestRefusalsExplain(t *testing.T) {
 		return Request{Profile: profile, Parameters: parameters, Bound: bound, Tolerance: tolerance, TotalWeight: weight}
 	}
 	for want, req := range map[string]Request{
-		"unknown profile":            request("tiny", 1, 8, 0, 1),
-		"at least one parameter":     request(Compact, 0, 8, 0, 1),
-		"the bound must":             request(Compact, 1, math.NaN(), 0, 1),
-		"the tolerance must":         request(Compact, 1, 8, -1, 1),
-		"the total weight must":      request(Compact, 1, 8, 0, 0),
-		"float32 cannot":             request(Compact, 1, 1e6, 1e-3, 1),
-		"compact profile takes":      request(Compact, 1, 8, 0, 1<<50),
-		"standard profile takes":     request(Standard, 1, 8, 0, math.MaxUint64),
-		"check the least weights":    request(Compact, 1, 8, 0, 1).ForRoster(alike(3, 5, 1), 3),
-		"at most 709":                {Profile: Compact, Parameters: 50_000, Bound: 100, Tolerance: 1e-5, TotalWeight: 1e7, LargestCap: 1e7, NormLimit: 22363.14},
-		"too small for a norm limit": {Profile: Compact, Parameters: 3999, Bound: 8, TotalWeight: 1, LargestCap: 1, NormLimit: 1},
-		"a norm limit needs":         {Profile: Standard, Parameters: 1, Bound: 8, TotalWeight: 1, NormLimit: 1},
-		"ciphertexts, want 1 to":     request(Compact, math.MaxInt, 8, 0, 1),
+		"unknown profile":         request("tiny", 1, 8, 0, 1),
+		"at least one parameter":  request(Compact, 0, 8, 0, 1),
+		"the bound must":          request(Compact, 1, math.NaN(), 0, 1),
+		"the tolerance must":      request(Compact, 1, 8, -1, 1),
+		"the total weight must":   request(Compact, 1, 8, 0, 0),
+		"float32 cannot":          request(Compact, 1, 1e6, 1e-3, 1),
+		"compact profile takes":   request(Compact, 1, 8, 0, 1<<50),
+		"standard profile takes":  request(Standard, 1, 8, 0, math.MaxUint64),
+		"check the least weights": request(Compact, 1, 8, 0, 1).ForRoster(alike(3, 5, 1), 3),
+		"at most 709": {
+			Profile:     Compact,
+			Parameters:  50_000,
+			Bound:       100,
+			Tolerance:   1e-5,
+			TotalWeight: 1e7,
+			LargestCap:  1e7,
+			NormLimit:   22363.14,
+		},
+		"too small for a norm limit": {
+			Profile: Compact, Parameters: 3999, Bound: 8, TotalWeight: 1, LargestCap: 1, NormLimit: 1,
+		},
+		"a norm limit needs":     {Profile: Standard, Parameters: 1, Bound: 8, TotalWeight: 1, NormLimit: 1},
+		"ciphertexts, want 1 to": request(Compact, math.MaxInt, 8, 0, 1),
 	} {
 		if _, err := New(req); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", req, err, want)

@@ -48,7 +48,8 @@ func TestTheDocumentedLatticeEstimates(t *testing.T) {
 		{"for comparison, ML-KEM-768", 768, math.Log2(3329), 1, 1},
 	} {
 		block := primalBlockSize(c.n, c.modulusBits, c.secret, c.noise)
-		row := fmt.Sprintf("| %s | %d | %.0f | %.2f | %d | %.0f | %.0f |", c.name, c.n, c.modulusBits, c.noise, block, 0.292*float64(block), 0.265*float64(block))
+		row := fmt.Sprintf("| %s | %d | %.0f | %.2f | %d | %.0f | %.0f |",
+			c.name, c.n, c.modulusBits, c.noise, block, 0.292*float64(block), 0.265*float64(block))
 		if !strings.Contains(string(document), row) {
 			t.Errorf("SECURITY.md lacks the row\n%s", row)
 		}

@@ -18,7 +18,8 @@ func TestTheLargestValueOfASum(t *testing.T) {
 	} {
 		p := must.Get(New(summedRequest(banks)))
 		if p.Bound != bound || p.Residue.MaxWeight < 2*banks || p.ErrorBound >= 0.5 {
-			t.Errorf("%d banks get a bound of %g, room for %d, and an error of %g", banks, p.Bound, p.Residue.MaxWeight, p.ErrorBound)
+			t.Errorf("%d banks get a bound of %g, room for %d, and an error of %g",
+				banks, p.Bound, p.Residue.MaxWeight, p.ErrorBound)
 		}
 	}
 }

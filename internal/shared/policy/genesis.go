@@ -44,7 +44,14 @@ func (g Genesis) Hash() round.Hash {
 // Policy checks the genesis and returns the policy before any order. The verifier
 // will check every signature that a rule depends on.
 func (g Genesis) Policy(v round.Verifier) (Policy, error) {
-	p := Policy{Genesis: g.Hash(), Settings: g.Settings, Terms: g.Terms, Members: map[round.Bank]Member{}, Revoked: round.Revocations{}, Verifier: v}
+	p := Policy{
+		Genesis:  g.Hash(),
+		Settings: g.Settings,
+		Terms:    g.Terms,
+		Members:  map[round.Bank]Member{},
+		Revoked:  round.Revocations{},
+		Verifier: v,
+	}
 	p.Settings.RetainRounds = cmp.Or(p.Settings.RetainRounds, DefaultRetainRounds)
 	p.Settings.ReplaceAfter = cmp.Or(p.Settings.ReplaceAfter, DefaultReplaceAfter)
 	p.Settings.GroupBanks = cmp.Or(p.Settings.GroupBanks, round.DefaultGroupBanks)

@@ -57,7 +57,8 @@ func (s *Shape) String() string {
 		return fmt.Sprintf("%d whole numbers within ±%.0f, summed exactly, under a key derived from %s",
 			s.Plan.Parameters, s.Plan.Bound, s.BaseKey)
 	}
-	return fmt.Sprintf("%d parameters within ±%g, averaged to within %g, under a key derived from %s", s.Plan.Parameters, s.Plan.Bound, s.Plan.Tolerance, s.BaseKey)
+	return fmt.Sprintf("%d parameters within ±%g, averaged to within %g, under a key derived from %s",
+		s.Plan.Parameters, s.Plan.Bound, s.Plan.Tolerance, s.BaseKey)
 }
 
 // OrderedShape is a shape, with the order that gave it to a model.
@@ -127,7 +128,8 @@ func (p *Policy) ModelNames() (names []string) {
 
 // NoSuchModel is the refusal for a name that no order has added.
 func NoSuchModel(name string) error {
-	return refusal.New(refusal.BadRequest, "the federation has no model %q; 'sealedsum model list' names those that it has", name)
+	return refusal.New(refusal.BadRequest,
+		"the federation has no model %q; 'sealedsum model list' names those that it has", name)
 }
 
 // checkScope refuses an order that has no meaning in this model's chain.
@@ -136,7 +138,8 @@ func (p *Policy) checkScope(o *Order) error {
 	case p.Model != "" && (o.AddModel != nil || o.Mail != 0 || o.Drain != "" || o.Keep != "" || o.Remove != ""):
 		return refusal.New(refusal.BadRequest, "that order concerns the whole federation; give it without naming a model")
 	case p.Shape != nil && o.Amend != nil && o.Amend.Key != nil:
-		return refusal.New(refusal.BadRequest, "this model's key is derived from the one in the banks' kits, so only a new shape can change it")
+		return refusal.New(refusal.BadRequest,
+			"this model's key is derived from the one in the banks' kits, so only a new shape can change it")
 	}
 	return nil
 }
@@ -148,9 +151,13 @@ func (p *Policy) decideNewModel(o *Order) (effect, error) {
 			existing.InitialDigest == asked.InitialDigest {
 			return nil, nil
 		}
-		return nil, refusal.New(refusal.BadRequest, "there is a model %q already; use 'sealedsum model reshape' to change it", asked.Name)
+		return nil, refusal.New(refusal.BadRequest,
+			"there is a model %q already; use 'sealedsum model reshape' to change it", asked.Name)
 	}
-	m := &AddedModel{Origin: Origin{Name: asked.Name, Shape: OrderedShape{asked.Shape, 1, o.hash}}, genesis: Genesis{Settings: p.Settings, Terms: asked.Terms}}
+	m := &AddedModel{
+		Origin:  Origin{Name: asked.Name, Shape: OrderedShape{asked.Shape, 1, o.hash}},
+		genesis: Genesis{Settings: p.Settings, Terms: asked.Terms},
+	}
 	m.InitialDigest = asked.InitialDigest
 	asked.Settings.applyTo(&m.genesis.Settings)
 	m.genesis.Settings.Key = m.Shape.Key()
@@ -280,7 +287,8 @@ func ShapesIn(orders []*SignedOrder) (shapes []OrderedShape, err error) {
 // not judge whether the plan's bound and tolerance are good enough for that reader.
 func (s *Shape) verify() error {
 	if err := s.check(); err != nil {
-		return refusal.New(refusal.VerificationFailed, "an operator signed a shape that no honest node would accept (%v); tell the other banks and operators", err)
+		return refusal.New(refusal.VerificationFailed,
+			"an operator signed a shape that no honest node would accept (%v); tell the other banks and operators", err)
 	}
 	return nil
 }

@@ -91,7 +91,9 @@ type Tip struct {
 
 // Sign makes the order that follows the tip.
 func (t Tip) Sign(operator round.Signer, now time.Time, what Instruction) (*SignedOrder, error) {
-	text, err := json.Marshal(Order{After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Self().Name, Instruction: what})
+	text, err := json.Marshal(Order{
+		After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Self().Name, Instruction: what,
+	})
 	if err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
@@ -148,7 +150,8 @@ func (o *Order) String() string {
 	case o.Cap != nil && o.Cap.Cap == 0:
 		return fmt.Sprintf("suspend %s from round %d", o.Cap.Bank, o.from())
 	case o.Cap != nil && o.Cap.Least > 0:
-		return fmt.Sprintf("let %s take part with weights of %d to %d from round %d", o.Cap.Bank, o.Cap.Least, o.Cap.Cap, o.from())
+		return fmt.Sprintf("let %s take part with weights of %d to %d from round %d",
+			o.Cap.Bank, o.Cap.Least, o.Cap.Cap, o.from())
 	case o.Cap != nil:
 		return fmt.Sprintf("let %s take part with a cap of %d from round %d", o.Cap.Bank, o.Cap.Cap, o.from())
 	case o.Amend != nil:

@@ -200,7 +200,8 @@ func (p *Policy) decideAbandonment(o *Order) (effect, error) {
 
 // CannotAbandon is the refusal for a round that is not under way.
 func CannotAbandon(n round.Number) error {
-	return refusal.New(refusal.BadRequest, "only a round that has opened and not published can be abandoned, and round %d is not one", n)
+	return refusal.New(refusal.BadRequest,
+		"only a round that has opened and not published can be abandoned, and round %d is not one", n)
 }
 
 // resume records that a restore has lost the rounds after the latest.
@@ -214,7 +215,9 @@ func (p *Policy) resume(at round.Moment) {
 
 // LostInRestore returns the rounds that a restore at some moment has lost.
 func LostInRestore(at round.Moment) Gap {
-	return Gap{First: at.Latest + 1, Last: at.Newest, Reason: "the cluster was restored from a backup that does not have it"}
+	return Gap{
+		First: at.Latest + 1, Last: at.Newest, Reason: "the cluster was restored from a backup that does not have it",
+	}
 }
 
 // CheckRevoked refuses a certificate that is revoked, or whose owner is.
@@ -225,7 +228,9 @@ func (p *Policy) CheckRevoked(role, name, serial string) error {
 // CheckSignedByNode returns nil only if the named node signed message, with a
 // certificate that has not been revoked and has not expired by now. A node signs
 // with its Signer. The message must name its round, or it could be used in another.
-func (p *Policy) CheckSignedByNode(name round.NodeName, purpose string, message []byte, s identity.Signature, now time.Time) error {
+func (p *Policy) CheckSignedByNode(
+	name round.NodeName, purpose string, message []byte, s identity.Signature, now time.Time,
+) error {
 	by, err := p.SigningNode(name, purpose, message, s)
 	if err != nil {
 		return err
@@ -234,7 +239,9 @@ func (p *Policy) CheckSignedByNode(name round.NodeName, purpose string, message 
 }
 
 // SigningNode refuses a signature unless the named node made it. The answer never changes.
-func (p *Policy) SigningNode(name round.NodeName, purpose string, message []byte, s identity.Signature) (identity.Signer, error) {
+func (p *Policy) SigningNode(
+	name round.NodeName, purpose string, message []byte, s identity.Signature,
+) (identity.Signer, error) {
 	by, err := p.Verifier.Verify(identity.Node, purpose, message, s)
 	if err == nil && by.Name != string(name) {
 		err = fmt.Errorf("the %s of %s was signed by %s", purpose, name, by.Name)

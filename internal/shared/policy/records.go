@@ -23,15 +23,19 @@ func (p *Policy) CheckReceipt(r *round.Round, receipt *record.Receipt) error {
 	if receipt.Round != r.Number || len(receipt.Pieces) != r.Shards() || receipt.Digest != record.Digest(receipt.Pieces) {
 		return fmt.Errorf("the receipt of %s does not fit round %d", receipt.Bank, r.Number)
 	}
-	by, err := receipt.Verify(p.Verifier, record.SignedFor{Federation: p.Genesis, Key: r.Key.ID, Round: r.Number, Previous: r.Previous, Terms: r.Terms()}, receipt.Entry)
+	by, err := receipt.Verify(p.Verifier, record.SignedFor{
+		Federation: p.Genesis, Key: r.Key.ID, Round: r.Number, Previous: r.Previous, Terms: r.Terms(),
+	}, receipt.Entry)
 	if err != nil {
 		return err
 	}
 	if m := p.Members[receipt.Bank].In(r.Number); receipt.Weight < max(m.Least, 1) || receipt.Weight > m.Cap {
-		return refusal.New(refusal.Forbidden, "%s may not take part in round %d with weight %d", receipt.Bank, r.Number, receipt.Weight)
+		return refusal.New(refusal.Forbidden, "%s may not take part in round %d with weight %d",
+			receipt.Bank, r.Number, receipt.Weight)
 	}
 	if r.OpenedAt.After(by.NotAfter) {
-		return refusal.New(refusal.Forbidden, "the certificate of %s expired before round %d opened; renew it", receipt.Bank, r.Number)
+		return refusal.New(refusal.Forbidden,
+			"the certificate of %s expired before round %d opened; renew it", receipt.Bank, r.Number)
 	}
 	// A receipt from before its bank's revocation stands, and only the round tells which came first.
 	return p.Revoked.CheckAt(by.Identity, func(at round.Moment) bool { return r.Number > at.Newest })
@@ -41,7 +45,8 @@ func (p *Policy) CheckReceipt(r *round.Round, receipt *record.Receipt) error {
 // operators' orders give that round.
 func (p *Policy) CheckRound(r *round.Round) error {
 	if era := p.eraOf(r.Number); !r.Key.Equal(era.key) || r.Terms() != era.terms || r.LowBits != era.lowBits {
-		return fmt.Errorf("the ledger's record of round %d does not have the key and the terms that the operators signed", r.Number)
+		return fmt.Errorf(
+			"the ledger's record of round %d does not have the key and the terms that the operators signed", r.Number)
 	}
 	if _, abandoned := p.Gaps.Of(r.Number); abandoned {
 		return fmt.Errorf("the ledger has a record of round %d, which an operator gave up", r.Number)
@@ -49,7 +54,8 @@ func (p *Policy) CheckRound(r *round.Round) error {
 	// Banks send an abandoned round's updates again, so the two sums must never lie on one chain.
 	for _, link := range append([]round.Link{{Round: r.Previous}}, r.Shortcuts...) {
 		if _, abandoned := p.Gaps.Of(link.Round); abandoned {
-			return fmt.Errorf("the ledger's record of round %d follows round %d, which an operator gave up", r.Number, link.Round)
+			return fmt.Errorf("the ledger's record of round %d follows round %d, which an operator gave up",
+				r.Number, link.Round)
 		}
 	}
 	return nil

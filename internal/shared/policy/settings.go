@@ -57,11 +57,13 @@ func (p *Policy) decideAmendment(o *Order) (effect, error) {
 	}
 	// A revoked bank may hold any key that has been in use.
 	if !set.Key.Equal(p.Settings.Key) && (set.Key.ID == p.Settings.Key.ID || slices.Contains(p.FormerKeys, set.Key.ID)) {
-		return nil, refusal.New(refusal.BadRequest, "key %s has been in use before, or was passed over; have a new one made", set.Key.ID)
+		return nil, refusal.New(refusal.BadRequest,
+			"key %s has been in use before, or was passed over; have a new one made", set.Key.ID)
 	}
 	if set.Quorum < p.Terms.Quorum {
-		return nil, refusal.New(refusal.Terms, "the banks agreed to a quorum of at least %d, not %d; lowering that takes two operators and each bank's consent: "+
-			"see 'sealedsum terms --help'", p.Terms.Quorum, set.Quorum)
+		return nil, refusal.New(refusal.Terms,
+			"the banks agreed to a quorum of at least %d, not %d; lowering that takes two operators and each bank's consent: "+
+				"see 'sealedsum terms --help'", p.Terms.Quorum, set.Quorum)
 	}
 	if err := cmp.Or(set.check(p.active), p.checkWeights(set, Member{})); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
@@ -119,7 +121,8 @@ func (s Settings) check(active int) error {
 // empty, in place of the roster's record of that bank.
 func (p *Policy) checkWeights(s Settings, changed Member) error {
 	if changed.Least > changed.Cap {
-		return fmt.Errorf("a least weight of %d is above its cap of %d; lower the one or raise the other", changed.Least, changed.Cap)
+		return fmt.Errorf("a least weight of %d is above its cap of %d; lower the one or raise the other",
+			changed.Least, changed.Cap)
 	}
 	active := make(residue.Roster, 0, p.active+1)
 	for bank, m := range p.Members {

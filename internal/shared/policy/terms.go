@@ -30,7 +30,8 @@ func (p *Policy) decideTerms(o *Order, by identity.Identity) (effect, error) {
 		return func(p *Policy) { p.Proposals = others }, nil
 	}
 	if terms.Quorum < min(round.MinQuorum, p.Terms.Quorum) {
-		return nil, refusal.New(refusal.Terms, "a quorum of %d lets a bank work out another's update; keep it at %d or more", terms.Quorum, round.MinQuorum)
+		return nil, refusal.New(refusal.Terms,
+			"a quorum of %d lets a bank work out another's update; keep it at %d or more", terms.Quorum, round.MinQuorum)
 	}
 	if err := cmp.Or(terms.Check(), settings.check(p.active), p.checkWeights(settings, Member{})); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)

@@ -64,7 +64,8 @@ func (c Consent) Verify(v round.Verifier, r SignedFor, e Entry) (identity.Signer
 	n := r.Round
 	by, err := v.Verify(identity.Bank, purposeClaim, claimMessage(r.Federation, r.Key, n, c, e), c.Signature)
 	if err != nil || by.Name != string(e.Bank) {
-		return by, refusal.New(refusal.BadUpdate, "%s did not sign this update for round %d; check the client's version and its kit", e.Bank, n)
+		return by, refusal.New(refusal.BadUpdate,
+			"%s did not sign this update for round %d; check the client's version and its kit", e.Bank, n)
 	}
 	return by, cmp.Or(r.Terms.CheckAgreed(n, c.Terms), c.CheckFollows(n, r.Previous))
 }

@@ -27,7 +27,8 @@ func (m *Manifest) Contradicts(earlier round.Number, hash round.Hash) string {
 // checks the shortcuts, so the banks that fetch every round vouch for them to those that were away.
 func (m *Manifest) ContradictsManifest(earlier *Manifest) string {
 	contradiction := m.Contradicts(earlier.Round, earlier.Hash())
-	if contradiction == "" && m.Previous == earlier.Round && !slices.Equal(m.Shortcuts, ShortcutsOf(m.Round, m.Previous, earlier.Links())) {
+	if contradiction == "" && m.Previous == earlier.Round &&
+		!slices.Equal(m.Shortcuts, ShortcutsOf(m.Round, m.Previous, earlier.Links())) {
 		return fmt.Sprintf("round %d follows round %d, but names other rounds before it", m.Round, earlier.Round)
 	}
 	return contradiction
@@ -72,6 +73,8 @@ func (f Fork) Check(v round.Verifier, federation round.Hash) (Verdict, error) {
 	if verdict.Contradiction == "" {
 		return verdict, errors.New("the two manifests do not contradict each other")
 	}
-	verdict.Both = slices.DeleteFunc(slices.Clone(verdict.Earlier), func(n round.NodeName) bool { return !slices.Contains(verdict.Later, n) })
+	verdict.Both = slices.DeleteFunc(slices.Clone(verdict.Earlier), func(n round.NodeName) bool {
+		return !slices.Contains(verdict.Later, n)
+	})
 	return verdict, nil
 }

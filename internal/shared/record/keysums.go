@@ -12,7 +12,8 @@ import (
 // BankList is the hash of the names, weights and nonces of some entries, in any order.
 func BankList(entries []Entry) round.Hash {
 	var b []byte
-	for _, e := range slices.SortedFunc(slices.Values(entries), func(a, b Entry) int { return cmp.Compare(a.Bank, b.Bank) }) {
+	byBank := func(a, b Entry) int { return cmp.Compare(a.Bank, b.Bank) }
+	for _, e := range slices.SortedFunc(slices.Values(entries), byBank) {
 		b = append(append(b, byte(len(e.Bank))), e.Bank...)
 		b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
 	}

@@ -90,10 +90,12 @@ func (m *Manifest) AuditShard(params *residue.Params, shard int, sum, aggregate 
 	span := m.Span(shard)
 	fingerprint, err := params.SumFingerprint(span.First, sum)
 	if err != nil || len(sum) != span.Count*params.SumBytes() || fingerprint != m.Shards[shard].Fingerprint {
-		return refusal.New(refusal.VerificationFailed, "the sum of shard %d of round %d does not have the manifest's fingerprint; do not use this round", shard, m.Round)
+		return refusal.New(refusal.VerificationFailed,
+			"the sum of shard %d of round %d does not have the manifest's fingerprint; do not use this round", shard, m.Round)
 	}
 	if shrunk, err := params.Shrink(sum, m.TotalWeight); err != nil || !bytes.Equal(shrunk, aggregate) {
-		return refusal.New(refusal.VerificationFailed, "the aggregate of shard %d of round %d is not its sum shrunk; do not use this round", shard, m.Round)
+		return refusal.New(refusal.VerificationFailed,
+			"the aggregate of shard %d of round %d is not its sum shrunk; do not use this round", shard, m.Round)
 	}
 	if result := m.Shards[shard]; result.WithAggregate(aggregate, params, m.LowBits) != result {
 		return refusal.New(refusal.VerificationFailed,

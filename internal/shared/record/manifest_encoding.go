@@ -88,7 +88,8 @@ func (m *Manifest) Bytes() []byte {
 func (m *Manifest) statement() []byte {
 	b := append([]byte{}, m.Federation[:]...)
 	for _, v := range []uint64{
-		uint64(m.Round), uint64(m.Previous), uint64(m.OpenedAt.UnixMilli()), uint64(m.ClosedAt.UnixMilli()), m.TotalWeight, m.Orders.Count,
+		uint64(m.Round), uint64(m.Previous), uint64(m.OpenedAt.UnixMilli()),
+		uint64(m.ClosedAt.UnixMilli()), m.TotalWeight, m.Orders.Count,
 	} {
 		b = binary.BigEndian.AppendUint64(b, v)
 	}

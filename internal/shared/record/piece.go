@@ -59,7 +59,8 @@ func (h Header) Bytes() []byte {
 func ParseHeader(piece []byte) (Header, error) {
 	var w wireHeader
 	if _, err := binary.Decode(piece, binary.BigEndian, &w); err != nil || w.Magic != pieceMagic {
-		return Header{}, refusal.New(refusal.BadUpdate, "this is not a piece in format %s; check the client's version", pieceMagic[:])
+		return Header{}, refusal.New(refusal.BadUpdate,
+			"this is not a piece in format %s; check the client's version", pieceMagic[:])
 	}
 	return Header{
 		Key: w.Key, Round: round.Number(w.Round), Bank: round.Bank(bytes.TrimRight(w.Bank[:], "\x00")),

@@ -39,7 +39,10 @@ func (g *GroupSummary) Bytes() []byte {
 // ParseGroupSummary decodes what Bytes wrote.
 func ParseGroupSummary(b []byte) (GroupSummary, error) {
 	d := &decoder{rest: b}
-	g := GroupSummary{GroupID: round.GroupID{Round: round.Number(d.uint64()), Group: int(d.uint64())}, Weights: round.Weights{Banks: int(d.uint64()), Heaviest: d.uint64(), Total: d.uint64()}}
+	g := GroupSummary{
+		GroupID: round.GroupID{Round: round.Number(d.uint64()), Group: int(d.uint64())},
+		Weights: round.Weights{Banks: int(d.uint64()), Heaviest: d.uint64(), Total: d.uint64()},
+	}
 	g.Final = len(d.rest) > 0
 	if g.Final {
 		g.Entries = make([]Entry, d.count(minEntryBytes))

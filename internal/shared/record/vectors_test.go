@@ -24,7 +24,13 @@ func TestProtocolDocumentIsTrue(t *testing.T) {
 		Shard: 1, Span: round.Span{First: 2, Count: 3}, Fingerprint: residue.Fingerprint{5, 6},
 	}
 	pieces := []round.Hash{round.Hash(fill(3, 32)), round.Hash(fill(4, 32))}
-	entry := record.Entry{Bank: header.Bank, Weight: header.Weight, Nonce: header.Nonce, Digest: record.Digest(pieces), Fingerprint: header.Fingerprint}
+	entry := record.Entry{
+		Bank:        header.Bank,
+		Weight:      header.Weight,
+		Nonce:       header.Nonce,
+		Digest:      record.Digest(pieces),
+		Fingerprint: header.Fingerprint,
+	}
 	ack := record.SignAck(ed25519.NewKeyFromSeed(fill(0, 32)), "node-1", 2, record.Acked{Header: header, Hash: pieces[0]})
 	wanted := []string{
 		fmt.Sprintf("header %x", header.Bytes()),
@@ -59,15 +65,19 @@ func (echo) Sign(_ string, message []byte) (identity.Signature, error) {
 
 func signedVectors(h record.Header, entry record.Entry, pieces []round.Hash) []string {
 	federation, previous := round.Hash(bytes.Repeat([]byte{5}, 32)), round.Hash(bytes.Repeat([]byte{6}, 32))
-	claim := record.Claim{Key: h.Key, Nonce: h.Nonce, Weight: h.Weight, Pieces: []record.PieceClaim{{Hash: pieces[0]}, {Hash: pieces[1]}}}
+	claim := record.Claim{
+		Key: h.Key, Nonce: h.Nonce, Weight: h.Weight, Pieces: []record.PieceClaim{{Hash: pieces[0]}, {Hash: pieces[1]}},
+	}
 	claim.Unpublished = 3
 	must.Do(claim.Sign(echo{}, federation, 7, round.Terms{Quorum: 2, LargestShare: 60}))
 	result, second := round.Result{Sum: pieces[0], Aggregate: pieces[1], Fingerprint: h.Fingerprint}, entry
 	second.Bank = "bank-0002"
 	m := &record.Manifest{
-		Federation: federation, Round: 7, Previous: 6, PreviousManifest: previous, OpenedAt: time.Unix(1, 0), ClosedAt: time.Unix(2, 0),
+		Federation: federation, Round: 7, Previous: 6, PreviousManifest: previous,
+		OpenedAt: time.Unix(1, 0), ClosedAt: time.Unix(2, 0),
 		Key: round.Key{ID: h.Key, Residue: residue.Literal{Ciphertexts: 2}}, Quorum: 2, LargestShare: 60, TotalWeight: 2000,
-		Orders: round.Position{Hash: federation}, Notices: federation, Shards: []round.Result{result, result}, Banks: []record.Entry{entry, second},
+		Orders: round.Position{Hash: federation}, Notices: federation,
+		Shards: []round.Result{result, result}, Banks: []record.Entry{entry, second},
 	}
 	m.Shortcuts = []round.Link{{Round: 4, Manifest: previous}}
 	m.Seal()

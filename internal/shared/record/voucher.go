@@ -65,7 +65,9 @@ func (v Voucher) AgreesOn(results []round.Result) (shards []int) {
 // two different ones do for every shard. A node does not count if it was revoked
 // before the round published, or if its certificate had expired at a time when the
 // round is known to have been unpublished.
-func (m *Manifest) CheckVouchers(v round.Verifier, revoked round.Revocations, unpublishedAt time.Time) ([]round.NodeName, error) {
+func (m *Manifest) CheckVouchers(
+	v round.Verifier, revoked round.Revocations, unpublishedAt time.Time,
+) ([]round.NodeName, error) {
 	var nodes []round.NodeName
 	var refused error
 	statement, counts := m.Statement(), make([]int, len(m.Shards))
@@ -88,7 +90,8 @@ func (m *Manifest) CheckVouchers(v round.Verifier, revoked round.Revocations, un
 		}
 	}
 	if shard := slices.IndexFunc(counts, func(count int) bool { return count < round.VouchersNeeded }); shard >= 0 {
-		return nil, errors.Join(fmt.Errorf("fewer than %d different nodes vouch for shard %d of round %d", round.VouchersNeeded, shard, m.Round), refused)
+		return nil, errors.Join(fmt.Errorf("fewer than %d different nodes vouch for shard %d of round %d",
+			round.VouchersNeeded, shard, m.Round), refused)
 	}
 	slices.Sort(nodes)
 	return nodes, nil

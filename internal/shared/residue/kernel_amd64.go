@@ -87,7 +87,8 @@ func mulAddAVX2(acc []uint64, packed []byte, width int, w, q uint64) {
 	mulAddPortable(acc[last:], packed[last/group*width:][:width], width, w, q)
 	if last > 0 {
 		high := mulMod(w, 1<<limbBits, q)
-		mulAddGroupsAVX2(acc[:last], &packed[0], &layouts[width], w, high, binaryPlaces(w, q, 32), binaryPlaces(high, q, 32), q)
+		mulAddGroupsAVX2(acc[:last], &packed[0], &layouts[width], w,
+			high, binaryPlaces(w, q, 32), binaryPlaces(high, q, 32), q)
 	}
 }
 

@@ -35,7 +35,8 @@ func compareKernels(t *testing.T, values, coefficients []uint64, width int, w, q
 			continue
 		}
 		if product, ok := k.dot(coefficients, packed, width, limit); product != wantProduct || ok != wantOK {
-			t.Fatalf("%s, %d values of %d bits: dot is %v, %v, want %v, %v", k.name, len(values), width, product, ok, wantProduct, wantOK)
+			t.Fatalf("%s, %d values of %d bits: dot is %v, %v, want %v, %v",
+				k.name, len(values), width, product, ok, wantProduct, wantOK)
 		}
 		if !slices.Equal(fold(k), fold(portable)) {
 			t.Fatalf("%s, %d values of %d bits: times %d modulo %d differs", k.name, len(values), width, w, q)
@@ -90,8 +91,10 @@ func FuzzKernels(f *testing.F) {
 // cache, and on a whole update of 5 million parameters, which does not.
 func BenchmarkKernels(b *testing.B) {
 	profiles := map[string]Literal{
-		"standard": {Degree: 8192, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, MaskBits: 28, Ciphertexts: 611},
-		"compact":  {Degree: 4096, Primes: []uint64{16777213}, CommonMask: true, Ciphertexts: 1222},
+		"standard": {
+			Degree: 8192, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, MaskBits: 28, Ciphertexts: 611,
+		},
+		"compact": {Degree: 4096, Primes: []uint64{16777213}, CommonMask: true, Ciphertexts: 1222},
 	}
 	for profile, lit := range profiles {
 		lit.BodyBits, lit.MaxWeight = 20, 1<<25
@@ -101,7 +104,9 @@ func BenchmarkKernels(b *testing.B) {
 			upload, sum := whole[:count*p.UploadBytes()], p.NewSum(0, count)
 			sum.Add(upload, 1)
 			for _, p.kernel = range append(vectorKernels(), portable) {
-				for step, run := range map[string]func(){"check": func() { must.Get(p.Check(0, upload)) }, "add": func() { sum.Add(upload, 12345) }} {
+				for step, run := range map[string]func(){
+					"check": func() { must.Get(p.Check(0, upload)) }, "add": func() { sum.Add(upload, 12345) },
+				} {
 					b.Run(fmt.Sprintf("%s/%dMB/%s/%s", profile, (len(upload)+5e5)/1e6, step, p.kernel.name), func(b *testing.B) {
 						b.SetBytes(int64(len(upload)))
 						for b.Loop() {

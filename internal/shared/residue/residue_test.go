@@ -13,12 +13,40 @@ import (
 )
 
 var formats = map[string]Literal{
-	"two primes":  {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, BodyBits: 23, MaskBits: 31, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 42},
-	"one prime":   {Degree: 64, Primes: []uint64{70368743669761}, BodyBits: 17, MaskBits: 25, Ciphertexts: 5, MaxWeight: 1 << 33},
-	"paired":      {Degree: 64, Primes: []uint64{1099511480321, 1099510890497}, Paired: true, BodyBits: 20, MaskBits: 28, Ciphertexts: 5, MaxWeight: 1 << 38, FullWeight: 1 << 45},
-	"common mask": {Degree: 64, Primes: []uint64{8388593}, CommonMask: true, BodyBits: 16, Ciphertexts: 5, MaxWeight: 1 << 33},
-	"widest":      {Degree: 32, Primes: []uint64{72057594037641217}, CommonMask: true, BodyBits: 46, Ciphertexts: 5, MaxWeight: 1 << 55},
-	"narrowest":   {Degree: 16, Primes: []uint64{40961}, BodyBits: 4, MaskBits: 4, Ciphertexts: 5, MaxWeight: 40960},
+	"two primes": {
+		Degree:      64,
+		Primes:      []uint64{1099511480321, 1099510890497},
+		BodyBits:    23,
+		MaskBits:    31,
+		Ciphertexts: 5,
+		MaxWeight:   1 << 38,
+		FullWeight:  1 << 42,
+	},
+	"one prime": {
+		Degree: 64, Primes: []uint64{70368743669761}, BodyBits: 17, MaskBits: 25, Ciphertexts: 5, MaxWeight: 1 << 33,
+	},
+	"paired": {
+		Degree:      64,
+		Primes:      []uint64{1099511480321, 1099510890497},
+		Paired:      true,
+		BodyBits:    20,
+		MaskBits:    28,
+		Ciphertexts: 5,
+		MaxWeight:   1 << 38,
+		FullWeight:  1 << 45,
+	},
+	"common mask": {
+		Degree: 64, Primes: []uint64{8388593}, CommonMask: true, BodyBits: 16, Ciphertexts: 5, MaxWeight: 1 << 33,
+	},
+	"widest": {
+		Degree:      32,
+		Primes:      []uint64{72057594037641217},
+		CommonMask:  true,
+		BodyBits:    46,
+		Ciphertexts: 5,
+		MaxWeight:   1 << 55,
+	},
+	"narrowest": {Degree: 16, Primes: []uint64{40961}, BodyBits: 4, MaskBits: 4, Ciphertexts: 5, MaxWeight: 40960},
 }
 
 func forFormats(t *testing.T, test func(*testing.T, *Params, *rand.Rand)) {
@@ -284,7 +312,9 @@ func setField(packed []byte, i, width int, value uint64) {
 func TestBadRunsAreRefused(t *testing.T) {
 	forFormats(t, func(t *testing.T, p *Params, _ *rand.Rand) {
 		size := p.UploadBytes()
-		for _, run := range [][2]int{{0, 0}, {0, size - 1}, {0, size + 1}, {-1, size}, {5, size}, {4, 2 * size}, {math.MaxInt, size}} {
+		for _, run := range [][2]int{
+			{0, 0}, {0, size - 1}, {0, size + 1}, {-1, size}, {5, size}, {4, 2 * size}, {math.MaxInt, size},
+		} {
 			if _, err := p.Check(run[0], make([]byte, run[1])); err == nil {
 				t.Errorf("%d bytes at index %d were accepted", run[1], run[0])
 			}
@@ -320,7 +350,9 @@ func TestBadFormatsAreRefused(t *testing.T) {
 }
 
 func FuzzCheck(f *testing.F) {
-	params := []*Params{must.Get(New(formats["paired"])), must.Get(New(formats["common mask"])), must.Get(New(formats["narrowest"]))}
+	params := []*Params{
+		must.Get(New(formats["paired"])), must.Get(New(formats["common mask"])), must.Get(New(formats["narrowest"])),
+	}
 	for i, p := range params {
 		f.Add(uint8(i), 1, uint64(7), randomUpdate(p, rand.New(rand.NewPCG(5, 6))).upload[:p.UploadBytes()])
 		f.Add(uint8(i), 0, uint64(1), make([]byte, p.SumBytes()))

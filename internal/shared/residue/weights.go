@@ -60,7 +60,8 @@ func (lit Literal) CheckSum(banks int, totalWeight uint64) error {
 		return fmt.Errorf("a total weight of %d is not from 1 to %d", totalWeight, lit.MaxWeight)
 	}
 	if least := lit.LeastTotal(banks); totalWeight < least {
-		return fmt.Errorf("%d banks need a total weight of at least %d to keep the tolerance, not %d", banks, least, totalWeight)
+		return fmt.Errorf("%d banks need a total weight of at least %d to keep the tolerance, not %d",
+			banks, least, totalWeight)
 	}
 	return nil
 }
@@ -104,7 +105,8 @@ func (lit Literal) CheckRoster(r Roster, quorum int) error {
 	// when the last of them is enrolled.
 	if lightest, least := r.Lightest(quorum), lit.LeastTotal(quorum); len(r) >= quorum && lightest < least {
 		return fmt.Errorf("a quorum of %d could weigh as little as %d, and this key needs %d to keep its tolerance; "+
-			"raise the banks' least weights or the quorum, or rotate to a key planned for a lighter quorum", quorum, lightest, least)
+			"raise the banks' least weights or the quorum, or rotate to a key planned for a lighter quorum",
+			quorum, lightest, least)
 	}
 	return nil
 }

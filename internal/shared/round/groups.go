@@ -48,7 +48,8 @@ func (r *Round) GroupsOf(node NodeName) []int {
 // Serves reports whether readers may ask a node for a shard's result. Banks ask
 // their own group's replicas, which fetch it once from the nodes that keep it.
 func (r *Round) Serves(node NodeName, shard int) bool {
-	return r.ResultReplicas[shard].Has(node) || slices.ContainsFunc(r.Groups, func(g []ReplicaSet) bool { return g[shard].Has(node) })
+	return r.ResultReplicas[shard].Has(node) ||
+		slices.ContainsFunc(r.Groups, func(g []ReplicaSet) bool { return g[shard].Has(node) })
 }
 
 // ShareOf returns how many bytes of one update, and of the aggregate, a node handles

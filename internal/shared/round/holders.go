@@ -52,7 +52,8 @@ func (h *Holders) Check() error {
 	}
 	n := len(h.Seats)
 	if n > MaxHolders || h.Threshold > n || h.Corrupt() < 1 {
-		return fmt.Errorf("%d of %d key holders will not do: have at most %d, and a threshold of at least 3 that is at least one more than half of them",
+		return fmt.Errorf("%d of %d key holders will not do: "+
+			"have at most %d, and a threshold of at least 3 that is at least one more than half of them",
 			h.Threshold, n, MaxHolders)
 	}
 	for i, seat := range h.Seats {

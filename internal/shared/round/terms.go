@@ -36,14 +36,17 @@ func (t Terms) String() string {
 // Check refuses terms that mean nothing.
 func (t Terms) Check() error {
 	if t.Quorum < 1 || t.LargestShare < 0 || t.LargestShare > 99 {
-		return fmt.Errorf("the least quorum must be at least 1, and the largest share from 1 to 99 percent or 0 for no limit, not %d and %d", t.Quorum, t.LargestShare)
+		return fmt.Errorf(
+			"the least quorum must be at least 1, and the largest share from 1 to 99 percent or 0 for no limit, not %d and %d",
+			t.Quorum, t.LargestShare)
 	}
 	return nil
 }
 
 // Honour reports whether t is at least as strict as agreed in every respect.
 func (t Terms) Honour(agreed Terms) bool {
-	return t.Quorum >= agreed.Quorum && (agreed.LargestShare == 0 || t.LargestShare > 0 && t.LargestShare <= agreed.LargestShare)
+	return t.Quorum >= agreed.Quorum &&
+		(agreed.LargestShare == 0 || t.LargestShare > 0 && t.LargestShare <= agreed.LargestShare)
 }
 
 // CheckAgreed refuses round n, whose terms are t, to a bank that has not agreed to them.
@@ -51,8 +54,9 @@ func (t Terms) CheckAgreed(n Number, agreed Terms) error {
 	if t.Honour(agreed) {
 		return nil
 	}
-	return refusal.New(refusal.Terms, "round %d has %s, and this bank agreed to %s; if the banks have agreed to that, run 'sealedsum terms accept', "+
-		"and otherwise tell them", n, t, agreed)
+	return refusal.New(refusal.Terms,
+		"round %d has %s, and this bank agreed to %s; if the banks have agreed to that, run 'sealedsum terms accept', "+
+			"and otherwise tell them", n, t, agreed)
 }
 
 // Weights sums up the weights of a set of banks.

@@ -46,13 +46,14 @@ func TestConnCarriesEverySize(t *testing.T) {
 	for _, size := range []int{1, batchBytes / 16, batchBytes - 1, batchBytes, 3*batchBytes + 1} {
 		sent := make([]byte, size)
 		rand.Read(sent)
-		err := conn.Do(t.Context(), Request{Method: http.MethodPut, Path: "/", Body: [][]byte{sent}}, func(resp *http.Response) error {
-			got, err := io.ReadAll(resp.Body)
-			if !bytes.Equal(got, sent) || resp.TLS == nil {
-				t.Errorf("%d bytes came back as %d, with TLS state %v", size, len(got), resp.TLS)
-			}
-			return err
-		})
+		err := conn.Do(t.Context(),
+			Request{Method: http.MethodPut, Path: "/", Body: [][]byte{sent}}, func(resp *http.Response) error {
+				got, err := io.ReadAll(resp.Body)
+				if !bytes.Equal(got, sent) || resp.TLS == nil {
+					t.Errorf("%d bytes came back as %d, with TLS state %v", size, len(got), resp.TLS)
+				}
+				return err
+			})
 		if err != nil {
 			t.Error(err)
 		}

@@ -24,7 +24,8 @@ var (
 	}
 	Data = Format{
 		Name: "data", Current: 1, Oldest: 1,
-		remedy: "run each release in between on it first; or, if the other nodes are healthy, move it away and let this node catch up from them",
+		remedy: "run each release in between on it first; " +
+			"or, if the other nodes are healthy, move it away and let this node catch up from them",
 	}
 	Backup = Format{
 		Name: "backup", Current: 1, Oldest: 1,
@@ -43,10 +44,12 @@ type Format struct {
 func (f Format) Check(path string, found int) error {
 	switch {
 	case found > f.Current:
-		return refusal.New(refusal.Incompatible, "%s is in %s format %d, and this program (%s) reads up to %d: upgrade the program",
+		return refusal.New(refusal.Incompatible,
+			"%s is in %s format %d, and this program (%s) reads up to %d: upgrade the program",
 			path, f.Name, found, Program, f.Current)
 	case found < f.Oldest:
-		return refusal.New(refusal.Incompatible, "%s is in %s format %d, and this program (%s) reads nothing older than %d: %s",
+		return refusal.New(refusal.Incompatible,
+			"%s is in %s format %d, and this program (%s) reads nothing older than %d: %s",
 			path, f.Name, found, Program, f.Oldest, f.remedy)
 	}
 	return nil
@@ -58,21 +61,27 @@ func (f Format) Check(path string, found int) error {
 func CheckCaller(protocol int) error {
 	switch {
 	case protocol < Protocol-1:
-		return refusal.New(refusal.Incompatible, "this program speaks protocol %d, and the node that it called (%s) needs at least %d: upgrade this program",
+		return refusal.New(refusal.Incompatible,
+			"this program speaks protocol %d, and the node that it called (%s) needs at least %d: upgrade this program",
 			protocol, Program, Protocol-1)
 	case protocol > Protocol+1:
-		return refusal.New(refusal.Incompatible, "this program speaks protocol %d, and the node that it called (%s) accepts at most %d: "+
-			"use an older release until the operator has upgraded the cluster, one protocol version at a time", protocol, Program, Protocol+1)
+		return refusal.New(refusal.Incompatible,
+			"this program speaks protocol %d, and the node that it called (%s) accepts at most %d: "+
+				"use an older release until the operator has upgraded the cluster, one protocol version at a time",
+			protocol, Program, Protocol+1)
 	}
 	return nil
 }
 
 // Formats returns the version of the protocol and of each stored format, by name.
 func Formats() map[string]int {
-	return map[string]int{"protocol": Protocol, Kit.Name: Kit.Current, Data.Name: Data.Current, Backup.Name: Backup.Current}
+	return map[string]int{
+		"protocol": Protocol, Kit.Name: Kit.Current, Data.Name: Data.Current, Backup.Name: Backup.Current,
+	}
 }
 
 // String is what --version prints.
 func String() string {
-	return fmt.Sprintf("%s (protocol %d, kit %d, data %d, backup %d)", Program, Protocol, Kit.Current, Data.Current, Backup.Current)
+	return fmt.Sprintf("%s (protocol %d, kit %d, data %d, backup %d)",
+		Program, Protocol, Kit.Current, Data.Current, Backup.Current)
 }

@@ -66,7 +66,9 @@ func runBench(cmd *cobra.Command, path string, f benchFlags) error {
 		}
 	}
 	if f.Share.Index > 0 {
-		return printResult(records[0].Hello, func(w io.Writer) { io.WriteString(w, "This share is done. Generator 0 has the report.\n") })
+		return printResult(records[0].Hello, func(w io.Writer) {
+			io.WriteString(w, "This share is done. Generator 0 has the report.\n")
+		})
 	}
 	return printReport(w, records)
 }
@@ -78,7 +80,8 @@ func printReport(w *workload.Workload, records []*bench.Record) error {
 	}
 	var violation string
 	if !report.OK {
-		violation = fmt.Sprintf("the run does not count; the first of its %d violations is: %s", len(report.Violations), report.Violations[0])
+		violation = fmt.Sprintf("the run does not count; the first of its %d violations is: %s",
+			len(report.Violations), report.Violations[0])
 	}
 	return printFindings(report, report.Print, violation)
 }

@@ -37,8 +37,10 @@ func newBenchDealCommand() *cobra.Command {
 	flags.StringVar(&f.out, "out", "", "folder for the kits")
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "the nodes' host names or addresses")
 	flags.StringSliceVar(&f.zones, "zones", nil, "zones, given to the nodes in turn")
-	flags.StringVar(&f.dataDir, "data-dir", "", "absolute folder on each host, in which each node gets its own (default: in its kit)")
-	flags.IntVar(&f.port, "port", dealer.DefaultPort, fmt.Sprintf("the first of the %d ports that a node takes", dealer.PortsPerNode))
+	flags.StringVar(&f.dataDir, "data-dir", "",
+		"absolute folder on each host, in which each node gets its own (default: in its kit)")
+	flags.IntVar(&f.port, "port", dealer.DefaultPort,
+		fmt.Sprintf("the first of the %d ports that a node takes", dealer.PortsPerNode))
 	require(cmd, "out", "hosts")
 	return cmd
 }
@@ -58,7 +60,8 @@ func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
 	var nodes []kit.Address
 	placed := map[string]int{}
 	for i, host := range f.hosts {
-		config := dealer.NewNodeConfig(devcluster.NodeName(i), host, "0.0.0.0", f.port+placed[host]*dealer.PortsPerNode, kit.ExternalLedger{})
+		config := dealer.NewNodeConfig(devcluster.NodeName(i), host, "0.0.0.0",
+			f.port+placed[host]*dealer.PortsPerNode, kit.ExternalLedger{})
 		placed[host]++
 		if len(f.zones) > 0 {
 			config.Zone = f.zones[i%len(f.zones)]
@@ -79,10 +82,12 @@ func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
 	}{f.out, nodes}
 	return printResult(result, func(out io.Writer) {
 		fmt.Fprintf(out, "Dealt kits for %d banks and %d nodes.\n\nNext:\n", len(spec.Banks), len(nodes))
-		fmt.Fprintf(out, "  on each host:      sealedsumd init --kit %s, then sealedsumd run --kit %[1]s\n", dealer.NodeDir(f.out, "NAME"))
+		fmt.Fprintf(out, "  on each host:      sealedsumd init --kit %s, then sealedsumd run --kit %[1]s\n",
+			dealer.NodeDir(f.out, "NAME"))
 		if len(spec.Holders) > 0 {
 			fmt.Fprintf(out, "  for each holder:   sealedsum-holder run --kit %s\n", dealer.HolderDir(f.out, "NAME"))
 		}
-		fmt.Fprintf(out, "  on each generator: sealedsum bench %s --kits %s --share I/N --coordinator HOST:PORT\n", path, f.out)
+		fmt.Fprintf(out, "  on each generator: sealedsum bench %s --kits %s --share I/N --coordinator HOST:PORT\n",
+			path, f.out)
 	})
 }

@@ -36,31 +36,47 @@ func newCampaignCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "how long faults go on")
-	flags.DurationVar(&f.options.Patience, "patience", 2*time.Minute, "how long the cluster may take to recover once all faults are healed")
+	flags.DurationVar(&f.options.Patience, "patience", 2*time.Minute,
+		"how long the cluster may take to recover once all faults are healed")
 	flags.Int64Var(&f.options.Seed, "seed", 1, "fixes values, weights and the draws of faults")
-	flags.IntVar(&f.options.AbandonOneIn, "abandon-one-in", 12, "have an operator try to abandon one round in so many; 0 for none")
+	flags.IntVar(&f.options.AbandonOneIn, "abandon-one-in", 12,
+		"have an operator try to abandon one round in so many; 0 for none")
 	flags.StringVar(&f.record, "record", "", "write the record to this `file`, as JSON lines")
 	flags.StringVar(&f.kits, "kits", "", "the `folder` that 'sealedsum deal' wrote for a running cluster")
-	flags.StringVar(&f.cluster.Dir, "dir", "", "`folder` for the local cluster (default: a temporary one, kept only after a failure)")
+	flags.StringVar(&f.cluster.Dir, "dir", "",
+		"`folder` for the local cluster (default: a temporary one, kept only after a failure)")
 	flags.IntVar(&f.cluster.Nodes, "nodes", 3, "nodes of the local cluster")
 	flags.IntVar(&f.cluster.Banks, "banks", 12, "its banks")
-	flags.IntVar(&f.cluster.GroupBanks, "group-banks", 0, "the least number of its banks in a group; a small one gives every three nodes a group")
+	flags.IntVar(&f.cluster.GroupBanks, "group-banks", 0,
+		"the least number of its banks in a group; a small one gives every three nodes a group")
 	flags.IntVar(&f.cluster.Parameters, "parameters", 40_000, "the size of its model")
 	flags.StringVar((*string)(&f.cluster.Profile), "profile", string(plan.Compact), "its profile: compact or standard")
 	flags.IntVar(&f.cluster.Holders, "holders", 0, "its key holders, which are killed and paused too")
-	flags.BoolVar(&f.options.Administer, "administer", false, "have an operator revoke one of its banks, rotate its key and drain its nodes meanwhile")
-	flags.BoolVar(&f.options.SecondModel, "second-model", false, "have the banks also train an added model, which keeps changing its shape")
-	flags.BoolVar(&f.options.Harsh, "harsh", false, "add slow links, the loss of two disks at once, and banks that cheat the key holders")
-	flags.BoolVar(&f.options.Training, "training", false, "have the values move in small steps and jumps, and readers fetch their low bits")
+	flags.BoolVar(&f.options.Administer, "administer", false,
+		"have an operator revoke one of its banks, rotate its key and drain its nodes meanwhile")
+	flags.BoolVar(&f.options.SecondModel, "second-model", false,
+		"have the banks also train an added model, which keeps changing its shape")
+	flags.BoolVar(&f.options.Harsh, "harsh", false,
+		"add slow links, the loss of two disks at once, and banks that cheat the key holders")
+	flags.BoolVar(&f.options.Training, "training", false,
+		"have the values move in small steps and jumps, and readers fetch their low bits")
 	flags.BoolVar(&f.cluster.Summed, "summed", false, "make its model one of whole numbers, whose sums must be exact")
-	flags.BoolVar(&f.options.Mail, "mail", false, "keep renewing certificates and rotating the key, with letters that the nodes carry")
-	flags.DurationVar(&f.options.CertificateLifetime, "certificate-lifetime", 0, "with --mail, have certificates expire so soon unless renewed")
-	flags.BoolVar(&f.options.Disasters, "disasters", false, "add orderly stops, outages after which a voter stays away, revoked nodes and overrides")
-	flags.BoolVar(&f.options.Restores, "restores", false, "keep a backup, and now and then destroy the cluster and restore it")
-	flags.StringVar(&f.cluster.OtherBinary, "other-build", "", "another sealedsumd `program`, to and from which a node changes at every start")
-	flags.StringSliceVar(&f.cluster.Etcd.Endpoints, "etcd", nil, "the `endpoints` of an empty etcd cluster to use as its ledger")
-	flags.StringVar(&f.cluster.Etcd.CAFile, "etcd-ca", "", "the absolute path of the `file` with that cluster's certificate authority")
-	for _, local := range []string{"administer", "harsh", "second-model", "dir", "nodes", "banks", "group-banks", "parameters", "profile",
+	flags.BoolVar(&f.options.Mail, "mail", false,
+		"keep renewing certificates and rotating the key, with letters that the nodes carry")
+	flags.DurationVar(&f.options.CertificateLifetime, "certificate-lifetime", 0,
+		"with --mail, have certificates expire so soon unless renewed")
+	flags.BoolVar(&f.options.Disasters, "disasters", false,
+		"add orderly stops, outages after which a voter stays away, revoked nodes and overrides")
+	flags.BoolVar(&f.options.Restores, "restores", false,
+		"keep a backup, and now and then destroy the cluster and restore it")
+	flags.StringVar(&f.cluster.OtherBinary, "other-build", "",
+		"another sealedsumd `program`, to and from which a node changes at every start")
+	flags.StringSliceVar(&f.cluster.Etcd.Endpoints, "etcd", nil,
+		"the `endpoints` of an empty etcd cluster to use as its ledger")
+	flags.StringVar(&f.cluster.Etcd.CAFile, "etcd-ca", "",
+		"the absolute path of the `file` with that cluster's certificate authority")
+	for _, local := range []string{"administer", "harsh", "second-model",
+		"dir", "nodes", "banks", "group-banks", "parameters", "profile",
 		"holders", "summed", "mail", "certificate-lifetime", "disasters", "restores", "other-build", "etcd"} {
 		cmd.MarkFlagsMutuallyExclusive("kits", local)
 	}
@@ -132,7 +148,8 @@ func checkRecord(_ *cobra.Command, args []string) error {
 
 func printVerdict(report *history.Report) error {
 	text := func(w io.Writer) {
-		fmt.Fprintf(w, "%d rounds, %d more abandoned, %d receipts, largest error %.1e\n", report.Rounds, report.Abandoned, report.Receipts, report.MaxError)
+		fmt.Fprintf(w, "%d rounds, %d more abandoned, %d receipts, largest error %.1e\n",
+			report.Rounds, report.Abandoned, report.Receipts, report.MaxError)
 		fmt.Fprintf(w, "calls:  %v\nfaults: %v\nchecks: %v\n", report.Calls, report.Faults, report.Applied)
 		for _, v := range report.Violations {
 			fmt.Fprintf(w, "%s: %s\n", v.Check, v.Detail)

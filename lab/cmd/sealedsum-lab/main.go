@@ -27,7 +27,13 @@ func main() {
 	// The first signal lets the command clean up. A second one ends it at once.
 	context.AfterFunc(ctx, stop)
 
-	root := &cobra.Command{Use: "sealedsum-lab", Short: "Test and measure SealedSum", Version: version.String(), SilenceErrors: true, SilenceUsage: true}
+	root := &cobra.Command{
+		Use:           "sealedsum-lab",
+		Short:         "Test and measure SealedSum",
+		Version:       version.String(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.AddCommand(newBenchCommand(), newCampaignCommand())
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -44,7 +44,8 @@ func want(t *testing.T, d *Disk, script, ending string) {
 }
 
 func write(name string, kilobytes int, conv string) string {
-	return fmt.Sprintf("dd if=/dev/urandom of=%s bs=%d000 count=1 iflag=fullblock status=none conv=%s", name, kilobytes, conv)
+	return fmt.Sprintf("dd if=/dev/urandom of=%s bs=%d000 count=1 iflag=fullblock status=none conv=%s",
+		name, kilobytes, conv)
 }
 
 func TestFull(t *testing.T) {
@@ -93,7 +94,10 @@ func TestPowerLoss(t *testing.T) {
 
 func TestSnapshot(t *testing.T) {
 	d := newDisk(t)
-	want(t, d, `printf a >store/grows; printf b >store/goes; printf c >ledger/log; truncate -s 1M ledger/log; printf d >>ledger/log`, "")
+	want(
+		t, d,
+		`printf a >store/grows; printf b >store/goes; printf c >ledger/log; truncate -s 1M ledger/log; printf d >>ledger/log`,
+		"")
 	s, err := TakeSnapshot(d.dir, filepath.Join(t.TempDir(), "snapshot"))
 	if err != nil {
 		t.Fatal(err)

@@ -75,7 +75,9 @@ func (s *Snapshot) Restore(dataDir string) error {
 	if err := Wipe(dataDir); err != nil {
 		return err
 	}
-	return walk(s.dir, func(name string, info fs.FileInfo) error { return clone(s.dir, dataDir, name, info, s.sizes[name]) })
+	return walk(s.dir, func(name string, info fs.FileInfo) error {
+		return clone(s.dir, dataDir, name, info, s.sizes[name])
+	})
 }
 
 func clone(fromDir, toDir, name string, info fs.FileInfo, size int64) error {

@@ -48,7 +48,9 @@ func filter() []unix.SockFilter {
 	)
 	notify := unix.SockFilter{Code: ret, K: unix.SECCOMP_RET_USER_NOTIF}
 	program := []unix.SockFilter{{Code: load, K: callOffset}}
-	for _, call := range []uint32{unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FALLOCATE, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_STATFS} {
+	for _, call := range []uint32{
+		unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FALLOCATE, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_STATFS,
+	} {
 		program = append(program, unix.SockFilter{Code: ifEqual, K: call, Jf: 1}, notify)
 	}
 	return append(program,
@@ -73,7 +75,8 @@ func supervise(judge func(*request) verdict) (chan<- func(), error) {
 		instructions := filter()
 		program := &unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) // if this fails, so does the next call
-		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(program)))
+		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER,
+			unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(program)))
 		installed <- result{listener, errno}
 		for task := range tasks {
 			task()
@@ -82,7 +85,8 @@ func supervise(judge func(*request) verdict) (chan<- func(), error) {
 	r := <-installed
 	if r.errno != 0 {
 		close(tasks)
-		return nil, fmt.Errorf("disk faults need seccomp notifications, from Linux 5.8 (%v): %w", r.errno, errors.ErrUnsupported)
+		return nil, fmt.Errorf("disk faults need seccomp notifications, from Linux 5.8 (%v): %w",
+			r.errno, errors.ErrUnsupported)
 	}
 	go serve(os.NewFile(r.listener, "seccomp"), judge)
 	return tasks, nil
@@ -127,7 +131,9 @@ func (r *request) file() string { return fmt.Sprintf("/proc/%d/fd/%d", r.thread,
 
 // transfer copies between our memory and the caller's, with ProcessVMReadv or
 // ProcessVMWritev.
-func transfer[T any](r *request, move func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), ours []T, theirs uint64) error {
+func transfer[T any](
+	r *request, move func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), ours []T, theirs uint64,
+) error {
 	size := len(ours) * int(unsafe.Sizeof(ours[0]))
 	local := unix.Iovec{Base: (*byte)(unsafe.Pointer(unsafe.SliceData(ours)))}
 	local.SetLen(size)

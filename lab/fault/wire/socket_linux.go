@@ -31,7 +31,8 @@ var supported = sync.OnceValue(func() error {
 	}
 	defer conn.Close()
 	if !socketsOf(os.Getpid())[farEnd(conn.(*net.TCPConn))] {
-		return fmt.Errorf("network faults need a kernel that answers sock_diag, as the ss command does: %w", errors.ErrUnsupported)
+		return fmt.Errorf("network faults need a kernel that answers sock_diag, as the ss command does: %w",
+			errors.ErrUnsupported)
 	}
 	return nil
 })
@@ -54,8 +55,12 @@ type diagRequest struct {
 func farEnd(conn *net.TCPConn) uint32 {
 	const anything, inodeOffset = ^uint32(0), unix.SizeofNlMsghdr + 68
 	far, near := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
-	request := diagRequest{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, States: anything, CookieLow: anything, CookieTop: anything}
-	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	request := diagRequest{
+		Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, States: anything, CookieLow: anything, CookieTop: anything,
+	}
+	request.Header = unix.NlMsghdr{
+		Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST,
+	}
 	binary.BigEndian.PutUint16(request.FromPort[:], uint16(far.Port))
 	binary.BigEndian.PutUint16(request.ToPort[:], uint16(near.Port))
 	copy(request.FromAddr[:], far.IP.To4())

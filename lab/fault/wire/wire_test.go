@@ -38,7 +38,8 @@ func patience(mustHappen bool) time.Time {
 func wantByte(t *testing.T, conn net.Conn, arrives bool) {
 	t.Helper()
 	conn.SetReadDeadline(patience(arrives))
-	if _, err := conn.Read(make([]byte, 1)); (arrives && err != nil) || (!arrives && !errors.Is(err, os.ErrDeadlineExceeded)) {
+	_, err := conn.Read(make([]byte, 1))
+	if (arrives && err != nil) || (!arrives && !errors.Is(err, os.ErrDeadlineExceeded)) {
 		t.Errorf("should arrive: %v, but got %v", arrives, err)
 	}
 }

@@ -48,7 +48,9 @@ func (p *process) startServer() {
 	c := *p.idle
 	s := &server{p: p, w: p.w, storage: raft.NewMemoryStorage(), start: c.log, db: c.db, waiting: map[uint64]func(){}}
 	s.id, s.heardAt = c.log.Summarize(c.db.applied).Members.Named(p.Name).ID, p.w.now-electionTicks*heartbeat
-	base := &raftpb.SnapshotMetadata{Term: &c.log.Base.Term, Index: &c.log.Base.Index, ConfState: c.db.applied.Members.ConfState()}
+	base := &raftpb.SnapshotMetadata{
+		Term: &c.log.Base.Term, Index: &c.log.Base.Index, ConfState: c.db.applied.Members.ConfState(),
+	}
 	check(s.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: base}))
 	check(s.storage.Append(c.log.Entries))
 	check(s.storage.SetHardState(&raftpb.HardState{Term: &c.log.Term, Vote: &s.id, Commit: &c.log.Commit}))
@@ -210,7 +212,8 @@ func (s *server) receive(m *raftpb.Message, sendersDB database) {
 	p := s.p
 	s.w.note("snapshot", p)
 	s.stop()
-	if p.readDisk() == nil && !p.disk.db.rotten && p.install(ledgerCopy{sendersDB, p.idle.log.From(sendersDB.applied.At)}, 0) == nil {
+	if p.readDisk() == nil && !p.disk.db.rotten &&
+		p.install(ledgerCopy{sendersDB, p.idle.log.From(sendersDB.applied.At)}, 0) == nil {
 		p.startServer()
 	} else {
 		p.next(recovery.Input{Err: errFailed})
@@ -257,8 +260,11 @@ func (s *server) placeVotes() {
 	for _, n := range s.w.nodes {
 		q := n.process
 		reachable := q != nil && !s.w.cut[[2]*node{n, s.p.node}] && !s.w.cut[[2]*node{s.p.node, n}]
-		state.Nodes = append(state.Nodes, placement.Node{Peer: n.Peer, Draining: n.draining, Down: !reachable && s.w.oneIn(4)})
-		if reachable && q.server != nil && q.server.caughtUp && q.server.lead() == s.id && state.Members.Index(q.server.id) >= 0 {
+		state.Nodes = append(state.Nodes, placement.Node{
+			Peer: n.Peer, Draining: n.draining, Down: !reachable && s.w.oneIn(4),
+		})
+		if reachable && q.server != nil && q.server.caughtUp &&
+			q.server.lead() == s.id && state.Members.Index(q.server.id) >= 0 {
 			state.Live[n.Name] = recovery.Report{}
 		}
 	}

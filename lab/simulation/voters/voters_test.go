@@ -20,14 +20,16 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
-	playSeeds(t, Run, "copy from a quorum", "copy the newest log", "send a damaged copy", "snapshot", "drop the log", "promote")
+	playSeeds(t, Run, "copy from a quorum", "copy the newest log",
+		"send a damaged copy", "snapshot", "drop the log", "promote")
 }
 
 func TestOutages(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	playSeeds(t, RunOutages, "power cut", "lost copies", "forgotten acknowledgement", "forgotten vote", "moving votes", "storm")
+	playSeeds(t, RunOutages, "power cut", "lost copies",
+		"forgotten acknowledgement", "forgotten vote", "moving votes", "storm")
 }
 
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
@@ -75,7 +77,10 @@ type plantedBug struct{ name, file, old, new string }
 var plantedBugs = []plantedBug{
 	{"a voter trusts its own log", "machine.go", "\t// A log can name voters",
 		"if $ && own.Log != nil && own.Log.Members.Has(own.Name) { return m.vote(Input{}) }\n//"},
-	{"a majority of logs is enough", "compare.go", "case len(silent) > 0:", "case len(silent) > 0 && !($ && 2*len(silent) < len(voters)):"},
+	{
+		"a majority of logs is enough", "compare.go", "case len(silent) > 0:",
+		"case len(silent) > 0 && !($ && 2*len(silent) < len(voters)):",
+	},
 	{"the longest log is the newest", "compare.go", "r.Log.Last.After(c.newest.Log.Last)",
 		"!$ && r.Log.Last.After(c.newest.Log.Last) || $ && r.Log.Last.Index > c.newest.Log.Last.Index"},
 	{"an unreadable disk is empty", "machine.go", "\tm.first = c\n",
@@ -88,9 +93,15 @@ var plantedBugs = []plantedBug{
 var outageBugs = []plantedBug{
 	{"all five must answer", "compare.go", "&& voters.Has(own.Name) {", "&& voters.Has(own.Name) && !$ {"},
 	{"three of five are enough", "compare.go", "len(silent) == 1 &&", "(len(silent) == 1 || $ && len(silent) == 2) &&"},
-	{"an empty disk is sound", "compare.go", "\t\tif !answered {", "if !answered || $ && r.Log != nil && r.Log.Last.Index == 0 {"},
+	{
+		"an empty disk is sound", "compare.go", "\t\tif !answered {",
+		"if !answered || $ && r.Log != nil && r.Log.Last.Index == 0 {",
+	},
 	{"the terms are not raised", "machine.go", "if c.lowestTerm < m.safeTerm {", "if !$ && c.lowestTerm < m.safeTerm {"},
-	{"one leap is enough", "machine.go", "\t\tm.safeTerm = cmp.Or(", "if $ && m.safeTerm == 0 { m.safeTerm = c.term + TermLeap }\nm.safeTerm = cmp.Or("},
+	{
+		"one leap is enough", "machine.go", "\t\tm.safeTerm = cmp.Or(",
+		"if $ && m.safeTerm == 0 { m.safeTerm = c.term + TermLeap }\nm.safeTerm = cmp.Or(",
+	},
 }
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
@@ -106,7 +117,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		if strings.Count(files[bug.file], bug.old) != 1 {
 			t.Fatalf("bring the patch for %q up to date", bug.name)
 		}
-		files[bug.file] = strings.Replace(files[bug.file], bug.old, strings.ReplaceAll(bug.new, "$", fmt.Sprintf("(planted == %q)", bug.name)), 1)
+		files[bug.file] = strings.Replace(files[bug.file], bug.old,
+			strings.ReplaceAll(bug.new, "$", fmt.Sprintf("(planted == %q)", bug.name)), 1)
 	}
 	replace := map[string]string{}
 	for name, text := range files {
@@ -115,7 +127,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted.test")
 	must.Do(os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": replace})), 0o600))
-	if out, err := exec.Command("go", "test", "-trimpath", "-vet=off", "-c", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+	out, err := exec.Command("go", "test", "-trimpath", "-vet=off", "-c", "-overlay", overlay, "-o", binary).
+		CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	for _, bug := range bugs {

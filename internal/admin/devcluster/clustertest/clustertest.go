@@ -132,7 +132,8 @@ func build(module string, sources ...string) (string, error) {
 	dir, args := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
 	// With the test's own flags, its compiled packages are reused.
 	for _, flag := range []string{"-race", "-trimpath"} {
-		if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: flag, Value: "true"}) {
+		info, ok := debug.ReadBuildInfo()
+		if ok && slices.Contains(info.Settings, debug.BuildSetting{Key: flag, Value: "true"}) {
 			dir, args = dir+flag, append(args, flag)
 		}
 	}

@@ -119,7 +119,8 @@ func (s suite) watch(compact func()) {
 
 	compact()
 	stop := func([]ledger.Entry) error { return enough }
-	s.equal("a watch from before the compaction", s.kv.Watch(s.Context(), "w/", start+2, stop), ledger.Compacted{Before: start + 4})
+	s.equal("a watch from before the compaction",
+		s.kv.Watch(s.Context(), "w/", start+2, stop), ledger.Compacted{Before: start + 4})
 	s.equal("a watch of the compacted revision itself", s.kv.Watch(s.Context(), "w/", start+3, stop), enough)
 	ctx, cancel := context.WithCancel(s.Context())
 	cancel()

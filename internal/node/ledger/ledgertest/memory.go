@@ -114,7 +114,9 @@ func (m *Memory) Since(prefix string, after int64) ([][]ledger.Entry, <-chan str
 	}
 	var revisions [][]ledger.Entry
 	for _, changes := range m.history[min(after, m.revision())-m.forgotten:] {
-		entries := slices.DeleteFunc(slices.Clone(changes), func(e ledger.Entry) bool { return !strings.HasPrefix(e.Key, prefix) })
+		entries := slices.DeleteFunc(slices.Clone(changes), func(e ledger.Entry) bool {
+			return !strings.HasPrefix(e.Key, prefix)
+		})
 		if len(entries) > 0 {
 			revisions = append(revisions, entries)
 		}

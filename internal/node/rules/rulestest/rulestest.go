@@ -11,7 +11,9 @@ import (
 
 // Order returns a rule that has an operator sign an order for the state that the
 // rule is given, and carries it out.
-func Order(f *roundtest.Federation, operator string, what policy.Instruction, h rules.Handover) func(*rules.State) (*rules.Change, error) {
+func Order(
+	f *roundtest.Federation, operator string, what policy.Instruction, h rules.Handover,
+) func(*rules.State) (*rules.Change, error) {
 	signer := f.Operator(operator)
 	return func(s *rules.State) (*rules.Change, error) {
 		now := time.Now()

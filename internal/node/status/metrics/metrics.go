@@ -49,9 +49,11 @@ func New() *Metrics {
 	m.received = with.NewCounterVec(counter("received_bytes_total", "Bodies of requests that succeeded."), route)
 	m.sent = with.NewCounterVec(counter("sent_bytes_total", "Bodies of the answers to them."), route)
 	m.refusals = with.NewCounterVec(counter("refusals_total", "Requests refused."), []string{"code"})
-	m.writes = with.NewHistogram(histogram("fsync_seconds", "Time to make a file durable: its write, its fsync and its folder's."))
+	m.writes = with.NewHistogram(histogram("fsync_seconds",
+		"Time to make a file durable: its write, its fsync and its folder's."))
 	m.failedWrites = with.NewCounter(counter("failed_writes_total", "Files that could not be made durable."))
-	m.closeToPublish = with.NewHistogram(histogram("close_to_publish_seconds", "Time from a round's close to its publication. Every node counts every round."))
+	m.closeToPublish = with.NewHistogram(histogram("close_to_publish_seconds",
+		"Time from a round's close to its publication. Every node counts every round."))
 	// A series that first appears at 1 shows no increase.
 	for _, kind := range refusal.Kinds {
 		m.refusals.WithLabelValues(string(kind.Code))
@@ -66,7 +68,9 @@ func (m *Metrics) Handler() http.Handler {
 
 // Route returns the function that counts one endpoint's successes.
 func (m *Metrics) Route(pattern string) func(took time.Duration, receivedBytes, sentBytes int64) {
-	requests, received, sent := m.requests.WithLabelValues(pattern), m.received.WithLabelValues(pattern), m.sent.WithLabelValues(pattern)
+	requests := m.requests.WithLabelValues(pattern)
+	received := m.received.WithLabelValues(pattern)
+	sent := m.sent.WithLabelValues(pattern)
 	return func(took time.Duration, receivedBytes, sentBytes int64) {
 		requests.Observe(took.Seconds())
 		received.Add(float64(receivedBytes))

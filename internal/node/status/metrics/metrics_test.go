@@ -52,7 +52,9 @@ func scrapeUntil(t *testing.T, node devcluster.Node, lines ...string) string {
 		}
 		body, _ := io.ReadAll(response.Body)
 		response.Body.Close()
-		missing := slices.IndexFunc(lines, func(line string) bool { return !regexp.MustCompile("(?m)^" + line + "$").Match(body) })
+		missing := slices.IndexFunc(lines, func(line string) bool {
+			return !regexp.MustCompile("(?m)^" + line + "$").Match(body)
+		})
 		if missing < 0 {
 			return string(body)
 		} else if ctx.Err() != nil {
@@ -79,7 +81,8 @@ func TestANodeServesWhatIsUsedAndDocumented(t *testing.T) {
 			t.Errorf("no series has %s", label)
 		}
 	}
-	ours, documented := matches(`^# TYPE (sealedsum_\w+)`, before), matches("^\\| `(sealedsum_\\w+)", read(t, docs+"monitoring.md"))
+	ours := matches(`^# TYPE (sealedsum_\w+)`, before)
+	documented := matches("^\\| `(sealedsum_\\w+)", read(t, docs+"monitoring.md"))
 	if !slices.Equal(ours, documented) {
 		t.Errorf("served:\n%v\ndocumented:\n%v", ours, documented)
 	}
@@ -88,8 +91,10 @@ func TestANodeServesWhatIsUsedAndDocumented(t *testing.T) {
 	scrapeUntil(t, node, "sealedsum_round_newest 2")
 	clustertest.Submit(t, c, 2, 0)
 	after := scrapeUntil(t, node,
-		"sealedsum_round_latest_published 1", "sealedsum_round_newest 2", "sealedsum_round_receipts 1", "sealedsum_round_quorum 3",
-		"sealedsum_close_to_publish_seconds_count 1", `sealedsum_fsync_seconds_count [1-9]\d*`, `sealedsum_round_pending_bytes [1-9].*`,
+		"sealedsum_round_latest_published 1", "sealedsum_round_newest 2",
+		"sealedsum_round_receipts 1", "sealedsum_round_quorum 3",
+		"sealedsum_close_to_publish_seconds_count 1",
+		`sealedsum_fsync_seconds_count [1-9]\d*`, `sealedsum_round_pending_bytes [1-9].*`,
 		`sealedsum_request_seconds_count\{route="GET /v1/peer/health"\} [1-9]\d*`, `sealedsum_nodes\{state="up"\} 3`)
 	const series = `^(sealedsum_.*) \S+$`
 	if was, is := matches(series, before), matches(series, after); !slices.Equal(was, is) {
@@ -99,7 +104,8 @@ func TestANodeServesWhatIsUsedAndDocumented(t *testing.T) {
 	if err := c.Kill("node-2", "node-3"); err != nil {
 		t.Fatal(err)
 	}
-	if alone := scrapeUntil(t, node, "sealedsum_ledger_in_touch 0", "sealedsum_fit 0"); strings.Contains(alone, "sealedsum_round_") {
+	alone := scrapeUntil(t, node, "sealedsum_ledger_in_touch 0", "sealedsum_fit 0")
+	if strings.Contains(alone, "sealedsum_round_") {
 		t.Error("a node that is cut off still speaks of the round")
 	}
 }
@@ -143,13 +149,15 @@ func TestDashboardQueries(t *testing.T) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	if err := json.Unmarshal([]byte(read(t, deploy+"dashboard.json")), &dashboard); err != nil || len(dashboard.Panels) == 0 {
+	err := json.Unmarshal([]byte(read(t, deploy+"dashboard.json")), &dashboard)
+	if err != nil || len(dashboard.Panels) == 0 {
 		t.Fatal("no panels:", err)
 	}
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for i, panel := range dashboard.Panels {
 		for j, target := range panel.Targets {
-			rules += fmt.Sprintf("  - {record: panel_%d_%d, expr: %q}\n", i+1, j, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+			rules += fmt.Sprintf("  - {record: panel_%d_%d, expr: %q}\n",
+				i+1, j, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 		}
 	}
 	path := filepath.Join(t.TempDir(), "rules.yml")

@@ -18,7 +18,8 @@ import (
 func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, credentials *identity.Credentials) {
 	m.registry.MustRegister(collector(func(s sink) {
 		s.node(health())
-		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(credentials.Certificate().NotAfter.Unix()))
+		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
+			float64(credentials.Certificate().NotAfter.Unix()))
 		age, stale := node.View.OutOfTouch()
 		s.gauge("ledger_in_touch", "1 if the node has lately heard from a majority of the ledger.", oneIf(!stale))
 		// A node that is cut off says nothing of the rounds, so that its old view
@@ -28,7 +29,8 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 			s.gauge("ledger_staleness_seconds", "How long ago its view was known to be up to date.", age.Seconds())
 			s.cluster(state)
 			s.round(state, node)
-			s.gauge("ledger_tampered", "1 if the ledger holds something that no honest node would have written.", oneIf(node.Status.Tampering(state) != ""))
+			s.gauge("ledger_tampered", "1 if the ledger holds something that no honest node would have written.",
+				oneIf(node.Status.Tampering(state) != ""))
 		}
 	}))
 }
@@ -57,11 +59,13 @@ func (s sink) gauge(name, help string, value float64) {
 }
 
 func (s sink) counter(name, help string, value int64) {
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, nil), prometheus.CounterValue, float64(value))
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, nil),
+		prometheus.CounterValue, float64(value))
 }
 
 func (s sink) labelled(name, help, label, labelValue string, value float64) {
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, []string{label}, nil), prometheus.GaugeValue, value, labelValue)
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, []string{label}, nil),
+		prometheus.GaugeValue, value, labelValue)
 }
 
 func oneIf(b bool) float64 {
@@ -74,20 +78,26 @@ func oneIf(b bool) float64 {
 func (s sink) node(h *api.Health) {
 	s.labelled("build_info", "Always 1. The label is the version of the node's executable.", "version", h.Version, 1)
 	for format, version := range h.Formats {
-		s.labelled("format_version", "The version of the protocol, and of each stored format.", "format", format, float64(version))
+		s.labelled("format_version", "The version of the protocol, and of each stored format.",
+			"format", format, float64(version))
 	}
 	s.gauge("fit", "1 if the node is fit to hold shards.", oneIf(h.Problem == ""))
-	s.gauge("unfinished_shards", "0 only when it has verified all that it must hold, in every model.", float64(h.Unfinished))
+	s.gauge("unfinished_shards",
+		"0 only when it has verified all that it must hold, in every model.", float64(h.Unfinished))
 	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))
 	s.gauge("disk_free_bytes", "Room for pieces, above the reserve.", float64(h.FreeBytes))
 	s.gauge("buffer_bytes", "Memory that requests under way hold.", float64(h.BufferBytes))
-	s.gauge("throttled_banks", "Banks that it has lately slowed down for asking too much. The status names them.", float64(len(h.Throttled)))
-	s.gauge("expiring_certificates", "Banks and operators whose certificates end within three weeks; a lower bound.", float64(len(h.Expiring)))
+	s.gauge("throttled_banks", "Banks that it has lately slowed down for asking too much. The status names them.",
+		float64(len(h.Throttled)))
+	s.gauge("expiring_certificates",
+		"Banks and operators whose certificates end within three weeks; a lower bound.", float64(len(h.Expiring)))
 	s.counter("ingest_bytes_total", "Pieces checked, from banks and from other replicas.", h.IngestBytes)
 	s.counter("repairs_total", "Files fetched from other replicas.", h.Repairs)
 	s.gauge("ledger_term", "The ledger's election term, on a voter.", float64(h.LedgerTerm))
 	s.gauge("ledger_size_bytes", "The size of the ledger's database, on a voter.", float64(h.LedgerBytes))
-	for _, role := range []string{voter.RoleLeader, voter.RoleVoter, voter.RoleLearner, voter.RoleWaiting, voter.RoleNone} {
+	for _, role := range []string{
+		voter.RoleLeader, voter.RoleVoter, voter.RoleLearner, voter.RoleWaiting, voter.RoleNone,
+	} {
 		s.labelled("ledger_role", "1 for the node's role in the embedded ledger.", "role", role, oneIf(h.LedgerRole == role))
 	}
 }
@@ -95,7 +105,8 @@ func (s sink) node(h *api.Health) {
 func (s sink) cluster(state *rules.State) {
 	nodes := map[string]float64{"up": 0, "down": 0, "draining": 0}
 	for _, node := range state.Nodes {
-		s.labelled("slow_node", "1 if the labelled node is marked as much slower than the others.", "node", string(node.Name), oneIf(node.Slow))
+		s.labelled("slow_node", "1 if the labelled node is marked as much slower than the others.",
+			"node", string(node.Name), oneIf(node.Slow))
 		switch {
 		case node.Draining:
 			nodes["draining"]++
@@ -112,7 +123,8 @@ func (s sink) cluster(state *rules.State) {
 	for n := range state.Rounds {
 		complaints += len(state.ComplaintsAbout(n))
 	}
-	s.gauge("complaints", "Banks' signed reports that a retained round failed verification; a lower bound.", float64(complaints))
+	s.gauge("complaints", "Banks' signed reports that a retained round failed verification; a lower bound.",
+		float64(complaints))
 }
 
 // round describes the round under way. Between rounds its figures are zero.
@@ -146,7 +158,9 @@ func (s sink) round(state *rules.State, node *aggregator.Node) {
 	s.gauge("round_deadline_seconds", "Time from its opening to its planned close.", r.Deadline.Seconds())
 	s.gauge("round_remaining_seconds", "Time to the open round's planned close; negative after it.", left.Seconds())
 	s.gauge("round_closed_seconds", "How long a closed round has waited to publish.", closedFor.Seconds())
-	s.gauge("round_miscounted", "1 if the closed round's sum does not match its receipts.", oneIf(node.Control.Miscount() != nil))
+	s.gauge("round_miscounted", "1 if the closed round's sum does not match its receipts.",
+		oneIf(node.Control.Miscount() != nil))
 	s.gauge("round_degraded_shards", "Its shards with a replica on a node that is down.", float64(degraded))
-	s.gauge("round_pending_bytes", "What this node must still store if every bank uploads.", float64(bytesPerBank)*float64(r.Banks-receipts))
+	s.gauge("round_pending_bytes", "What this node must still store if every bank uploads.",
+		float64(bytesPerBank)*float64(r.Banks-receipts))
 }

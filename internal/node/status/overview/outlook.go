@@ -181,7 +181,8 @@ func outlook(o *api.Overview, r *round.Round) (api.Outlook, string) {
 	case o.Receipts >= o.Quorum:
 		return api.OnTrack, ""
 	case o.DeadlineInS < 0:
-		return api.Delayed, fmt.Sprintf("Of the banks that are not in, %d began an upload and %d did not.", count[api.Straggling], count[api.Absent])
+		return api.Delayed, fmt.Sprintf("Of the banks that are not in, %d began an upload and %d did not.",
+			count[api.Straggling], count[api.Absent])
 	}
 	return forecast(o, count)
 }
@@ -216,9 +217,12 @@ func forecast(o *api.Overview, count map[api.BankState]int) (api.Outlook, string
 	expected := o.Receipts + min(max(count[api.Uploading], int(atRate)), count[api.Uploading]+count[api.Absent])
 	switch {
 	case expected >= o.Quorum:
-		return api.OnTrack, fmt.Sprintf("At the present pace about %d of the %d banks will be in by the deadline.", expected, o.Banks)
+		return api.OnTrack, fmt.Sprintf("At the present pace about %d of the %d banks will be in by the deadline.",
+			expected, o.Banks)
 	case elapsedS < o.DeadlineS*earlyShare:
 		return api.Waiting, "It is too early to tell whether it will make its deadline."
 	}
-	return api.AtRisk, fmt.Sprintf("At the present pace only about %d of the %d banks will be in by the deadline, %d too few.", expected, o.Banks, o.Quorum-expected)
+	return api.AtRisk, fmt.Sprintf(
+		"At the present pace only about %d of the %d banks will be in by the deadline, %d too few.",
+		expected, o.Banks, o.Quorum-expected)
 }

@@ -38,7 +38,8 @@ func (sc scene) state() *rules.State {
 	}
 	s := &rules.State{
 		Head: round.Head{Newest: 7}, Rounds: map[round.Number]*round.Round{7: r},
-		Policy: policy.Policy{Members: map[round.Bank]policy.Member{"suspended": {}}}, Receipts: map[round.Number]rules.Receipts{},
+		Policy:   policy.Policy{Members: map[round.Bank]policy.Member{"suspended": {}}},
+		Receipts: map[round.Number]rules.Receipts{},
 	}
 	for i := range r.Banks {
 		s.Members[bank(i)] = (policy.Member{Cap: 1})
@@ -50,7 +51,10 @@ func (sc scene) state() *rules.State {
 }
 
 func (sc scene) overview() *api.Overview {
-	o := &api.Overview{Status: api.Status{Receipts: sc.in, Quorum: 80, DeadlineInS: sc.leftS, Blocked: sc.blocked}, Progress: sc.progress}
+	o := &api.Overview{
+		Status:   api.Status{Receipts: sc.in, Quorum: 80, DeadlineInS: sc.leftS, Blocked: sc.blocked},
+		Progress: sc.progress,
+	}
 	for i, name := range []round.NodeName{"a", "b", "c"} {
 		o.Nodes = append(o.Nodes, api.NodeStatus{Address: api.Address{Name: name}})
 		if i >= sc.dead {
@@ -71,9 +75,11 @@ func TestOutlook(t *testing.T) {
 		scene
 		want api.Outlook
 	}{
-		"nobody yet":                  {scene{leftS: 590}, api.Waiting},
-		"nobody at half time":         {scene{leftS: 300}, api.AtRisk},
-		"a steady pace":               {scene{in: 45, leftS: 300, progress: []api.Tally{{AtS: 180, Receipts: 27}}}, api.OnTrack},
+		"nobody yet":          {scene{leftS: 590}, api.Waiting},
+		"nobody at half time": {scene{leftS: 300}, api.AtRisk},
+		"a steady pace": {
+			scene{in: 45, leftS: 300, progress: []api.Tally{{AtS: 180, Receipts: 27}}}, api.OnTrack,
+		},
 		"a rush that has ended":       {scene{in: 60, leftS: 300, progress: stalled}, api.AtRisk},
 		"the rest are on their way":   {scene{in: 60, uploading: 20, leftS: 300, progress: stalled}, api.OnTrack},
 		"the rest are too slow":       {scene{in: 60, uploading: 20, leftS: 3, progress: stalled}, api.AtRisk},
@@ -141,7 +147,8 @@ func TestIngestHistoriesLineUp(t *testing.T) {
 	send(&a, 1, 400)
 	send(&b, 1, 600)
 	send(&b, 0, 1e9) // not complete yet
-	if got := ingestRate([]api.Activity{*a.activity(now, s), *b.activity(now, s), {}}); !slices.Equal(got, []int64{100, 0, 500}) {
+	got := ingestRate([]api.Activity{*a.activity(now, s), *b.activity(now, s), {}})
+	if !slices.Equal(got, []int64{100, 0, 500}) {
 		t.Error(got)
 	}
 }

@@ -95,7 +95,11 @@ func (w *Watcher) build() *api.Overview {
 	for i, a := range activities {
 		statuses[i].Health = a.Health
 	}
-	o := &api.Overview{Status: *w.Node.Status.Describe(state, statuses), Node: w.Node.View.Self.Name, Progress: w.recorder.progress(state.Newest)}
+	o := &api.Overview{
+		Status:   *w.Node.Status.Describe(state, statuses),
+		Node:     w.Node.View.Self.Name,
+		Progress: w.recorder.progress(state.Newest),
+	}
 	fill(o, state, activities)
 	if age, stale := w.Node.View.OutOfTouch(); stale {
 		markUnknown(o, state, age)

@@ -88,7 +88,8 @@ func (b tab) await(format string, args ...any) {
 // shows waits until an element is visible and has some text.
 func (b tab) shows(selector, text string) {
 	b.t.Helper()
-	b.await("[...document.querySelectorAll(%q)].some((e) => e.checkVisibility() && e.innerText.includes(%q))", selector, text)
+	b.await("[...document.querySelectorAll(%q)].some((e) => e.checkVisibility() && e.innerText.includes(%q))",
+		selector, text)
 }
 
 func (b tab) has(count int, selector string) {

@@ -27,7 +27,9 @@ var embedded embed.FS
 const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // New returns the page. Its links are relative, so a proxy may put it under any path.
-func New(overview func() *api.Overview, manifest func(context.Context, round.Number) (*record.Manifest, error)) http.Handler {
+func New(
+	overview func() *api.Overview, manifest func(context.Context, round.Number) (*record.Manifest, error),
+) http.Handler {
 	assets, _ := fs.Sub(embedded, "assets") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(assets))
@@ -61,9 +63,11 @@ func LocalOnly(h http.Handler) http.Handler {
 		caller, _ := netip.ParseAddrPort(r.RemoteAddr) // a malformed address is not loopback
 		switch host := (&url.URL{Host: r.Host}).Hostname(); {
 		case !caller.Addr().IsLoopback():
-			http.Error(w, "this is served only over loopback: use a tunnel, or 'sealedsum status' with an operator's kit", http.StatusForbidden)
+			http.Error(w, "this is served only over loopback: use a tunnel, or 'sealedsum status' with an operator's kit",
+				http.StatusForbidden)
 		case host != "localhost" && net.ParseIP(host) == nil:
-			http.Error(w, "this answers only to localhost or an IP address; a proxy must set the Host header to one", http.StatusForbidden)
+			http.Error(w, "this answers only to localhost or an IP address; a proxy must set the Host header to one",
+				http.StatusForbidden)
 		default:
 			h.ServeHTTP(w, r)
 		}

@@ -39,7 +39,8 @@ func TestPageFollowsACluster(t *testing.T) {
 	b.has(1, "#ingest .curve")
 	clustertest.Submit(t, c, 1, 3)
 	b.shows("#round", "Round 2")
-	b.await(`fetch(document.querySelector('#rounds a')?.href).then((r) => r.json()).then((m) => m.banks.length === 4, () => false)`)
+	b.await(
+		`fetch(document.querySelector('#rounds a')?.href).then((r) => r.json()).then((m) => m.banks.length === 4, () => false)`)
 
 	// A bank begins an upload and is not heard from again.
 	k, err := kit.Open(c.BankKit(1))
@@ -90,11 +91,13 @@ const markup = `<img src="https://example.org/x" id="injected">`
 func network() *api.Overview {
 	o := &api.Overview{
 		Status: api.Status{
-			NewestRound: 212, OpenRound: 212, LatestPublished: 210, Phase: round.Open, Receipts: 7000, Quorum: 8000, Banks: 10_000, DeadlineInS: -75,
+			NewestRound: 212, OpenRound: 212, LatestPublished: 210, Phase: round.Open,
+			Receipts: 7000, Quorum: 8000, Banks: 10_000, DeadlineInS: -75,
 			Why:      "Round 212 is delayed: it has 7000 receipts and needs 8000. It takes uploads until it has them.",
 			Warnings: []string{"Slowed down for asking far more than a round needs: bank-00042."},
 		},
-		Node: "node-1", Outlook: api.Delayed, DeadlineS: 600, IngestStepS: 2, Gaps: []policy.Gap{{First: 211, Last: 211, Reason: markup}},
+		Node: "node-1", Outlook: api.Delayed, DeadlineS: 600, IngestStepS: 2,
+		Gaps: []policy.Gap{{First: 211, Last: 211, Reason: markup}},
 	}
 	for i := range 300 {
 		o.Ingest = append(o.Ingest, int64(3e8+i*(300-i)*4e4))
@@ -102,7 +105,9 @@ func network() *api.Overview {
 	}
 	for i := range o.Banks {
 		state := api.BankStates[max(i%10-6, 0)]
-		o.Roster = append(o.Roster, api.BankProgress{Bank: round.Bank(fmt.Sprintf("bank-%05d", i)), State: state, Percent: i % 97})
+		o.Roster = append(o.Roster, api.BankProgress{
+			Bank: round.Bank(fmt.Sprintf("bank-%05d", i)), State: state, Percent: i % 97,
+		})
 	}
 	for i := range 100 {
 		o.Nodes = append(o.Nodes, api.NodeStatus{Address: api.Address{Name: round.NodeName(fmt.Sprint("node-", i+1))}})
@@ -200,5 +205,6 @@ func TestDeadlineCrossesNoLabelInALongOverdueRound(t *testing.T) {
 	b := openTab(t)
 	b.do(chromedp.Navigate(server.URL))
 	b.has(2, "#progress text.limit")
-	b.await("document.querySelector('#progress text.limit').getBBox().x > document.querySelectorAll('#progress path.limit')[1].getBBox().x")
+	b.await("document.querySelector('#progress text.limit').getBBox().x " +
+		"> document.querySelectorAll('#progress path.limit')[1].getBBox().x")
 }

@@ -108,7 +108,14 @@ func New(config *tls.Config) *Conn {
 }
 
 func (c *Conn) dial(url string) (*endpoint, error) {
-	failFast := func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	failFast := func(
+		ctx context.Context,
+		method string,
+		req, reply any,
+		cc *grpc.ClientConn,
+		invoke grpc.UnaryInvoker,
+		opts ...grpc.CallOption,
+	) error {
 		return invoke(ctx, method, req, reply, cc, append(slices.Clip(opts), grpc.WaitForReady(false))...)
 	}
 	client, err := clientv3.New(clientv3.Config{
@@ -252,7 +259,10 @@ func transient(err error) bool {
 	}
 	// Raft's own errors, such as a dropped proposal, arrive as Unknown.
 	s, fromGRPC := status.FromError(err)
-	return fromGRPC && slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown, codes.Internal, codes.DataLoss}, s.Code())
+	transient := []codes.Code{
+		codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown, codes.Internal, codes.DataLoss,
+	}
+	return fromGRPC && slices.Contains(transient, s.Code())
 }
 
 // Client returns the member now preferred, for watches. The channel is closed

@@ -110,7 +110,9 @@ func (b *Backend) ConcurrentReadTx() backend.ReadTx {
 func (b *Backend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
 
 // read is UnsafeRange with the records checked and their checksums removed.
-func (b *Backend) read(tx backend.UnsafeReader, bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+func (b *Backend) read(
+	tx backend.UnsafeReader, bucket backend.Bucket, key, end []byte, limit int64,
+) (keys, values [][]byte) {
 	if bucket.ID() != schema.Key.ID() {
 		return tx.UnsafeRange(bucket, key, end, limit)
 	}

@@ -41,7 +41,10 @@ func openBolt(r io.ReaderAt) (*boltFile, error) {
 		sum := fnv.New64a()
 		sum.Write(meta[pageHeaderSize:72])
 		if transaction := native.Uint64(meta[64:]); sum.Sum64() == native.Uint64(meta[72:]) && transaction >= newest {
-			newest, f.pageSize, f.root, f.pages = transaction, uint64(native.Uint32(meta[24:])), native.Uint64(meta[32:]), native.Uint64(meta[56:])
+			newest = transaction
+			f.pageSize = uint64(native.Uint32(meta[24:]))
+			f.root = native.Uint64(meta[32:])
+			f.pages = native.Uint64(meta[56:])
 		}
 	}
 	return f, nil

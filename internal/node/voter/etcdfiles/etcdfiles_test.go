@@ -37,7 +37,8 @@ func TestEveryBitOfADatabaseIsCheckedOrUnused(t *testing.T) {
 	source := filepath.Join(t.TempDir(), "db")
 	db, err := bolt.Open(source, 0o600, &bolt.Options{NoSync: true})
 	must(t, err)
-	w, s := &dbWriter{db: db}, Header{Membership: recovery.Membership{At: recovery.Position{Term: 2, Index: 90}, Members: alone}, Compacted: 3}
+	w := &dbWriter{db: db}
+	s := Header{Membership: recovery.Membership{At: recovery.Position{Term: 2, Index: 90}, Members: alone}, Compacted: 3}
 	for i := range int64(60) { // Enough for a branch page.
 		key := mvcc.RevToBytes(mvcc.Revision{Main: 2 + i/2, Sub: i % 2}, mvcc.NewRevBytes())
 		if i%7 == 0 {
@@ -69,7 +70,8 @@ func TestEveryBitOfADatabaseIsCheckedOrUnused(t *testing.T) {
 			continue
 		}
 		data[bit/8] ^= 1 << (bit % 8)
-		if got, header, err := read(); !errors.Is(err, ErrDamaged) && (err != nil || !bytes.Equal(got, want) || !reflect.DeepEqual(header, s)) {
+		got, header, err := read()
+		if !errors.Is(err, ErrDamaged) && (err != nil || !bytes.Equal(got, want) || !reflect.DeepEqual(header, s)) {
 			t.Fatalf("bit %d of byte %d changed the database unnoticed: %v", bit%8, bit/8, err)
 		}
 		data[bit/8] ^= 1 << (bit % 8)
@@ -113,7 +115,9 @@ func TestLogIsReadAfterItsOldFilesAreGone(t *testing.T) {
 	w, err := wal.Create(zap.NewNop(), dir, nil)
 	must(t, err)
 	for index := uint64(1); index <= 12; index++ { // The ninth megabyte starts a second file.
-		must(t, w.Save(&raftpb.HardState{Term: &term, Commit: &index}, []*raftpb.Entry{{Term: &term, Index: &index, Data: make([]byte, 1<<20)}}))
+		must(t, w.Save(&raftpb.HardState{Term: &term, Commit: &index}, []*raftpb.Entry{
+			{Term: &term, Index: &index, Data: make([]byte, 1<<20)},
+		}))
 	}
 	for _, index := range []uint64{3, 12} {
 		must(t, w.SaveSnapshot(&walpb.Snapshot{Term: &term, Index: &index, ConfState: alone.ConfState()}))

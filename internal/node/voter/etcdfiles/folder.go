@@ -34,7 +34,8 @@ func (d Folder) path(name string) string { return filepath.Join(string(d), name)
 
 // Open creates the folder if need be, and removes what an earlier run left unfinished.
 func (d Folder) Open() error {
-	return cmp.Or(os.RemoveAll(d.path(tempDir)), os.MkdirAll(d.path(tempDir), 0o700), durable.Sync(filepath.Dir(filepath.Clean(string(d)))))
+	return cmp.Or(os.RemoveAll(d.path(tempDir)), os.MkdirAll(d.path(tempDir), 0o700),
+		durable.Sync(filepath.Dir(filepath.Clean(string(d)))))
 }
 
 // generation is the number of the current log, or zero.

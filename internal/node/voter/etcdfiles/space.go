@@ -35,7 +35,8 @@ func (b *Backend) AllocateAhead(covered int64) int64 {
 		return covered
 	}
 	defer f.Close()
-	if info, err := f.Stat(); err == nil && info.Size() != covered && fileutil.Preallocate(f, info.Size()+headroom, false) == nil {
+	info, err := f.Stat()
+	if err == nil && info.Size() != covered && fileutil.Preallocate(f, info.Size()+headroom, false) == nil {
 		return info.Size()
 	}
 	return covered // It is only a precaution, and the next call tries again.

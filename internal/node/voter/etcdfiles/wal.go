@@ -47,7 +47,11 @@ func readWAL(dir string, p recovery.Position) (l recovery.Log, err error) {
 	if err != nil && !errors.Is(err, wal.ErrSnapshotNotFound) {
 		return recovery.Log{}, walError(err)
 	}
-	l = recovery.Log{Base: recovery.Position{Term: base.GetTerm(), Index: base.GetIndex()}, Term: state.GetTerm(), Commit: state.GetCommit()}
+	l = recovery.Log{
+		Base:   recovery.Position{Term: base.GetTerm(), Index: base.GetIndex()},
+		Term:   state.GetTerm(),
+		Commit: state.GetCommit(),
+	}
 	// etcd's checksum leaves out a record's type, so one flipped bit can turn a vote
 	// into an entry whose term is a member's ID. That log would pass for the newest.
 	// A real entry is acknowledged only after its term has been recorded.

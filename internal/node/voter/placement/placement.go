@@ -135,7 +135,8 @@ func (s State) NextMove() Move {
 	next := s.placeVotes()
 	// A leader that must go hands over first, and its successor removes it.
 	leaving := next.Kind == Remove && next.Member.Name == s.Leader
-	if successor, ok := s.successor(); ok && (leaving || next.Kind == Stay && (s.slowerThan(successor) || s.isSlow(s.Leader) && !s.isSlow(successor.Name))) {
+	if successor, ok := s.successor(); ok &&
+		(leaving || next.Kind == Stay && (s.slowerThan(successor) || s.isSlow(s.Leader) && !s.isSlow(successor.Name))) {
 		return Move{HandOver, successor}
 	}
 	if leaving {
@@ -146,17 +147,22 @@ func (s State) NextMove() Move {
 
 // successor is the live voter best placed to lead: one that is staying, with the fastest disk.
 func (s State) successor() (recovery.Member, bool) {
-	others := slices.DeleteFunc(s.Members.Voters(), func(c recovery.Member) bool { return c.Name == s.Leader || !s.isLive(c.Name) })
-	if staying := slices.DeleteFunc(slices.Clone(others), func(c recovery.Member) bool { return !s.mayStay(c.Name) }); len(staying) > 0 {
+	others := slices.DeleteFunc(s.Members.Voters(), func(c recovery.Member) bool {
+		return c.Name == s.Leader || !s.isLive(c.Name)
+	})
+	staying := slices.DeleteFunc(slices.Clone(others), func(c recovery.Member) bool { return !s.mayStay(c.Name) })
+	if len(staying) > 0 {
 		others = staying
 	}
-	if quick := slices.DeleteFunc(slices.Clone(others), func(c recovery.Member) bool { return s.isSlow(c.Name) }); len(quick) > 0 {
+	quick := slices.DeleteFunc(slices.Clone(others), func(c recovery.Member) bool { return s.isSlow(c.Name) })
+	if len(quick) > 0 {
 		others = quick
 	}
 	if len(others) == 0 {
 		return recovery.Member{}, false
 	}
-	return slices.MinFunc(others, func(a, b recovery.Member) int { return cmp.Compare(s.worstSync(a), s.worstSync(b)) }), true
+	bySync := func(a, b recovery.Member) int { return cmp.Compare(s.worstSync(a), s.worstSync(b)) }
+	return slices.MinFunc(others, bySync), true
 }
 
 func (s State) worstSync(of recovery.Member) time.Duration {

@@ -14,13 +14,17 @@ import (
 func membersNamed(letters string) (ms recovery.Members) {
 	for _, letter := range letters {
 		name := strings.ToLower(string(letter))
-		ms = append(ms, recovery.Member{ID: uint64(name[0]), Peer: recovery.Peer{Name: name}, Learner: name != string(letter)})
+		ms = append(ms, recovery.Member{
+			ID: uint64(name[0]), Peer: recovery.Peer{Name: name}, Learner: name != string(letter),
+		})
 	}
 	return ms
 }
 
 func TestFounders(t *testing.T) {
-	for zones, want := range map[string]string{"x": "0", "xxxx": "012", "xxyz": "023", "xxxxxxxxxxxx": "01234", "xxxyyyzzz": "03614"} {
+	for zones, want := range map[string]string{
+		"x": "0", "xxxx": "012", "xxyz": "023", "xxxxxxxxxxxx": "01234", "xxxyyyzzz": "03614",
+	} {
 		var nodes []recovery.Peer
 		for i, zone := range zones {
 			nodes = append(nodes, recovery.Peer{Name: fmt.Sprint(i), Zone: string(zone)})
@@ -42,7 +46,13 @@ func TestMoves(t *testing.T) {
 		{name: "nothing to do", members: "abc", zones: "xxxx"},
 		{name: "a dead voter goes first", members: "abc", zones: "xxxx", down: "c", silent: "c", want: "-c +d ^d"},
 		{name: "a working voter goes last", members: "abc", zones: "xxxx", draining: "c", want: "+d ^d -c"},
-		{name: "a dead voter stays while the rest could not vote without it", members: "abc", zones: "xxx", down: "c", silent: "bc"},
+		{
+			name:    "a dead voter stays while the rest could not vote without it",
+			members: "abc",
+			zones:   "xxx",
+			down:    "c",
+			silent:  "bc",
+		},
 		{name: "no spare", members: "abc", zones: "xxx", down: "c", silent: "c", want: "-c"},
 		{name: "never one voter", members: "ab", zones: "xx", draining: "b"},
 		{name: "seen by the leader is not down", members: "abc", zones: "xxxx", down: "abc"},
@@ -59,7 +69,10 @@ func TestMoves(t *testing.T) {
 		s := State{Leader: "a", Members: membersNamed(tc.members), Live: map[string]recovery.Report{}}
 		for i, zone := range tc.zones {
 			name := string(rune('a' + i))
-			s.Nodes = append(s.Nodes, Node{recovery.Peer{Name: name, Zone: string(zone)}, strings.Contains(tc.down, name), strings.Contains(tc.draining, name), strings.Contains(tc.slow, name)})
+			s.Nodes = append(s.Nodes, Node{
+				recovery.Peer{Name: name, Zone: string(zone)}, strings.Contains(tc.down, name),
+				strings.Contains(tc.draining, name), strings.Contains(tc.slow, name),
+			})
 		}
 		for _, name := range strings.Split("abcdefg", "") {
 			if !strings.Contains(tc.silent, name) {
@@ -100,10 +113,17 @@ func TestMovesOnReports(t *testing.T) {
 		node    string
 	}{
 		{"a slow leader", disk(400), disk(300), disk(5), HandOver, "c"},
-		{"the others slow in spells", disk(400), disk(300), recovery.Report{FastestSync: time.Millisecond, SlowestSync: 300 * time.Millisecond}, Stay, ""},
+		{
+			"the others slow in spells", disk(400), disk(300),
+			recovery.Report{FastestSync: time.Millisecond, SlowestSync: 300 * time.Millisecond}, Stay, "",
+		},
 		{"all slow", disk(400), disk(300), disk(200), Stay, ""},
 	} {
-		s := State{Leader: "a", Members: membersNamed("abc"), Live: map[string]recovery.Report{"a": tc.a, "b": tc.b, "c": tc.c}}
+		s := State{
+			Leader:  "a",
+			Members: membersNamed("abc"),
+			Live:    map[string]recovery.Report{"a": tc.a, "b": tc.b, "c": tc.c},
+		}
 		for _, m := range s.Members {
 			s.Nodes = append(s.Nodes, Node{Peer: m.Peer})
 		}

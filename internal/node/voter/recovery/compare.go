@@ -100,13 +100,17 @@ func compare(own Report, others []Report) comparison {
 	case leaderRuns:
 		c.obstacle = "waiting for the running voters to commit without it, or to give up their leader"
 	case len(silent) > 0:
-		c.obstacle = fmt.Sprintf("the ledger has no quorum, so all voters, or four of five with sound disks, must compare logs, "+
-			"and there is no answer from %s: start what is missing or, if it is lost for good, override", strings.Join(silent, ", "))
+		c.obstacle = fmt.Sprintf(
+			"the ledger has no quorum, so all voters, or four of five with sound disks, must compare logs, "+
+				"and there is no answer from %s: start what is missing or, if it is lost for good, override",
+			strings.Join(silent, ", "))
 	case outdated:
 		c.obstacle = fmt.Sprintf("%s saw entry %d committed, but no voter's log goes beyond %d: "+
-			"bring back a newer disk or, accepting the loss, override", witness.Name, witness.Membership.At.Index, log.Last.Index)
+			"bring back a newer disk or, accepting the loss, override",
+			witness.Name, witness.Membership.At.Index, log.Last.Index)
 	case len(otherFounders) > 0:
-		c.obstacle = fmt.Sprintf("%s was initialized with other founders: empty its ledger folder", strings.Join(otherFounders, ", "))
+		c.obstacle = fmt.Sprintf("%s was initialized with other founders: empty its ledger folder",
+			strings.Join(otherFounders, ", "))
 	case len(voters) == 0:
 		c.obstacle = NoLedger
 	}

@@ -32,7 +32,8 @@ func (l Log) Last() Position {
 // is nothing if l ends before p, starts after it or disagrees with it.
 func (l Log) From(p Position) Log {
 	rest := Log{Base: p, Term: max(l.Term, p.Term)}
-	if at := slices.IndexFunc(l.Entries, func(e *raftpb.Entry) bool { return positionOf(e) == p }); at >= 0 || l.Base == p {
+	at := slices.IndexFunc(l.Entries, func(e *raftpb.Entry) bool { return positionOf(e) == p })
+	if at >= 0 || l.Base == p {
 		rest.Entries = l.Entries[at+1:]
 	}
 	rest.Commit = max(p.Index, min(l.Commit, rest.Last().Index))
@@ -53,7 +54,8 @@ func (l Log) Summarize(applied Membership) *Summary {
 	members := slices.Clone(applied.Members)
 	for _, e := range l.Entries {
 		var change raftpb.ConfChange
-		if e.GetIndex() <= applied.At.Index || e.GetType() != raftpb.EntryConfChange || proto.Unmarshal(e.Data, &change) != nil {
+		if e.GetIndex() <= applied.At.Index || e.GetType() != raftpb.EntryConfChange ||
+			proto.Unmarshal(e.Data, &change) != nil {
 			continue
 		}
 		var detail membership.ConfigChangeContext
@@ -72,7 +74,9 @@ func (l Log) Summarize(applied Membership) *Summary {
 // RaiseTerm is the message that moves a running member up to a term. Raft does that for any
 // message from a later term, and this one asks only that it forget a leader, which it does not have.
 func RaiseTerm(member, term uint64) *raftpb.Message {
-	return &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(raft.LocalAppendThread), To: &member, Term: &term}
+	return &raftpb.Message{
+		Type: raftpb.MsgForgetLeader.Enum(), From: new(raft.LocalAppendThread), To: &member, Term: &term,
+	}
 }
 
 // ConfState returns the members as Raft describes them.

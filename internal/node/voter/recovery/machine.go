@@ -181,7 +181,9 @@ func (m *Machine) afterSurvey(in Input) Action {
 			return m.raiseTerms(in)
 		}
 	}
-	m.voters = slices.DeleteFunc(slices.Clone(in.Reports), func(r Report) bool { return !c.newest.Log.Members.Voters().Has(r.Name) })
+	m.voters = slices.DeleteFunc(slices.Clone(in.Reports), func(r Report) bool {
+		return !c.newest.Log.Members.Voters().Has(r.Name)
+	})
 	if c.newest.Name != in.Own.Name {
 		return m.fetch(in, FetchLog, c.newest.From, m.afterFetchLog)
 	}
@@ -197,7 +199,8 @@ func (m *Machine) afterSurvey(in Input) Action {
 // Nobody leaps further than TermLeap beyond a term that four voters have on disk. So the missing voter is
 // at most one leap and some elections ahead of the highest term heard, and two leaps are sure to pass it.
 func (m *Machine) raiseTerms(in Input) Action {
-	reason := fmt.Sprintf("there is no answer from %s; waiting for the other voters to agree to go on without it", m.first.missing)
+	reason := fmt.Sprintf("there is no answer from %s; waiting for the other voters to agree to go on without it",
+		m.first.missing)
 	m.raises++
 	if m.raises > maxRaises {
 		return m.retry(in, "%s", reason)
@@ -238,13 +241,17 @@ func quorumMember(self string, reports []Report) (source Peer, ok bool) {
 // mayOverride reports whether this node may go on without the missing voters, as an operator
 // told it to. If several nodes were told to, only the first by name does, so that one ledger results.
 func (m *Machine) mayOverride(in Input) bool {
-	yields := slices.ContainsFunc(in.Reports, func(r Report) bool { return r.Log == nil || r.Override && r.Name < in.Own.Name })
-	return in.Own.Override && in.Own.Log != nil && !yields && in.Now-m.since >= overrideDelay && m.first.newest.Log.Last.Index > 0
+	yields := slices.ContainsFunc(in.Reports, func(r Report) bool {
+		return r.Log == nil || r.Override && r.Name < in.Own.Name
+	})
+	return in.Own.Override && in.Own.Log != nil && !yields &&
+		in.Now-m.since >= overrideDelay && m.first.newest.Log.Last.Index > 0
 }
 
 func (m *Machine) fetch(in Input, kind Kind, from Peer, next func(Input) Action) Action {
 	m.source = from
-	return m.do(Action{Kind: kind, From: from, Duration: m.timeout(in) * 3 / 2, Reason: "catching up from " + from.Name}, next)
+	fetch := Action{Kind: kind, From: from, Duration: m.timeout(in) * 3 / 2, Reason: "catching up from " + from.Name}
+	return m.do(fetch, next)
 }
 
 func (m *Machine) afterFetchCommitted(in Input) Action {
@@ -253,7 +260,9 @@ func (m *Machine) afterFetchCommitted(in Input) Action {
 	case errors.Is(in.Err, ErrNotMember) && len(known) > 0 && !known.Has(in.Own.Name):
 		// With no log and no newer membership on disk, the node would pass for a voter
 		// with an empty disk, and could help the old voters to bring their ledger back.
-		return m.do(Action{Kind: DropLog}, func(in Input) Action { return m.retry(in, "%v", errors.Join(ErrNotMember, in.Err)) })
+		return m.do(Action{Kind: DropLog}, func(in Input) Action {
+			return m.retry(in, "%v", errors.Join(ErrNotMember, in.Err))
+		})
 	case in.Err != nil:
 		return m.retry(in, "catching up from %s: %v", m.source.Name, in.Err)
 	}
@@ -293,7 +302,8 @@ func (m *Machine) surveyAgain(in Input) Action {
 
 func (m *Machine) afterSecondSurvey(in Input) Action {
 	c := compare(in.Own, in.Reports)
-	if c.obstacle != "" || c.missing != m.first.missing || c.newest.Name != in.Own.Name || !sameRuns(m.voters, in.Reports) {
+	if c.obstacle != "" || c.missing != m.first.missing ||
+		c.newest.Name != in.Own.Name || !sameRuns(m.voters, in.Reports) {
 		return m.retry(in, "the voters changed while their logs were being compared")
 	}
 	return m.do(Action{Kind: Install, Term: max(m.first.term, c.term)}, m.vote)

@@ -35,7 +35,9 @@ type Member struct {
 // MemberOf converts from etcd's form, and Etcd converts back.
 func MemberOf(m *membership.Member) Member {
 	first := func(urls []string) string { return cmp.Or(urls...) }
-	return Member{uint64(m.ID), Peer{Name: m.Name, ClientURL: first(m.ClientURLs), PeerURL: first(m.PeerURLs)}, m.IsLearner}
+	return Member{
+		uint64(m.ID), Peer{Name: m.Name, ClientURL: first(m.ClientURLs), PeerURL: first(m.PeerURLs)}, m.IsLearner,
+	}
 }
 
 // Etcd returns the member as etcd describes it.

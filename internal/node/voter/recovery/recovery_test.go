@@ -36,14 +36,20 @@ func TestCompare(t *testing.T) {
 		{"term before length", []Report{log("a", 2, 90, "abc"), log("b", 3, 9, "abc"), log("c", 2, 9, "abc")}, "b", ""},
 		{"a majority is not enough", []Report{log("a", 2, 9, "abc"), log("b", 2, 9, "abc")}, "a", "no answer from c"},
 		{"a learner is not needed", []Report{log("a", 2, 9, "abC"), log("b", 2, 9, "abC")}, "a", ""},
-		{"the newest log names the voters", []Report{log("a", 2, 9, "abc"), log("b", 2, 20, "bde"), empty("c")}, "b", "no answer from d, e"},
-		{"a leader may still count old acks", []Report{log("a", 2, 9, "ab"), {Name: "b", Leader: "b"}}, "a", "running voters"},
+		{
+			"the newest log names the voters",
+			[]Report{log("a", 2, 9, "abc"), log("b", 2, 20, "bde"), empty("c")}, "b", "no answer from d, e",
+		},
+		{
+			"a leader may still count old acks", []Report{log("a", 2, 9, "ab"), {Name: "b", Leader: "b"}}, "a", "running voters",
+		},
 		{"a witness vetoes", []Report{log("a", 2, 9, "abc"), empty("b"), empty("c"), witness}, "a", "d saw entry 50"},
 		{"nothing comes of nothing", []Report{empty("a"), empty("b"), empty("c")}, "a", NoLedger},
 		{"founders disagree", []Report{log("a", 1, 1, "ab"), log("b", 1, 1, "abc")}, "a", "other founders"},
 	} {
 		c := compare(tc.reports[0], tc.reports[1:])
-		if c.newest.Name != tc.newest || !strings.Contains(c.obstacle, tc.obstacle) || (c.obstacle == "") != (tc.obstacle == "") {
+		if c.newest.Name != tc.newest || !strings.Contains(c.obstacle, tc.obstacle) ||
+			(c.obstacle == "") != (tc.obstacle == "") {
 			t.Errorf("%s: newest %s, obstacle %q", tc.name, c.newest.Name, c.obstacle)
 		}
 	}
@@ -132,7 +138,9 @@ func TestUnappliedMembershipCounts(t *testing.T) {
 		s := membersNamed(letter)[0]
 		detail, _ := json.Marshal(s.Etcd())
 		data, _ := proto.Marshal(&raftpb.ConfChange{Type: &kind, NodeId: &s.ID, Context: detail})
-		l.Entries = append(l.Entries, &raftpb.Entry{Index: new(uint64(len(l.Entries) + 1)), Type: raftpb.EntryConfChange.Enum(), Data: data})
+		l.Entries = append(l.Entries, &raftpb.Entry{
+			Index: new(uint64(len(l.Entries) + 1)), Type: raftpb.EntryConfChange.Enum(), Data: data,
+		})
 	}
 	change(raftpb.ConfChangeAddLearnerNode, "D")
 	change(raftpb.ConfChangeAddNode, "d")
@@ -148,14 +156,17 @@ func TestUnappliedMembershipCounts(t *testing.T) {
 // Each script is one node's recovery. The node is a, and the voters are a, b and c.
 func TestScripts(t *testing.T) {
 	log := func(name string, index uint64) Report {
-		return Report{Name: name, Run: name, From: Peer{Name: name}, Log: &Summary{Position{2, index}, 2, membersNamed("abc")}}
+		return Report{
+			Name: name, Run: name, From: Peer{Name: name}, Log: &Summary{Position{2, index}, 2, membersNamed("abc")},
+		}
 	}
 	own, newer, leader := log("a", 5), log("a", 9), Report{Name: "b", Leader: "b", From: Peer{Name: "b"}}
 	cold, restarted := []Report{log("b", 9), log("c", 3)}, []Report{log("b", 9), log("c", 3)}
 	restarted[1].Run = "another"
 	told, removed, unaware := own, own, own
 	told.Override = true
-	removed.Membership, unaware.Membership = Membership{Position{2, 20}, membersNamed("bcd")}, Membership{Position{2, 4}, membersNamed("abc")}
+	removed.Membership = Membership{Position{2, 20}, membersNamed("bcd")}
+	unaware.Membership = Membership{Position{2, 4}, membersNamed("abc")}
 	type step struct {
 		outcome Input
 		next    Kind
@@ -163,19 +174,30 @@ func TestScripts(t *testing.T) {
 	survey := func(own Report, others ...Report) Input { return Input{Own: own, Reports: others} }
 	failed := Input{Own: own, Err: errors.New("damaged")}
 	for name, steps := range map[string][]step{
-		"beside a quorum":           {{survey(own, leader), FetchCommitted}, {Input{}, Install}, {Input{}, Vote}, {Input{}, ReadDisk}},
-		"a damaged copy":            {{survey(own, leader), FetchCommitted}, {failed, Wait}, {Input{}, ReadDisk}},
-		"a failed write":            {{survey(own, leader), FetchCommitted}, {Input{}, Install}, {failed, Wait}},
-		"after an outage":           {{survey(own, cold...), FetchLog}, {Input{Fetched: Position{2, 9}}, Install}, {Input{}, Survey}, {survey(newer, cold...), Install}, {Input{}, Vote}},
+		"beside a quorum": {
+			{survey(own, leader), FetchCommitted}, {Input{}, Install}, {Input{}, Vote}, {Input{}, ReadDisk},
+		},
+		"a damaged copy": {{survey(own, leader), FetchCommitted}, {failed, Wait}, {Input{}, ReadDisk}},
+		"a failed write": {{survey(own, leader), FetchCommitted}, {Input{}, Install}, {failed, Wait}},
+		"after an outage": {
+			{survey(own, cold...), FetchLog}, {Input{Fetched: Position{2, 9}}, Install},
+			{Input{}, Survey}, {survey(newer, cold...), Install}, {Input{}, Vote},
+		},
 		"a voter restarts":          {{survey(newer, cold...), Survey}, {survey(newer, restarted...), Wait}},
 		"the newest log shrinks":    {{survey(own, cold...), FetchLog}, {Input{Fetched: Position{2, 8}}, Wait}},
 		"an unreadable disk":        {{survey(Report{Name: "a"}, cold...), Wait}},
 		"unreadable, with a quorum": {{survey(Report{Name: "a"}, leader), FetchCommitted}},
 		"an override waits":         {{survey(told, cold[1]), Wait}},
 		"and then goes ahead":       {{Input{Now: overrideDelay, Own: told, Reports: cold[1:]}, Override}, {Input{}, Vote}},
-		"an override not needed":    {{Input{Now: overrideDelay, Own: told, Reports: cold}, FetchLog}, {Input{Fetched: Position{2, 9}}, Install}},
-		"removed":                   {{survey(removed, leader), FetchCommitted}, {Input{Own: removed, Err: ErrNotMember}, DropLog}},
-		"removed, with no proof":    {{survey(unaware, leader), FetchCommitted}, {Input{Own: unaware, Err: ErrNotMember}, Wait}},
+		"an override not needed": {
+			{Input{Now: overrideDelay, Own: told, Reports: cold}, FetchLog}, {Input{Fetched: Position{2, 9}}, Install},
+		},
+		"removed": {
+			{survey(removed, leader), FetchCommitted}, {Input{Own: removed, Err: ErrNotMember}, DropLog},
+		},
+		"removed, with no proof": {
+			{survey(unaware, leader), FetchCommitted}, {Input{Own: unaware, Err: ErrNotMember}, Wait},
+		},
 	} {
 		var m Machine
 		for i, s := range append([]step{{Input{}, ReadDisk}, {Input{Own: steps[0].outcome.Own}, SurveyAll}}, steps...) {

@@ -23,7 +23,9 @@ type Federation struct {
 
 // New returns a federation with authorities of its own.
 func New() *Federation {
-	return &Federation{authority: succeed(identity.NewAuthority("test")), owners: map[identity.Identity]*identity.Credentials{}}
+	return &Federation{
+		authority: succeed(identity.NewAuthority("test")), owners: map[identity.Identity]*identity.Credentials{},
+	}
 }
 
 // succeed is for steps that fail only if the test is wrong.
