@@ -90,6 +90,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [personalization](personalization.md) | four ways to split real data among banks, and what private heads gain in each |
 | [newcomer-reading](newcomer-reading.md) | one update and two recoveries, followed through the code by someone new to it |
 | [places](places.md) | splitting the protocol's package by who needs it, and one meaning for each word |
+| [plain-lines](plain-lines.md) | long lines, hidden assignments, and timeouts that pretended to be derived |
 | [second-client](second-client.md) | a bank written from the documents alone, and what they left out |
 | [versions](versions.md) | what works together, the upgrade test, and reproducible releases |
 | [status-page](status-page.md) | the page and the metrics |

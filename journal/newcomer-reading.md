@@ -33,3 +33,5 @@ package comments of `voter` and `recovery` could be read without anything else.
 - `AcksNeeded` is the number 2 wherever two replicas must agree, and in one place the index of the standby.
 - In `fold`, `r` is a replica and the round is `record`. Elsewhere `r` is the round.
 - Many `if` statements begin with an assignment that has nothing to do with their condition. It saves a line, and is easy to miss.
+
+Most of these were mended later: see [places](places.md) and [plain-lines](plain-lines.md).
