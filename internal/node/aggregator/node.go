@@ -1,9 +1,10 @@
 // Package aggregator wires the parts of one node together, and runs their loops.
 //
-// No part keeps a truth of its own. The files on disk and the ledger are the
-// truth, and the loops keep the node in line with them. So a restart, an empty
-// disk, a rotten file and a replaced node all need the same thing: to fetch what
-// is missing.
+// No part keeps a truth of its own, but for control's two notes of when the round
+// opened and of what the node has vouched for. The files on disk and the ledger
+// are the truth, and the loops keep the node in line with them. So a restart, an
+// empty disk, a rotten file and a replaced node all need the same thing: to fetch
+// what is missing.
 //
 // The ledger, the disk and the network come in as interfaces, and no part holds a
 // mutex across a call to them, so that a simulation can run this same code.

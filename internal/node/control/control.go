@@ -2,7 +2,8 @@
 // due, reports which results are durable here, times rounds, and marks nodes down.
 //
 // There is no coordinator. Every node runs these loops, and the ledger lets one
-// attempt at each step through.
+// attempt at each step through. No loop calls another. "One close, stage by stage",
+// in docs/architecture.md, shows the order in which they act.
 package control
 
 import (

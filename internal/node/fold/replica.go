@@ -50,6 +50,7 @@ type runningSum struct {
 	receipts int
 	// entries are those of the receipts, and rules what they were checked against. The sum is named
 	// after them, and not after the ledger's present records, which a node that lies could have changed.
+	// rules is a hash from record.RulesOf, and has nothing to do with the package of that name.
 	entries []record.Entry
 	rules   round.Hash
 	missing []missingPiece

@@ -263,7 +263,8 @@ func (s *State) Report(report Report) *Change {
 }
 
 // Join starts a new incarnation of a node, which voids its earlier acks and
-// reports. The node's ack key tells a repeated attempt from a new start.
+// reports. The node's ack key tells a repeated attempt from a new start. The new record
+// replaces the old one, so the node is no longer down or slow. Only a drain carries over.
 func (s *State) Join(node round.Node) *Change {
 	if s.Revoked.Has(round.RevocationOfNode(node.Name)) {
 		return nil

@@ -14,7 +14,8 @@ const (
 	// AwaitingLists lasts from the close until every group has listed its banks.
 	// A round with one group skips it.
 	AwaitingLists
-	// AwaitingKeySums lasts until the key holders have opened the round. A round without them skips it.
+	// AwaitingKeySums lasts until the ledger has the key holders' sums, with which banks can decrypt
+	// the round. A round without key holders skips it.
 	AwaitingKeySums
 	// AwaitingResults lasts until two replicas of every shard report the same result.
 	// From here on the manifest is known but for its results, so a node can vouch for it.
