@@ -1,5 +1,31 @@
 # Reading the code as a newcomer
 
+There have been two readings. The later one comes first.
+
+## After the protocol was split into packages
+
+Once [the stages](stages.md) had names and [`round` was split](places.md), another reader began from the README and the architecture. They followed
+a close, from the deadline to a bank with its aggregate, and a node that dies in mid-round and comes back with an empty disk. A script also looked
+up the Go files and names that the documents and comments mention, outside this journal, and found none that had gone. No behaviour was changed.
+
+The diagram of a close, `State.Stage` and `situation.next` could each be read alone. The trouble lay at the ends of both walks.
+
+| what tripped the reader | what was done |
+| --- | --- |
+| The close ended at the ledger. The bank's half was one sentence, and nothing said who makes the manifest | Four steps were added. Each node builds it |
+| The architecture said that "the loops" ask for the stage. Only `relay.Run` and `control.report` do, and the others test the phase | Corrected |
+| The diagram left out that several groups must announce their counts before a round can close, and that too heavy a bank keeps it open | Added |
+| The recovery began at the restart, so nothing said what the others do meanwhile, or that moved shards do not move back | Added |
+| It said that `blobs/repair.go` fetches the lost results. Until a round retires, `fold/result.go` does | A table says who gets each kind of file back |
+| Files and the ledger were said to be the whole truth, but two notes are lost with a disk: when the round opened, and what the node vouched for | Both are named, with what their loss costs |
+| The glossary lacked phase, stage, key sums, entry, summary, report, statement, archivist, and agreed and running sums | Added |
+
+**Still hard.** Key holders *open* a round that is closed, and *vote* though they are not voters. *Rules* is a package, and in `record.RulesOf` a hash.
+`newPartialReports` in `control` takes several readings. `State.Receipts` and `DueSum` still show a group that the view lacks as empty, so
+their callers must know better. The first model still keeps the list of nodes for all, so `daemon`, `aggregator`, `view`, `control` and `httpapi` treat it differently.
+
+## The first reading
+
 **The problem.** Those who write code cannot tell which of its names and comments make sense only to them. So someone who had written none
 of it started from [architecture.md](../docs/architecture.md), and followed one update from `client.Bank.Submit` to `Fetch`, then a node with an empty disk, and then a
 restarted voter. It was a reading of the main files on those paths, and not a review for bugs. No behaviour was changed.
