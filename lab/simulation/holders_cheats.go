@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
@@ -160,6 +161,10 @@ func (c client) askToOpen(m *holderMachine, n round.Number, set []*update) {
 		outcome = "liar is refused: " + string(a.Refusal.Code)
 	}
 	w.note(outcome, m.name, nameOfSet(call.Open.Banks))
+	voter := o.lastVoter[m.seat]
+	if a.Refusal != nil && a.Refusal.Code == refusal.Forbidden && voter != nil && voter != p {
+		w.note("vote remembered after a restart", m.name, "")
+	}
 }
 
 // pryAtHolders is a lying node that wants the sketch of an upload in a recent round. It hands the

@@ -21,6 +21,8 @@ type opening struct {
 	voted  [holderCount]string
 	votes  map[string]map[int][]byte
 	opened string
+	// lastVoter has the process of each holder that last gave out its vote.
+	lastVoter [holderCount]*process
 	// judged has the sketches on which each holder has given a verdict, by seat and bank.
 	judged [holderCount]map[round.Bank][]string
 	// stolenSeat lets the lying node vote as the weak holder.
@@ -61,7 +63,7 @@ func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answ
 	if earlier := r.voted[m.seat]; earlier != "" && earlier != set && !m.disk.swapped {
 		o.w.violate("voted twice: %s in round %d, for %s and for %s", m.name, n, earlier, set)
 	}
-	r.voted[m.seat] = set
+	r.voted[m.seat], r.lastVoter[m.seat] = set, m.process
 	if r.votes[set] == nil {
 		r.votes[set] = map[int][]byte{}
 	}

@@ -66,10 +66,23 @@ func TestSeedsWithHoldersReplay(t *testing.T) {
 }
 
 func TestHoldersKeepTheirVotesAndSharesThroughLossesOfPower(t *testing.T) {
-	playAll(t, func(seed uint64) Scenario {
+	withPowerLoss := func(seed uint64) Scenario {
 		return withHolderFaults(seed, "holder loses power", "all holders lose power")
-	},
-		"holder struck while writing", "liar is refused: forbidden", "average checked")
+	}
+	t.Run("in quick succession", func(t *testing.T) {
+		playAll(t, withPowerLoss, "holder struck while writing", "average checked")
+	})
+	// A holder's vote is tried only by a second set that meets the terms, so the round needs more banks than its
+	// quorum. With a short deadline and holders that are mostly down, hardly any round gets them.
+	t.Run("with banks to spare", func(t *testing.T) {
+		playAll(t, func(seed uint64) Scenario {
+			s := withPowerLoss(seed)
+			s.Settings.Deadline, s.FaultGap, s.StormLength = 20*time.Second, 2*time.Second, 2*time.Minute
+			return s
+		},
+			"holder struck while writing", "liar is refused: forbidden", "vote remembered after a restart",
+			"average checked")
+	})
 }
 
 // TestPlantedHolderBugsAreCaught is TestPlantedBugsAreCaught for the seeds that have key holders.
