@@ -468,9 +468,13 @@ In all there were 7,349 faults, 25,258 receipts and 1,076,501 calls, and the lar
 | a read of an early manifest after round 256 | 3,307 |
 | a start from the other build | 349 |
 
-**A backup can report success without some banks' signatures.** In seed 642 every node lost power while a backup ran. The backup asks for a round's
-signatures only for a few seconds, and then goes on without them, even if no node answered. Its audit failed, and named that round. The next backup
-fetched them, so nothing was lost, but it would have been if that had been the last. It was not mended in this check.
+**A backup could report success without some banks' signatures.** In seed 642 every node lost power while a backup ran.
+The backup asked for a round's signatures only for a few seconds, and then went on without them, even if no node
+answered. Its audit failed, and named that round. The next backup fetched them, so nothing was lost, but it would have
+been if that had been the last. It was mended after these campaigns: a backup now retries, and then fails with
+`unavailable`. Failing whenever a signature is lacking would be simpler, but a cluster that had really lost one could
+not be backed up until the round expired. So if all replicas but one have seen the publication and answer without it,
+the backup succeeds with a warning. `TestBackupIsNeverSilentlyWithoutSignatures` has these cases.
 
 **A revoked node that is restarted does not exit**, since no peer answers it. The status shows its own account, which advises an override.
 A first run of seed 611 was stopped there, through a mistake in the campaign: it took that node's word for who still had a vote. It now asks only the others.

@@ -66,7 +66,11 @@ func newAuditCommand() *cobra.Command {
 			if err := cluster.Audit(cmd.Context(), p); err != nil {
 				return failedResult{err, result}
 			}
-			result.Unproven = operate.Consents(cmd.Context(), cluster, p.Manifest).Lacking(p.Manifest)
+			consents, err := operate.Consents(cmd.Context(), cluster, p.Manifest)
+			if err != nil {
+				return failedResult{err, result}
+			}
+			result.Unproven = consents.Lacking(p.Manifest)
 			if result.Unproven != nil {
 				return failedResult{refusal.New(refusal.VerificationFailed,
 					"no node that answers can show that %d of the banks in round %d signed their updates, %s for one; "+

@@ -32,6 +32,9 @@ func newBackupCommand() *cobra.Command {
 }
 
 func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {
+	for _, warning := range index.Warnings {
+		cmd.PrintErrln("Warning:", warning)
+	}
 	summary := *index
 	summary.Ledger, summary.Orders, summary.FirstModelOrders = nil, nil, nil
 	return printResult(cmd, summary, func(w io.Writer) {

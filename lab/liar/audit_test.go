@@ -45,7 +45,8 @@ func TestAuditChecksEachBanksSignature(t *testing.T) {
 	m := v.play(1).Manifest
 	v.awaitAudit(1)
 	m.Banks[2].Digest[0]++
-	if unproven := operate.Consents(v.ctx, v.operator, m).Lacking(m); !slices.Equal(unproven, []round.Bank{"bank-0003"}) {
+	unproven := must.Get(operate.Consents(v.ctx, v.operator, m)).Lacking(m)
+	if !slices.Equal(unproven, []round.Bank{"bank-0003"}) {
 		t.Errorf("with the update of bank-0003 replaced, the audit doubts %v", unproven)
 	}
 

@@ -38,6 +38,8 @@ type Index struct {
 	LastManifest round.Hash   `json:"last_manifest"`
 	// WithSums lists the rounds whose ciphertext it has too.
 	WithSums []round.Number `json:"with_sums"`
+	// Warnings names those of them in which some banks' signatures were gone from the cluster.
+	Warnings []string `json:"warnings,omitempty"`
 	// Ledger is set in a backup.
 	Ledger *policy.Snapshot `json:"ledger,omitempty"`
 	// Orders is the chain of operators' orders, which says which nodes were revoked.

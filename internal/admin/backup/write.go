@@ -70,12 +70,16 @@ func (s Source) Backup(ctx context.Context, dir string) (*Index, error) {
 	// These come before the index, so that a backup never names a model that it lacks.
 	for _, name := range ledger.Models {
 		model, err := s.cluster.ForModel(ctx, name)
+		var added *Index
 		if err == nil {
 			defer model.CloseIdle()
-			_, err = From(model).Backup(ctx, modelFolder(dir, name))
+			added, err = From(model).Backup(ctx, modelFolder(dir, name))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("model %s: %w", name, err)
+		}
+		for _, warning := range added.Warnings {
+			index.Warnings = append(index.Warnings, fmt.Sprintf("model %s: %s", name, warning))
 		}
 	}
 	ledger.Rounds = slices.DeleteFunc(ledger.Rounds, func(r *round.Round) bool {
@@ -143,10 +147,12 @@ func (s Source) copyRounds(ctx context.Context, f folder, index *Index, ledger *
 			index.LastManifest = hash
 		}
 		if isRetained {
-			if err := s.copyConsents(ctx, f, trust, m); err != nil {
+			err := s.copyConsents(ctx, f, trust, m, index)
+			if err == nil {
+				index.WithSums = slices.Insert(index.WithSums, 0, n)
+			} else if !refusal.Is(err, refusal.Expired) { // since the snapshot
 				return err
 			}
-			index.WithSums = slices.Insert(index.WithSums, 0, n)
 		}
 		n, want = m.Previous, m.PreviousManifest
 	}
@@ -170,12 +176,25 @@ func (s Source) copyRound(ctx context.Context, f folder, p *remote.Publication, 
 }
 
 // copyConsents adds to the banks' signatures that the folder has of a round, if any are lacking.
-func (s Source) copyConsents(ctx context.Context, f folder, trust voucherPolicy, m *record.Manifest) error {
+// If some are gone from the cluster too, it adds a warning to the index, since the rest is still worth saving.
+func (s Source) copyConsents(
+	ctx context.Context, f folder, trust voucherPolicy, m *record.Manifest, index *Index,
+) error {
 	consents := f.consents(trust, m)
 	if consents.Lacking(m) == nil {
 		return nil
 	}
-	maps.Copy(consents, operate.Consents(ctx, s.cluster, m))
+	found, err := operate.Consents(ctx, s.cluster, m)
+	maps.Copy(consents, found)
+	lacking := consents.Lacking(m)
+	if lacking != nil && err != nil {
+		return err
+	} else if lacking != nil {
+		index.Warnings = append(index.Warnings, fmt.Sprintf(
+			"round %d lacks the signatures of %d of its %d banks, which no node that answers has, "+
+				"so it will fail an audit",
+			m.Round, len(lacking), len(m.Banks)))
+	}
 	return f.write(f.consentsPath(m.Round), consents.Bytes())
 }
 

@@ -2,16 +2,12 @@ package operate
 
 import (
 	"context"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
-	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Overview returns an operator's overview, from a node that is in touch with
@@ -42,25 +38,6 @@ func Overview(ctx context.Context, c *remote.Cluster) (overview *api.Overview, e
 // Snapshot returns the settings, the roster, the revocations and the retained rounds.
 func Snapshot(ctx context.Context, c *remote.Cluster) (*policy.Snapshot, error) {
 	return remote.Ask(ctx, c.Any, func(conn *api.Conn) (*policy.Snapshot, error) { return conn.Snapshot(ctx) })
-}
-
-// Consents gathers the banks' own signatures of a round from the nodes. Nodes store them
-// in the background, so if some are lacking it tries again for a few seconds.
-func Consents(ctx context.Context, c *remote.Cluster, m *record.Manifest) record.Consents {
-	consents := record.Consents{}
-	for until := time.Now().Add(timing.QueueWait); ; clock.Sleep(ctx, timing.Retry) {
-		for name := range c.Nodes() {
-			if encoded, err := c.Conn(name).Consents(ctx, m.Round); err == nil {
-				consents.Add(c.Credentials(), m, encoded)
-			}
-			if len(consents) == len(m.Banks) {
-				return consents
-			}
-		}
-		if time.Now().After(until) || ctx.Err() != nil {
-			return consents
-		}
-	}
 }
 
 // Certificates returns what the cluster knows of when the members' certificates expire.

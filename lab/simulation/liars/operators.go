@@ -73,7 +73,7 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 			if err != nil {
 				return err
 			}
-			operate.Consents(ctx, c, publication.Manifest)
+			_, _ = operate.Consents(ctx, c, publication.Manifest) // the rest of the audit is tried either way
 			return c.Audit(ctx, publication)
 		}
 	case chore == 4:
