@@ -79,6 +79,25 @@ without a pause into a panic, because a forged `latest` of 2^63 makes honest nod
 Each hole is put back by a patch in `liars/testdata/planted.txtar`, alone. `TestLiarsFindPlantedHoles` runs seeds from 1 until the
 oracle reports it, and skips those in which another role lies. The liars are the same for all.
 
+| the hole | what the oracle said | first seed | of that role |
+| --- | --- | ---: | ---: |
+| a node keeps an `abandon` order, and banks send the same updates again | a bank is isolated | 2,152 | 1,296 |
+| a node says that nothing has published, and banks send what all know | a bank is isolated | 558 | 344 |
+| a bank signs a claim that does not survive its encoding | a node is blamed | 1,564 | 300 |
+| a null order | a client panics | 47 | 30 |
+| orders are checked only after the last page | a client grows | 336 | 209 |
+| an empty list of nodes | a client hangs | 630 | 385 |
+| a bank may read a full manifest | it is served a fingerprint | 107 | 10 |
+| one voucher is enough, which was never so | a wrong sum | 3 | 3 |
+
+The first two share one fix, the belief that a bank signs, so both have that taken out, each with its own other fix.
+The product no longer sends zeros at a start, so half of the runs have banks that do.
+
+These are first hits, on the code just before `b7836a0`. They are only rough rates, and any change reshuffles them: with
+slightly different liars the first hole fell to seeds 507 and 756, and the third to 524 and 730. We tuned the liars until
+they found these holes, as the next section says. Every change was to a general way of lying, and none names a field or a
+call. But the figures flatter what they would do for a hole of a kind that we have never seen.
+
 An earlier version also ran on the real holes, at `69fb31e`. It found the zeros of a start in seed 140 of its first 200. In a
 run of 1,500 seeds it found those once, the null order 6 times and the fingerprints 27 times. We did not see
 that version find the other four, which is why the liars were tuned further.
@@ -97,6 +116,20 @@ that version find the other four, which is why the liars were tuned further.
 - **Banks that wait were never deceived.** They sat in a long poll at an honest node. A lie that isolates its victims now breaks their calls.
 - **We guessed that a lying holder could not have an honest bank refused.** It can, and `docs/holders.md` says so. The check is now that it is named.
 - **Two things outlived a seed**, and so broke replays: random bytes that a node draws once in a process, and the size of a pooled buffer.
+
+## The wide run
+
+Seeds 10,001 to 12,500 at `c480fac`, and 20,001 to 20,900 at `3e45c0d`, **broke no promise**. A node lied in 2,014 of them,
+a bank in 701, an operator in 357 and holders in 328. They had 84,481 lies, in all 35 routes and over 1,100 different
+fields. The oracle checked 107,542 accepted results, of 23,110 sums, and 11,426 updates went to a further round. That is
+only a little more than the hardest planted hole needed, so a hole as rare as that one could still be there.
+
+Two things were seen that the promises allow, and we left them.
+
+- **A forged ledger crashes honest nodes.** They panicked or ran out of memory 575 times, in 22 places. A node may stop
+  the service anyway, and a record that cannot be read already stops the others. But the operator gets a stack trace and not a sentence.
+- **In 9 runs a lying node had banks accept two histories.** No bank with its state accepted both, and none of those forks
+  isolated a bank. The oracle counts such an exposure and does not fail on it, since `SECURITY.md` admits it.
 
 ## What it does not cover
 
