@@ -15,10 +15,12 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/txtar"
+	"golang.org/x/sync/errgroup"
 )
 
 //go:embed testdata/runtime.txtar
@@ -70,10 +72,44 @@ func runPatched() error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, binary, os.Args[1:]...)
-	cmd.Env = append(cmd.Environ(), "GODEBUG=tracebacklabels=1,"+os.Getenv("GODEBUG"))
+	command := func(more ...string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], more)...)
+		cmd.Env = append(cmd.Environ(), "GODEBUG=tracebacklabels=1,"+os.Getenv("GODEBUG"))
+		return cmd
+	}
+	choice := flag.Lookup("test.run").Value.String() + flag.Lookup("test.list").Value.String()
+	if hasRaceDetector() && choice == "" && !testing.Short() && testing.CoverMode() == "" {
+		return runApart(binary, command)
+	}
+	cmd := command()
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	return cmd.Run()
+}
+
+// runApart gives each test a process of its own. A process uses only one core, and the race
+// detector makes it over ten times slower, so in a single one the tests would take most of an hour.
+func runApart(binary string, command func(more ...string) *exec.Cmd) error {
+	names, err := exec.Command(binary, "-test.list=^Test").Output()
+	if err != nil {
+		return fmt.Errorf("listing the tests: %w", err)
+	}
+	var printing sync.Mutex
+	var tests errgroup.Group
+	tests.SetLimit(max(runtime.NumCPU()/4, 2))
+	for name := range strings.FieldsSeq(string(names)) {
+		tests.Go(func() error {
+			// The processes cannot share the log of opened files. Without it, go test caches no result.
+			out, err := command("-test.run=^"+name+"$", "-test.testlogfile=").CombinedOutput()
+			printing.Lock()
+			defer printing.Unlock()
+			os.Stdout.Write(out)
+			if err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return tests.Wait()
 }
 
 func hasRaceDetector() bool {
