@@ -26,6 +26,8 @@ const (
 	downGrace = 3 * time.Second
 	// killPatience allows for a killed process that is stuck in a disk write.
 	killPatience = 2 * time.Minute
+	// filePatience outlasts the download of a round.
+	filePatience = time.Minute
 )
 
 // A node inherits a lock on its pid file and holds it until it exits. So the
@@ -33,9 +35,20 @@ const (
 // process that nobody has waited for still answers to its own.
 func (n Node) pidPath() string { return filepath.Join(n.Dir, "pid") }
 
+// openPidFile waits if this process has run out of files, as a load generator can while all its
+// banks download. To give up then would make a node that is running look dead.
+func (n Node) openPidFile(flag int) (*os.File, error) {
+	for began := time.Now(); ; time.Sleep(pollInterval) {
+		f, err := os.OpenFile(n.pidPath(), flag, 0o644)
+		if !errors.Is(err, syscall.EMFILE) || time.Since(began) > filePatience {
+			return f, err
+		}
+	}
+}
+
 // Pid returns the node's process id, or 0 if it is not running.
 func (n Node) Pid() int {
-	f, err := os.Open(n.pidPath())
+	f, err := n.openPidFile(os.O_RDONLY)
 	if err != nil {
 		return 0
 	}
@@ -117,7 +130,7 @@ func (c *Cluster) Launch(names ...string) error {
 }
 
 func (c *Cluster) launch(binary string, n Node) error {
-	pidFile, err := os.OpenFile(n.pidPath(), os.O_RDWR|os.O_CREATE, 0o644)
+	pidFile, err := n.openPidFile(os.O_RDWR | os.O_CREATE)
 	if err != nil {
 		return err
 	}
