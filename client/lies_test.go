@@ -493,7 +493,8 @@ func TestNodesNeitherFoldNorVouchForAForgedReceipt(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		w.submit(1, 0, 1, 2)
 		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
-			copied := *s.Receipts[1].Of("bank-0")
+			receipt, _ := s.ReceiptOf(1, "bank-0")
+			copied := *receipt
 			copied.Bank = "bank-3"
 			return &rules.Change{Receipt: &copied}, nil
 		}))

@@ -73,7 +73,7 @@ func TestABankStopsIfItCannotReadOrKeepARecord(t *testing.T) {
 			{"results", "is a file"}, {"abandoned", "is a file"}, {"outbox", "is a file"}, {"outbox", "cannot be made"},
 		} {
 			spoil(c[0], c[1])
-			if w.offer(0, 3, 0) == nil || w.state().Receipts[3].Of("bank-0") != nil {
+			if w.offer(0, 3, 0) == nil || w.state().IsReceiptInView(3, "bank-0") {
 				w.Fatalf("promise 4, that a bank keeps what it has seen: it submitted though %s %s", c[0], c[1])
 			}
 		}

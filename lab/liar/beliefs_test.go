@@ -208,7 +208,8 @@ func TestNodeCannotFileAnUpdateAgainstItsBanksBelief(t *testing.T) {
 	f := v.forger()
 	f.staleUpload()
 	f.wantNoVouchers(2, "round 1 had not published")
-	sums := f.state().Groups[round.GroupID{Round: 2}].Sums[0]
+	group, _ := f.state().Group(round.GroupID{Round: 2})
+	sums := group.Sums[0]
 	if slices.ContainsFunc(sums, func(h rules.SignedSum) bool { return h.Receipts == 4 }) {
 		t.Error("a node has added the update to its sum")
 	}

@@ -37,7 +37,7 @@ func TestNodeCannotAddABankToAGroupsSummary(t *testing.T) {
 			Weights:  round.Weights{Banks: 2, Heaviest: 1, Total: 2},
 			Final:    true,
 			Entries:  entries,
-			Revision: s.Groups[id].Summary.Revision,
+			Revision: s.SummaryOf(id).Revision,
 		}
 		c.Rounds = []*round.Round{new(*s.Rounds[1])}
 		c.Rounds[0].Phase = round.Closed
@@ -81,7 +81,8 @@ func TestTermsCannotBeWeakenedAfterTheUpdatesWereAdded(t *testing.T) {
 	f, id := v.forger(), round.GroupID{Round: 1, Group: 0}
 	clustertest.Submit(t, v.Cluster, 1, 0, 2, 4)
 	f.await("a partial sum of all three", func(s *rules.State) bool {
-		return s.DueSum(id) == 3 && s.IsCheckpointAgreed(id)
+		due, _ := s.DueSum(id)
+		return due == 3 && s.IsCheckpointAgreed(id)
 	})
 	f.write(func(s *rules.State, c *rules.Change) {
 		tip := policy.Tip{Position: s.Position()}
@@ -94,7 +95,8 @@ func TestTermsCannotBeWeakenedAfterTheUpdatesWereAdded(t *testing.T) {
 		c.Rounds, c.FirstOrder = []*round.Round{r}, 1
 	})
 	f.await("the group's last report", func(s *rules.State) bool {
-		return slices.ContainsFunc(s.Groups[id].Sums[0], func(h rules.SignedSum) bool { return h.Report.Final })
+		g, _ := s.Group(id)
+		return slices.ContainsFunc(g.Sums[0], func(h rules.SignedSum) bool { return h.Report.Final })
 	})
 	if _, err := v.operator.Await(v.ctx, 1, 3*time.Second); !refusal.Is(err, refusal.NotPublished) {
 		t.Errorf("three banks that asked for a quorum of 5 were published: %v", err)
@@ -107,7 +109,7 @@ func TestRunningSumCannotBeRelabelled(t *testing.T) {
 	v := newVictim(t, nil)
 	f, id := v.forger(), round.GroupID{Round: 1}
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
-	swapped := append(slices.Clone(f.state().Receipts[1].All()[:2]), f.signedUpload(1, 3))
+	swapped := append(slices.Clone(f.state().ReceiptsInView(1)[:2]), f.signedUpload(1, 3))
 	f.deleteKeys("/receipt/")
 	for _, receipt := range swapped {
 		f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
@@ -138,7 +140,8 @@ func TestBankCannotCountInTwoGroups(t *testing.T) {
 	v := newVictim(t, twoGroups)
 	f := v.forger()
 	clustertest.Submit(t, v.Cluster, 1, 0, 1)
-	again := *f.state().Receipts[1].Of("bank-0001")
+	receipt, _ := f.state().ReceiptOf(1, "bank-0001")
+	again := *receipt
 	again.Group = 1
 	f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = &again })
 	f.editRound(1, func(r *round.Round) { r.Phase = round.Closed })

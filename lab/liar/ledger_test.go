@@ -90,7 +90,7 @@ func (f *forger) publish(n round.Number) {
 		r.Phase, r.Results = round.Published, make([]round.Result, r.Shards())
 		for shard := range r.Results {
 			// An upload passes for the aggregate.
-			r.Results[shard].Aggregate = s.Receipts[n].All()[0].Pieces[shard]
+			r.Results[shard].Aggregate = s.ReceiptsInView(n)[0].Pieces[shard]
 		}
 		m := roundtest.Vouch(s.ManifestOf(r), f.kit.Credentials, f.kit.Credentials)
 		bare, hashed := record.Shorten(m.Bytes(), record.Bare), record.Shorten(m.Bytes(), record.Bare+1)
@@ -111,7 +111,7 @@ func TestNodeCannotUploadUnderABanksName(t *testing.T) {
 		f := v.forger()
 		for i, sign := range []func(*record.Receipt) identity.Signature{
 			func(*record.Receipt) identity.Signature { return identity.Signature{} },
-			func(r *record.Receipt) identity.Signature { return f.state().Receipts[r.Round].All()[0].Signature },
+			func(r *record.Receipt) identity.Signature { return f.state().ReceiptsInView(r.Round)[0].Signature },
 			func(r *record.Receipt) identity.Signature {
 				return must.Get(f.kit.Credentials.Sign("claim", r.Bytes()))
 			},
@@ -135,7 +135,7 @@ func TestNodeCannotReplayAnUpdateInALaterRound(t *testing.T) {
 	v := newVictim(t, nil)
 	f := v.forger()
 	clustertest.Submit(t, v.Cluster, 1, 3)
-	replayed := *f.state().Receipts[1].All()[0]
+	replayed := *f.state().ReceiptsInView(1)[0]
 	must.Do(operate.Abandon(v.ctx, v.operator, 1, "a test"))
 	v.until(1, "Round 2 is open")
 	clustertest.Submit(t, v.Cluster, 2, 0, 1, 2)
@@ -181,7 +181,7 @@ func TestNodesVouchOnlyOnceForARound(t *testing.T) {
 	f.write(func(_ *rules.State, c *rules.Change) {
 		c.Rounds, c.Head.Latest, c.Head.LatestManifest = []*round.Round{before.Rounds[1]}, 0, round.Hash{}
 	})
-	for _, receipt := range before.Receipts[1].All() {
+	for _, receipt := range before.ReceiptsInView(1) {
 		f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 	}
 	f.editRound(1, func(r *round.Round) { r.Phase, r.Orders = round.Closed, 1 })
@@ -244,7 +244,7 @@ func TestNodesVouchOnlyForWhatTheyAddedUp(t *testing.T) {
 	clustertest.Submit(t, v.Cluster, 1, 0, 1, 2)
 	forged := make([]round.Result, f.state().Rounds[1].Shards())
 	for shard := range forged {
-		piece := f.state().Receipts[1].All()[0].Pieces[shard]
+		piece := f.state().ReceiptsInView(1)[0].Pieces[shard]
 		forged[shard] = round.Result{Sum: piece, Aggregate: piece}
 	}
 	f.editRound(1, func(r *round.Round) { r.Phase, r.Results, r.Orders = round.Published, forged, 1 })

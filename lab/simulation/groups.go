@@ -134,7 +134,8 @@ func (o *oracle) noteCoverage(before *rules.State) {
 	}
 	for group, placement := range r.Groups {
 		id := round.GroupID{Round: r.Number, Group: group}
-		was, is := before.Groups[id], o.state.Groups[id]
+		was, _ := before.Group(id) // the oracle follows every group
+		is, _ := o.state.Group(id)
 		if was.Checkpoint > 0 && is.Checkpoint > was.Checkpoint {
 			o.w.Counts["further checkpoint"]++
 		}

@@ -151,7 +151,7 @@ func (o *oracle) follow() {
 }
 
 func (o *oracle) checkReceipts(before *rules.State, n round.Number) {
-	was, is := before.Receipts[n].All(), o.state.Receipts[n].All()
+	was, is := before.ReceiptsInView(n), o.state.ReceiptsInView(n)
 	r := o.state.Rounds[n]
 	if len(is) < len(was) {
 		if r != nil && r.Phase != round.Retired {

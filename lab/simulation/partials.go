@@ -35,7 +35,8 @@ func (o *oracle) sumsCovering(it *item) []*item {
 func (o *oracle) isAgreed(sum *item) bool { return len(o.signersOf(sum)) >= 2 }
 
 func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
-	for _, h := range o.state.Groups[sum.place.GroupID].Sums[sum.place.Shard] {
+	group, _ := o.state.Group(sum.place.GroupID) // the oracle follows every group
+	for _, h := range group.Sums[sum.place.Shard] {
 		if partialID(h.Hash) == sum.hash && !slices.Contains(nodes, h.Report.Node) {
 			nodes = append(nodes, h.Report.Node)
 		}

@@ -120,8 +120,8 @@ func newFixture(t *testing.T, phase round.Phase) *fixture {
 			Results:  []round.Result{{Sum: hash, Aggregate: hash}},
 			Manifest: must.Get(record.ParseManifest(manifestContent)).Hash(),
 		}},
-		Groups: map[round.GroupID]rules.Group{}, Receipts: map[round.Number]rules.Receipts{},
 	}
+	x.ledger = x.ledger.Copy()
 	x.ledger.AddReceipt(&record.Receipt{Round: 1})
 	x.ledger.Policy = kits.Policy(genesis)
 	if phase == round.Retired {

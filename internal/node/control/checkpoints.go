@@ -56,12 +56,13 @@ func (c *Controller) markCheckpoints(ctx context.Context) {
 func (c *Controller) markGroup(
 	ctx context.Context, state *rules.State, id round.GroupID, t *groupTimers, turn time.Duration,
 ) time.Duration {
-	r, last := state.Rounds[id.Round], state.Groups[id].CheckpointRevision
+	group, _ := state.Group(id) // both rules below do nothing in a group that the view does not follow
+	r, last := state.Rounds[id.Round], group.CheckpointRevision
 	summarize := func(s *rules.State) (*rules.Change, error) {
 		return s.Summarize(id, c.timer.agreedAge(id.Round) >= r.Deadline), nil
 	}
 	checkpoint := func(s *rules.State) (*rules.Change, error) {
-		if s.Groups[id].CheckpointRevision != last {
+		if newer, _ := s.Group(id); newer.CheckpointRevision != last {
 			return nil, nil // another node was first
 		}
 		return s.Checkpoint(id), nil
@@ -158,7 +159,9 @@ func (c *Controller) newPartialReports(state *rules.State) (reports []*record.Pa
 		due, older := make([][]record.PartialSum, len(r.Groups)), make([][]record.PartialSum, len(r.Groups))
 		for _, id := range r.GroupShardsOf(c.self) {
 			sum := c.Blobs.Partial(id)
-			switch isDue := sum.Receipts == state.DueSum(id.GroupID); {
+			// A group that the view has yet to follow counts as having nothing due, which only sends a report sooner.
+			dueSum, _ := state.DueSum(id.GroupID)
+			switch isDue := sum.Receipts == dueSum; {
 			case sum.Receipts > 0 && isDue:
 				due[id.Group] = append(due[id.Group], sum)
 			case sum.Receipts > 0:

@@ -116,7 +116,7 @@ func (v *vouching) checkBeliefs(state *rules.State, n round.Number) error {
 	if published >= n || published < state.ResumedAt {
 		return nil
 	}
-	for _, receipt := range state.Receipts[n].All() {
+	for _, receipt := range state.ReceiptsInView(n) {
 		if receipt.CheckFollows(n, published) != nil {
 			return fmt.Errorf("%s believes that round %d did not publish, and this node saw that it did",
 				receipt.Bank, published)

@@ -91,7 +91,7 @@ func (x *cluster) checkpoint() {
 // upload gives the next bank a receipt for a piece whose residues all have one value, and stores that on two nodes.
 func (x *cluster) upload(value uint64, replicas ...*testNode) {
 	s := x.state()
-	r, bank := s.Rounds[1], bankName(len(s.Receipts[1].All()))
+	r, bank := s.Rounds[1], bankName(len(s.ReceiptsInView(1)))
 	body, row := make([]byte, r.Params.UploadBytes()), slices.Repeat([]uint64{value}, r.Key.Residue.Degree)
 	r.Params.PackUpload(body, [][]uint64{row, row})
 	h := record.Header{Round: 1, Bank: bank, Weight: 1, Span: r.Span(0), Fingerprint: must.Get(r.Params.Check(0, body))}

@@ -54,7 +54,7 @@ type urgency struct {
 
 func urgencyOf(state *rules.State) urgency {
 	u := urgency{head: state.HeadRevision, groups: len(state.Followed)}
-	for _, g := range state.Groups {
+	for _, g := range state.GroupsInView() {
 		u.checkpoints += g.CheckpointRevision
 		for _, sums := range g.Sums {
 			u.sums += len(sums)

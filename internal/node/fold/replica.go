@@ -69,17 +69,18 @@ func (r *replica) files() blobs.Shard { return blobs.Shard{Round: r.id.Round, In
 func (r *replica) step(
 	ctx context.Context, state *rules.State, theRound *round.Round,
 ) (pause time.Duration, err error) {
-	receipts, known := state.ReceiptsOf(r.id.GroupID)
+	due, known := state.DueSum(r.id.GroupID)
 	if !known {
 		return timing.Idle, nil
 	}
+	receipts, _ := state.ReceiptsOf(r.id.GroupID)
 	held := r.Files.Partial(r.id)
 	agreed := state.AgreedSums(r.id, held.Receipts+1)
 	if len(agreed) == 0 {
 		r.copyAfter = time.Time{}
 	}
 	s := situation{
-		held: held.Receipts, due: state.DueSum(r.id.GroupID), isClosed: theRound.Phase != round.Open,
+		held: held.Receipts, due: due, isClosed: theRound.Phase != round.Open,
 		canCopy: len(agreed) > 0 && !time.Now().Before(r.copyAfter),
 	}
 	if s.next() == copySum {
@@ -92,7 +93,7 @@ func (r *replica) step(
 	r.deleteSuperseded(state, held)
 	defer r.showLacks()
 
-	s.isOnDuty, pause = r.shouldFold(ctx, state, theRound)
+	s.isOnDuty, pause = r.shouldFold(ctx, state, theRound, due)
 	s.copyFailed = !r.copyAfter.IsZero()
 	if s.copyFailed {
 		pause = timing.SlowRetry

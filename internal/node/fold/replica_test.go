@@ -106,7 +106,7 @@ func TestLostPieceHoldsUpTheSumUntilItIsSentAgain(t *testing.T) {
 		if lacking := x.a.Lacks(x.state()); len(lacking) != 1 || lacking[0].Bank != bankName(0) {
 			t.Errorf("the node says that it lacks %v", lacking)
 		}
-		hash := x.state().Receipts[1].All()[0].Pieces[0]
+		hash := x.state().ReceiptsInView(1)[0].Pieces[0]
 		must.Do(x.a.Files.Put(x.a.files().Piece(hash), must.Get(x.b.Files.File(1, 0, hash))))
 		x.work(x.a, x.b)
 		x.expectSums(2, x.a, x.b)
@@ -176,23 +176,23 @@ func TestReplicaCopiesNoSumOfOtherReceipts(t *testing.T) {
 		x.upload(5, x.a, x.b)
 		x.checkpoint()
 		x.work(x.a, x.b)
-		another := *x.state().Receipts[1].All()[0]
+		another := *x.state().ReceiptsInView(1)[0]
 		another.Bank = bankName(1)
 		for what, forged := range map[string][]*record.Receipt{"another bank's": {&another}, "fewer": nil} {
-			s := *x.state()
-			g := s.Groups[theShard.GroupID]
-			s.Groups = map[round.GroupID]rules.Group{theShard.GroupID: {Checkpoint: g.Checkpoint, Sums: g.Sums}}
-			s.Receipts = map[round.Number]rules.Receipts{}
+			s := x.state().Copy()
+			was, _ := s.Group(theShard.GroupID)
+			s.ForgetGroups(1)
+			s.EditGroup(theShard.GroupID, func(g *rules.Group) { g.Checkpoint, g.Sums = was.Checkpoint, was.Sums })
 			for _, receipt := range forged {
 				s.AddReceipt(receipt)
 			}
-			x.c.step(t.Context(), &s, s.Rounds[1])
+			x.c.step(t.Context(), s, s.Rounds[1])
 			if x.c.sum().Receipts > 0 {
 				t.Fatalf("promise 2, that a sum is of just the receipted updates: it was copied for %s receipts", what)
 			}
 			x.a.restart()
 			x.a.Files.RecoverPartial(theShard, x.b.sum())
-			if _, err := x.a.step(t.Context(), &s, s.Rounds[1]); err == nil {
+			if _, err := x.a.step(t.Context(), s, s.Rounds[1]); err == nil {
 				t.Fatalf("promise 2, that a sum is of just the receipted updates: a replica went on from its own for %s receipts",
 					what)
 			}
@@ -208,7 +208,7 @@ func TestReplicaStoresNoSumThatMissesItsFingerprint(t *testing.T) {
 		x.work(x.a)
 		// A fault adds the piece a second time.
 		s := x.state()
-		piece := must.Get(x.a.Files.Load(x.a.files().Piece(s.Receipts[1].All()[0].Pieces[0]), nil))
+		piece := must.Get(x.a.Files.Load(x.a.files().Piece(s.ReceiptsInView(1)[0].Pieces[0]), nil))
 		x.a.running.Add(piece[round.HeaderBytes:], 1)
 		x.checkpoint()
 		s = x.state()
@@ -218,7 +218,7 @@ func TestReplicaStoresNoSumThatMissesItsFingerprint(t *testing.T) {
 		x.work(x.a)
 		x.expectSums(1, x.a)
 		for _, malformed := range [][]byte{piece[:len(piece)-1], append([]byte{0}, piece[1:]...)} {
-			if x.a.add(s.Rounds[1], s.Receipts[1].All()[0], malformed) == nil {
+			if x.a.add(s.Rounds[1], s.ReceiptsInView(1)[0], malformed) == nil {
 				t.Errorf("%s: a malformed piece was added", exactlyOnce)
 			}
 		}

@@ -48,13 +48,14 @@ type standby struct {
 
 // shouldFold reports whether this replica should add up pieces now, and when to ask again.
 // The first two always do. The third does only while one of them fails to.
-func (r *replica) shouldFold(ctx context.Context, state *rules.State, theRound *round.Round) (bool, time.Duration) {
+func (r *replica) shouldFold(
+	ctx context.Context, state *rules.State, theRound *round.Round, due int,
+) (bool, time.Duration) {
 	replicas := theRound.ReplicasOf(r.id)
 	first, s := replicas.Active(), &r.standby
 	if slices.Contains(first, r.self) {
 		return true, timing.Idle
 	}
-	due := state.DueSum(r.id.GroupID)
 	if agreed := state.AgreedSums(r.id, due); due == 0 || len(agreed) > 0 {
 		s.waitingSince, s.firstReportAt = time.Time{}, time.Time{}
 		if due > 0 && containsAll(state.SignersOf(r.id, agreed[0]), first) {

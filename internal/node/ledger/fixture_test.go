@@ -146,7 +146,7 @@ func report(s *rules.State) (*rules.Change, error) {
 
 func banksOf(s *rules.State) string {
 	var banks []string
-	for _, r := range s.Receipts[1].All() {
+	for _, r := range s.ReceiptsInView(1) {
 		banks = append(banks, string(r.Bank))
 	}
 	return strings.Join(banks, " ")

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func TestAReceiptCountsOnlyUnderItsOwnKey(t *testing.T) {
 			stream, _, _ := strings.Cut(op.Key, "of-round")
 			must.Get(store.Txn(t.Context(), nil, []ledger.Op{op, {Key: stream + "tick", Value: []byte("ordinary")}}))
 			for _, s := range []*rules.State{watcher.sync(), startAs(t, "", store).sync()} {
-				if banksOf(s) != "bank-0" || len(s.Receipts[2].All()) > 0 {
+				if banksOf(s) != "bank-0" || len(s.ReceiptsInView(2)) > 0 {
 					t.Fatalf("promise 2, that an update is counted exactly once: a receipt %s counts: %s", what, banksOf(s))
 				}
 			}
@@ -55,7 +56,8 @@ func TestAPartialReportCountsOnlyIfItsNodeSignedIt(t *testing.T) {
 			watcher.commit(func(*rules.State) (*rules.Change, error) { return &rules.Change{Partial: report}, nil })
 		}
 		for _, s := range []*rules.State{watcher.sync(), start(t, store).sync()} {
-			if got := fmt.Sprint(s.SignersOf(id, sum), len(s.Groups[id.GroupID].Sums[0])); got != "[a] 1" {
+			g, _ := s.Group(id.GroupID)
+			if got := fmt.Sprint(s.SignersOf(id, sum), len(g.Sums[0])); got != "[a] 1" {
 				t.Errorf("promise 12, that one node cannot pass for two: it has written the reports of %s", got)
 			}
 		}
@@ -94,9 +96,10 @@ func TestRetiringARoundForgetsOnlyThatRound(t *testing.T) {
 		)
 		s := watcher.sync()
 		receipts, _ := s.ReceiptsOf(round.GroupID{Round: 2})
-		if len(receipts) != 1 || len(s.Groups) != 1 || len(s.Complaints[1]) > 0 {
+		groups := maps.Collect(s.GroupsInView())
+		if len(receipts) != 1 || len(groups) != 1 || len(s.Complaints[1]) > 0 {
 			t.Errorf("promise 1, that a receipted update is saved: after round 1 has gone, the view has %v and %v",
-				s.Groups, s.Complaints)
+				groups, s.Complaints)
 		}
 	})
 }

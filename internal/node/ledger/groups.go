@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -83,7 +82,8 @@ func groupTransaction(s *rules.State, c *rules.Change) (guards []Guard, ops []Op
 		put(receiptKey(round.GroupID{Round: r.Round, Group: r.Group}, r.Bank), 0, r.Bytes())
 	}
 	if id := c.Checkpoint; id != nil {
-		put(roundPrefix(stream(id.Group), id.Round)+"checkpoint", s.Groups[*id].CheckpointRevision, []byte{1})
+		g, _ := s.Group(*id) // the rule marks a checkpoint only in a group that the view follows
+		put(roundPrefix(stream(id.Group), id.Round)+"checkpoint", g.CheckpointRevision, []byte{1})
 	}
 	if g := c.Summary; g != nil {
 		put(fmt.Sprintf("%ssummary/%d", roundPrefix(sharedStream, g.Round), g.Group), g.Revision, g.Bytes())
@@ -111,9 +111,8 @@ func groupTransaction(s *rules.State, c *rules.Change) (guards []Guard, ops []Op
 // applyGroupRecord applies a record whose key ends with name, after its roundPrefix.
 func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
 	if e.Deleted {
-		delete(b.Receipts, n)
+		b.ForgetGroups(n)
 		b.partials = slices.DeleteFunc(b.partials, func(r *record.PartialReport) bool { return r.Round == n })
-		maps.DeleteFunc(b.Groups, func(id round.GroupID, _ rules.Group) bool { return id.Round == n })
 		return nil
 	}
 	id := round.GroupID{Round: n, Group: int(streamOf(e.Key))}
@@ -129,18 +128,15 @@ func (b *builder) applyGroupRecord(n round.Number, name string, e Entry) error {
 			b.AddReceipt(receipt)
 		}
 	case "checkpoint":
-		g := b.Groups[id]
 		receipts, _ := b.ReceiptsOf(id) // a view reads only the checkpoints of the groups that it follows
-		g.Checkpoint, g.CheckpointRevision = len(receipts), e.Revision
-		b.Groups[id] = g
+		b.EditGroup(id, func(g *rules.Group) { g.Checkpoint, g.CheckpointRevision = len(receipts), e.Revision })
 	case "summary":
 		summary, err := record.ParseGroupSummary(e.Value)
 		if err != nil {
 			return err
 		}
-		g := b.Groups[summary.GroupID]
-		g.Summary, g.Summary.Revision = summary, e.Revision
-		b.Groups[summary.GroupID] = g
+		summary.Revision = e.Revision
+		b.EditGroup(summary.GroupID, func(g *rules.Group) { g.Summary = summary })
 	case "partial":
 		report := new(record.PartialReport)
 		if err := json.Unmarshal(e.Value, report); err != nil {

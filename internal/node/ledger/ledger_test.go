@@ -31,7 +31,7 @@ func TestListingAndWatchingGiveOneView(t *testing.T) {
 				t.Errorf("after step %d, the receipts are %q watched and %q listed", i, banksOf(&watched), banksOf(&listed))
 			}
 			watched.Rounds, listed.Rounds = withoutParams(t, watched.Rounds), withoutParams(t, listed.Rounds)
-			watched.Receipts, listed.Receipts = nil, nil
+			watched, listed = withoutIndex(&watched), withoutIndex(&listed)
 			if !reflect.DeepEqual(watched, listed) {
 				t.Errorf("after step %d, the views differ:\n%+v\n%+v", i, watched, listed)
 			}
@@ -302,4 +302,16 @@ func FuzzRecords(f *testing.F) {
 			start(t, store)
 		})
 	})
+}
+
+// withoutIndex keeps the groups and their receipts, and drops the index by bank, which cannot be compared.
+func withoutIndex(s *rules.State) rules.State {
+	bare := s.Copy()
+	for id := range s.GroupsInView() {
+		bare.ForgetGroups(id.Round)
+	}
+	for id, was := range s.GroupsInView() {
+		bare.EditGroup(id, func(g *rules.Group) { *g = was })
+	}
+	return *bare
 }

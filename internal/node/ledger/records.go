@@ -70,10 +70,7 @@ type builder struct {
 }
 
 func newBuilder(last *rules.State) *builder {
-	next := *last
-	next.Rounds, next.Receipts, next.Reports = clone(last.Rounds), clone(last.Receipts), clone(last.Reports)
-	next.Groups = clone(last.Groups)
-	return &builder{State: &next, ownsReports: map[round.Number]bool{}}
+	return &builder{State: last.Copy(), ownsReports: map[round.Number]bool{}}
 }
 
 // clone is maps.Clone that never returns nil.

@@ -89,8 +89,9 @@ func TestNodeReadsOnlyItsOwnGroupsReceipts(t *testing.T) {
 		for how, s := range map[string]*rules.State{"watching": watcher.sync(), "listing": startAs(t, "a", store).sync()} {
 			// It has heard of y through its group's checkpoint, and not of w.
 			count := s.ReceiptCount(s.Rounds[1])
-			if banksOf(s) != "x z" || count != 3 || s.DueSum(round.GroupID{Round: 1}) != 1 {
-				t.Errorf("%s gives the receipts %q, a count of %d and the groups %+v", how, banksOf(s), count, s.Groups)
+			due, _ := s.DueSum(round.GroupID{Round: 1})
+			if banksOf(s) != "x z" || count != 3 || due != 1 {
+				t.Errorf("%s gives the receipts %q, a count of %d and a due sum of %d", how, banksOf(s), count, due)
 			}
 		}
 	})
@@ -124,7 +125,11 @@ func TestReplacementReadsTheGroupThatItJoins(t *testing.T) {
 		move := func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{}) }
 		writer.commit(receiptIn(1, "x"), checkpoint(1), markDown, move, receiptIn(1, "y"))
 		id := round.GroupID{Round: 1, Group: 1}
-		if !slices.ContainsFunc(nodes, func(n node) bool { return banksOf(n.sync()) == "x y" && n.sync().DueSum(id) == 1 }) {
+		if !slices.ContainsFunc(nodes, func(n node) bool {
+			s := n.sync()
+			due, _ := s.DueSum(id)
+			return banksOf(s) == "x y" && due == 1
+		}) {
 			t.Error("no node of group 0 has taken over the records of group 1")
 		}
 	})

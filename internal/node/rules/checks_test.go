@@ -100,7 +100,7 @@ func TestAnAuditTiesTheAggregateToTheFingerprint(t *testing.T) {
 
 func TestAnAuditTakesOnlyTheBanksOwnSignatures(t *testing.T) {
 	f := published(t)
-	m, all := f.ManifestOf(f.Rounds[1]), record.ConsentsOf(f.Receipts[1].All())
+	m, all := f.ManifestOf(f.Rounds[1]), record.ConsentsOf(f.ReceiptsInView(1))
 	found := record.Consents{}
 	found.Add(f.kits.Operator("olga"), m, record.Consents{"x": all["x"], "y": all["x"], "z": all["y"]}.Bytes())
 	if lacking := found.Lacking(m); !slices.Equal(lacking, []round.Bank{"y"}) || len(found) != 1 {

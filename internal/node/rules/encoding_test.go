@@ -43,7 +43,7 @@ func TestEncodingsRoundTripAndRefuseOtherLengths(t *testing.T) {
 		parse func([]byte) (any, error)
 	}{
 		"header":   {header, func(b []byte) (any, error) { return record.ParseHeader(b) }},
-		"receipt":  {f.Receipts[1].Of("x"), func(b []byte) (any, error) { return record.ParseReceipt(b) }},
+		"receipt":  {f.receiptOf("x"), func(b []byte) (any, error) { return record.ParseReceipt(b) }},
 		"manifest": {manifest, func(b []byte) (any, error) { return record.ParseManifest(b) }},
 	} {
 		encoded := c.value.Bytes()
@@ -174,7 +174,7 @@ func FuzzClaim(f *testing.F) {
 }
 
 func FuzzReceipt(f *testing.F) {
-	f.Add(published(f).Receipts[1].Of("x").Bytes())
+	f.Add(published(f).receiptOf("x").Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if r, err := record.ParseReceipt(data); err == nil && !bytes.Equal(r.Bytes(), data) {
 			t.Fatal("a receipt has two encodings")
@@ -218,4 +218,10 @@ func FuzzGenesis(f *testing.F) {
 			}
 		}
 	})
+}
+
+// receiptOf returns a bank's receipt for round 1.
+func (f *federation) receiptOf(bank round.Bank) *record.Receipt {
+	receipt, _ := f.ReceiptOf(1, bank)
+	return receipt
 }

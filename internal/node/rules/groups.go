@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -61,7 +63,7 @@ func (s *State) GroupsFor(node round.NodeName) []int {
 				continue
 			}
 			// A view that has some of a group's receipts keeps up with them, so that it never holds half a list.
-			hasBegun := len(s.Groups[round.GroupID{Round: r.Number, Group: group}].receipts) > 0
+			hasBegun := len(s.groups[round.GroupID{Round: r.Number, Group: group}].receipts) > 0
 			wanted = wanted || hasBegun || len(r.Groups) == 1 || slices.ContainsFunc(r.Groups[group], isReplica)
 		}
 		if wanted {
@@ -71,25 +73,59 @@ func (s *State) GroupsFor(node round.NodeName) []int {
 	return groups
 }
 
-// AddReceipt extends a snapshot that nobody else has seen yet.
+// Group returns what the view has of a group. If it does not follow the group, known
+// is false, and the group may have any checkpoint and further partial sums.
+func (s *State) Group(id round.GroupID) (g Group, known bool) {
+	return s.groups[id], s.Follows(id.Group)
+}
+
+// GroupsInView yields the groups of which the view has any record, in no order. There may be others.
+func (s *State) GroupsInView() iter.Seq2[round.GroupID, Group] { return maps.All(s.groups) }
+
+// SummaryOf returns a group's newest summary, which every view has.
+func (s *State) SummaryOf(id round.GroupID) record.GroupSummary { return s.groups[id].Summary }
+
+// EditGroup changes a group in a [State.Copy] that nobody else has seen yet.
+func (s *State) EditGroup(id round.GroupID, edit func(*Group)) {
+	g := s.groups[id]
+	edit(&g)
+	s.groups[id] = g
+}
+
+// ForgetGroups deletes a round's groups and their receipts from a [State.Copy] that nobody else has seen yet.
+func (s *State) ForgetGroups(n round.Number) {
+	delete(s.receipts, n)
+	maps.DeleteFunc(s.groups, func(id round.GroupID, _ Group) bool { return id.Round == n })
+}
+
+// AddReceipt extends a [State.Copy] that nobody else has seen yet.
 func (s *State) AddReceipt(r *record.Receipt) {
 	id := round.GroupID{Round: r.Round, Group: r.Group}
-	g := s.Groups[id]
+	g := s.groups[id]
 	g.receipts = append(g.receipts, r)
-	s.Groups[id], s.Receipts[r.Round] = g, s.Receipts[r.Round].With(r)
+	s.groups[id], s.receipts[r.Round] = g, s.receipts[r.Round].With(r)
 }
 
 // ReceiptsOf returns a group's receipts, in the order of their commits. If the view does
 // not follow the group, known is false, and the group may have any number of them.
 func (s *State) ReceiptsOf(id round.GroupID) (receipts []*record.Receipt, known bool) {
-	return s.Groups[id].receipts, s.Follows(id.Group)
+	return s.groups[id].receipts, s.Follows(id.Group)
+}
+
+// ReceiptsInView returns a round's receipts from the groups that the view follows, in the order of
+// their commits. There may be others, so only ReceiptOf and ReceiptsOf can say that a bank has none.
+func (s *State) ReceiptsInView(n round.Number) []*record.Receipt { return s.receipts[n].All() }
+
+// IsReceiptInView reports whether a bank's receipt is among [State.ReceiptsInView].
+func (s *State) IsReceiptInView(n round.Number, bank round.Bank) bool {
+	return s.receipts[n].Of(bank) != nil
 }
 
 // ReceiptOf returns a bank's receipt for round n, or nil. That means that the
 // ledger has none only if known is true, since the view may not follow the bank's group.
 func (s *State) ReceiptOf(n round.Number, bank round.Bank) (receipt *record.Receipt, known bool) {
 	r := s.Rounds[n]
-	return s.Receipts[n].Of(bank), r == nil || r.Phase == round.Retired || s.Follows(s.GroupOf(r, bank).Group)
+	return s.receipts[n].Of(bank), r == nil || r.Phase == round.Retired || s.Follows(s.GroupOf(r, bank).Group)
 }
 
 // ReceiptCount is how many receipts a round is known to have. It may be too low
@@ -100,7 +136,7 @@ func (s *State) ReceiptCount(r *round.Round) int {
 	}
 	count := 0
 	for group := range r.Groups {
-		g := s.Groups[round.GroupID{Round: r.Number, Group: group}]
+		g := s.groups[round.GroupID{Round: r.Number, Group: group}]
 		count += max(len(g.receipts), g.Summary.Banks)
 	}
 	return count
@@ -110,7 +146,7 @@ func (s *State) ReceiptCount(r *round.Round) int {
 func (s *State) groupWeights(id round.GroupID) (w round.Weights) {
 	receipts, known := s.ReceiptsOf(id)
 	if !known {
-		return s.Groups[id].Summary.Weights
+		return s.groups[id].Summary.Weights
 	}
 	for _, receipt := range receipts {
 		w.Add(receipt.Weight)
@@ -121,7 +157,7 @@ func (s *State) groupWeights(id round.GroupID) (w round.Weights) {
 // GroupEntries returns the entries of a group of a closed round, in the order
 // of their commits, and whether the view has them yet.
 func (s *State) GroupEntries(id round.GroupID) ([]record.Entry, bool) {
-	g := s.Groups[id]
+	g := s.groups[id]
 	if !s.Follows(id.Group) {
 		return g.Summary.Entries, g.Summary.Final
 	}
@@ -133,7 +169,7 @@ func (s *State) GroupEntries(id round.GroupID) ([]record.Entry, bool) {
 // them even on a node that follows every group.
 func (s *State) hasAllEntries(r *round.Round) bool {
 	for group := range r.Groups {
-		if len(r.Groups) > 1 && !s.Groups[round.GroupID{Round: r.Number, Group: group}].Summary.Final {
+		if len(r.Groups) > 1 && !s.groups[round.GroupID{Round: r.Number, Group: group}].Summary.Final {
 			return false
 		}
 	}
@@ -153,7 +189,7 @@ func (s *State) Entries(r *round.Round) (all []record.Entry) {
 // of them: because the group is complete, the round is still open after its
 // deadline, or it has closed. Otherwise the next checkpoint announces them.
 func (s *State) Summarize(id round.GroupID, overdue bool) *Change {
-	r, g := s.Rounds[id.Round], s.Groups[id]
+	r, g := s.Rounds[id.Round], s.groups[id]
 	if r == nil || r.IsPublished() || !s.Follows(id.Group) {
 		return nil
 	}
@@ -166,7 +202,7 @@ func (s *State) Summarize(id round.GroupID, overdue bool) *Change {
 
 // newSummary returns nil if there is nothing new to say, or nobody to say it to.
 func (s *State) newSummary(r *round.Round, id round.GroupID) *record.GroupSummary {
-	g := s.Groups[id]
+	g := s.groups[id]
 	summary := &record.GroupSummary{
 		GroupID:  id,
 		Weights:  round.Weights{Banks: len(g.receipts)},

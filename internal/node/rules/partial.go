@@ -68,13 +68,13 @@ type SignedSum struct {
 // AddPartialReport extends a snapshot that nobody else has seen yet.
 func (s *State) AddPartialReport(report *record.PartialReport, by identity.Signer) {
 	id := round.GroupID{Round: report.Round, Group: report.Group}
-	g := s.Groups[id]
+	g := s.groups[id]
 	g.Sums = clone(g.Sums)
 	for _, sum := range report.Sums {
 		// Older snapshots share this memory, and never look past their own length.
 		g.Sums[sum.Shard] = append(g.Sums[sum.Shard], SignedSum{sum, report, by})
 	}
-	s.Groups[id] = g
+	s.groups[id] = g
 }
 
 func clone[K comparable, V any](m map[K]V) map[K]V {
@@ -84,7 +84,7 @@ func clone[K comparable, V any](m map[K]V) map[K]V {
 }
 
 func (s *State) signedSums(id round.GroupShard) []SignedSum {
-	return s.Groups[id.GroupID].Sums[id.Shard]
+	return s.groups[id.GroupID].Sums[id.Shard]
 }
 
 // SignersOf returns the different nodes that have reported a partial sum, the
@@ -123,24 +123,26 @@ func (s *State) IsReported(id round.GroupShard, receipts int) bool {
 }
 
 // DueSum is how many of a group's receipts its replicas should now have a partial
-// sum of. The close is the last checkpoint. Only a view that follows the group can tell, so
-// the caller must have had the group's receipts from ReceiptsOf.
-func (s *State) DueSum(id round.GroupID) int {
+// sum of. The close is the last checkpoint. If the view does not follow the group,
+// known is false, and any number may be due.
+func (s *State) DueSum(id round.GroupID) (due int, known bool) {
+	g, known := s.Group(id)
 	if r := s.Rounds[id.Round]; r != nil && r.Phase != round.Open {
-		return len(s.Groups[id].receipts)
+		return len(g.receipts), known
 	}
-	return s.Groups[id].Checkpoint
+	return g.Checkpoint, known
 }
 
-// IsCheckpointAgreed reports whether every shard of a group has an agreed sum for the newest checkpoint.
+// IsCheckpointAgreed reports whether every shard of a group is known to have an agreed sum
+// for the newest checkpoint.
 func (s *State) IsCheckpointAgreed(id round.GroupID) bool {
-	due := s.DueSum(id)
+	due, known := s.DueSum(id)
 	for shard := range s.Rounds[id.Round].Shards() {
 		if due > 0 && len(s.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, due)) == 0 {
 			return false
 		}
 	}
-	return true
+	return known
 }
 
 // Checkpoint asks a group's replicas for a partial sum of its receipts so far.
@@ -148,7 +150,7 @@ func (s *State) IsCheckpointAgreed(id round.GroupID) bool {
 // The record holds no number. It covers the receipts that were committed before
 // it, so a replica always learns of a checkpoint before it can fold past it.
 func (s *State) Checkpoint(id round.GroupID) *Change {
-	r, g := s.Rounds[id.Round], s.Groups[id]
+	r, g := s.Rounds[id.Round], s.groups[id]
 	if r == nil || r.Phase != round.Open || !s.Follows(id.Group) || len(g.receipts) == g.Checkpoint {
 		return nil
 	}
@@ -161,11 +163,12 @@ func (s *State) NewPartialReport(
 	id round.GroupID, node round.NodeName, sums []record.PartialSum,
 ) *record.PartialReport {
 	r := s.Rounds[id.Round]
-	if r == nil || r.Phase == round.Retired || !s.Follows(id.Group) || len(sums) == 0 {
+	due, known := s.DueSum(id)
+	if r == nil || r.Phase == round.Retired || !known || len(sums) == 0 {
 		return nil
 	}
 	report := &record.PartialReport{Round: id.Round, Group: id.Group, Node: node}
-	report.Final = len(r.Groups) > 1 && r.Phase != round.Open && sums[0].Receipts == s.DueSum(id)
+	report.Final = len(r.Groups) > 1 && r.Phase != round.Open && sums[0].Receipts == due
 	for _, sum := range sums {
 		if !slices.ContainsFunc(s.signedSums(round.GroupShard{GroupID: id, Shard: sum.Shard}), func(h SignedSum) bool {
 			return h.PartialSum == sum && h.Report.Node == node && (h.Report.Final || !report.Final) && s.counts(h)

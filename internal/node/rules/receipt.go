@@ -46,7 +46,7 @@ func (s *State) OpenTo(n round.Number, bank round.Bank) (*round.Round, error) {
 	case n > s.Newest || n == 0:
 		return nil, refusal.New(refusal.RoundNotOpen,
 			"round %d is not open, and the newest round is %d; ask the status for the open round", n, s.Newest)
-	case s.Receipts[n].Of(bank) != nil:
+	case s.receipts[n].Of(bank) != nil:
 		return nil, record.Duplicate(n, bank)
 	case r == nil || r.Phase != round.Open:
 		return nil, refusal.New(refusal.RoundClosed, "round %d is closed; submit to the next round", n)

@@ -77,7 +77,7 @@ func BenchmarkReplay(b *testing.B) {
 
 func BenchmarkCheckReceipt(b *testing.B) {
 	f := published(b)
-	r, receipt := f.Rounds[1], f.Receipts[1].Of("x")
+	r, receipt := f.Rounds[1], f.receiptOf("x")
 	b.Run("first", func(b *testing.B) {
 		for i := 0; i < b.N; i++ {
 			b.StopTimer()

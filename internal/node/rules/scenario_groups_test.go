@@ -2,7 +2,6 @@ package rules_test
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -55,11 +54,16 @@ func (f *federation) sumInGroups(command string, args []string) string {
 	case "checkpoint": // GROUP
 		return f.apply(f.view().Checkpoint(group), nil)
 	case "due": // GROUP
-		return fmt.Sprint(f.DueSum(group), " agreed ", f.IsCheckpointAgreed(group))
+		due, known := f.view().DueSum(group)
+		if !known {
+			return fmt.Sprint("unknown, agreed ", f.view().IsCheckpointAgreed(group))
+		}
+		return fmt.Sprint(due, " agreed ", f.IsCheckpointAgreed(group))
 	case "sum": // GROUP RECEIPTS SIGNER, and any of: different, first-shard
 		return f.apply(f.reportPartials(group, atoi(args[1]), args[2], args[3:]))
 	case "sum-again": // GROUP RECEIPTS NODE: it writes its report a second time, which no honest node does
-		for _, h := range f.Groups[group].Sums[0] {
+		g, _ := f.Group(group)
+		for _, h := range g.Sums[0] {
 			if h.Report.Node == round.NodeName(args[2]) && h.Receipts == atoi(args[1]) {
 				f.AddPartialReport(h.Report, h.Signer)
 			}
@@ -85,10 +89,13 @@ func (f *federation) view() *rules.State {
 	if f.following == nil {
 		return f.State
 	}
-	s := *f.State
-	s.Followed, s.Groups, s.Receipts = f.following, maps.Clone(s.Groups), map[round.Number]rules.Receipts{}
-	for id, g := range f.Groups {
-		s.Groups[id] = rules.Group{Summary: g.Summary, Checkpoint: g.Checkpoint, Sums: g.Sums}
+	s := f.Copy()
+	s.Followed = f.following
+	for id := range f.GroupsInView() {
+		s.ForgetGroups(id.Round)
+	}
+	for id, was := range f.GroupsInView() {
+		s.EditGroup(id, func(g *rules.Group) { g.Summary, g.Checkpoint, g.Sums = was.Summary, was.Checkpoint, was.Sums })
 		receipts, _ := f.ReceiptsOf(id)
 		for _, receipt := range receipts {
 			if slices.Contains(f.following, id.Group) {
@@ -96,7 +103,7 @@ func (f *federation) view() *rules.State {
 			}
 		}
 	}
-	return &s
+	return s
 }
 
 func (f *federation) reportPartials(
@@ -116,7 +123,8 @@ func (f *federation) reportPartials(
 }
 
 func (f *federation) tamperWithReport(group round.GroupID, what string) string {
-	holders := f.Groups[group].Sums[0]
+	g, _ := f.Group(group)
+	holders := g.Sums[0]
 	report, s := *holders[len(holders)-1].Report, *f.State
 	r := *s.Rounds[group.Round]
 	s.Rounds = map[round.Number]*round.Round{r.Number: &r}
@@ -139,19 +147,17 @@ func (f *federation) tamperWithReport(group round.GroupID, what string) string {
 // applyToGroups does what the ledger does with the records of groups.
 func (f *federation) applyToGroups(c *rules.Change) (did []string) {
 	if id := c.Checkpoint; id != nil {
-		g := f.Groups[*id]
 		receipts, _ := f.ReceiptsOf(*id)
-		g.Checkpoint = len(receipts)
-		f.Groups[*id], did = g, append(did, fmt.Sprint("checkpoint at ", g.Checkpoint))
+		f.EditGroup(*id, func(g *rules.Group) { g.Checkpoint = len(receipts) })
+		did = append(did, fmt.Sprint("checkpoint at ", len(receipts)))
 	}
 	if c.Summary != nil {
 		summary := must.Get(record.ParseGroupSummary(c.Summary.Bytes()))
-		g := f.Groups[summary.GroupID]
-		g.Summary, did = summary, append(did, fmt.Sprintf("%d banks of weight %d", summary.Banks, summary.Total))
+		did = append(did, fmt.Sprintf("%d banks of weight %d", summary.Banks, summary.Total))
 		if summary.Final {
 			did = append(did, fmt.Sprint(len(summary.Entries), " listed"))
 		}
-		f.Groups[summary.GroupID] = g
+		f.EditGroup(summary.GroupID, func(g *rules.Group) { g.Summary = summary })
 	}
 	if c.Partial != nil {
 		f.AddPartialReport(c.Partial, must.Get(f.SignerOf(c.Partial)))

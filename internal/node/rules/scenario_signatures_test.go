@@ -69,7 +69,7 @@ func (f *federation) checkSignatures(command string, args []string) string {
 
 // forged returns a copy of the state in which a node has rewritten round n, or its first receipt.
 func (f *federation) forged(n round.Number, what string) *rules.State {
-	s, r, receipts := *f.State, *f.Rounds[n], slices.Clone(f.Receipts[n].All())
+	s, r, receipts := *f.Copy(), *f.Rounds[n], slices.Clone(f.ReceiptsInView(n))
 	first := *receipts[0]
 	receipts[0] = &first
 	signAgain := func(bank *identity.Credentials) {
@@ -106,8 +106,7 @@ func (f *federation) forged(n round.Number, what string) *rules.State {
 	}
 	forgeries[what]()
 	s.Rounds = map[round.Number]*round.Round{n: &r}
-	s.Groups = map[round.GroupID]rules.Group{}
-	s.Receipts = map[round.Number]rules.Receipts{}
+	s.ForgetGroups(n)
 	// The first receipt lies among those of round n, whichever round it names.
 	named := first.Round
 	first.Round = n

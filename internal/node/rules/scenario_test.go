@@ -111,11 +111,8 @@ type federation struct {
 }
 
 func newState(head round.Head, policy policy.Policy) *rules.State {
-	return &rules.State{
-		Head: head, Policy: policy, Rounds: map[round.Number]*round.Round{}, Groups: map[round.GroupID]rules.Group{},
-		Receipts: map[round.Number]rules.Receipts{}, Reports: map[round.Number]map[round.NodeName]*rules.Report{},
-		Complaints: map[round.Number][]*record.Complaint{},
-	}
+	s := rules.State{Head: head, Policy: policy, Complaints: map[round.Number][]*record.Complaint{}}
+	return s.Copy()
 }
 
 func newFederation(g policy.Genesis) *federation {
@@ -333,7 +330,7 @@ func (f *federation) report(name round.NodeName, n round.Number, flags []string)
 	}
 	for _, shard := range r.ShardsOf(name) {
 		result := round.Result{Sum: round.Hash{1, byte(shard)}, Aggregate: round.Hash{2, byte(shard)}}
-		for _, receipt := range f.Receipts[n].All() {
+		for _, receipt := range f.ReceiptsInView(n) {
 			result.Fingerprint = r.Params.AddScaled(result.Fingerprint, fingerprintOf(receipt.Bank, shard), receipt.Weight)
 		}
 		if slices.Contains(flags, "miscounted") {
@@ -407,7 +404,7 @@ func (f *federation) apply(c *rules.Change, err error) string {
 		f.Reports[r.Round][r.Node] = r
 	}
 	for _, n := range c.Retire {
-		delete(f.Receipts, n)
+		f.ForgetGroups(n)
 		delete(f.Reports, n)
 	}
 	for _, n := range c.Drop {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
-	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -20,7 +19,7 @@ func TestStageNamesTheFirstThingThatARoundLacks(t *testing.T) {
 	s := newState(round.Head{Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}}, policy.Policy{})
 	s.Reports = map[round.Number]map[round.NodeName]*rules.Report{1: {}}
 	list := func(group int) {
-		s.Groups[round.GroupID{Round: 1, Group: group}] = rules.Group{Summary: record.GroupSummary{Final: true}}
+		s.EditGroup(round.GroupID{Round: 1, Group: group}, func(g *rules.Group) { g.Summary.Final = true })
 	}
 	report := func(node round.NodeName, sum byte) {
 		s.Reports[1][node] = &rules.Report{Results: map[int]round.Result{0: {Sum: round.Hash{sum}}}}
@@ -40,7 +39,7 @@ func TestStageNamesTheFirstThingThatARoundLacks(t *testing.T) {
 		{"the third agrees with the first", func() { report("c", 1) }, rules.AwaitingPublication},
 		{"the third restarts", func() { s.Nodes[2].Incarnation++ }, rules.AwaitingResults},
 		{"it publishes", func() { r.Phase = round.Published }, rules.AwaitingCopies},
-		{"it retires", func() { r.Phase = round.Retired; clear(s.Groups) }, rules.AwaitingNothing},
+		{"it retires", func() { r.Phase = round.Retired; s.ForgetGroups(1) }, rules.AwaitingNothing},
 		{"its phase is forged", func() { r.Phase = "other" }, rules.AwaitingReceipts},
 	} {
 		step.do()

@@ -26,15 +26,23 @@ type State struct {
 	Revision, HeadRevision int64
 	// Rounds has every round that is not yet past retention.
 	Rounds map[round.Number]*round.Round
-	// Receipts, Groups and Reports cover the rounds that are not yet retired.
-	// Receipts has only those of the groups in Followed, where nil means all. To learn
-	// that a receipt does not exist, ask ReceiptOf or ReceiptsOf, which know the difference.
+	// Followed lists the groups whose receipts and checkpoints the view has, where nil means all.
 	Followed []int
-	Groups   map[round.GroupID]Group
-	Receipts map[round.Number]Receipts
+	// groups, receipts and Reports cover the rounds that are not yet retired. In the first two, a group
+	// that is not followed looks empty, so other packages read them through methods that know the difference.
+	groups   map[round.GroupID]Group
+	receipts map[round.Number]Receipts
 	Reports  map[round.Number]map[round.NodeName]*Report
 	// Complaints cover the retained rounds. ComplaintsAbout checks them.
 	Complaints map[round.Number][]*record.Complaint
+}
+
+// Copy begins the next snapshot. Its maps of rounds, groups, receipts and reports are its own.
+func (s *State) Copy() *State {
+	next := *s
+	next.Rounds, next.receipts, next.Reports = clone(s.Rounds), clone(s.receipts), clone(s.Reports)
+	next.groups = clone(s.groups)
+	return &next
 }
 
 // Report is what one incarnation of a node holds durably of a closed round.

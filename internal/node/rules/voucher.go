@@ -16,7 +16,7 @@ func (s *State) CheckedStatement(r *round.Round) (round.Hash, error) {
 	if err := cmp.Or(s.CheckRound(r), s.CheckOrdersOf(r)); err != nil {
 		return round.Hash{}, err
 	}
-	for _, receipt := range s.Receipts[r.Number].All() {
+	for _, receipt := range s.receipts[r.Number].All() {
 		if err := s.CheckReceipt(r, receipt); err != nil {
 			return round.Hash{}, fmt.Errorf("a receipt in the ledger is forged: %w", err)
 		}

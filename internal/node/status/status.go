@@ -68,7 +68,7 @@ func (s *Service) Health() *api.Health {
 	h.Rejected, h.ShardsSent = s.Relay.Rejections(state), s.Download.ShardsSent()
 	h.Round, h.RoundAge = s.Control.NewestSeen()
 	h.Receipts = map[int]int{}
-	for id := range state.Groups {
+	for id := range state.GroupsInView() {
 		receipts, _ := state.ReceiptsOf(id) // a group that is left out is counted by its own nodes
 		if id.Round == h.Round && len(receipts) > 0 {
 			h.Receipts[id.Group] = len(receipts)
@@ -181,7 +181,7 @@ func receiptCount(state *rules.State, r *round.Round, nodes []api.NodeStatus) (t
 	for group := range r.Groups {
 		id := round.GroupID{Round: r.Number, Group: group}
 		receipts, known := state.ReceiptsOf(id)
-		count := max(len(receipts), state.Groups[id].Summary.Banks)
+		count := max(len(receipts), state.SummaryOf(id).Banks)
 		for _, node := range nodes {
 			if h := node.Health; h != nil && h.Round == r.Number && !known {
 				count = max(count, h.Receipts[group])

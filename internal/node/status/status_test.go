@@ -82,8 +82,7 @@ func TestAPieceIsLostOnlyIfTwoReplicasLackOne(t *testing.T) {
 
 func TestReceiptsOfOtherGroupsAreCountedByTheirOwnNodes(t *testing.T) {
 	r := &round.Round{Number: 2, Phase: round.Open, Groups: make([][]round.ReplicaSet, 2)}
-	state := &rules.State{Followed: []int{0}, Groups: map[round.GroupID]rules.Group{}}
-	state.Receipts = map[round.Number]rules.Receipts{}
+	state := (&rules.State{Followed: []int{0}}).Copy()
 	for _, bank := range []round.Bank{"x", "y", "z"} {
 		state.AddReceipt(&record.Receipt{Round: 2, Entry: record.Entry{Bank: bank}})
 	}

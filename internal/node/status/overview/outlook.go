@@ -99,7 +99,7 @@ func roster(s *rules.State, r *round.Round, leftS float64, activities []api.Acti
 	for _, bank := range slices.Sorted(maps.Keys(s.Members)) {
 		p := api.BankProgress{Bank: bank, State: api.Absent}
 		switch u, began := uploads[bank]; {
-		case in[bank] || s.Receipts[r.Number].Of(bank) != nil:
+		case in[bank] || s.IsReceiptInView(r.Number, bank):
 			p.State = api.In
 		case s.Members[bank].CapIn(r.Number) == 0:
 			continue

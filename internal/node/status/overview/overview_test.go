@@ -38,13 +38,13 @@ func (sc scene) state() *rules.State {
 	}
 	s := &rules.State{
 		Head: round.Head{Newest: 7}, Rounds: map[round.Number]*round.Round{7: r},
-		Policy:   policy.Policy{Members: map[round.Bank]policy.Member{"suspended": {}}},
-		Receipts: map[round.Number]rules.Receipts{},
+		Policy: policy.Policy{Members: map[round.Bank]policy.Member{"suspended": {}}},
 	}
+	s = s.Copy()
 	for i := range r.Banks {
 		s.Members[bank(i)] = (policy.Member{Cap: 1})
 		if i < sc.in {
-			s.Receipts[7] = s.Receipts[7].With(&record.Receipt{Entry: record.Entry{Bank: bank(i)}})
+			s.AddReceipt(&record.Receipt{Round: 7, Entry: record.Entry{Bank: bank(i)}})
 		}
 	}
 	return s

@@ -119,7 +119,7 @@ func (r *recorder) activity(now time.Time, s *rules.State) *api.Activity {
 	current := s.Current()
 	if current != nil && len(current.Groups) > 1 {
 		a.Round = current.Number // other nodes may have taken all of its banks' requests
-		for _, receipt := range s.Receipts[current.Number].All() {
+		for _, receipt := range s.ReceiptsInView(current.Number) {
 			a.In = append(a.In, receipt.Bank)
 		}
 	}
@@ -127,7 +127,7 @@ func (r *recorder) activity(now time.Time, s *rules.State) *api.Activity {
 		return a
 	}
 	for bank, u := range r.uploads {
-		if s.Receipts[r.round].Of(bank) == nil {
+		if !s.IsReceiptInView(r.round, bank) {
 			seen := api.Upload{Pieces: u.pieces, AgeS: int(now.Sub(u.began).Seconds())}
 			if u.inFlight == 0 {
 				seen.SilentS = int(now.Sub(u.heard).Seconds())
