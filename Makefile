@@ -77,7 +77,7 @@ MUTATED ?= $(addprefix internal/shared/,round record policy) internal/node/place
 	internal/node/ledger internal/node/fold internal/node/control internal/node/blobs \
 	internal/node/relay internal/bank/holder internal/bank/receive \
 	$(addprefix client/,belief.go chain.go consent.go fetch.go keys.go offers.go shapes.go state.go submit.go) \
-	$(addprefix internal/bank/remote/,trust.go confirm.go log.go download.go)
+	$(addprefix internal/bank/remote/,trust.go confirm.go log.go download.go) internal/admin/operate/audit.go
 MUTATE_TESTS ?= internal/node/httpapi internal/admin/backup lab/liar
 
 # MUTATE_FLAGS=-guards, or '-only voucher.go', tries fewer. bin/mutants.tsv gets every outcome.

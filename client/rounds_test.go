@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -49,7 +50,7 @@ func (w *world) audit(n round.Number) error {
 	if err != nil {
 		return err
 	}
-	return w.operator.Audit(w.Context(), publication)
+	return operate.Audit(w.Context(), w.operator, publication)
 }
 
 func TestARoundClosesOnTimeRetiresAndExpires(t *testing.T) {

@@ -63,7 +63,7 @@ func newAuditCommand() *cobra.Command {
 				return err
 			}
 			result := auditResult{Round: p.Manifest.Round, Banks: len(p.Manifest.Banks), TotalWeight: p.Manifest.TotalWeight}
-			if err := cluster.Audit(cmd.Context(), p); err != nil {
+			if err := operate.Audit(cmd.Context(), cluster, p); err != nil {
 				return failedResult{err, result}
 			}
 			consents, err := operate.Consents(cmd.Context(), cluster, p.Manifest)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -96,7 +97,7 @@ func (a *Auditor) Audit(ctx context.Context, n round.Number, params *residue.Par
 		if err != nil {
 			return err
 		}
-		return a.Operator.Audit(ctx, p)
+		return operate.Audit(ctx, a.Operator, p)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -134,7 +135,7 @@ func (w *world) check(n uint64) {
 	}
 	publication, err := w.operator.Await(w.ctx, round.Number(n), 0)
 	w.must(err)
-	w.must(w.operator.Audit(w.ctx, publication))
+	w.must(operate.Audit(w.ctx, w.operator, publication))
 }
 
 func (w *world) wholeRound(n uint64) {

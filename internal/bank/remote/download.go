@@ -28,6 +28,27 @@ func (c *Cluster) Download(
 	return t.readAll(ctx, p.Manifest, part, use)
 }
 
+// DownloadTogether is Download for several parts. It gives use all of them for one shard, in the same order.
+func (c *Cluster) DownloadTogether(
+	ctx context.Context, p *Publication, parts []api.Part, use func(shard int, data [][]byte) error,
+) error {
+	defer c.CloseIdle()
+	t, err := c.newDownload(ctx, p)
+	if err != nil {
+		return err
+	}
+	return t.run(ctx, t.allShards(), t.downloadWindow(), func(ctx context.Context, r shardRequest) (err error) {
+		data := make([][]byte, len(parts))
+		for i, part := range parts {
+			data[i], err = t.read(ctx, p.Manifest, r, part, nil)
+			if err != nil {
+				return err
+			}
+		}
+		return use(r.shard, data)
+	})
+}
+
 // A Receiver takes the parts of an aggregate.
 type Receiver interface {
 	// FirstPart is the whole aggregate, or its low bits.
@@ -129,36 +150,4 @@ func (t *transfer) read(
 			"shard %d of round %d does not match the manifest's hash; tell the operator", r.shard, m.Round)
 	})
 	return data, err
-}
-
-// Audit checks, without any key, that a round's sum is the weighted sum of its
-// receipts, and that the banks' aggregate is that sum shrunk. It needs an
-// operator's kit.
-func (c *Cluster) Audit(ctx context.Context, p *Publication) error {
-	if p.Manifest.Detail != record.Full {
-		return refusal.New(refusal.Forbidden, "an audit reads the exact sums, which no bank may see; use an operator's kit")
-	}
-	params, err := residue.New(p.Manifest.Key.Residue)
-	if err == nil {
-		err = p.Manifest.CheckFingerprints(params)
-	}
-	if err != nil {
-		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
-	}
-	defer c.CloseIdle()
-	t, err := c.newDownload(ctx, p)
-	if err != nil {
-		return err
-	}
-	return t.run(ctx, t.allShards(), t.downloadWindow(), func(ctx context.Context, r shardRequest) error {
-		sum, err := t.read(ctx, p.Manifest, r, api.Sum, nil)
-		if err != nil {
-			return err
-		}
-		aggregate, err := t.read(ctx, p.Manifest, r, api.Aggregate, nil)
-		if err != nil {
-			return err
-		}
-		return p.Manifest.AuditShard(params, r.shard, sum, aggregate)
-	})
 }

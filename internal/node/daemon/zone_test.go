@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -166,7 +167,7 @@ func TestAZoneIsLostForGoodUnderLoad(t *testing.T) {
 			r.must(playing.Wait())
 			publication, err := r.operator.Await(clustertest.Context(t), 1, 0)
 			r.must(err)
-			r.must(r.operator.Audit(clustertest.Context(t), publication))
+			r.must(operate.Audit(clustertest.Context(t), r.operator, publication))
 		})
 	}
 }

@@ -116,7 +116,7 @@ func TestTrafficMatchesOpenAPI(t *testing.T) {
 	}
 	operator := remote.New(must.Get(kit.Open(c.OperatorKit())), wrap)
 	must.Get(operator.Await(ctx, 1, clustertest.Patience))
-	must.Do(operator.Audit(ctx, must.Get(operator.Await(ctx, 0, 0))))
+	must.Do(operate.Audit(ctx, operator, must.Get(operator.Await(ctx, 0, 0))))
 	must.Get(operator.Status(ctx))
 	must.Get(operate.Overview(ctx, operator))
 	must.Do(operate.OpenRound(ctx, operator, 2))

@@ -74,7 +74,7 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 				return err
 			}
 			_, _ = operate.Consents(ctx, c, publication.Manifest) // the rest of the audit is tried either way
-			return c.Audit(ctx, publication)
+			return operate.Audit(ctx, c, publication)
 		}
 	case chore == 4:
 		return "snapshot", func(ctx context.Context) error { _, err := operate.Snapshot(ctx, c); return err }
