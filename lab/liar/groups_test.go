@@ -128,7 +128,7 @@ func TestRunningSumCannotBeRelabelled(t *testing.T) {
 	for shard := range r.Shards() {
 		sum := s.AgreedSums(round.GroupShard{GroupID: id, Shard: shard}, 3)[0]
 		got = r.Params.AddScaled(got, sum.Fingerprint, 1)
-		relabelled = relabelled && sum.Entries == record.HashEntries(record.RulesOf(r), record.EntriesOf(swapped))
+		relabelled = relabelled && sum.Entries == record.HashEntries(record.ConditionsOf(r), record.EntriesOf(swapped))
 	}
 	if relabelled && got != want {
 		t.Error("two nodes signed the sum of other updates than those that it names")

@@ -79,7 +79,7 @@ func (w *world) forgePartialSum(m *machine, d dice, _ time.Duration) {
 	sum := record.PartialSum{
 		Shard:    id.Shard,
 		Receipts: len(receipts),
-		Entries:  record.HashEntries(record.RulesOf(r), record.EntriesOf(receipts)),
+		Entries:  record.HashEntries(record.ConditionsOf(r), record.EntriesOf(receipts)),
 		Hash:     round.HashOf(data),
 	}
 	sum.Fingerprint, _ = r.Params.SumFingerprint(span.First, data) // the sum is well formed

@@ -50,7 +50,7 @@ type runningSum struct {
 	receipts int
 	// entries are those of the receipts, and rules what they were checked against. The sum is named
 	// after them, and not after the ledger's present records, which a node that lies could have changed.
-	// rules is a hash from record.RulesOf, and has nothing to do with the package of that name.
+	// rules is a hash from record.ConditionsOf, and has nothing to do with the package of that name.
 	entries []record.Entry
 	rules   round.Hash
 	missing []missingPiece
@@ -99,7 +99,7 @@ func (r *replica) step(
 		pause = timing.SlowRetry
 	}
 	pause = min(pause, recheckEvery)
-	for rules := record.RulesOf(theRound); ; {
+	for rules := record.ConditionsOf(theRound); ; {
 		s.running = r.running.progress(rules)
 		switch s.next() {
 		case rest:
@@ -146,7 +146,7 @@ func (r *replica) copyAgreed(
 	r.copyAfter = time.Time{}
 	for _, sum := range agreed {
 		if sum.Receipts > len(receipts) ||
-			sum.Entries != record.HashEntries(record.RulesOf(theRound), record.EntriesOf(receipts[:sum.Receipts])) {
+			sum.Entries != record.HashEntries(record.ConditionsOf(theRound), record.EntriesOf(receipts[:sum.Receipts])) {
 			continue // only a forged ledger has such a sum
 		}
 		var failedWrite error
@@ -180,7 +180,7 @@ func (r *replica) startFrom(
 ) error {
 	r.running = nil
 	entries := record.EntriesOf(receipts[:min(held.Receipts, len(receipts))])
-	if held.Receipts > 0 && held.Entries != record.HashEntries(record.RulesOf(theRound), entries) {
+	if held.Receipts > 0 && held.Entries != record.HashEntries(record.ConditionsOf(theRound), entries) {
 		return errors.New("the ledger no longer has the receipts that this node has added up")
 	}
 	var failure error
@@ -201,7 +201,7 @@ func (r *replica) startFrom(
 			expected: held.Fingerprint,
 			receipts: held.Receipts,
 			entries:  entries,
-			rules:    record.RulesOf(theRound),
+			rules:    record.ConditionsOf(theRound),
 		}
 		return buf
 	})

@@ -94,12 +94,12 @@ func (r *resultReplica) readySums(state *rules.State, theRound *round.Round) (re
 			candidates = []record.PartialSum{r.Files.Partial(sum.id)}
 		}
 		last := slices.IndexFunc(candidates, func(c record.PartialSum) bool {
-			return c.Receipts == len(entries) && c.Entries == record.HashEntries(record.RulesOf(theRound), entries)
+			return c.Receipts == len(entries) && c.Entries == record.HashEntries(record.ConditionsOf(theRound), entries)
 		})
 		if !known || len(entries) > 0 && last < 0 {
 			continue
 		}
-		sum.entries = record.HashEntries(record.RulesOf(theRound), entries)
+		sum.entries = record.HashEntries(record.ConditionsOf(theRound), entries)
 		for _, e := range entries {
 			sum.partial, sum.weight = candidates[last], sum.weight+e.Weight
 		}

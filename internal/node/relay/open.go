@@ -40,7 +40,7 @@ func (r *Relay) Run(ctx context.Context) {
 		} else if !r.View.Joined() || state.Stage(theRound) != rules.AwaitingKeySums {
 			clock.Await(ctx, changed, nil, timing.Retry)
 		} else {
-			if err := r.panelOf(theRound).open(ctx, state, theRound); err != nil {
+			if err := r.panelOf(theRound).collectKeySums(ctx, state, theRound); err != nil {
 				r.Log.Debug("the key holders have not opened the round", "round", theRound.Number, "reason", err)
 			}
 			r.View.AwaitHead(ctx, state, timing.Retry)
@@ -48,8 +48,8 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 }
 
-// open collects the holders' votes for a closed round's banks, then their sums, and records those.
-func (p panel) open(ctx context.Context, state *rules.State, theRound *round.Round) error {
+// collectKeySums gets the holders' votes for a closed round's banks, then their sums, and records those.
+func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound *round.Round) error {
 	// A vote cannot be taken back, so none is asked for on a record that this node would not vouch for.
 	if err := state.CheckRound(theRound); err != nil {
 		return err

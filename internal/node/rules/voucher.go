@@ -30,7 +30,7 @@ func (s *State) Basis(r *round.Round) round.Hash {
 	groups := make([]round.Hash, len(r.Groups))
 	for group := range groups {
 		entries, _ := s.GroupEntries(round.GroupID{Round: r.Number, Group: group})
-		groups[group] = record.HashEntries(record.RulesOf(r), entries)
+		groups[group] = record.HashEntries(record.ConditionsOf(r), entries)
 	}
 	return record.BasisOf(r.Shards(), groups)
 }

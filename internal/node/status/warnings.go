@@ -42,7 +42,7 @@ func (s *Service) SawCertificate(owner identity.Identity, expires time.Time) {
 	}
 	e.mu.Unlock()
 	if soon && !known {
-		s.Log.Warn("a certificate expires soon", "holder", name, "expires", expires)
+		s.Log.Warn("a certificate expires soon", "owner", name, "expires", expires)
 	}
 }
 

@@ -25,7 +25,7 @@ func TestBeliefCoversExactlyTheRoundsJustBefore(t *testing.T) {
 // A node that vouches does not see other groups' claims. It has only the name of their partial sums to
 // tell it which previous round they were checked against.
 func TestPartialSumsAreNamedForThePreviousRound(t *testing.T) {
-	if record.RulesOf((&round.Round{Number: 2})) == record.RulesOf((&round.Round{Number: 2, Previous: 1})) {
+	if record.ConditionsOf((&round.Round{Number: 2})) == record.ConditionsOf((&round.Round{Number: 2, Previous: 1})) {
 		t.Error("a sum that was checked for one place in the chain would pass for another")
 	}
 }

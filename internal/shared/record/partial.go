@@ -22,18 +22,18 @@ type PartialSum struct {
 	Fingerprint residue.Fingerprint `json:"fingerprint"`
 }
 
-// RulesOf names all that a replica checks a receipt against, of a round's record: the
+// ConditionsOf names all that a replica checks a receipt against, of a round's record: the
 // key, the terms, the previous round and the number of shards. It never changes unless a node lies.
-func RulesOf(r *round.Round) round.Hash {
+func ConditionsOf(r *round.Round) round.Hash {
 	b := binary.BigEndian.AppendUint64(appendTerms(r.Terms(), nil), uint64(r.Previous))
 	return round.HashOf(slices.Concat(r.Key.ID[:], binary.BigEndian.AppendUint32(b, uint32(r.Shards()))))
 }
 
-// HashEntries names a list of receipts that passed under some Rules. A node in another
+// HashEntries names a list of receipts that passed under some conditions. A node in another
 // group never sees those receipts, and knows only from this name that their banks
 // agreed to the terms that it is about to vouch for.
-func HashEntries(rules round.Hash, entries []Entry) round.Hash {
-	buf := rules[:]
+func HashEntries(conditions round.Hash, entries []Entry) round.Hash {
+	buf := conditions[:]
 	for _, e := range entries {
 		buf = e.appendTo(buf)
 	}
