@@ -51,8 +51,8 @@ type Config struct {
 	Ledger             *ledger.Ledger
 	Disk               blobs.Disk
 	Peers              Peers
-	// First is the same process's node of the federation's first model, if this is an added model's.
-	First *Node
+	// FirstModel is the same process's node of the federation's first model, if this is an added model's.
+	FirstModel *Node
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
 	MayStore func(bytes, free int64) bool
 	// Workers is how many folds may run at once.
@@ -81,11 +81,11 @@ func New(c Config) *Node {
 	n := &Node{View: view.New(c.Self, c.Ledger, c.Log)}
 	// A machine is slow for all models alike, and a key holder polls it once for all of them.
 	var mailboxes *relay.Mailboxes
-	if c.First == nil {
+	if c.FirstModel == nil {
 		n.Speed = speed.New(speed.Config{Self: c.Self.Name, View: n.View, Peers: c.Peers, Log: c.Log})
 		mailboxes = new(relay.Mailboxes)
 	} else {
-		n.Speed, mailboxes = c.First.Speed, c.First.Relay.Mailboxes
+		n.Speed, mailboxes = c.FirstModel.Speed, c.FirstModel.Relay.Mailboxes
 	}
 	n.Blobs = blobs.New(blobs.Config{
 		Self:     c.Self.Name,
@@ -113,11 +113,11 @@ func New(c Config) *Node {
 		View: n.View, Ingest: n.Ingest, Blobs: n.Blobs, Fold: n.Fold, Control: n.Control, Speed: n.Speed, Relay: n.Relay,
 		Download: n.Download, Peers: c.Peers, Log: c.Log, RetiredAuthorities: c.RetiredAuthorities,
 	})
-	if c.First != nil {
+	if c.FirstModel != nil {
 		state, _ := n.View.State()
-		n.View.First = c.First.View
-		n.Blobs.ShareDiskWith(c.First.Blobs)
-		c.First.Status.AddModel(state.Model, n.Status)
+		n.View.FirstModel = c.FirstModel.View
+		n.Blobs.ShareDiskWith(c.FirstModel.Blobs)
+		c.FirstModel.Status.AddModel(state.Model, n.Status)
 	}
 	return n
 }
@@ -129,7 +129,7 @@ func (n *Node) Run(ctx context.Context) {
 		return
 	}
 	var wg sync.WaitGroup
-	if n.View.First == nil {
+	if n.View.FirstModel == nil {
 		wg.Go(func() { n.Speed.Run(ctx) })
 	}
 	for _, loop := range []func(context.Context){n.Blobs.Run, n.Fold.Run, n.Control.Run, n.Relay.Run} {

@@ -11,7 +11,7 @@ import (
 // trackNodes keeps the ledger's list of nodes true. Only the first model watches the
 // nodes themselves, so further models send no probes, and all agree on who is down.
 func (c *Controller) trackNodes(ctx context.Context) {
-	if c.View.First == nil {
+	if c.View.FirstModel == nil {
 		c.watchNeighbours(ctx)
 	} else {
 		c.copyNodes(ctx)
@@ -21,7 +21,7 @@ func (c *Controller) trackNodes(ctx context.Context) {
 // copyNodes passes each start, mark, drain and removal on from the first model to this one.
 func (c *Controller) copyNodes(ctx context.Context) {
 	for ctx.Err() == nil {
-		first, firstChanged := c.View.First.Head()
+		first, firstChanged := c.View.FirstModel.Head()
 		state, _ := c.View.State()
 		if state.CopyNodes(first) == nil {
 			clock.Await(ctx, firstChanged, nil, timing.Idle)

@@ -116,7 +116,7 @@ func (m *machine) makeAddedModel(added *policy.AddedModel) (*model, error) {
 func (m *machine) addModel(md *model, first *aggregator.Node, cacheBytes int) {
 	md.node = aggregator.New(aggregator.Config{
 		Self: m.config.Record(), AckKey: m.ackKey, Signer: md.credentials, Ledger: md.ledger, Peers: md.peers,
-		RetiredAuthorities: md.credentials.RetiredAuthorities(), First: first, Log: md.log,
+		RetiredAuthorities: md.credentials.RetiredAuthorities(), FirstModel: first, Log: md.log,
 		Disk:     blobs.ModelDisk(m.files, md.name()),
 		MayStore: func(bytes, free int64) bool { return m.mayStore(md, bytes, free) },
 		Workers:  min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers), CacheBytes: cacheBytes,

@@ -14,8 +14,8 @@ func (s *Server) mail(c *call) error {
 	// An old view could miss a new key, and the bank would encrypt under one that an expelled bank holds.
 	state, err := s.Node.View.Fresh(c.Context())
 	first := state
-	if err == nil && s.Node.View.First != nil {
-		first, err = s.Node.View.First.Fresh(c.Context())
+	if err == nil && s.Node.View.FirstModel != nil {
+		first, err = s.Node.View.FirstModel.Fresh(c.Context())
 	}
 	if err != nil {
 		return err

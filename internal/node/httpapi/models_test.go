@@ -69,7 +69,7 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 		serverOf := func(l *ledger.Ledger, first *view.View) *Server {
 			go l.Run(t.Context())
 			v := view.New(round.Node{Name: "a", AckKey: []byte{1}}, l, log)
-			v.First = first
+			v.FirstModel = first
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
 			return &Server{
 				Config: Config{Node: &aggregator.Node{View: v}, Peers: peers, Voters: func() []string { return nil }, Log: log},

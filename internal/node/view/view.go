@@ -25,8 +25,8 @@ type View struct {
 	// Self has the node's name, its addresses and its key for acks.
 	Self   round.Node
 	Ledger *ledger.Ledger
-	// First is the same node's view of the federation's first model, or nil if this is that view.
-	First *View
+	// FirstModel is the same node's view of the federation's first model, or nil if this is that view.
+	FirstModel *View
 
 	log         *slog.Logger
 	incarnation atomic.Uint64 // 0 until the node has joined
@@ -64,8 +64,8 @@ func (v *View) Join(ctx context.Context, prepare func(*rules.State)) error {
 // nodes, once its new incarnation is on that.
 func (v *View) joinRule(s *rules.State) (*rules.Change, error) {
 	switch {
-	case v.First != nil:
-		first, err := v.First.Current()
+	case v.FirstModel != nil:
+		first, err := v.FirstModel.Current()
 		if err != nil {
 			return nil, err
 		}
@@ -179,8 +179,8 @@ func (v *View) Authorize(ctx context.Context, caller identity.Identity) error {
 		return err
 	}
 	// One order shuts an owner out of every model, even before their own chains have it.
-	if v.First != nil {
-		first, _ := v.First.State()
+	if v.FirstModel != nil {
+		first, _ := v.FirstModel.State()
 		if err := first.CheckRevoked(string(caller.Role), caller.Name, caller.Serial); err != nil {
 			return err
 		}
