@@ -30,7 +30,15 @@ A prototype went further, and two of its merges would have changed behaviour. We
 - Its hedge had **at most two calls under way**, as the fetch has, because a file is large. A sketch is small, and may be
   asked of all three replicas. With two hung disks the third would not have been asked. So the limit is a parameter.
 
-The copying of a piece is no `First`, since it needs two successes and its replicas can change while it waits. A bank moves a late
+Three loops that ask peers are still their own, because neither `Survey` nor `First` does the same:
+
+- `control.neighbourReaches` asks every neighbour at once, asks each again until the round is old enough there, and stops at the first yes.
+  `Survey` would wait for a stopped neighbour, and so delay a close. `First` starts its calls one by one, and does not wait for them to end.
+- The standby's `prober` shares one call to a node among all the shards, and records each answer as it comes. The call outlives the shard
+  that began it, so that the end of one shard's work is not taken for a failure of the node. `Survey` ends its calls with its caller.
+- `ingest.replicate` is no `First`, since it needs two successes, its replicas can change while it waits, and a late copy goes on after the answer.
+
+A bank moves a late
 request and does not repeat it, so as not to keep a slow link full. Founders, voters and the writers of checkpoints take turns by their
 place in a short list of their own, which is one line each. Manifests and the banks' signatures keep a hash before their bytes,
 because they are binary and may be large.

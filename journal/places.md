@@ -39,6 +39,7 @@ It rewrote the planted bugs too, and stopped to name any whose text it could not
 - The five packages have about 300 lines more than the one had, most of them imports. About 30 private names had to be exported.
 - `State` still has 87 methods of its own. The split made the rules easier to leave unread, and no smaller.
 - Most tests of `policy` and `record` need a whole state, and so live with the scenarios in `rules`.
-- `remote.Cluster.Audit` is for operators but stays in `remote`, because it is a download and shares that code's private parts.
+- `Audit` at first stayed in `remote`, because it shares a download's private parts. It is now `operate.Audit`, on top of `DownloadTogether`.
+  `Log` stays, since banks read the operators' orders too.
 - Names in JSON and in logs did not change, so `archived_among`, `placement` and an expiry's `holder` keep their old words there.
 - The `sealedsum` command serves banks and operators both, so it links `operate` and, to size a cluster, `place`.

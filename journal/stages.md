@@ -29,10 +29,11 @@ These were settled by reading. No other design was built.
   restart that voids a report would have to write it back.
 - **`Commit` does not check first in a round without key holders.** That would verify every signature twice. Instead
   the commit refuses a round that has gained key holders since the check, which only a forged record can do.
-- **Two pointers to the first model remain,** `View.First` and the `aggregator.Config.First` that sets it. The protocol keeps the list of
+- **Two pointers to the first model remain,** `View.FirstModel` and the `aggregator.Config.FirstModel` that sets it. The protocol keeps the list of
   nodes, the revocations and the letters in the first model's ledger, so an added model must be able to read that.
-- **`State.Receipts` is still exported,** for the status page and for checks of all the receipts that a view has. `DueSum`
-  still gives 0 for a group that the view lacks. One caller can meet that case, and then only sends a report sooner.
+- **A view's receipts and groups were at first still exported.** They are now private. `Group` and `DueSum` say whether the view knows, and the
+  methods that end in `InView` say by their names that there may be more. One caller of `DueSum` can meet a group that the view lacks and
+  goes on, and then only sends a report sooner.
 
 ## How we know that behaviour is the same
 
