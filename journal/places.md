@@ -25,7 +25,7 @@ Lines are rounded and leave out tests. Operators' calls are now functions of `ad
   answers. They stay in `round` as plain data. Their methods that decide something became functions, such as `place.ReplaceUnfit` and `rules.Restore`.
 - *Have `record` import `policy`.* Then `Policy.CheckReceipt` could not stay a method, and the policy would have to export its history of keys and terms.
   The other way round, only revocations and places in the chain of orders had to go down to `round`, and the decoder stays private to `record`.
-- *Call it `placement`.* The voters have a package of that name, and many variables have it too.
+- *Call it `placement`.* The voters had a package of that name, now `electorate`, and many variables have it too.
 
 **The words.** A *holder* is a key holder. A certificate has an *owner*, a buffer has *users*, and a partial sum has *signers*. The number 2 was
 `AcksNeeded` in all its jobs. It is now also `VouchersNeeded` and `ActiveReplicas`, and a `ReplicaSet` has `Active`, `Standby` and `MakeStandby`.
@@ -41,5 +41,5 @@ It rewrote the planted bugs too, and stopped to name any whose text it could not
 - Most tests of `policy` and `record` need a whole state, and so live with the scenarios in `rules`.
 - `Audit` at first stayed in `remote`, because it shares a download's private parts. It is now `operate.Audit`, on top of `DownloadTogether`.
   `Log` stays, since banks read the operators' orders too.
-- Names in JSON and in logs did not change, so `archived_among`, `placement` and an expiry's `holder` keep their old words there.
+- Names in JSON did not change, so `archived_among`, `placement` and an expiry's `holder` keep their old words there.
 - The `sealedsum` command serves banks and operators both, so it links `operate` and, to size a cluster, `place`.

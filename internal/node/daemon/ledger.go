@@ -15,8 +15,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -66,7 +66,7 @@ func prepareFounder(config kit.NodeConfig, genesis policy.Genesis) error {
 	if err := markDataFormat(config.DataDir); err != nil {
 		return err
 	}
-	founders := placement.Founders(seeds(config))
+	founders := electorate.Founders(seeds(config))
 	if !isExternal(config) && slices.ContainsFunc(founders, func(p voter.Peer) bool { return p.Name == config.Name }) {
 		if err := voter.Init(filepath.Join(config.DataDir, ledgerDir), founders); err != nil {
 			return err

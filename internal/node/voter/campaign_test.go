@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 )
 
@@ -238,7 +238,7 @@ func (k *campaign) recover() {
 		for _, n := range k.nodes {
 			s := n.status()
 			if s.Leader == "" || s.Role == RoleWaiting || s.Role == RoleLearner ||
-				len(s.Voters) != placement.WantedVoters(len(k.nodes)) {
+				len(s.Voters) != electorate.WantedVoters(len(k.nodes)) {
 				return false
 			}
 			if _, err := n.call(call{Timeout: time.Second}); err != nil {
@@ -248,7 +248,7 @@ func (k *campaign) recover() {
 				voting++
 			}
 		}
-		return voting == placement.WantedVoters(len(k.nodes))
+		return voting == electorate.WantedVoters(len(k.nodes))
 	})
 	k.forgetful, k.slowest = nil, max(k.slowest, time.Since(began))
 }

@@ -23,7 +23,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
@@ -104,9 +104,9 @@ func newCluster(t *testing.T, size int) *cluster {
 // startCluster returns once the founders vote.
 func startCluster(t *testing.T, size int) *cluster {
 	c := newCluster(t, size)
-	founders := c.nodes[:placement.WantedVoters(size)]
+	founders := c.nodes[:electorate.WantedVoters(size)]
 	for _, n := range founders {
-		must(t, Init(n.cfg.Dir, placement.Founders(n.cfg.Seeds)))
+		must(t, Init(n.cfg.Dir, electorate.Founders(n.cfg.Seeds)))
 	}
 	start(c.nodes...)
 	c.awaitVoters(founders...)

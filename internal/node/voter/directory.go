@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -136,7 +136,7 @@ func (d *directory) likelyVoters(m recovery.Membership) []Peer {
 	case len(m.Members) > 0:
 		return m.Members.Voters().Peers()
 	case len(d.seeds) > 0:
-		return placement.Founders(d.seeds)
+		return electorate.Founders(d.seeds)
 	}
 	return []Peer{d.self}
 }

@@ -68,7 +68,7 @@ func (v *Voter) newServer(c *etcdfiles.Copy) (*server, error) {
 		TickMs: uint(heartbeat.Milliseconds()), ElectionTicks: electionTicks,
 		InitialElectionTickAdvance: true, PreVote: true,
 		// etcd's own check refuses changes for 5 s after any reconnection. Package
-		// placement makes the same check from fresh reports.
+		// electorate makes the same check from fresh reports.
 		StrictReconfigCheck: false, MaxLearners: 1,
 
 		SnapshotCount: 2000, SnapshotCatchUpEntries: 5000, MaxSnapFiles: 2, MaxWALFiles: 2,

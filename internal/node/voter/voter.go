@@ -3,10 +3,10 @@
 //
 // This package holds the clocks, sockets and goroutines. The packages below it are
 //
-//	recovery   when a restarted node may vote again; pure
-//	placement  which nodes should vote; pure
-//	etcdfiles  etcd's database and log on disk, and their checksums
-//	etcdconn   a node's connection to whichever member works
+//	recovery    when a restarted node may vote again; pure
+//	electorate  which nodes should vote; pure
+//	etcdfiles   etcd's database and log on disk, and their checksums
+//	etcdconn    a node's connection to whichever member works
 //
 // To follow one restart, read recovery/machine.go, and then recover.go.
 package voter
@@ -26,9 +26,9 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 )
@@ -37,7 +37,7 @@ type (
 	// Peer holds a node's name and ledger addresses.
 	Peer = recovery.Peer
 	// Node is a Peer with what the ledger knows of its health.
-	Node = placement.Node
+	Node = electorate.Node
 )
 
 // Config describes one node to Start.
@@ -215,12 +215,12 @@ func (v *Voter) AwaitsVote() bool { return awaitsVote(v.cfg.Self.Name, v.Status(
 func (v *Voter) LacksCopies() bool { return lacksCopies(v.cfg.Self.Name, v.Status(), v.known.nodes()) }
 
 func lacksCopies(name string, s Status, nodes []Node) bool {
-	return awaitsVote(name, s, nodes) || s.Role != RoleNone && placement.IsShort(s.Voters, nodes)
+	return awaitsVote(name, s, nodes) || s.Role != RoleNone && electorate.IsShort(s.Voters, nodes)
 }
 
 func awaitsVote(name string, s Status, nodes []Node) bool {
 	return s.Role == RoleWaiting || s.Role == RoleLearner ||
-		s.Role == RoleNone && placement.VoteIsDue(name, s.Voters, nodes)
+		s.Role == RoleNone && electorate.VoteIsDue(name, s.Voters, nodes)
 }
 
 func (v *Voter) running() *server {

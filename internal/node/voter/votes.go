@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -57,7 +57,7 @@ type placer struct {
 	overslept time.Duration
 }
 
-// placeVotes makes the moves of package placement while this member leads.
+// placeVotes makes the moves of package electorate while this member leads.
 func (v *Voter) placeVotes(ctx context.Context, s *server) {
 	v.whileBusy(ctx, timing.Retry, func() {
 		if !s.leads() {
@@ -83,7 +83,7 @@ func (v *Voter) placeVotes(ctx context.Context, s *server) {
 }
 
 func (p *placer) step(ctx context.Context) {
-	state := &placement.State{
+	state := &electorate.State{
 		Leader: p.cfg.Self.Name, Members: p.server.db.Members(), Nodes: slices.Clone(p.known.nodes()),
 	}
 	if len(state.Nodes) == 0 || !p.noteMembers(state) {
@@ -91,10 +91,10 @@ func (p *placer) step(ctx context.Context) {
 	}
 	p.probe(ctx, state)
 	move := state.NextMove()
-	if move.Kind != placement.Stay || len(p.silent) > 0 {
+	if move.Kind != electorate.Stay || len(p.silent) > 0 {
 		p.activity.Note()
 	}
-	if move.Kind == placement.Stay || move.Kind == placement.HandOver && time.Since(p.offeredAt) < handOverPause {
+	if move.Kind == electorate.Stay || move.Kind == electorate.HandOver && time.Since(p.offeredAt) < handOverPause {
 		return
 	}
 	if err := p.apply(ctx, state.Members, move); err != nil && ctx.Err() == nil {
@@ -104,7 +104,7 @@ func (p *placer) step(ctx context.Context) {
 
 // noteMembers fills in who is passed over, and reports whether the list of nodes
 // is complete enough to act on.
-func (p *placer) noteMembers(state *placement.State) (complete bool) {
+func (p *placer) noteMembers(state *electorate.State) (complete bool) {
 	now, complete := time.Now(), true
 	for _, m := range state.Members {
 		if _, seen := p.firstSeen[m.ID]; !seen {
@@ -128,7 +128,7 @@ func (p *placer) noteMembers(state *placement.State) (complete bool) {
 
 // sendProbes keeps one probe under way at each other member, and at each node that
 // lost its vote by going silent and is not yet marked down.
-func (p *placer) sendProbes(ctx context.Context, state *placement.State) {
+func (p *placer) sendProbes(ctx context.Context, state *electorate.State) {
 	peers := map[string]Peer{}
 	for _, m := range state.Members {
 		peers[m.Name] = m.Peer
@@ -154,7 +154,7 @@ func (p *placer) sendProbes(ctx context.Context, state *placement.State) {
 }
 
 // probe fills in who is live, and marks as down the nodes that have been silent too long.
-func (p *placer) probe(ctx context.Context, state *placement.State) {
+func (p *placer) probe(ctx context.Context, state *electorate.State) {
 	own := recovery.Report{Name: state.Leader}
 	_ = p.server.describe(&own, false) // Only reading the log can fail.
 	state.Live = map[string]recovery.Report{own.Name: own}
@@ -211,7 +211,7 @@ func (p *placer) nextAnswer(ctx context.Context, began time.Time) (answer, bool)
 
 // apply first makes sure that no earlier move, which may have timed out, has
 // changed the members that this one was decided on.
-func (p *placer) apply(ctx context.Context, members recovery.Members, move placement.Move) error {
+func (p *placer) apply(ctx context.Context, members recovery.Members, move electorate.Move) error {
 	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
 	s := p.server
@@ -220,18 +220,18 @@ func (p *placer) apply(ctx context.Context, members recovery.Members, move place
 		return err
 	}
 	switch move.Kind {
-	case placement.HandOver:
+	case electorate.HandOver:
 		s.handOver(move.Member)
 		p.offeredAt = time.Now()
-	case placement.Add:
+	case electorate.Add:
 		learner := newMember(rand.Uint64()>>1, move.Member.Peer) // It must differ from the node's earlier members.
 		learner.Learner = true
 		_, err = s.etcd.AddMember(ctx, learner.Etcd())
-	case placement.Promote:
+	case electorate.Promote:
 		_, err = s.etcd.PromoteMember(ctx, move.Member.ID)
-	case placement.Remove:
+	case electorate.Remove:
 		_, err = s.etcd.RemoveMember(ctx, move.Member.ID)
-	case placement.Readdress:
+	case electorate.Readdress:
 		_, err = s.etcd.UpdateMember(ctx, move.Member.Etcd())
 	}
 	if err == nil {

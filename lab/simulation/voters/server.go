@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
@@ -256,11 +256,11 @@ func (s *server) placeVotes() {
 	if !s.w.oneIn(5) {
 		return
 	}
-	state := placement.State{Leader: s.p.Name, Members: s.db.applied.Members, Live: map[string]recovery.Report{}}
+	state := electorate.State{Leader: s.p.Name, Members: s.db.applied.Members, Live: map[string]recovery.Report{}}
 	for _, n := range s.w.nodes {
 		q := n.process
 		reachable := q != nil && !s.w.cut[[2]*node{n, s.p.node}] && !s.w.cut[[2]*node{s.p.node, n}]
-		state.Nodes = append(state.Nodes, placement.Node{
+		state.Nodes = append(state.Nodes, electorate.Node{
 			Peer: n.Peer, Draining: n.draining, Down: !reachable && s.w.oneIn(4),
 		})
 		if reachable && q.server != nil && q.server.caughtUp &&
@@ -270,14 +270,14 @@ func (s *server) placeVotes() {
 	}
 	move, kind := state.NextMove(), raftpb.ConfChangeAddNode
 	switch move.Kind {
-	case placement.Stay:
+	case electorate.Stay:
 		return
-	case placement.HandOver:
+	case electorate.HandOver:
 		s.raft.TransferLeader(move.Member.ID)
 		return
-	case placement.Add:
+	case electorate.Add:
 		kind, move.Member.ID, move.Member.Learner = raftpb.ConfChangeAddLearnerNode, s.w.newID(), true
-	case placement.Remove:
+	case electorate.Remove:
 		kind = raftpb.ConfChangeRemoveNode
 	}
 	s.w.note(string(move.Kind), move.Member.Name)

@@ -16,7 +16,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/voter/placement"
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
@@ -97,7 +97,7 @@ func (w *world) found(size int) {
 	for i := range size {
 		n := &node{w: w, Peer: recovery.Peer{Name: string(rune('a' + i))}}
 		w.nodes = append(w.nodes, n)
-		if i < placement.WantedVoters(size) {
+		if i < electorate.WantedVoters(size) {
 			founders = append(founders, recovery.Member{ID: uint64(i + 1), Peer: n.Peer})
 		}
 	}
@@ -120,7 +120,7 @@ func (w *world) recovered(few int) bool {
 			voting++
 		}
 	}
-	return voting == placement.WantedVoters(len(w.nodes))
+	return voting == electorate.WantedVoters(len(w.nodes))
 }
 
 func (w *world) runUntil(end time.Duration, done func() bool) bool {

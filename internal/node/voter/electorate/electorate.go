@@ -1,6 +1,6 @@
-// Package placement decides which nodes have a vote in the ledger, and which of
+// Package electorate decides which nodes have a vote in the ledger, and which of
 // them leads. It is pure: the leader describes what it sees, and gets one move.
-package placement
+package electorate
 
 import (
 	"cmp"
