@@ -145,6 +145,8 @@ func mayShow(s Scenario, bugs string) bool {
 	case "one clock decides":
 		return len(s.Faults) < 12 &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "clock step across a restart" })
+	case "unverified read":
+		return len(s.Faults) < 12 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
 	case "no scrub":
 		return len(s.Faults) < 8 && s.StormRounds > 1 &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
