@@ -478,3 +478,59 @@ the backup succeeds with a warning. `TestBackupIsNeverSilentlyWithoutSignatures`
 
 **A revoked node that is restarted does not exit**, since no peer answers it. The status shows its own account, which advises an override.
 A first run of seed 611 was stopped there, through a mistake in the campaign: it took that node's word for who still had a vote. It now asks only the others.
+
+## The check repeated after the backup's fix
+
+Someone else again, who had written none of it, listed the promises. [The table above](#which-promises-a-record-checks)
+still says which check covers each, and no record covers promises 9 and 12 or the secrecy in 13.
+
+### More fault tests that had changed
+
+| change | verdict |
+| --- | --- |
+| `TestCampaign` excuses fewer missed faults (`4fb0ec5`) | Stricter than just before, and still weaker than at `69fb31e` |
+| The campaign ignores a lost node's own word on its vote, and hashes fetched values | As strict, and stricter. After a restore it also excuses a status with no latest round, which is the documented answer, but it does so for the rest of the run |
+| Holders are asked for a second vote in twelve added runs (`c385b38`) | Stricter. With a planted holder that forgets its vote at a restart, 8 of the added runs failed and none of the old twelve |
+| The planted "unverified read" is looked for in fewer seeds (`cad0178`) | As strict: a subset of the same seeds must still show it. The filter was chosen knowing which seed does |
+| Under the race detector, each test of the simulation has its own process (`f5f7f94`) | The same tests and seeds, but the time limit now applies to each |
+| The late bank in the two years' test (`3e45c0d`) | Stricter from its first round on. Before that it may also get `round_closed`, which is right |
+| Fake nodes honour `?after=`; tests follow the new format of small files, lose the floor, or read receipts in a new way | The same assertions |
+| The split of package `round`, and the new layout of lines | As strict. A script found no test, number, comparison or assertion lost |
+| The generated liars were tuned, and a seed's two minutes are now of processor time (`1bfe6b9`) | New tests, with no older form to fall short of. A seed that deadlocks still fails, after 15 minutes. This check did not finish running the planted holes |
+
+### The repeated campaigns
+
+Each of the first two rows is 22 campaigns at once on one machine, of 3 to 7 nodes and 10 to 14 minutes, which between
+them have every option. The second followed a last change of names in the node, and shared the machine with the whole
+test suite, at a load average of up to 540.
+
+| code | seeds | published | abandoned | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `8a7637b` | 1001 to 1020, 642, 1100 | 3,940 | 296 | 18,255 | 6,641 | 843,758 | none |
+| `cad0178` | 1021 to 1040, 642, 1100 | 3,394 | 261 | 15,623 | 5,736 | 800,768 | **3, in seed 1100** |
+| `cad0178`, on six virtual machines | 1200 | 149 | 6 | 1,498 | see below | 26,352 | none |
+
+The largest error was 3.8e-6, and the slowest recovery took 40 s. Among the 12,377 faults on one machine were 24 outages
+with four voters of five, 22 revoked nodes, 12 overrides, 58 restores, 38 losses of two disks and 128 drains. A separate
+script read each record's first model for receipts, the quorum, the chain, the shards' hashes, the fetched values and
+stale reads, and found nothing.
+
+**Seed 1100 failed `delivered`, and we believe that the check is wrong.** Round 110 was abandoned while a new key was being
+published. Three banks were asking for that round's key, and over two seconds later got `round_closed`. That is what the
+client should say once a round is over and its key replaced, but the check allows no refusal at all. All three had the
+new key for round 112, its first. The check has not been mended, and the campaign was not run again, so it stands as failed.
+A check as strict would allow `round_closed` only after both a rotation and the end of that round.
+
+That record also shows that an upload to an abandoned round gets `round_closed`. `docs/protocol.md` says so, but
+`docs/guarantees.md` says that every call about such a round gets `abandoned`.
+
+Seed 642, which had found the backup's bug, passed both times, and all 725 backups passed their audit. But the bug had
+struck only one backup in 340, so its own test is the better evidence of the fix.
+
+**The virtual machines** were five nodes of 2 cores and a recorder, with 12 banks and a million parameters, for 520 s. They had 9 power
+losses, 6 of them on all nodes, 2 partitions, 2 pauses, a clock 8 minutes fast, a slow disk, a wiped disk and 5% packet
+loss. The logs show exactly the 38 starts that this calls for. After one loss of all power a voter stayed away for 45 s,
+and the other four published 11 rounds. The longest gap between two publications was 17 s, during a partition.
+
+Not tried: a lying node under faults, wrong clocks under random faults, and an upgrade between different builds, since
+the campaigns with `--other-build` changed to the same one.
