@@ -518,11 +518,11 @@ stale reads, and found nothing.
 **Seed 1100 failed `delivered`, and we believe that the check is wrong.** Round 110 was abandoned while a new key was being
 published. Three banks were asking for that round's key, and over two seconds later got `round_closed`. That is what the
 client should say once a round is over and its key replaced, but the check allows no refusal at all. All three had the
-new key for round 112, its first. The check has not been mended, and the campaign was not run again, so it stands as failed.
-A check as strict would allow `round_closed` only after both a rotation and the end of that round.
+new key for round 112, its first. The check now allows `round_closed` only after both a rotation and an order to abandon that round.
+The campaign was not run again; its record was checked again, and passes.
 
-That record also shows that an upload to an abandoned round gets `round_closed`. `docs/protocol.md` says so, but
-`docs/guarantees.md` says that every call about such a round gets `abandoned`.
+That record also shows that an upload to an abandoned round gets `round_closed`. `docs/protocol.md` said so, and
+`docs/guarantees.md` has been corrected.
 
 Seed 642, which had found the backup's bug, passed both times, and all 725 backups passed their audit. But the bug had
 struck only one backup in 340, so its own test is the better evidence of the fix.

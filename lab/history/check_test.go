@@ -141,6 +141,13 @@ func (s story) post() *Event {
 	return s["collect"]
 }
 
+// askTooLate has a bank ask for the key of round 3, which is abandoned while the key is being replaced.
+func (s story) askTooLate() *Event {
+	s.rotate(109, 4)
+	s["collect"] = &Event{Op: Collect, Start: 108, End: 114, Outcome: refusal.RoundClosed, Round: 3, Bank: "birch"}
+	return s["collect"]
+}
+
 func (s story) expel(vouchers ...round.NodeName) {
 	s["expel"] = &Event{Op: Expel, Start: 50, End: 51, Outcome: OK, Nodes: []string{"node-3"}}
 	s["fetch 2"].Contents.Vouchers = vouchers
@@ -157,6 +164,7 @@ func TestSoundRecordsPass(t *testing.T) {
 		"as told":                              func(story) {},
 		"a receipt arrives after the manifest": func(s story) { s.move("alder", 10, 99) },
 		"an unknown upload lands much later":   func(s story) { s.move("birch", 1, 2); s.move("late", 98, 99) },
+		"a bank asks too late for a key":       func(s story) { s.askTooLate() },
 		"two copies of one upload both succeed": func(s story) {
 			s["twin"] = &Event{Op: Submit, Start: 12, End: 22, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder}
 		},
@@ -271,6 +279,10 @@ var badRecords = []struct {
 	{"delivered", "a bank keeps its old certificate", func(s story) { s.post().Expires = renewed.Add(-time.Second) }},
 	{"delivered", "a bank lacks the round's key", func(s story) { s.post().Key = round.KeyID{} }},
 	{"delivered", "a bank's letter is refused", func(s story) { s.post().Outcome = refusal.WrongKey }},
+	{"delivered", "a key is refused in an open round", func(s story) { s.askTooLate(); s.move("order", 115, 116) }},
+	{"delivered", "a key is refused before it is replaced", func(s story) { s.askTooLate(); s.rotate(115, 4) }},
+	{"delivered", "a key is refused that was never replaced", func(s story) { s.askTooLate(); delete(s, "rotate") }},
+	{"delivered", "a late bank is refused otherwise", func(s story) { s.askTooLate().Outcome = refusal.WrongKey }},
 	{"expelled", "a revoked node still vouches", func(s story) { s.expel("node-1", "node-3") }},
 	{"backed-up", "a backup fails its audit", func(s story) {
 		s["backup"] = &Event{Op: Backup, Outcome: refusal.VerificationFailed}

@@ -81,7 +81,7 @@ func checkDelivered(r *record, complain complain) (applied int) {
 		keyOfRound[n.number] = n.manifest.Key
 	}
 	for _, e := range slices.Concat(only(r.events, Renew), only(r.events, Collect)) {
-		if e.Outcome != OK && e.Outcome != Unknown {
+		if e.Outcome != OK && e.Outcome != Unknown && !r.cameTooLateForKey(e) {
 			complain("%s: %s", e, e.Note)
 		}
 	}
@@ -96,6 +96,18 @@ func checkDelivered(r *record, complain complain) (applied int) {
 		}
 	}
 	return applied
+}
+
+// cameTooLateForKey reports whether a bank was rightly told that a round is closed when it asked for the
+// round's key. Nodes no longer name a key once its round has been abandoned and a later one has a new key.
+func (r *record) cameTooLateForKey(e Event) bool {
+	abandons := func(order Event) bool { return order.Round == e.Round && order.Start < e.End }
+	replaces := func(order Event) bool {
+		return (order.Outcome == Unknown || order.Round > e.Round) && order.Start < e.End
+	}
+	return e.Op == Collect && e.Bank != "" && e.Outcome == refusal.RoundClosed &&
+		slices.ContainsFunc(only(r.events, Abandon, OK, Unknown), abandons) &&
+		slices.ContainsFunc(only(r.events, Rotate, OK, Unknown), replaces)
 }
 
 // checkBackedUp requires that a backup which was finished passes its audit. That it has the
