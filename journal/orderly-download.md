@@ -26,8 +26,8 @@ with the variants one after another on the same machines. Each figure is the p99
 With three connections it also matters who serves the next shard, so it goes to whichever node has just finished, the standby included. A faster node then serves more, and a stopped
 one is asked only once. That was worth about 0.4 s, which three rounds can barely show.
 
-**The other two did not pay, and are gone.** They are in d9949c0. Taking either out changed the mean by 0.2 s or less. The combination that we kept was not run on this workload;
-[docs/performance.md](../docs/performance.md) has it on the whole ones.
+**The other two did not pay, and are gone.** They are in d9949c0. Taking either out changed the mean by 0.2 s or less. The combination that we kept ran later, when the hosts were busier. It had 6.1 and 6.0 s for 5 MB, and 8.8 to 10.7 s for 10 MB,
+where 69fb31e, timed alternately, had 10.6 to 13.7 s. [docs/performance.md](../docs/performance.md) has it on the whole workloads too.
 
 **Banks did not need more patience.** They downloaded 1 to 3% more than they needed in every variant, so we left the rule for late requests alone, and a slow node is left as quickly as before.
 
@@ -37,6 +37,9 @@ The paced model said that only all three of its remedies together would work, an
 
 Our first version of connecting early made things worse: 6.12 and 5.36 s. A bank also connects when a round is overdue, to find a stopped node, and with groups every round is
 "overdue" by that rule. So 10,000 banks shook hands just while the nodes were adding up the result, and publishing took 1.2 s in place of 0.5.
+
+A bank in a crowd still opens a connection to each of its nodes, which without groups is all of them. We think that it opens as many again if the round is overdue and the first are not ready. So `slow-machines.toml`
+still takes a generator on one machine to 20,000 open files. A smaller window would cure that, but would find a stopped node later, and we have not measured it.
 
 The generators' cores were full during the rush as well, so some of what remains is theirs.
 

@@ -3,6 +3,28 @@
 The figures and their runs are in [docs/performance.md](../docs/performance.md). Waits are p99, in the worst round. Each figure from separate machines is
 from one run. `git show 6ec6afc:journal/targets.md` has the first version's targets. **No release has been made**, and the checks that must come before one are listed last.
 
+## The download, and the cost of a bank
+
+These are the newest targets. The sections after this one are from before 69fb31e.
+
+| target | result |
+| --- | --- |
+| 10,000 banks in training: added wait of 10 s on 40 nodes, 6 s on 100, and 20 s on 24 | met: 7.4, 3.2 and 11.1 s, with all in. The old commit had 10.1 and 16.4 s on the same 40 machines |
+| they download 5.2 MB | **missed**: 5.25 to 5.27 MB, of which 5.01 are the low bits |
+| 30,000 banks on 80 nodes: all in, 15 s | met: 9.7 s. The first round had 15.2 s |
+| Harrowgate in training on 3 nodes: both waits 5 s, 9 MB down | met: 4.1 and 1.8 s, 8.84 MB |
+| the same far away: 4 s | met: 3.0 s |
+| Harrowgate in `standard` on 7 nodes: both waits 5 s | **missed** in both runs: 5.3 and 14.8 s, and 6.6 and 20.6 s. The fullest machines' processors are full. Runs of pieces do nothing for pieces this large, and we tried no second design. Eight nodes met it: 3.9 and 3.8 s |
+| a first round or a jump at most 10% slower | met where we timed alternately: 10.4 and 10.7 s against 13.7 and 11.4, and 9.6 and 8.8 s against 11.2 and 10.6. In whole rounds, not alternated, 11.5 and 12.0 s against 16.4 and 10.1 |
+| compact Harrowgate at 0.55 of the nodes' CPU | **missed**: 0.63; [runs.md](runs.md) |
+| an idle cluster at a third of the CPU | met: 0.24; [idle-nodes.md](idle-nodes.md) |
+| at most 1 GB a node | met, barely: 988 MB |
+| no older workload slower | seven of nine comparisons are better or level. The medians of two are worse, within the noise |
+| `slow-machines.toml` on one machine, with fewer connections | **half met.** It passed on 8 cores once the lab stopped taking a lack of files for dead nodes (7715f11). But the generator still reaches 20,000 files: without groups, a bank still connects to each of the 12 nodes |
+| a default upload of at most 21 MB | met: 20.0 MB |
+| 100 million parameters from Python: 1.2 GB, and 5 s each way | met: 1.1 GB and 3 s. A caller that keeps its update while it fetches needs 1.26 GB |
+| 0.6 of Flower's time, at 2.4 times its CPU | **missed**: 0.67 and 2.7. With least weights, 0.58 and 2.4; [bank-speed.md](bank-speed.md) |
+
 ## Fewer machines
 
 | target | result |
@@ -55,8 +77,8 @@ from one run. `git show 6ec6afc:journal/targets.md` has the first version's targ
 
 These have not been done on the present code:
 
-- 10,000 faults on real processes, and a million simulated seeds. [fault-campaigns.md](fault-campaigns.md) and [simulation.md](simulation.md) say what has run.
-- A campaign on separate machines with real power loss. The last one was on the first version, and storage has changed since.
+- 10,000 faults on one commit, and a million simulated seeds. The last two batches had 6,641 and 5,736 faults; see [fault-campaigns.md](fault-campaigns.md) and [simulation.md](simulation.md).
+- A long campaign on separate machines. One of 9 minutes, with real power loss, passed.
 - All the measurements on one commit, and Harrowgate on 30 nodes without faults at the close.
 - Running the container images, the Compose file, the Kubernetes manifests and the systemd units, or anything on macOS or Windows.
 - A rolling upgrade across a real change of format.
@@ -65,8 +87,7 @@ These have not been done on the present code:
 
 [The limits](../docs/guarantees.md#the-limits) and [SECURITY.md](../SECURITY.md) list what is not promised. Beyond those:
 
-- **The download is now most of the added wait**, and it has not been tuned. On one machine, the steady workload's added wait was longer than the first
-  version's in two pairs of three. We suspect the 36 requests in which an aggregate now comes.
+- **The download is still most of the added wait.** A first round, a jump and every round of `standard` download the whole aggregate.
 - **Losing a voter for good, and then a majority before its vote has moved, stops the cluster until an operator overrides.** Five of 392 random workloads did that.
 - **`bench --floor` ignores groups**, and failed with 10,000 banks on 100 nodes. It has since been [deleted](floor.md).
 - **The ledger barely advances when fsync takes a second**; see [ledger-under-load.md](ledger-under-load.md#when-every-fsync-takes-a-second).
@@ -75,4 +96,3 @@ These have not been done on the present code:
 - **The nodes' CPU rose by 9% over six rounds** of Harrowgate on 12 nodes. We do not know whether that was the hosts or the nodes.
 - **A drain's re-read is not paced**, and a manifest with no sound copy anywhere blocks the removal of nodes.
 - **A model cannot be removed**, and a federation has at most eight.
-- **With key holders, a training loop stops after an abandoned round**, because a bank may not send the same values again.
