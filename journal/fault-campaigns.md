@@ -519,7 +519,8 @@ stale reads, and found nothing.
 published. Three banks were asking for that round's key, and over two seconds later got `round_closed`. That is what the
 client should say once a round is over and its key replaced, but the check allows no refusal at all. All three had the
 new key for round 112, its first. The check now allows `round_closed` only after both a rotation and an order to abandon that round.
-The campaign was not run again; its record was checked again, and passes.
+The campaign was not run again; its record was checked again, and passes. An independent check agreed that the product was right, and found two ways in which
+an unanswered order excused too much. Both are closed. It also saw that the same answer about a round that has *published* would be right too, and would still fail the check.
 
 That record also shows that an upload to an abandoned round gets `round_closed`. `docs/protocol.md` said so, and
 `docs/guarantees.md` has been corrected.

@@ -282,6 +282,15 @@ var badRecords = []struct {
 	{"delivered", "a key is refused in an open round", func(s story) { s.askTooLate(); s.move("order", 115, 116) }},
 	{"delivered", "a key is refused before it is replaced", func(s story) { s.askTooLate(); s.rotate(115, 4) }},
 	{"delivered", "a key is refused that was never replaced", func(s story) { s.askTooLate(); delete(s, "rotate") }},
+	{"delivered", "a current key is refused, whose order was repeated", func(s story) {
+		s.askTooLate()
+		s.rotate(30, 2)
+		s["first try"] = &Event{Op: Rotate, Start: 28, End: 29, Outcome: Unknown, Key: newKey}
+	}},
+	{"delivered", "a key is refused after an order to abandon that failed", func(s story) {
+		s.askTooLate().Round = 2
+		s["order 2"].Outcome = Unknown
+	}},
 	{"delivered", "a late bank is refused otherwise", func(s story) { s.askTooLate().Outcome = refusal.WrongKey }},
 	{"expelled", "a revoked node still vouches", func(s story) { s.expel("node-1", "node-3") }},
 	{"backed-up", "a backup fails its audit", func(s story) {

@@ -103,9 +103,12 @@ func checkDelivered(r *record, complain complain) (applied int) {
 func (r *record) cameTooLateForKey(e Event) bool {
 	abandons := func(order Event) bool { return order.Round == e.Round && order.Start < e.End }
 	replaces := func(order Event) bool {
-		return (order.Outcome == Unknown || order.Round > e.Round) && order.Start < e.End
+		// An order that got no answer may have been repeated, and then its round is known.
+		isOld := func(same Event) bool { return same.Key == order.Key && same.Round <= e.Round }
+		return order.Start < e.End && !slices.ContainsFunc(only(r.events, Rotate, OK), isOld)
 	}
-	return e.Op == Collect && e.Bank != "" && e.Outcome == refusal.RoundClosed &&
+	hasPublished := slices.ContainsFunc(r.published(), func(n *roundRecord) bool { return n.number == e.Round })
+	return e.Op == Collect && e.Bank != "" && e.Outcome == refusal.RoundClosed && !hasPublished &&
 		slices.ContainsFunc(only(r.events, Abandon, OK, Unknown), abandons) &&
 		slices.ContainsFunc(only(r.events, Rotate, OK, Unknown), replaces)
 }
