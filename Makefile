@@ -1,5 +1,5 @@
 # make build      bin/sealedsum, bin/sealedsumd, bin/sealedsum-holder and bin/sealedsum-lab, static
-# make test       the linters, and the quicker tests of Go and Python: at most 15 minutes on 2 cores
+# make test       the linters, and the quicker tests of Go and Python: about 15 minutes on 2 cores
 # make test-long  staticcheck, and every Go test: fault workloads, campaigns and the simulation too
 # make demo       a few rounds on a local cluster, with a node killed in one
 # make docs       the documentation site; docs/site/site.mk has its targets

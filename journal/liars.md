@@ -137,3 +137,5 @@ Only one party lies, so promise 13's all nodes with three holders is left to `la
 disks and the network. Added models, exact sums, drains, restores, the cache and the command line are not run. The loop is a port, and can drift from the Python.
 The secrecy check sees only whole updates in sums that a client accepted: not a sketch, not the noise, and not a sum that the liar could assemble but never served.
 A lying bank cannot encrypt garbage. It mostly fails to keep a changed piece consistent with its claim. A node that trickles bytes is not simulated.
+
+After the split of `round`, at 18e9f1e, all nine planted holes were found again, at seeds from 3 to 1,557. That took 3 minutes with 20 processes.

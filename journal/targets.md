@@ -95,4 +95,7 @@ These have not been done on the present code:
 - **A receipt in the ledger has its pieces' hashes and the bank's signature**, and so far more than 100 bytes. Only its group's nodes read it.
 - **The nodes' CPU rose by 9% over six rounds** of Harrowgate on 12 nodes. We do not know whether that was the hosts or the nodes.
 - **A drain's re-read is not paced**, and a manifest with no sound copy anywhere blocks the removal of nodes.
+- **`make test` takes 15.5 minutes** on 2 idle cores from empty caches, against an aim of 15.
+- **Two long tests can fail on a starved machine because they come to check nothing.** At a load average of over 400, `TestEveryBehaviourInRuns` saw no replayed piece in a run, and
+  `TestLowBitsAndLettersUnderFaults` no round under a new key. No promise was broken. They pass on a quiet machine, and we have not changed them.
 - **A model cannot be removed**, and a federation has at most eight.
