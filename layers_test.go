@@ -45,7 +45,7 @@ var onlyImporters = map[string][]string{
 var pure = []string{
 	"round", "record", "policy", "place", "rules",
 	"plan", "residue", "ckks", "model", "sizing", "admission",
-	"sharing", "sketch", "holders", "relay", "recovery", "placement",
+	"sharing", "sketch", "holders", "relay", "recovery", "electorate",
 }
 
 func goList(t *testing.T, args ...string) []string {

@@ -17,6 +17,9 @@ import (
 )
 
 func TestExampleRunsFromAnotherModule(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	const module = "github.com/sealedsum/sealedsum"
 	c, dir := clustertest.Up(t, clustertest.Small()), t.TempDir()
 	clustertest.Submit(t, c, 1, 1, 2, 3)

@@ -188,20 +188,14 @@ func (d stateDir) keepNotices(all, kept []policy.Notice) error {
 
 // unpublishedAt returns the last time, by this bank's own clock, at which round n is
 // known not to have published: when the bank began an upload to it or to an earlier round.
-func (d stateDir) unpublishedAt(n round.Number) (time.Time, error) {
+// It reads every receipt, because one node can see to it that the nearest has no time, or an old one.
+// One that cannot be read is passed over, or rot in any old receipt would stop every fetch.
+func (d stateDir) unpublishedAt(n round.Number) (last time.Time, err error) {
 	files, err := d.files(receiptsDir, ".json")
-	var last round.Number
 	for _, receipted := range files {
-		if receipted <= n {
-			last = max(last, receipted)
+		if receipt, _ := d.receipt(receipted); receipted <= n && receipt != nil && receipt.SentAt.After(last) {
+			last = receipt.SentAt
 		}
 	}
-	if err != nil || last == 0 {
-		return time.Time{}, err
-	}
-	receipt, err := d.receipt(last)
-	if receipt == nil {
-		return time.Time{}, err
-	}
-	return receipt.SentAt, nil
+	return last, err
 }

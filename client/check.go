@@ -154,7 +154,7 @@ func (c *checker) checkCluster(ctx context.Context) {
 		c.fail("round", err)
 		return
 	}
-	agreed, terms := c.kit.Federation.Terms, round.Terms{Quorum: status.Quorum, LargestShare: status.LargestShare}
+	agreed, terms := c.kit.Federation.Terms, round.Terms{Quorum: status.Quorum, LargestPortion: status.LargestPortion}
 	if status.Phase == "" {
 		c.warn("terms", "there is no round to compare with this kit's terms, which are %s", agreed)
 	} else if err := terms.CheckAgreed(status.NewestRound, agreed); err != nil {
@@ -181,7 +181,7 @@ func (c *checker) checkOpenRound(ctx context.Context, n round.Number) {
 		c.fail("key", err)
 		return
 	}
-	usable, err := c.keyFor(n, c.keys().forUpload(n))
+	usable, err := c.uploadKey(n)
 	if err != nil {
 		c.fail("key", err)
 		return

@@ -62,7 +62,7 @@ func awaitStatus(t *testing.T, c *devcluster.Cluster, holds func(*api.Status) bo
 	}
 }
 
-func TestHoldersRejectAnOversizeUpdateByNameAndOpenTheRest(t *testing.T) {
+func TestHoldersRejectAnOversizeUpdateByNameAndUnmaskTheRest(t *testing.T) {
 	c := withHolders(t, 4)
 	ctx, cheat := clustertest.Context(t), clustertest.Bank(t, c, 0)
 	values := constant(cheat, 2) // Its norm is 200.
@@ -94,7 +94,7 @@ func TestHoldersWithoutAScreenServeASmallModelOfAnyNorm(t *testing.T) {
 	if bank := clustertest.Bank(t, c, 0); bank.Holders(1) != 4 || bank.NormLimit(1) != 0 {
 		t.Errorf("%d holders, and a limit of %g", bank.Holders(1), bank.NormLimit(1))
 	}
-	// The second holder must catch up on the first upload, since the round opens without the first holder.
+	// The second holder must catch up on the first upload, since the round is unmasked without the first holder.
 	must.Do(c.Kill("holder-2"))
 	submitConstant(t, c, 1, 0, 8)
 	must.Do(c.Start(clustertest.Context(t), "holder-2"))
@@ -107,6 +107,9 @@ func TestHoldersWithoutAScreenServeASmallModelOfAnyNorm(t *testing.T) {
 
 // No holder but the last is there for the whole round, and even that one restarts.
 func TestHoldersThatWereAwayCatchUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	c := withHolders(t, 4)
 	ctx := clustertest.Context(t)
 	for i, away := range []string{"holder-1", "holder-2", "holder-3"} {
@@ -145,8 +148,11 @@ func TestARoundWaitsForItsHoldersAndSaysForWhom(t *testing.T) {
 	wantAverage(t, c, 1, 0.5)
 }
 
-// Only its own group's nodes know of a bank's receipt, and the holders must open them all as one set.
-func TestHoldersOpenARoundWithSeveralGroups(t *testing.T) {
+// Only its own group's nodes know of a bank's receipt, and the holders must unmask them all as one set.
+func TestHoldersUnmaskARoundWithSeveralGroups(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	spec := clustertest.Small()
 	spec.Nodes, spec.Holders, spec.Federation.NormLimit, spec.Federation.GroupBanks = 6, 4, 100, 1
 	c := clustertest.Up(t, spec)
@@ -182,7 +188,7 @@ func TestAHolderWithAnEmptyDiskTakesNoPart(t *testing.T) {
 	submitConstant(t, c, 1, 0, 0.5)
 	must.Do(c.Kill("holder-2"))
 	data := must.Get(c.Node("holder-2")).DataDir
-	for _, lost := range []string{filepath.Join(data, "votes"), data} {
+	for _, lost := range []string{filepath.Join(data, "pledges"), data} {
 		must.Do(os.RemoveAll(lost))
 		err := c.Start(clustertest.Context(t), "holder-2")
 		if err == nil || !strings.Contains(err.Error(), "sealedsum-holder init") {

@@ -73,6 +73,20 @@ type memoryNode struct {
 	ctx context.Context
 	api http.Handler
 	*breakableDisk
+	kv *laggingStore
+}
+
+// laggingStore is the ledger as one node sees it. A test can have its changes arrive late.
+type laggingStore struct {
+	ledger.KV
+	lag atomic.Int64 // a time.Duration
+}
+
+func (s *laggingStore) Watch(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {
+	return s.KV.Watch(ctx, prefix, after, func(changes []ledger.Entry) error {
+		time.Sleep(time.Duration(s.lag.Load()))
+		return apply(changes)
+	})
 }
 
 type breakableDisk struct {
@@ -183,19 +197,22 @@ func (w *world) start(name string) {
 	k, config, err := kit.OpenNode(dealer.NodeDir(w.dir, name))
 	must.Do(err)
 	_, ackKey, _ := ed25519.GenerateKey(nil) // it cannot fail
-	view := ledger.New(w.store, must.Get(w.genesis.Policy(k.Credentials)), round.NodeName(name), discard)
+	kv := &laggingStore{KV: w.store}
+	view := ledger.New(kv, must.Get(w.genesis.Policy(k.Credentials)), round.NodeName(name), discard)
 	peers := memoryPeers{k.Credentials, w.networkOf(k)}
 	disk := &breakableDisk{Store: must.Get(store.Open(w.diskOf(name), 0))}
-	n := &memoryNode{breakableDisk: disk, Node: aggregator.New(aggregator.Config{
-		Self: config.Record(), AckKey: ackKey, Signer: k.Credentials, Ledger: view, Disk: disk,
-		Peers: peers, Workers: 2, CacheBytes: 1 << 20, Log: discard,
+	machine := aggregator.NewMachine(aggregator.MachineConfig{
+		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, Log: discard,
+	})
+	n := &memoryNode{breakableDisk: disk, kv: kv, Node: machine.NewNode(aggregator.Config{
+		Signer: k.Credentials, Ledger: view, Disk: disk, Peers: peers, Workers: 2, CacheBytes: 1 << 20, Log: discard,
 	})}
 	n.api = httpapi.New(httpapi.Config{
 		Node: n.Node, Credentials: k.Credentials, Health: n.Status.Health, Metrics: metrics.New(), Log: discard,
 		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
 		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: n.Status.Health}},
 		Admission: admission.New(admission.Config{
-			Self: round.NodeName(name), BufferBytes: 256e6,
+			Self: round.NodeName(name), Supplies: admission.NewSupplies(256e6),
 			Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: discard,
 		}),
 	})

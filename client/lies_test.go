@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -28,6 +29,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
@@ -406,8 +408,8 @@ func TestOnlyTwoNodesWordMakesAnOrderCount(t *testing.T) {
 		w.intercept(nil)
 		must.Do(operate.Abandon(w.Context(), w.operator, 2, "for real"))
 		w.expectRefusal(promise, "a real order", w.fetch(0, 2), client.ErrAbandoned, "for real")
-		if log := must.Get(w.operator.Log(w.Context())); len(log) != 2 {
-			w.Errorf("the log is %v", log)
+		if log, err := w.operator.Log(w.Context()); len(log) != 2 {
+			w.Errorf("promise 12, that anybody can read what operators did: the log is %v: %v", log, err)
 		}
 		w.play(3, 0, 1, 2)
 
@@ -561,5 +563,203 @@ func TestWithHoldersTheSameValuesGoToOnlyOneSum(t *testing.T) {
 			m.Banks[2].Bank, m.Key.Holders, m.KeySums = "bank-2", nil, nil
 		}))
 		w.expectRefusal(promise, "a list that no holder signed", submit(2), client.ErrTerms, "were sent to round 1")
+	})
+}
+
+// A node files an update, and then ends its bank's program with a refusal. When that starts again, the node
+// names the same base, and the bank trains much the same update.
+func TestALagDoesNotLetAnUpdateFollowOneThatGotNoReceipt(t *testing.T) {
+	const promise = "promise 12, that no update enters two sums"
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		const base, lag = 1, 1
+		w.play(base, 0, 1, 2)
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			if strings.HasSuffix(e.URL.Path, "/commit") && e.from.Name == bankName(0) {
+				problem := api.ProblemOf(refusal.New(refusal.BadRequest, "so says this node"))
+				e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
+			}
+		})
+		bank := w.bank(0)
+		_, err := bank.SubmitLate(w.Context(), 2, base, lag, 1, constant(bank, 0))
+		w.expectRefusal(promise, "the lie", err, client.ErrBadRequest, "so says this node")
+		w.intercept(nil)
+		w.submit(2, 1, 2)
+		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
+
+		bank = w.bank(0)
+		_, err = bank.SubmitLate(w.Context(), 3, base, lag, 1, constant(bank, 0))
+		w.expectRefusal(promise, "an update from the same base", err, client.ErrStale, "round 2 had not published")
+
+		// A bank that sent nothing to round 2 may be late, and the first goes on once it has that round.
+		late := w.bank(3)
+		must.Get(late.SubmitLate(w.Context(), 3, base, lag, 1, constant(late, 3)))
+		must.Get(bank.Fetch(w.Context(), 2, 0))
+		must.Get(bank.SubmitLate(w.Context(), 3, 2, lag, 1, constant(bank, 0)))
+	})
+}
+
+// A node says that round 3 is open while round 2 is, plays the cluster, and keeps the claim. When the bank's program
+// starts again, it sends much the same update to round 2. With a lag, the first claim would still be good after that.
+func TestALagDoesNotLetAnUpdateGoBeforeOneThatANodeHasKept(t *testing.T) {
+	const promise = "promise 12, that no update enters two sums"
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		const base, lag = 1, 1
+		w.play(base, 0, 1, 2)
+		var kept record.Claim
+		w.intercept(func(e *exchange) {
+			switch {
+			case !strings.HasPrefix(e.URL.Path, "/v1/rounds/3/"):
+				e.deliver()
+			case strings.HasSuffix(e.URL.Path, "/begin"):
+				e.URL.Path = "/v1/rounds/2/begin"
+				e.deliver()
+				e.answer = bytes.Replace(e.answer, []byte(`"round":2`), []byte(`"round":3`), 1)
+			case strings.HasSuffix(e.URL.Path, "/commit"):
+				must.Do(json.Unmarshal(e.body, &kept))
+				problem := api.ProblemOf(refusal.New(refusal.BadRequest, "so says this node"))
+				e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
+			default:
+				e.status, e.answer = http.StatusOK, []byte("{}") // a bank cannot check acks
+			}
+		})
+		bank := w.bank(0)
+		_, err := bank.SubmitLate(w.Context(), 3, base, lag, 1, constant(bank, 0))
+		w.expectRefusal(promise, "the lie", err, client.ErrBadRequest, "so says this node")
+		if err := kept.CheckFollows(3, 2); err != nil {
+			t.Fatalf("the node's claim is of no use to it: %v", err)
+		}
+		w.intercept(nil)
+
+		bank = w.bank(0)
+		_, err = bank.SubmitLate(w.Context(), 2, base, lag, 1, constant(bank, 0))
+		w.expectRefusal(promise, "an update from the same base", err, client.ErrStale, "signed an update for round 3")
+
+		// It sits out only the round that the kept claim may follow.
+		w.play(2, 1, 2, 3)
+		_, err = bank.SubmitLate(w.Context(), 2, base, lag, 1, constant(bank, 0))
+		w.expectRefusal("promise 7", "a late update", err, client.ErrRoundClosed, "")
+		must.Get(bank.Fetch(w.Context(), 2, 0))
+		must.Get(bank.SubmitLate(w.Context(), 3, 2, lag, 1, constant(bank, 0)))
+	})
+}
+
+// Having fetched a round is not having trained from it. A node files an update and refuses it. The bank's program
+// fetches that round to check, and the node then keeps it on the old base.
+func TestALagDoesNotLetAnUpdateFollowOneWhoseRoundWasFetchedAndNotLoaded(t *testing.T) {
+	const promise = "promise 12, that no update enters two sums"
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		const base, lag = 1, 1
+		w.play(base, 0, 1, 2)
+		bank, late := w.bank(0), w.bank(3)
+		must.Get(bank.Fetch(w.Context(), base, 0))
+		w.intercept(func(e *exchange) {
+			isCommit := strings.HasSuffix(e.URL.Path, "/commit")
+			if !isCommit || e.from.Name != bankName(3) {
+				e.deliver()
+			}
+			if isCommit {
+				problem := api.ProblemOf(refusal.New(refusal.BadRequest, "so says this node"))
+				e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
+			}
+		})
+		for _, b := range []*client.Bank{bank, late} {
+			_, err := b.SubmitLate(w.Context(), 2, base, lag, 1, constant(b, 0))
+			w.expectRefusal(promise, "the lie", err, client.ErrBadRequest, "so says this node")
+		}
+		w.intercept(nil)
+		w.submit(2, 1, 2)
+		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
+
+		for _, b := range []*client.Bank{bank, late} {
+			must.Get(b.Fetch(w.Context(), 2, wait))
+		}
+		_, err := bank.SubmitLate(w.Context(), 3, base, lag, 1, constant(bank, 0))
+		w.expectRefusal(promise, "an update from the same base", err, client.ErrStale, "round 2 had not published")
+
+		// The other bank has seen that its claim is in no sum, so it may be late.
+		must.Get(late.SubmitLate(w.Context(), 3, base, lag, 1, constant(late, 0)))
+	})
+}
+
+// A node holds an upload up, and meanwhile a second call from the same base goes to the round before.
+func TestALagDoesNotLetTwoCallsAtOnceSignForTwoSums(t *testing.T) {
+	const promise = "promise 12, that no update enters two sums"
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		const base, lag = 1, 1
+		w.play(base, 0, 1, 2)
+		isHeld, goOn, failure := make(chan bool, 1), make(chan bool), make(chan error)
+		w.intercept(func(e *exchange) {
+			if e.URL.Path == "/v1/rounds/3/begin" {
+				select {
+				case isHeld <- true:
+				default:
+				}
+				<-goOn
+			}
+			e.deliver()
+		})
+		first, second := w.bank(0), w.bank(0)
+		go func() {
+			_, err := first.SubmitLate(w.Context(), 3, base, lag, 1, constant(first, 0))
+			failure <- err
+		}()
+		<-isHeld
+		must.Get(second.SubmitLate(w.Context(), 2, base, lag, 1, constant(second, 0)))
+		w.submit(2, 1, 2)
+		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
+		close(goOn)
+		w.expectRefusal(promise, "the call that was held up", <-failure, client.ErrStale, "an update for round 2")
+	})
+}
+
+// This shows a limit that SECURITY.md states. Key holders hide each upload in the sum, but do not check the results
+// from which banks train. Two nodes give every bank but one a model that cannot learn, so the next sum is that bank's.
+func TestKeyHoldersDoNotStopTwoNodesFromChoosingWhatBanksTrainFrom(t *testing.T) {
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		const victim, reader, secretStep, banks = 0, 1, 0.25, 4
+		for i := range banks {
+			must.Get(w.bank(i).Submit(w.Context(), 1, 1, constant(w.bank(i), 1)))
+		}
+		// train moves a weight only while its unit is active, as with a ReLU.
+		const bias, weight = 0, 1
+		train := func(i int, step float32) {
+			values := must.Get(w.bank(i).Fetch(w.Context(), 1, wait)).Values
+			if values[bias] > 0 {
+				values[weight] += step
+			}
+			must.Get(w.bank(i).SubmitAfter(w.Context(), 2, 1, 1, values))
+		}
+		train(victim, secretStep)
+		train(reader, 0)
+
+		// It takes no key to lower one value of a ciphertext.
+		conn := w.operator.Conn(round.NodeName(nodeName(0)))
+		shard := must.Get(conn.Shard(w.Context(), 1, 0, api.Aggregate, nil))
+		forged := w.forge(1, func(m *record.Manifest) {
+			params, bits := must.Get(residue.New(m.Key.Residue)), m.Key.Residue.BodyBits
+			body, _ := params.NewBody()
+			must.Do(params.UnpackShrunk(body, nil, shard))
+			body[bias] = (body[bias] - 1<<(bits-2)) % (1 << bits)
+			params.PackShrunkBody(shard, body)
+			m.Shards[0].Aggregate = round.HashOf(shard)
+		})
+		w.answerWith("/rounds/1/", func(e *exchange) {
+			if strings.HasSuffix(e.URL.Path, "/manifest") {
+				e.answer = record.Shorten(forged.Bytes(), record.Short)
+			} else if strings.HasSuffix(e.URL.Path, "/aggregate") {
+				e.answer = shard
+			}
+		})
+		train(2, 0.5)
+		train(3, -0.125)
+		w.intercept(nil)
+
+		average := must.Get(w.bank(reader).Fetch(w.Context(), 2, wait)).Values
+		if read := (average[weight] - 1) * banks; math.Abs(float64(read)-secretStep) > 1e-3 {
+			t.Errorf("the reader finds a step of %v, not %v; if that is mended, say so in SECURITY.md", read, secretStep)
+		}
+		// The deceived banks notice only now, and only because the nodes do not keep up the second history.
+		w.expectRefusal("promise 4", "the true round 2", w.fetch(2, 2), client.ErrVerificationFailed, "two histories")
 	})
 }

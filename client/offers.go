@@ -1,6 +1,6 @@
 package client
 
-// Key holders open one set of banks a round, and know nothing of what is in an upload. So
+// Key holders unmask one set of banks a round, and know nothing of what is in an upload. So
 // lying nodes could have a round opened in secret, say that it was closed or abandoned, and
 // leave one bank out of the next. If the others sent the same values again, the difference
 // of the two sums would be that bank's update. Only the banks themselves can prevent that.
@@ -8,7 +8,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -71,22 +70,14 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 		}
 	}
 	refused := refusal.New(refusal.Terms, "these same values were sent to round %d, which the key holders may have "+
-		"opened, and two sums of the same updates would expose any bank that is in only one. Train on from these "+
+		"unmasked, and two sums of the same updates would expose any bank that is in only one. Train on from these "+
 		"values, and submit the result. Only if this bank accepts that risk, delete %s", n, path)
 	refused.SentTo = uint64(n)
 	return refused
 }
 
 // dropOffers forgets what was sent up to a round that the bank has decrypted, and so moved on from.
-// A failure costs nothing, and the next call tries again.
-func (d stateDir) dropOffers(upTo round.Number) {
-	offers, _ := d.files(offersDir, ".json")
-	for name, n := range offers {
-		if n <= upTo {
-			os.Remove(d.path(offersDir, name))
-		}
-	}
-}
+func (d stateDir) dropOffers(upTo round.Number) { d.drop(offersDir, ".json", upTo) }
 
 // noteLeftOut returns err. If that tells the caller that an update which has a receipt is not in round n,
 // it first makes a note, because the caller may now send it again in good faith.

@@ -20,7 +20,7 @@ func (v floats) check(l model.Layout, bound float64) error { return l.CheckValue
 func (v floats) memory() []byte { return model.Memory(v) }
 
 func (v floats) encrypt(e *ckks.Encryptor, dst []byte, index, each int) error {
-	return e.Encrypt(dst, index, share(v, index, each))
+	return e.Encrypt(dst, index, valuesOf(v, index, each))
 }
 
 type integers []int64
@@ -30,9 +30,9 @@ func (v integers) check(l model.Layout, bound float64) error { return l.CheckInt
 func (v integers) memory() []byte { return model.Memory(v) }
 
 func (v integers) encrypt(e *ckks.Encryptor, dst []byte, index, each int) error {
-	return e.EncryptIntegers(dst, index, share(v, index, each))
+	return e.EncryptIntegers(dst, index, valuesOf(v, index, each))
 }
 
-func share[T any](values []T, index, each int) []T {
+func valuesOf[T any](values []T, index, each int) []T {
 	return values[index*each : min((index+1)*each, len(values))]
 }

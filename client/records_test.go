@@ -203,7 +203,7 @@ func TestABankThatCheatsWithItsSharesGetsNoReceipt(t *testing.T) {
 			}, client.ErrBadUpdate, "not those of this upload"},
 			{func(e *holders.Envelope) { e.Header.Weight++ }, client.ErrBadUpdate, "not those of this upload"},
 			{func(e *holders.Envelope) { e.Header.Terms.Quorum++ }, client.ErrBadUpdate, "not those of this upload"},
-			{func(e *holders.Envelope) { e.Header.Unopened++ }, client.ErrStale, "in the belief"},
+			{func(e *holders.Envelope) { e.Header.Masked++ }, client.ErrStale, "in the belief"},
 			{func(e *holders.Envelope) { e.Charter.Panel.Threshold++ }, client.ErrWrongKey, "another threshold"},
 			{func(e *holders.Envelope) { e.Header.Signature.Value[9]++ }, client.ErrBadUpdate, "did not sign these shares"},
 			{func(e *holders.Envelope) { e.Sealed[1][9]++ }, client.ErrRejectedUpdate, "says holder-2"},

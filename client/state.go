@@ -27,16 +27,17 @@ import (
 //	witnesses/ROUND.json             the last few of those manifests, with their vouchers
 //	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
-//	first-use/KEY.json               a round from which each key is known to be in use
+//	first-use/KEY.json               the earliest round in which each key is known to be in use
 //	offers/ROUND-KEY-VALUES.json     the key holders to whom it has sent some values, until it decrypts a later result
 //	left-out/ROUND.json              a note that such an offer was said to have come to nothing
 //	abandoned/ROUND.json             a note that the round was said to be abandoned, until it fetches a later one
+//	claims/ROUND-LATEST.json         a note that an update from a base was signed for one of the last 256 rounds
 //	averages/MODEL/                  the last average, encrypted; see package receive
 //	nodes.json                       the nodes that it has heard of; see [remote.Memory]
 //	shapes.json                      the shapes that operators have given the model
 //	models/NAME/                     the same for each added model, and origin.json: how it began
 //
-// Each JSON file but a proof has a checksum. All but nodes.json and shapes.json are written
+// Each JSON file but a proof has a checksum. All but nodes.json, shapes.json and first-use are written
 // once and never replaced, so several processes can share the folder without a lock.
 type stateDir string
 
@@ -111,6 +112,16 @@ func (d stateDir) files(folder, suffix string) (map[string]round.Number, error) 
 		}
 	}
 	return rounds, nil
+}
+
+// drop deletes such files of the rounds up to one. A failure costs only disk space, and the next call tries again.
+func (d stateDir) drop(folder, suffix string, upTo round.Number) {
+	files, _ := d.files(folder, suffix)
+	for name, n := range files {
+		if n <= upTo {
+			os.Remove(d.path(folder, name))
+		}
+	}
 }
 
 // keepNewest deletes the records in a folder but those of its highest rounds.
@@ -193,7 +204,17 @@ func (d stateDir) firstUse(key round.KeyID) (round.Number, error) {
 	return *n, nil
 }
 
+// keepFirstUse keeps the earliest round that it is given. One node can sign a receipt for a round that is far
+// ahead, and the bank would otherwise be free to go back to an older key until then. If two processes race,
+// the later round may win, until the next call.
 func (d stateDir) keepFirstUse(key round.KeyID, n round.Number) error {
-	_, err := writeOnce(d.recordPath(firstUseDir, key), &n)
-	return err
+	path := d.recordPath(firstUseDir, key)
+	if first, err := writeOnce(path, &n); err != nil || *first <= n {
+		return err
+	}
+	text, err := durable.EncodeRecord(&n)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, 0o600)
 }

@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem and how it showed, the options with their numbers, the choice, and what went wrong.
-Entries are not updated when later work changes a figure. [targets.md](targets.md) is the state at the end.
+Entries are not updated when later work changes a figure or [a word](places.md#one-word-one-meaning). Where it replaced a mechanism, a note at the top says so. [targets.md](targets.md) is the state at the end.
 
 | | |
 | --- | --- |
@@ -21,6 +21,7 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [catching-up](catching-up.md) | shortcuts in the chain of manifests, and limits on what a node may send a bank |
 | [low-bits](low-bits.md) | a bank downloads only the bits that it cannot work out from the last average |
 | [orderly-download](orderly-download.md) | one connection to a node in a crowd, two ideas that did not pay, and the end of the cache |
+| [list-of-banks](list-of-banks.md) | compressing the list of banks, and going on with a shard at another replica |
 | [two-clocks](two-clocks.md) | why it takes two nodes to close a round at its deadline |
 | [structure](structure.md) | the restructuring as a whole, and why the code did not shrink |
 | [node-parts](node-parts.md) | the parts of a node, and one loop for its files |
@@ -45,18 +46,22 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | **Faults** | |
 | [fault-injection](fault-injection.md) | harming real processes without root |
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |
+| [changed-fault-tests](changed-fault-tests.md) | an independent check of every fault test that was changed for 0.1.0, with a planted bug for each new excuse |
 | [one-lab](one-lab.md) | one set of banks, faults and checks, outside the product |
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
+| [a-million-seeds](a-million-seeds.md) | what the simulation found only when it ran a hundred times longer |
 | [mutation-tests](mutation-tests.md) | breaking each check in turn, and checks that checked nothing |
 | [liars](liars.md) | one party lies at random against the real client, and linear algebra says who is exposed |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |
+| [older-figures](older-figures.md) | every workload's runs from before 0.1.0 |
 | [baseline](baseline.md) | the two commits that later ones are measured against |
 | [load-generator](load-generator.md), [floor](floor.md) | the instrument, and a yardstick that has since been deleted |
 | [honest-measurement](honest-measurement.md) | how a cluster could flatter itself, and the checks against it |
 | [partial-sums](partial-sums.md) | three full copies, or two and a sum every few seconds |
 | [node-cpu](node-cpu.md) | BLAKE3, shared buffers and the size of a piece; what signatures cost |
 | [runs](runs.md) | fewer requests for a fast bank, and fewer wake-ups |
+| [wake-ups](wake-ups.md) | waking a busy node once for a batch, and once for all its waiting banks |
 | [idle-nodes](idle-nodes.md) | polling rarely while nothing happens, without noticing a failure later |
 | [copies](copies.md) | three at once, or two and a hedge |
 | [fold-on-arrival](fold-on-arrival.md) | folding before the receipt, and subtracting |
@@ -74,14 +79,20 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |
 | [cost-of-a-bank](cost-of-a-bank.md) | groups with thousands of banks: the voters, slow pieces, and what breaks first at 100,000 |
 | [placement](placement.md) | rings, triples and random sets |
+| [equal-shares](equal-shares.md) | why seven nodes did the work of five, and what the gate costs near the limit |
 | **Using it** | |
 | [python-package](python-package.md) | the package and its integrations |
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |
 | [administration](administration.md) | membership, rotation, backup |
 | [next-disk](next-disk.md) | when it is safe to take a disk away, and the banks' signatures as an ordinary file |
-| [default-terms](default-terms.md) | a largest share of a third, least weights, and consent to a new bound |
+| [default-terms](default-terms.md) | a largest portion of a third, least weights, and consent to a new bound |
 | [second-attack](second-attack.md) | an independent attack on letters, low bits, runs and beliefs: five ways back to an expelled bank's key |
+| [third-attack](third-attack.md) | an independent attack on restores, deleted orders, added models and the loop's lag, and what one node can still do |
+| [fourth-attack](fourth-attack.md) | another, on those mends: two more ways to get an update with a lag into two sums, and what key holders do not stop |
+| [fifth-attack](fifth-attack.md) | a third on the lag, which found its cause; and two things that a bank took from one node's receipt |
+| [sixth-attack](sixth-attack.md) | another, on the operators' commands, backups, joining and the screen: four more ways to stay on an expelled bank's key |
+| [seventh-attack](seventh-attack.md) | what one operator's new shape did to the Python package: initial weights again, and sums of different units |
 | [letters](letters.md) | joining, renewal and new keys with no secret carried by hand; encrypted kits |
 | [models](models.md) | several models with the same kits, and new shapes |
 | [exact-sums](exact-sums.md) | whole numbers through the compact profile, with no error |
@@ -93,7 +104,8 @@ Entries are not updated when later work changes a figure. [targets.md](targets.m
 | [plain-lines](plain-lines.md) | long lines, hidden assignments, and timeouts that pretended to be derived |
 | [second-client](second-client.md) | a bank written from the documents alone, and what they left out |
 | [versions](versions.md) | what works together, the upgrade test, and reproducible releases |
+| [release](release.md) | 0.1.0: its number, its signature, its fixtures, and the first run of the units and images |
 | [status-page](status-page.md) | the page and the metrics |
-| [documentation-site](documentation-site.md) | what building the site found, and why plainer pages are not shorter |
+| [documentation-site](documentation-site.md) | what building the site found, why plainer pages are not shorter, and what tripped a user who followed them |
 | **The end** | |
 | [targets](targets.md) | every target, met or missed, and what is known to be weak |

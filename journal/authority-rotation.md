@@ -1,5 +1,7 @@
 # Replacing the certificate authorities
 
+**Since then:** Renewals now go through the ledger, as [letters](letters.md). Replacing the authorities still works as described here.
+
 ## The problem
 
 The two authorities could not be replaced, so a leak of their keys meant a new federation. An independent check also found that key files

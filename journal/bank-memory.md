@@ -1,5 +1,7 @@
 # Keys and rounds only move forward at a bank
 
+**Since then:** `key install` is gone: a new key comes in a [letter](letters.md), and two nodes name its first round. A bank now [follows the whole chain](catching-up.md), and [a receipt blocks only its own round](corporate-networks.md).
+
 ## The problem
 
 Independent checks of 6ec6afc made the official client do four things that it must not:

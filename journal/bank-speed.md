@@ -33,6 +33,10 @@ What is left is flat. The inverse transform, which is Lattigo's, is 9% with its 
 - The whole heap can be given huge pages, by advising a large vector and dropping it. That cut the page faults by four fifths, but saved only about 3% of the time and 4% of the CPU,
   with ranges that overlap. It leans on how Go reuses memory, so it was not kept.
 - Sending an upload of up to 32 MB from memory (8d40366) should have saved 5% by the profile. The banks' CPU went from 7.75 to 7.71 s, so it was removed. The runs at 5efcca9 have it.
+- Packing and unpacking with AVX-512 (23fdb6f), and taking steps out of three loops over the values (d68798d), saved 3% together, with ranges that overlap. The loops alone saved nothing.
+  That does not pay for more assembly, so both were removed. [Their runs](#vector-packing-and-tighter-loops) are below.
+- We thought of racing with the least weights that `deal` gives, a quarter of the cap. The race's weights would have had to move into that range, after the aims had been set with the old ones.
+  So the race is as it was, and least weights stay a column of their own.
 - Profiling many rounds in a row showed that [nodes throttled an honest bank](admission.md#meters) after a dozen quick rounds. A race of five rounds would never have shown it.
 
 ## Every run
@@ -54,7 +58,7 @@ These were timed alternately on 14 cores of an idle AMD EPYC virtual machine. A 
 
 Flower's first run on each fresh machine was slow, which flatters the first ratios. **The race's aims are missed**, at 0.67 and 2.7 by the medians, unless the federation has least weights.
 A round keeps 10 of the 14 cores busy, so its time follows its CPU. The banks' part fell by 30%, and the nodes' by about a sixth. What remains at a bank is two inverse transforms, the keystreams, and about ten
-passes over the values in portable Go. Vector instructions for those would be the next step.
+passes over the values in portable Go.
 
 | 100 million parameters, 2 cores | 69fb31e, s | MB | 65114a8, s | MB |
 | --- | --- | --- | --- | --- |
@@ -65,3 +69,40 @@ passes over the values in portable Go. Vector instructions for those would be th
 
 Memory is the most that Python and the command had resident at one moment, so it is less than the sum of their peaks. It includes the update during a submit, and the average during a fetch.
 **A caller that also keeps its update while it fetches needs 1.26 GB** (`--keep-model`), because three copies of the model exist as the command writes the last of its own.
+
+### Vector packing and tighter loops
+
+These are five runs of each, timed alternately after one that is not counted. In the last, Flower was quicker too, so the machine had changed.
+
+| the race | round, s | median | CPU of nodes and banks, s | median |
+| --- | --- | --- | --- | --- |
+| cae3117 | 1.17, 1.14, 1.18, 1.19, 1.15 | 1.17 | 12.5, 12.2, 12.8, 12.6, 11.7 | 12.5 |
+| with tighter loops | 1.12, 1.20, 1.19, 1.23, 1.20 | 1.20 | 12.2, 13.1, 12.6, 12.9, 12.4 | 12.6 |
+| with those and vector packing | 1.15, 1.14, 1.15, 1.17, 0.95 | 1.15 | 12.0, 12.1, 12.2, 12.5, 9.6 | 12.1 |
+| Flower | 1.72, 1.70, 1.71, 1.71, 1.49 | 1.71 | 4.4, 4.4, 4.4, 4.4, 3.9 | 4.4 |
+
+The aims needed 12 to 15% less. In a profile with both changes, on a busy machine, the largest costs were the kernel's handing out fresh pages, at 13%, and Lattigo's inverse transform, at 9%.
+No function of our own had 2%.
+
+### The runs for the release
+
+These are of c6aaf54, timed in turn. A race of two rounds came first and is not counted, since Flower's first run on a fresh machine is slow.
+
+| the race | round, s | nodes' or server's CPU, s | banks' CPU, s | time against Flower | CPU against Flower |
+| --- | --- | --- | --- | --- | --- |
+| SealedSum | 1.02, 1.17, 1.27 | 3.94, 3.98, 4.41 | 7.28, 7.51, 8.22 | 0.52, 0.68, 0.68 | 2.03, 2.58, 2.55 |
+| with least weights | 0.91, 1.00, 1.04 | 3.35, 3.77, 3.57 | 6.93, 6.90, 7.18 | 0.47, 0.58, 0.56 | 1.86, 2.39, 2.17 |
+| with fresh values | 1.21, 1.25, 1.31 | 4.57, 4.40, 4.37 | 8.78, 8.21, 8.61 | 0.62, 0.73, 0.70 | 2.41, 2.83, 2.62 |
+| Flower, on steps | 1.95, 1.72, 1.86 | 2.02, 1.82, 2.02 | 3.51, 2.64, 2.94 | | |
+
+The medians give 0.63 of the time and 2.3 times the CPU. **We still count both aims as missed**, since two runs of three miss them, and most of the gain is that Flower was slower than before.
+
+| 100 million parameters, 2 cores | s | MB | with `--keep-model`, s | MB |
+| --- | --- | --- | --- | --- |
+| first submit | 2.88, 3.10, 3.00 | 1,004, 992, 988 | 2.74, 2.70, 3.28 | 988, 999, 995 |
+| first fetch | 2.06, 2.63, 2.08 | 859, 859, 858 | 2.18, 2.31, 2.56 | 1,259, 1,258, 1,259 |
+| second submit | 2.65, 3.08, 2.86 | 1,007, 1,010, 992 | 2.68, 2.69, 3.09 | 999, 1,000, 1,003 |
+| second fetch, of low bits | 2.50, 2.60, 2.65 | 859, 857, 857 | 4.13, 2.32, 2.90 | 1,260, 1,257, 1,262 |
+
+One trial of these commands at 407cd81, on a machine whose host was busy, was slower for everybody. A round took 1.43 s and 16.0 s of CPU against Flower's 2.78 and 7.7 s, and the slowest call of the large model 3.7 s.
+In [the race against FLARE](../docs/flare-comparison.md) that trial had 58.5 s, against 2.23 and 23.4 s.

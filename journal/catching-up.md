@@ -30,5 +30,20 @@ Each answer now has a limit on its size and on its time. Orders and notices are 
 and a manifest's list of banks is parsed only after its vouchers have passed. Looking for the same cause found four more: a node could
 send pulses or a trickle of bytes for ever, invent new nodes in every answer, send 64 MB for any shard, and answer "not yet" at once so that the bank spun.
 
+## The tests fail on the old code
+
+These tests were first only seen to pass with their mends, so we later ran them on 69fb31e. The first two were copied from the commits that added them
+(6d75a10 and e858b10). The others are the check's own, which the present tests replace.
+
+| test | what it did on 69fb31e |
+| --- | --- |
+| `TestABankThatWasAwayIsNotThrottledAndNoStateGrowsForEver` | a node named the bank as a flooder, and another bank kept all 330 receipts and results |
+| `TestOneNodeCannotCrashOrFloodABankWithOrders` | the bank panicked at the null order, which ended the test |
+| the check's endless orders, in two tests | the bank held 737 MB and 1,001 MB, and asked for more |
+| the check's `TestAnUploadEndsWhateverTheListOfNodes` | the upload was still blocked 3 s after its context had ended |
+| the check's soak, on three nodes | the fetch took 12 s after 500 rounds, 37 s after 1,000 and 100 s after 2,250, where we stopped. The present code took at most 0.1 s all the way to 3,000 |
+
+## Why earlier reviews missed these
+
 The earlier reviews missed these because they asked what a lying node could make a bank *accept*. None asked what it could make a bank *spend*,
 and no test ran long enough for a bank to be 256 rounds behind.

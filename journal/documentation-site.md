@@ -34,4 +34,24 @@ rewriting and the cuts added about 500 words. With the pages for new features, `
 from 45,476 words at 69fb31e to about 56,000, counted by `wc -w`.
 
 For each rewritten page we listed the names, numbers and links that had disappeared, and checked that they are still
-given elsewhere. No new reader has tried the result.
+given elsewhere.
+
+## Following the guides
+
+Before 0.1.0, someone who had not written the guides followed them from a fresh clone, with empty Go and pip caches. They ran the README, the Python on each page,
+every example, and a federation's life by hand on one machine: founding by requests, a later bank, a renewal, an expulsion, three added models, a new node,
+a drain, new certificate authorities, a restore, and key holders. PyTorch, Flower and FLARE came from an environment that was already installed.
+
+The README, the Python and the examples worked as written. The operator's pages did not:
+
+| what tripped the user | what was done |
+| --- | --- |
+| The example cluster file named no folder of requests, so the first `deal` failed | It names one |
+| The example weights were below the example banks' least weights, and were refused | Corrected |
+| A later bank was refused as too light, even with the same cap as the founders. The key is planned for the lightest quorum of the first roster | The guide says to leave room before dealing, and how to enrol with a higher least weight. The planner is unchanged |
+| After a drain, the status said that each added model lacked a revocation, and repeating the drain did not help. Those models would still have counted the drained node's signatures | A drain now revokes the name in every model |
+| The guide said that the dealer writes a new node into the other nodes' kits. It has no kit of a node that joined by request | The guide says which lines to copy. Letters still do not bring them |
+| The table of holders gave sixteen a threshold of 11, and the default is 12 | Corrected |
+
+The scripts that test these commands have their own cluster files and weights, so they could not notice the first three. The drain's script had added models, but
+never looked at the status or the log afterwards.

@@ -1,5 +1,7 @@
 # The smallest download
 
+**Since then:** Both formats have changed. `compact` [sends no masks at all](one-time-keys.md), and `standard` lost its random signs, [which were unsafe](worst-case-values.md).
+
 **Problem.** After the close 300 banks fetch the aggregate at the same instant, so its size is most of their wait. The first
 format (6e838fb) already switched the body and the mask to separate power-of-two widths, under a probabilistic bound. It
 came to 67.6 MB for standard and 26.3 MB for compact. Most of that was mask, which carries no values, and needs about 8 bits

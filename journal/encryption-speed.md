@@ -1,5 +1,7 @@
 # Encrypting within 3 and 0.5 core-seconds
 
+**Since then:** `compact` has [another format](one-time-keys.md), with its own timings.
+
 **Problem.** A bank should encrypt 5 million parameters in 3 core-seconds (standard) or 0.5 (compact). The first version missed
 both on a busy machine. Four versions, timed alternately on one core of an AMD EPYC under load, median of three:
 

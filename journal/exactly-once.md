@@ -1,5 +1,7 @@
 # Counting each update exactly once
 
+**Since then:** The argument holds. But the third replica now keeps [partial sums](partial-sums.md) and not pieces, and a manifest is signed by [the replicas that added it up](trust.md), not by the node that serves it.
+
 ## The problem
 
 A weighted sum of ciphertexts cannot be inspected. If a crash makes a node add a bank twice, or half of it, the result

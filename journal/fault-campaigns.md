@@ -476,8 +476,14 @@ been if that had been the last. It was mended after these campaigns: a backup no
 not be backed up until the round expired. So if all replicas but one have seen the publication and answer without it,
 the backup succeeds with a warning. `TestBackupIsNeverSilentlyWithoutSignatures` has these cases.
 
-**A revoked node that is restarted does not exit**, since no peer answers it. The status shows its own account, which advises an override.
+**A revoked node that was restarted did not exit**, since the ledger was closed to it. The status showed its own account, which advised an override.
 A first run of seed 611 was stopped there, through a mistake in the campaign: it took that node's word for who still had a vote. It now asks only the others.
+A node that is out of touch now pings a few others, and exits if two refuse it. One would not do, since it may lie (`TestOneNodeCannotMakeAnotherExit`).
+Nor would the signed order, since a node can keep one that was never carried out.
+
+Asking whether one node could pass for two showed that it could. Nodes take each other's addresses from the ledger, which a liar can write, and at an
+address that began with `http://` nobody had to show a certificate. Such an address, or a redirect to one, also made a voter panic. Banks and key holders
+each checked the scheme for themselves, and nodes did not. The transport and the voter now refuse it (`TestNoCallIsMadeWithoutTLS`, `TestAVoterAsksNobodyWithoutTLS`).
 
 ## The check repeated after the backup's fix
 
@@ -535,3 +541,173 @@ and the other four published 11 rounds. The longest gap between two publications
 
 Not tried: a lying node under faults, wrong clocks under random faults, and an upgrade between different builds, since
 the campaigns with `--other-build` changed to the same one.
+
+## The check for the first release
+
+Someone who had written none of the product listed the promises again, and added what the campaigns still lacked.
+
+### Every promise, and what holds a record to it
+
+| promise | check |
+| --- | --- |
+| 1, saved at the receipt | `saved` |
+| 2, exactly once | `exactly-once` |
+| 3, the same banks in every shard | `same-banks`, `exactly-once` |
+| 4, immutable | `immutable` |
+| 5, whole rounds, in order | `reads-in-order` |
+| 6, accurate | `accurate`, at 1e-5 and not 1e-3 |
+| 7, clear refusals | `refused`, `one-history` |
+| 8, no result without a quorum | `quorum` |
+| 9, no key on a server | **new:** `keyless` searches each node's kit, data and log at the end, but not its memory |
+| 10, faults cost only time | all checks, and `recovers` |
+| 11, any two disks | `saved`, with `--harsh`, and only with small updates |
+| 12, no single party | **new:** `unforged` and all others, with `--liar`; `sealed`. None for a lying operator or a fork |
+| 13, key holders | `refused` and `same-banks` for the screen. No record can show secrecy |
+| abandoned rounds, deadlines, retention, the reasons for refusing a read | `abandoned`, `deadline`, `immutable`, `readable` |
+| rot is never served or acted on; drains; several models; slow links and hung disks | all checks, under those faults and options |
+| revoked banks and nodes; renewals and new keys | `revoked`, `expelled`, `delivered`, `rotated` |
+| low bits give the same values; sums are exact | `same-values`, `accurate` |
+| backup, restore and override; an external etcd; a rolling upgrade | `backed-up` and all others, with those options |
+| joining, encrypted kits, consent to terms, `stale`, a bank's bounded share, the advice on taking a disk away, the privacy budget, the Python statistics, a restore that loses published rounds | none; they have their own tests |
+
+### A lying node among the faults
+
+The liar is a real node behind a front that has its kit, so faults strike it like any other. The front changes a third of its answers
+to banks and peers, and forges the ledger in every second round. The generated [liars](liars.md) try far more kinds of lie, but only in the simulation.
+
+One node may stop the service, so the checks must excuse something. The record has each lie, and a lie excuses only the failure of the call that it
+was told in, an unverified answer from the liar itself, and refused uploads and an early close in a round whose ledger was forged. It never
+excuses what a bank has accepted. Holes were planted to try that, each in one campaign of 40 s.
+
+| planted | caught by |
+| --- | --- |
+| one voucher is enough | `unforged`, `immutable`, `accurate`, `readable` |
+| nobody checks a bank's signature | `same-banks`, `accurate`, `readable`, `one-history` |
+| nobody checks the quorum | `quorum` |
+| a bank does not compare its receipt's weight with what it sent | `saved`, `refused` |
+
+The first forms of the second and the fourth hole were not caught, because they were no holes: another check in the product still refused the forgery.
+
+### What it found
+
+The first batch had 40 campaigns of 12 minutes on eight virtual machines of 8 cores, just after `cae3117`, with 9,745 faults. None gave a wrong answer, but seven failed.
+
+**Rot in the ledger could go unnoticed for a minute.** In seed 2027, a bit rotted in the database of one of three voters. Eight seconds later
+a second voter was wiped, while the third was down. The last 20 entries were then only on the rotten disk, and the ledger stopped and
+asked for an operator, as it should. But the voter had needed 30 s to find the rot, where it is meant to look every 2 s. The likely cause is that it rested for a hundred times as long as its last
+scrub had taken, and that included any wait for a disk or a pause. In 267 scrubs under faults the median was 3 ms, and the longest 2.5 s.
+The rest now goes by the quicker of the last two (`9485ecd`). Measuring processor time would be more exact, but needs code for each system.
+
+The campaign was at fault too. It took the voter's word that it was whole, and so destroyed a second copy of three. With fewer than five nodes it now waits until the
+rotten copy is replaced (`5b381fe`, and `2faeee0` after a review). `docs/guarantees.md` had not named this limit.
+
+**The other six failed through the choice of the other build.** It was `e388423`, and `cae3117` had changed the manifest since, as was allowed
+before a release. Each build took the other's manifests for damaged, and rounds stopped. The other build is now `cae3117`.
+
+A review also saw that `delivered` would blame a right answer. Since `9a2532b`, a node says `round_closed` for a replaced key as soon as the round has
+closed, and the check waited for its publication. No campaign had met that; it is mended in `bccde74`.
+
+### The campaigns
+
+After the fix, 40 campaigns of 12 minutes had 11,445 faults and no violation. They ran just before `5b381fe` was rebased, and lacked only a change to how uploads are read.
+
+**On separate machines**, at `bccde74`: five nodes, four of them also key holders, and a recorder with 12 banks and a million parameters, for 6 minutes.
+They had five real power losses, which struck the holders' disks too. Two were on all nodes at once, and after one of those a voter stayed away for 45 s. They also had a
+wiped disk, a pause of all nodes, and clocks 8 minutes fast and slow. 108 rounds published, with 995 receipts and **no violation**, and nothing exited by itself.
+
+Still not tried: an upgrade across a change of format, a liar among restores, revocations, drains or new keys, and wrong clocks under random faults.
+
+## The check repeated after the last fixes
+
+Someone else again, who had written none of the product or the checker, listed the promises. [The table above](#every-promise-and-what-holds-a-record-to-it)
+still says which check covers each. [The changed fault tests](changed-fault-tests.md#the-last-changes) were reviewed too.
+
+### Is a record really held to each promise?
+
+The checker's own tests use short records that were written by hand. So we also took two real ones, of which one had a liar, and spoilt one
+answer at a time, at up to ten random places for each kind.
+
+| promise | what was spoilt | the check that had to complain |
+| --- | --- | --- |
+| 1 | a bank with a receipt is not in the manifest | `saved` |
+| 2 | a sum has another fingerprint | `exactly-once` |
+| 3, 12 | a manifest lists an update that nobody sent | `same-banks` |
+| 4, 12 | a fetch, a manifest or a shard has other bytes | `immutable` |
+| 5 | a node names an earlier round as the latest | `reads-in-order` |
+| 6 | an average is off by 2e-5; two banks get different values | `accurate`; `same-values` |
+| 7 | an upload is taken after the publication; a damaged piece is taken | `refused` |
+| 8 | a manifest has seven banks, and the quorum is eight | `quorum` |
+| 9 | a node has the key; a bank is given a piece | `keyless`; `sealed` |
+| smaller ones | a bank believes that a published round was abandoned; it keeps an old certificate | `abandoned`; `delivered` |
+
+The right check complained every time: 154 times without a liar, and 138 with one. We also made sound calls fail. Without a liar all 80 were noticed. With one,
+4 of 40 refused uploads and 20 of 40 failed fetches were excused. Promises 10 and 11 have no answer of their own to spoil, since they are the others under faults.
+
+### What it found this time
+
+**With the screen on, a repeated commit could get `missing_acks` in place of its receipt.** That breaks promise 7, and happened once, in seed 2328. A bank lost
+its receipt and committed again, just after two nodes had lost power. A node checks a commit against its own view of the ledger before the screen, and that view
+may lack the first receipt. It then screens the update again, and passed on the screen's failure to read the pieces. Nothing was lost or counted twice,
+and the client had its receipt 0.3 s later. The screen's refusal is now believed only once a fresh view agrees, like any other (`3b040d5`).
+`TestARepeatedCommitGetsItsReceiptEvenIfTheScreenNowFails` holds a node's view back, and got the same answer before the fix.
+
+**The same campaign then stopped without a verdict, through a mistake of its own.** Its authority wrote no renewal for 213 s of the certificates' 240,
+because its turns came while new keys were still being published. The banks' certificates expired, as they should. It now renews first, once half of that time is gone (`fe8535f`).
+Only `campaign check` on the unfinished record showed the wrong refusal, so always check the record of a campaign that has stopped.
+
+### The last campaigns
+
+The first two rows are 40 campaigns each, on eight virtual machines of 8 cores. The third has all the fixes, and is 30 of those with new seeds, on one machine
+of 32 cores at a load average of up to 500. They have 3 to 9 nodes, or 3 to 7 in the third row, and between them every option. The other build was `cae3117`.
+
+| code | seeds | minutes | published | abandoned | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `93972b8` | 2300 to 2339 | 11 | 5,244 | 651 | 48,456 | 10,440 | 1,291,596 | **one, and then the expiry, in seed 2328**, which these sums leave out |
+| `0f121b2` | 3000 to 3039 | 14 | 6,650 | 738 | 61,601 | 13,439 | 1,664,407 | none |
+| `8666241` | 4000 to 4029 | 18 | 5,418 | 646 | 48,524 | 11,476 | 1,474,904 | none |
+| `fe8535f`, on separate machines | 3900 | 8 | 138 | 8 | 1,289 | see below | 24,406 | none |
+
+The largest error was 4.0e-6. The second row still had the bug and did not meet it, so its own test is the better evidence of the fix.
+
+| case | at `0f121b2` | at `8666241` |
+| --- | --- | --- |
+| restore: clusters destroyed and restored | 51 | 46 |
+| restore: backups audited | 461 | 302 |
+| overrides | 18 | 7 |
+| outages with four voters of five | 24 | 28 |
+| revoked nodes | 44 | 40 |
+| revoked nodes: later rounds checked | 5,156 | 4,666 |
+| external etcd: receipts checked | 12,713 | 8,904 |
+| external etcd: faults of nodes | 1,424 | 1,200 |
+| external etcd: its members killed or paused (not among the faults) | 190 | 180 |
+| lying node: faults | 2,935 | 2,554 |
+| lying node: false answers to uploads | 2,074 | 1,793 |
+| lying node: false answers to reads | 6,752 | 5,544 |
+| lying node: changed files for peers | 3,718 | 3,001 |
+| lying node: forgeries in the ledger | 343 | 290 |
+| renewals published | 219 | 154 |
+| new keys published | 483 | 434 |
+| letters picked up | 7,091 | 6,678 |
+| low bits: fetches against a whole download | 1,977 | 1,947 |
+| low bits: high bits needed too, as after a jump, in training | 535 | 521 |
+| low bits: fetches after an absence | 223 | 208 |
+| exact sums: fetches | 1,756 | 1,650 |
+| rolling upgrade: changes of build | 1,580 | 1,564 |
+| rolling upgrade: receipts while both builds ran | 7,695 | 7,091 |
+| after round 256: reads of early manifests | 1,835 | 1,296 |
+| losses of two disks | 51 | 48 |
+| key holders: receipts checked | 24,126 | 23,742 |
+| receipts for updates sent in runs | 771 | 495 |
+
+**The separate machines** were five nodes, four of them also key holders without the screen, and a recorder with 12 banks and a million parameters. They had seven real
+power losses, which dropped unsynced writes. Three were on all nodes at once; after one of those a voter stayed away for 45 s while the others published 12 rounds, and after another a disk was wiped.
+They also had a second wiped disk, a pause of one node and of all, clocks 8 minutes fast and slow, 5% packet loss and a slow disk. The nodes started exactly the 27 times that this
+calls for, and the longest gap between two publications was 13 s.
+
+### What no campaign covers
+
+- **Secrecy.** No record can show what a bank or a node could work out. The search for keys reads files, not memory, and looks for the banks' keys, not for the holders' shares.
+- **The client's own uploads.** The recorded banks send through `internal/bank/remote`. So lags, claims and the Python package rest on their own tests and on the generated [liars](liars.md).
+- **Other liars.** No campaign has a lying operator, a fork, or a liar among restores, revocations, drains or new keys.
+- **Some faults.** Wrong clocks were tried only by hand, and the separate machines had no partition this time. No upgrade has crossed a change of format, and no restore has lost a published round.
+- **Size.** No campaign has more than 9 nodes, 16 banks or a million parameters.

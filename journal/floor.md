@@ -22,7 +22,6 @@ waits for three. A system that let its third copy fall far behind could beat the
 
 8 standard updates (1.6 GB, 4.8 GB written) onto 6 servers sharing one virtual disk, 32 cores, three passes
 in turn. Other work on the machine grew heavy during the second, which is why passes are shown apart.
-`go test -bench Floor ./lab/floor` repeats the chosen row.
 
 | append-only files per server | buffered, MB/s | O_DIRECT, MB/s |
 | --- | --- | --- |

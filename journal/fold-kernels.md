@@ -1,5 +1,7 @@
 # Portable against vectorised Check and Add
 
+**Since then:** Two replicas [fold each piece](partial-sums.md), not three, and `compact` [has no seeds](one-time-keys.md) for a node to expand.
+
 **Problem.** Each of three replicas checks and folds every uploaded byte, on nodes of 2 cores. In portable Go that took 0.25
 core-seconds for a standard update: 75 for a round of 60 GB, three times over.
 

@@ -1,5 +1,7 @@
 # A disk that hangs
 
+**Since then:** A disk that hangs only on reads [is noticed too](slow-nodes.md#smaller-decisions), and a node is marked down after 10 s.
+
 ## The problem
 
 A disk can stop without an error: a lost network volume, a controller that resets for ever. The node's process lives and answered its

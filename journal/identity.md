@@ -1,5 +1,7 @@
 # Who is speaking: two authorities
 
+**Since then:** Expired and revoked nodes' signatures [no longer count](trust.md) for later rounds, and renewals arrive as [letters](letters.md).
+
 Every link uses mutual TLS, the ledger's included. etcd admits any certificate that its CA signed, and whoever it admits
 can rewrite receipts. With one CA for the federation, each of 10,000 banks would hold such a certificate.
 

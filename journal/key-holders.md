@@ -1,5 +1,7 @@
 # Key holders
 
+**Since then:** The screen has become [an option](optional-screen.md), and is off by default.
+
 ## The problem
 
 With the shared secret, one stolen kit and one node open every upload. And nobody can look inside an upload, so one bank

@@ -1,5 +1,7 @@
 # Keeping the key out of decrypted output
 
+**Since then:** This still describes `standard`. `compact` now has [a key for each upload](one-time-keys.md), and needs no grid.
+
 **Problem.** A node holds every aggregate, and one ciphertext with its raw decryption gives the whole key by division. We
 reproduced that in both profiles: 100% of the coefficients.
 

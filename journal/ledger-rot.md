@@ -38,6 +38,7 @@ Only the last was built.
 - etcd only ever starts on a new file, built from checked records and the header. Nothing without a checksum survives a
   restart or a copy. A snapshot from the leader takes the same path, since etcd would install it unchecked.
 - A running voter reads its database and log every two seconds, or less often if that would take over 1% of a core.
+  One scrub that had to wait used to put the next off for up to a minute, until [a campaign found it](fault-campaigns.md#what-it-found).
 - On any damage it stops sending to clients at once, hands over leadership, and recovers as if its disk were empty. The
   process does not exit.
 

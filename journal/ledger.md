@@ -1,5 +1,7 @@
 # What the ledger holds, and how nodes follow it
 
+**Since then:** A node follows only [its own group's](groups.md) receipts, it takes [two clocks](two-clocks.md) to close a round, and a node is marked down after 10 s.
+
 [ledger-voters.md](ledger-voters.md) is about keeping etcd itself safe. This is about what we put in it.
 
 ## One head, and everything guarded by it

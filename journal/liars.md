@@ -134,8 +134,12 @@ Two things were seen that the promises allow, and we left them.
 ## What it does not cover
 
 Only one party lies, so promise 13's all nodes with three holders is left to `lab/liar`. Nothing else fails much: the older simulation has the
-disks and the network. Added models, exact sums, drains, restores, the cache and the command line are not run. The loop is a port, and can drift from the Python.
+disks and the network. Added models, exact sums, drains, restores and the command line are not run. The loop is a port, and can drift from the Python.
 The secrecy check sees only whole updates in sums that a client accepted: not a sketch, not the noise, and not a sum that the liar could assemble but never served.
 A lying bank cannot encrypt garbage. It mostly fails to keep a changed piece consistent with its claim. A node that trickles bytes is not simulated.
 
 After the split of `round`, at 18e9f1e, all nine planted holes were found again, at seeds from 3 to 1,557. That took 3 minutes with 20 processes.
+
+At `0f121b2`, twelve of the thirteen holes that are now planted were found again, at seeds from 3 to 3,172. The kept order fell to seed 1,890, the claim that does not
+survive its encoding to 67, and "nothing has published" to 2,760. **The empty list of nodes was not found** in about a quarter of an hour on six busy cores, when the run's time
+ended. We do not know whether that hole has become rarer, or its patch no longer makes a client hang.

@@ -23,14 +23,14 @@ The diagram of a close, `State.Stage` and `situation.next` could each be read al
 **Mended afterwards.** `State.Receipts`, `State.Groups` and `DueSum` showed a group that the view lacks as empty. The first two are now private, and
 `DueSum` says whether the view knows. The operator's audit moved to `operate`. `record.RulesOf` became `ConditionsOf`, since *rules* is a package,
 the relay's `open` became `collectKeySums`, the voters' package `placement` became `electorate`, and the log calls a certificate's owner `owner`.
-The glossary gives the two meanings of vote, share, open and group.
 Twelve simulation seeds with key holders and twelve without gave the same traces before and after.
 
-**Still hard.** `newPartialReports` in `control` takes several readings. The first model still keeps the list of nodes for all, so `daemon`, `aggregator`,
-`view`, `control` and `httpapi` treat it differently. [The architecture](../docs/architecture.md#several-models) says why for each, but the parts that belong to the
-machine, such as the judge of slow nodes, are still made by the first model and borrowed by the others. Two JSON names keep an old meaning: `holder` for
-the owner of a certificate that expires, and `placement` for both a round's result replicas and a bank's piece replicas.
-`holder/rules.go` has a key holder's own rules.
+**Mended last.** The reader also found `newPartialReports` in `control` hard, and that the first model made the machine's parts and lent them to the others.
+[Both were changed](stages.md#the-machine-owns-what-the-models-share). Vote, share, open and group had two meanings each, and so had the JSON names `holder` and
+`placement`. [Each now has one](places.md#one-word-one-meaning). No newcomer has read the code since.
+
+**Still hard.** The first model's ledger keeps the list of nodes for all, so `view`, `control` and `httpapi` treat it differently.
+[The architecture](../docs/architecture.md#several-models) says why for each.
 
 ## The first reading
 

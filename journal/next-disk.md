@@ -47,6 +47,16 @@ they count the missing vote too.
 
 The runbook also did not say to drain a machine that has gone, or to hand out new kits before the last founder goes.
 
+At first only the procedures that touch nodes and disks had a script. Now every entry has at least one, and `TestEveryEntryOfTheRunbookHasAScript` fails
+for an entry without. Most of the later scripts first cause the trouble, and check that the status, the metric or the log says what the runbook
+expects. They do not run Prometheus. The entries for a miscount, a slow node, overload and a large ledger have their cure followed, but on a healthy cluster.
+Two procedures were wrong:
+
+- **After a round that nobody can decrypt**, banks were to "go on from the round before". Since [claims carry a belief](beliefs.md), an update that names
+  that round as its base is refused as stale, and so is one that names the spoiled round. Training loops always name their base, so a quorum must
+  submit once by hand. The runbook now says how. We did not teach the loops to skip a round, since a failed verification is when a person should look.
+- **After an override that lost a round**, one file was to be deleted. Each added model has its own, and its rounds stayed stuck.
+
 ## A failing disk that was not
 
 A node once logged `cannot write` because a round retired, and its folder was deleted, between the writing of a partial

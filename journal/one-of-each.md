@@ -10,6 +10,7 @@ before anybody else began to open it.
 | now | before |
 | --- | --- |
 | `peers.Survey` | three loops: for health, for the overview, and for what nodes hold before a drain |
+| `peers.All` | six loops that asked several peers at once: [see below](#asking-all-at-once) |
 | `peers.First` | two hedges: for files, and for sketches |
 | `peers.Turns` | two functions: for the cluster's next step, and for the key holders' opening |
 | `clock.Silence` | three timers: for a node's writes, for its reads, and for a voter's syncs |
@@ -30,15 +31,27 @@ A prototype went further, and two of its merges would have changed behaviour. We
 - Its hedge had **at most two calls under way**, as the fetch has, because a file is large. A sketch is small, and may be
   asked of all three replicas. With two hung disks the third would not have been asked. So the limit is a parameter.
 
-Three loops that ask peers are still their own, because neither `Survey` nor `First` does the same:
+Three loops that ask peers are still their own, because none of `All`, `Survey` and `First` does the same:
 
-- `control.neighbourReaches` asks every neighbour at once, asks each again until the round is old enough there, and stops at the first yes.
-  `Survey` would wait for a stopped neighbour, and so delay a close. `First` starts its calls one by one, and does not wait for them to end.
+- The leader's `sendProbes` keeps one probe under way at each voter from one step to the next, so that a late answer still counts.
 - The standby's `prober` shares one call to a node among all the shards, and records each answer as it comes. The call outlives the shard
-  that began it, so that the end of one shard's work is not taken for a failure of the node. `Survey` ends its calls with its caller.
+  that began it, so that the end of one shard's work is not taken for a failure of the node. It also asks only the nodes whose last answer is stale.
 - `ingest.replicate` is no `First`, since it needs two successes, its replicas can change while it waits, and a late copy goes on after the answer.
 
-A bank moves a late
-request and does not repeat it, so as not to keep a slow link full. Founders, voters and the writers of checkpoints take turns by their
-place in a short list of their own, which is one line each. Manifests and the banks' signatures keep a hash before their bytes,
-because they are binary and may be large.
+A bank moves a late request and does not repeat it, so as not to keep a slow link full. Founders, voters and the writers of checkpoints take turns by their
+place in a short list of their own, which is one line each.
+
+Manifests and the banks' signatures keep a hash before their bytes, and are not records. They are not small: a manifest of 10,000 banks has up to 0.85 MB,
+and is kept for ever on three nodes. A record would hold it in base64, which takes a third more, and every read would pass it through a JSON parser.
+That would have saved two functions of five lines. We set it aside by this arithmetic, and did not time it.
+
+## Asking all at once
+
+At first we left the second clock of a deadline alone, because it stops at the first yes, and `Survey` would wait for a stopped neighbour.
+A later reading found four more loops of that kind, which the list above had missed: a trial's references, the check of formats at a start,
+the voter's survey, and the calls to key holders. They differ only in when they know enough.
+
+`peers.All` yields the answers as they come, so each of them is now a `range` with its own `break`, and so is `Survey`. The other choice was a `Survey`
+with a callback that says "enough". But the key holders' loop goes on for a while after it has enough, which a loop says more plainly.
+`All` cancels nothing itself, since a voter learns the membership from late answers too. No timeout changed. One behaviour did: the deadline's
+check no longer waits for its cancelled calls to return.

@@ -38,10 +38,35 @@ The paced model said that only all three of its remedies together would work, an
 Our first version of connecting early made things worse: 6.12 and 5.36 s. A bank also connects when a round is overdue, to find a stopped node, and with groups every round is
 "overdue" by that rule. So 10,000 banks shook hands just while the nodes were adding up the result, and publishing took 1.2 s in place of 0.5.
 
-A bank in a crowd still opens a connection to each of its nodes, which without groups is all of them. We think that it opens as many again if the round is overdue and the first are not ready. So `slow-machines.toml`
-still takes a generator on one machine to 20,000 open files. A smaller window would cure that, but would find a stopped node later, and we have not measured it.
-
 The generators' cores were full during the rush as well, so some of what remains is theirs.
+
+## Twelve nodes and no groups
+
+Without groups a bank's nodes are all of them, so each of the 300 banks of `slow-machines.toml` opened twelve connections. On one machine a connection costs the generator three files, because it passes through
+a fault's relay. That makes 10,800, and about a second into the download the generator had all of its 20,000. We take the others to be the pings that a silent call sends on a second connection, and requests that were moved.
+
+| option | verdict |
+| --- | --- |
+| A narrower window over all the nodes | Not built. A bank would still meet most of them, one after another, and a stopped one perhaps only at the end. |
+| No ping while a handshake is under way | Not built. It changes how every call finds a stopped node, and leaves the twelve handshakes. |
+| **Half of the nodes, with one connection each** | Chosen. Every second node of the ring has every shard between them, and all six are asked from the start. Half of the banks take each half. |
+
+It applies to a near bank in a crowd, on twelve nodes or more. From 23 nodes on, a bank's window is twelve as before.
+
+Each row ran on a virtual machine with 8 cores, which the nodes and the generator filled during the download. So the waits compare the two builds, and say little about separate machines.
+The builds alternated, and all runs passed their checks. The later runs of the new build also have [fewer wake-ups](wake-ups.md).
+
+| | cae3117 | with 5308ad5 |
+| --- | --- | --- |
+| `slow-machines.toml`: the generator's most files | 20,000 | 10,691; 12,711 |
+| its p99 added wait in the worst round, s | 13.1 | 7.2, 6.3 |
+| the same with rounds a quarter as long: most files | 20,000 in all three runs | 13,751; 12,993; 18,037 |
+| its p99 added wait in the worst round, s | 16.4, 13.3, 14.6 | 10.3, 10.2, 10.7 |
+| 300 banks, 2 million parameters and no relays: p99 added wait, s | 3.6, 3.3, 3.8 | 2.7, 2.7, 2.4 |
+| with a node paused at the close | 4.6, 5.2, 4.8 | 4.0, 4.2, 3.2 |
+| with a node paused at the publication | 5.1, 4.2, 4.6 | 3.1, 3.0, 2.3 |
+
+No bank of the new build waited for a socket, but one short run came close.
 
 ## The cache
 

@@ -1,5 +1,7 @@
 # Overload
 
+**Since then:** Nodes [sign the tickets and measure the links](admission.md), and believe nothing that a bank says of its own.
+
 ## The problem
 
 If more is offered than a cluster can take before the deadline, fair sharing is the worst policy: every bank gets a third
@@ -151,5 +153,5 @@ workload supposes, so we also offered 430 banks, 3.3 times the capacity, and kep
 
 ## Where it stands
 
-[docs/performance.md](../docs/performance.md#overload) has the final runs. Publication under overload still takes 1 to 2.6 s,
+[older-figures.md](older-figures.md#overload) has the final runs. Publication under overload still takes 1 to 2.6 s,
 where it takes 0.1 s otherwise. A bank that waits at the gate shows that wait as receipt wait.

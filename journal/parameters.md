@@ -1,5 +1,7 @@
 # Parameters, and the error bound
 
+**Since then:** `compact` has [another format and another bound](one-time-keys.md), in which banks apply their own weights. The default tolerance [is 1e-5](precision.md).
+
 **Problem.** Every averaged value must be within 1e-3, for any banks and any weights, and a sum that overflows cannot be
 seen by anyone: it decrypts to plausible numbers. So the bound has to be derived before the first round, not observed.
 

@@ -1,5 +1,7 @@
 # Placement
 
+**Since then:** A new replica copies one [partial sum](partial-sums.md) and only the pieces after it, so a repair is much shorter than these. Shards move after 10 s.
+
 A shard needs two of its three replicas to take a piece or to publish. So two failures in one replica set stall the
 whole round until one node is back or replaced (20 s, and then the copying), and three lose data. Which sets exist decides
 how often that happens, how even the load is, and how many nodes share a repair.
@@ -57,7 +59,7 @@ the ring uses any number. Most clusters are that small, a stall is a delay and n
 rare enough, so there is one placement for all sizes. For clusters of hundreds, triples would be the better choice.
 
 The table also shows a flaw. 100 nodes do not divide into three zones, and where the ring closes, two nodes of one zone
-meet and their neighbours get a fourth shard: the 1.33. Use a multiple of three.
+meet and their neighbours get a fourth shard: the 1.33. Use a multiple of three. ([A later change](equal-shares.md) gave all nodes equal shares of the pieces.)
 
 ## Zones
 

@@ -41,5 +41,22 @@ It rewrote the planted bugs too, and stopped to name any whose text it could not
 - Most tests of `policy` and `record` need a whole state, and so live with the scenarios in `rules`.
 - `Audit` at first stayed in `remote`, because it shares a download's private parts. It is now `operate.Audit`, on top of `DownloadTogether`.
   `Log` stays, since banks read the operators' orders too.
-- Names in JSON did not change, so `archived_among`, `placement` and an expiry's `holder` keep their old words there.
+- Names in JSON did not change at first, so `archived_among`, `placement` and an expiry's `holder` kept their old words until the step below.
 - The `sealedsum` command serves banks and operators both, so it links `operate` and, to size a cluster, `place`.
+
+## One word, one meaning
+
+Four words were left with two meanings each, and the glossary merely said so. The formats were about to be fixed by a release, so this was
+the last cheap moment to mend them. Each word kept the meaning that its field would not give up. Older entries of this journal use the old words.
+
+| word | keeps | its other meaning is now |
+| --- | --- | --- |
+| vote | Raft's | a key holder's *pledge*, also on its disk and in what it signs |
+| open | a round that takes updates | to *unmask* a closed round, as secure aggregation calls that step. A sealed share is *unsealed* |
+| share | Shamir's | a bank's *portion* of the weight, a model's *quota* of the disk, and `Round.BytesAt` a node |
+| group | the banks that a few nodes serve | a workload's *cohort* |
+
+*Unlock* was set aside because kits are locked with a passphrase, and *commitment* because a node has one to what it vouched for.
+The JSON names now follow the Go names, and `holder/rules.go` is `answers.go`. One spelling remains: a workload file still writes `[[group]]`,
+so that existing workloads, and the comparisons with older commits that use them, still run.
+The everyday verbs remain too: models *share* a disk, and a program *opens* a file. So does the lab's `--share`, for the banks that one generator plays.

@@ -15,7 +15,7 @@ partly because their lines were long, and that many an `if` began with an assign
 A tab counts as one column. The five lines that remain are raw strings and a field's tag. About 420 statements, 190 of them outside the
 tests and the lab, moved out of the head of an `if` or a `switch`. That head may still declare what its condition tests, or assign the error that it tests.
 
-A timeout is now a formula only where it must outlast another, or end before one. Fourteen comments name the entry of the journal that has a measurement.
+A timeout is now a formula only where it must outlast another, or end before one. About thirty comments name the entry of the journal that has a measurement.
 Most of those entries measure a mechanism with its timeouts in place, and do not compare one value with another. **The other timeouts are choices,
 and nobody has measured them.**
 
@@ -26,5 +26,4 @@ A *meter* is a bank's budget at a node. A buffer is *retained*, not shared. In `
 statement could see the difference. We read much of its output for the product, and gave names by hand to some twenty expressions that no break made readable.
 Its output for the tests and the lab was only sampled. The checks that `make mutate` counts as guards were the same before and after.
 
-**What is left.** No linter enforces the width. *Share* still means a bank's part of the weight, a share of a key, and a node's part of a round,
-since each is the usual word in its field. A *group* of banks in a workload is still not a group of the cluster.
+**What is left.** No linter enforces the width. *Share* and *group* kept more than one meaning until [a later step](places.md#one-word-one-meaning).

@@ -1,5 +1,7 @@
 # The Python package
 
+**Since then:** A job [carries on from the last one](python-restarts.md) and keeps its receipt, the initial weights [are checked by a hash](beliefs.md#initial-weights), and the grid that is called harmless below [was not](precision.md).
+
 ## One process a call
 
 The cryptography should have one implementation, which is in Go. Python can reach it as a shared library, a

@@ -55,6 +55,8 @@ The earlier entry concluded from the fraud example that the coarse grid did no h
 
 ## Real data
 
+*The example has since been given [another split of this data](personalization.md), and other figures.*
+
 The default example is now the Give Me Some Credit set, at ten banks, for 30 rounds and two seeds. It took 95 s on two cores of a busy
 machine, in one run. The model and its settings were left as they were for the synthetic data, and nothing was tuned. Two results are less
 flattering than the synthetic ones, and [the example](../examples/fraud/README.md) reports both: one shared model beats private heads, 0.376 to

@@ -1,5 +1,7 @@
 # How many pieces to fetch at once
 
+**Since then:** A new replica first copies a [partial sum](partial-sums.md), and fetches only the pieces that came after it.
+
 A lost node's shards go to the least loaded spares, so in a large cluster each spare gets one. A replica fetched, synced and folded one
 piece after another, and so used one of the four fetches that its node allows itself. Until it has finished, the shard has two copies.
 

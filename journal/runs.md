@@ -72,7 +72,7 @@ The median wait for a receipt rose by 6 ms, probably because a node checks and c
 machine's cores waited 25 s for their host, against 2 to 8 s in the others. Half a round, side by side on the busy machine, took 33.6 s against 52.8.
 
 In the last profile about 30% was the ledger's heartbeats and the probes that run throughout a round, with their wake-ups. About 28% was the passes over
-the uploaded bytes, 17% the close and the download, and 10% partial sums. Few requests are left to save. To reach 0.55, one of those must shrink.
+the uploaded bytes, 17% the close and the download, and 10% partial sums. Few requests are left to save. To reach 0.55, one of those must shrink. [A second design](wake-ups.md) went after the wake-ups.
 
 ## Under load and faults
 

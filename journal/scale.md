@@ -1,5 +1,7 @@
 # 10,000 banks on 100 nodes
 
+**Since then:** Banks are now divided into [groups](groups.md), so a node neither meets every bank nor reads every receipt.
+
 The cheap way to look is 100 node processes and a small model on one machine (`workloads/one-machine-network.toml`). Ours
 had 32 cores, was shared with other work, and had a load average of 110 to 760 throughout. So times here say little, and
 counts, profiles and the ways of failing say more. The starved machine was useful: it did to the client what a real

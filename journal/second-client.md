@@ -1,5 +1,7 @@
 # A second client, from the documents alone
 
+**Since then:** The protocol has gained [the key holders' bytes](../docs/protocol.md#key-holders), though the second client still does without them. The download cache [was removed](orderly-download.md#the-cache).
+
 **The problem.** A bank's security team may want to write its own client, or at least to check ours against a specification. The Go
 tests compared the documents' vectors with the code, but nothing showed that the documents' *text* was enough. An earlier
 independent check had found that it was not: it left out the kit's layout, the fields of `federation.json` and the order in

@@ -1,5 +1,7 @@
 # An independent review of the trust design
 
+**Since then:** `largest_share` is now `largest_portion`, and [is 33 by default](default-terms.md).
+
 ## The problem
 
 The [trust design](trust.md) claims that no single node or operator can forge a result or expose a bank. Groups, partial sums, tickets and several
@@ -48,7 +50,7 @@ By reading only:
 - **Forged parameters in a round's record.** Receipts are checked against the signed key first. A running sum could be started under them, which the fingerprint
   caught; now the record is checked before that too.
 - **A weaker model added by one operator.** Its terms must honour the first model's, each bank signs its own terms, and banks check the plan for themselves.
-- **An upload passed off as an aggregate at `cache_listen`.** That port, too, serves only what a manifest with two vouchers names.
+- **An upload passed off as an aggregate at `cache_listen`.** That port, too, served only what a manifest with two vouchers named. It has [since been removed](orderly-download.md#the-cache).
 - **A key that encrypts twice in `compact`.** The nonce is drawn in memory and never read from a disk to encrypt with. A spool that is unfinished or damaged is replaced under a new nonce.
 
 ## What we left, and why

@@ -15,7 +15,7 @@ captured variable to say which time it was.
 | `Phase == Closed && HasAllEntries && !AwaitsKeySums`, and its variants | `State.Stage`, with seven names and [one diagram](../docs/architecture.md#one-close-stage-by-stage) |
 | the branches of `replica.step` | `situation.next`, a pure function with a table test |
 | the field `Group.Receipts`, and `KnowsReceiptOf` | `ReceiptsOf` and `ReceiptOf`, which also return whether the view knows |
-| `other := *d`, and four pointers to the first model | a `machine` and its `model`s, and two pointers |
+| `other := *d`, and four pointers to the first model | a `machine` and its `model`s, and one pointer |
 | a rule that returned nil to mean "screen first" | check, screen, commit |
 
 ## Choices
@@ -29,8 +29,8 @@ These were settled by reading. No other design was built.
   restart that voids a report would have to write it back.
 - **`Commit` does not check first in a round without key holders.** That would verify every signature twice. Instead
   the commit refuses a round that has gained key holders since the check, which only a forged record can do.
-- **Two pointers to the first model remain,** `View.FirstModel` and the `aggregator.Config.FirstModel` that sets it. The protocol keeps the list of
-  nodes, the revocations and the letters in the first model's ledger, so an added model must be able to read that.
+- **One pointer to the first model remains,** `View.FirstModel`. The protocol keeps the list of nodes, the revocations and the letters
+  in the first model's ledger, so an added model must be able to read that. See [below](#the-machine-owns-what-the-models-share).
 - **A view's receipts and groups were at first still exported.** They are now private. `Group` and `DueSum` say whether the view knows, and the
   methods that end in `InView` say by their names that there may be more. One caller of `DueSum` can meet a group that the view lacks and
   goes on, and then only sends a report sooner.
@@ -50,3 +50,18 @@ The simulation does not run the daemon, so that change rests on the daemon's own
 
 The status has one new sentence, for a round whose groups have not all listed their banks. In that case it could say before that
 the round was about to publish.
+
+## The machine owns what the models share
+
+After that step, the first model still made the judge of slow nodes, the key holders' mailboxes, the disk's health, the memory for pieces and
+the connections to other nodes, and an added model borrowed them. So the daemon had two ways to make a model, and so had four of its parts.
+
+Now the machine makes them: `aggregator.Machine`, `admission.Supplies` and `httpapi.Connections`. One function, `addModel`, makes every model from those.
+
+We did not give the federation a ledger of its own for the list of nodes, which would have left nothing special about the first model. That is another
+protocol, with an extra ledger to follow even where there is one model, and the paths without a name would still belong to some model.
+[What still differs](../docs/architecture.md#several-models) is therefore what the protocol asks for, and a larger cache of pieces.
+
+In the same step, `control.newPartialReports` became three functions: one sorts a node's sums, one makes their reports, and one goes through the rounds.
+Thirty simulation seeds without key holders and twelve with them gave the same traces before and after. The simulation runs only one model,
+so added models rest on the tests of `daemon`, `admission` and the commands.

@@ -1,5 +1,7 @@
 # Getting a piece from the socket to the disk
 
+**Since then:** Pieces are hashed with [BLAKE3](node-cpu.md) after all, and are [folded on receipt](partial-sums.md) again.
+
 ## The problem
 
 On 30 virtual machines of 2 cores the baseline took `stampede.toml` at 1,186 and 1,276 MB/s, 60% of the floor of

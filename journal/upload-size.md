@@ -1,5 +1,7 @@
 # The smallest compact upload
 
+**Since then:** This choice was reversed. Banks now apply their own weights, and [least weights](one-time-keys.md) keep the error bound.
+
 **Aim.** The 20 MB of the float32 plaintext, for 5 million parameters, without losing the error bound when a giant bank is
 absent. **We missed it for large weights: 25.2 MB** with caps that add up to 5e7.
 

@@ -21,5 +21,5 @@ change of format is still untested.
 files. Both ran on one machine, so another machine has not been tried. The executables in the Linux amd64 wheel, and the one in
 its image, are the same bytes as the separate files. The image is assembled with go-containerregistry, which needs no engine.
 
-**Not run.** The build machine had no Docker engine and was not booted with systemd, so the image, the Compose file and the
-unit were only validated. The executables for macOS, Windows and arm64 were only compiled.
+**Not run.** The images, the Compose file and the units were at first only validated, and [were run before the release](release.md).
+The executables for macOS, Windows and arm64 were only compiled.

@@ -8,7 +8,7 @@ from typing import Any
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
-VERSION_VARIABLE = "github.com/sealedsum/sealedsum/internal/shared/version.Program"
+COMMIT_VARIABLE = "github.com/sealedsum/sealedsum/internal/shared/version.commit"
 
 # The executables are static, so one wheel serves every Python 3 and every C library.
 PLATFORM_TAGS = {
@@ -17,6 +17,15 @@ PLATFORM_TAGS = {
     "darwin/amd64": "macosx_12_0_x86_64",
     "darwin/arm64": "macosx_12_0_arm64",
 }
+
+
+def find_commit(folder: Path) -> str:
+    """Returns what `make build` would put beside the version, which is nothing outside a clone."""
+    command = ["git", "describe", "--always", "--dirty", "--exclude", "*"]
+    try:
+        return subprocess.check_output(command, cwd=folder, text=True, stderr=subprocess.DEVNULL).strip()
+    except (OSError, subprocess.CalledProcessError):
+        return ""
 
 
 class GoBuildHook(BuildHookInterface):
@@ -28,9 +37,9 @@ class GoBuildHook(BuildHookInterface):
         platform = "/".join(subprocess.check_output([go, "env", "GOOS", "GOARCH"], text=True).split())
         if platform not in PLATFORM_TAGS:
             raise RuntimeError(f"cannot build for {platform}: use one of {', '.join(PLATFORM_TAGS)}")
-        # `make release` adds the commit to the version of an unreleased build.
-        program = os.environ.get("SEALEDSUM_VERSION", self.metadata.version)
-        flags = ["-trimpath", "-buildvcs=false", f"-ldflags=-s -w -X {VERSION_VARIABLE}={program}"]
+        # `make release` builds from an archive, and so must name the commit itself.
+        commit = os.environ.get("SEALEDSUM_COMMIT") or find_commit(package)
+        flags = ["-trimpath", "-buildvcs=false", f"-ldflags=-s -w -X {COMMIT_VARIABLE}={commit}"]
         subprocess.run(
             [go, "build", *flags, "-o", f"{package}/src/sealedsum/bin/", "./cmd/..."],
             cwd=package.parent,

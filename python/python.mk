@@ -35,8 +35,9 @@ lint-python: python-package
 	$(VENV)/bin/ruff format --check
 	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
 
+# Nearly every test has a cluster of its own, and spends much of its time waiting for it. So three run at once.
 test-python: python-package
-	$(VENV)/bin/pytest -rfEs python/tests --ignore python/tests/frameworks
+	$(VENV)/bin/pytest -rfEs --numprocesses 3 python/tests --ignore python/tests/frameworks
 
 test-frameworks: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests

@@ -27,9 +27,9 @@ func adminHandler(h *holder.Holder, server *holder.Server, credentials *identity
 		counter("rejected_total", "Uploads that failed the screen.", h.Counts.Rejected.Load),
 		counter("caught_up_total", "Shares that arrived after this holder had been away.", h.Counts.CaughtUp.Load),
 		counter("refused_sets_total",
-			"Sets of banks that a node should never have asked to open.", h.Counts.RefusedSets.Load),
-		gauge("opened_round", "The last round of the first model that this run helped to open.", func() float64 {
-			return float64(h.Counts.Opened.Load())
+			"Sets of banks that a node should never have asked to unmask.", h.Counts.RefusedSets.Load),
+		gauge("unmasked_round", "The last round of the first model that this run helped to unmask.", func() float64 {
+			return float64(h.Counts.Unmasked.Load())
 		}),
 		gauge("nodes_reached", "Nodes that answered their last poll.", func() float64 { return float64(server.Reached()) }),
 		gauge("certificate_expiry_seconds", "When the certificate ends, as Unix time.", func() float64 {

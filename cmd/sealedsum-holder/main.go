@@ -40,7 +40,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "sealedsum-holder",
 		Short:         "A key holder of a SealedSum federation",
-		Version:       version.Program,
+		Version:       version.String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

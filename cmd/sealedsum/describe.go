@@ -32,15 +32,15 @@ func newDescribeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			layout := layoutOf(bank, cmp.Or(number, newestRound))
-			precision := bank.Precision()
-			holders, normLimit := bank.Holders(cmp.Or(number, newestRound)), bank.NormLimit(cmp.Or(number, newestRound))
+			number = cmp.Or(number, newestRound)
+			layout, precision, digest := layoutOf(bank, number), bank.Precision(), bank.InitialDigest()
+			holders, normLimit := bank.Holders(number), bank.NormLimit(number)
 			result := map[string]any{
 				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bank.Bound(), "model": layout,
 				"error_bound": precision.ErrorBound, "noise": precision.Noise, "summed": bank.Summed(),
 				"holders": holders, "norm_limit": normLimit,
 			}
-			if digest := bank.InitialDigest(); digest != "" {
+			if digest != "" {
 				result["initial_digest"] = digest
 			}
 			return printResult(cmd, result, func(w io.Writer) {
@@ -58,7 +58,7 @@ func newDescribeCommand() *cobra.Command {
 				} else if holders > 0 {
 					fmt.Fprintf(w, "%d key holders guard each update. There is no screen, and no norm limit.\n", holders)
 				}
-				if digest := bank.InitialDigest(); digest != "" {
+				if digest != "" {
 					fmt.Fprintf(w, "The initial weights must have the digest %s.\n", digest)
 				}
 				for _, tensor := range layout {

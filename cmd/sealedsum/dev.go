@@ -51,7 +51,7 @@ func newDevUpCommand() *cobra.Command {
 	flags.IntVar(&f.spec.Nodes, "nodes", 3, "number of nodes")
 	flags.StringSliceVar(&f.spec.Zones, "zones", nil, "zones, dealt to the nodes in turn")
 	flags.IntVar(&f.banks, "banks", 8, "number of banks")
-	flags.IntVar(&federation.LargestShare, "largest-share", 0,
+	flags.IntVar(&federation.LargestPortion, "largest-portion", 0,
 		"the most of a round's weight that one bank may have, in percent (default: no limit)")
 	flags.IntVar(&federation.Quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
 	flags.IntVar(&f.parameters, "parameters", 100_000, "the model is one float32 tensor, 'base', of this many values")

@@ -39,6 +39,9 @@ var plantedBugs = []struct{ file, after, insert string }{
 // TestCheckSlotsNeedNoFingerprint runs real nodes that all miscount alike, with
 // nothing on their side to stop them. A bank must see it by itself.
 func TestCheckSlotsNeedNoFingerprint(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	bin, replace := t.TempDir(), map[string]string{}
 	for _, bug := range plantedBugs {
 		original, patched := must.Get(filepath.Abs("../../internal/shared/residue/"+bug.file)), filepath.Join(bin, bug.file)

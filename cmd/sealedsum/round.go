@@ -9,7 +9,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -53,15 +52,17 @@ func newRoundAbandonCommand() *cobra.Command {
 
 func newRoundResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "resume --kit KIT", Args: cobra.NoArgs,
+		Use: "resume --kit KIT --first-round N", Args: cobra.NoArgs,
 		Short: "Confirm that the cluster was restored from a backup, and let rounds open again",
 		Long: "Confirm that the cluster was restored from a backup, and let rounds open again.\n\n" +
 			"Banks take this order as proof that the rounds since the backup are lost, so give it only\n" +
 			"after a restore that you know of. First repeat every order that came after the backup.",
-		Example: "  sealedsum round resume --kit olga",
+		Example: "  sealedsum round resume --kit olga --first-round 5000",
 	}
+	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' was given")
+	require(cmd, "first-round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		outcome, err := operate.Order(ctx, c, policy.Instruction{Resume: true})
+		outcome, err := operate.Resume(ctx, c, round.Number(*first))
 		if err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -38,11 +36,10 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			defer flags.collect(cmd.Context(), cluster)
-			stateDir := cmp.Or(flags.stateDir, filepath.Join(flags.dir, kit.StateDir))
 			result := struct {
 				*api.Status
 				Window *windowReport `json:"window,omitempty"`
-			}{status, windowOf(receive.Steps(receive.Folder(stateDir, cluster.Model())))}
+			}{status, windowOf(receive.Steps(receive.Folder(flags.stateFolder(), cluster.Model())))}
 			return printResult(cmd, result, func(w io.Writer) {
 				printStatus(w, status)
 				printShardsSent(w, status.Nodes)

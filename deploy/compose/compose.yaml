@@ -1,5 +1,3 @@
-# THIS FILE HAS NEVER BEEN RUN. It passes `docker-compose config`, and cluster.toml deals.
-#
 # Three nodes on one machine, for trying SealedSum. They share a disk, so this survives the
 # loss of a container but not of the machine. In this folder:
 #

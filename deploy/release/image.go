@@ -3,6 +3,7 @@ package main
 import (
 	"archive/tar"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -40,13 +41,17 @@ func (r *release) writeImage(s service, path string, p platform) error {
 	if err != nil {
 		return err
 	}
+	tag := "localhost/" + s.name + ":" + r.version
 	name := map[string]string{
-		"org.opencontainers.image.ref.name": "localhost/" + s.name + ":" + r.version, // Podman reads this one
-		"io.containerd.image.name":          "localhost/" + s.name + ":" + r.version, // and Docker this one
+		"org.opencontainers.image.ref.name": tag, // Podman reads this one
+		"io.containerd.image.name":          tag, // and containerd this one
 	}
 	err = folder.AppendImage(image, layout.WithAnnotations(name),
 		layout.WithPlatform(v1.Platform{OS: p.os, Architecture: p.arch}))
 	if err != nil {
+		return err
+	}
+	if err := writeDockerManifest(dir, image, tag); err != nil {
 		return err
 	}
 	archive, err := r.archive(dir, 0o644)
@@ -54,6 +59,23 @@ func (r *release) writeImage(s service, path string, p platform) error {
 		return err
 	}
 	return os.WriteFile(path+".oci.tar", archive, 0o644)
+}
+
+// writeDockerManifest adds the file without which Docker 20.10 cannot load an OCI archive. It names the same blobs.
+func writeDockerManifest(dir string, image v1.Image, tag string) error {
+	manifest, err := image.Manifest()
+	if err != nil {
+		return err
+	}
+	const blobs = "blobs/sha256/"
+	text, err := json.Marshal(tarball.Manifest{{
+		Config: blobs + manifest.Config.Digest.Hex, RepoTags: []string{tag},
+		Layers: []string{blobs + manifest.Layers[0].Digest.Hex},
+	}})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o644)
 }
 
 func (r *release) image(s service, path string, p platform) (v1.Image, error) {

@@ -18,7 +18,10 @@ import (
 	"time"
 )
 
-const versionVariable = "github.com/sealedsum/sealedsum/internal/shared/version.Program"
+const (
+	versionFile    = "internal/shared/version/version.go"
+	commitVariable = "github.com/sealedsum/sealedsum/internal/shared/version.commit"
+)
 
 type platform struct{ os, arch string }
 
@@ -31,6 +34,7 @@ type release struct {
 	out     string
 	python  string
 	version string
+	commit  string    // shortened
 	date    time.Time // of the commit; it stands in for the present in every archive
 }
 
@@ -66,7 +70,6 @@ func (r *release) build() (err error) {
 }
 
 // checkOut copies the last commit, so that no uncommitted file can get into a release.
-// The version is the one in pyproject.toml, with the commit added unless it is a release.
 func (r *release) checkOut() error {
 	described, err := run(".", nil, "git", "show", "--no-patch", "--format=%H %ct", "HEAD")
 	if err != nil {
@@ -83,18 +86,15 @@ func (r *release) checkOut() error {
 	if err != nil {
 		return err
 	}
-	project, err := os.ReadFile(filepath.Join(r.source, "python", "pyproject.toml"))
+	text, err := os.ReadFile(filepath.Join(r.source, versionFile))
 	if err != nil {
 		return err
 	}
-	match := regexp.MustCompile(`(?m)^version = "(.+)"$`).FindSubmatch(project)
+	match := regexp.MustCompile(`(?m)^const Release = "(.+)"$`).FindSubmatch(text)
 	if match == nil {
-		return fmt.Errorf("python/pyproject.toml has no version")
+		return fmt.Errorf("%s names no release", versionFile)
 	}
-	r.version = string(match[1])
-	if strings.Contains(r.version, "dev") {
-		r.version += "-g" + commit[:7]
-	}
+	r.version, r.commit = string(match[1]), commit[:7]
 	return nil
 }
 
@@ -103,7 +103,7 @@ func (r *release) buildFor(p platform) error {
 	env := []string{
 		"GOOS=" + p.os, "GOARCH=" + p.arch, "GOAMD64=v1", "GOARM64=v8.0",
 		"CGO_ENABLED=0", "GOFLAGS=-mod=readonly", "GOEXPERIMENT=", "GOWORK=off",
-		"SOURCE_DATE_EPOCH=" + strconv.FormatInt(r.date.Unix(), 10), "SEALEDSUM_VERSION=" + r.version,
+		"SOURCE_DATE_EPOCH=" + strconv.FormatInt(r.date.Unix(), 10), "SEALEDSUM_COMMIT=" + r.commit,
 	}
 	if _, err := r.buildProgram("sealedsum", p, env); err != nil {
 		return err
@@ -135,7 +135,7 @@ func (r *release) buildProgram(name string, p platform, env []string) (string, e
 		path += ".exe"
 	}
 	_, err := run(r.source, env, "go", "build", "-trimpath", "-buildvcs=false",
-		"-ldflags=-s -w -X "+versionVariable+"="+r.version, "-o", path, "./cmd/"+name)
+		"-ldflags=-s -w -X "+commitVariable+"="+r.commit, "-o", path, "./cmd/"+name)
 	if err != nil {
 		return "", err
 	}

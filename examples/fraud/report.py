@@ -76,6 +76,7 @@ def plot(outcomes: Outcomes, books: list[list[Book]], source: str, path: Path) -
     by_round.set_title("Mean over banks (bands: range of seeds)")
     by_size.set(xlabel="bank's training rows", xscale="log", title="Each bank, after the last round")
     by_rate.set(xlabel="true share of bad rows", ylabel="predicted share", title="Each bank, in each seed")
+    by_rate.locator_params(axis="x", nbins=5)
     figure.legend(loc="outside lower center", ncols=len(outcomes), frameon=False)
     figure.suptitle(f"{source}; {len(sizes)} banks, {len(books)} seed(s)")
     figure.savefig(path, dpi=100)

@@ -51,7 +51,7 @@ class Federation(ExitStack):
         super().__init__()
         self._pool = self.enter_context(ThreadPoolExecutor(banks))
         cluster = self.enter_context(sealedsum.local_cluster(Statistics.layout(), banks=banks))
-        self._banks = [Statistics(bank, wait=600) for bank in cluster.banks()]
+        self._banks = [Statistics(bank, round=1, wait=600) for bank in cluster.banks()]
 
     def at_each_bank(self, call: Callable[..., T], *arguments: Iterable[Any]) -> list[T]:
         """In real life each bank makes its call on its own machine."""

@@ -18,8 +18,8 @@ const (
 	slowestListed = 5
 	// rateWindowS is the step of the rate of receipted bytes over time.
 	rateWindowS = 5
-	// busyShare is the use of its cores above which a generator may be the bottleneck.
-	busyShare = 0.7
+	// busyFraction is the use of its cores above which a generator may be the bottleneck.
+	busyFraction = 0.7
 )
 
 // Report is the outcome of a run. docs/workloads.md defines its fields.
@@ -155,10 +155,10 @@ func (m *mergedRound) measure() RoundReport {
 		r.GeneratorDownloadCPU = max(r.GeneratorDownloadCPU, g.DownloadCPUShare)
 		r.GeneratorCPU, r.StalledConnCount = max(r.GeneratorCPU, g.CPUShare), r.StalledConnCount+g.Stalled
 	}
-	if r.GeneratorCPU > busyShare {
+	if r.GeneratorCPU > busyFraction {
 		m.note("a generator used %.0f%% of its cores, and may have been the bottleneck", 100*r.GeneratorCPU)
 	}
-	if r.GeneratorDownloadCPU > busyShare && r.GeneratorCPU <= busyShare {
+	if r.GeneratorDownloadCPU > busyFraction && r.GeneratorCPU <= busyFraction {
 		m.note("a generator used %.0f%% of its cores during the downloads, and may have been their bottleneck",
 			100*r.GeneratorDownloadCPU)
 	}

@@ -129,6 +129,9 @@ func TestLateBanksDelayARound(t *testing.T) {
 }
 
 func TestNoQuorumEndsTheRun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	w := parse(t, 3, 3, 3, 0.2, group(workload.Replay, "rounds = [2]"))
 	report := pass(t, w, play(t, w, ownOptions(t)))
@@ -202,6 +205,9 @@ func asOperator(ctx context.Context, address string, cluster *devcluster.Cluster
 }
 
 func TestSeveralGeneratorsAndOutsideFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	// The operator carries out the kill, and ignores the bit rot.
 	w := parse(t, 2, 7, 7, 600, "[weights]\nkind = 'zipf'\nmax = 1000"+group(workload.Equivocate, "pick = 'heaviest'")+
@@ -281,10 +287,10 @@ func TestSmallWorkloadsWithHolders(t *testing.T) {
 			if err != nil || FederationOf(w).NormLimit != c.normLimit {
 				t.Fatalf("%+v, %v", w, err)
 			}
-			if testing.Short() && len(w.Groups) > 0 {
+			if testing.Short() && len(w.Cohorts) > 0 {
 				t.Skip("long: starts a cluster with holders")
 			}
-			w.Federation.Quorum = w.Federation.Banks - len(w.Groups)
+			w.Federation.Quorum = w.Federation.Banks - len(w.Cohorts)
 			pass(t, w, play(t, w, ownOptions(t)))
 		})
 	}

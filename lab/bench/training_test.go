@@ -5,6 +5,9 @@ import (
 )
 
 func TestTrainingDownloadsLowBitsExceptAtTheStartAndAtAJump(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	for name, rest := range map[string]string{
 		"in groups":        "[cluster]\nnodes = 6\ngroup_banks = 2\n",

@@ -114,6 +114,10 @@ func (t *turn) abandon(ctx context.Context) {
 		t.waitUntil(t.deadline, t.terms.Quorum)
 		t.wait(time.Duration(t.uploadTook.Load()))
 	}
+	t.orderAbandon(ctx)
+}
+
+func (t *turn) orderAbandon(ctx context.Context) {
 	t.Persist(ctx, history.Event{Op: history.Abandon, Round: t.Number}, func(ctx context.Context, _ *history.Event) error {
 		return operate.Abandon(ctx, t.Operator, t.Number, "a drill")
 	})

@@ -50,6 +50,9 @@ func runOn(t *testing.T, c Cluster, o Options, script func(*nemesis, context.Con
 }
 
 func TestRandomFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	runLocal(t, options(t, 40*time.Second), (*nemesis).strikeAtRandom)
 }
@@ -103,6 +106,9 @@ func TestTwoModelsUnderFaults(t *testing.T) {
 }
 
 func TestTwoModelsAreDrainedUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	o := options(t, 20*time.Second)
 	o.Seed, o.SecondModel, o.Administer = 5, true, true
@@ -112,6 +118,9 @@ func TestTwoModelsAreDrainedUnderFaults(t *testing.T) {
 // The moment that a bank has its receipt, every node loses power and one its
 // disk too, each in turn. No bank sends a receipted update again.
 func TestReceiptOutlivesAnyDiskAndAllPower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
 		for _, node := range n.nodes {
@@ -128,6 +137,9 @@ func TestReceiptOutlivesAnyDiskAndAllPower(t *testing.T) {
 // An ack that is sent while its fsync is under way is as a rule made good before
 // the receipt exists. Here the fsync is by far the slower.
 func TestReceiptWaitsForSlowFsyncs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	runLocal(t, options(t, 0), func(n *nemesis, ctx context.Context) bool {
 		for range 3 {
@@ -185,6 +197,16 @@ func TestExactSumsUnderFaults(t *testing.T) {
 	o := options(t, 20*time.Second)
 	o.Seed = 7
 	runOn(t, Cluster{Nodes: 3, Summed: true}, o, (*nemesis).strikeAtRandom)
+}
+
+func TestLyingNodeUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	o := options(t, 40*time.Second)
+	o.Seed, o.Liar = 8, true
+	runLocal(t, o, (*nemesis).strikeAtRandom)
 }
 
 func TestEachDisasterUnderLoad(t *testing.T) {

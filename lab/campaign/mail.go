@@ -27,7 +27,7 @@ func (t *turn) post(ctx context.Context) {
 	}
 	defer t.rotating.Unlock()
 	file := filepath.Join(t.scratch, "letters.mail")
-	e, err := t.writeLetters(file, (t.Number-t.terms.First)%rotateOneIn == 0)
+	e, err := t.writeLetters(file, (t.Number-t.terms.First)%rotateOneIn == 0 && !t.isRenewalUrgent())
 	if err != nil {
 		t.abort(err)
 		return
@@ -43,6 +43,16 @@ func (t *turn) post(ctx context.Context) {
 	if outcome == history.OK && e.Op == history.Renew {
 		t.renewedTo.Store(e.Expires.Unix())
 	}
+}
+
+// isRenewalUrgent reports whether the certificates have used up half of their time. A round has no letters
+// while the last ones are still being published, so under faults the turns to renew can all be missed.
+func (l *load) isRenewalUrgent() bool {
+	expires := l.Began.Add(l.CertificateLifetime)
+	if renewedTo := l.renewedTo.Load(); renewedTo != 0 {
+		expires = time.Unix(renewedTo, 0)
+	}
+	return l.CertificateLifetime > 0 && time.Until(expires) < l.CertificateLifetime/2
 }
 
 // writeLetters returns the event that publishing the file will be.

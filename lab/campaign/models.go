@@ -72,7 +72,7 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 		deadline:  l.deadline,
 		terms:     l.terms,
 	}
-	second.Administer, second.Mail, second.Seed = false, false, l.Seed+1<<32
+	second.Administer, second.Mail, second.Liar, second.Seed = false, false, false, l.Seed+1<<32
 	second.added = &addedModel{shape, l.key, l.newKeys}
 	recorder := &actor.Recorder{Began: l.Began, CallLimit: callLimit, Out: io.Discard}
 	second.Auditor = &actor.Auditor{

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/fault"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -80,7 +81,13 @@ type nemesis struct {
 	healing       sync.WaitGroup
 	// damaged is set from a destructive fault until the cluster has made up for it.
 	damaged  atomic.Bool
-	lastHarm workload.Action
+	lastHarm harm
+}
+
+// harm is a destructive fault, with its node and the copy of the ledger which that had.
+type harm struct {
+	action           workload.Action
+	node, ledgerCopy string
 }
 
 func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
@@ -146,15 +153,15 @@ func (n *nemesis) strikeOnce(ctx context.Context) bool {
 		n.must(n.rig.Snapshot(n.nodes...))
 	}
 	action, targets, lasts := n.pick(slices.Concat(passing, ending)), n.aim(), n.upTo(shortFault)
-	harm := n.pick(destructive)
+	destruction := n.pick(destructive)
 	if n.draw.IntN(2) == 0 && !n.damaged.Load() {
-		action, targets = harm, targets[:1]
+		action, targets = destruction, targets[:1]
 	}
 	if n.draw.IntN(8) == 0 {
 		lasts = n.upTo(longFault)
 	}
-	if action == replace && (n.Administer || n.Restores) {
-		action = workload.Wipe // nodes leave by draining, or must keep their kits for a restore
+	if action == replace && (n.Administer || n.Restores || n.Liar && targets[0] == liarName) {
+		action = workload.Wipe // nodes leave by draining, or must keep their kits for a restore or to go on lying
 	} else if action == replace {
 		return n.replaceNode(ctx, targets[0])
 	}
@@ -219,6 +226,7 @@ func (n *nemesis) awaitReceiptSince(since time.Time, limit time.Duration) {
 func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []string, lasts time.Duration) {
 	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: targets}
 	n.logf("%s %v for %.1f s", action, targets, lasts.Seconds())
+	done := harm{action, targets[0], n.rig.LedgerCopy(targets[0])}
 	heal, err := n.apply(action, targets)
 	if errors.Is(err, fault.ErrNothingStored) {
 		n.must(heal())
@@ -228,14 +236,14 @@ func (n *nemesis) strike(ctx context.Context, action workload.Action, targets []
 	destroys, nodes := slices.Contains(destructive, action), n.nodes
 	if destroys {
 		n.damaged.Store(true)
-		n.lastHarm = action
+		n.lastHarm = done
 	}
 	n.healing.Go(func() {
 		clock.Sleep(ctx, lasts)
 		n.must(heal())
 		n.Add(e)
 		if destroys {
-			go n.awaitRepair(ctx, action, nodes)
+			go n.awaitRepair(ctx, done, nodes)
 		}
 	})
 }
@@ -265,9 +273,17 @@ func (n *nemesis) apply(action workload.Action, targets []string) (heal func() e
 
 // awaitRepair allows the next destructive fault once a fresh round has published
 // and the status shows every node whole.
-func (n *nemesis) awaitRepair(ctx context.Context, action workload.Action, nodes []string) {
-	if action == workload.Bitrot {
+func (n *nemesis) awaitRepair(ctx context.Context, h harm, nodes []string) {
+	switch {
+	case h.action == workload.Bitrot:
 		clock.Sleep(ctx, scrubTime)
+	case (h.action == workload.LedgerRot || h.action == fault.LedgerLogRot) && len(nodes) < 5:
+		// A voter says that it is whole until it has found the rot. It may never, if that is in bytes that it drops.
+		// Five voters must bear the loss of a second disk meanwhile, so only a smaller cluster is spared that.
+		finding, cancel := context.WithTimeout(ctx, timing.Idle+shortFault)
+		defer cancel()
+		for n.rig.LedgerCopy(h.node) == h.ledgerCopy && clock.Sleep(finding, actor.RetryPause) {
+		}
 	}
 	if n.everyModel(func(l *load) bool { return l.awaitFreshRound(ctx) }) &&
 		n.awaitStatus(ctx, func(s *api.Status) bool { return isWhole(s, nodes) }) {

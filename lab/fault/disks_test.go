@@ -111,6 +111,9 @@ func TestEmptyNodeNeverSaysThatItHasFinished(t *testing.T) {
 
 // The successors are nodes of the other group, which have signatures of their own.
 func TestSignaturesOutliveTheDrainOfAWholeGroup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorldOfGroups(t, 6)
 	w.wholeRound(1)
 	w.untilRetired(1)
@@ -123,6 +126,9 @@ func TestSignaturesOutliveTheDrainOfAWholeGroup(t *testing.T) {
 
 // Folders stand in the way of the signatures on every node, until the round has published.
 func TestSignaturesOutliveFailedWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorldWith(t, 3, time.Hour)
 	inTheWay := func(node string) string { return filepath.Join(w.dataDir(node), "store/rounds/1/consents-0") }
 	for _, node := range w.cluster.Nodes() {
@@ -143,6 +149,9 @@ func TestSignaturesOutliveFailedWrites(t *testing.T) {
 
 // Nothing holds the drain up but an added model's files, which the successor cannot write.
 func TestDrainWaitsForAnAddedModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorldWith(t, 3, time.Hour)
 	w.addModel()
 	successor := must.Get(w.cluster.AddNode(""))

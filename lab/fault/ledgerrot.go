@@ -3,6 +3,7 @@ package fault
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -70,6 +71,13 @@ func rotLedgerFile(dataDir, pattern string, random *rand.Rand) error {
 		return ErrNothingStored
 	}
 	return flipBit(path, data, 8*written[random.IntN(len(written))]+random.IntN(64))
+}
+
+// LedgerCopy names a node's present copy of the ledger. A voter makes a new one when it starts or finds damage.
+func (r *Rig) LedgerCopy(name string) string {
+	n, _ := r.cluster.Node(name) // an unknown node has none
+	paths, _ := filepath.Glob(filepath.Join(n.DataDir, "ledger", "log-*"))
+	return fmt.Sprint(paths)
 }
 
 func readLedgerFile(dataDir, pattern string) (path string, data []byte, err error) {

@@ -23,6 +23,9 @@ import (
 // Three nodes go in one round, each the leader of the ledger's five voters. The
 // round can publish only if their votes have moved.
 func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	for _, nodes := range []int{6, 7} { // with six, there are spares for only one of the votes
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
@@ -49,6 +52,9 @@ func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
 // A restart of all needs every voter, so a missing one must not stay a voter until
 // its shards move, which here they never do.
 func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	for nodes, loss := range map[int]workload.Action{3: workload.Kill, 4: workload.Partition, 6: workload.Kill} {
 		t.Run(fmt.Sprint(loss, " one of ", nodes), func(t *testing.T) {
 			w := newWorldWith(t, nodes, time.Hour, workload.Kill, loss)
@@ -91,6 +97,9 @@ func TestPowerLossOnAllNodes(t *testing.T) {
 }
 
 func TestPowerLossAfterWhichAVoterStaysDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	for _, nodes := range []int{5, 6} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			w := newWorld(t, nodes, fault.PowerLoss)
@@ -137,6 +146,9 @@ func TestReceiptOnABareMajoritySurvivesALostDisk(t *testing.T) {
 }
 
 func TestOneWayCutsOfTheLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	for _, cut := range []workload.Action{fault.Mute, fault.Deafen, fault.Firewall} {
 		t.Run(string(cut), func(t *testing.T) {
 			w := newWorld(t, 4, cut)
@@ -151,6 +163,9 @@ func TestOneWayCutsOfTheLeader(t *testing.T) {
 }
 
 func TestRotIsRepaired(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	for name, find := range map[string]func(w *world, shards int){
 		"on read": func(w *world, shards int) {
 			publication, err := w.operator.Await(w.ctx, 1, 0)
@@ -192,6 +207,9 @@ func TestRotIsRepaired(t *testing.T) {
 }
 
 func TestRottenPiecesAreFetchedAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorld(t, 3, workload.Bitrot, workload.Kill)
 	w.submit(1, 0, 1)
 	w.settled()
@@ -203,6 +221,9 @@ func TestRottenPiecesAreFetchedAgain(t *testing.T) {
 }
 
 func TestFullDisksRefuseEarlyAndTheLedgerLives(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorld(t, 3, workload.DiskFull)
 	w.submit(1, 0)
 	w.settled()
@@ -230,6 +251,9 @@ func TestFullDisksRefuseEarlyAndTheLedgerLives(t *testing.T) {
 }
 
 func TestRoundsSurviveFailedFsyncs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorld(t, 7, fault.FailFsync, fault.PowerLoss)
 	// A voter would just exit. These two carry on.
 	mend := w.apply(fault.FailFsync, w.settled().WithLedgerRole("none")...)
@@ -314,6 +338,9 @@ func TestNodeWhoseDiskHangsIsReplacedAndComesBack(t *testing.T) {
 
 // A bank that asks the hung replica must not wait until that has stored its copy.
 func TestNodeWhoseDiskHangsPassesResultsOn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	w := newWorldWith(t, 3, time.Hour, fault.HungDisk)
 	victim := w.settled().WithLedgerRole("voter")[0]
 	w.submit(1, 0, 1, 2)
@@ -332,6 +359,9 @@ func TestNodeWhoseDiskHangsPassesResultsOn(t *testing.T) {
 }
 
 func TestEveryCopyOfAPieceIsGone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	for name, rescue := range map[string]func(w *world){
 		"the bank submits again": func(w *world) {
 			if err := w.trySubmit(w.ctx, 1, 0); !refusal.Is(err, refusal.Duplicate) {

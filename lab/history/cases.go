@@ -1,6 +1,11 @@
 package history
 
-import "slices"
+import (
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
 
 // bundledRounds is how many rounds must pass before nodes pack manifests into bundles.
 const bundledRounds = 256
@@ -12,7 +17,7 @@ func (r *record) countCases(applied Applied) {
 			applied[name]++
 		}
 	}
-	newest := r.First
+	newest, builds := r.First, map[string]string{}
 	for _, e := range r.events {
 		if e.showsPublished() {
 			newest = max(newest, e.Round)
@@ -23,8 +28,17 @@ func (r *record) countCases(applied Applied) {
 			e.Op == Manifest && isOK && newest >= r.First+bundledRounds && e.Round < bundledRounds)
 		count("accurate/exact-sums", e.Op == Fetch && isOK && r.Summed)
 		count("delivered/to-a-node", e.Op == Collect && isOK && e.Bank == "")
+		count("unforged/"+e.What+"-"+e.Note, e.Op == Lie && isOK)
+		count("delivered/renewals", e.Op == Renew && isOK)
+		count("rotated/new-keys", e.Op == Rotate && isOK)
 		count("recovers/other-build", e.Op == Upgrade)
+		if e.Op == Upgrade {
+			builds[e.Nodes[0]] = e.Note
+		}
+		count("saved/with-two-builds",
+			e.Op == Submit && isOK && len(slices.Compact(slices.Sorted(maps.Values(builds)))) > 1)
 	}
+	lastFetch := map[round.Bank]round.Number{} // of each bank that has ever done with the low bits
 	for _, n := range r.published() {
 		for _, e := range only(n.events, Submit, OK) {
 			count("saved/sent-in-runs", e.Runs > 0)
@@ -35,6 +49,11 @@ func (r *record) countCases(applied Applied) {
 		for _, e := range fetches {
 			count("same-values/low-bits", hasWhole && e.What == Low)
 			count("same-values/high-bits-too", hasWhole && e.What == LowAndHigh)
+			last, follows := lastFetch[e.Bank]
+			count("same-values/after-an-absence", follows && last < n.manifest.Previous)
+			if follows || e.What == Low {
+				lastFetch[e.Bank] = n.number
+			}
 		}
 	}
 }

@@ -29,6 +29,8 @@ var checks = []struct {
 	{"quorum", checkQuorum},
 	{"deadline", checkDeadline},
 	{"sealed", checkSealed},
+	{"keyless", checkKeyless},
+	{"unforged", checkUnforged},
 	{"abandoned", checkAbandoned},
 	{"readable", checkReadable},
 	{"revoked", checkRevoked},
@@ -140,7 +142,7 @@ func index(events []Event) (*record, error) {
 	if len(events) == 0 || events[0].Terms == nil {
 		return nil, errors.New("the record does not start with its terms: name a file that 'sealedsum campaign' wrote")
 	}
-	events = withRevocations(events)
+	events = withLies(withRevocations(events))
 	r := &record{Terms: *events[0].Terms, events: events}
 	var err error
 	r.params, err = residue.New(r.Residue)
@@ -211,7 +213,7 @@ func (r *record) tally() *Report {
 		report.MaxError = max(report.MaxError, e.MaxError)
 		if e.Op == Fault {
 			report.Faults[e.Note]++
-		} else if e.Outcome != "" {
+		} else if e.Outcome != "" && e.Op != Lie && e.Op != Search {
 			report.Calls[e.Outcome]++
 		}
 	}

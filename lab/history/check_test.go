@@ -148,6 +148,13 @@ func (s story) askTooLate() *Event {
 	return s["collect"]
 }
 
+// askAfterPublication has a bank ask for the key of round 2, which publishes while the key is being replaced.
+func (s story) askAfterPublication() *Event {
+	s.rotate(60, 3)
+	s["collect"] = &Event{Op: Collect, Start: 59, End: 72, Outcome: refusal.RoundClosed, Round: 2, Bank: "alder"}
+	return s["collect"]
+}
+
 func (s story) expel(vouchers ...round.NodeName) {
 	s["expel"] = &Event{Op: Expel, Start: 50, End: 51, Outcome: OK, Nodes: []string{"node-3"}}
 	s["fetch 2"].Contents.Vouchers = vouchers
@@ -159,12 +166,30 @@ func (s story) fetchLowBits(values round.Hash) {
 	s["low"] = &low
 }
 
+// lie has node-1 lie about a round while a call is under way, and returns that call.
+func (s story) lie(where, call string) *Event {
+	e := s[call]
+	s["lie"] = &Event{
+		Op: Lie, Start: e.Start, End: e.Start, Outcome: OK, Nodes: []string{"node-1"}, Round: e.Round, What: where,
+		Bank: "alder",
+	}
+	e.Bank = "alder"
+	s["manifest"].Contents.Vouchers = []round.NodeName{"node-2", "node-3"}
+	s["fetch 2"].Contents.Vouchers = []round.NodeName{"node-1", "node-2"}
+	return e
+}
+
 func TestSoundRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(story){
-		"as told":                              func(story) {},
-		"a receipt arrives after the manifest": func(s story) { s.move("alder", 10, 99) },
-		"an unknown upload lands much later":   func(s story) { s.move("birch", 1, 2); s.move("late", 98, 99) },
-		"a bank asks too late for a key":       func(s story) { s.askTooLate() },
+		"as told":                                 func(story) {},
+		"a receipt arrives after the manifest":    func(s story) { s.move("alder", 10, 99) },
+		"an unknown upload lands much later":      func(s story) { s.move("birch", 1, 2); s.move("late", 98, 99) },
+		"a bank asks too late for a key":          func(s story) { s.askTooLate() },
+		"a bank asks for a published round's key": func(s story) { s.askAfterPublication() },
+		"a bank asks for the key of a round that is closed, and not yet published": func(s story) {
+			s.askAfterPublication().End = 68
+			s["not yet 2"] = &Event{Op: Manifest, Start: 69, End: 70, Outcome: refusal.NotPublished, Round: 2}
+		},
 		"two copies of one upload both succeed": func(s story) {
 			s["twin"] = &Event{Op: Submit, Start: 12, End: 22, Outcome: OK, Round: 1, Sent: &alder, Receipt: &alder}
 		},
@@ -175,6 +200,12 @@ func TestSoundRecordsPass(t *testing.T) {
 		"a bank is revoked after a commit that it never heard of": func(s story) {
 			s["birch 2"].Outcome, s["birch 2"].Receipt = refusal.Forbidden, nil
 			s.revoke("birch", 63)
+		},
+		"a liar changes a shard that nobody verifies": func(s story) { s.lie(InRead, "shard").Hash = round.Hash{99} },
+		"a liar refuses a sound upload":               func(s story) { s.lie(InUpload, "lost").Outcome = refusal.RoundClosed },
+		"a liar makes one fetch fail": func(s story) {
+			s["retry"] = new(*s["fetch"])
+			s.lie(InRead, "fetch").Outcome = refusal.VerificationFailed
 		},
 		"a bank picks up its letter":         func(s story) { s.post() },
 		"a revoked node vouches no more":     func(s story) { s.expel("node-1", "node-2") },
@@ -288,10 +319,52 @@ var badRecords = []struct {
 		s["first try"] = &Event{Op: Rotate, Start: 28, End: 29, Outcome: Unknown, Key: newKey}
 	}},
 	{"delivered", "a key is refused after an order to abandon that failed", func(s story) {
-		s.askTooLate().Round = 2
+		s.askAfterPublication().End = 68
 		s["order 2"].Outcome = Unknown
+		s.move("cedar 2", 69, 70)
+	}},
+	{"delivered", "a key is refused in a round that later takes an upload and is abandoned", func(s story) {
+		s.askTooLate()
+		s["birch 3"] = &Event{Op: Submit, Start: 101, End: 105, Outcome: OK, Round: 3, Sent: &birch, Receipt: &birch}
+		s["cedar 3"] = &Event{Op: Submit, Start: 115, End: 116, Outcome: OK, Round: 3, Sent: &cedar, Receipt: &cedar}
+		s.move("order", 117, 118)
+	}},
+	{"delivered", "a key is refused before the round's last upload", func(s story) {
+		s.askAfterPublication()
+		s.move("cedar 2", 73, 74)
+	}},
+	{"delivered", "a published round's key is refused before it is replaced", func(s story) {
+		s.askAfterPublication()
+		s.rotate(73, 3)
 	}},
 	{"delivered", "a late bank is refused otherwise", func(s story) { s.askTooLate().Outcome = refusal.WrongKey }},
+	{"keyless", "a node's log has the key", func(s story) {
+		s["search"] = &Event{Op: Search, Outcome: refusal.VerificationFailed, Nodes: []string{"node-1"}, Note: "log"}
+	}},
+	{"unforged", "a bank accepts the liar's manifest", func(s story) {
+		s.lie(InRead, "fetch").Hash = round.Hash{9}
+	}},
+	{"unforged", "a forged round has one node's vouchers", func(s story) {
+		s.lie(InLedger, "alder")
+		s["manifest"].Contents.Vouchers = []round.NodeName{"node-1", "node-1"}
+	}},
+	{"accurate", "a bank decrypts the liar's shard", func(s story) { s.lie(InRead, "fetch").MaxError = 1 }},
+	{"abandoned", "a bank believes the liar that a round is abandoned", func(s story) {
+		s.lie(InRead, "fetch").Outcome = refusal.Abandoned
+	}},
+	{"refused", "a bank accepts the liar's receipt", func(s story) { s.lie(InUpload, "alder").Receipt = &otherAlder }},
+	{"same-banks", "a forged update is published", func(s story) {
+		s.lie(InLedger, "alder")
+		s["manifest"].Contents.Banks[1].Fingerprint[0]++
+	}},
+	{"immutable", "an honest node changes a shard while another lies", func(s story) {
+		e := s.lie(InRead, "shard")
+		e.Nodes, e.Hash = []string{"node-2"}, round.Hash{99}
+	}},
+	{"immutable", "a shard changes after the lie", func(s story) {
+		s.lie(InRead, "shard").Hash = round.Hash{99}
+		s.move("shard", 52, 53)
+	}},
 	{"expelled", "a revoked node still vouches", func(s story) { s.expel("node-1", "node-3") }},
 	{"backed-up", "a backup fails its audit", func(s story) {
 		s["backup"] = &Event{Op: Backup, Outcome: refusal.VerificationFailed}

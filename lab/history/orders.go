@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -99,18 +100,39 @@ func checkDelivered(r *record, complain complain) (applied int) {
 }
 
 // cameTooLateForKey reports whether a bank was rightly told that a round is closed when it asked for the
-// round's key. Nodes no longer name a key once its round has been abandoned and a later one has a new key.
+// round's key. Nodes no longer name a key once its round has closed and a later one has a new key.
 func (r *record) cameTooLateForKey(e Event) bool {
-	abandons := func(order Event) bool { return order.Round == e.Round && order.Start < e.End }
 	replaces := func(order Event) bool {
 		// An order that got no answer may have been repeated, and then its round is known.
 		isOld := func(same Event) bool { return same.Key == order.Key && same.Round <= e.Round }
 		return order.Start < e.End && !slices.ContainsFunc(only(r.events, Rotate, OK), isOld)
 	}
-	hasPublished := slices.ContainsFunc(r.published(), func(n *roundRecord) bool { return n.number == e.Round })
-	return e.Op == Collect && e.Bank != "" && e.Outcome == refusal.RoundClosed && !hasPublished &&
-		slices.ContainsFunc(only(r.events, Abandon, OK, Unknown), abandons) &&
-		slices.ContainsFunc(only(r.events, Rotate, OK, Unknown), replaces)
+	hasClosed := func(n *roundRecord) bool { return n.number == e.Round && r.mayHaveClosedBy(n, e.End) }
+	return e.Op == Collect && e.Bank != "" && e.Outcome == refusal.RoundClosed &&
+		slices.ContainsFunc(r.rounds, hasClosed) && slices.ContainsFunc(only(r.events, Rotate, OK, Unknown), replaces)
+}
+
+// mayHaveClosedBy reports whether a round can have been closed or abandoned by some time. It cannot have closed
+// before a quorum of banks had begun to send, or before each update that got a receipt was on its way.
+func (r *record) mayHaveClosedBy(n *roundRecord, at time.Duration) bool {
+	isEarlier := func(e Event) bool { return e.Start < at }
+	if n.manifest == nil && slices.ContainsFunc(only(n.events, Abandon, OK, Unknown), isEarlier) {
+		return true
+	}
+	banks, sent := map[round.Bank]bool{}, map[Update]bool{}
+	for _, e := range only(n.events, Submit) {
+		if isEarlier(e) {
+			banks[e.Sent.Bank], sent[*e.Sent] = true, true
+		}
+	}
+	for _, updates := range []map[Update]bool{n.listed, n.receipted} {
+		for u := range updates {
+			if !sent[u] {
+				return false
+			}
+		}
+	}
+	return len(banks) >= r.Quorum
 }
 
 // checkBackedUp requires that a backup which was finished passes its audit. That it has the

@@ -247,7 +247,7 @@ const clockSlack = 50 * time.Millisecond
 // deadline. It goes by the recorder's clock alone, since a node could lie about its own.
 func checkDeadline(r *record, complain complain) (applied int) {
 	for i, n := range r.rounds {
-		if n.manifest == nil || len(n.manifest.Banks) >= r.Banks-r.revokedAndAbsent(n) {
+		if n.manifest == nil || len(n.manifest.Banks) >= r.Banks-r.revokedAndAbsent(n) || n.isForged() {
 			continue
 		}
 		unopenedAt, known := n.lastAnswer(refusal.RoundNotOpen)
@@ -296,7 +296,6 @@ func (r *record) revokedAndAbsent(n *roundRecord) int {
 
 // checkSealed requires that no bank, which holds the key, got a piece or an
 // unshrunk sum, and that every answer came over TLS.
-// That no server holds the key cannot be seen from outside.
 func checkSealed(r *record, complain complain) (applied int) {
 	for _, e := range only(r.events, Pry) {
 		if e.Outcome == Unknown {
@@ -309,6 +308,18 @@ func checkSealed(r *record, complain complain) (applied int) {
 	}
 	for _, e := range only(r.events, Plaintext) {
 		complain("%s was answered without TLS 1.3 at %s", e.Bank, e.Note)
+	}
+	return applied
+}
+
+// checkKeyless requires that no node was found to have a secret key. No client could
+// see that, so only a campaign that can read the nodes' files has anything to show.
+func checkKeyless(r *record, complain complain) (applied int) {
+	for _, e := range only(r.events, Search) {
+		applied++
+		if e.Outcome != OK {
+			complain("%v has a secret key in %s", e.Nodes, e.Note)
+		}
 	}
 	return applied
 }

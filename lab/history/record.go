@@ -60,6 +60,8 @@ const (
 	Excuse    Op = "excuse"    // the round need not publish or be readable, for the reason in Note
 	Plaintext Op = "plaintext" // a bank was answered without TLS 1.3
 	Upgrade   Op = "upgrade"   // a node was started from another build than before
+	Lie       Op = "lie"       // the node in Nodes lied about Round; What says where, and Note how
+	Search    Op = "search"    // a node's files were searched for the banks' secrets; Note names one that has any
 	Stall     Op = "stall"     // with every fault healed, the Note was waited for in vain
 )
 

@@ -146,6 +146,9 @@ func TestUpdateForAnAbandonedRoundEntersNoSumAfterThatRound(t *testing.T) {
 }
 
 func TestBankThatHasSeenARoundDoesNotBelieveThatThereIsNone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, nil)
 	v.play(1)
 	v.play(2)
@@ -216,6 +219,9 @@ func TestNodeCannotFileAnUpdateAgainstItsBanksBelief(t *testing.T) {
 }
 
 func TestNodeCannotTakeARoundOutOfTheChainToFitABelief(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, nil)
 	v.play(1)
 	f := v.forger()
@@ -234,28 +240,28 @@ func TestNodeCannotTakeARoundOutOfTheChainToFitABelief(t *testing.T) {
 	f.wantNoVouchers(2, "bank-0004 believes that round 1 did not publish, and this node saw that it did")
 }
 
-// Every node lies here. They have one round opened in secret, and tell the banks that it never closed.
-func TestHoldersOpenNoRoundThatABankBelievesUnopened(t *testing.T) {
+// Every node lies here. They have one round unmasked in secret, and tell the banks that it never closed.
+func TestHoldersUnmaskNoRoundThatABankBelievesMasked(t *testing.T) {
 	for name, rounds := range map[string][]round.Number{"first": {1, 3}, "afterwards": {3, 1}, "in between": {2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			e := newEscrow(t, 4).playNodes()
 			for i, n := range rounds {
 				var scope holders.Scope
-				var ballot holders.Open
+				var request holders.Unmask
 				for bank := range 3 {
 					upload := sharing.Upload{Round: n, Bank: e.bank(bank).Credentials, Weight: 1, Terms: round.Terms{Quorum: 3}}
 					if n > 1 && bank == 1 {
-						upload.Unopened = 1
+						upload.Masked = 1
 					}
 					_, envelope, err := sharing.NewEncryptor(e.key, e.key.Round(uint64(n)), upload)
 					must.Do(err)
 					for seat := range 4 {
 						e.check(seat, envelope.Header, envelope.Sealed[seat])
 					}
-					scope, ballot.Banks = envelope.Header.Scope, append(ballot.Banks, (&sharedUpload{Envelope: envelope}).listed())
+					scope, request.Banks = envelope.Header.Scope, append(request.Banks, (&sharedUpload{Envelope: envelope}).listed())
 				}
 				for seat := range 4 {
-					if a := e.ask(seat, holders.Call{Scope: scope, Open: &ballot}); (a.Vote != nil) != (i == 0) {
+					if a := e.ask(seat, holders.Call{Scope: scope, Unmask: &request}); (a.Pledge != nil) != (i == 0) {
 						t.Errorf("in round %d, holder %d answered: %v", n, seat+1, a.Refusal)
 					}
 				}

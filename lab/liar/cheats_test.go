@@ -57,6 +57,9 @@ func TestABankDoesNotSendTheSameValuesToTwoSums(t *testing.T) {
 }
 
 func TestValuesThatARoundPublishedWithoutMayGoToTheNext(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	spec := clustertest.Small()
 	spec.Holders, spec.Federation.NormLimit, spec.Federation.Deadline = 4, 100, time.Second
 	e, ctx := escrowOf(t, spec), clustertest.Context(t)
@@ -75,6 +78,9 @@ func stateOf(e *escrow, bank int) string { return filepath.Join(e.BankKit(bank),
 
 // Only the first holder gets good shares of eight uploads, so only it refuses a ninth.
 func TestABankCannotDisableAHolderByUsingUpItsAttemptsThere(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	e := newEscrow(t, 4)
 	must.Do(e.Start(clustertest.Context(t)))
 	must.Do(e.Kill("holder-4")) // Now no node can go on without the first holder's answer.
@@ -141,7 +147,7 @@ func TestHoldersCountNoBankOfARetiredAuthority(t *testing.T) {
 		z := e.encrypt(must.Get(issuer.Credentials(identity.Subject{Role: identity.Bank, Name: "invented"})),
 			round.Terms{Quorum: 3})
 		if a := e.check(0, z.Header, z.Sealed[0]); (a.Refusal == nil) != wantTaken {
-			t.Errorf("a share that should be taken (%t): %v", wantTaken, a.Refusal)
+			t.Errorf("promise 13: a share that should be taken (%t): %v", wantTaken, a.Refusal)
 		}
 	}
 }

@@ -55,10 +55,10 @@ func TestNodeCannotAddABankToAGroupsSummary(t *testing.T) {
 	}
 }
 
-func TestLargestShareHoldsAcrossGroups(t *testing.T) {
+func TestLargestPortionHoldsAcrossGroups(t *testing.T) {
 	v := newVictim(t, func(s *devcluster.Spec) {
 		twoGroups(s)
-		s.Federation.LargestShare, s.Federation.Deadline = 50, time.Millisecond
+		s.Federation.LargestPortion, s.Federation.Deadline = 50, time.Millisecond
 	})
 	must.Do(v.submit(1, 1, 1000))
 	clustertest.Submit(t, v.Cluster, 1, 0, 2)
@@ -74,6 +74,9 @@ func TestLargestShareHoldsAcrossGroups(t *testing.T) {
 // So the forger lets those be made under the banks' own terms, and then slips in orders
 // that weaken the terms and are dated before the round.
 func TestTermsCannotBeWeakenedAfterTheUpdatesWereAdded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, func(s *devcluster.Spec) {
 		twoGroups(s)
 		s.Caps, s.Federation.Quorum, s.Federation.Deadline = append(s.Caps, 1000, 1000), 5, time.Second

@@ -1,9 +1,9 @@
 package liar
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,7 +21,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -108,20 +107,9 @@ type forger struct {
 }
 
 func (v *victim) forger() *forger {
-	var urls []string
-	for _, node := range v.Nodes() {
-		urls = append(urls, node.Ledger.ClientURL)
-	}
-	dir := v.Nodes()[0].Dir
-	conn := must.Get(etcdconn.Dial(urls, filepath.Join(dir, identity.CertFile),
-		filepath.Join(dir, identity.KeyFile), filepath.Join(dir, identity.NodeCAFile)))
-	f := &forger{victim: v, kit: must.Get(kit.Open(dir)), kv: ledger.Etcd{Connection: conn}}
-	f.ledger = ledger.New(f.kv, must.Get(must.Get(f.kit.Genesis()).Policy(f.kit.Credentials)),
-		"", slog.New(slog.DiscardHandler))
-	var running sync.WaitGroup
-	running.Go(func() { _ = f.ledger.Run(v.t.Context()) }) // a failure shows in the next write
-	v.t.Cleanup(func() { running.Wait(); conn.Close() })
-	return f
+	f := must.Get(NewForger(v.Cluster))
+	v.t.Cleanup(f.Close)
+	return &forger{victim: v, kit: f.Kit, kv: f.KV, ledger: f.Ledger}
 }
 
 func (f *forger) state() *rules.State { return must.Get(f.ledger.Sync(f.ctx)) }
@@ -144,8 +132,17 @@ func (f *forger) write(forge func(s *rules.State, c *rules.Change)) {
 	must.Get(f.ledger.Update(f.ctx, func(s *rules.State) (*rules.Change, error) {
 		c := &rules.Change{Head: new(s.Head)}
 		forge(s, c)
+		// A write whose answer was lost is tried again. A receipt's key can be written only once, so that would never end.
+		if c.Receipt != nil && hasReceipt(s, c.Receipt) {
+			return nil, nil
+		}
 		return c, nil
 	}))
+}
+
+func hasReceipt(s *rules.State, receipt *record.Receipt) bool {
+	receipts, _ := s.ReceiptsOf(round.GroupID{Round: receipt.Round, Group: receipt.Group}) // a forger follows all groups
+	return slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return bytes.Equal(r.Bytes(), receipt.Bytes()) })
 }
 
 // deleteKeys deletes every record whose key has some text in it, and then has the

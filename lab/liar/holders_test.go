@@ -170,46 +170,46 @@ func (e *escrow) hand(uploads ...*sharedUpload) (list []holders.Listed) {
 	return list
 }
 
-// corruptVote is what a holder's stolen keys would sign for any set.
-func (e *escrow) corruptVote(seat int, uploads []*sharedUpload) []byte {
+// corruptPledge is what a holder's stolen keys would sign for any set.
+func (e *escrow) corruptPledge(seat int, uploads []*sharedUpload) []byte {
 	block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(e.Holders()[seat].DataDir + "/keys/*.pem"))[0])))
 	var ids []byte
 	for _, z := range uploads {
 		id := z.Header.ID()
 		ids = append(ids, id[:]...)
 	}
-	return must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(e.charter, "", 1)).Vote(round.HashOf(ids))
+	return must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(e.charter, "", 1)).Pledge(round.HashOf(ids))
 }
 
 // The sums of all four banks and of the first three would reveal the fourth.
-func TestNodesCannotHaveTwoSetsOpened(t *testing.T) {
-	for corrupt, wantOpened := range map[int]int{3: 1, 4: 2} {
+func TestNodesCannotHaveTwoSetsUnmasked(t *testing.T) {
+	for corrupt, wantUnmasked := range map[int]int{3: 1, 4: 2} {
 		e := newEscrow(t, 10).playNodes()
 		uploads := []*sharedUpload{e.honest(0), e.honest(1), e.honest(2), e.honest(3)}
-		list, opened := e.hand(uploads...), 0
-		// The first set gets just enough honest votes, which leaves the most for the second.
-		for size, voters := range []int{7, 10} {
-			ballot := holders.Open{Banks: list[:4-size], Votes: map[int][]byte{}}
-			for seat := range voters {
+		list, unmasked := e.hand(uploads...), 0
+		// The first set gets just enough honest pledges, which leaves the most for the second.
+		for size, pledgers := range []int{7, 10} {
+			request := holders.Unmask{Banks: list[:4-size], Pledges: map[int][]byte{}}
+			for seat := range pledgers {
 				if seat < corrupt {
-					ballot.Votes[seat] = e.corruptVote(seat, uploads[:4-size])
-				} else if a := e.ask(seat, holders.Call{Open: &holders.Open{Banks: ballot.Banks}}); a.Refusal == nil {
-					ballot.Votes[seat] = a.Vote
+					request.Pledges[seat] = e.corruptPledge(seat, uploads[:4-size])
+				} else if a := e.ask(seat, holders.Call{Unmask: &holders.Unmask{Banks: request.Banks}}); a.Refusal == nil {
+					request.Pledges[seat] = a.Pledge
 				}
 			}
 			released := false
-			for seat := corrupt; seat < voters; seat++ {
-				released = e.ask(seat, holders.Call{Open: &ballot}).Sum != nil || released
-				// A crash must not make it forget its vote.
+			for seat := corrupt; seat < pledgers; seat++ {
+				released = e.ask(seat, holders.Call{Unmask: &request}).Sum != nil || released
+				// A crash must not make it forget its pledge.
 				must.Do(e.Kill(dealer.HolderName(seat)))
 				must.Do(e.Launch(dealer.HolderName(seat)))
 			}
 			if released {
-				opened++
+				unmasked++
 			}
 		}
-		if opened != wantOpened {
-			t.Errorf("with %d corrupt holders, honest ones gave sums for %d sets, want %d", corrupt, opened, wantOpened)
+		if unmasked != wantUnmasked {
+			t.Errorf("with %d corrupt holders, honest ones gave sums for %d sets, want %d", corrupt, unmasked, wantUnmasked)
 		}
 	}
 }
@@ -229,16 +229,16 @@ func TestHoldersRefuseASetThatIsShortRepeatsABankOrInventsOne(t *testing.T) {
 		"two uploads of one bank": list[:3], "an invented bank": {list[0], list[1], byNode.listed()},
 		"below one bank's terms": {list[0], list[1], list[3]},
 	} {
-		if a := e.ask(0, holders.Call{Open: &holders.Open{Banks: banks}}); a.Refusal == nil || a.Vote != nil {
-			t.Errorf("a holder voted for a set that is %s", name)
+		if a := e.ask(0, holders.Call{Unmask: &holders.Unmask{Banks: banks}}); a.Refusal == nil || a.Pledge != nil {
+			t.Errorf("a holder pledged for a set that is %s", name)
 		}
 	}
-	// None of that has used up its vote. And one vote does not count three times.
-	ballot := holders.Open{Banks: []holders.Listed{list[0], list[1], list[4]}}
-	vote := e.ask(0, holders.Call{Open: &ballot}).Vote
-	ballot.Votes = map[int][]byte{0: vote, 1: vote, 2: vote, 3: vote}
-	if a := e.ask(0, holders.Call{Open: &ballot}); vote == nil || a.Sum != nil {
-		t.Errorf("vote %x, sum %v", vote, a.Sum != nil)
+	// None of that has used up its pledge. And one pledge does not count three times.
+	request := holders.Unmask{Banks: []holders.Listed{list[0], list[1], list[4]}}
+	pledge := e.ask(0, holders.Call{Unmask: &request}).Pledge
+	request.Pledges = map[int][]byte{0: pledge, 1: pledge, 2: pledge, 3: pledge}
+	if a := e.ask(0, holders.Call{Unmask: &request}); pledge == nil || a.Sum != nil {
+		t.Errorf("pledge %x, sum %v", pledge, a.Sum != nil)
 	}
 }
 
@@ -358,7 +358,7 @@ func TestSharesMustBeThoseOfTheUpload(t *testing.T) {
 			t.Errorf("with %s: %v", name, err)
 		}
 	}
-	// The holders would refuse to open a round that is weaker than the terms in these shares.
+	// The holders would refuse to unmask a round that is weaker than the terms in these shares.
 	err := e.send(0, e.encrypt(e.bank(0).Credentials, round.Terms{Quorum: 4}), clustertest.Patience)
 	if !refusal.Is(err, refusal.Terms) {
 		t.Errorf("with stricter terms than the round's: %v", err)

@@ -168,6 +168,9 @@ func TestTwoHistoriesEndInProof(t *testing.T) {
 // Even two nodes that can make a bank decrypt what they like learn only whether the
 // whole round passed, and only once.
 func TestRequestsDoNotDependOnWhatIsDecrypted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, func(s *devcluster.Spec) {
 		s.Federation.Profile, s.Federation.Model = plan.Standard, model.Flat(400_000)
 	})

@@ -36,6 +36,9 @@ func (i *impostor) partsHeard() (parts []string) {
 }
 
 func TestANodeLearnsOnlyWhetherSomeValueMovedFar(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.Model = model.Flat(trainedParameters) })
 	values := make([]float32, trainedParameters)
 	v.train(1, values)

@@ -144,6 +144,9 @@ func TestOneOperatorOrNodeCannotGiveABankAKey(t *testing.T) {
 }
 
 func TestOneNodeCannotHoldABankToTheOldKey(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, nil)
 	old := v.dealer().Key()
 	file, _ := v.newKey(nil)
@@ -234,6 +237,9 @@ func TestAKeyWithOtherLimitsNeedsEachBanksConsent(t *testing.T) {
 }
 
 func TestARevokedNodeCannotSecondALiarsKey(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
 	must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Role: "node", Name: "node-4"}))
 	v.play(1)

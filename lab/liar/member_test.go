@@ -48,7 +48,7 @@ func (v *victim) submit(bank int, n, weight uint64) error {
 }
 
 func fiveOfSix(s *devcluster.Spec) {
-	s.Caps, s.Federation.Quorum, s.Federation.LargestShare, s.Federation.Manual = append(s.Caps, 1000, 1000), 5, 40, true
+	s.Caps, s.Federation.Quorum, s.Federation.LargestPortion, s.Federation.Manual = append(s.Caps, 1000, 1000), 5, 40, true
 }
 
 func TestOneOperatorCannotExposeABank(t *testing.T) {
@@ -56,9 +56,9 @@ func TestOneOperatorCannotExposeABank(t *testing.T) {
 	operator := v.OperatorKit()
 	v.wantOutput("settings --quorum 3", operator, `"code":"terms"`)
 	for range 2 {
-		v.wantOutput("terms propose --quorum 3 --largest-share 0", operator, "a second operator")
+		v.wantOutput("terms propose --quorum 3 --largest-portion 0", operator, "a second operator")
 	}
-	v.wantOutput("terms show", operator, `{"terms":{"quorum":5,"largest_share":40}`)
+	v.wantOutput("terms show", operator, `{"terms":{"quorum":5,"largest_portion":40}`)
 	v.wantOutput("bank suspend bank-0006", operator, "next_round")
 	v.wantOutput("bank suspend bank-0005", operator, `"code":"bad_request"`)
 
@@ -94,10 +94,13 @@ func TestOperatorsKitCannotMakeAnyoneElse(t *testing.T) {
 }
 
 func TestWeakerTermsTakeTwoOperatorsAndEachBanksConsent(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, fiveOfSix)
 	second := filepath.Join(t.TempDir(), "oscar")
 	must.Do(must.Get(dealer.Open(v.AuthorityDir())).OperatorKit(second, dealer.Operator{Name: "oscar"}))
-	const terms = " --quorum 3 --largest-share 0"
+	const terms = " --quorum 3 --largest-portion 0"
 	v.wantOutput("terms propose"+terms, v.OperatorKit(), "a second operator")
 	v.wantOutput("terms propose"+terms, second, "next_round")
 	for bank := 1; bank <= 3; bank++ {

@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -135,6 +136,9 @@ func TestOneNodeCannotPutARotationOff(t *testing.T) {
 
 // Which round is open is one node's word.
 func TestOneNodeCannotReviveARoundForItsOldKey(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	v := newVictim(t, nil)
 	old := v.dealer().Key().ID()
 	file, _ := v.newKey(nil)
@@ -180,5 +184,25 @@ func useRevokedNode(t *testing.T, bySerial bool) {
 	v.want("a node and a revoked one", err, refusal.Unavailable, "no second node")
 	if sprung.Load() {
 		t.Error("the bank began an upload under the old key")
+	}
+}
+
+// A model bars the keys that it has had. This one never had the old key, so the rotation does not replace that.
+func TestOneOperatorCannotMoveAModelToAKeyThatItNeverHad(t *testing.T) {
+	v := newVictim(t, nil)
+	early := v.newModel("early", nil)
+	underOldKey := early.Shape
+	file, key := v.newKey(nil)
+	early.Shape.BaseKey = key.ID()
+	added := v.addModel(early)
+	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
+
+	_, err := operate.Order(v.ctx, added, policy.Instruction{Reshape: &underOldKey})
+	v.want("a shape under the old key", err, refusal.BadRequest, "never used again")
+	must.Do(operate.Abandon(v.ctx, added, 1, "to bring on the new shape"))
+	for must.Get(added.Status(v.ctx)).OpenRound != 2 {
+	}
+	if named := must.Get(added.BaseKeyOf(v.ctx, 2, 0, func(*mail.Bundle) {})); named != key.ID() {
+		t.Errorf("nodes have the banks encrypt under key %s, which has been replaced", named)
 	}
 }

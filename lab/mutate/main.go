@@ -30,7 +30,7 @@ var (
 	again      = flag.String("again", "", "try only the mutants that this earlier report does not have as caught")
 	reportTo   = flag.String("report", "bin/mutants.tsv", "the file that gets the outcome of every mutant")
 	excuses    = flag.String("excuses", "lab/mutate/survivors.txt", "the checks that may survive, with the reasons")
-	budget     = flag.Duration("budget", 10*time.Second,
+	budget     = flag.Duration("budget", 45*time.Second,
 		"the most that the tests of one mutant may take, when they pass; a guard gets three times that")
 	processes = flag.Int("processes", runtime.NumCPU(), "how many tests run at once")
 )
@@ -96,7 +96,8 @@ func run(ctx context.Context) error {
 	return cmp.Or(err, report(sites))
 }
 
-// findTests gives each mutant the tests that reach it, the quickest first.
+// findTests gives each mutant the tests that reach it. Those of its own package come first, since they are
+// the likeliest to catch it, and the quickest come first among each.
 func findTests(ctx context.Context, w workshop, folders []string, sites []*site) error {
 	if err := w.buildPrograms(); err != nil {
 		return err
@@ -119,6 +120,10 @@ func findTests(ctx context.Context, w workshop, folders []string, sites []*site)
 		for _, id := range slices.Compact(t.reaches) {
 			sites[id-1].tests = append(sites[id-1].tests, t)
 		}
+	}
+	for _, s := range sites {
+		own := slices.DeleteFunc(slices.Clone(s.tests), func(t *test) bool { return t.folder != path.Dir(s.file) })
+		s.tests = append(own, slices.DeleteFunc(s.tests, func(t *test) bool { return slices.Contains(own, t) })...)
 	}
 	return nil
 }

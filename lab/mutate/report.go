@@ -23,7 +23,7 @@ func (s *site) urgency() int {
 	return 1
 }
 
-// verdict is "fails" or "hangs" for a mutant that is caught. It is "unreached" if no
+// verdict is the outcome of a mutant that is caught. It is "unreached" if no
 // test ever comes to a point where the mutant would make a difference.
 func (s *site) verdict() string {
 	if s.outcome == "" && len(s.tests) == 0 {
@@ -42,11 +42,12 @@ func report(sites []*site) error {
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\tmutants\tcaught\tof which by a hang\tsurvived\tunreached\t")
+	fmt.Fprintln(table, "\tmutants\tcaught\tnaming a promise\tby a hang\tsurvived\tunreached\t")
 	for _, rowOf := range []func(*site) string{
 		func(s *site) string { return path.Dir(s.file) },
 		func(s *site) string { return s.change },
 		func(s *site) string { return s.topic },
+		func(s *site) string { return map[bool]string{true: "guards", false: "no guards"}[s.guards()] },
 		func(s *site) string { return "all" },
 	} {
 		rows := map[string]map[string]int{}
@@ -59,11 +60,11 @@ func report(sites []*site) error {
 		}
 		for _, name := range slices.Sorted(maps.Keys(rows)) {
 			n := rows[name]
-			share := 100 * float64(n["fails"]+n["hangs"]) / float64(n["all"])
-			fmt.Fprintf(table, "%s\t%d\t%.1f%%\t%d\t%d\t%d\t\n", name,
-				n["all"], share, n["hangs"], n["survives"], n["unreached"])
+			share := 100 * float64(n[namesAPromise]+n[fails]+n[hangs]) / float64(n["all"])
+			fmt.Fprintf(table, "%s\t%d\t%.1f%%\t%d\t%d\t%d\t%d\t\n", name,
+				n["all"], share, n[namesAPromise], n[hangs], n["survives"], n["unreached"])
 		}
-		fmt.Fprintln(table, "\t\t\t\t\t\t")
+		fmt.Fprintln(table, "\t\t\t\t\t\t\t")
 	}
 	table.Flush()
 
@@ -104,7 +105,7 @@ func recall(file string, sites []*site) error {
 			continue
 		}
 		earlier[s.name()] = same[1:]
-		if same[0][0] == "fails" || same[0][0] == "hangs" {
+		if was := same[0][0]; was == namesAPromise || slices.Contains(outcomes, was) && !s.guards() {
 			s.outcome, s.by = same[0][0], same[0][1]
 		}
 	}

@@ -42,20 +42,21 @@ var topics = []struct {
 }{
 	{
 		"signature",
-		regexp.MustCompile(
-			`(?i)\bverify\b|\.verify|sign(ed|er|ing|ature)|revoked|NotAfter|Voucher|IsSound|isCurrent\(node|CheckReceipt|\bby\.Name`),
+		regexp.MustCompile(`(?i)\bverify\b|\.verify|sign(ed|er|ing|ature)|revoked|NotAfter|Voucher|IsSound|` +
+			`isCurrent\(node|CheckReceipt|\bby\.Name`),
 	},
-	{"threshold", regexp.MustCompile(`Needed\b|\bReplicas\b|Threshold|Quorum|Corrupt\(|LargestShare|Lopsided`)},
+	{"threshold", regexp.MustCompile(`Needed\b|\bReplicas\b|Threshold|Quorum|Corrupt\(|LargestPortion|Lopsided`)},
 	{
 		"hash",
-		regexp.MustCompile(
-			`(?i)hash|digest|fingerprint|basis|charter|genesis|\.Entries [!=]=|[!=]= \S*(?-i:Manifest|\.Entries)\b|IsMadeFrom|isVerifiedSince|countUnverified`),
+		regexp.MustCompile(`(?i)hash|checksum|digest|fingerprint|basis|charter|genesis|\.Entries [!=]=|` +
+			`[!=]= \S*(?-i:Manifest|\.Entries)\b|IsMadeFrom|isVerifiedSince|countUnverified`),
 	},
 }
 
 // deletes matches the functions that decide what is deleted.
 var deletes = regexp.MustCompile(
-	`(?i)retire|expire$|remove|delete|collect|prune|sweep|discard|StillNeeded|lacking$|manifestCopies`)
+	`(?i)retire|expire$|remove|delete|prune|sweep|discard|StillNeeded|lacking$|manifestCopies|` +
+		`drop(Spools|Offers|Beliefs)|forgetBefore|keepNewest|isUnneeded|isGone|takeEarlier|endRound`)
 
 var (
 	looksAtError = regexp.MustCompile(`^\w*[eE]rr [!=]= nil$`)

@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -24,6 +26,14 @@ type test struct {
 	// reaches has the mutants that would change a value in it.
 	reaches []int
 }
+
+// The ways in which a test can catch a mutant, the worst first. A test that passes has the outcome "".
+const hangs, fails, namesAPromise = "hangs", "fails", "names a promise"
+
+var (
+	outcomes = []string{"", hangs, fails, namesAPromise}
+	promise  = regexp.MustCompile(`[Pp]romises? \d`)
+)
 
 // workshop is a scratch folder with a mutated copy of the tree, and its test programs.
 type workshop string
@@ -115,7 +125,7 @@ func (w workshop) survey(ctx context.Context, t *test, budget time.Duration) err
 	t.took = time.Since(began)
 	if outcome != "" {
 		log.Printf("%s of %s is left out: with no mutant it %s",
-			t.name, t.folder, strings.Replace(outcome, "hangs", "is too slow", 1))
+			t.name, t.folder, strings.Replace(outcome, hangs, "is too slow", 1))
 		return nil
 	}
 	reached, err := os.ReadFile(file)
@@ -127,6 +137,7 @@ func (w workshop) survey(ctx context.Context, t *test, budget time.Duration) err
 }
 
 // try runs the tests that reach a mutant, in order, until one catches it or they have used up the budget.
+// For a guard it goes on until a test also names the promise that is broken.
 func (w workshop) try(ctx context.Context, s *site, budget time.Duration) {
 	if s.guards() {
 		budget *= 3
@@ -137,25 +148,29 @@ func (w workshop) try(ctx context.Context, s *site, budget time.Duration) {
 		}
 		budget -= t.took
 		limit, active := 5*t.took+3*time.Second, fmt.Sprint(mutant.Active, "=", s.id)
-		s.outcome = w.run(ctx, t, limit, active)
+		outcome := w.run(ctx, t, limit, active)
 		// A busy machine is no evidence. A hang counts only if the test is quick without the mutant just afterwards.
-		for s.outcome == "hangs" && ctx.Err() == nil && limit < time.Minute &&
+		for outcome == hangs && ctx.Err() == nil && limit < time.Minute &&
 			w.run(ctx, t, limit/2, mutant.Active+"=0") != "" {
 			limit *= 2
-			s.outcome = w.run(ctx, t, limit, active)
+			outcome = w.run(ctx, t, limit, active)
 		}
 		if ctx.Err() != nil {
-			s.outcome = ""
 			return
 		}
-		if s.outcome != "" {
-			s.by = t.name
+		if outcome == hangs {
+			budget -= limit
+		}
+		if slices.Index(outcomes, outcome) > slices.Index(outcomes, s.outcome) {
+			s.outcome, s.by = outcome, fmt.Sprintf("%s (%.1f s)", t.name, t.took.Seconds())
+		}
+		if outcome == namesAPromise || outcome != "" && !s.guards() {
 			return
 		}
 	}
 }
 
-// run returns "" if a test passes, and otherwise "fails" or "hangs".
+// run returns the outcome of one test.
 func (w workshop) run(ctx context.Context, t *test, limit time.Duration, variable string) string {
 	scratch, err := os.MkdirTemp(string(w), "")
 	if err != nil {
@@ -168,14 +183,25 @@ func (w workshop) run(ctx context.Context, t *test, limit time.Duration, variabl
 	cmd := exec.CommandContext(ctx, "sh", "-c", `ulimit -d 3000000; exec "$@"`, "sh",
 		w.program(t.folder), "-test.short", "-test.failfast", "-test.run", "^"+t.name+"$")
 	cmd.Dir, cmd.Env = w.path("tree", t.folder), append(os.Environ(), variable, "TMPDIR="+scratch, "GOMAXPROCS=2")
+	// A pipe would stay open for as long as any node that the test left behind.
+	output, err := os.Create(scratch + ".log")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.Remove(output.Name())
+	defer output.Close()
+	cmd.Stdout = output
 	if cmd.Run() == nil {
 		return ""
 	}
 	killOrphans("TMPDIR=" + scratch)
 	if ctx.Err() != nil {
-		return "hangs"
+		return hangs
 	}
-	return "fails"
+	if said, _ := os.ReadFile(output.Name()); promise.Match(said) {
+		return namesAPromise
+	}
+	return fails
 }
 
 // killOrphans ends the nodes that a test left behind when it died. They are in sessions

@@ -23,7 +23,7 @@ import (
 // newAdmission gives some nodes room for only a piece or two, so that queues form and the gate shuts.
 func (w *world) newAdmission(m *machine, log *slog.Logger) *admission.Controller {
 	return admission.New(admission.Config{
-		Self: m.record.Name, BufferBytes: pick(newDice(w.Seed, 1), 3000, 12_000, 1<<30, 1<<30),
+		Self: m.record.Name, Supplies: admission.NewSupplies(pick(newDice(w.Seed, 1), 3000, 12_000, 1<<30, 1<<30)),
 		Signer: ticketSigner{}, Log: log,
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -20,6 +21,8 @@ type item struct {
 	// ends with the update at position receipts of its group, counting from 1.
 	place    round.GroupShard
 	receipts int
+	// replicas are the nodes that have been replicas of a piece at its receipt or since.
+	replicas []round.NodeName
 	// keepers are the drives on which it has ever been durable.
 	keepers []*drive
 }
@@ -158,7 +161,8 @@ func (o *oracle) isNeeded(it *item) bool {
 
 // checkDeletion checks a file that has just been removed or replaced. What was
 // in it may live on in its replacement, or in another file that is durable.
-func (o *oracle) checkDeletion(m *machine, name string, old *content) {
+// The node could know only what it had read by the time that it called.
+func (o *oracle) checkDeletion(m *machine, name string, old *content, calledAt time.Time) {
 	left := maps.Clone(m.drive.visible)
 	maps.DeleteFunc(left, func(other string, c *content) bool {
 		// A file that is being written again with the same bytes stays durable throughout.
@@ -166,7 +170,7 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content) {
 		return other != name && (durable == nil || !slices.Equal(durable.data, c.data))
 	})
 	for _, it := range old.items {
-		if o.isNeeded(it) && !left.holds(it.hash) && !o.isSuperseded(it, left) {
+		if o.isNeeded(it) && !left.holds(it.hash) && !o.isSuperseded(it, left, calledAt) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
 		}
 	}

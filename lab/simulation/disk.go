@@ -23,8 +23,8 @@ type content struct {
 	items []*item
 	// rotted is what these bytes held before they rotted.
 	rotted []*item
-	// read is set once a node has been given these bytes, and so knows if they are rotten.
-	read bool
+	// readAt is when a node was first given these bytes, and so could know if they are rotten.
+	readAt time.Time
 }
 
 type files map[string]*content
@@ -40,10 +40,10 @@ func (f files) holds(hash round.Hash) bool {
 	return false
 }
 
-// heldUntilRot reports whether a file held the item until rot that the node cannot yet know of.
-func (f files) heldUntilRot(it *item) bool {
+// heldUntilRot reports whether a file held the item until rot that the node could not know of at some time.
+func (f files) heldUntilRot(it *item, at time.Time) bool {
 	for _, c := range f {
-		if !c.read && slices.Contains(c.rotted, it) {
+		if (c.readAt.IsZero() || c.readAt.After(at)) && slices.Contains(c.rotted, it) {
 			return true
 		}
 	}
@@ -69,6 +69,9 @@ type drive struct {
 	// it joins again, the cluster cannot know better than to count on those.
 	// With each is the ledger's revision when a sound copy was last struck.
 	destroyed map[round.Hash]int64
+	// checked has the items that the running process has read and found sound before it joined.
+	// It will not read them again in order to join, so it cannot know if they have rotted since.
+	checked map[round.Hash]bool
 
 	fullUntil, failingUntil, slowUntil, hungUntil time.Time
 	// silentSince is when the hang began, or zero if the node cannot notice it.
@@ -77,6 +80,12 @@ type drive struct {
 
 func newDrive() *drive {
 	return &drive{visible: files{}, durable: files{}, backup: files{}, destroyed: map[round.Hash]int64{}}
+}
+
+// joined ends the excuse for what faults have destroyed, as far as the node could find that out.
+func (v *drive) joined() {
+	maps.DeleteFunc(v.destroyed, func(hash round.Hash, _ int64) bool { return !v.checked[hash] || v.durable.holds(hash) })
+	v.checked = nil
 }
 
 func (v *drive) sync(name string) {
@@ -148,7 +157,7 @@ func (k disk) PutAll(names []string, data [][]byte) error {
 		c, old := k.w.oracle.identify(name, slices.Clone(data[i])), v.visible[name]
 		v.visible[name] = c
 		if old != nil {
-			k.w.oracle.checkDeletion(k.machine, name, old)
+			k.w.oracle.checkDeletion(k.machine, name, old, time.Now())
 		}
 	}
 	if err := k.wait(opPut, d); err != nil {
@@ -181,7 +190,17 @@ func (k disk) Get(name string, buf []byte) ([]byte, error) {
 	case k.fails(d):
 		return nil, errIO
 	}
-	c.read = true
+	if c.readAt.IsZero() {
+		c.readAt = time.Now()
+	}
+	if k.drive.checked != nil && !k.dead() {
+		for _, it := range c.items {
+			k.drive.checked[it.hash] = true
+		}
+	}
+	if name == "opening" && k.skew > k.lowestSkew {
+		k.clockIsWrong = true
+	}
 	return append(buf[:0], c.data...), nil
 }
 
@@ -208,7 +227,7 @@ func (k disk) List(dir string) ([]string, error) {
 // Remove may stop halfway, and a power cut may undo it.
 func (k disk) Remove(path string) error {
 	defer k.enter()()
-	d := k.w.dice(k.name, opRemove, path)
+	d, calledAt := k.w.dice(k.name, opRemove, path), time.Now()
 	if err := k.wait(opRemove, d); err != nil {
 		return err
 	}
@@ -222,7 +241,7 @@ func (k disk) Remove(path string) error {
 		k.w.note(opRemove, k.name, name)
 		old := k.drive.visible[name]
 		delete(k.drive.visible, name)
-		k.w.oracle.checkDeletion(k.machine, name, old)
+		k.w.oracle.checkDeletion(k.machine, name, old, calledAt)
 		if d.chance(0.5) {
 			k.drive.sync(name)
 		}

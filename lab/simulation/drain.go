@@ -65,6 +65,9 @@ func (o *oracle) checkRemoval(m *machine) {
 			if it.kind == aPiece || it.kind == aPartial {
 				trusted = !trusted && slices.Contains(h.updates, it.update)
 			}
+			if it.kind == aPiece && !slices.Contains(it.replicas, m.record.Name) {
+				continue // the node had given up the shard before the receipt, which never rested on this copy
+			}
 			if copies := o.keptSince(0, it, others); trusted && o.isNeeded(it) && copies < 2 {
 				o.w.violate("removed too early: %s has %s, of which the others have %d copies", m.name, name, copies)
 			} else if copies := o.keptSince(m.drainedAt, it, others); trusted && o.isNeeded(it) && copies < 2 {
@@ -111,7 +114,7 @@ func (w *world) hasReadRotten(it *item, nodes []round.NodeName) bool {
 	return slices.ContainsFunc(nodes, func(name round.NodeName) bool {
 		m := w.machine(name)
 		return !m.lost && slices.ContainsFunc(slices.Collect(maps.Values(m.drive.visible)), func(c *content) bool {
-			return c.read && slices.Contains(c.rotted, it)
+			return !c.readAt.IsZero() && slices.Contains(c.rotted, it)
 		})
 	})
 }

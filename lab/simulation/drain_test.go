@@ -48,6 +48,34 @@ func rotThenDrain(seed uint64, kind string) Scenario {
 	return s
 }
 
+// drainAtAReceipt drains a node that a receipt has just come to rest on, while the others' disks are slow.
+func drainAtAReceipt(seed uint64) Scenario {
+	s := rotThenDrain(seed, aPiece)
+	play := func(w *world, d dice) {
+		var open *history
+		if !w.await(time.Minute, func() bool {
+			open = w.oracle.history(w.oracle.state.Newest)
+			return len(open.updates) > 0 && !open.closed
+		}) {
+			return
+		}
+		piece := open.updates[len(open.updates)-1].pieces[0].Hash
+		leaving := slices.IndexFunc(w.machines, func(m *machine) bool { return m.drive.keeps(piece) })
+		for _, m := range w.machines {
+			if !m.drive.keeps(piece) {
+				slowDisk(w, m, d, 10*time.Second)
+			}
+		}
+		w.drain(w.machines[leaving], d, 0)
+		w.machines[len(w.machines)-1].scrap() // a newcomer's disk would be quick
+	}
+	var once sync.Once
+	s.Faults = []Fault{{"drain at a receipt", func(w *world, _ *machine, d dice, _ time.Duration) {
+		once.Do(func() { w.spawn(func() { play(w, d) }) })
+	}}}
+	return s
+}
+
 const drainSeeds = 8
 
 func TestRotBeforeADrainLosesNothing(t *testing.T) {
@@ -80,4 +108,29 @@ func TestPlantedSkipOfARereadIsCaught(t *testing.T) {
 			t.Error("no seed caught it")
 		})
 	}
+}
+
+func TestDrainWaitsForTheReceiptsThatRestOnItsNode(t *testing.T) {
+	removals := 0
+	for seed := range uint64(drainSeeds) {
+		o := play(t, drainAtAReceipt(seed), nil)
+		removals += o.Counts["node removed"]
+		if o.Violation != "" {
+			t.Errorf("seed %d: %s", seed, o.Violation)
+		}
+	}
+	if removals == 0 {
+		t.Error("no node was removed")
+	}
+}
+
+func TestPlantedOversightOfAReceiptIsCaught(t *testing.T) {
+	plant(t, "drain overlooks the last receipt")
+	for seed := range uint64(drainSeeds) {
+		if o := play(t, drainAtAReceipt(seed), nil); strings.HasPrefix(o.Violation, "removed too early") {
+			t.Logf("seed %d: %s", seed, o.Violation)
+			return
+		}
+	}
+	t.Error("no seed caught it")
 }

@@ -84,7 +84,9 @@ func (w *world) extend(until *time.Time, length time.Duration) {
 }
 
 func pause(w *world, m *machine, _ dice, length time.Duration) {
-	w.extend(&m.process.pausedUntil, length)
+	if m.process != nil { // a handicap may begin before the machine has started again
+		w.extend(&m.process.pausedUntil, length)
+	}
 }
 
 // jumpClock sets a wall clock wrong, either way and for good.
@@ -203,7 +205,10 @@ func (w *world) rotFile(m *machine, name string, d dice) {
 	old, c := left[name], w.oracle.identify(name, flipBit(left[name].data, d))
 	left[name] = c
 	rotted := slices.DeleteFunc(slices.Clone(old.items), func(it *item) bool { return slices.Contains(c.items, it) })
-	c.rotted, c.read = slices.Concat(old.rotted, rotted), old.read && len(old.rotted) > 0
+	c.rotted = slices.Concat(old.rotted, rotted)
+	if len(old.rotted) > 0 {
+		c.readAt = old.readAt
+	}
 	if w.destroy(v, left) {
 		v.visible[name] = c
 	}

@@ -41,7 +41,8 @@ func (w *world) handicap(f Fault) {
 			return
 		}
 	}
-	w.harmed = true
+	w.harmed, m.handicap = true, f.Name
+	defer func() { m.handicap = "" }()
 	w.note("handicap: "+f.Name, m.name, "")
 	for w.oracle.state.Latest < w.lastRound {
 		f.strike(w, m, d, 2*time.Second)

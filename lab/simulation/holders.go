@@ -43,7 +43,7 @@ type HolderScenario struct {
 	// Fragile is set if it may lose its disk or leave. Cheats then give bad shares only to it,
 	// since nothing is promised with one holder gone and another cheated.
 	Fragile bool
-	// Splits lets the lying node ask for votes before the honest nodes have, which can stop a round.
+	// Splits lets the lying node ask for pledges before the honest nodes have, which can stop a round.
 	Splits bool
 	// NoScreen gives the key no norm limit. Cheats then cheat only with their shares.
 	NoScreen bool
@@ -81,7 +81,7 @@ type panel struct {
 	seats   []*holderMachine
 	// weakKeys are those of the weak holder, which the lying node has stolen.
 	weakKeys *sharing.Keys
-	rounds   map[round.Number]*opening
+	rounds   map[round.Number]*unmasking
 }
 
 // holderMachine is a key holder's hardware. Its machine has no drive and no node.
@@ -98,7 +98,7 @@ type holderMachine struct {
 
 // seatHolders has each holder make its keys, and makes the banks' key from their cards.
 func (w *world) seatHolders() {
-	p := &panel{rounds: map[round.Number]*opening{}}
+	p := &panel{rounds: map[round.Number]*unmasking{}}
 	var cards []holders.Card
 	for seat := range holderCount {
 		name := fmt.Sprintf("holder-%d", seat+1)

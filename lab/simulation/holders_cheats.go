@@ -111,7 +111,7 @@ func stealKeys(file []byte) *sharing.Keys {
 }
 
 // lieToHolders is a lying node that has the weak holder's key. For as long as the faults last, it asks
-// holders to open some of a round's banks, and shows them every vote that it has got or can forge.
+// holders to unmask some of a round's banks, and shows them every pledge that it has got or can forge.
 func (w *world) lieToHolders() {
 	c := w.newClient("liar")
 	for w.wait(w.ctx, w.oracle.changed, c.upTo(time.Second)) && w.sleep(w.ctx, c.upTo(w.Latency)) && w.stormy {
@@ -123,32 +123,32 @@ func (w *world) lieToHolders() {
 			}
 		}
 		for i := 0; i < 3 && len(set) > 0; i++ {
-			c.askToOpen(pick(c.dice, w.panel.seats...), n, set)
+			c.askToUnmask(pick(c.dice, w.panel.seats...), n, set)
 		}
 	}
 }
 
-func (c client) askToOpen(m *holderMachine, n round.Number, set []*update) {
-	w, o := c.w, c.w.oracle.opening(n)
-	// Unless it is to split the holders, it asks only for what a holder must refuse, or has voted for already.
-	if m.process == nil || !w.Holders.Splits && len(set) >= w.Settings.Quorum && o.voted[m.seat] == "" {
+func (c client) askToUnmask(m *holderMachine, n round.Number, set []*update) {
+	w, o := c.w, c.w.oracle.unmasking(n)
+	// Unless it is to split the holders, it asks only for what a holder must refuse, or has pledged for already.
+	if m.process == nil || !w.Holders.Splits && len(set) >= w.Settings.Quorum && o.pledged[m.seat] == "" {
 		return
 	}
 	slices.SortFunc(set, func(a, b *update) int { return cmp.Compare(a.header.Bank, b.header.Bank) })
-	call := holders.Call{Scope: set[0].envelope.Header.Scope, Open: &holders.Open{Votes: map[int][]byte{}}}
+	call := holders.Call{Scope: set[0].envelope.Header.Scope, Unmask: &holders.Unmask{Pledges: map[int][]byte{}}}
 	var ids []byte
 	for _, u := range set {
 		id := u.envelope.Header.ID()
-		call.Open.Banks = append(call.Open.Banks, holders.Listed{Bank: u.header.Bank, Nonce: u.header.Nonce})
+		call.Unmask.Banks = append(call.Unmask.Banks, holders.Listed{Bank: u.header.Bank, Nonce: u.header.Nonce})
 		ids = append(ids, id[:]...)
 	}
-	for seat, vote := range o.votes[nameOfSet(call.Open.Banks)] {
-		call.Open.Votes[seat] = vote
+	for seat, pledge := range o.pledges[nameOfSet(call.Unmask.Banks)] {
+		call.Unmask.Pledges[seat] = pledge
 	}
 	if o.stolenSeat == nil {
 		o.stolenSeat = must.Get(w.panel.weakKeys.Sit(w.panel.charter, "", n))
 	}
-	call.Open.Votes[w.Holders.Weak] = o.stolenSeat.Vote(round.HashOf(ids))
+	call.Unmask.Pledges[w.Holders.Weak] = o.stolenSeat.Pledge(round.HashOf(ids))
 	p, h := m.process, m.holder
 	var a holders.Answer
 	w.unlocked(func() { a = h.Answer(call) })
@@ -156,14 +156,14 @@ func (c client) askToOpen(m *holderMachine, n round.Number, set []*update) {
 		return
 	}
 	w.oracle.checkAnswer(m, call, a)
-	outcome := fmt.Sprintf("liar gets a vote: %t, and a sum: %t", a.Vote != nil, a.Sum != nil)
+	outcome := fmt.Sprintf("liar gets a pledge: %t, and a sum: %t", a.Pledge != nil, a.Sum != nil)
 	if a.Refusal != nil {
 		outcome = "liar is refused: " + string(a.Refusal.Code)
 	}
-	w.note(outcome, m.name, nameOfSet(call.Open.Banks))
-	voter := o.lastVoter[m.seat]
-	if a.Refusal != nil && a.Refusal.Code == refusal.Forbidden && voter != nil && voter != p {
-		w.note("vote remembered after a restart", m.name, "")
+	w.note(outcome, m.name, nameOfSet(call.Unmask.Banks))
+	pledger := o.lastPledger[m.seat]
+	if a.Refusal != nil && a.Refusal.Code == refusal.Forbidden && pledger != nil && pledger != p {
+		w.note("pledge remembered after a restart", m.name, "")
 	}
 }
 

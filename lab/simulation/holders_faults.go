@@ -44,7 +44,7 @@ var HolderFaults = []Fault{
 	{"node cut off from holders", cutFrom(func(end string) bool { return strings.HasPrefix(end, "holder") })},
 }
 
-// holderDiskFaults strike only the weak holder, since one that forgets its vote counts as corrupt.
+// holderDiskFaults strike only the weak holder, since one that forgets its pledge counts as corrupt.
 var holderDiskFaults = []Fault{
 	{"holder's old disk", onWeakHolder(func(m *holderMachine) holderFileSet { return m.disk.backup })},
 	{"holder's empty disk", onWeakHolder(func(m *holderMachine) holderFileSet { m.lost = true; return holderFileSet{} })},

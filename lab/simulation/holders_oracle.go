@@ -16,23 +16,23 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
 
-// opening is what the holders have said of one round, to anybody. Sets go by nameOfSet.
-type opening struct {
-	voted  [holderCount]string
-	votes  map[string]map[int][]byte
-	opened string
-	// lastVoter has the process of each holder that last gave out its vote.
-	lastVoter [holderCount]*process
+// unmasking is what the holders have said of one round, to anybody. Sets go by nameOfSet.
+type unmasking struct {
+	pledged  [holderCount]string
+	pledges  map[string]map[int][]byte
+	unmasked string
+	// lastPledger has the process of each holder that last gave out its pledge.
+	lastPledger [holderCount]*process
 	// judged has the sketches on which each holder has given a verdict, by seat and bank.
 	judged [holderCount]map[round.Bank][]string
-	// stolenSeat lets the lying node vote as the weak holder.
+	// stolenSeat lets the lying node pledge as the weak holder.
 	stolenSeat *sharing.Seat
 }
 
-func (o *oracle) opening(n round.Number) *opening {
+func (o *oracle) unmasking(n round.Number) *unmasking {
 	rounds := o.w.panel.rounds
 	if rounds[n] == nil {
-		rounds[n] = &opening{votes: map[string]map[int][]byte{}}
+		rounds[n] = &unmasking{pledges: map[string]map[int][]byte{}}
 	}
 	return rounds[n]
 }
@@ -49,32 +49,32 @@ func nameOfSet(banks []holders.Listed) string {
 // checkAnswer checks an answer as it leaves a holder, whether or not it ever arrives.
 func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answer) {
 	o.checkWhatIsRevealed(m, call, a)
-	if a.Vote == nil && a.Sum == nil {
+	if a.Pledge == nil && a.Sum == nil {
 		return
 	}
-	n, set := call.Round, nameOfSet(call.Open.Banks)
-	r := o.opening(n)
+	n, set := call.Round, nameOfSet(call.Unmask.Banks)
+	r := o.unmasking(n)
 	if banks := len(strings.Fields(set)); banks < o.w.Settings.Quorum {
-		o.w.violate("too few banks: %s voted for %d in round %d", m.name, banks, n)
+		o.w.violate("too few banks: %s pledged for %d in round %d", m.name, banks, n)
 	}
-	if _, has := m.disk.synced()[filepath.Join(holderDir, "votes", fmt.Sprint(uint64(n)))]; !has {
-		o.w.violate("vote is not durable: %s voted in round %d, and a loss of power could make it forget", m.name, n)
+	if _, has := m.disk.synced()[filepath.Join(holderDir, "pledges", fmt.Sprint(uint64(n)))]; !has {
+		o.w.violate("pledge is not durable: %s pledged in round %d, and a loss of power could make it forget", m.name, n)
 	}
-	if earlier := r.voted[m.seat]; earlier != "" && earlier != set && !m.disk.swapped {
-		o.w.violate("voted twice: %s in round %d, for %s and for %s", m.name, n, earlier, set)
+	if earlier := r.pledged[m.seat]; earlier != "" && earlier != set && !m.disk.swapped {
+		o.w.violate("pledged twice: %s in round %d, for %s and for %s", m.name, n, earlier, set)
 	}
-	r.voted[m.seat], r.lastVoter[m.seat] = set, m.process
-	if r.votes[set] == nil {
-		r.votes[set] = map[int][]byte{}
+	r.pledged[m.seat], r.lastPledger[m.seat] = set, m.process
+	if r.pledges[set] == nil {
+		r.pledges[set] = map[int][]byte{}
 	}
-	r.votes[set][m.seat] = a.Vote
+	r.pledges[set][m.seat] = a.Pledge
 	if a.Sum == nil {
 		return
 	}
-	if r.opened != "" && r.opened != set {
-		o.w.violate("two sets opened: in round %d, %s and %s", n, r.opened, set)
+	if r.unmasked != "" && r.unmasked != set {
+		o.w.violate("two sets unmasked: in round %d, %s and %s", n, r.unmasked, set)
 	}
-	r.opened = set
+	r.unmasked = set
 }
 
 // checkWhatIsRevealed checks that nothing is sketched without a screen, and that with one a holder judges
@@ -90,7 +90,7 @@ func (o *oracle) checkWhatIsRevealed(m *holderMachine, call holders.Call, a hold
 	if call.Judge == nil || a.Refusal != nil && !isRejected || m.disk.swapped {
 		return
 	}
-	r, bank := o.opening(call.Round), call.Judge.Bank
+	r, bank := o.unmasking(call.Round), call.Judge.Bank
 	if r.judged[m.seat] == nil {
 		r.judged[m.seat] = map[round.Bank][]string{}
 	}
@@ -103,7 +103,7 @@ func (o *oracle) checkWhatIsRevealed(m *holderMachine, call holders.Call, a hold
 	}
 }
 
-// isSplit reports whether the lying node has had a holder vote for other banks than a round closed with.
+// isSplit reports whether the lying node has had a holder pledge for other banks than a round closed with.
 func (o *oracle) isSplit(n round.Number) bool {
 	h := o.history(n)
 	var banks []holders.Listed
@@ -111,10 +111,10 @@ func (o *oracle) isSplit(n round.Number) bool {
 		banks = append(banks, holders.Listed{Bank: u.header.Bank, Nonce: u.header.Nonce})
 	}
 	isOther := func(set string) bool { return set != "" && set != nameOfSet(banks) }
-	return o.w.Holders.Splits && h.closed && slices.ContainsFunc(o.opening(n).voted[:], isOther)
+	return o.w.Holders.Splits && h.closed && slices.ContainsFunc(o.unmasking(n).pledged[:], isOther)
 }
 
-// checkShares checks, at an update's receipt, that its key could be opened with any one holder away. So
+// checkShares checks, at an update's receipt, that its key could be unmasked with any one holder away. So
 // each share must be on its holder's disk, or on two others. The weak holder may have lost what it had.
 func (o *oracle) checkShares(u *update) {
 	var synced []holderFileSet
@@ -141,7 +141,7 @@ func (o *oracle) checkShares(u *update) {
 	}
 }
 
-// checkAverage opens a round as a bank does, and compares that with the banks' own numbers.
+// checkAverage unmasks a round as a bank does, and compares that with the banks' own numbers.
 func (o *oracle) checkAverage(m *record.Manifest) {
 	key, h := o.w.panel.key, o.history(m.Round)
 	decryptor, err := sharing.NewDecryptor(key, key.Round(uint64(m.Round)), m)
@@ -165,7 +165,7 @@ func (o *oracle) checkAverage(m *record.Manifest) {
 		}
 	}
 	if err != nil {
-		o.w.violate("published what cannot be opened: round %d: %v", m.Round, err)
+		o.w.violate("published what cannot be unmasked: round %d: %v", m.Round, err)
 	}
 	o.w.note("average checked", "oracle", "")
 }

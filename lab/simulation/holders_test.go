@@ -15,7 +15,7 @@ func withHolderFaults(seed uint64, names ...string) Scenario {
 		return !slices.Contains(names, f.Name)
 	})
 	s.FaultGap, s.StormRounds, s.Mischief = 300*time.Millisecond, 2, 0.5
-	// With a low quorum there are other sets of banks that a holder must refuse only because it has voted.
+	// With a low quorum there are other sets of banks that a holder must refuse only because it has pledged.
 	s.Weights, s.Settings.Quorum = []uint64{1, 2, 3, 4}, 2
 	s.Holders.Fragile, s.Holders.WeakLeaves, s.Holders.Splits = false, false, false
 	return s
@@ -65,14 +65,14 @@ func TestSeedsWithHoldersReplay(t *testing.T) {
 	}
 }
 
-func TestHoldersKeepTheirVotesAndSharesThroughLossesOfPower(t *testing.T) {
+func TestHoldersKeepTheirPledgesAndSharesThroughLossesOfPower(t *testing.T) {
 	withPowerLoss := func(seed uint64) Scenario {
 		return withHolderFaults(seed, "holder loses power", "all holders lose power")
 	}
 	t.Run("in quick succession", func(t *testing.T) {
 		playAll(t, withPowerLoss, "holder struck while writing", "average checked")
 	})
-	// A holder's vote is tried only by a second set that meets the terms, so the round needs more banks than its
+	// A holder's pledge is tried only by a second set that meets the terms, so the round needs more banks than its
 	// quorum. With a short deadline and holders that are mostly down, hardly any round gets them.
 	t.Run("with banks to spare", func(t *testing.T) {
 		playAll(t, func(seed uint64) Scenario {
@@ -80,7 +80,7 @@ func TestHoldersKeepTheirVotesAndSharesThroughLossesOfPower(t *testing.T) {
 			s.Settings.Deadline, s.FaultGap, s.StormLength = 20*time.Second, 2*time.Second, 2*time.Minute
 			return s
 		},
-			"holder struck while writing", "liar is refused: forbidden", "vote remembered after a restart",
+			"holder struck while writing", "liar is refused: forbidden", "pledge remembered after a restart",
 			"average checked")
 	})
 }
@@ -94,13 +94,13 @@ func TestPlantedHolderBugsAreCaught(t *testing.T) {
 		bugs, verdict string
 		mayShow       func(Scenario) bool
 	}{
-		{"votes again", "voted twice", anySeed},
-		{"a minority elects", "two sets opened", func(s Scenario) bool { return s.Holders.Splits }},
+		{"pledges again", "pledged twice", anySeed},
+		{"a minority of pledges is enough", "two sets unmasked", func(s Scenario) bool { return s.Holders.Splits }},
 		{"holders miscount the banks", "too few banks", anySeed},
 		{"verdict is ignored", "has a receipt", anySeed},
 		{"spares are not saved", "receipt without durable shares", anySeed},
 		{"found folder counts as synced", "receipt without durable shares", unreliable},
-		{"found vote counts as synced", "vote is not durable", unreliable},
+		{"found pledge counts as synced", "pledge is not durable", unreliable},
 		{"no catching up", "no progress", anySeed},
 	} {
 		t.Run(c.bugs, func(t *testing.T) {

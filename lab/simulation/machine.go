@@ -22,10 +22,13 @@ type machine struct {
 	drive   *drive
 	process *process // nil while it is down
 	lost    bool     // for good
+	// handicap names the fault that it keeps after the others have healed.
+	handicap string
 	// skew is how far ahead its wall clock is.
 	skew time.Duration
 	// lowestSkew is its least skew since the newest round opened. clockIsWrong is set
-	// once it has restarted with a greater one, and so may think that round older than it is.
+	// once it has recalled the time of an opening under a greater one, as it does after a
+	// restart, and so may think that round older than it is.
 	lowestSkew   time.Duration
 	clockIsWrong bool
 	// leaving is set when an operator starts to drain it, and removed when the
@@ -102,13 +105,15 @@ func (w *world) boot(m *machine) {
 	}
 	w.note("start", m.name, "")
 	m.useClock()
-	m.clockIsWrong = m.clockIsWrong || m.skew > m.lowestSkew
+	m.drive.checked = map[round.Hash]bool{}
 	m.drive.syncAll() // as opening the store does
 	p := w.newProcess(m)
 	log := p.logger()
 	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), m.record.Name, log)
-	p.node = aggregator.New(aggregator.Config{
+	p.node = aggregator.NewMachine(aggregator.MachineConfig{
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
+		Ledger: view, Peers: peers{p}, Log: log,
+	}).NewNode(aggregator.Config{
 		Ledger: view, Disk: disk{p}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name),
 		Workers: w.Workers, CacheBytes: w.CacheBytes, Log: log,
 	})

@@ -128,7 +128,7 @@ func (o *oracle) follow() {
 	for _, node := range o.state.Nodes {
 		was, _ := before.Node(node.Name)
 		if was.Incarnation != node.Incarnation {
-			clear(o.w.machine(node.Name).drive.destroyed)
+			o.w.machine(node.Name).drive.joined()
 		}
 		if node.Draining && !was.Draining {
 			o.w.machine(node.Name).drainedAt = o.state.Revision
@@ -205,6 +205,7 @@ func (o *oracle) checkStep(before *rules.State, was, is *round.Round) {
 		o.w.violate("round %d changed its number of shards", is.Number)
 	case was.Phase == is.Phase:
 		o.w.note("replacement", "oracle", "")
+		o.noteReplicas(is)
 	case was.Phase == round.Open && is.Phase == round.Closed:
 		o.checkClose(is)
 	case was.Phase == round.Closed && is.Phase == round.Published:

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -20,6 +21,19 @@ func (o *oracle) expectPartialSums(r *round.Round, group int, u *update) {
 		o.register(item{hash: hash, kind: aPartial, round: r.Number, update: u, place: place, receipts: receipts})
 		h.sums[place] = append(h.sums[place], o.items[hash])
 		o.items[p.Hash].place, o.items[p.Hash].receipts = place, receipts
+		o.items[p.Hash].replicas = slices.Clone(r.Groups[group][shard][:])
+	}
+}
+
+// noteReplicas adds the present replicas to those of every piece that has a receipt.
+func (o *oracle) noteReplicas(r *round.Round) {
+	for group, updates := range o.history(r.Number).groups {
+		for _, u := range updates {
+			for shard, p := range u.pieces {
+				it := o.items[p.Hash]
+				it.replicas = append(it.replicas, r.Groups[group][shard][:]...)
+			}
+		}
 	}
 }
 
@@ -46,9 +60,9 @@ func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
 
 // isSuperseded reports whether some files have a later partial sum that can stand in for
 // this one. That sum may have rotted, for no node can rule that out at the moment when it deletes.
-func (o *oracle) isSuperseded(it *item, left files) bool {
+func (o *oracle) isSuperseded(it *item, left files, at time.Time) bool {
 	return it.kind == aPartial && (o.w.Miscounts || slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool {
-		return o.isAgreed(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum))
+		return o.isAgreed(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum, at))
 	}))
 }
 

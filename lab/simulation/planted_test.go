@@ -94,6 +94,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"late checkpoints", "no slack"},
 		{"barrier is not awaited", "torn view"},
 		{"superseded too early", "deleted what is needed"},
+		{"damaged sum supersedes", "deleted what is needed"},
+		{"old piece is not checked", "receipt without two durable copies"},
 		{"bank joins any group", "second receipt"},
 		{"ack before fsync", "receipt without two durable copies"},
 		{"one replica", "receipt without two durable copies"},
@@ -145,6 +147,11 @@ func mayShow(s Scenario, bugs string) bool {
 	case "one clock decides":
 		return len(s.Faults) < 12 &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "clock step across a restart" })
+	case "damaged sum supersedes":
+		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
+	case "old piece is not checked":
+		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" }) &&
+			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "kill" })
 	case "unverified read":
 		return len(s.Faults) < 12 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
 	case "no scrub":

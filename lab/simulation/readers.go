@@ -152,7 +152,8 @@ func (w *world) rescue() {
 	c := w.newClient("rescuer")
 	abandons := c.chance(0.3)
 	for w.sleep(w.ctx, 2*time.Second+c.upTo(time.Second)) {
-		status, err := ask(c, c.anyNode(), "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) {
+		at := c.anyNode()
+		status, err := ask(c, at, "status", func(ctx context.Context, n *aggregator.Node) (*api.Status, error) {
 			return n.Status.Status(ctx)
 		})
 		if err != nil {
@@ -167,7 +168,7 @@ func (w *world) rescue() {
 		for _, u := range w.oracle.updatesWithLostPieces(r.Number) {
 			w.note("lost piece", c.name, string(u.header.Bank))
 			if abandons {
-				c.abandon(c.anyNode(), r.Number)
+				c.abandon(at, r.Number)
 				break
 			}
 			// The next status shows whether this has helped.

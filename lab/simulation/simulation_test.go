@@ -78,10 +78,14 @@ func TestCampaign(t *testing.T) {
 	var g errgroup.Group
 	g.SetLimit(*processes)
 	total := map[string]int{}
-	for from, end := *first, *first+*seeds; from < end; from += batch {
+	size := uint64(batch)
+	if NewScenario(*first).Runs {
+		size /= 10 // these seeds take about twenty times as long
+	}
+	for from, end := *first, *first+*seeds; from < end; from += size {
 		g.Go(func() error {
 			out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeeds$", "-test.v", "-test.timeout=15m",
-				fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", min(batch, end-from))).CombinedOutput()
+				fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", min(size, end-from))).CombinedOutput()
 			mu.Lock()
 			defer mu.Unlock()
 			failures, rest, _ := strings.Cut(string(out), countsPrefix)

@@ -59,19 +59,19 @@ func (w *Workload) check() error {
 	oneOf(&p, "arrival.kind", w.Arrival.Kind, Uniform, Front, Back)
 	p.need(within(w.Arrival.Window, 0, maxSeconds), "arrival.window_s must not be negative")
 	p.need(within(w.Arrival.LinkMBs, 0, math.MaxFloat32), "arrival.link_mb_s must not be negative")
-	grouped := 0
-	for i, g := range w.Groups {
+	inCohorts := 0
+	for i, g := range w.Cohorts {
 		g.check(&p, fmt.Sprintf("group %d: ", i+1), w)
-		grouped += g.Count
+		inCohorts += g.Count
 	}
-	p.need(grouped <= f.Banks, "the groups hold %d banks and do not overlap, but there are only %d", grouped, f.Banks)
+	p.need(inCohorts <= f.Banks, "the groups hold %d banks and do not overlap, but there are only %d", inCohorts, f.Banks)
 	for i, fault := range w.Faults {
 		fault.check(&p, fmt.Sprintf("fault %d: ", i+1), w)
 	}
 	return errors.Join(p...)
 }
 
-func (g Group) check(p *problems, where string, w *Workload) {
+func (g Cohort) check(p *problems, where string, w *Workload) {
 	p.need(g.Count >= 1 && g.Count <= w.Federation.Banks, "%scount must be from 1 to the number of banks", where)
 	oneOf(p, where+"pick", g.Pick, Random, Heaviest, Lightest)
 	oneOf(p, where+"behaviour", g.Behaviour, Behaviours...)

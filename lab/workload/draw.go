@@ -63,12 +63,12 @@ func (w *Workload) WeightsIn(n int) []uint64 {
 	return weights
 }
 
-// bankGroups returns each bank's group, or nil. Groups pick in file order from
-// the banks that earlier groups left.
-func (w *Workload) bankGroups() []*Group {
-	groups := make([]*Group, w.Federation.Banks)
-	for i := range w.Groups {
-		g := &w.Groups[i]
+// bankCohorts returns each bank's cohort, or nil. Cohorts pick in file order from
+// the banks that earlier cohorts left.
+func (w *Workload) bankCohorts() []*Cohort {
+	cohorts := make([]*Cohort, w.Federation.Banks)
+	for i := range w.Cohorts {
+		g := &w.Cohorts[i]
 		order := w.byRank()
 		switch g.Pick {
 		case Lightest:
@@ -76,12 +76,12 @@ func (w *Workload) bankGroups() []*Group {
 		case Random:
 			order = w.Rand("group", i).Perm(len(order))
 		}
-		order = slices.DeleteFunc(order, func(bank int) bool { return groups[bank] != nil })
+		order = slices.DeleteFunc(order, func(bank int) bool { return cohorts[bank] != nil })
 		for _, bank := range order[:g.Count] {
-			groups[bank] = g
+			cohorts[bank] = g
 		}
 	}
-	return groups
+	return cohorts
 }
 
 // A Part is what one bank does in one round.
@@ -100,7 +100,7 @@ func (w *Workload) Parts(n int) []Part {
 	parts := make([]Part, w.Federation.Banks)
 	starts := w.starts(n)
 	link := w.Arrival.LinkMBs * MB
-	for bank, g := range w.bankGroups() {
+	for bank, g := range w.bankCohorts() {
 		p := &parts[bank]
 		*p = Part{Behaviour: Ordinary, Start: starts[bank], Up: link, Down: link, DeclareLink: w.Arrival.DeclareLink}
 		if g == nil || !g.Rounds.Has(n) {

@@ -1,6 +1,6 @@
 // Package workload reads the TOML files that describe a load test: the banks,
 // their traffic and the faults. It also draws everything that a workload's seed
-// fixes: weights, groups, start times and values. docs/workloads.md gives the
+// fixes: weights, cohorts, start times and values. docs/workloads.md gives the
 // format.
 //
 // Banks are numbered from 0 here, and rounds from 1, counted within the run.
@@ -42,7 +42,7 @@ type Workload struct {
 	Weights    Weights    `toml:"weights"`
 	Values     Values     `toml:"values"`
 	Arrival    Arrival    `toml:"arrival"`
-	Groups     []Group    `toml:"group"`
+	Cohorts    []Cohort   `toml:"group"`
 	Faults     []Fault    `toml:"fault"`
 }
 
@@ -146,14 +146,14 @@ const (
 	Back    ArrivalKind = "back"
 )
 
-// A RoundList limits a group or a fault to some rounds. Left out, it has them all.
+// A RoundList limits a cohort or a fault to some rounds. Left out, it has them all.
 type RoundList []int
 
 // Has reports whether round n is on the list.
 func (l RoundList) Has(n int) bool { return l == nil || slices.Contains(l, n) }
 
-// A Group is a set of banks that behave differently from the rest.
-type Group struct {
+// A Cohort is a set of banks that behave differently from the rest.
+type Cohort struct {
 	Count     int       `toml:"count"`
 	Pick      Pick      `toml:"pick"`
 	Behaviour Behaviour `toml:"behaviour"`
@@ -164,10 +164,10 @@ type Group struct {
 	Times     *float64  `toml:"times"`    // never nil after Parse
 }
 
-// A Pick says which of the banks not yet in a group join one.
+// A Pick says which of the banks not yet in a cohort join one.
 type Pick string
 
-// The ways to pick a group.
+// The ways to pick a cohort.
 const (
 	Random   Pick = "random"
 	Heaviest Pick = "heaviest"
@@ -177,7 +177,7 @@ const (
 // A Behaviour is what a bank does in a round.
 type Behaviour string
 
-// The behaviours. Ordinary is that of a bank in no group, and cannot be written in a file.
+// The behaviours. Ordinary is that of a bank in no cohort, and cannot be written in a file.
 const (
 	Ordinary    Behaviour = "ordinary"
 	Slow        Behaviour = "slow"
@@ -336,9 +336,9 @@ func Parse(text []byte) (*Workload, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(w); err != nil {
 		return nil, explain(err)
 	}
-	for i := range w.Groups {
-		w.Groups[i].setDefaults()
-		if behaviour := w.Groups[i].Behaviour; behaviour == Garbage || behaviour == Oversize {
+	for i := range w.Cohorts {
+		w.Cohorts[i].setDefaults()
+		if behaviour := w.Cohorts[i].Behaviour; behaviour == Garbage || behaviour == Oversize {
 			w.Federation.NormLimit = cmp.Or(w.Federation.NormLimit, cheatsNormLimit)
 		}
 	}
@@ -365,7 +365,7 @@ func explain(err error) error {
 	return err
 }
 
-func (g *Group) setDefaults() {
+func (g *Cohort) setDefaults() {
 	if g.Pick == "" {
 		g.Pick = Random
 	}

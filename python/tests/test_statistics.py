@@ -44,7 +44,8 @@ def federation() -> Iterator[sealedsum.LocalCluster]:
 
 def together(cluster: sealedsum.LocalCluster, ask: Callable[[Statistics, int], T]) -> T:
     """Has every bank ask at once, and returns the answer that they all got."""
-    banks = [Statistics(bank, wait=PATIENCE_S) for bank in cluster.banks()]
+    first = cluster.banks()[0].status().latest_published + 1
+    banks = [Statistics(bank, round=first, wait=PATIENCE_S) for bank in cluster.banks()]
     with ThreadPoolExecutor(len(banks)) as pool:
         answers = list(pool.map(ask, banks, range(len(banks))))
     for answer in answers:
@@ -118,6 +119,24 @@ def test_a_bank_that_asks_another_question_is_noticed_and_not_exposed(
     assert np.abs(published[10:1000] - 77).min() > 1000
 
 
+def test_banks_that_start_again_do_not_ask_their_first_question_in_a_later_round(
+    federation: sealedsum.LocalCluster,
+) -> None:
+    """One node can end the banks' programs with a false refusal, and must not mix a round by that."""
+    with pytest.raises(TypeError, match="round"):
+        Statistics(federation.banks()[0])  # type: ignore[call-arg]
+
+    def ask(statistics: Statistics, bank: int) -> int:
+        first = statistics.round
+        statistics.sum(1, name="banks")
+        if bank > 0:
+            statistics = Statistics(statistics.bank, round=first, wait=PATIENCE_S)
+            assert statistics.sum(1, name="banks") == len(ROWS)
+        return int(statistics.sum(100 * bank, name="losses"))
+
+    assert together(federation, ask) == 600
+
+
 def test_a_program_that_starts_again_reads_the_earlier_answers(federation: sealedsum.LocalCluster) -> None:
     def ask(statistics: Statistics, bank: int) -> int:
         assert statistics.sum(bank) == 6 and statistics.manifest
@@ -135,7 +154,7 @@ def test_a_late_bank_gets_the_answer_and_sends_its_own_nowhere_else() -> None:
         assert late.sum(5) == 15
         assert late.bank.status().receipts == 0
 
-        # Key holders may have opened an abandoned round, so the same answer must be known again.
+        # Key holders may have unmasked an abandoned round, so the same answer must be known again.
         late.wait = 0.1
         with pytest.raises(sealedsum.NotPublished):
             late.sum(8)
@@ -145,7 +164,7 @@ def test_a_late_bank_gets_the_answer_and_sends_its_own_nowhere_else() -> None:
 
 
 def test_mistakes_are_refused_before_anything_is_sent(federation: sealedsum.LocalCluster) -> None:
-    statistics = Statistics(federation.banks()[0])
+    statistics = Statistics(federation.banks()[0], round=1)
     mistakes: dict[str, Callable[[], object]] = {
         "takes 20002 cells": lambda: statistics.sum(np.zeros(20_000, np.int64)),
         "coarser unit": lambda: statistics.sum(2**50),
@@ -162,4 +181,17 @@ def test_mistakes_are_refused_before_anything_is_sent(federation: sealedsum.Loca
     assert statistics.bank.status().receipts == 0
     federation.add_model("weights", make_base(0))
     with pytest.raises(sealedsum.BadRequest, match="is averaged"):
-        Statistics(federation.banks("weights")[0])
+        Statistics(federation.banks("weights")[0], round=1)
+
+
+def test_banks_that_have_heard_of_different_bounds_get_the_right_answers(
+    federation: sealedsum.LocalCluster,
+) -> None:
+    # One operator can change the bound, and a program keeps the one that it started with.
+    def ask(statistics: Statistics, bank: int) -> list[float]:
+        if bank:
+            statistics.bank.bound = 2**24
+        loss = statistics.averages({"loss": bank - 0.75}, 1000)["loss"]
+        return [loss, float(statistics.moments(ROWS[bank][:, 0]).mean)]
+
+    assert_allclose(together(federation, ask), [0.75, POOLED[:, 0].mean()], rtol=1e-6)

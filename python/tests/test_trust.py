@@ -6,11 +6,26 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import safetensors.numpy
 
-from sealedsum import Aggregate, Bank, LocalCluster, NotPublished, Receipt, RoundClosed, Status, Unavailable
+from sealedsum import (
+    Aggregate,
+    BadUpdate,
+    Bank,
+    FedAdam,
+    Forbidden,
+    LocalCluster,
+    NotPublished,
+    Receipt,
+    RoundClosed,
+    Status,
+    Unavailable,
+    local_cluster,
+)
 from sealedsum._rounds import LeftOut, Rounds
+from sealedsum._site import Options, Task
 from sealedsum._waiting import Deadline
-from support import PATIENCE_S, assert_close, command, make_base
+from support import PATIENCE_S, assert_close, command, eventually, make_base
 
 
 class Deceived(Bank):
@@ -29,8 +44,122 @@ class Deceived(Bank):
 def test_a_false_refusal_does_not_put_an_update_into_two_rounds(cluster: LocalCluster) -> None:
     first, second = cluster.banks()
     second.submit(make_base(2), round=1, weight=1, wait=PATIENCE_S)
-    outcome = Rounds(Deceived(first.kit)).submit(make_base(1), 1, Deadline(PATIENCE_S), stale_after=0)
+    outcome = Rounds(Deceived(first.kit)).submit(make_base(1), 1, Deadline(PATIENCE_S), base=0)
     assert isinstance(outcome, LeftOut)
+
+
+class KeptBehind(Bank):
+    """A bank whose node says that round 3 is open and then that it is closed, and names no later result."""
+
+    refused = False
+
+    def submit(self, *args: Any, **options: Any) -> Receipt:
+        if not self.refused:
+            self.refused = True
+            raise RoundClosed("round 3 is closed")
+        return super().submit(*args, **options)
+
+    def status(self) -> Status:
+        status = super().status()
+        return status if self.refused else replace(status, open_round=3)
+
+
+def test_a_lag_does_not_carry_an_update_past_a_round_that_may_have_it() -> None:
+    with local_cluster(make_base(0), banks=3, quorum=2, deadline=1) as cluster:
+        restarted, *others = cluster.banks()
+        for round, banks in ((1, others), (2, [restarted, others[0]]), (3, others)):
+            for bank in banks:
+                bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+            others[0].fetch(round, wait=PATIENCE_S)
+        # It has started again, has been given round 1 as the latest, and has trained round 2's update anew.
+        rounds = Rounds(KeptBehind(restarted.kit))
+        outcome = rounds.submit(make_base(2), 1, Deadline(PATIENCE_S), base=1, max_lag=2)
+        assert isinstance(outcome, LeftOut)
+
+
+class SetBack(Bank):
+    """A bank whose node says once that round 1 is open, long after it has published."""
+
+    lied = False
+
+    def status(self) -> Status:
+        status, lied, self.lied = super().status(), self.lied, True
+        return status if lied else replace(status, open_round=1)
+
+
+def test_a_node_cannot_take_a_bank_back_to_an_older_base(cluster: LocalCluster) -> None:
+    # From round 1 the bank would train round 2's update again, and a lag would let that into round 3.
+    victim, other = cluster.banks()
+    for round in (1, 2):
+        for bank in (victim, other):
+            bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+        victim.fetch(round, wait=PATIENCE_S)
+    other.submit(make_base(3), round=3, weight=1, wait=PATIENCE_S)
+    rounds = Rounds(SetBack(victim.kit))
+    _, aggregate = rounds.exchange(make_base(3), 1, Deadline(PATIENCE_S), base=2, max_lag=1)
+    assert aggregate.manifest.round == 3
+
+
+class FiledInSecret(Bank):
+    """A bank whose node files its update for round 2, and says that the round is closed."""
+
+    def submit(self, *args: Any, **options: Any) -> Receipt:
+        receipt = super().submit(*args, **options)
+        assert receipt.round == 2, "an update from the same base went to a second round"
+        (self.kit / "state" / "receipts" / "2.json").unlink()
+        eventually(lambda: Bank.status(self).open_round == 3)
+        raise RoundClosed("round 2 is closed")
+
+
+class LockedOut(FiledInSecret):
+    """Its node also refuses it the latest round."""
+
+    def fetch(self, round: int | None = None, *, wait: float = 0) -> Aggregate:
+        if round is None:
+            raise Forbidden("so says this node")
+        return super().fetch(round, wait=wait)
+
+
+class SentBack(FiledInSecret):
+    """Its node also says, when the next task starts, that no round has published."""
+
+    starts_task = False
+
+    def status(self) -> Status:
+        status, lies, self.starts_task = super().status(), self.starts_task, False
+        return replace(status, latest_published=0) if lies else status
+
+
+def wait_in_round_2(cluster: LocalCluster) -> Path:
+    """Plays round 1, and returns the kit of the one bank that round 2 still lacks."""
+    victim, other = cluster.banks()
+    for round, bank in ((1, victim), (1, other), (2, other)):
+        bank.submit(make_base(1), round=round, weight=1, wait=PATIENCE_S)
+    victim.fetch(1, wait=PATIENCE_S)
+    return victim.kit
+
+
+def test_a_lag_does_not_let_an_exchange_that_is_tried_again_send_its_update_twice(
+    cluster: LocalCluster,
+) -> None:
+    # The loop fetches round 2 to check the refusal, but never loads it. After Forbidden, `run` tries again.
+    rounds = Rounds(LockedOut(wait_in_round_2(cluster)))
+    with pytest.raises(Forbidden):
+        rounds.exchange(make_base(2), 1, Deadline(PATIENCE_S), base=1, max_lag=1)
+    assert isinstance(rounds.submit(make_base(2), 1, Deadline(PATIENCE_S), base=1, max_lag=1), LeftOut)
+    assert rounds.bank.status().receipts == 0
+
+
+def test_a_lag_does_not_let_a_site_send_two_updates_from_the_round_that_its_server_names(
+    cluster: LocalCluster,
+) -> None:
+    # Flower's and FLARE's servers name round 1 again if no site reports a receipt for round 2.
+    bank = SentBack(wait_in_round_2(cluster))
+    options = Options(shared=None, clip=False, max_lag=1, wait=PATIENCE_S, optimizer=None)
+    assert Task(bank, make_base(0), 1, options, restore=True).submit(make_base(2), 1) is None
+    bank.starts_task = True
+    assert Task(bank, make_base(0), 1, options, restore=True).submit(make_base(2), 1) is None
+    assert bank.status().receipts == 0
 
 
 class ToldOfNoRound(Bank):
@@ -55,7 +184,7 @@ def test_an_update_from_the_initial_weights_enters_no_later_round(cluster: Local
     rounds = Rounds(ToldOfNoRound(restarted.kit))
     assert rounds.latest(Deadline(0)) is None
     with pytest.raises(NotPublished):
-        rounds.submit(make_base(1), 1, Deadline(0), stale_after=0)
+        rounds.submit(make_base(1), 1, Deadline(0), base=0)
     status = victim.status()
     assert (status.open_round, status.receipts) == (2, 1)
 
@@ -97,3 +226,27 @@ def test_an_encrypted_kit_asks_its_vault_once_and_follows_a_rotation(
             bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
         assert_close(banks[0].fetch(round, wait=PATIENCE_S).tensors, make_base(round))
     assert asked.read_text() == "\n"
+
+
+@pytest.mark.parametrize("names", [["module.scale"], ["scale", "module.scale"], ["twin"]])
+def test_a_new_name_does_not_take_a_site_back_to_its_initial_weights(
+    names: list[str], tmp_path: Path
+) -> None:
+    initial = dict.fromkeys(["scale", "twin"], make_base(0)["scale"])
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    safetensors.numpy.save_file({name: initial["scale"].copy() for name in names}, tmp_path / "renamed")
+    with local_cluster({"scale": initial["scale"]}, banks=1) as cluster:
+        (bank,) = cluster.banks()
+        task = Task(bank, initial, 0, options, restore=True)
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "renamed")
+        task.submit({"scale": make_base(1)["scale"]}, 1)
+        with pytest.raises(BadUpdate, match="only renames"):
+            Task(bank, initial, 1, options, restore=True)
+
+
+def test_a_site_refuses_other_names_for_fedadams_state() -> None:
+    initial = {"scale": make_base(0)["scale"]}
+    layout = {name if name in initial else f"{name}.module": t for name, t in FedAdam.layout(initial).items()}
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=FedAdam())
+    with local_cluster(layout, banks=1) as cluster, pytest.raises(BadUpdate, match="FedAdam's state"):
+        Task(cluster.banks()[0], initial, 0, options, restore=True)

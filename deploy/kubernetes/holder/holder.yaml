@@ -7,7 +7,7 @@ kind: StatefulSet
 metadata:
   name: "${HOLDER}"
 spec:
-  replicas: 1 # never more: two copies of one holder could vote for two sets of banks
+  replicas: 1 # never more: two copies of one holder could pledge for two sets of banks
   serviceName: "${HOLDER}"
   selector:
     matchLabels: {app.kubernetes.io/instance: "${HOLDER}"}

@@ -4,7 +4,7 @@
 # container, because a holder that has lost its disk must stay away until the banks have its new card.
 # Fill in HOLDER and IMAGE with envsubst. docs/holders.md has the steps.
 #
-# Keep this disk out of backups and snapshots: a holder whose votes are rolled back could vote twice.
+# Keep this disk out of backups and snapshots: a holder whose pledges are rolled back could pledge twice.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

@@ -70,14 +70,19 @@ func (f folder) consentsPath(n round.Number) string {
 }
 
 func (f folder) index() (*Index, error) {
-	var index Index
-	switch err := readJSON(f.indexPath(), &index); {
+	// The version is read first, because another format might look damaged to this program.
+	var header struct{ Version int }
+	switch err := readJSON(f.indexPath(), &header); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s is not a finished export or backup: %w", f, err)
 	case err != nil:
 		return nil, err
 	}
-	if err := version.Backup.Check(f.indexPath(), index.Version); err != nil {
+	if err := version.Backup.Check(f.indexPath(), header.Version); err != nil {
+		return nil, err
+	}
+	var index Index
+	if err := readJSON(f.indexPath(), &index); err != nil {
 		return nil, err
 	}
 	return &index, nil

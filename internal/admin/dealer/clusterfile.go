@@ -65,7 +65,7 @@ type federationTable struct {
 	KeyFile        string       `toml:"key_file"`
 	Quorum         int          `toml:"quorum"`
 	LeastQuorum    int          `toml:"least_quorum"`
-	LargestShare   int          `toml:"largest_share"`
+	LargestPortion int          `toml:"largest_portion"`
 	Deadline       string       `toml:"deadline"`
 	Cadence        string       `toml:"cadence"`
 	Manual         bool         `toml:"manual"`
@@ -139,7 +139,7 @@ func ReadClusterFile(path string) (Spec, error) {
 	spec = spec.withSummedWeights()
 	spec.Applicants = file.applicants
 	file.checkTopology()
-	file.checkShare(spec)
+	file.checkPortion(spec)
 	if err := errors.Join(file.errs...); err != nil {
 		return Spec{}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -176,15 +176,15 @@ func (c *clusterFile) duration(setting, text string) time.Duration {
 
 func (c *clusterFile) federation() Federation {
 	t := c.Federation
-	if t.LargestShare == 0 && !t.ExposeHeavyBanks {
-		t.LargestShare = round.SafeShare
+	if t.LargestPortion == 0 && !t.ExposeHeavyBanks {
+		t.LargestPortion = round.SafePortion
 	}
 	f := Federation{
 		Name: t.Name, Model: model.Flat(t.Parameters), LowBits: t.LowBits,
 		WholeDownloads: t.WholeDownloads, InitialDigest: t.InitialDigest,
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance,
 		TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
-		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestShare: t.LargestShare,
+		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestPortion: t.LargestPortion,
 		Manual: t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),
 		Cadence:      c.duration("cadence", t.Cadence),

@@ -147,8 +147,8 @@ func TestBanksComeFromASpreadsheetAndRequestsFromAFolder(t *testing.T) {
 	request := must.Get(inbox.NewRequest(t.TempDir(), "elm"))
 	must.Do(os.WriteFile(filepath.Join(requests, "elm.request"), request, 0o644))
 	deal := func(csv string) (string, error) {
-		settings := fmt.Sprintf("[federation]\nbanks = %q\nrequests = %q", save(t, []byte(csv)), requests)
-		out, _, err := dealExample(t, "[federation]", settings)
+		settings := fmt.Sprintf("banks = %q\nrequests = %q", save(t, []byte(csv)), requests)
+		out, _, err := dealExample(t, `requests = "requests"`, settings)
 		return out, err
 	}
 	fingerprint := must.Get(mail.ParseRequest(request)).Fingerprint

@@ -54,9 +54,9 @@ type Federation struct {
 	// CertificateLifetime is identity.DefaultLifetime unless it is given.
 	CertificateLifetime time.Duration
 
-	// LeastQuorum and LargestShare are the terms in the banks' kits. The least quorum
+	// LeastQuorum and LargestPortion are the terms in the banks' kits. The least quorum
 	// is Quorum unless it is given.
-	LeastQuorum, LargestShare int
+	LeastQuorum, LargestPortion int
 
 	// The remaining settings mean the same as those in policy.Settings.
 	Quorum       int
@@ -225,7 +225,7 @@ func (f Federation) notAfter() time.Time {
 }
 
 func (f Federation) terms() round.Terms {
-	return round.Terms{Quorum: cmp.Or(f.LeastQuorum, f.Quorum), LargestShare: f.LargestShare}
+	return round.Terms{Quorum: cmp.Or(f.LeastQuorum, f.Quorum), LargestPortion: f.LargestPortion}
 }
 
 func (s Spec) founders() (nodes []round.Node) {

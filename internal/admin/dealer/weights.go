@@ -17,28 +17,28 @@ const exposeSetting = "allow_exposing_heavy_banks"
 // transactions seldom falls to a quarter of its peak.
 func DefaultLeastWeight(limit uint64) uint64 { return limit/4 + min(limit%4, 1) }
 
-// checkShare refuses a largest share that would not hide a bank, and a roster that
-// could not meet its share even if every bank came with its whole cap.
-func (c *clusterFile) checkShare(s Spec) {
-	share := s.Federation.LargestShare
-	if share > round.SafeShare && !c.Federation.ExposeHeavyBanks {
-		c.refuse("a largest share of %d%% can let the second heaviest bank read the update of the heaviest: "+
-			"set federation.largest_share to at most %d, or set federation.%s = true", share, round.SafeShare,
+// checkPortion refuses a largest portion that would not hide a bank, and a roster that
+// could not meet its portion even if every bank came with its whole cap.
+func (c *clusterFile) checkPortion(s Spec) {
+	portion := s.Federation.LargestPortion
+	if portion > round.SafePortion && !c.Federation.ExposeHeavyBanks {
+		c.refuse("a largest portion of %d%% can let the second heaviest bank read the update of the heaviest: "+
+			"set federation.largest_portion to at most %d, or set federation.%s = true", portion, round.SafePortion,
 			exposeSetting)
 	}
 	hasNoCap := func(b Bank) bool { return b.Cap == 0 } // which Deal refuses
-	if share < 1 || share > 99 || len(s.Banks) == 0 || slices.ContainsFunc(s.Banks, hasNoCap) {
+	if portion < 1 || portion > 99 || len(s.Banks) == 0 || slices.ContainsFunc(s.Banks, hasNoCap) {
 		return
 	}
-	heaviest, limit := s.heaviestBank(), s.capThatMeets(share)
+	heaviest, limit := s.heaviestBank(), s.capThatMeets(portion)
 	switch {
-	case len(s.Banks)*share < 100:
-		c.refuse("%d banks cannot all keep to a largest share of %d%%: that takes at least %d; add banks, "+
-			"or set federation.%s = true", len(s.Banks), share, (99+share)/share, exposeSetting)
+	case len(s.Banks)*portion < 100:
+		c.refuse("%d banks cannot all keep to a largest portion of %d%%: that takes at least %d; add banks, "+
+			"or set federation.%s = true", len(s.Banks), portion, (99+portion)/portion, exposeSetting)
 	case limit < heaviest.Cap:
-		c.refuse("bank %q has more than the largest share of %d%% of all the caps, so no round could publish with "+
+		c.refuse("bank %q has more than the largest portion of %d%% of all the caps, so no round could publish with "+
 			"its full weight: lower every cap to at most %d, or set federation.%s = true",
-			heaviest.Name, share, limit, exposeSetting)
+			heaviest.Name, portion, limit, exposeSetting)
 	}
 }
 
@@ -46,8 +46,8 @@ func (s Spec) heaviestBank() Bank {
 	return slices.MaxFunc(s.Banks, func(a, b Bank) int { return cmp.Compare(a.Cap, b.Cap) })
 }
 
-// capThatMeets returns the largest limit on all caps under which the whole roster meets the share.
-func (s Spec) capThatMeets(share int) uint64 {
+// capThatMeets returns the largest limit on all caps under which the whole roster meets the portion.
+func (s Spec) capThatMeets(portion int) uint64 {
 	low, high := uint64(0), s.heaviestBank().Cap
 	for low < high {
 		limit := high - (high-low)/2
@@ -55,7 +55,7 @@ func (s Spec) capThatMeets(share int) uint64 {
 		for _, bank := range s.Banks {
 			weights.Total = residue.AddWeights(weights.Total, min(bank.Cap, limit))
 		}
-		if (round.Terms{LargestShare: share}).MetBy(weights) {
+		if (round.Terms{LargestPortion: portion}).MetBy(weights) {
 			low = limit
 		} else {
 			high = limit - 1
@@ -64,13 +64,13 @@ func (s Spec) capThatMeets(share int) uint64 {
 	return low
 }
 
-// ShareAdvice says what the largest share means for this roster, or returns "" if
+// PortionAdvice says what the largest portion means for this roster, or returns "" if
 // any round that has all the banks meets it.
-func (s Spec) ShareAdvice() string {
-	share := s.Federation.LargestShare
-	if share == 0 || share > round.SafeShare {
-		return fmt.Sprintf("Warning: without a largest share of at most %d%%, one node or operator can arrange "+
-			"a round from which a bank reads another's update. See SECURITY.md.", round.SafeShare)
+func (s Spec) PortionAdvice() string {
+	portion := s.Federation.LargestPortion
+	if portion == 0 || portion > round.SafePortion {
+		return fmt.Sprintf("Warning: without a largest portion of at most %d%%, one node or operator can arrange "+
+			"a round from which a bank reads another's update. See SECURITY.md.", round.SafePortion)
 	}
 	heaviest := s.heaviestBank()
 	var least, caps float64 // of the other banks
@@ -79,7 +79,7 @@ func (s Spec) ShareAdvice() string {
 			least, caps = least+float64(max(bank.Least, 1)), caps+float64(bank.Cap)
 		}
 	}
-	needed := float64(heaviest.Cap) * float64(100-share) / float64(share)
+	needed := float64(heaviest.Cap) * float64(100-portion) / float64(portion)
 	if least >= needed {
 		return ""
 	}

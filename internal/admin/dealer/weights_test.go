@@ -23,7 +23,7 @@ func readRoster(t *testing.T, settings string, caps ...uint64) (Spec, error) {
 	return ReadClusterFile(save(t, []byte(text)))
 }
 
-func TestDefaultShareHidesABankFromTheSecondHeaviest(t *testing.T) {
+func TestDefaultPortionHidesABankFromTheSecondHeaviest(t *testing.T) {
 	terms := must.Get(readRoster(t, "", 1000, 1000, 1000, 1000)).Federation.terms()
 	// Whatever two banks weigh, the rest must outweigh the heavier of them.
 	for second := uint64(1); second <= 1000; second += 37 {
@@ -40,7 +40,7 @@ func TestARosterThatExposesABankNeedsTheClusterFileToSaySo(t *testing.T) {
 		settings string
 		caps     []uint64
 	}{
-		"largest_share to at most 33":    {"largest_share = 50", []uint64{1, 1, 1, 1}},
+		"largest_portion to at most 33":  {"largest_portion = 50", []uint64{1, 1, 1, 1}},
 		"that takes at least 4":          {"", []uint64{1, 1, 1}},
 		"lower every cap to at most 147": {"", []uint64{1000, 100, 100, 100}},
 		"lower every cap to at most 194": {"", []uint64{1000, 1000, 100, 100}},
@@ -52,8 +52,8 @@ func TestARosterThatExposesABankNeedsTheClusterFileToSaySo(t *testing.T) {
 		spec, err := readRoster(t, c.settings+"\nallow_exposing_heavy_banks = true", c.caps...)
 		if err != nil {
 			t.Errorf("%s: opting out: %v", want, err)
-		} else if share := spec.Federation.LargestShare; share != 0 && share != 50 {
-			t.Errorf("%s: opting out left a share of %d", want, share)
+		} else if portion := spec.Federation.LargestPortion; portion != 0 && portion != 50 {
+			t.Errorf("%s: opting out left a portion of %d", want, portion)
 		}
 	}
 	must.Get(readRoster(t, "", 147, 100, 100, 100))
@@ -70,7 +70,7 @@ func TestThreeHundredBanksWithZipfCapsUploadAtMost21MBByDefault(t *testing.T) {
 	if bytes > 21e6 {
 		t.Errorf("an upload has %d bytes", bytes)
 	}
-	if advice := spec.ShareAdvice(); !strings.Contains(advice, "bank-1 ") || !strings.Contains(advice, "68%") {
+	if advice := spec.PortionAdvice(); !strings.Contains(advice, "bank-1 ") || !strings.Contains(advice, "68%") {
 		t.Errorf("the dealer says %q", advice)
 	}
 	t.Log(bytes)

@@ -5,6 +5,7 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -60,6 +61,33 @@ func OpenRound(ctx context.Context, c *remote.Cluster, n round.Number) error {
 func Abandon(ctx context.Context, c *remote.Cluster, n round.Number, reason string) error {
 	_, err := Order(ctx, c, policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: reason}})
 	return err
+}
+
+// Resume confirms that the cluster was restored with a first round, and lets rounds open again.
+//
+// The order declares rounds lost up to the moment that is signed with it, and a node that lies can keep its copy
+// and file it much later. So the last of those rounds is the operator's own word, and never a node's.
+func Resume(ctx context.Context, c *remote.Cluster, first round.Number) (*api.Outcome, error) {
+	outcome := &api.Outcome{NextRound: first}
+	return outcome, c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+		ledger, err := conn.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		if first == 0 || ledger.Head.RestoredAt != first {
+			return refusal.New(refusal.BadRequest, "the cluster was not restored with round %d as its first; "+
+				"give the number that 'sealedsumd restore' was given", first)
+		}
+		tip, err := conn.Tip(ctx)
+		if err != nil || tip.Moment.Newest >= first {
+			return err // No round opens until the order has been carried out.
+		}
+		answer, err := conn.OrderAt(ctx, *tip, c.Credentials(), policy.Instruction{Resume: true})
+		if err == nil {
+			outcome.Revision, outcome.Warning = answer.Revision, cmp.Or(outcome.Warning, answer.Warning)
+		}
+		return err
+	})
 }
 
 // SetCap enrols a bank, changes its cap or, with 0, suspends it.
@@ -126,7 +154,7 @@ func Remove(ctx context.Context, c *remote.Cluster, name round.NodeName) (*api.O
 }
 
 // Drain takes a node out of service, waits until nothing needs it, and removes
-// it. It tells waiting each new reason to wait.
+// it, which revokes its name in every model. It tells waiting each new reason to wait.
 func Drain(
 	ctx context.Context, c *remote.Cluster, name round.NodeName, waiting func(reason string),
 ) (*api.Outcome, error) {
@@ -139,8 +167,12 @@ func Drain(
 	}
 	for told := ""; ; clock.Sleep(ctx, timing.Retry) {
 		outcome, err := Remove(ctx, c, name)
-		if err != nil || outcome.Waiting == "" {
-			return outcome, err
+		if err != nil {
+			return nil, err
+		}
+		if outcome.Waiting == "" {
+			// Only the first model takes the removal. The others would warn that no node has this name.
+			return outcome, revokeInModels(ctx, c, round.RevocationOfNode(name), &api.Outcome{Models: outcome.Models})
 		}
 		if outcome.Waiting != told {
 			told = outcome.Waiting
@@ -161,24 +193,46 @@ func PostMail(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle, editi
 	return err
 }
 
+// InAddedModels follows up an order of the first model, which had an outcome, in each added model.
+//
+// It takes their names from the signed orders, and goes on past one that fails. Otherwise a node could
+// invent a model, or an operator spoil one, and so keep the order from all those that come after it.
+func InAddedModels(
+	ctx context.Context, first *remote.Cluster, outcome *api.Outcome, do func(model *remote.Cluster) error,
+) error {
+	if len(outcome.Models) == 0 {
+		return nil // Two nodes have said that there are none.
+	}
+	orders, err := first.Orders(ctx)
+	if err != nil {
+		return err
+	}
+	var failures error
+	for _, name := range policy.ModelsIn(orders) {
+		origin, err := policy.ReadOrigin(first.Credentials(), first.Genesis, orders, name)
+		if err == nil {
+			model := first.ForOrigin(origin)
+			err = do(model)
+			model.CloseIdle()
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
 // revokeInModels repeats a revocation in the chain of each added model. Nodes refuse
 // the owner's calls without that, but would still count its signatures there.
 func revokeInModels(ctx context.Context, c *remote.Cluster, r round.Revocation, first *api.Outcome) error {
-	for _, name := range first.Models {
-		model, err := c.ForModel(ctx, name)
-		if err != nil {
-			return err
-		}
-		defer model.CloseIdle()
+	return InAddedModels(ctx, c, first, func(model *remote.Cluster) error {
 		outcome, err := revoke(ctx, model, r)
 		switch {
 		case refusal.Is(err, refusal.BadRequest) && r.Role == string(identity.Bank):
 			// The first model took the order, so this is a bank that is not on this roster.
 		case err != nil:
-			return fmt.Errorf("model %s has yet to revoke %s, so give the order again: %w", name, r, err)
+			return fmt.Errorf("model %s has yet to revoke %s, so give the order again: %w", model.Model(), r, err)
 		case outcome.Warning != "":
-			first.Warning += fmt.Sprintf(" Model %s: %s", name, outcome.Warning)
+			first.Warning += fmt.Sprintf(" Model %s: %s", model.Model(), outcome.Warning)
 		}
-	}
-	return nil
+		return nil
+	})
 }

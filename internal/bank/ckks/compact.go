@@ -43,9 +43,9 @@ func (r *Round) keySum(banks []Contributor) UploadKey {
 	total := make(UploadKey, r.key.ring().N())
 	var mu sync.Mutex
 	var workers sync.WaitGroup
-	for share := range slices.Chunk(banks, max(len(banks)/runtime.GOMAXPROCS(0)+1, fewestKeysForACore)) {
+	for some := range slices.Chunk(banks, max(len(banks)/runtime.GOMAXPROCS(0)+1, fewestKeysForACore)) {
 		workers.Go(func() {
-			sum := r.keySumOnOneCore(share)
+			sum := r.keySumOnOneCore(some)
 			mu.Lock()
 			defer mu.Unlock()
 			total.Add(sum)

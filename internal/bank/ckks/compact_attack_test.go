@@ -113,8 +113,8 @@ func TestNoMaskServesTwice(t *testing.T) {
 	}
 }
 
-// The sum of random keys opens the sum of the uploads, and no single upload.
-func TestTheKeySumOpensOnlyTheSum(t *testing.T) {
+// The sum of random keys unmasks the sum of the uploads, and no single upload.
+func TestTheKeySumUnmasksOnlyTheSum(t *testing.T) {
 	k := oneCiphertextKey(plan.Compact)
 	r, p := thisRound(k), k.params
 	keySum, sum := make(UploadKey, k.ring().N()), p.NewSum(0, 1)

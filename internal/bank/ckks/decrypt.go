@@ -82,7 +82,7 @@ func (r *Round) newDecryptor(banks []Contributor) *Decryptor {
 }
 
 // Decrypt writes the weighted average for ciphertext index into dst, whose
-// length is that ciphertext's share of the update. It leaves dst alone unless
+// length is that ciphertext's part of the update. It leaves dst alone unless
 // the check slots or the marker are right.
 func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
 	if d.round.key.plan.Summed {

@@ -69,7 +69,7 @@ func (r *Round) newEncryptor(weight uint64) *Encryptor {
 func (e *Encryptor) Nonce() [NonceBytes]byte { return e.nonce }
 
 // Encrypt writes ciphertext index of the update into dst, which must hold
-// exactly UploadBytes. values is that ciphertext's share of the update:
+// exactly UploadBytes. values is that ciphertext's part of the update:
 // ValuesPerCiphertext of them, or what remains for the last.
 func (e *Encryptor) Encrypt(dst []byte, index int, values []float32) error {
 	if e.round.key.plan.Summed {

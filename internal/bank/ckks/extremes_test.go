@@ -154,6 +154,9 @@ func TestASumLighterThanThePlanIsRefused(t *testing.T) {
 }
 
 func TestTenThousandBanks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	// Unless -crowd is given, each of 100 encryptions is folded for 100 of the
 	// banks. That is the harder case, because their noise does not average out.
 	t.Run("standard", func(t *testing.T) {

@@ -19,12 +19,12 @@ func (r *Round) secretKey(in *ring.Ring, s ring.Poly, index int) {
 	sampleTernary(in, s, r.derive(keyLabel, bigEndian(uint64(index))))
 }
 
-// addMarkers adds share times a bank's markers, one for each ciphertext of the
+// addMarkers adds portion times a bank's markers, one for each ciphertext of the
 // round, to markers. A marker lies within the bound, like any value.
-func (r *Round) addMarkers(markers []float64, bank string, share float64) {
+func (r *Round) addMarkers(markers []float64, bank string, portion float64) {
 	random := make([]byte, 2*len(markers))
 	r.derive(markerLabel, []byte(bank)).fill(random)
-	unit := share * r.key.plan.Bound / (1 << 15)
+	unit := portion * r.key.plan.Bound / (1 << 15)
 	for i := range markers {
 		markers[i] += unit * float64(int16(binary.LittleEndian.Uint16(random[2*i:])))
 	}

@@ -180,6 +180,9 @@ func guessKey(r *ring.Ring, evidence ring.Poly) []int64 {
 // This is why no key serves twice. The test uses one 1,222 times, as two rounds
 // of 5 million parameters would under a long-lived key.
 func TestOnlyAReusedKeyFallsToStatistics(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	k := oneCiphertextKey(plan.Standard)
 	lit := k.Plan().Residue

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
@@ -14,11 +15,23 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
-// readVectors decodes the nth JSON block of the specification.
-func readVectors(t *testing.T, n int, vectors any) {
+// The vectors are those of the specification, and those that each release had.
+func TestDocumentedVectors(t *testing.T) {
+	kept := must.Get(filepath.Glob("../../../testdata/releases/*/ciphertexts.md"))
+	for _, page := range append(kept, "../../../docs/ciphertexts.md") {
+		t.Run(filepath.Base(filepath.Dir(page)), func(t *testing.T) {
+			checkArithmetic(t, page)
+			checkCompactKey(t, page)
+			checkStandardKey(t, page)
+		})
+	}
+}
+
+// readVectors decodes the nth JSON block of a page.
+func readVectors(t *testing.T, page string, n int, vectors any) {
 	t.Helper()
 	blocks := regexp.MustCompile("(?s)```json(.*?)```").
-		FindAllSubmatch(must.Get(os.ReadFile("../../../docs/ciphertexts.md")), -1)
+		FindAllSubmatch(must.Get(os.ReadFile(page)), -1)
 	if err := json.Unmarshal(blocks[n][1], vectors); err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +53,7 @@ func toNinePlaces(values []float64) (rounded []float64) {
 	return rounded
 }
 
-func TestDocumentedArithmetic(t *testing.T) {
+func checkArithmetic(t *testing.T, page string) {
 	var vectors [2]struct {
 		Format              residue.Literal
 		Index               int
@@ -48,7 +61,7 @@ func TestDocumentedArithmetic(t *testing.T) {
 		Fingerprint         residue.Fingerprint
 		Upload, Sum, Shrunk string
 	}
-	readVectors(t, 0, &vectors)
+	readVectors(t, page, 0, &vectors)
 	for _, v := range vectors {
 		p, upload := must.Get(residue.New(v.Format)), must.Get(hex.DecodeString(v.Upload))
 		wantField(t, "fingerprint", must.Get(p.Check(v.Index, upload)), v.Fingerprint)
@@ -85,13 +98,13 @@ func (v keyVector) open(t *testing.T) (*Round, []byte) {
 	return k.Round(v.Round), shrunk
 }
 
-func TestDocumentedCompactKey(t *testing.T) {
+func checkCompactKey(t *testing.T, page string) {
 	var v struct {
 		keyVector
 		Nonce                      string
 		Key, Mask, Product, Upload []uint64
 	}
-	readVectors(t, 1, &v)
+	readVectors(t, page, 1, &v)
 	r, shrunk := v.open(t)
 	k, w := r.key, r.key.workspace()
 	banks := []Contributor{{v.Bank, v.Weight, [NonceBytes]byte(must.Get(hex.DecodeString(v.Nonce)))}}
@@ -113,14 +126,14 @@ func TestDocumentedCompactKey(t *testing.T) {
 	wantField(t, "values", toNinePlaces(w.values), v.Values)
 }
 
-func TestDocumentedStandardKey(t *testing.T) {
+func checkStandardKey(t *testing.T, page string) {
 	var v struct {
 		keyVector
 		Key     []int64
 		Marker  float64
 		Rounded []float64
 	}
-	readVectors(t, 2, &v)
+	readVectors(t, page, 2, &v)
 	r, shrunk := v.open(t)
 	k, w := r.key, r.key.workspace()
 	s := k.liftRing.NewPoly()

@@ -74,24 +74,25 @@ func TestAHolderTakesOnlySharesThatTheirBankSigned(t *testing.T) {
 	}
 }
 
-func TestAHolderVotesOnlyForASetThatMeetsEveryonesTerms(t *testing.T) {
+func TestAHolderPledgesOnlyForASetThatMeetsEveryonesTerms(t *testing.T) {
 	p := newPanelWithLimit(t, 0)
 	upload := sharing.Upload{Round: 1, Bank: p.kits.Bank("bank-9"), Weight: 1, Terms: round.Terms{Quorum: testBanks + 1}}
 	_, strict, err := sharing.NewEncryptor(p.key, p.key.Round(1), upload)
 	must.Do(err)
 	expectAnswer(t, "a strict bank's share", p.holders[0].Answer(checkOf(strict, 0)), "")
 	all, withStrict := p.without(-1), holders.Listed{Bank: "bank-9", Nonce: strict.Header.Nonce()}
-	vote := func(banks ...holders.Listed) holders.Answer {
-		return p.ask(0, holders.Call{Open: &holders.Open{Banks: banks}})
+	pledge := func(banks ...holders.Listed) holders.Answer {
+		return p.ask(0, holders.Call{Unmask: &holders.Unmask{Banks: banks}})
 	}
-	expectAnswer(t, "too few banks", vote(all[:2]...), "this holder's terms")
-	expectAnswer(t, "too few for one of them", vote(all[0], all[1], all[2], withStrict), "the terms of bank-9")
-	expectAnswer(t, "a bank twice", vote(all[0], all[1], all[1]), "listed twice")
-	expectAnswer(t, "an invented bank", vote(all[0], all[1], holders.Listed{Bank: "bank-7"}), "has no share of the upload")
-	expectAnswer(t, "a sound set", vote(append(all, withStrict)...), "")
-	expectAnswer(t, "a second set", vote(all...), "voted")
+	expectAnswer(t, "too few banks", pledge(all[:2]...), "this holder's terms")
+	expectAnswer(t, "too few for one of them", pledge(all[0], all[1], all[2], withStrict), "the terms of bank-9")
+	expectAnswer(t, "a bank twice", pledge(all[0], all[1], all[1]), "listed twice")
+	expectAnswer(t, "an invented bank",
+		pledge(all[0], all[1], holders.Listed{Bank: "bank-7"}), "has no share of the upload")
+	expectAnswer(t, "a sound set", pledge(append(all, withStrict)...), "")
+	expectAnswer(t, "a second set", pledge(all...), "pledged")
 	p.restart(0)
-	expectAnswer(t, "a second set after a restart", vote(all...), "voted")
+	expectAnswer(t, "a second set after a restart", pledge(all...), "pledged")
 }
 
 func TestAHolderPassesNoUploadThatTooManyHoldersLack(t *testing.T) {
@@ -123,13 +124,14 @@ func TestAHolderDeletesTheSharesOfEarlierRoundsOnly(t *testing.T) {
 	count := func() int { return len(must.Get(filepath.Glob(filepath.Join(h.Dir, "shares", "*")))) }
 	h.forgetBefore(holders.Scope{Model: "cards", Round: 9})
 	if count() != 3 {
-		t.Error("promise 1, that a receipted update is saved: opening another model's round deleted shares")
+		t.Error("promise 1, that a receipted update is saved: unmasking another model's round deleted shares")
 	}
 	h.forgetBefore(second.Header.Scope)
 	if count() != 2 {
-		t.Errorf("promises 1 and 13: %d rounds have shares, and should be the opened one and the next", count())
+		t.Errorf("promises 1 and 13: %d rounds have shares, and should be the unmasked one and the next", count())
 	}
-	expectAnswer(t, "a share of a round that has ended", h.Answer(checkOf(p.envelopes[0], 0)), "has opened a later round")
+	expectAnswer(t, "a share of a round that has ended",
+		h.Answer(checkOf(p.envelopes[0], 0)), "has unmasked a later round")
 }
 
 func TestAHolderUsesNoFileThatHasRotted(t *testing.T) {
@@ -143,9 +145,9 @@ func TestAHolderUsesNoFileThatHasRotted(t *testing.T) {
 		} {
 			must.Do(os.WriteFile(path, rotten, 0o600))
 			p.restart(0)
-			a := p.ask(0, holders.Call{Open: &holders.Open{Banks: p.without(-1)}})
+			a := p.ask(0, holders.Call{Unmask: &holders.Unmask{Banks: p.without(-1)}})
 			if !bytes.Equal(rotten, sound) {
-				expectAnswer(t, "a vote with "+filepath.Base(path)+" rotten", a, "has no share")
+				expectAnswer(t, "a pledge with "+filepath.Base(path)+" rotten", a, "has no share")
 			}
 		}
 		must.Do(os.WriteFile(path, sound, 0o600))
@@ -179,32 +181,32 @@ func TestAHolderTakesOnlySoManySoundSharesFromABank(t *testing.T) {
 	}
 }
 
-func TestAHolderOpensOnlyOneOfTwoRoundsThatABankTakesForOne(t *testing.T) {
+func TestAHolderUnmasksOnlyOneOfTwoRoundsThatABankTakesForOne(t *testing.T) {
 	p := newPanelWithLimit(t, 0)
 	// The banks believe that no round has published since the start.
-	voteIn := func(seat int, n round.Number) holders.Answer {
-		call := holders.Call{Open: &holders.Open{}}
+	pledgeIn := func(seat int, n round.Number) holders.Answer {
+		call := holders.Call{Unmask: &holders.Unmask{}}
 		for _, first := range p.envelopes {
 			upload := sharing.Upload{
-				Round: n, Bank: p.kits.Bank(first.Header.Bank), Weight: 1, Terms: first.Header.Terms, Unopened: 1,
+				Round: n, Bank: p.kits.Bank(first.Header.Bank), Weight: 1, Terms: first.Header.Terms, Masked: 1,
 			}
 			_, e, err := sharing.NewEncryptor(p.key, p.key.Round(uint64(n)), upload)
 			must.Do(err)
 			p.holders[seat].Answer(checkOf(e, seat))
 			call.Scope = e.Header.Scope
-			call.Open.Banks = append(call.Open.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
+			call.Unmask.Banks = append(call.Unmask.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
 		}
 		return p.holders[seat].Answer(call)
 	}
-	first := holders.Call{Open: &holders.Open{Banks: p.without(-1)}}
+	first := holders.Call{Unmask: &holders.Unmask{Banks: p.without(-1)}}
 	expectAnswer(t, "round 1", p.ask(0, first), "")
-	expectAnswer(t, "round 2 after round 1", voteIn(0, 2), "this holder voted to open it")
-	expectAnswer(t, "round 2", voteIn(1, 2), "")
-	expectAnswer(t, "round 1 after round 2", p.ask(1, first), "voted")
-	expectAnswer(t, "a far round", voteIn(2, maxRounds+2), "no round has published since")
+	expectAnswer(t, "round 2 after round 1", pledgeIn(0, 2), "this holder pledged to unmask it")
+	expectAnswer(t, "round 2", pledgeIn(1, 2), "")
+	expectAnswer(t, "round 1 after round 2", p.ask(1, first), "pledged")
+	expectAnswer(t, "a far round", pledgeIn(2, maxRounds+2), "no round has published since")
 }
 
-// A holder cannot open another's share, so only the checksum keeps it from passing on rot, for which the
+// A holder cannot unseal another's share, so only the checksum keeps it from passing on rot, for which the
 // bank would be blamed.
 func TestAHolderPassesOnNoSpareShareThatHasRotted(t *testing.T) {
 	p := newPanelWithLimit(t, 0)
@@ -220,5 +222,50 @@ func TestAHolderPassesOnNoSpareShareThatHasRotted(t *testing.T) {
 	}
 	if missed := p.ask(0, holders.Call{Spares: &holders.Spares{Seat: 1}}).Missed; len(missed.Shares) > 0 {
 		t.Error("promise 13, that only a bank that cheats is named: a rotten share was passed on")
+	}
+}
+
+func TestAHolderGivesOutItsSumOnlyForAThresholdOfPledges(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	log, request := p.restartOn(0, localFiles{}), holders.Unmask{Banks: p.without(-1), Pledges: map[int][]byte{}}
+	for seat := range p.holders {
+		request.Pledges[seat] = p.ask(seat, holders.Call{Unmask: &holders.Unmask{Banks: request.Banks}}).Pledge
+		a := p.ask(0, holders.Call{Unmask: &request})
+		if (a.Sum != nil) != (len(request.Pledges) >= p.key.Holders().Threshold) {
+			t.Errorf("promise 13, that only one set is unmasked: with %d pledges the sum is %v", seat+1, a.Sum != nil)
+		}
+	}
+	p.ask(0, holders.Call{Unmask: &holders.Unmask{Banks: p.without(0)}})
+	counts := &p.holders[0].Counts
+	if counts.Unmasked.Load() != 1 || counts.RefusedSets.Load() != 1 || log.Count("unmasked a round") != 1 {
+		t.Errorf("after one sum and one refused set, it counts %d and %d, and logged:\n%s",
+			counts.Unmasked.Load(), counts.RefusedSets.Load(), log)
+	}
+}
+
+func TestAHolderThatWasAwayGetsEveryShareThatItMissed(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	const away, missed = 0, sparesPerCall + 1
+	for bank := range missed {
+		e := p.encrypt(testBanks+bank, 1)
+		p.hand(1, e)
+		judge := &holders.Judge{
+			Upload: holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}, Spares: map[int][]byte{away: e.Sealed[away]},
+		}
+		expectAnswer(t, "a spare share", p.ask(1, holders.Call{Judge: judge}), "")
+	}
+	ask := &holders.Spares{Seat: away}
+	for _, want := range []int{sparesPerCall, 1, 0} {
+		keep := p.ask(1, holders.Call{Spares: ask}).Missed
+		if len(keep.Shares) != want {
+			t.Fatalf("promise 10, that a fault costs only time: a call brings %d shares, want %d", len(keep.Shares), want)
+		}
+		expectAnswer(t, "the missed shares", p.ask(away, holders.Call{Keep: keep}), "")
+		for _, share := range keep.Shares {
+			ask.Delivered = append(ask.Delivered, share.Header.ID())
+		}
+	}
+	if got := p.holders[away].Counts.CaughtUp.Load(); got != missed {
+		t.Errorf("promise 10, that a fault costs only time: it has caught up on %d of %d", got, missed)
 	}
 }

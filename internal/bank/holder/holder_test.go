@@ -80,7 +80,9 @@ func (p *panel) ask(seat int, call holders.Call) holders.Answer {
 
 func (p *panel) restart(seat int) { p.holders[seat] = must.Get(Open(p.holders[seat].Config)) }
 
-func (p *panel) votePath(seat int) string { return filepath.Join(p.holders[seat].Dir, "votes", "1") }
+func (p *panel) pledgePath(seat int) string {
+	return filepath.Join(p.holders[seat].Dir, "pledges", "1")
+}
 
 // without lists every bank but one, if there is such a bank.
 func (p *panel) without(bank int) (banks []holders.Listed) {
@@ -92,63 +94,63 @@ func (p *panel) without(bank int) (banks []holders.Listed) {
 	return banks
 }
 
-// setsOpened plays lying nodes that ask for two sets in a random order, show any votes that they
-// have for either, and crash holders. Some holders come back with an old disk, and so vote again.
-func (p *panel) setsOpened(random *rand.Rand, forgetful int) int {
+// setsUnmasked plays lying nodes that ask for two sets in a random order, show any pledges that they
+// have for either, and crash holders. Some holders come back with an old disk, and so pledge again.
+func (p *panel) setsUnmasked(random *rand.Rand, forgetful int) int {
 	for seat := range p.holders {
-		os.Remove(p.votePath(seat))
+		os.Remove(p.pledgePath(seat))
 		p.restart(seat)
 	}
 	sets := [2][]holders.Listed{p.without(-1), p.without(random.IntN(testBanks))}
-	votes, opened := [2]map[int][]byte{{}, {}}, map[int]bool{}
+	pledges, unmasked := [2]map[int][]byte{{}, {}}, map[int]bool{}
 	for range 80 {
 		seat, set := random.IntN(len(p.holders)), random.IntN(2)
 		if random.IntN(3) == 0 {
 			if seat < forgetful {
-				os.Remove(p.votePath(seat))
+				os.Remove(p.pledgePath(seat))
 			}
 			p.restart(seat)
 		}
-		a := p.ask(seat, holders.Call{Open: &holders.Open{Banks: sets[set], Votes: votes[(set+random.IntN(8)/7)%2]}})
-		if a.Vote != nil {
-			votes[set][seat] = a.Vote
+		a := p.ask(seat, holders.Call{Unmask: &holders.Unmask{Banks: sets[set], Pledges: pledges[(set+random.IntN(8)/7)%2]}})
+		if a.Pledge != nil {
+			pledges[set][seat] = a.Pledge
 		}
 		if a.Sum != nil {
-			opened[set] = true
+			unmasked[set] = true
 		}
 	}
-	return len(opened)
+	return len(unmasked)
 }
 
-func TestRandomCallsAndCrashesOpenOneSetAtMost(t *testing.T) {
+func TestRandomCallsAndCrashesUnmaskOneSetAtMost(t *testing.T) {
 	p := newPanel(t)
 	var counts []int
 	for seed := range uint64(20) {
-		counts = append(counts, p.setsOpened(rand.New(rand.NewPCG(seed, 0)), 2))
+		counts = append(counts, p.setsUnmasked(rand.New(rand.NewPCG(seed, 0)), 2))
 	}
 	if slices.Max(counts) != 1 {
-		t.Errorf("sets opened, by seed: %v", counts)
+		t.Errorf("sets unmasked, by seed: %v", counts)
 	}
-	// The same nodes do find two sets once too many holders forget their votes.
-	for seed := uint64(0); p.setsOpened(rand.New(rand.NewPCG(seed, 0)), 5) < 2; seed++ {
+	// The same nodes do find two sets once too many holders forget their pledges.
+	for seed := uint64(0); p.setsUnmasked(rand.New(rand.NewPCG(seed, 0)), 5) < 2; seed++ {
 		if seed == 20 {
 			t.Fatal("the attack never works, so this test shows nothing")
 		}
 	}
 }
 
-func TestAHolderDoesNotVoteUnlessItCanRecordThat(t *testing.T) {
-	p, ballot := newPanel(t), new(holders.Open)
-	ballot.Banks = p.without(-1)
-	must.Do(os.RemoveAll(filepath.Dir(p.votePath(0))))
-	if a := p.ask(0, holders.Call{Open: ballot}); a.Vote != nil {
-		t.Error("a holder voted although its disk failed")
+func TestAHolderDoesNotPledgeUnlessItCanRecordThat(t *testing.T) {
+	p, request := newPanel(t), new(holders.Unmask)
+	request.Banks = p.without(-1)
+	must.Do(os.RemoveAll(filepath.Dir(p.pledgePath(0))))
+	if a := p.ask(0, holders.Call{Unmask: request}); a.Pledge != nil {
+		t.Error("a holder pledged although its disk failed")
 	}
-	p.ask(1, holders.Call{Open: ballot})
-	must.Do(os.WriteFile(p.votePath(1), nil, 0o600))
+	p.ask(1, holders.Call{Unmask: request})
+	must.Do(os.WriteFile(p.pledgePath(1), nil, 0o600))
 	p.restart(1)
-	if a := p.ask(1, holders.Call{Open: ballot}); a.Vote != nil {
-		t.Error("a holder voted although the record of its vote had rotted")
+	if a := p.ask(1, holders.Call{Unmask: request}); a.Pledge != nil {
+		t.Error("a holder pledged although the record of its pledge had rotted")
 	}
 }
 
@@ -172,15 +174,15 @@ func TestARottenShareIsNotUsedAndNotBlamedOnItsBank(t *testing.T) {
 	text[len(text)/2] ^= 1
 	must.Do(os.WriteFile(path, text, 0o600))
 	p.restart(0)
-	ballot := holders.Call{Open: &holders.Open{Banks: p.without(-1)}}
-	a := p.ask(0, ballot)
+	request := holders.Call{Unmask: &holders.Unmask{Banks: p.without(-1)}}
+	a := p.ask(0, request)
 	if a.Refusal == nil || a.Refusal.Code != refusal.NotHeld || p.holders[0].Counts.Rejected.Load() != 0 {
 		t.Errorf("with a rotten share: %v", a.Refusal)
 	}
 	p.ask(0, holders.Call{
 		Keep: &holders.Keep{Charter: &e.Charter, Shares: []holders.Share{{Header: e.Header, Sealed: e.Sealed[0]}}},
 	})
-	if a := p.ask(0, ballot); a.Vote == nil {
+	if a := p.ask(0, request); a.Pledge == nil {
 		t.Errorf("with the share given back: %v", a.Refusal)
 	}
 }

@@ -15,9 +15,9 @@ func (p *panel) hand(seat int, e *holders.Envelope) holders.Answer {
 	return p.holders[seat].Answer(holders.Call{Scope: e.Header.Scope, Check: check})
 }
 
-// openSecondRound has the first holder give out its sum for round 2, and forget round 1.
-func (p *panel) openSecondRound(t *testing.T) {
-	ballot := holders.Open{Votes: map[int][]byte{}}
+// unmaskSecondRound has the first holder give out its sum for round 2, and forget round 1.
+func (p *panel) unmaskSecondRound(t *testing.T) {
+	request := holders.Unmask{Pledges: map[int][]byte{}}
 	var scope holders.Scope
 	for bank := range testQuorum {
 		e := p.encrypt(bank, 2)
@@ -25,13 +25,13 @@ func (p *panel) openSecondRound(t *testing.T) {
 			p.hand(seat, e)
 		}
 		scope = e.Header.Scope
-		ballot.Banks = append(ballot.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
+		request.Banks = append(request.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
 	}
 	for seat, h := range p.holders {
-		ballot.Votes[seat] = h.Answer(holders.Call{Scope: scope, Open: &holders.Open{Banks: ballot.Banks}}).Vote
+		request.Pledges[seat] = h.Answer(holders.Call{Scope: scope, Unmask: &holders.Unmask{Banks: request.Banks}}).Pledge
 	}
-	if a := p.holders[0].Answer(holders.Call{Scope: scope, Open: &ballot}); a.Sum == nil {
-		t.Fatalf("round 2 was not opened: %v", a.Refusal)
+	if a := p.holders[0].Answer(holders.Call{Scope: scope, Unmask: &request}); a.Sum == nil {
+		t.Fatalf("round 2 was not unmasked: %v", a.Refusal)
 	}
 	p.holders[0].forgetBefore(scope) // It has begun that in the background.
 }
@@ -40,8 +40,8 @@ func (p *panel) openSecondRound(t *testing.T) {
 func TestNodesCannotResetTheLimitOnVerdicts(t *testing.T) {
 	for name, reset := range map[string]func(*testing.T, *panel){
 		"a restart":                   func(_ *testing.T, p *panel) { p.restart(0) },
-		"a later round":               func(t *testing.T, p *panel) { p.openSecondRound(t) },
-		"a later round and a restart": func(t *testing.T, p *panel) { p.openSecondRound(t); p.restart(0) },
+		"a later round":               func(t *testing.T, p *panel) { p.unmaskSecondRound(t) },
+		"a later round and a restart": func(t *testing.T, p *panel) { p.unmaskSecondRound(t); p.restart(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPanel(t)
@@ -78,7 +78,7 @@ func TestWithoutANormLimitNothingIsSketched(t *testing.T) {
 	e := p.envelopes[0]
 	upload := holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}
 	if a := p.hand(0, e); a.Refusal != nil || a.Challenge != (sketch.Challenge{}) {
-		t.Errorf("a challenge of %x, and the refusal %v", a.Challenge, a.Refusal)
+		t.Errorf("promise 13: with no screen, a challenge of %x, and the refusal %v", a.Challenge, a.Refusal)
 	}
 	if a := p.ask(0, holders.Call{Part: &upload}); a.Refusal == nil || a.Part != nil {
 		t.Error("a holder sketched its share")
@@ -102,5 +102,16 @@ func TestAHolderRefusesToScreenASmallModel(t *testing.T) {
 	charter.Plan.Parameters = 16
 	if _, err := p.holders[0].sit(holders.Scope{Charter: charter.Hash(), Round: 1}, &charter); err == nil {
 		t.Error("a holder would sketch a model of 16 parameters")
+	}
+}
+
+func TestTooFewPartsAreNoReasonToRejectABank(t *testing.T) {
+	p := newPanel(t)
+	e := p.envelopes[0]
+	judge := &holders.Judge{
+		Upload: holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}, Sketch: make([]uint64, sketch.Length),
+	}
+	if a := p.ask(0, holders.Call{Judge: judge}); a.Refusal == nil || a.Refusal.Code == refusal.RejectedUpdate {
+		t.Errorf("promise 13, that only a bank that cheats is named: with no parts, the verdict is %v", a.Refusal)
 	}
 }

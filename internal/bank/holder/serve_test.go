@@ -3,6 +3,8 @@ package holder
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // quietNode has no calls. It names the node "new" whenever it is up.
@@ -50,4 +55,106 @@ func TestAHolderOutlivesEveryNodeInItsKit(t *testing.T) {
 			t.Error("after a restart and a long outage, it has forgotten the node that it was told of")
 		}
 	})
+}
+
+// scriptedNode answers each poll after a second, with what a function gives.
+type scriptedNode struct {
+	calls  func() (api.Calls, error)
+	answer func() error
+}
+
+func (n scriptedNode) Answer(context.Context, holders.Answer) error { return n.answer() }
+func (scriptedNode) CloseIdle()                                     {}
+
+func (n scriptedNode) Poll(ctx context.Context, _ bool) (api.Calls, error) {
+	if !clock.Sleep(ctx, time.Second) {
+		return api.Calls{}, ctx.Err()
+	}
+	return n.calls()
+}
+
+// serve runs a holder whose kit names the nodes "first" and "dead". Only the first answers.
+func serve(t *testing.T, files Files, first scriptedNode) (server *Server, log *must.Log, stop func()) {
+	dir, log := t.TempDir(), new(must.Log)
+	_, _, err := Init(dir, "holder")
+	must.Do(err)
+	h := must.Get(Open(Config{Dir: dir, Files: files, Terms: round.Terms{Quorum: 1}, Log: log.Logger()}))
+	inKit := []kit.Address{{Name: "first", URL: "https://first"}, {Name: "dead", URL: "https://dead"}}
+	server = NewServerOver(h, inKit, func(a kit.Address) Node {
+		if a == inKit[0] {
+			return first
+		}
+		return quietNode{func() bool { return false }}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	go server.Run(ctx)
+	return server, log, func() { cancel(); synctest.Wait() }
+}
+
+func TestAHolderForgetsOnlyAnAddressThatNoNodeNamesAnyMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var saves atomic.Int64
+		files := watchedFiles{before: func(operation, _ string) error {
+			if operation == "write" && saves.Add(1) == 1 {
+				return errBroken
+			}
+			return nil
+		}}
+		namedUntil := time.Now().Add(2 * forgetAfter)
+		server, log, stop := serve(t, files, scriptedNode{calls: func() (calls api.Calls, err error) {
+			if time.Now().Before(namedUntil) {
+				calls.Nodes = []api.Address{
+					{Name: "dead", URL: "https://dead"}, {Name: "new", URL: "https://new"}, {Name: "plain", URL: "http://plain"},
+				}
+			}
+			return calls, nil
+		}})
+		time.Sleep(3*forgetAfter - time.Minute)
+		before := len(server.Addresses())
+		time.Sleep(3 * time.Minute)
+		if after := server.Addresses(); before != 3 || len(after) != 2 {
+			t.Errorf("it should poll the kit's two nodes, and for a while the new one: it had %d, then %v", before, after)
+		}
+		stop()
+		if saves.Load() != 2 || log.Count("could not be saved") != 1 || log.Count("lost a node") > 0 {
+			t.Errorf("one list, whose first write failed, took %d writes:\n%s", saves.Load(), log)
+		}
+	})
+}
+
+func TestOneNodeCannotHaveAHolderPollWithoutEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var flood api.Calls
+		for i := range 2 * maxLinks {
+			flood.Nodes = append(flood.Nodes, api.Address{URL: fmt.Sprint("https://", i)})
+		}
+		server, _, stop := serve(t, localFiles{}, scriptedNode{calls: func() (api.Calls, error) { return flood, nil }})
+		defer stop()
+		time.Sleep(1500 * time.Millisecond)
+		if got := len(server.Addresses()); got != maxLinks {
+			t.Errorf("it polls %d addresses", got)
+		}
+	})
+}
+
+func TestAnAnswerIsSentAgainOnlyIfThatMayHelp(t *testing.T) {
+	for failure, want := range map[error]int64{nil: 1, errBroken: 3, refusal.New(refusal.Forbidden, "no"): 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var polls, sent atomic.Int64
+			_, log, stop := serve(t, localFiles{}, scriptedNode{
+				calls: func() (api.Calls, error) {
+					if polls.Add(1) > 1 {
+						return api.Calls{}, errBroken
+					}
+					return api.Calls{Calls: make([]holders.Call, 1)}, nil
+				},
+				answer: func() error { sent.Add(1); return failure },
+			})
+			defer stop()
+			time.Sleep(time.Minute)
+			if sent.Load() != want || log.Count("connected") != 1 || log.Count("lost a node") != 1 {
+				t.Errorf("after %v it was sent %d times, want %d:\n%s", failure, sent.Load(), want, log)
+			}
+		})
+	}
 }

@@ -27,9 +27,9 @@ type roundShares struct {
 	*sharing.Seat
 	charter *holders.Charter
 	disk    disk
-	// voted is the set whose vote is known to be durable. It saves a second sync while the banks wait.
-	voted  atomic.Pointer[round.Hash]
-	opened atomic.Bool
+	// pledged is the set whose pledge is known to be durable. It saves a second sync while the banks wait.
+	pledged  atomic.Pointer[round.Hash]
+	unmasked atomic.Bool
 
 	mu    sync.Mutex
 	banks map[round.Bank]*bankShares
@@ -61,7 +61,7 @@ func (r *roundShares) load(log *slog.Logger) error {
 			u, err = r.add(holders.Share{Header: saved.Header, Sealed: saved.Sealed[r.Index]})
 		}
 		if err != nil {
-			log.Warn("a saved share is damaged, so this holder may not be able to open its round", "file", name, "error", err)
+			log.Warn("a saved share is damaged, so this holder may not be able to unmask its round", "file", name, "error", err)
 			return
 		}
 		u.saved = true
@@ -72,7 +72,7 @@ func (r *roundShares) load(log *slog.Logger) error {
 
 // add checks a share and remembers it, unless it is known already. It is not saved yet.
 func (r *roundShares) add(s holders.Share) (*upload, error) {
-	share, err := r.OpenShare(s.Header.Header, s.Sealed)
+	share, err := r.UnsealShare(s.Header.Header, s.Sealed)
 	if err != nil {
 		return nil, reject(s.Header.Header, err)
 	}

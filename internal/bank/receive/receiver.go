@@ -155,7 +155,7 @@ func (r *Receiver) restore(d *ckks.Decryptor, s *scratch, shard int, low []byte)
 	whole, isRight := resize(&s.whole, span.Count*size), true
 	last := r.memory.read(&s.last, len(r.valuesOf(span)), span.First)
 	for i := range span.Count {
-		values := share(r.Values, r.key, span.First+i)
+		values := valuesOf(r.Values, r.key, span.First+i)
 		r.memory.recall(values, last[2*i*r.key.Plan().ValuesPerCiphertext:])
 		// A wrong sum fails here too. Decrypting the whole shard will then say so.
 		if d.Restore(whole[i*size:][:size], values, span.First+i, low[i*lowSize:][:lowSize], lowBits) != nil {
@@ -192,9 +192,9 @@ func (r *Receiver) decrypt(d *ckks.Decryptor, s *scratch, shard int, whole []byt
 	for ciphertext := range slices.Chunk(whole, r.key.Params().ShrunkBytes()) {
 		var err error
 		if r.Totals != nil {
-			err = d.DecryptTotals(share(r.Totals, r.key, index), index, ciphertext)
+			err = d.DecryptTotals(valuesOf(r.Totals, r.key, index), index, ciphertext)
 		} else {
-			err = d.Decrypt(share(r.Values, r.key, index), index, ciphertext)
+			err = d.Decrypt(valuesOf(r.Values, r.key, index), index, ciphertext)
 		}
 		if err != nil {
 			return refusal.New(refusal.VerificationFailed,
@@ -228,8 +228,8 @@ func (r *Receiver) valuesOf(span round.Span) []float32 {
 	return r.Values[span.First*each : min((span.First+span.Count)*each, len(r.Values))]
 }
 
-// share returns the values of one ciphertext.
-func share[T any](values []T, key *ckks.Key, index int) []T {
+// valuesOf returns the values of one ciphertext.
+func valuesOf[T any](values []T, key *ckks.Key, index int) []T {
 	each := key.Plan().ValuesPerCiphertext
 	return values[index*each : min((index+1)*each, len(values))]
 }

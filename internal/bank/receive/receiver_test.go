@@ -60,7 +60,7 @@ func (x *training) publish(step float32) {
 		sum := make([]byte, span.Count*params.UploadBytes())
 		for i := range span.Count {
 			must.Do(encryptor.Encrypt(sum[i*params.UploadBytes():][:params.UploadBytes()],
-				span.First+i, share(x.model, x.key, span.First+i)))
+				span.First+i, valuesOf(x.model, x.key, span.First+i)))
 		}
 		whole := must.Get(params.Shrink(sum, x.weight))
 		low, high := params.Split(whole, x.lowBits)
@@ -96,7 +96,7 @@ func (x *training) want(what string, parts ...api.Part) {
 	asked, got, err := x.receive(x.dir)
 	_, whole, _ := x.receive("")
 	if err != nil || !slices.Equal(asked, parts) || !slices.Equal(got, whole) {
-		x.t.Fatalf("%s: asked for %v, want %v; the same values: %t; error: %v",
+		x.t.Fatalf("promise 6, %s: asked for %v, want %v; the same values: %t; error: %v",
 			what, asked, parts, slices.Equal(got, whole), err)
 	}
 	for i, v := range got {

@@ -18,8 +18,10 @@ const (
 	// Meanwhile it sends pulses, so a node that has stopped is noticed much sooner.
 	pollFor = api.MaxWait * 3 / 5
 	// pulseGrace is how late a pulse may be, apart from the network's delay.
+	// journal/round-trips.md has the added waits with it, when a node stops at the close.
 	pulseGrace = 500 * time.Millisecond
 	// placementWithin is as long as a node gets for its first pulse, which needs no disk either.
+	// At 1.5 s, it set the slowest bank's wait at a paused close (journal/paused-at-the-close.md).
 	placementWithin = 2 * pulseGrace
 	// connectEvery keeps the connections for a download from being closed as idle.
 	connectEvery = timing.Stall / 3
@@ -207,7 +209,7 @@ func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 	var answered sync.Map
 	for i, r := range s.waiting {
 		isNew := !slices.Contains(asked, r.node)
-		if _, healthy := c.nodes.health(r.node); !healthy || i >= s.size && (!isNew || len(asked) >= api.MaxDownloadsAtOnce) {
+		if !c.nodes.isHealthy(r.node) || i >= s.size && (!isNew || len(asked) >= api.MaxDownloadsAtOnce) {
 			continue
 		}
 		if isNew {

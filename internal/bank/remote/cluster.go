@@ -109,13 +109,16 @@ func (c *Cluster) learnOthersFrom(err error) {
 	}
 }
 
+func errNoNodes() error {
+	return refusal.New(refusal.BadRequest, "the kit lists no node with an https address; get a new one from the operator")
+}
+
 // onAnyNode makes a call on one node after another, until one gives a final answer.
 func (c *Cluster) onAnyNode(ctx context.Context, call func(Node) error) error {
 	for retry := c.backoff(); ; {
 		names, tries := c.nodes.names(), 0
 		if len(names) == 0 {
-			return refusal.New(refusal.BadRequest,
-				"the kit lists no node with an https address; get a new one from the operator")
+			return errNoNodes()
 		}
 		for name := range c.nodes.healthyFirst(names) {
 			final, err := c.try(ctx, name, retry, call)

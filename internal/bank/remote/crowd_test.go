@@ -2,6 +2,8 @@ package remote
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,7 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// crowdedRead is one bank's download from three nodes that serve 750 banks.
+// crowdedRead is one bank's download from nodes that serve hundreds.
 type crowdedRead struct {
 	took time.Duration
 	// asked counts each node's requests, and connections is the most that it had at once.
@@ -20,8 +22,13 @@ type crowdedRead struct {
 }
 
 func readInACrowd(t *testing.T, takes func(round.NodeName) time.Duration) crowdedRead {
-	info, replies := infoFor(3, 1, 9), map[string]*reply{}
+	info := infoFor(3, 1, 9)
 	info.Banks = 750
+	return readFrom(t, info, takes)
+}
+
+func readFrom(t *testing.T, info *api.RoundInfo, takes func(round.NodeName) time.Duration) crowdedRead {
+	replies := map[string]*reply{}
 	for i := range info.Nodes {
 		name := info.PieceReplicas[i][0]
 		info.Nodes[i] = api.Address{Name: name, URL: "https://" + string(name)}
@@ -81,6 +88,30 @@ func TestABankInACrowdAsksAStoppedNodeOnlyOnce(t *testing.T) {
 			})
 			if read.asked["node-001"] != 1 || read.took > time.Second {
 				t.Errorf("the download took %s, and asked the stopped node %d times", read.took, read.asked["node-001"])
+			}
+		})
+	}
+}
+
+func TestABankInACrowdAsksHalfOfTwelveNodesUnlessOneOfThoseHasStopped(t *testing.T) {
+	const shard = 100 * time.Millisecond
+	info := infoFor(12, 1, 72)
+	info.Banks = 300
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			healthy := readFrom(t, info, func(round.NodeName) time.Duration { return shard })
+			if connections := slices.Collect(maps.Values(healthy.connections)); len(connections) != 6 ||
+				slices.Max(connections) != 1 {
+				t.Errorf("the bank had these connections, and wants one to each of six nodes: %v", healthy.connections)
+			}
+			read := readFrom(t, info, func(name round.NodeName) time.Duration {
+				if name == "node-004" {
+					return time.Hour
+				}
+				return shard
+			})
+			if read.took > healthy.took+lateDownload.least {
+				t.Errorf("with a stopped node the download took %s, and otherwise %s", read.took, healthy.took)
 			}
 		})
 	}

@@ -126,21 +126,32 @@ func (t *transfer) downloadWindow() window {
 	const enoughToFillANode = 128
 	info := t.info.Load()
 	nodes := max(len(info.Nodes), round.Replicas)
-	size := min(max(enoughToFillANode*nodes/max(info.Banks, 1), nodes), usualWindow)
+	least := nodes
+	// Half of the nodes have every shard between them. If those are many, a bank that is near needs no others.
+	if nodes >= usualWindow && !t.isFar() {
+		least = (nodes + 1) / 2
+	}
+	size := min(max(enoughToFillANode*nodes/max(info.Banks, 1), least), usualWindow)
 	size = min(forDistance(size, t.nodes.roundTrip()), api.MaxDownloadsAtOnce)
 	return window{size, size}
 }
 
-// read returns one file of a shard, from the first replica whose copy is right.
+// read returns one file of a shard, from the first replica whose copy is right. If it has to leave
+// a replica, it asks the next only for the bytes that have not arrived.
 func (t *transfer) read(
 	ctx context.Context, m *record.Manifest, r shardRequest, part api.Part, buf []byte,
-) (data []byte, err error) {
+) ([]byte, error) {
 	want := part.HashIn(m.Shards[r.shard])
 	damaged := 0
-	err = t.onReplica(ctx, r, func(ctx context.Context, node Node) error {
-		data, err = node.Shard(ctx, m.Round, r.shard, part, buf)
-		if err != nil || round.HashOf(data) == want {
-			return err
+	data := buf
+	err := t.onReplica(ctx, r, func(ctx context.Context, node Node) (err error) {
+		// A wrong file counts against a replica only once that has sent all of it.
+		for isJoined := true; isJoined; data = buf {
+			isJoined = len(data) > 0
+			data, err = node.Shard(ctx, m.Round, r.shard, part, data)
+			if err != nil || round.HashOf(data) == want {
+				return err
+			}
 		}
 		damaged++
 		if damaged < maxDamaged {

@@ -66,9 +66,9 @@ type schedule struct {
 // newSchedule plans a request for each shard, at its replica in the given position.
 func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *schedule {
 	placement := info.PieceReplicas
-	// Where each node would get only a few requests, keep to half of the nodes,
-	// for half as many handshakes.
-	if len(placement) < round.Replicas*len(info.Nodes) {
+	// Where each node would get only a few requests, or the window is narrower than usual and cannot
+	// reach them all, keep to half of the nodes, for half as many handshakes.
+	if len(placement) < round.Replicas*len(info.Nodes) || w.max < min(len(info.Nodes), usualWindow) {
 		placement = alignReplicas(placement)
 	}
 	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}}
@@ -106,7 +106,7 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 	}
 	r, s.waiting = s.waiting[0], s.waiting[1:]
 	r.run = s.takeRun(r, placement)
-	// A node that has more than its share is passed over. Otherwise the whole window
+	// A node that has more than its part is passed over. Otherwise the whole window
 	// would soon be waiting for the slowest node.
 	if share := s.size / min(len(s.left), usualWindow); s.busy[r.planned] > max(share, 1) || r.run != nil {
 		for _, name := range placement[r.shard].Active() {

@@ -32,7 +32,8 @@ func TestSchedulesLoadEveryReplicaAlike(t *testing.T) {
 				requests, meetings := map[string]int{}, 0
 				for position := range round.ActiveReplicas {
 					met := map[round.NodeName]bool{}
-					for _, s := range newSchedule(info, scripted(nil).newTransfer(info, nil).allShards(), position, window{}).waiting {
+					shards := scripted(nil).newTransfer(info, nil).allShards()
+					for _, s := range newSchedule(info, shards, position, window{max: usualWindow}).waiting {
 						requests[fmt.Sprint(s.shard, s.node, s.planned)]++
 						met[s.node] = true
 					}

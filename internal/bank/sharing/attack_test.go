@@ -42,18 +42,18 @@ func correlation(a, b []float64) float64 {
 
 // With holders every bank really has the sum of the keys, and so the sum of the noises of a frozen layer.
 // If that were nearly the giant's own noise, taking it from the giant's upload would leave mask*key.
-func TestTheOpenedSumDoesNotSingleOutAGiantsNoise(t *testing.T) {
+func TestTheUnmaskedSumDoesNotSingleOutAGiantsNoise(t *testing.T) {
 	f := newFederation(plan.LeastScreened)
 	zeros := make([]float32, plan.LeastScreened)
 	uploads := []*upload{
 		f.encrypt("a", heavy, heavy, zeros), f.encrypt("b", light, light, zeros), f.encrypt("c", light, light, zeros),
 	}
 	banks, sums := f.sums(uploads, func(int, ckks.UploadKey) {})
-	opened := f.residual(must.Get(OpenSums(f.key, testRound, banks, sums)), uploads...)
+	unmasked := f.residual(must.Get(CombineSums(f.key, testRound, banks, sums)), uploads...)
 	for _, u := range uploads {
 		// Each of three equal noises has a correlation of 0.58 with their sum, give or take 0.01.
-		if c := correlation(opened, f.residual(u.key, u)); math.Abs(c-1/math.Sqrt(3)) > 0.08 {
-			t.Errorf("the opened noise has a correlation of %.2f with that of a bank of weight %d", c, u.Header.Weight)
+		if c := correlation(unmasked, f.residual(u.key, u)); math.Abs(c-1/math.Sqrt(3)) > 0.08 {
+			t.Errorf("the unmasked noise has a correlation of %.2f with that of a bank of weight %d", c, u.Header.Weight)
 		}
 	}
 }
@@ -73,16 +73,16 @@ func TestASharedKeyEncryptsOnlyOnce(t *testing.T) {
 		}
 		shares := map[int][]uint64{}
 		for _, seat := range f.seats {
-			shares[seat.Index] = must.Get(seat.OpenShare(envelope.Header.Header, envelope.Sealed[seat.Index]))
+			shares[seat.Index] = must.Get(seat.UnsealShare(envelope.Header.Header, envelope.Sealed[seat.Index]))
 		}
 		u.key, _ = interpolate(shares, 4, 10)
 		uploads = append(uploads, u)
 	}
-	opens := func(key ckks.UploadKey, u *upload) bool {
+	unmasks := func(key ckks.UploadKey, u *upload) bool {
 		return slices.Max(f.residual(key, u)) < 8*f.key.Plan().UploadNoise()
 	}
-	if !opens(uploads[0].key, uploads[0]) || opens(uploads[0].key, uploads[1]) {
-		t.Error("the key in an envelope must open its own upload, and not the same bank's next one")
+	if !unmasks(uploads[0].key, uploads[0]) || unmasks(uploads[0].key, uploads[1]) {
+		t.Error("the key in an envelope must unmask its own upload, and not the same bank's next one")
 	}
 	if uploads[0].Header.Nonce() == uploads[1].Header.Nonce() {
 		t.Error("two encryptions have one nonce")
@@ -103,7 +103,7 @@ func TestTheLightestQuorumMeetsTheBoundAndALighterSumIsRefused(t *testing.T) {
 			}
 		}
 		banks, sums := f.sums(uploads, func(int, ckks.UploadKey) {})
-		got, err := f.decrypt(uploads, banks, must.Get(OpenSums(f.key, testRound, banks, sums)))
+		got, err := f.decrypt(uploads, banks, must.Get(CombineSums(f.key, testRound, banks, sums)))
 		for i, v := range got {
 			worst = max(worst, math.Abs(float64(v)-want[i]))
 		}

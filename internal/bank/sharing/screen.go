@@ -58,15 +58,15 @@ func (s *Seat) Part(upload round.Hash, share ckks.UploadKey) ([]byte, error) {
 // Screen puts the holders' parts together with the nodes' sketch of the ciphertexts, and
 // says what is wrong with the upload. It never says by how much, since nodes see the answer.
 func (s *Seat) Screen(upload round.Hash, weight uint64, ofCiphertexts []uint64, parts map[int][]byte) error {
-	p, opened := s.charter.Plan, map[int][]uint64{}
+	p, unsealed := s.charter.Plan, map[int][]uint64{}
 	for seat := range s.Holders.Seats {
 		if plain, err := s.partCipher(upload, seat).Open(nil, nil, parts[seat], nil); err == nil {
 			if part, err := decode(plain, sketch.Length); err == nil {
-				opened[seat] = part
+				unsealed[seat] = part
 			}
 		}
 	}
-	ofKey, ok := interpolate(opened, s.Holders.SharesNeeded(), s.Holders.PartsNeeded())
+	ofKey, ok := interpolate(unsealed, s.Holders.SharesNeeded(), s.Holders.PartsNeeded())
 	if !ok || len(ofCiphertexts) != sketch.Length || slices.Max(ofCiphertexts) >= p.Residue.Primes[0] {
 		return ErrTooFewParts
 	}

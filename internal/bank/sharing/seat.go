@@ -16,7 +16,7 @@ import (
 )
 
 // Seat is one holder's place in one round. It remembers nothing, so the rule that a
-// holder votes only once is its caller's to keep. It is safe for concurrent use.
+// holder pledges only once is its caller's to keep. It is safe for concurrent use.
 type Seat struct {
 	holders.Scope
 	Index   int
@@ -47,9 +47,9 @@ func (k *Keys) Sit(charter *holders.Charter, model string, n round.Number) (*Sea
 	return s, nil
 }
 
-// OpenShare returns this holder's share, if it is the one that the header describes
+// UnsealShare returns this holder's share, if it is the one that the header describes
 // and lies on one polynomial with the others. The caller checks who signed the header.
-func (s *Seat) OpenShare(h holders.Header, sealed []byte) (ckks.UploadKey, error) {
+func (s *Seat) UnsealShare(h holders.Header, sealed []byte) (ckks.UploadKey, error) {
 	n, checks := len(s.Holders.Seats), map[int][]uint64{}
 	for seat, c := range h.Checks {
 		if len(c) == checksPerShare && slices.Max(c) < q {
@@ -64,7 +64,7 @@ func (s *Seat) OpenShare(h holders.Header, sealed []byte) (ckks.UploadKey, error
 	}
 	plain, err := unseal(s.keys.seal, shareInfo(h.ID(), s.Index), sealed)
 	if err != nil {
-		return nil, errors.New("a share of its key cannot be opened")
+		return nil, errors.New("a share of its key cannot be unsealed")
 	}
 	share, err := decode(plain, s.charter.Plan.Residue.Degree)
 	if err != nil || round.HashOf(plain) != h.Shares[s.Index] ||
@@ -74,18 +74,19 @@ func (s *Seat) OpenShare(h holders.Header, sealed []byte) (ckks.UploadKey, error
 	return share, nil
 }
 
-func (s *Seat) voteMessage(set round.Hash) []byte {
-	return binary.BigEndian.AppendUint64(slices.Concat([]byte("sealedsum vote\n"), s.Charter[:], set[:]), uint64(s.Round))
+func (s *Seat) pledgeMessage(set round.Hash) []byte {
+	b := slices.Concat([]byte("sealedsum pledge\n"), s.Charter[:], set[:])
+	return binary.BigEndian.AppendUint64(b, uint64(s.Round))
 }
 
-// Vote signs the hash of a set of uploads.
-func (s *Seat) Vote(set round.Hash) []byte { return ed25519.Sign(s.keys.sign, s.voteMessage(set)) }
+// Pledge signs the hash of a set of uploads.
+func (s *Seat) Pledge(set round.Hash) []byte { return ed25519.Sign(s.keys.sign, s.pledgeMessage(set)) }
 
-// IsElected reports whether a threshold of the holders voted for a set.
-func (s *Seat) IsElected(set round.Hash, votes map[int][]byte) bool {
+// IsPledgedByThreshold reports whether a threshold of the holders pledged for a set.
+func (s *Seat) IsPledgedByThreshold(set round.Hash, pledges map[int][]byte) bool {
 	valid := 0
-	for seat, vote := range votes {
-		if s.Holders.IsSignedBy(seat, s.voteMessage(set), vote) {
+	for seat, pledge := range pledges {
+		if s.Holders.IsSignedBy(seat, s.pledgeMessage(set), pledge) {
 			valid++
 		}
 	}

@@ -90,7 +90,7 @@ func (f *federation) change(u *upload, edit func(body []uint64, prime uint64)) *
 func (f *federation) parts(u *upload) (map[int][]byte, error) {
 	parts := map[int][]byte{}
 	for _, seat := range f.seats[5:] {
-		share, err := seat.OpenShare(u.Header.Header, u.Sealed[seat.Index])
+		share, err := seat.UnsealShare(u.Header.Header, u.Sealed[seat.Index])
 		if err != nil {
 			return nil, err
 		}
@@ -179,11 +179,11 @@ func TestAHolderChecksItsShareAlone(t *testing.T) {
 	shares := must.Get(f.key.Split(u.key, 4, 10))
 	shares[9][4095] ^= 1
 	inconsistent := must.Get(Enclose(charter, f.of("a", light), shares))
-	if _, err := seat.OpenShare(inconsistent.Header.Header, inconsistent.Sealed[0]); err == nil {
+	if _, err := seat.UnsealShare(inconsistent.Header.Header, inconsistent.Sealed[0]); err == nil {
 		t.Error("a holder took its share, though another's is off the polynomial")
 	}
 	tooHigh := must.Get(Enclose(charter, f.of("a", light), must.Get(f.key.Split(u.key, 5, 10))))
-	if _, err := seat.OpenShare(tooHigh.Header.Header, tooHigh.Sealed[0]); err == nil {
+	if _, err := seat.UnsealShare(tooHigh.Header.Header, tooHigh.Sealed[0]); err == nil {
 		t.Error("a holder took a share of a polynomial whose degree is too high")
 	}
 	// The bank lies about the checks instead, so that they look consistent.
@@ -191,12 +191,12 @@ func TestAHolderChecksItsShareAlone(t *testing.T) {
 	shares[9][4095] ^= 1
 	h.Checks[9] = checksOf(shares[9], checkCoefficients(h, 4096))
 	shares[9][4095] ^= 1
-	_, err := f.seats[9].OpenShare(h, must.Get(seal(charter.Seats[9].SealKey, shareInfo(h.ID(), 9), encode(shares[9]))))
+	_, err := f.seats[9].UnsealShare(h, must.Get(seal(charter.Seats[9].SealKey, shareInfo(h.ID(), 9), encode(shares[9]))))
 	if err == nil {
 		t.Error("a holder took a share that does not match its checks")
 	}
-	if _, err := seat.OpenShare(u.Header.Header, u.Sealed[1]); err == nil {
-		t.Error("a holder opened another's share")
+	if _, err := seat.UnsealShare(u.Header.Header, u.Sealed[1]); err == nil {
+		t.Error("a holder unsealed another's share")
 	}
 }
 
@@ -208,7 +208,7 @@ func TestAWrongPartGivesNoVerdict(t *testing.T) {
 	if err := f.judge(u, parts); err != ErrTooFewParts {
 		t.Errorf("with four true parts and a wrong one: %v", err)
 	}
-	parts[0] = must.Get(f.seats[0].Part(u.Header.ID(), must.Get(f.seats[0].OpenShare(u.Header.Header, u.Sealed[0]))))
+	parts[0] = must.Get(f.seats[0].Part(u.Header.ID(), must.Get(f.seats[0].UnsealShare(u.Header.Header, u.Sealed[0]))))
 	if err := f.judge(u, parts); err != nil {
 		t.Errorf("with five true parts and a wrong one: %v", err)
 	}
@@ -224,7 +224,7 @@ func (f *federation) sums(
 	for _, seat := range f.seats {
 		sum := make(ckks.UploadKey, 4096)
 		for _, u := range uploads {
-			sum.Add(must.Get(seat.OpenShare(u.Header.Header, u.Sealed[seat.Index])))
+			sum.Add(must.Get(seat.UnsealShare(u.Header.Header, u.Sealed[seat.Index])))
 		}
 		change(seat.Index, sum)
 		sums = append(sums, *must.Get(seat.SealSum(banks, sum)))
@@ -263,11 +263,11 @@ func (f *federation) ones() (uploads []*upload) {
 	return uploads
 }
 
-func TestTheKeySumOpensTheSumAndNothingElse(t *testing.T) {
+func TestTheKeySumUnmasksTheSumAndNothingElse(t *testing.T) {
 	f := newFederation(plan.LeastScreened)
 	uploads := f.ones()
 	banks, sums := f.sums(uploads, func(int, ckks.UploadKey) {})
-	key := must.Get(OpenSums(f.key, testRound, banks, sums[2:9]))
+	key := must.Get(CombineSums(f.key, testRound, banks, sums[2:9]))
 	if values := must.Get(f.decrypt(uploads, banks, key)); math.Abs(float64(values[0])-1) > 1e-3 {
 		t.Errorf("the average is %v", values[0])
 	}
@@ -281,10 +281,10 @@ func TestTheKeySumOpensTheSumAndNothingElse(t *testing.T) {
 		}
 	}
 	for name, err := range map[string]error{
-		"six sums":      second(OpenSums(f.key, testRound, banks, sums[:6])),
-		"a sum twice":   second(OpenSums(f.key, testRound, banks, append(slices.Clone(sums[:6]), sums[5]))),
-		"other banks":   second(OpenSums(f.key, testRound, banks[1:], sums)),
-		"another round": second(OpenSums(f.key, testRound+1, banks, sums)),
+		"six sums":      second(CombineSums(f.key, testRound, banks, sums[:6])),
+		"a sum twice":   second(CombineSums(f.key, testRound, banks, append(slices.Clone(sums[:6]), sums[5]))),
+		"other banks":   second(CombineSums(f.key, testRound, banks[1:], sums)),
+		"another round": second(CombineSums(f.key, testRound+1, banks, sums)),
 		// With holders, no upload's key may come from the secret that all banks have.
 		"the banks' secret": f.use.NewEncryptor("a", 1).Encrypt(make([]byte, f.key.Params().UploadBytes()),
 			0, make([]float32, plan.LeastScreened)),
@@ -336,12 +336,12 @@ func TestCheckSlotsAloneDoNotExposeAWrongKeySum(t *testing.T) {
 		t.Fatalf("the attack on the check slots no longer works: %v", err)
 	}
 	for _, some := range [][]round.KeySum{sums[:7], sums[2:9]} {
-		if _, err := OpenSums(f.key, testRound, banks, some); err == nil {
+		if _, err := CombineSums(f.key, testRound, banks, some); err == nil {
 			t.Error("seven sums with a lie among them were believed")
 		}
 	}
 	if values := must.Get(f.decrypt(uploads, banks,
-		must.Get(OpenSums(f.key, testRound, banks, sums)))); math.Abs(float64(values[0])-1) > 1e-3 {
+		must.Get(CombineSums(f.key, testRound, banks, sums)))); math.Abs(float64(values[0])-1) > 1e-3 {
 		t.Errorf("with seven true sums and three lies, the average is %v", values[0])
 	}
 }

@@ -25,11 +25,10 @@ import (
 // Config is all that a Controller needs.
 type Config struct {
 	Self round.NodeName
-	// BufferBytes bounds the memory of pieces in flight. Downloads and large
-	// messages may take three eighths as much again.
-	BufferBytes int
-	Signer      Signer
-	Log         *slog.Logger
+	// Supplies are the machine's. The controllers of its models draw on them fairly.
+	Supplies *Supplies
+	Signer   Signer
+	Log      *slog.Logger
 }
 
 // Round is what admission needs to know of a round.
@@ -38,9 +37,9 @@ type Round struct {
 	Deadline time.Duration
 	// UpdateBytes is the size of one bank's whole upload.
 	UpdateBytes int64
-	// UploadShare and DownloadShare are how much of one update, and of the
+	// UploadBytes and DownloadBytes are how much of one update, and of the
 	// aggregate, this node is a replica for.
-	UploadShare, DownloadShare int
+	UploadBytes, DownloadBytes int
 }
 
 // Controller is one node's admission for one model.
@@ -48,9 +47,7 @@ type Controller struct {
 	Config
 	gate          gate
 	turns, probes *queue
-	scratch       *queue // bytes of slow pieces on the disk
 	pools         [uses]*queue
-	spares        *spareBuffers
 
 	mu       sync.Mutex
 	accounts map[Caller]*account // only owners of a certificate get one, which bounds the map
@@ -93,33 +90,41 @@ type upload struct {
 	pieces map[round.Hash]bool // that the bank has sent here
 }
 
-// New returns the admission of a node that has just started.
-func New(c Config) *Controller {
-	a := &Controller{Config: c, spares: new(spareBuffers), accounts: map[Caller]*account{}}
-	a.gate.line, a.turns, a.probes = newQueue(1), newQueue(turns), newQueue(probesAtOnce)
-	a.scratch = newQueue(scratchFactor * c.BufferBytes)
-	sizes := [uses]int{
-		BankPiece: c.BufferBytes * 2 / 3,
-		PeerPiece: c.BufferBytes / 3,
-		Download:  c.BufferBytes / 4,
-		Message:   c.BufferBytes / 8,
-	}
-	for use, size := range sizes {
-		a.pools[use] = newQueue(size)
-	}
-	return a
+// Supplies are the memory, the scratch space and the turns that a machine has for all its models.
+type Supplies struct {
+	bufferBytes   int
+	turns, probes supply
+	pools         [uses]supply
+	scratch       *queue // bytes of slow pieces on the disk; nobody waits for those, so one queue serves all
+	spares        spareBuffers
 }
 
-// ForModel returns the admission of another model on the same node. It has a gate,
-// tickets and meters of its own, and shares the node's turns and memory fairly.
-func (a *Controller) ForModel(signer Signer, log *slog.Logger) *Controller {
-	other := &Controller{Config: a.Config, spares: a.spares, scratch: a.scratch, accounts: map[Caller]*account{}}
-	other.Signer, other.Log = signer, log
-	other.gate.line, other.turns, other.probes = newQueue(1), a.turns.addQueue(), a.probes.addQueue()
-	for use, p := range a.pools {
-		other.pools[use] = p.addQueue()
+// NewSupplies gives pieces in flight so many bytes of memory. Downloads and large
+// messages may take three eighths as much again.
+func NewSupplies(bufferBytes int) *Supplies {
+	return &Supplies{
+		bufferBytes: bufferBytes,
+		turns:       supply{size: turns},
+		probes:      supply{size: probesAtOnce},
+		scratch:     newQueue(scratchFactor * bufferBytes),
+		pools: [uses]supply{
+			BankPiece: {size: bufferBytes * 2 / 3},
+			PeerPiece: {size: bufferBytes / 3},
+			Download:  {size: bufferBytes / 4},
+			Message:   {size: bufferBytes / 8},
+		},
 	}
-	return other
+}
+
+// New returns the admission of a model that has just started. It has a gate, tickets and meters of its own.
+func New(c Config) *Controller {
+	s := c.Supplies
+	a := &Controller{Config: c, accounts: map[Caller]*account{}}
+	a.gate.line, a.turns, a.probes = newQueue(1), s.turns.addQueue(), s.probes.addQueue()
+	for use := range a.pools {
+		a.pools[use] = s.pools[use].addQueue()
+	}
+	return a
 }
 
 // account must be called with a.mu held.

@@ -20,7 +20,7 @@ import (
 
 const pieceBytes = 2e6
 
-var large = Round{Number: 1, Deadline: time.Minute, UpdateBytes: 200e6, UploadShare: 100e6, DownloadShare: 15e6}
+var large = Round{Number: 1, Deadline: time.Minute, UpdateBytes: 200e6, UploadBytes: 100e6, DownloadBytes: 15e6}
 
 // hashSigner stands in for the nodes' certificates, which package httpapi tests.
 type hashSigner struct{}
@@ -38,7 +38,9 @@ func (s hashSigner) Verify(message, signature []byte) error {
 }
 
 func newNode() *Controller {
-	return New(Config{Self: "here", BufferBytes: 240e6, Signer: hashSigner{}, Log: slog.New(slog.DiscardHandler)})
+	return New(Config{
+		Self: "here", Supplies: NewSupplies(240e6), Signer: hashSigner{}, Log: slog.New(slog.DiscardHandler),
+	})
 }
 
 func never() bool { return false }
@@ -226,7 +228,7 @@ func TestEveryUseOfMemoryIsBounded(t *testing.T) {
 		a := newNode()
 		for use := range uses {
 			held := 0
-			for ; held <= a.BufferBytes; held += pieceBytes {
+			for ; held <= a.Supplies.bufferBytes; held += pieceBytes {
 				lease, err := a.Acquire(t.Context(), Request{Caller: Caller{Kind: Node}, Use: use, Bytes: pieceBytes})
 				if err != nil {
 					break
@@ -274,7 +276,7 @@ func TestRepeatsAreSlowedAndNamedButNewPiecesAreNot(t *testing.T) {
 			send("flooder", 0, nil)
 		}
 		start := time.Now()
-		for i := range byte(large.UploadShare / pieceBytes) {
+		for i := range byte(large.UploadBytes / pieceBytes) {
 			for range 100 {
 				send("honest", i, refusal.New(refusal.Unavailable, "the other replicas are down"))
 			}

@@ -30,9 +30,9 @@ const (
 var quotas = [uses]int{BankPiece: 16, Download: 32, Message: 2}
 
 const (
-	// downloadShares keeps one bank to an eighth of the memory for downloads, or to one
+	// downloadParts keeps one bank to an eighth of the memory for downloads, or to one
 	// file if that is more. A bank that stopped reading would otherwise hold it all.
-	downloadShares = 4 * 8
+	downloadParts = 4 * 8
 	// turns is how many banks' pieces a node works on at once: enough to keep its
 	// disk and its links busy. The rest wait unread, so that a busy node finishes
 	// updates instead of advancing all of them a little.
@@ -164,7 +164,8 @@ func (a *Controller) enter(r Request) (leave func(), err error) {
 		bytes = r.Bytes
 	}
 	held := &account.leases[r.Use]
-	hoards := bytes > 0 && account.downloadBytes > 0 && account.downloadBytes+bytes > a.BufferBytes/downloadShares
+	quota := a.Supplies.bufferBytes / downloadParts
+	hoards := bytes > 0 && account.downloadBytes > 0 && account.downloadBytes+bytes > quota
 	if r.Caller.Kind != Node && *held >= quotas[r.Use] || hoards {
 		return nil, refusal.New(refusal.Overloaded,
 			"%s has %d such requests under way at this node; send fewer at once", r.Caller.Name, *held)
@@ -182,7 +183,7 @@ func (l *Lease) Buffers() [][]byte {
 	buffers := make([][]byte, len(l.sizes))
 	for i, size := range l.sizes {
 		if i == len(l.bufs) {
-			l.bufs = append(l.bufs, l.a.spares.get(size))
+			l.bufs = append(l.bufs, l.a.Supplies.spares.get(size))
 		}
 		buffers[i] = l.bufs[i].data[:size]
 	}

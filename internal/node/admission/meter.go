@@ -43,7 +43,7 @@ type budget struct{ burst, perSecond float64 }
 // acked again, and downloads four rounds, and that calls only this node for all of it.
 func budgetOf(w work, r Round) budget {
 	const mb = 1e6
-	up, down := float64(r.UploadShare), float64(r.DownloadShare)
+	up, down := float64(r.UploadBytes), float64(r.DownloadBytes)
 	return [kindsOfWork]budget{
 		calls:          {256*callBytes + up, 20 * callBytes},
 		newPieces:      {32*mb + 3*up, max(up/30, 1*mb)},

@@ -14,7 +14,7 @@ import (
 func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (served *atomic.Int64) {
 	served = new(atomic.Int64)
 	r := large
-	r.UploadShare = 1e12 // so that no meter slows the crowd
+	r.UploadBytes = 1e12 // so that no meter slows the crowd
 	for i := range banks {
 		go func() {
 			ticket, _ := a.issue(bankName(i), r.Number, 1, true) // the front of the queue
@@ -38,7 +38,7 @@ func TestBusyModelCannotStarveAnother(t *testing.T) {
 	for _, holds := range []time.Duration{maxTurnReading / 2, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			busy := newNode()
-			quiet := busy.ForModel(hashSigner{}, busy.Log)
+			quiet := New(busy.Config)
 			ctx, stop := context.WithCancel(t.Context())
 			crowd(ctx, busy, 2000, holds)
 			open := keepShut(busy)
@@ -63,7 +63,7 @@ func TestBusyModelCannotStarveAnother(t *testing.T) {
 func TestBusyModelsShareEqually(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		big := newNode()
-		small := big.ForModel(hashSigner{}, big.Log)
+		small := New(big.Config)
 		ctx, stop := context.WithCancel(t.Context())
 		servedBig, servedSmall := crowd(ctx, big, 2000, time.Second), crowd(ctx, small, 100, time.Second)
 		time.Sleep(30 * time.Second)

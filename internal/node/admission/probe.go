@@ -12,7 +12,7 @@ import (
 // gate and its pieces go first. A node finds out by timing some padding that it asks
 // a waiting bank to send.
 const (
-	stragglerShare = 4
+	stragglerFraction = 4
 	// probeTime is how long a probe takes on the fastest link that counts as a straggler's.
 	probeTime     = 100 * time.Millisecond
 	maxProbeBytes = 4 << 20
@@ -34,7 +34,8 @@ type census struct {
 
 // ProbeBytes is the size of the round's probes.
 func (r Round) ProbeBytes() int {
-	return max(min(int(float64(r.UpdateBytes)*stragglerShare*probeTime.Seconds()/r.Deadline.Seconds()), maxProbeBytes), 1)
+	bytes := float64(r.UpdateBytes) * stragglerFraction * probeTime.Seconds() / r.Deadline.Seconds()
+	return max(min(int(bytes), maxProbeBytes), 1)
 }
 
 // Probe measures a waiting bank's link. When it is that bank's turn, it calls
@@ -58,7 +59,7 @@ func (a *Controller) Probe(
 	took, err := receive()
 	needs := float64(took) * float64(r.UpdateBytes) / float64(r.ProbeBytes())
 	switch {
-	case err != nil || needs <= float64(r.Deadline/stragglerShare):
+	case err != nil || needs <= float64(r.Deadline/stragglerFraction):
 		return Ticket{}, false, err
 	case probe < probesNeeded:
 		return Ticket{}, true, nil

@@ -16,7 +16,7 @@ func (anySigner) Verify(_, _ []byte) error    { return nil }
 
 func TestAProbeForAnOldRoundDoesNotResetTheCountOfStragglers(t *testing.T) {
 	const banks = 50
-	a := New(Config{BufferBytes: 1 << 20, Signer: anySigner{}, Log: slog.New(slog.DiscardHandler)})
+	a := New(Config{Supplies: NewSupplies(1 << 20), Signer: anySigner{}, Log: slog.New(slog.DiscardHandler)})
 	dawdle := func(bank int, n round.Number) bool {
 		r := Round{Number: n, Deadline: time.Minute, UpdateBytes: 1e8}
 		ticket, _, _ := a.Probe(t.Context(), round.Bank(fmt.Sprint("bank-", bank)), r,

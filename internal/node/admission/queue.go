@@ -96,7 +96,7 @@ func (s *supply) grant() {
 
 // next returns the queue to serve: of those with a waiter, the one that holds the
 // least. So a model may use everything while no other wants any, and however long its
-// line is, it cannot keep another from an equal share.
+// line is, it cannot keep another from an equal part.
 func (s *supply) next() (next *queue) {
 	for _, q := range s.queues {
 		if len(q.waiters) > 0 &&

@@ -42,7 +42,7 @@ func TestSharedPieceKeepsOnlyItsOwnBuffer(t *testing.T) {
 	lease.Buffers()
 	defer lease.Retain(1)()
 	lease.Release()
-	if len(a.spares.list) != 2 || a.HeldBytes() != 0 {
-		t.Errorf("%d buffers came back, and %d bytes are held", len(a.spares.list), a.HeldBytes())
+	if len(a.Supplies.spares.list) != 2 || a.HeldBytes() != 0 {
+		t.Errorf("%d buffers came back, and %d bytes are held", len(a.Supplies.spares.list), a.HeldBytes())
 	}
 }

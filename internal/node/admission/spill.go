@@ -10,6 +10,7 @@ import (
 // would hold them all. Fast banks would then wait, and slow pieces would be dropped and
 // sent again. So when memory gets short, a slow piece goes on arriving in a file.
 const (
+	// With 90 slow banks in a group, that cut the receipt wait from 30 s to 1.6 s (journal/cost-of-a-bank.md).
 	spillAfter = time.Second
 	// scratchFactor bounds those files, as a multiple of the memory for pieces.
 	scratchFactor = 4
@@ -23,7 +24,7 @@ func (l *Lease) Spill() (release func(), ok bool) {
 	}
 	now, cancel := context.WithCancel(context.Background())
 	cancel() // with no room on the disk either, the piece just stays where it is
-	release, err := l.a.scratch.take(now, l.bytes, 0)
+	release, err := l.a.Supplies.scratch.take(now, l.bytes, 0)
 	return release, err == nil
 }
 

@@ -8,6 +8,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -53,6 +54,9 @@ type Config struct {
 	View  View
 	Disk  Disk
 	Peers Peers
+	// DiskHealth, if set, is kept together with the other models on the disk, so that
+	// a write which fails for any of them makes the node unfit.
+	DiskHealth *DiskHealth
 	// Late, if set, is told of each node that is slow to send a file.
 	Late func(round.NodeName)
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
@@ -85,7 +89,7 @@ type Store struct {
 func New(c Config) *Store {
 	return &Store{
 		Stored: clock.NewSignal(), self: c.Self, view: c.View, log: c.Log, damageFound: clock.NewSignal(),
-		disk: &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, diskHealth: new(diskHealth)},
+		disk: &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, DiskHealth: cmp.Or(c.DiskHealth, new(DiskHealth))},
 		fetcher: &fetcher{
 			self:        c.Self,
 			peers:       c.Peers,

@@ -81,7 +81,7 @@ func (s *Store) Holding() (round.Holding, error) {
 	state := s.state()
 	h.RereadFor = state.LastDrain()
 	for _, r := range state.Rounds {
-		// The leaving node has no piece of a later receipt, and under load there always is a later one.
+		// A later receipt rests on two nodes that stay, and under load there always is a later one.
 		if s.unfinishedIn(state, r, r.Revision, h.RereadFor) == 0 {
 			h.Finished[r.Number] = r.Revision
 		}

@@ -11,8 +11,8 @@ import (
 // moment is a point in time, by the clock and by the count of operators' orders
 // in the node's view. The count proves that it came after an order to drain.
 type moment struct {
-	time    time.Time
-	actions uint64
+	time   time.Time
+	orders uint64
 }
 
 func now(state *rules.State) moment { return moment{time.Now(), state.FederationOrders()} }
@@ -52,10 +52,10 @@ func (v *inventory) get(f File) entry {
 	return v.entries[f]
 }
 
-// isVerifiedSince reports whether a file has been found sound since an operator's action.
-func (v *inventory) isVerifiedSince(f File, action uint64) bool {
+// isVerifiedSince reports whether a file has been found sound since the view had so many orders.
+func (v *inventory) isVerifiedSince(f File, orders uint64) bool {
 	e := v.get(f)
-	return e.sound && e.verified.actions >= action
+	return e.sound && e.verified.orders >= orders
 }
 
 func (v *inventory) update(f File, change func(*entry)) {

@@ -36,7 +36,3 @@ func (d folderDisk) Get(name string, buf []byte) ([]byte, error) {
 
 func (d folderDisk) List(dir string) ([]string, error) { return d.Disk.List(path.Join(d.folder, dir)) }
 func (d folderDisk) Remove(name string) error          { return d.Disk.Remove(path.Join(d.folder, name)) }
-
-// ShareDiskWith makes this store's failed writes count as the first model's. Only that
-// model marks nodes down, and it may itself be writing nothing. Call it before Run.
-func (s *Store) ShareDiskWith(first *Store) { s.disk.diskHealth = first.disk.diskHealth }

@@ -38,17 +38,16 @@ func (p *partials) add(id round.GroupShard, sum record.PartialSum) {
 	p.changed = make(chan struct{})
 }
 
-// takeEarlier forgets the sums of a shard that cover fewer receipts than the one in
-// use, and returns those whose files no other sum needs.
-func (p *partials) takeEarlier(id round.GroupShard) (earlier []record.PartialSum) {
-	inUse := p.newest(id)
+// takeEarlier forgets the sums of a shard that cover fewer receipts than a later
+// one, and returns those whose files no other sum needs.
+func (p *partials) takeEarlier(id round.GroupShard, later record.PartialSum) (earlier []record.PartialSum) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.own[id] = slices.DeleteFunc(p.own[id], func(sum record.PartialSum) bool {
-		if sum.Receipts < inUse.Receipts {
+		if sum.Receipts < later.Receipts {
 			earlier = append(earlier, sum)
 		}
-		return sum.Receipts < inUse.Receipts
+		return sum.Receipts < later.Receipts
 	})
 	// Files are named by their content, and a bank that sends zeros leaves a sum's bytes as they were.
 	return slices.DeleteFunc(earlier, func(sum record.PartialSum) bool { return p.uses(partialFile(id, sum)) })
@@ -105,15 +104,19 @@ func (s *Store) RecoverPartial(id round.GroupShard, sum record.PartialSum) bool 
 	return true
 }
 
-// DeleteEarlierPartials deletes the sums of a shard that cover less than the one
-// in use. Any that an earlier process left stay until the round retires.
-func (s *Store) DeleteEarlierPartials(id round.GroupShard) {
-	// The sum in use may have been found damaged since the caller looked. An earlier
-	// one is then this disk's only copy of the first receipts.
-	if s.Partial(id).Receipts == 0 {
+// DeleteEarlierPartials deletes the sums of a shard that cover less than one that two nodes
+// agree on. The caller names that sum, because a newer one may have been stored since it looked.
+// Any sums that an earlier process left stay until the round retires.
+func (s *Store) DeleteEarlierPartials(id round.GroupShard, agreed record.PartialSum) {
+	// That sum may also have been found damaged since. An earlier one is then this
+	// disk's only copy of the first receipts.
+	if !s.Holds(partialFile(id, agreed)) {
 		return
 	}
-	for _, sum := range s.partials.takeEarlier(id) {
+	for _, sum := range s.partials.takeEarlier(id, agreed) {
+		if !s.Holds(partialFile(id, agreed)) {
+			return // Each removal takes time. The sums that are left stay until the round retires.
+		}
 		f := partialFile(id, sum)
 		s.inventory.forget(func(other File) bool { return other == f })
 		if err := s.disk.Remove(f.name()); err != nil {

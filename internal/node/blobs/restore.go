@@ -20,7 +20,7 @@ type Backup interface {
 	Consents(n round.Number) (record.Consents, error)
 }
 
-// Restore puts a node's share of a backup on its disk, before its first start.
+// Restore puts a node's part of a backup on its disk, before its first start.
 func Restore(disk Disk, name round.NodeName, g policy.Genesis, backup Backup) error {
 	put := func(f File, data []byte) error { return disk.Put(f.name(), f.encode(data)) }
 	for _, r := range g.Past.Rounds {

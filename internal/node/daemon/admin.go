@@ -86,14 +86,11 @@ func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// health is that of the whole machine, which the first model answers with.
-func (m *machine) health() *api.Health {
-	h := m.healthOf(m.first())
-	m.addModelsHealth(h)
-	return h
-}
+// health is that of the whole machine.
+func (m *machine) health() *api.Health { return m.healthOf(m.first()) }
 
 // healthOf adds to a model's health what its aggregator cannot know: the voter and the process.
+// The first model answers at the paths without a name, so its health covers the others.
 func (m *machine) healthOf(md *model) *api.Health {
 	h := md.node.Status.Health()
 	h.Version, h.Formats = version.Program, version.Formats()
@@ -109,6 +106,9 @@ func (m *machine) healthOf(md *model) *api.Health {
 		if h.Problem != "" && status.Reason != "" {
 			h.Problem += " (" + status.Reason + ")"
 		}
+	}
+	if md == m.first() {
+		m.addModelsHealth(h)
 	}
 	// Where there is no /proc, the figures stay zero.
 	if self, err := procfs.Self(); err == nil {

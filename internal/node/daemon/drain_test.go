@@ -83,6 +83,9 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 // With an open round and retained ones, a drain changes only the drained
 // node's places. When it returns, the successor has the files.
 func TestDrainMovesOnlyWhatItMust(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	spec := clustertest.Small()
 	spec.Nodes = 4
 	c := clustertest.Up(t, spec)

@@ -277,7 +277,7 @@ func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 	key := must.Get(ckks.ParseKey(must.Get(must.Get(kit.Open(c.BankKit(0))).SecretKeys())[0]))
 	m := must.Get(
 		record.ParseManifest(must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 1, clustertest.Patience)).Manifest.Encoded))
-	secrets.addResidues("the sum of the keys", must.Get(sharing.OpenSums(key, 1, m.Banks, m.KeySums)))
+	secrets.addResidues("the sum of the keys", must.Get(sharing.CombineSums(key, 1, m.Banks, m.KeySums)))
 	shares := map[round.Bank][]ckks.UploadKey{}
 	for _, holder := range c.Holders()[:3] {
 		block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(holder.DataDir + "/keys/*.pem"))[0])))
@@ -292,7 +292,7 @@ func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 			}
 			must.Do(json.Unmarshal(must.Get(os.ReadFile(file)), &saved))
 			header := saved.Value.Header
-			share, challenge := must.Get(seat.OpenShare(header, saved.Value.Sealed[seat.Index])), seat.Challenge(header.ID())
+			share, challenge := must.Get(seat.UnsealShare(header, saved.Value.Sealed[seat.Index])), seat.Challenge(header.ID())
 			sum.Add(share)
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s share for ", header.Bank), share)
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s part for ", header.Bank), sketchOfMasks(key, challenge, share))

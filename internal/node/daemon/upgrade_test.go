@@ -29,11 +29,11 @@ func runIn(t *testing.T, dir, program string, args ...string) {
 	}
 }
 
-// buildAs builds both programs from a source folder under some version's name, and returns their folder.
+// buildAs builds both programs from a source folder with a name in place of the commit, and returns their folder.
 func buildAs(t *testing.T, name, source string, flags ...string) string {
 	dir := t.TempDir()
 	flags = append(flags, "-trimpath", "-buildvcs=false",
-		"-ldflags=-X github.com/sealedsum/sealedsum/internal/shared/version.Program="+name, "-o", dir, "./cmd/...")
+		"-ldflags=-X github.com/sealedsum/sealedsum/internal/shared/version.commit="+name, "-o", dir, "./cmd/...")
 	runIn(t, source, "go", append([]string{"build"}, flags...)...)
 	return dir
 }
@@ -87,6 +87,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	previous, current, builds := buildPrevious(t), clustertest.Binaries(t), new(installed)
+	if versionOf(previous) == versionOf(current) {
+		t.Fatalf("both builds say that they are %s, so the test could not tell them apart", versionOf(current))
+	}
 	spec := clustertest.Small()
 	spec.Dir, spec.Binary, spec.Launch = t.TempDir(), filepath.Join(previous, "sealedsumd"), builds.launch
 	c := must.Get(devcluster.Create(t.Context(), spec))
@@ -95,18 +98,23 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	tr := startTraffic(t, c, len(spec.Caps), filepath.Join(previous, "sealedsum"))
 	tr.awaitRound()
 
-	install := func(node devcluster.Node, dir, name string) {
+	install := func(node devcluster.Node, dir string) {
 		builds.Store(node.Name, dir)
 		restart(t, c, node.Name)
 		tr.awaitRound()
-		wantVersion(t, c, node, name)
+		wantVersion(t, c, node, versionOf(dir))
 	}
 	// The first node is rolled back once, as an operator would after a bad start.
-	install(c.Nodes()[0], current, version.Program)
-	install(c.Nodes()[0], previous, "previous")
+	install(c.Nodes()[0], current)
+	install(c.Nodes()[0], previous)
 	for _, node := range c.Nodes() {
-		install(node, current, version.Program)
+		install(node, current)
 	}
+}
+
+// versionOf returns the version of the node in a folder, which prints "sealedsumd version VERSION (...)".
+func versionOf(dir string) string {
+	return strings.Fields(string(must.Get(exec.Command(filepath.Join(dir, "sealedsumd"), "--version").Output())))[2]
 }
 
 // wantVersion looks for a node's version in the status, its metrics and its log.
@@ -140,6 +148,9 @@ func wantText(t *testing.T, what, text string, wanted ...string) {
 }
 
 func TestWhatIsTooOldIsRefusedWithTheRemedy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	ancient, current := buildWithProtocol(t, "ancient", version.Protocol-2), clustertest.Binaries(t)
 	c := clustertest.Up(t, clustertest.Small())
 	output := func(dir, program string, args ...string) string {
@@ -161,7 +172,9 @@ func TestWhatIsTooOldIsRefusedWithTheRemedy(t *testing.T) {
 		version.Data.Oldest - 1: "let this node catch up", version.Data.Current + 1: "upgrade the program",
 	} {
 		must.Do(os.Rename(marker(version.Data.Current), marker(format)))
-		wantText(t, "a data folder", output(current, "sealedsumd", "run", "--kit", node.Dir), remedy)
+		for _, command := range []string{"run", "init", "override"} {
+			wantText(t, "a data folder, to "+command, output(current, "sealedsumd", command, "--kit", node.Dir), remedy)
+		}
 		must.Do(os.Rename(marker(format), marker(version.Data.Current)))
 	}
 	// None of these refusals has harmed the node.

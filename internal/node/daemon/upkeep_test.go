@@ -169,6 +169,9 @@ func restart(t *testing.T, c *devcluster.Cluster, node string) {
 
 // As in docs/operations.md, /readyz is all that the operator waits for.
 func TestRollingRestartUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			spec := clustertest.Small()

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -53,27 +52,26 @@ const peersToAsk = 4
 // ledger. It takes a majority of those asked, so that one faulty node cannot keep the rest
 // from starting. A node that does not answer raises no objection.
 func checkPeers(ctx context.Context, k *kit.Kit) error {
-	peers := slices.DeleteFunc(slices.Clone(k.Federation.Nodes), func(a kit.Address) bool {
+	others := slices.DeleteFunc(slices.Clone(k.Federation.Nodes), func(a kit.Address) bool {
 		return a.Name == k.Credentials.Self().Name
 	})
-	peers = peers[max(len(peers)-peersToAsk, 0):]
+	others = others[max(len(others)-peersToAsk, 0):]
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
-	answers := make(chan error, len(peers))
-	for _, peer := range peers {
-		go func() {
-			conn := api.Dial(peer.URL, k.Credentials.ClientTLS(peer.Name), nil)
-			defer conn.CloseIdle()
-			answers <- conn.Call(ctx, http.MethodGet, api.PingPath, nil, nil)
-		}()
+	ask := func(ctx context.Context, peer kit.Address) (struct{}, error) {
+		return struct{}{}, ping(ctx, k, peer.Name, peer.URL)
 	}
-	majority := len(peers)/2 + 1
-	for pending, refused := len(peers), 0; refused+pending >= majority; pending-- {
-		if err := <-answers; refusal.Is(err, refusal.Incompatible) {
+	majority, pending, refused := len(others)/2+1, len(others), 0
+	for answer := range peers.All(ctx, others, ask) {
+		pending--
+		if refusal.Is(answer.Err, refusal.Incompatible) {
 			refused++
-			if refused == majority {
-				return fmt.Errorf("the other nodes refuse this one: %w", err)
-			}
+		}
+		if refused == majority {
+			return fmt.Errorf("the other nodes refuse this one: %w", answer.Err)
+		}
+		if refused+pending < majority {
+			break
 		}
 	}
 	return nil

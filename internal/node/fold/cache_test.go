@@ -60,3 +60,18 @@ func TestCacheNeitherOutgrowsNorLosesItsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAPieceThatFitsOrIsThereAlreadyPushesNothingOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, released := newPieceCache(30), 0
+		put := func(hash byte) { c.put(1, round.Hash{hash}, make([]byte, 10), func() { released++ }) }
+		put(1)
+		put(1)
+		time.Sleep(2 * abandonedAfter)
+		put(2)
+		put(3)
+		if released != 1 || !c.has(round.Hash{1}) {
+			t.Errorf("of three pieces and a duplicate, %d were released", released)
+		}
+	})
+}

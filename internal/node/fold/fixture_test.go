@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -29,7 +29,7 @@ import (
 // theShard is the only one. Nodes a and b sum it, and c stands by.
 var theShard = round.GroupShard{GroupID: round.GroupID{Round: 1}}
 
-// cluster is three replicas with real disks, which share one view of a ledger. Nothing
+// cluster is three replicas with disks in memory, which share one view of a ledger. Nothing
 // runs by itself: a test says which replica takes its steps when.
 type cluster struct {
 	t       *testing.T
@@ -37,15 +37,18 @@ type cluster struct {
 	ledger  *ledger.Ledger
 	nodes   map[round.NodeName]*testNode
 	a, b, c *testNode
-	fetches atomic.Int64
+	// fetches counts the files that were sent, and requests those that were asked for.
+	fetches, requests, probes atomic.Int64
 }
 
 type testNode struct {
 	*replica
 	cluster *cluster
 	name    round.NodeName
-	disk    *store.Store
+	disk    *blobstest.Disk
+	log     must.Log
 	dead    bool
+	problem string // what it tells a probe
 }
 
 func withCluster(t *testing.T, test func(t *testing.T, x *cluster)) {
@@ -111,6 +114,7 @@ func (x *cluster) upload(value uint64, replicas ...*testNode) {
 }
 
 func (x *cluster) File(_ context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error) {
+	x.requests.Add(1)
 	if x.nodes[from.Name].dead {
 		return nil, errors.New("no answer")
 	}
@@ -130,19 +134,20 @@ func (x *cluster) Consents(context.Context, round.Node, round.Number) ([]byte, e
 }
 
 func (x *cluster) Health(_ context.Context, of round.Node) (*api.Health, error) {
+	x.probes.Add(1)
 	if x.nodes[of.Name].dead {
 		return nil, errors.New("no answer")
 	}
-	return &api.Health{}, nil
+	return &api.Health{Problem: x.nodes[of.Name].problem}, nil
 }
 
 func (n *testNode) wipe() {
-	n.disk = must.Get(store.Open(n.cluster.t.TempDir(), 0))
+	n.disk = blobstest.New()
 	n.restart()
 }
 
 func (n *testNode) restart() {
-	x, log := n.cluster, slog.New(slog.DiscardHandler)
+	x, log := n.cluster, n.log.Logger()
 	v := view.New(round.Node{Name: n.name}, x.ledger, log)
 	files := blobs.New(blobs.Config{Self: n.name, View: v, Disk: n.disk, Peers: x, Log: log})
 	n.replica = &replica{Service: New(Config{View: v, Files: files, Peers: x, Workers: 1, Log: log}), id: theShard}
@@ -159,6 +164,25 @@ func (x *cluster) work(nodes ...*testNode) {
 			x.commit(n.report(sum))
 		}
 	}
+}
+
+// try takes one step, which may fail.
+func (n *testNode) try() (pause time.Duration, err error) {
+	s := n.cluster.state()
+	return n.step(n.cluster.t.Context(), s, s.Rounds[1])
+}
+
+func (x *cluster) close() {
+	x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{SinceOpening: time.Hour}) })
+}
+
+// forge changes the round's record, as any node can.
+func (x *cluster) forge(change func(*round.Round)) {
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		r, head := *s.Rounds[1], s.Head
+		change(&r)
+		return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+	})
 }
 
 func (n *testNode) report(sum record.PartialSum) ledger.Rule {

@@ -14,9 +14,10 @@ import (
 // whole sum from memory to add one piece to it. Receipts are therefore folded a few at a time.
 const (
 	// foldWithin is the longest that a receipt waits for others.
+	// journal/runs.md measures the processor time that this helps to save.
 	foldWithin = 2 * time.Second
 	// Nothing waits once the cache is one part in so many full. That bounds what is left to fold at the close.
-	waitingShare = 8
+	waitingFraction = 8
 	// A replica that has lately lacked a piece folds each receipt at once, since it may have to fetch the next too.
 	lackMemory = 10 * time.Second
 )
@@ -73,7 +74,7 @@ func (s *Service) spreadNews(ctx context.Context) {
 			dueAt = time.Now().Add(foldWithin)
 		}
 		isUrgent := told == nil || urgencyOf(state) != urgencyOf(told) ||
-			s.CacheBytes-s.cache.free() >= s.CacheBytes/waitingShare
+			s.CacheBytes-s.cache.free() >= s.CacheBytes/waitingFraction
 		if state != told && (isUrgent || !time.Now().Before(dueAt)) {
 			told, dueAt = state, time.Time{}
 			s.news.tell()

@@ -74,7 +74,7 @@ func TestEarlierSumIsDeletedOnlyOnceTwoNodesAgreeOnALaterOne(t *testing.T) {
 		x.checkpoint()
 		x.work(x.a, x.a)
 		if !x.a.hasOnDisk(earlier) {
-			t.Error("the only agreed sum was deleted")
+			t.Error("promise 11, that an update survives the loss of two disks: the only agreed sum was deleted")
 		}
 		x.work(x.b, x.a)
 		if x.a.hasOnDisk(earlier) {
@@ -148,7 +148,7 @@ func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
 		time.Sleep(whileOpen.beforeProbe)
 		x.work(x.c, x.c)
 		if x.c.running == nil {
-			t.Fatal("the standby stopped folding while a replica was dead")
+			t.Fatal("promise 10, that a fault costs only time: the standby stopped folding while a replica was dead")
 		}
 		x.b.dead = false
 		x.work(x.b, x.c)

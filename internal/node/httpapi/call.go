@@ -13,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -134,14 +135,12 @@ func (c *call) readBody(check func(silence time.Duration) error, read func(body 
 	var reads atomic.Int64
 	done, stopped := make(chan struct{}), make(chan error)
 	go func() {
-		ticker := time.NewTicker(admission.MaxSilenceWhenBusy / 4)
-		defer ticker.Stop()
 		for seen, movedAt := int64(0), time.Now(); ; {
 			select {
 			case <-done:
 				stopped <- nil
 				return
-			case <-ticker.C:
+			case <-time.After(clock.UntilTick(admission.MaxSilenceWhenBusy / 4)):
 			}
 			if now := reads.Load(); now != seen {
 				seen, movedAt = now, time.Now()

@@ -2,11 +2,15 @@ package httpapi
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -14,6 +18,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
+
+// banksWorthCompressing is where gzip begins to save more than a few packets, at about 3 bytes a bank.
+const banksWorthCompressing = 2000
 
 func (s *Server) ping(c *call) error {
 	c.w.WriteHeader(http.StatusNoContent)
@@ -57,7 +64,17 @@ func (s *Server) manifest(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendBytes(record.Shorten(m.Encoded, detail), nil)
+	return c.sendManifest(m, detail)
+}
+
+func (c *call) sendManifest(m *blobs.Manifest, detail record.Detail) error {
+	encoded := record.Shorten(m.Encoded, detail)
+	acceptsGzip := httpguts.HeaderValuesContainsToken(c.Header["Accept-Encoding"], "gzip")
+	if detail == record.Short && m.BankCount >= banksWorthCompressing && acceptsGzip {
+		c.w.Header().Set("Content-Encoding", "gzip")
+		encoded = m.CompressedShort()
+	}
+	return c.sendBytes(encoded, nil)
 }
 
 func (s *Server) complain(c *call) error {
@@ -91,8 +108,22 @@ func aggregate(part api.Part) func(*Server, *call) error {
 		if err := s.holdDownload(c, bytes); err != nil {
 			return err
 		}
-		return c.sendBytes(s.Node.Download.Shard(c.Context(), c.round, c.shard, part))
+		return c.sendRest(s.Node.Download.Shard(c.Context(), c.round, c.shard, part))
 	}
+}
+
+// sendRest is sendBytes for a reader who may have the start already, from a replica that it has left.
+// HTTP lets a server answer any other kind of range with the whole file.
+func (c *call) sendRest(data []byte, err error) error {
+	var held int
+	asked := c.Header.Get("Range")
+	_, _ = fmt.Sscanf(asked, api.RestFrom, &held) // the next line checks what it has read
+	if err != nil || asked != fmt.Sprintf(api.RestFrom, held) || held <= 0 || held >= len(data) {
+		return c.sendBytes(data, err)
+	}
+	c.w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", held, len(data)-1, len(data)))
+	c.send(http.StatusPartialContent, "application/octet-stream", data[held:])
+	return nil
 }
 
 func (s *Server) sum(c *call) error {

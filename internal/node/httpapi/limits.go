@@ -54,7 +54,7 @@ func (s *Server) loadOf(n round.Number) admission.Round {
 		return admission.Round{}
 	}
 	load := admission.Round{Number: n, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
-	load.UploadShare, load.DownloadShare = r.ShareOf(s.Admission.Self)
+	load.UploadBytes, load.DownloadBytes = r.BytesAt(s.Admission.Self)
 	return load
 }
 

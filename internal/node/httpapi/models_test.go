@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -61,7 +62,7 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 		}
 		first := ledger.New(ledgertest.NewMemory(), kits.Policy(g), "", log)
 		must.Do(first.Create(t.Context(), g))
-		peers := NewPeers(kits.Node("a"), nil, nil)
+		peers := NewConnections(kits.Node("a")).Peers("", nil, nil)
 		for _, node := range g.Nodes {
 			network := func(http.RoundTripper) http.RoundTripper { return holdsEverything{first, node.Name} }
 			peers.conns[node.Name] = api.Dial(node.PeerURL, kits.Node("a").ClientTLS(string(node.Name)), network)
@@ -71,9 +72,8 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 			v := view.New(round.Node{Name: "a", AckKey: []byte{1}}, l, log)
 			v.FirstModel = first
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
-			return &Server{
-				Config: Config{Node: &aggregator.Node{View: v}, Peers: peers, Voters: func() []string { return nil }, Log: log},
-			}
+			node := &aggregator.Node{View: v, Control: control.New(control.Config{View: v})}
+			return &Server{Config: Config{Node: node, Peers: peers, Voters: func() []string { return nil }, Log: log}}
 		}
 		s := serverOf(first, nil)
 		give := func(what policy.Instruction) (outcome api.Outcome) {

@@ -13,31 +13,30 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// Peers is aggregator.Peers over the network.
-type Peers struct {
+// Connections are a machine's connections to the other nodes, which all its models use.
+type Connections struct {
 	credentials *identity.Credentials
-	health      func() *api.Health
-	admission   *admission.Controller
-	model       string
-	*connections
-}
 
-// connections are shared by the models of a node.
-type connections struct {
 	mu    sync.Mutex
 	conns map[round.NodeName]*api.Conn
 }
 
-// NewPeers returns the calls of one node. health answers its calls to itself.
-func NewPeers(c *identity.Credentials, health func() *api.Health, a *admission.Controller) *Peers {
-	return &Peers{
-		credentials: c, health: health, admission: a, connections: &connections{conns: map[round.NodeName]*api.Conn{}},
-	}
+// NewConnections connects to each node when it is first called.
+func NewConnections(c *identity.Credentials) *Connections {
+	return &Connections{credentials: c, conns: map[round.NodeName]*api.Conn{}}
 }
 
-// ForModel returns the calls of an added model, over the same connections.
-func (p *Peers) ForModel(name string, health func() *api.Health, a *admission.Controller) *Peers {
-	return &Peers{credentials: p.credentials, health: health, admission: a, model: name, connections: p.connections}
+// Peers is aggregator.Peers over the network.
+type Peers struct {
+	*Connections
+	model     string
+	health    func() *api.Health
+	admission *admission.Controller
+}
+
+// Peers returns the calls of one model. health answers its calls to itself.
+func (c *Connections) Peers(model string, health func() *api.Health, a *admission.Controller) *Peers {
+	return &Peers{Connections: c, model: model, health: health, admission: a}
 }
 
 // conn fails at once for a node that has stopped answering, so that no piece

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -49,6 +50,10 @@ func (s *Server) pulse(c *call, state *rules.State) time.Duration {
 	}
 	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timing.Stall)) // as in setReadDeadline
 	p.Send(c.w)
+	// The usual pauses end a little early, on a shared tick, so that the node wakes once for all its waiting readers.
+	if p.Next == slowPulse || p.Next == quickPulse {
+		return clock.UntilTick(p.Next)
+	}
 	return p.Next
 }
 

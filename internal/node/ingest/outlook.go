@@ -36,7 +36,7 @@ func (m *recentRate) add(bytes int) float64 {
 }
 
 // HasTimeForAll reports whether this node, at the rate at which it has lately been
-// storing pieces, would have its share of every missing update soon, and long before the deadline.
+// storing pieces, would have its part of every missing update soon, and long before the deadline.
 func (s *Service) HasTimeForAll(number round.Number) bool {
 	state, _ := s.View.State()
 	r := state.Rounds[number]
@@ -44,8 +44,8 @@ func (s *Service) HasTimeForAll(number round.Number) bool {
 		return false
 	}
 	// A node serves one group, and stores two of every three pieces of its shards.
-	share, _ := r.ShareOf(s.self)
-	missing := float64(r.Banks-state.ReceiptCount(r)) * float64(share) *
+	bytesHere, _ := r.BytesAt(s.self)
+	missing := float64(r.Banks-state.ReceiptCount(r)) * float64(bytesHere) *
 		round.ActiveReplicas / float64(round.Replicas*len(r.Groups))
 	return isAmple(r.Deadline-s.RoundAge(state), missing, s.rate.add(0))
 }

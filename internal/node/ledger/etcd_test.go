@@ -1,16 +1,21 @@
 package ledger_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
 func TestMemoryConforms(t *testing.T) {
@@ -53,4 +58,41 @@ func TestEtcdConforms(t *testing.T) {
 	if !strings.Contains(err.Error(), "damaged") {
 		t.Errorf("a record under another key: %v", err)
 	}
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if entries, err := kv.List(brief, "g/"); err == nil {
+		t.Errorf("promise 10, that a fault never costs a right answer: a list has the damaged record among %v", entries)
+	}
+	cancel()
+	if _, err := kv.Revision(brief, "g/a"); err == nil {
+		t.Error("promise 10, that a view is confirmed only by a read: one that ran out of time gave a revision")
+	}
+
+	// A list of three pages is one snapshot, although the ledger grows before each.
+	put := func(from, count int) {
+		var ops []ledger.Op
+		for i := range count {
+			ops = append(ops, ledger.Op{Key: fmt.Sprintf("long/%04d", from+i), Value: []byte{1}})
+		}
+		must.Get(kv.Txn(t.Context(), nil, ops))
+	}
+	for from := 0; from < 1100; from += 100 {
+		put(from, 100)
+	}
+	next := 1100
+	growing := ledger.Etcd{Connection: interrupted{conn, func() { put(next, 1); next++ }}}
+	if entries, err := growing.List(t.Context(), "long/"); len(entries) != 1101 {
+		t.Errorf("promise 10, that a view is a true past state: a list has %d records, want 1101: %v", len(entries), err)
+	}
+}
+
+// interrupted does something else before each call.
+type interrupted struct {
+	ledger.Connection
+	meanwhile func()
+}
+
+func (c interrupted) Do(ctx context.Context, f func(context.Context, *clientv3.Client) error) error {
+	c.meanwhile()
+	return c.Connection.Do(ctx, f)
 }

@@ -32,6 +32,7 @@ const (
 	pollEvery = 500 * time.Millisecond
 	// quietPollEvery applies while nothing changes, nobody reads and no round has a receipt.
 	// An election on top of it still leaves the view younger than timing.MaxStaleness.
+	// journal/idle-nodes.md measures what it saves.
 	quietPollEvery = 2 * time.Second
 	// watchPatience is how long a watch may stay still while the ledger is
 	// known to be ahead.

@@ -8,9 +8,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -19,22 +19,45 @@ import (
 // Call asks one node something. It must return soon after ctx ends.
 type Call[T any] func(ctx context.Context, node round.Node) (T, error)
 
-// Survey asks some nodes at once, and returns their answers in the same order.
+// Answer is the outcome of one of the calls that [All] makes.
+type Answer[T any] struct {
+	// Index says who answered, by its place in the list.
+	Index int
+	Value T
+	Err   error
+}
+
+// All asks some peers at once, and yields the answers as they come. The caller may stop once it
+// knows enough, so that a stopped peer holds nothing up. The other calls then go on until ctx ends.
+func All[P, T any](ctx context.Context, peers []P, ask func(context.Context, P) (T, error)) iter.Seq[Answer[T]] {
+	return func(yield func(Answer[T]) bool) {
+		answers := make(chan Answer[T], len(peers))
+		for i, peer := range peers {
+			go func() {
+				value, err := ask(ctx, peer)
+				answers <- Answer[T]{i, value, err}
+			}()
+		}
+		for range peers {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
+}
+
+// Survey waits for [All] the answers of some nodes, and returns them in the nodes' order.
 // One that fails, or does not answer in time, gets nil.
 func Survey[T any](ctx context.Context, nodes []round.Node, timeout time.Duration, ask Call[*T]) []*T {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answers := make([]*T, len(nodes))
-	var wg sync.WaitGroup
-	for i, node := range nodes {
-		wg.Go(func() {
-			if answer, err := ask(ctx, node); err == nil {
-				answers[i] = answer
-			}
-		})
+	values := make([]*T, len(nodes))
+	for answer := range All(ctx, nodes, ask) {
+		if answer.Err == nil {
+			values[answer.Index] = answer.Value
+		}
 	}
-	wg.Wait()
-	return answers
+	return values
 }
 
 // Hedge says when [First] asks a further node beside those that have not answered.

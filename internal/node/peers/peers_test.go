@@ -31,6 +31,31 @@ func behave(ctx context.Context, node round.Node) (*round.NodeName, error) {
 	return &node.Name, nil
 }
 
+func TestAllYieldsAnswersAsTheyComeAndCanBeLeftEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, ended := time.Now(), make(chan int, 3)
+		after := func(_ context.Context, seconds int) (int, error) {
+			time.Sleep(time.Duration(seconds) * time.Second)
+			ended <- seconds
+			return seconds, nil
+		}
+		var got []Answer[int]
+		for answer := range All(t.Context(), []int{9, 2, 1}, after) {
+			got = append(got, answer)
+			if len(got) == 2 {
+				break
+			}
+		}
+		if fmt.Sprint(got, time.Since(began)) != "[{2 1 <nil>} {1 2 <nil>}] 2s" {
+			t.Errorf("got %v after %s", got, time.Since(began))
+		}
+		// The call that was left goes on. Synctest fails the test if it then blocks for ever.
+		if last := []int{<-ended, <-ended, <-ended}[2]; last != 9 {
+			t.Errorf("the last call to end was %d", last)
+		}
+	})
+}
+
 func TestSurveyKeepsOnlyTimelySuccesses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		got := Survey(t.Context(), named("hung well broken"), time.Second, behave)

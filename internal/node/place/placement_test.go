@@ -67,6 +67,48 @@ func TestPlacementSpreadsOverZones(t *testing.T) {
 	}
 }
 
+// pieceShares returns the least and the most pieces that a node takes, as parts of the mean.
+func pieceShares(placement []round.ReplicaSet, nodes int) (least, most float64) {
+	pieces := map[round.NodeName]float64{}
+	for _, replicas := range placement {
+		for _, name := range replicas.Active() {
+			pieces[name] += float64(nodes) / float64(round.ActiveReplicas*len(placement))
+		}
+	}
+	shares := slices.Sorted(maps.Values(pieces))
+	return shares[0], shares[len(shares)-1]
+}
+
+func TestNodesTakeEqualSharesOfThePieces(t *testing.T) {
+	for nodes := 3; nodes <= 20; nodes++ {
+		h := cluster((nodes+2)/3, (nodes+1)/3, nodes/3)
+		least, most := pieceShares(place.Place(h.Nodes, ciphertexts, ciphertextBytes), nodes)
+		if least < 0.99 || most > 1.01 {
+			t.Errorf("of %d nodes in three zones, one takes %.2f of the mean, and another %.2f", nodes, least, most)
+		}
+	}
+}
+
+func TestNoNodeInheritsAllOfAnothersPieces(t *testing.T) {
+	for nodes := 4; nodes <= 20; nodes++ {
+		h := cluster((nodes+2)/3, (nodes+1)/3, nodes/3)
+		before := place.Place(h.Nodes, ciphertexts, ciphertextBytes)
+		for _, lost := range h.Nodes {
+			after, _ := place.ReplaceUnfit(h, func(n round.Node) bool { return n.Name != lost.Name }, before)
+			if _, most := pieceShares(after[0], nodes); most > 1.6 {
+				t.Errorf("without %s of %d nodes, another takes %.2f of what it did", lost.Name, nodes, most)
+			}
+			for shard, replicas := range after[0] {
+				for _, name := range before[shard] {
+					if replicas.Has(name) == (name == lost.Name) {
+						t.Errorf("without %s, shard %d went from %v to %v", lost.Name, shard, before[shard], replicas)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestSpansTileAnUpdate(t *testing.T) {
 	for _, count := range []int{1, 2, 29, 31, ciphertexts, 24415, 1 << 20} {
 		shards, next := len(place.Place(cluster(30).Nodes, count, ciphertextBytes)), 0
@@ -91,13 +133,13 @@ func TestPlacementUsesUnusableNodesLast(t *testing.T) {
 	h.Nodes[0].Down, h.Nodes[1].Draining = true, true
 	for _, replicas := range place.Place(h.Nodes, ciphertexts, ciphertextBytes) {
 		if replicas.Has("n000") || replicas.Has("n001") {
-			t.Fatalf("a shard is on %v", replicas)
+			t.Fatalf("promise 1, that an update has working replicas: a shard is on %v", replicas)
 		}
 	}
 	h.Nodes[2].Down = true
 	for _, replicas := range place.Place(h.Nodes, ciphertexts, ciphertextBytes) {
 		if !replicas.Has("n001") || !replicas.Has("n003") || !replicas.Has("n004") {
-			t.Fatalf("a shard is on %v, not on the three nodes that are alive", replicas)
+			t.Fatalf("promise 1: a shard is on %v, not on the three nodes that are alive", replicas)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -44,7 +45,7 @@ type Config struct {
 	Mailboxes *Mailboxes
 }
 
-// Relay has the holders screen uploads and open rounds.
+// Relay has the holders screen uploads and unmask rounds.
 type Relay struct {
 	Config
 	catchUps singleflight.Group
@@ -58,11 +59,11 @@ type Relay struct {
 
 type trouble struct {
 	why string
-	// isForGood means that the holder was given a bad share, and cannot help to open the round.
+	// isForGood means that the holder was given a bad share, and cannot help to unmask the round.
 	isForGood bool
 }
 
-// New returns a relay. Until Run is called it opens no round.
+// New returns a relay. Until Run is called it unmasks no round.
 func New(c Config) *Relay { return &Relay{Config: c} }
 
 // panel is the holders of one round.
@@ -107,26 +108,20 @@ func (p panel) askAll(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	o, began := outcome{map[int]holders.Answer{}, map[int]error{}}, time.Now()
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	for _, seat := range seats {
-		wg.Go(func() {
-			answer, err := p.ask(ctx, seat, callFor(seat))
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				o.failures[seat] = err
-			} else {
-				o.answers[seat] = answer
-				if len(o.answers) == enough && patient {
-					time.AfterFunc(max(time.Since(began), minGrace), cancel)
-				} else if len(o.answers) == enough {
-					cancel()
-				}
-			}
-		})
+	ask := func(ctx context.Context, seat int) (holders.Answer, error) { return p.ask(ctx, seat, callFor(seat)) }
+	for answer := range peers.All(ctx, seats, ask) {
+		seat := seats[answer.Index]
+		if answer.Err != nil {
+			o.failures[seat] = answer.Err
+			continue
+		}
+		o.answers[seat] = answer.Value
+		if len(o.answers) == enough && patient {
+			time.AfterFunc(max(time.Since(began), minGrace), cancel)
+		} else if len(o.answers) == enough {
+			cancel()
+		}
 	}
-	wg.Wait()
 	return o
 }
 

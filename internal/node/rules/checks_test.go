@@ -110,7 +110,7 @@ func TestAnAuditTakesOnlyTheBanksOwnSignatures(t *testing.T) {
 
 func TestTermsAtTheirEdges(t *testing.T) {
 	const promise = "promise 8, that no round is weaker than a bank has agreed to"
-	terms := func(quorum, share int) round.Terms { return round.Terms{Quorum: quorum, LargestShare: share} }
+	terms := func(quorum, share int) round.Terms { return round.Terms{Quorum: quorum, LargestPortion: share} }
 	for given, sound := range map[round.Terms]bool{
 		terms(1, 0): true, terms(1, 99): true, terms(0, 0): false, terms(1, -1): false, terms(1, 100): false,
 	} {

@@ -74,8 +74,8 @@ func TestManifestMustAgreeWithItself(t *testing.T) {
 		"too much weight":    func(m *record.Manifest) { m.Banks[0].Weight, m.TotalWeight = 991, 1001 },
 		"a wrong total":      func(m *record.Manifest) { m.TotalWeight++ },
 		"no quorum":          func(m *record.Manifest) { m.Quorum = 3 },
-		"too large a share":  func(m *record.Manifest) { m.LargestShare = 90 },
-		"a share above 99":   func(m *record.Manifest) { m.LargestShare = 100 },
+		"too large a share":  func(m *record.Manifest) { m.LargestPortion = 90 },
+		"a share above 99":   func(m *record.Manifest) { m.LargestPortion = 100 },
 		"itself before it":   func(m *record.Manifest) { m.Previous = m.Round },
 		"a shortcut forward": func(m *record.Manifest) { m.Round, m.Previous, m.Shortcuts = 9, 8, []round.Link{{Round: 8}} },
 		"needless key sums":  func(m *record.Manifest) { m.KeySums = []round.KeySum{{}} },
@@ -87,7 +87,7 @@ func TestManifestMustAgreeWithItself(t *testing.T) {
 		spoil(m)
 		m.Seal()
 		if _, err := record.ParseManifest(m.Bytes()); err == nil {
-			t.Errorf("took a manifest with %s", name)
+			t.Errorf("promise 12, that no node can forge a result: took a manifest with %s", name)
 		}
 	}
 }
@@ -116,7 +116,7 @@ func TestGenesisRefusesWhatCannotWork(t *testing.T) {
 		spoil(&g)
 		_, errOfNodes := g.Head()
 		if _, err := g.Policy(nil); err == nil && errOfNodes == nil {
-			t.Errorf("took a genesis with %s", name)
+			t.Errorf("promises 1, 6 and 8, which need three nodes, no overflow and a quorum: took a genesis with %s", name)
 		}
 	}
 }

@@ -15,7 +15,7 @@ func (s *State) ManifestOf(r *round.Round) *record.Manifest {
 	orders := min(r.Orders, uint64(len(s.Orders)))
 	m := &record.Manifest{
 		Federation: s.Genesis, Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
-		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, LargestShare: r.LargestShare,
+		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, LargestPortion: r.LargestPortion,
 		Orders: s.PositionAt(orders), Notices: s.NoticesAt(orders), Shards: make([]round.Result, r.Shards()),
 		Shortcuts: r.Shortcuts, LowBits: r.LowBits,
 	}

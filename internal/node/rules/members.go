@@ -45,7 +45,7 @@ func (s *State) Shortfall() string {
 		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than "+
 			"%d%% of its weight and no other can join: "+
 			"abandon it, and lower the heaviest bank's cap.",
-			r.Number, r.LargestShare))
+			r.Number, r.LargestPortion))
 	}
 	if s.awaitsResumption() {
 		advice = append(advice,

@@ -105,7 +105,7 @@ func TestTheLogSaysWhatEachOrderDidAndFromWhichRound(t *testing.T) {
 		"open round 1", "abandon round 1: a test", "let u take part with a cap of 5 from round 2",
 		"let u take part with weights of 2 to 5 from round 2",
 		"suspend u from round 2", "set quorum 3 from round 2", "set key 02",
-		"propose a quorum of 3 and a largest share of 50% from round 2",
+		"propose a quorum of 3 and a largest portion of 50% from round 2",
 		"drain a", "stop draining a", "revoke bank z", "give the model 100 parameters within",
 	} {
 		if !strings.HasPrefix(actions[i].What, want) {

@@ -76,7 +76,7 @@ func (s *State) open(c *Change, now time.Time) error {
 	c.Head.Newest++
 	r := &round.Round{
 		Number: c.Head.Newest, Phase: round.Open, Key: set.Key, Quorum: set.Quorum,
-		LargestShare: s.Terms.LargestShare, Deadline: set.Deadline, OpenedAt: now,
+		LargestPortion: s.Terms.LargestPortion, Deadline: set.Deadline, OpenedAt: now,
 		Previous: c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
 	r.LowBits = set.RoundLowBits()

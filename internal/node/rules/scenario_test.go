@@ -42,7 +42,14 @@ func TestScenarios(t *testing.T) {
 			if !strings.HasPrefix(string(script), "# Promise") {
 				t.Error("the script does not start with the promise that it is about")
 			}
+			finished := false
+			defer func() {
+				if promise, _, _ := strings.Cut(string(script), "\n"); !finished {
+					t.Error("the script did not reach its end:", promise)
+				}
+			}()
 			play(t, string(script))
+			finished = true
 		})
 	}
 }
@@ -202,9 +209,9 @@ func (f *federation) administer(command string, args []string) string {
 	case "as": // OPERATOR, who gives the orders from now on
 		f.operator = name
 	case "propose": // QUORUM LARGEST_SHARE
-		return f.order(policy.Instruction{Terms: &round.Terms{Quorum: int(number(0)), LargestShare: int(number(1))}})
+		return f.order(policy.Instruction{Terms: &round.Terms{Quorum: int(number(0)), LargestPortion: int(number(1))}})
 	case "terms":
-		return fmt.Sprint(f.Terms.Quorum, " ", f.Terms.LargestShare)
+		return fmt.Sprint(f.Terms.Quorum, " ", f.Terms.LargestPortion)
 	case "rotate": // ID MAX_WEIGHT
 		key := testKey
 		key.ID[0], key.Residue.MaxWeight = byte(number(0)), number(1)

@@ -6,9 +6,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// maxSlowShare bounds the nodes that can be marked slow to one in so many. If more
+// maxSlowFraction bounds the nodes that can be marked slow to one in so many. If more
 // seem slow, the rest could not take their work either.
-const maxSlowShare = 3
+const maxSlowFraction = 3
 
 // MarkSlow records whether one incarnation of a node is slow.
 func (s *State) MarkSlow(name round.NodeName, incarnation uint64, slow bool) *Change {
@@ -17,7 +17,7 @@ func (s *State) MarkSlow(name round.NodeName, incarnation uint64, slow bool) *Ch
 		return nil
 	}
 	marked := len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !n.Slow || !n.Usable() }))
-	if slow && (marked+1)*maxSlowShare > len(s.UsableNodes()) {
+	if slow && (marked+1)*maxSlowFraction > len(s.UsableNodes()) {
 		return nil
 	}
 	c := s.edit()

@@ -52,7 +52,7 @@ func TestOnlyRoundsUnderWayMoveOffASlowNode(t *testing.T) {
 		}
 		next := placeOneGroup(s.Nodes, 100, 300_000)
 		if (&round.Round{ResultReplicas: next}).Involves(s.Nodes[1].Name) != (nodes == round.Replicas) {
-			t.Errorf("%d nodes: the next round is placed on %v", nodes, next)
+			t.Errorf("promise 1, that a shard has three replicas: of %d nodes, the next round is on %v", nodes, next)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func TestStageNamesTheFirstThingThatARoundLacks(t *testing.T) {
 		{"it closes", func() { r.Phase = round.Closed }, rules.AwaitingLists},
 		{"one group lists its banks", func() { list(0) }, rules.AwaitingLists},
 		{"the other does", func() { list(1) }, rules.AwaitingKeySums},
-		{"the key holders open it", func() { r.KeySums = []round.KeySum{{}} }, rules.AwaitingResults},
+		{"the key holders unmask it", func() { r.KeySums = []round.KeySum{{}} }, rules.AwaitingResults},
 		{"one replica reports", func() { report("a", 1) }, rules.AwaitingResults},
 		{"another reports something else", func() { report("b", 2) }, rules.AwaitingResults},
 		{"the third agrees with the first", func() { report("c", 1) }, rules.AwaitingPublication},
@@ -44,7 +44,7 @@ func TestStageNamesTheFirstThingThatARoundLacks(t *testing.T) {
 	} {
 		step.do()
 		if got := s.Stage(r); got != step.want {
-			t.Errorf("after %s, the round is %v, want %v", step.what, got, step.want)
+			t.Errorf("promise 8, that no round publishes in part: after %s, the round is %v, want %v", step.what, got, step.want)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func FuzzSignedTerms(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, quorum, share int64) {
 		claim := *fed.claims["x"]
-		must.Do(claim.Sign(fed.kits.Bank("x"), fed.Genesis, 2, round.Terms{Quorum: int(quorum), LargestShare: int(share)}))
+		must.Do(claim.Sign(fed.kits.Bank("x"), fed.Genesis, 2, round.Terms{Quorum: int(quorum), LargestPortion: int(share)}))
 		change, err := fed.Commit(2, "x", claim)
 		if err != nil {
 			return
@@ -51,7 +51,7 @@ func FuzzSignedOrder(f *testing.F) {
 	key.ID[0]++
 	f.Add(must.Get(json.Marshal(policy.Instruction{Amend: &policy.Amendment{Key: &key, Quorum: new(3)}})))
 	f.Add([]byte(`{"amend":{"quorum":4294967298,"deadline_ns":1}}`))
-	f.Add([]byte(`{"terms":{"quorum":3,"largest_share":257}}`))
+	f.Add([]byte(`{"terms":{"quorum":3,"largest_portion":257}}`))
 	f.Add([]byte(`{"cap":{"bank":"z\ud800","cap":1}}`))
 	f.Add([]byte(`{"abandon":{"round":2,"reason":"<\u2028\ud800"}}`))
 	fed := published(f)

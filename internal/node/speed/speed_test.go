@@ -49,19 +49,19 @@ func (c *cluster) Update(_ context.Context, rule ledger.Rule) (*rules.Change, er
 	return change, err
 }
 
-type peers struct {
+type fakePeers struct {
 	*cluster
 	from int
 }
 
-func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
+func (p fakePeers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	if p.takes(p.from, of) == stopped {
 		<-ctx.Done()
 	}
 	return &api.Health{}, ctx.Err()
 }
 
-func (p peers) Trial(ctx context.Context, of round.Node, _ int) error {
+func (p fakePeers) Trial(ctx context.Context, of round.Node, _ int) error {
 	clock.Sleep(ctx, p.takes(p.from, of))
 	return ctx.Err()
 }
@@ -78,7 +78,9 @@ func play(
 		var judges []*Judge
 		for i := range 12 {
 			c.state.Nodes = append(c.state.Nodes, round.Node{Name: name(i)})
-			judges = append(judges, New(Config{Self: name(i), View: c, Peers: peers{c, i}, Log: slog.New(slog.DiscardHandler)}))
+			judges = append(judges, New(Config{
+				Self: name(i), View: c, Peers: fakePeers{c, i}, Log: slog.New(slog.DiscardHandler),
+			}))
 		}
 		var running sync.WaitGroup
 		for _, j := range judges {

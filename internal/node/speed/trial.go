@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -73,13 +74,12 @@ func (j *Judge) timeOthers(ctx context.Context, except round.NodeName, paddingBy
 	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
 	defer cancel()
 	others, began := j.chooseOthers(except), time.Now()
-	outcomes := make(chan error, len(others))
-	for _, other := range others {
-		go func() { outcomes <- j.Peers.Trial(ctx, other, paddingBytes) }()
+	trial := func(ctx context.Context, other round.Node) (struct{}, error) {
+		return struct{}{}, j.Peers.Trial(ctx, other, paddingBytes)
 	}
 	done := 0
-	for range others {
-		if <-outcomes == nil {
+	for answer := range peers.All(ctx, others, trial) {
+		if answer.Err == nil {
 			done++
 		}
 		if 2*done >= len(others) {

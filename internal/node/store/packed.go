@@ -154,9 +154,9 @@ func (p *Packed) PutAll(names []string, data [][]byte) error {
 		}
 		files[i], bytes = file{name: within, data: data[i]}, bytes+len(data[i])
 	}
-	share := min(int64(bytes), maxAppendingBytes)
-	_ = p.appending.Acquire(context.Background(), share) // only a context could fail it
-	defer p.appending.Release(share)
+	room := min(int64(bytes), maxAppendingBytes)
+	_ = p.appending.Acquire(context.Background(), room) // only a context could fail it
+	defer p.appending.Release(room)
 	return p.withRoom(names[0], bytes, func() error {
 		// A power cut may tear any record of one write, and scan checks only a segment's last.
 		// So a record that could hide an earlier one is written alone.

@@ -150,6 +150,16 @@ func TestAnIdleNodeReadsRarelyAndABankWakesIt(t *testing.T) {
 	})
 }
 
+func TestANodeThatCannotJoinNamesOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := start(t, "a", ledgertest.NewMemory())
+		must.Get(v.Ledger.Sync(t.Context()))
+		if _, err := v.Current(); !slices.Equal(refusal.From(err).Others, []refusal.Node{{Name: "b"}, {Name: "c"}}) {
+			t.Errorf("a bank that knows only this node is told %#v", err)
+		}
+	})
+}
+
 func TestANodeThatIsCutOffNamesOthersAndKeepsOutARevokedBank(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kv := &link{KV: ledgertest.NewMemory()}

@@ -111,15 +111,20 @@ func (s *server) clearAlarms(ctx context.Context) error {
 // scrub reads the member's files again and again, so that damage is mended while
 // the other voters still have sound copies, even on an idle ledger.
 func (v *Voter) scrub(ctx context.Context, s *server) {
-	const restFactor = 100 // It takes at most a hundredth of a core.
-	for took := time.Duration(0); clock.Sleep(ctx, max(scrubEvery, restFactor*took)); {
+	var before, took time.Duration
+	for clock.Sleep(ctx, restAfterScrubs(before, took)) {
 		began := time.Now()
 		if err := s.db.Scrub(s.membership().At); err != nil {
 			v.log.Warn("could not read the ledger's files", "error", err)
 		}
-		// A read that waited for a slow disk used no processor, so the rest is bounded.
-		took = min(time.Since(began), timing.Idle/restFactor)
+		before, took = took, time.Since(began)
 	}
+}
+
+// restAfterScrubs keeps scrubbing to a hundredth of a core, given how long the last two took. A scrub that
+// waited for a disk or a pause used no processor, so it goes by the quicker one, and the rest is bounded.
+func restAfterScrubs(before, last time.Duration) time.Duration {
+	return min(max(scrubEvery, 100*min(before, last)), timing.Idle)
 }
 
 func (v *Voter) allocateAhead(ctx context.Context, s *server) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -28,6 +29,9 @@ func (n *node) do(f func(context.Context, *clientv3.Client) error) error {
 }
 
 func TestDatabaseShrinks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	c := startCluster(t, 1)
 	n := c.nodes[0]
@@ -126,6 +130,18 @@ func TestCompactionPoint(t *testing.T) {
 	}{{passes(2, 50_000), 0}, {passes(12, 10), 0}, {passes(13, 10), 100}, {passes(13, 10_000), 95_100}} {
 		if got := compactionPoint(tc.revisions); got != tc.want {
 			t.Errorf("%v: %d, want %d", tc.revisions, got, tc.want)
+		}
+	}
+}
+
+func TestOneStalledScrubDoesNotPutOffTheNext(t *testing.T) {
+	const quick, long = 5 * time.Millisecond, 300 * time.Millisecond
+	for _, c := range []struct{ before, last, want time.Duration }{
+		{0, long, scrubEvery}, {quick, long, scrubEvery}, {long, quick, scrubEvery},
+		{long, long, 100 * long}, {time.Hour, time.Hour, time.Minute},
+	} {
+		if got := restAfterScrubs(c.before, c.last); got != c.want {
+			t.Errorf("after scrubs of %v and %v, it rests for %v, not %v", c.before, c.last, got, c.want)
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -101,6 +104,7 @@ func (c *Conn) AwaitManifest(
 		}
 	}
 	r := transport.Request{Method: http.MethodGet, Path: path, Quiet: wait}
+	r.Header = http.Header{"Accept-Encoding": {"gzip"}}
 	if heard != nil {
 		r.Path, r.Interim = path+"&pulse=1", func(h http.Header) { heard(parsePulse(h)) }
 	}
@@ -109,9 +113,25 @@ func (c *Conn) AwaitManifest(
 			heard(Pulse{Next: timing.Idle})
 		}
 		encoded, err = readAll(resp, nil)
+		if err == nil && resp.Header.Get("Content-Encoding") == "gzip" {
+			encoded, err = decompress(encoded)
+		}
 		return err
 	})
 	return encoded, err
+}
+
+// decompress allows an answer no more room than it could have had without gzip.
+func decompress(compressed []byte) ([]byte, error) {
+	r, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(r, maxMessageBytes+1))
+	if len(data) > maxMessageBytes {
+		return nil, fmt.Errorf("an answer that grows to over %d bytes is not plausible", maxMessageBytes)
+	}
+	return data, err
 }
 
 // Notices asks for a page of the orders that banks need, skipping the first after of them.
@@ -162,15 +182,33 @@ func (p Part) BytesEach(params *residue.Params, lowBits int) int {
 	return params.ShrunkBytes()
 }
 
+// RestFrom is the one kind of Range header that nodes heed.
+const RestFrom = "bytes=%d-"
+
 // Shard reads a published file. If buf is not nil it reads into that, and refuses a file that does not fit.
-func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) (data []byte, err error) {
+// What buf holds is taken to be the file's start. A call that fails returns that, and whatever has arrived since.
+func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) ([]byte, error) {
 	request := transport.Request{Method: http.MethodGet, Path: fmt.Sprintf("/v1/rounds/%d/shards/%d/%s", n, shard, part)}
-	err = c.Do(ctx, request, func(resp *http.Response) error {
-		if buf != nil && resp.ContentLength > int64(cap(buf)) {
-			return fmt.Errorf("a shard of %d bytes is longer than the manifest allows", resp.ContentLength)
+	if buf == nil {
+		data, err := c.get(ctx, request.Path, nil)
+		if err != nil {
+			return nil, err
 		}
-		data, err = readAll(resp, buf)
+		return data, nil
+	}
+	if len(buf) > 0 {
+		request.Header = http.Header{"Range": {fmt.Sprintf(RestFrom, len(buf))}}
+	}
+	err := c.Do(ctx, request, func(resp *http.Response) error {
+		if resp.StatusCode != http.StatusPartialContent {
+			buf = buf[:0]
+		}
+		if resp.ContentLength < 0 || resp.ContentLength > int64(cap(buf)-len(buf)) {
+			return fmt.Errorf("a shard of %d bytes is not what the manifest allows", resp.ContentLength)
+		}
+		arrived, err := io.ReadFull(resp.Body, buf[len(buf):][:resp.ContentLength])
+		buf = buf[:len(buf)+arrived]
 		return err
 	})
-	return data, err
+	return buf, err
 }

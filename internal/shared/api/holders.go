@@ -31,7 +31,7 @@ type SketchRequest struct {
 type HolderStatus struct {
 	Name string `json:"name"`
 	Away bool   `json:"away,omitempty"`
-	// Problem says why it cannot help to open the newest round.
+	// Problem says why it cannot help to unmask the newest round.
 	Problem string `json:"problem,omitempty"`
 }
 

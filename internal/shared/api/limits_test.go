@@ -1,6 +1,9 @@
 package api
 
 import (
+	"bytes"
+	"compress/gzip"
+	"context"
 	"crypto/tls"
 	"errors"
 	"net/http"
@@ -8,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -40,7 +44,7 @@ func TestANodeCannotHoldACallWithAByteNowAndThen(t *testing.T) {
 
 func TestAShardMustFitItsBuffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := dialTrickle().Shard(t.Context(), 1, 0, Aggregate, make([]byte, 1000))
+		_, err := dialTrickle().Shard(t.Context(), 1, 0, Aggregate, make([]byte, 0, 1000))
 		if err == nil || errors.Is(err, errTrickle) {
 			t.Errorf("got %v", err)
 		}
@@ -64,5 +68,27 @@ func TestImpossibleAnswersAboutARoundAreRefused(t *testing.T) {
 		if err := info.Check(7); (err == nil) != (name == "") {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAShardThatIsCutOffKeepsWhatHasArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 450*time.Millisecond)
+		defer cancel()
+		got, err := dialTrickle().Shard(ctx, 1, 0, Aggregate, make([]byte, 0, 1<<20))
+		if err == nil || string(got) != "     " {
+			t.Errorf("got %q and %v", got, err)
+		}
+	})
+}
+
+func TestASmallAnswerCannotGrowWithoutLimit(t *testing.T) {
+	var one bytes.Buffer
+	w := gzip.NewWriter(&one)
+	must.Get(w.Write(make([]byte, 1<<20)))
+	must.Do(w.Close())
+	// Several files in a row are a valid gzip file too.
+	if got, err := decompress(bytes.Repeat(one.Bytes(), maxMessageBytes>>20+1)); err == nil {
+		t.Errorf("got %d bytes", len(got))
 	}
 }

@@ -37,10 +37,22 @@ func (c *Conn) Overview(ctx context.Context) (*Overview, error) {
 // Order asks where the chain of orders ends, signs the next order and gives it. If
 // the chain or the rounds move on in between, it fails with Unavailable, and may be repeated.
 func (c *Conn) Order(ctx context.Context, operator round.Signer, what policy.Instruction) (*Outcome, error) {
-	tip, err := callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip", nil)
+	tip, err := c.Tip(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return c.OrderAt(ctx, *tip, operator, what)
+}
+
+// Tip asks where the chain of orders ends, and how far the rounds have come.
+func (c *Conn) Tip(ctx context.Context) (*policy.Tip, error) {
+	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip", nil)
+}
+
+// OrderAt is Order for a caller who has the tip already.
+func (c *Conn) OrderAt(
+	ctx context.Context, tip policy.Tip, operator round.Signer, what policy.Instruction,
+) (*Outcome, error) {
 	order, err := tip.Sign(operator, time.Now(), what)
 	if err != nil {
 		return nil, err

@@ -100,7 +100,7 @@ type Replica struct {
 	State ReplicaState   `json:"state"`
 }
 
-// Activity is one node's share of an Overview.
+// Activity is one node's part of an Overview.
 type Activity struct {
 	Health *Health `json:"health"`
 	// Uploads are those to Round that have no receipt yet.

@@ -7,6 +7,7 @@ import (
 )
 
 // quietAfter is how long an Activity stays busy after the last event. It outlasts an election.
+// journal/idle-nodes.md measures what an idle node saves.
 const quietAfter = 3 * time.Second
 
 // Activity lets loops that poll do so often while something is going on, and rarely

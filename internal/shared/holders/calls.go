@@ -17,7 +17,7 @@ type Call struct {
 	Judge  *Judge  `json:"judge,omitempty"`
 	Spares *Spares `json:"spares,omitempty"`
 	Keep   *Keep   `json:"keep,omitempty"`
-	Open   *Open   `json:"open,omitempty"`
+	Unmask *Unmask `json:"unmask,omitempty"`
 }
 
 // Check asks a holder to verify and save its share of a new upload. The answer has
@@ -58,11 +58,11 @@ type Keep struct {
 	Shares  []Share  `json:"shares"`
 }
 
-// Open asks a holder to vote for a set of banks. The answer has Vote. If the call has
-// enough votes for that same set, the answer also has Sum.
-type Open struct {
-	Banks []Listed       `json:"banks"` // sorted by name
-	Votes map[int][]byte `json:"votes,omitempty"`
+// Unmask asks a holder to pledge for a set of banks. The answer has Pledge. If the call has
+// enough pledges for that same set, the answer also has Sum.
+type Unmask struct {
+	Banks   []Listed       `json:"banks"` // sorted by name
+	Pledges map[int][]byte `json:"pledges,omitempty"`
 }
 
 // Listed names one upload in a set.
@@ -84,6 +84,6 @@ type Answer struct {
 	// Behind lists the seats for which this holder keeps undelivered shares.
 	Behind []int         `json:"behind,omitempty"`
 	Missed *Keep         `json:"missed,omitempty"`
-	Vote   []byte        `json:"vote,omitempty"`
+	Pledge []byte        `json:"pledge,omitempty"`
 	Sum    *round.KeySum `json:"sum,omitempty"`
 }

@@ -1,5 +1,5 @@
 // Package holders has what banks, nodes and key holders send each other. Everything in
-// it is public or sealed, and nothing in it can open a seal. docs/holders.md describes
+// it is public or sealed, and nothing in it can unseal anything. docs/holders.md describes
 // the protocol.
 package holders
 
@@ -74,7 +74,7 @@ func (p Panel) public() *round.Holders {
 // Charter is all that is public of a key with holders.
 //
 // A holder believes any charter that it is shown. That is safe because a bank's header
-// names the charter by its hash, and the bank's shares open only with that header.
+// names the charter by its hash, and the bank's shares can be unsealed only with that header.
 type Charter struct {
 	Key  round.KeyID `json:"key"`
 	Plan plan.Plan   `json:"plan"`

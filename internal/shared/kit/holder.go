@@ -11,7 +11,7 @@ const HolderFile = "holder.toml"
 
 // HolderConfig is a key holder's settings.
 type HolderConfig struct {
-	// DataDir has its keys, its votes and its shares.
+	// DataDir has its keys, its pledges and its shares.
 	DataDir string `toml:"data_dir"`
 	// AdminListen is where it serves /metrics and /readyz, without authentication. By default it listens nowhere.
 	AdminListen string `toml:"admin_listen"`

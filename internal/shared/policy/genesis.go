@@ -13,6 +13,8 @@ import (
 // The settings that apply where a genesis leaves them out.
 const (
 	DefaultRetainRounds = 12
+	// DefaultReplaceAfter was halved once partial sums made it cheap to replace a replica (journal/slow-nodes.md).
+	// That was reasoned, and not measured.
 	DefaultReplaceAfter = 10 * time.Second
 )
 

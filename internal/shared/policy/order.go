@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -116,9 +115,9 @@ func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order,
 	if err != nil {
 		return bad("%v", err)
 	}
-	o, decoder := (&Order{hash: s.Hash()}), json.NewDecoder(bytes.NewReader([]byte(s.Text)))
-	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(o); {
+	o, err := s.decode()
+	o.hash = s.Hash()
+	switch {
 	case err != nil:
 		return bad("the order cannot be read (%v); check the client's version", err)
 	case len(s.Text) > maxOrderBytes && o.AddModel == nil && o.Reshape == nil:
@@ -268,9 +267,15 @@ func (p *Policy) AppliesFrom(signed *SignedOrder) round.Number {
 	return o.from()
 }
 
-// Peek reads an order without checking who signed it. It is for logs and hints.
+// Peek reads an order without checking who signed it. It is for logs and hints, and for a chain that has been checked.
 func (s *SignedOrder) Peek() *Order {
-	o := new(Order)
-	_ = json.Unmarshal([]byte(s.Text), o) // CarryOut refuses an order that cannot be read
+	o, _ := s.decode() // Open refuses an order that cannot be read
 	return o
+}
+
+// decode is the only reading of an order's text, or an operator could sign what some readers see and others miss.
+func (s *SignedOrder) decode() (*Order, error) {
+	o, decoder := new(Order), json.NewDecoder(strings.NewReader(s.Text))
+	decoder.DisallowUnknownFields()
+	return o, decoder.Decode(o)
 }

@@ -82,11 +82,11 @@ func (c Consent) CheckFollows(n, published round.Number) error {
 }
 
 func appendTerms(t round.Terms, b []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(b, uint32(t.Quorum)), byte(t.LargestShare))
+	return append(binary.BigEndian.AppendUint32(b, uint32(t.Quorum)), byte(t.LargestPortion))
 }
 
 func (d *decoder) terms() round.Terms {
-	return round.Terms{Quorum: d.uint32(), LargestShare: int(d.take(1)[0])}
+	return round.Terms{Quorum: d.uint32(), LargestPortion: int(d.take(1)[0])}
 }
 
 func (c Consent) appendConditions(b []byte) []byte {

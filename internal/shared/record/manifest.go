@@ -26,7 +26,7 @@ type Manifest struct {
 	OpenedAt         time.Time    `json:"opened_at"`
 	ClosedAt         time.Time    `json:"closed_at"`
 	Quorum           int          `json:"quorum"`
-	LargestShare     int          `json:"largest_share,omitempty"`
+	LargestPortion   int          `json:"largest_portion,omitempty"`
 	TotalWeight      uint64       `json:"total_weight"`
 	// LowBits is where each coefficient of the aggregate is cut in two, or 0 if it is not.
 	LowBits int `json:"low_bits,omitempty"`
@@ -50,7 +50,7 @@ type Manifest struct {
 
 // Terms returns the terms that the round opened with.
 func (m *Manifest) Terms() round.Terms {
-	return round.Terms{Quorum: m.Quorum, LargestShare: m.LargestShare}
+	return round.Terms{Quorum: m.Quorum, LargestPortion: m.LargestPortion}
 }
 
 // Span returns the ciphertexts of a shard.
@@ -138,7 +138,7 @@ func (m *Manifest) Check() error {
 		return errors.New("manifest: the total weight is wrong")
 	}
 	if !m.Terms().MetBy(w) {
-		return fmt.Errorf("manifest: one bank has more than %d%% of the weight", m.LargestShare)
+		return fmt.Errorf("manifest: one bank has more than %d%% of the weight", m.LargestPortion)
 	}
 	if m.Key.Holders != nil {
 		return CheckKeySums(m.Key.Holders, m.Round, m.Banks, m.KeySums)

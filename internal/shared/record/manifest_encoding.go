@@ -19,13 +19,13 @@ import (
 //	statement   what every vouching node signs, with the hashes of the last two sections
 //	results     the hashes of each shard's files
 //	vouchers    the nodes' signatures
-//	banks       each bank's name, weight and nonce, and then any key holders' sums
+//	banks       the banks' names, their weights, their nonces, and then any key holders' sums
 //	details     a salt, and each bank's digest and fingerprint
 //
 // The manifest's hash covers the first two. So a copy may lack the last sections
 // and still be checked, and copies with different vouchers have one hash.
 const (
-	manifestMagic = "SSM4"
+	manifestMagic = "SSM5"
 	resultBytes   = 4*32 + 16
 	minEntryBytes = 1 + 8 + 12 + 32 + 16
 	minBankBytes  = 2 + 1 + 12
@@ -113,7 +113,7 @@ func (m *Manifest) decodeStatement(b []byte) (shards int, err error) {
 	m.OpenedAt, m.ClosedAt = time.UnixMilli(int64(d.uint64())).UTC(), time.UnixMilli(int64(d.uint64())).UTC()
 	m.TotalWeight, m.Orders.Count = d.uint64(), d.uint64()
 	terms := d.terms()
-	m.Quorum, m.LargestShare, m.BankCount, shards = terms.Quorum, terms.LargestShare, d.uint32(), d.uint32()
+	m.Quorum, m.LargestPortion, m.BankCount, shards = terms.Quorum, terms.LargestPortion, d.uint32(), d.uint32()
 	m.PreviousManifest, m.Orders.Hash, m.Notices, m.List, m.Details = d.hash(), d.hash(), d.hash(), d.hash(), d.hash()
 	m.LowBits = int(d.take(1)[0])
 	for range d.take(1)[0] {
@@ -149,6 +149,7 @@ func (d *decoder) result() round.Result {
 
 // encodeBanks writes each name as the length of what it shares with the one before,
 // and the rest. Every bank downloads this list, so its size grows with their square.
+// Names and weights compress well only if they are kept apart from the random nonces.
 func encodeBanks(banks []Entry) (b []byte) {
 	var last round.Bank
 	for _, e := range banks {
@@ -157,7 +158,13 @@ func encodeBanks(banks []Entry) (b []byte) {
 			shared++
 		}
 		b = append(append(b, byte(shared), byte(len(e.Bank)-shared)), e.Bank[shared:]...)
-		b, last = append(binary.AppendUvarint(b, e.Weight), e.Nonce[:]...), e.Bank
+		last = e.Bank
+	}
+	for _, e := range banks {
+		b = binary.AppendUvarint(b, e.Weight)
+	}
+	for _, e := range banks {
+		b = append(b, e.Nonce[:]...)
 	}
 	return b
 }
@@ -178,9 +185,13 @@ func (m *Manifest) decodeBanks(b []byte) error {
 		}
 		name = append(name[:shared], d.take(added)...)
 		names.Write(name)
-		e := &m.Banks[i]
-		e.Bank, e.Weight = round.Bank(names.String()[names.Len()-len(name):]), d.uvarint()
-		copy(e.Nonce[:], d.take(len(round.Nonce{})))
+		m.Banks[i].Bank = round.Bank(names.String()[names.Len()-len(name):])
+	}
+	for i := range m.Banks {
+		m.Banks[i].Weight = d.uvarint()
+	}
+	for i := range m.Banks {
+		m.Banks[i].Nonce = round.Nonce(d.take(len(round.Nonce{})))
 	}
 	m.KeySums = d.keySums()
 	return d.finish("manifest: banks")

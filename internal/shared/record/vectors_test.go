@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
+// The vectors of each release must stay true as well.
 func TestProtocolDocumentIsTrue(t *testing.T) {
 	fill := func(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
 	header := record.Header{
@@ -39,17 +41,24 @@ func TestProtocolDocumentIsTrue(t *testing.T) {
 		fmt.Sprintf("ack %x", ack.Signature),
 	}
 	wanted = append(wanted, signedVectors(header, entry, pieces)...)
+	for _, kept := range must.Get(filepath.Glob("../../../testdata/releases/*/protocol.md")) {
+		wantIn(t, kept, wanted)
+	}
 	for _, kind := range refusal.Kinds {
 		wanted = append(wanted, fmt.Sprintf("| `%s` |", kind.Code))
 	}
-	document, err := os.ReadFile("../../../docs/protocol.md")
+	wantIn(t, "../../../docs/protocol.md", wanted)
+}
+
+func wantIn(t *testing.T, path string, wanted []string) {
+	document, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	squeeze := func(s string) string { return strings.Join(strings.Fields(s), "") }
 	for _, want := range wanted {
 		if !strings.Contains(squeeze(string(document)), squeeze(want)) {
-			t.Errorf("docs/protocol.md lacks: %s", want)
+			t.Errorf("%s lacks: %s", path, want)
 		}
 	}
 }
@@ -69,13 +78,13 @@ func signedVectors(h record.Header, entry record.Entry, pieces []round.Hash) []s
 		Key: h.Key, Nonce: h.Nonce, Weight: h.Weight, Pieces: []record.PieceClaim{{Hash: pieces[0]}, {Hash: pieces[1]}},
 	}
 	claim.Unpublished = 3
-	must.Do(claim.Sign(echo{}, federation, 7, round.Terms{Quorum: 2, LargestShare: 60}))
+	must.Do(claim.Sign(echo{}, federation, 7, round.Terms{Quorum: 2, LargestPortion: 60}))
 	result, second := round.Result{Sum: pieces[0], Aggregate: pieces[1], Fingerprint: h.Fingerprint}, entry
 	second.Bank = "bank-0002"
 	m := &record.Manifest{
 		Federation: federation, Round: 7, Previous: 6, PreviousManifest: previous,
 		OpenedAt: time.Unix(1, 0), ClosedAt: time.Unix(2, 0),
-		Key: round.Key{ID: h.Key, Residue: residue.Literal{Ciphertexts: 2}}, Quorum: 2, LargestShare: 60, TotalWeight: 2000,
+		Key: round.Key{ID: h.Key, Residue: residue.Literal{Ciphertexts: 2}}, Quorum: 2, LargestPortion: 60, TotalWeight: 2000,
 		Orders: round.Position{Hash: federation}, Notices: federation,
 		Shards: []round.Result{result, result}, Banks: []record.Entry{entry, second},
 	}

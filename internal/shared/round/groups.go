@@ -52,9 +52,9 @@ func (r *Round) Serves(node NodeName, shard int) bool {
 		slices.ContainsFunc(r.Groups, func(g []ReplicaSet) bool { return g[shard].Has(node) })
 }
 
-// ShareOf returns how many bytes of one update, and of the aggregate, a node handles
+// BytesAt returns how many bytes of one update, and of the aggregate, a node handles
 // for a bank of its group when another replica is down.
-func (r *Round) ShareOf(node NodeName) (uploadBytes, downloadBytes int) {
+func (r *Round) BytesAt(node NodeName) (uploadBytes, downloadBytes int) {
 	for shard := range r.Shards() {
 		if slices.ContainsFunc(r.Groups, func(g []ReplicaSet) bool { return g[shard].Has(node) }) {
 			uploadBytes += r.PieceBytes(shard)

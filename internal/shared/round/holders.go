@@ -22,7 +22,7 @@ type Holders struct {
 	// Panel is the hash of the holders' and the banks' public keys. Charter covers the key's id and plan too.
 	Panel   Hash `json:"panel"`
 	Charter Hash `json:"charter"`
-	// Threshold is how many holders must pass each upload, and open each round.
+	// Threshold is how many holders must pass each upload, and unmask each round.
 	Threshold int `json:"threshold"`
 	// Seats has the holders, in the order of their shares.
 	Seats []Seat `json:"seats"`
@@ -66,7 +66,7 @@ func (h *Holders) Check() error {
 }
 
 // Corrupt is how many holders may lie. Any two thresholds of them share an honest one, so
-// only one set of banks is opened. And any one threshold has an honest majority.
+// only one set of banks is unmasked. And any one threshold has an honest majority.
 func (h *Holders) Corrupt() int { return min(2*h.Threshold-len(h.Seats)-1, (h.Threshold-1)/2) }
 
 // SharesNeeded is how many shares determine a key. It is more than Corrupt, and any
@@ -102,7 +102,7 @@ func (h *Holders) IsSoundSum(n Number, list Hash, sum KeySum) bool {
 	return len(sum.Sealed) <= MaxSealedBytes && h.IsSignedBy(sum.Seat, sum.Message(h.Charter, n, list), sum.Signature)
 }
 
-// LacksKeySums reports whether the round has closed, and its holders have not opened it yet.
+// LacksKeySums reports whether the round has closed, and its holders have not unmasked it yet.
 func (r *Round) LacksKeySums() bool {
 	return r.Key.Holders != nil && r.Phase == Closed && r.KeySums == nil
 }

@@ -39,7 +39,7 @@ type Holding struct {
 	Finished map[Number]int64 `json:"finished"`
 	// The list of usable nodes decides which manifests a node must keep. ManifestsCompleteFor
 	// is the list for which this node has them all, or nil if it lacks one.
-	ManifestsCompleteFor []NodeName `json:"archived_among"`
+	ManifestsCompleteFor []NodeName `json:"manifests_complete_for"`
 	// RereadFor is an order to drain. It has since read its manifests, and the files of Finished.
 	RereadFor uint64 `json:"reread_for"`
 	// Unreadable, if not 0, explains an empty ManifestsCompleteFor: this round's manifest has rotted.

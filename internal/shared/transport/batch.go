@@ -15,6 +15,9 @@ import (
 // then cost more than the encryption.
 const batchBytes = 256 << 10
 
+// leastBatchBytes is the shortest read that is worth a batch.
+const leastBatchBytes = batchBytes / 4
+
 // batches has room for a batch and its records' overhead. A connection holds
 // one only while it writes, or while it reads a large body.
 var batches = sync.Pool{New: func() any { return new([batchBytes + batchBytes/64]byte) }}
@@ -47,7 +50,7 @@ type batchingSocket struct {
 // that is idle, or whose request is waiting for its turn, holds no batch.
 func (s *batchingSocket) Read(p []byte) (n int, err error) {
 	if s.readAhead == nil {
-		if s.wanted < batchBytes/4 {
+		if s.wanted < leastBatchBytes {
 			return s.Conn.Read(p)
 		}
 		s.readAhead = batches.Get().(*[batchBytes + batchBytes/64]byte)

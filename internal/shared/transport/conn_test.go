@@ -4,11 +4,17 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // echoServer returns the address of a node that answers with what it is sent,
@@ -60,6 +66,19 @@ func TestConnCarriesEverySize(t *testing.T) {
 	}
 }
 
+// A node that lies can write any address into the ledger for another, and without TLS could answer in its name.
+func TestNoCallIsMadeWithoutTLS(t *testing.T) {
+	impostor := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("a request was sent in the clear")
+	}))
+	defer impostor.Close()
+	conn := new(Dialer).Dial(impostor.URL, &tls.Config{ServerName: "node-1"})
+	request := Request{Method: http.MethodGet, Path: PingPath}
+	if conn.Do(t.Context(), request, func(*http.Response) error { return nil }) == nil {
+		t.Error("an answer was taken for node-1's without its certificate")
+	}
+}
+
 func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	address, issue := echoServer(t)
 	isServed := func(c *identity.Credentials) bool {
@@ -80,5 +99,29 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	}
 	if !isServed(issue(identity.Bank, "other")) {
 		t.Error("another bank was turned away")
+	}
+}
+
+// Whoever reads a slow body must see it move, or it would take the sender for stalled.
+func TestAReaderThatWaitsForABatchGetsWhatLittleArrives(t *testing.T) {
+	port := must.Get(OpenPort(t.Context(), "127.0.0.1:0"))
+	defer port.Close()
+	sender := must.Get(net.Dial("tcp", port.Addr().String()))
+	defer sender.Close()
+	socket := must.Get(port.Accept())
+	defer socket.Close()
+	must.Do(socket.SetReadDeadline(time.Now().Add(timing.Stall)))
+	// A read whose bytes are there already ends before its tick, and must not make the short one wait for a batch.
+	must.Get(sender.Write([]byte("a")))
+	must.Get(socket.Read(make([]byte, batchBytes)))
+	for _, room := range []int{100, batchBytes, batchBytes} {
+		time.AfterFunc(batchPatience/10, func() { sender.Write([]byte("a")) })
+		if n, err := socket.Read(make([]byte, room)); n != 1 {
+			t.Fatalf("a read of up to %d bytes got %d: %v", room, n, err)
+		}
+	}
+	time.AfterFunc(batchPatience/10, func() { sender.Close() })
+	if _, err := socket.Read(make([]byte, batchBytes)); err != io.EOF {
+		t.Errorf("the end of the connection gave %v", err)
 	}
 }

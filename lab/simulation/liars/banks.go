@@ -29,7 +29,7 @@ type bank struct {
 	client   *client.Bank
 	deadline time.Time
 
-	sentTo, refusedBy, published uint64
+	base, sentTo, refusedBy, published uint64
 }
 
 func (w *world) runBank(p *process) error {
@@ -43,17 +43,22 @@ func (w *world) runBank(p *process) error {
 	}
 	base, err := b.latest()
 	for trainsOn := false; err == nil && clock.Sleep(p.ctx, w.upTo(w.Training)); {
-		staleAfter := uint64(0)
+		lag := uint64(0)
 		if base != nil {
-			staleAfter = base.Manifest.Round + w.MaxLag
+			b.base, lag = base.Manifest.Round, w.MaxLag
 		}
 		b.deadline = time.Now().Add(waitFor)
-		next, failure := b.exchange(b.train(base, trainsOn), staleAfter)
+		next, failure := b.exchange(b.train(base, trainsOn), lag)
 		// Key holders let no values go to a second round, so the bank trains on from its last update.
 		trainsOn = errors.Is(failure, client.ErrTerms) && w.Holders > 0
-		if trainsOn {
+		switch {
+		case trainsOn:
 			b.sentTo = 0
-		} else {
+		case w.MaxLag > 0 && w.Repeats && failure == nil && w.chance(0.2):
+			// A lockout, a framework's server or an old checkpoint can each keep a program on its base.
+			// The client must be safe whichever it was, so the bank does not wait for a lie.
+			w.count("a bank does not load the round that it fetched")
+		default:
 			base, err = next, failure
 		}
 	}
@@ -90,9 +95,9 @@ func (b *bank) fetchLatest(waits bool) (*client.Aggregate, error) {
 }
 
 // exchange submits, and returns the aggregate to go on from.
-func (b *bank) exchange(u *update, staleAfter uint64) (*client.Aggregate, error) {
+func (b *bank) exchange(u *update, lag uint64) (*client.Aggregate, error) {
 	for {
-		n, err := b.submit(u, staleAfter)
+		n, err := b.submit(u, lag)
 		if err != nil {
 			return nil, err
 		}
@@ -116,18 +121,18 @@ func (b *bank) fetchOrLatest(n uint64) (*client.Aggregate, error) {
 }
 
 // submit returns the round that has the update, or 0 if it is left out.
-func (b *bank) submit(u *update, staleAfter uint64) (uint64, error) {
+func (b *bank) submit(u *update, lag uint64) (uint64, error) {
 	for more := true; more; more = b.pause() {
 		if b.sentTo == 0 {
 			status, err := b.status()
 			if err != nil {
 				return 0, err
 			}
-			if status.LatestPublished > staleAfter {
-				b.refusedBy, b.published = 0, max(b.published, staleAfter+1)
+			if status.LatestPublished > b.base+lag {
+				b.refusedBy, b.published = 0, max(b.published, b.base+lag+1)
 				return 0, nil
 			}
-			if status.OpenRound == 0 {
+			if status.OpenRound <= b.base {
 				continue
 			}
 			if isIn, err := b.mayBeIn(b.refusedBy); isIn || err != nil {
@@ -137,8 +142,9 @@ func (b *bank) submit(u *update, staleAfter uint64) (uint64, error) {
 			b.sentTo, b.refusedBy = status.OpenRound, 0
 		}
 		b.w.oracle.sends(u, b.sentTo)
+		b.sending = u
 		send := func(ctx context.Context) (*client.Submission, error) {
-			s := submission{b.kit.Federation, b.sentTo, staleAfter, b.weight}
+			s := submission{b.kit.Federation, b.sentTo, b.base, lag, b.weight}
 			for b.lies && b.w.liar.uses(misleadClient) && b.w.chance(0.8) {
 				b.w.liar.misleadClient(ctx, b, s, u)
 			}
@@ -152,18 +158,21 @@ func (b *bank) submit(u *update, staleAfter uint64) (uint64, error) {
 			return 0, err
 		}
 		b.sentTo, b.refusedBy = 0, b.sentTo
+		if errors.Is(err, client.ErrStale) {
+			lag = 0
+		}
 	}
 	return 0, client.ErrNotPublished
 }
 
 // submission is all that goes into an upload, apart from its values.
 type submission struct {
-	Kit                  kit.Federation
-	Round, After, Weight uint64
+	Kit                       kit.Federation
+	Round, After, Lag, Weight uint64
 }
 
 func (s submission) send(ctx context.Context, c *client.Bank, u *update, step float32) (*client.Submission, error) {
-	return c.SubmitAfter(ctx, s.Round, s.After, s.Weight, u.values(c.Parameters(), step))
+	return c.SubmitLate(ctx, s.Round, s.After, s.Lag, s.Weight, u.values(c.Parameters(), step))
 }
 
 func (b *bank) mayBeIn(n uint64) (bool, error) {
@@ -175,7 +184,7 @@ func (b *bank) mayBeIn(n uint64) (bool, error) {
 		return errors.Is(err, client.ErrExpired), nil
 	}
 	isOwn := func(c client.Contribution) bool { return c.Bank == b.name }
-	return err == nil && slices.ContainsFunc(aggregate.Manifest.Banks, isOwn), err
+	return err == nil && (slices.ContainsFunc(aggregate.Manifest.Banks, isOwn) || aggregate.Manifest.Previous > b.base), err
 }
 
 func (b *bank) status() (*client.Status, error) {

@@ -308,7 +308,7 @@ func (p *pen) owns(certificate []byte) bool {
 }
 
 // sign renews the liar's signatures in a message, and now and then puts its own in place of another's.
-// A bare signature, such as an ack or a holder's vote, is known only by its length.
+// A bare signature, such as an ack or a holder's pledge, is known only by its length.
 func (p *pen) sign(d dice, v reflect.Value, everyBare bool) {
 	takesOver, bare := d.chance(0.15), d.chance(0.3) || everyBare
 	walk(d, v, "", func(_ string, part reflect.Value) bool {

@@ -40,6 +40,10 @@ func (l *liar) forgeLedger() {
 		if w.chance(w.Provokes) {
 			w.restartBanks()
 		}
+		// It can make the other nodes restart too, with a record that they cannot read, and they then forget much.
+		if w.chance(w.Provokes / 4) {
+			l.restartNodes()
+		}
 		for time.Now().Before(until) && w.sleep(5*latency) && !slices.ContainsFunc(w.having(identity.Node), isDown) {
 			if insists {
 				again()
@@ -49,6 +53,16 @@ func (l *liar) forgeLedger() {
 			undo()
 		}
 	}
+}
+
+// restartNodes returns once the honest nodes are back, or have had time to be.
+func (l *liar) restartNodes() {
+	for _, p := range l.w.having(identity.Node) {
+		if !p.lies {
+			p.latest.kill()
+		}
+	}
+	l.w.sleep(4 * time.Second)
 }
 
 // forgeRecord changes a record, deletes it, brings back an earlier one, or files it under another number.

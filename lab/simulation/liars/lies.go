@@ -68,6 +68,8 @@ type lie struct {
 	said     map[*party]*said
 	replayed *answer
 	twin     *process
+	// unopened is the first round that has yet to open, or 0 if it does not know.
+	unopened uint64
 }
 
 type said struct {
@@ -110,6 +112,7 @@ var ways = []*way{
 	{name: "replay an answer", roles: onlyNodes, serves: true, tell: (*liar).replayAnswer},
 	{name: "answer from a twin", weight: 2, roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).askTwin},
 	{name: "forge a file", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).forgeFiles},
+	{name: "name another round", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).nameAnotherRound},
 	{name: inventCalls},
 	{name: misleadClient, roles: []identity.Role{identity.Bank}},
 	{name: forgeLedger, weight: 3, roles: onlyNodes},
@@ -472,6 +475,44 @@ func (l *liar) askTwin(told *lie, q *request, _ next) *answer {
 	a := w.serve(told.twin, q)
 	l.remember(q, a)
 	return a
+}
+
+// nameAnotherRound calls an earlier or a later round open. A bank cannot check acks, so the liar
+// can play a later round by itself, up to the claim. That it refuses, and it then leaves the bank alone.
+func (l *liar) nameAnotherRound(lie *lie, q *request, next next) *answer {
+	var n uint64
+	var rest string
+	_, _ = fmt.Sscanf(q.target, "/v1/rounds/%d/%s", &n, &rest) // rest stays empty for any other path
+	switch {
+	case q.route == "GET /v1/status":
+		shift := pick[int64](newDice(lie.seed, 2), -2, 1, 1, 2)
+		return withNumber(next(q), "open_round", func(open int64) int64 {
+			lie.unopened = uint64(open) + 1
+			return max(open+shift, 0)
+		})
+	case lie.unopened == 0 || n < lie.unopened || q.method == http.MethodGet:
+		return next(q)
+	case rest == "begin":
+		open := *q
+		open.target = fmt.Sprintf("/v1/rounds/%d/begin", lie.unopened-1)
+		return withNumber(next(&open), "round", func(int64) int64 { return int64(n) })
+	case rest == "commit":
+		l.w.count("a claim is signed for a round that has yet to open")
+		lie.victims = slices.DeleteFunc(slices.Clone(lie.victims), func(p *party) bool { return p == q.from })
+		return l.refuse(lie, q, next)
+	}
+	return &answer{http.StatusOK, http.Header{}, []byte("{}")}
+}
+
+// withNumber changes one field of an answer, if it has that field.
+func withNumber(a *answer, name string, change func(int64) int64) *answer {
+	var fields map[string]json.RawMessage
+	var n int64
+	if a == nil || json.Unmarshal(a.body, &fields) != nil || json.Unmarshal(fields[name], &n) != nil {
+		return a
+	}
+	fields[name] = must.Get(json.Marshal(change(n)))
+	return &answer{a.status, a.header, must.Get(json.Marshal(fields))}
 }
 
 // forgeFiles serves an altered copy of some of the liar's files, and names it wherever the true one's hash would stand.

@@ -120,6 +120,7 @@ func (l link) carry(q *request, host string) *answer {
 		return nil
 	}
 	q.to = nodes[i]
+	w.oracle.checkSignedOnce(l.from.sending, q)
 	if w.liar.cutsOff(q) {
 		return nil
 	}

@@ -61,9 +61,10 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 		}
 	case chore == 2, chore == 5:
 		return "log", func(ctx context.Context) error {
+			certain := w.oracle.ordersOnEveryDisk()
 			log, err := c.Log(ctx)
 			if err == nil {
-				w.oracle.checkLog(p, len(log))
+				w.oracle.checkLog(p, len(log), certain)
 			}
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -66,6 +67,8 @@ type update struct {
 	sentTo   []uint64
 	// givenUp has those of them that its bank was told had been abandoned.
 	givenUp []uint64
+	// claims has what its bank has signed for it.
+	claims []signedFor
 }
 
 // place spreads the updates over all the ciphertexts. The stride is a prime that divides no model's size.
@@ -154,7 +157,7 @@ func checkTerms(agreed round.Terms, m *client.Manifest) error {
 		heaviest, total, banks[c.Bank] = max(heaviest, c.Weight), total+c.Weight, true
 	}
 	if len(banks) < max(agreed.Quorum, len(m.Banks)) ||
-		agreed.LargestShare > 0 && heaviest*100 > total*uint64(agreed.LargestShare) {
+		agreed.LargestPortion > 0 && heaviest*100 > total*uint64(agreed.LargestPortion) {
 		return fmt.Errorf("its banks are %v, and the kit has %s", m.Banks, agreed)
 	}
 	return nil
@@ -169,7 +172,7 @@ func (o *oracle) readTheRest() {
 		}
 	}
 	reader := w.start(w.having(identity.Bank)[0], func(p *process) error {
-		for n := uint64(1); n <= newest; n++ {
+		for n := uint64(1); n <= newest && p.ctx.Err() == nil; n++ {
 			if !slices.ContainsFunc(o.sums, func(s *sum) bool { return s.Round == n }) {
 				b := &bank{w: w, process: p, stateDir: filepath.Join(w.dir, fmt.Sprint("reader-", n))}
 				_, _ = b.fetch(n, false) // what it cannot read, it learns nothing from
@@ -313,16 +316,34 @@ func (o *oracle) checkStatus(p *process, s *api.Status) {
 }
 
 // checkLog makes sure that no node hides the newest orders, which may be revocations.
-func (o *oracle) checkLog(p *process, orders int) {
-	// An honest node that restarts has only the ledger to learn the orders from.
-	if p.lies || slices.Contains(o.w.Ways, forgeLedger) || slices.Contains(o.w.Ways, changeWrites) {
+// certain is what ordersOnEveryDisk gave before the log was read.
+func (o *oracle) checkLog(p *process, orders, certain int) {
+	if p.lies {
 		return
 	}
 	o.w.count("checked: the end of the log")
-	if orders < o.longestLog {
+	// An honest node that never saw an order has only the ledger to learn it from.
+	isLedgerTrue := !slices.Contains(o.w.Ways, forgeLedger) && !slices.Contains(o.w.Ways, changeWrites)
+	if orders < o.longestLog && isLedgerTrue {
 		o.w.violate("an order is hidden: %s reads %d orders, and had read %d", p.name, orders, o.longestLog)
 	}
+	if orders < certain {
+		o.w.violate("an order is deleted: %s reads %d orders, and every honest node had seen %d", p.name, orders, certain)
+	}
 	o.longestLog = max(o.longestLog, orders)
+}
+
+// ordersOnEveryDisk is how many orders all the honest nodes have noted that they saw.
+func (o *oracle) ordersOnEveryDisk() int {
+	least := math.MaxInt
+	for _, node := range o.w.having(identity.Node) {
+		var note struct{ Orders round.Position }
+		durable.DecodeRecord(node.files["vouched"], &note) // a node that has no note has seen none
+		if !node.lies {
+			least = min(least, int(note.Orders.Count))
+		}
+	}
+	return least
 }
 
 // head is only for runs in which the nodes are honest.

@@ -92,10 +92,13 @@ func NewScenario(seed uint64) Scenario {
 		Deadline:     pick[time.Duration](d, 2, 4) * time.Second,
 		RetainRounds: pick(d, 2, 12, 12, 12),
 	}
-	// A bank that allows a lag signs that its update may go to either of two rounds.
 	s.Repeats = s.MaxLag == 0 && d.chance(0.7)
+	// A bank that allows a lag signs that its update may go to several rounds. Only its state keeps it to one.
+	if s.MaxLag > 0 && s.Amnesia == 0 {
+		s.MaxLag, s.Repeats = 1+seed%2, true
+	}
 	if s.Banks > 4 && d.chance(0.4) {
-		s.Federation.Quorum, s.Federation.LargestShare = 4, 33
+		s.Federation.Quorum, s.Federation.LargestPortion = 4, 33
 	}
 	switch {
 	case s.Liar == holder || d.chance(0.15):

@@ -1,6 +1,7 @@
 package liars
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/big"
 	"slices"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // sum is a result that some bank could read, as one linear equation in the banks' updates.
@@ -43,7 +47,7 @@ func (s *sum) contradicts(other *sum) bool {
 	return s.Previous < other.Round || s.Previous == other.Round && s.PreviousHash != other.Hash
 }
 
-// checkNewSum allows a fork only where a node lies, and even then key holders open one set of updates a round.
+// checkNewSum allows a fork only where a node lies, and even then key holders unmask one set of updates a round.
 func (o *oracle) checkNewSum(s *sum) {
 	for _, other := range o.sums {
 		isSecondSet := o.w.Holders > 0 && s.Round == other.Round && !slices.Equal(s.updates, other.updates)
@@ -77,6 +81,56 @@ func (o *oracle) checkSecrecy() {
 			o.w.count("excused: a fork that exposes a bank")
 		}
 	}
+}
+
+// checkSummedOnce refuses an update that is in a sum and in the next. It takes most of the banks' updates to
+// expose one that way, so this notices the same hole far sooner than checkSecrecy does.
+func (o *oracle) checkSummedOnce() {
+	for _, s := range o.sums {
+		i := slices.IndexFunc(o.sums, func(before *sum) bool { return before.Hash == s.PreviousHash })
+		if i < 0 {
+			continue
+		}
+		o.w.count("checked: a sum against the one before")
+		for _, u := range s.updates {
+			if u.isSecret && !u.bank.lies && slices.Contains(o.sums[i].updates, u) {
+				o.w.violate("summed twice: %s's #%d is in %s and in %s", u.bank.name, u.number, o.sums[i], s)
+			}
+		}
+	}
+}
+
+// signedFor is a claim's round, and how many of the rounds just before it must not have published.
+type signedFor struct{ round, unpublished round.Number }
+
+// checkSignedOnce refuses a claim that could be in one chain of sums with an earlier claim for the same
+// update. A node can keep any claim and file it later, so this does not wait for the liar to think of that.
+func (o *oracle) checkSignedOnce(u *update, q *request) {
+	var n round.Number
+	var claim record.Claim
+	if _, err := fmt.Sscanf(q.target, "/v1/rounds/%d/commit", &n); err != nil || u == nil || u.bank.lies {
+		return
+	}
+	must.Do(json.Unmarshal(q.body, &claim))
+	signed := signedFor{n, claim.Unpublished}
+	for _, before := range u.claims {
+		first, second := before, signed
+		if second.round < first.round {
+			first, second = second, first
+		}
+		if first.round == second.round {
+			continue
+		}
+		o.w.count("checked: a claim against an earlier one")
+		rulesOut := func(s *sum) bool {
+			return s.Previous < uint64(first.round) && uint64(first.round) <= s.Round && !slices.Contains(s.updates, u)
+		}
+		if second.round-first.round > second.unpublished && !slices.ContainsFunc(o.sums, rulesOut) {
+			o.w.violate("signed twice: %s's #%d may enter round %d and round %d; it was signed for round %d first",
+				u.bank.name, u.number, first.round, second.round, before.round)
+		}
+	}
+	u.claims = append(u.claims, signed)
 }
 
 func (o *oracle) findExposure(sums []*sum) string {

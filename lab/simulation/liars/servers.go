@@ -44,16 +44,16 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 	}
 	view := ledger.New(kv{w, p, s}, must.Get(s.genesis.Policy(k.Credentials)), round.NodeName(p.name), log)
 	gate := admission.New(admission.Config{
-		Self:        round.NodeName(p.name),
-		BufferBytes: 256e6,
-		Signer:      httpapi.TicketSigner{Credentials: k.Credentials},
-		Log:         log,
+		Self:     round.NodeName(p.name),
+		Supplies: admission.NewSupplies(256e6),
+		Signer:   httpapi.TicketSigner{Credentials: k.Credentials},
+		Log:      log,
 	})
 	health := func() *api.Health { return n.Status.Health() }
-	peers := httpapi.NewPeers(k.Credentials, health, gate)
-	n.Node = aggregator.New(aggregator.Config{
-		Self:       config.Record(),
-		AckKey:     ackKey,
+	peers := httpapi.NewConnections(k.Credentials).Peers("", health, gate)
+	n.Node = aggregator.NewMachine(aggregator.MachineConfig{
+		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, Log: log,
+	}).NewNode(aggregator.Config{
 		Signer:     k.Credentials,
 		Ledger:     view,
 		Disk:       disk{w, p, files},

@@ -109,6 +109,8 @@ type process struct {
 	node *node // nil unless it is one
 	// intake watches the call that the process is making, if it is a bank's or an operator's.
 	intake intake
+	// sending is the update that it has last begun to send, if it is a bank's.
+	sending *update
 }
 
 // Run plays a scenario with its files in dir, and writes its events to log unless that is nil.
@@ -149,6 +151,7 @@ func (w *world) direct() {
 	w.sleep(2 * hangsAfter)
 	w.oracle.checkKeys()
 	w.oracle.checkSecrecy()
+	w.oracle.checkSummedOnce()
 }
 
 // supervise starts a party's program again whenever it ends, as a service manager would.

@@ -106,6 +106,9 @@ var outageBugs = []plantedBug{
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
 	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}

@@ -13,6 +13,7 @@ import secrets
 import socket
 import ssl
 import time
+import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -41,9 +42,10 @@ Json = Any
 Tensors = Mapping[str, NDArray[Any]]
 
 NEVER = 2**64  # the first round of a key that has only been offered
-KIT_VERSION = 2
-PROTOCOL = "2"
+KIT_VERSION = 3
+PROTOCOL = "4"
 PATIENCE_S = 300
+MAX_ANSWER_BYTES = 64 << 20
 ECDSA = ec.ECDSA(hashes.SHA256())
 
 
@@ -170,6 +172,13 @@ class Kit:
         return self.verify(role, purpose, message, der, value)
 
 
+def decompress(answer: bytes) -> bytes:
+    reader = zlib.decompressobj(wbits=16 + zlib.MAX_WBITS)  # gzip
+    data = reader.decompress(answer, MAX_ANSWER_BYTES)
+    require(reader.eof, "a compressed answer is cut short, or grows too large")
+    return data
+
+
 class Cluster:
     def __init__(self, kit: Kit):
         self.urls = {node["name"]: node["url"] for node in kit.nodes}
@@ -178,22 +187,33 @@ class Cluster:
         self._tls.load_cert_chain(kit.folder / "cert.pem", kit.folder / "key.pem")
 
     def call(
-        self, method: str, path: str, body: Json = None, at: Sequence[str] = (), ticket: str = ""
+        self,
+        method: str,
+        path: str,
+        body: Json = None,
+        at: Sequence[str] = (),
+        ticket: str = "",
+        held: bytes = b"",
     ) -> bytes:
-        """Ask the nodes in turn until one answers, or refuses for good."""
-        headers = {"Sealedsum-Protocol": PROTOCOL} | ({"Sealedsum-Ticket": ticket} if ticket else {})
+        """Ask the nodes in turn until one answers, or refuses for good. held is the start of a shard."""
+        headers = {"Sealedsum-Protocol": PROTOCOL, "Accept-Encoding": "gzip"}
+        headers |= {"Sealedsum-Ticket": ticket} if ticket else {}
+        headers |= {"Range": f"bytes={len(held)}-"} if held else {}
         data = json.dumps(body).encode() if isinstance(body, dict) else body
         give_up = time.monotonic() + PATIENCE_S
         while True:
             for node in at or self.urls:
                 try:
-                    return self._ask(node, method, path, data, headers)
+                    status, answer = self._ask(node, method, path, data, headers)
+                    return held + answer if status == 206 else answer
                 except (RefusalError, ConnectionError, TimeoutError) as error:
                     if time.monotonic() > give_up or (isinstance(error, RefusalError) and error.is_final):
                         raise
             time.sleep(0.2)
 
-    def _ask(self, node: str, method: str, path: str, data: bytes | None, headers: dict[str, str]) -> bytes:
+    def _ask(
+        self, node: str, method: str, path: str, data: bytes | None, headers: dict[str, str]
+    ) -> tuple[int, bytes]:
         url = urlsplit(self.urls[node])
         connection = http.client.HTTPConnection(url.netloc)
         with self._tls.wrap_socket(
@@ -203,7 +223,14 @@ class Cluster:
             with connection.getresponse() as response:
                 if response.status >= 400:
                     raise RefusalError(json.loads(response.read()))
-                return response.read()
+                answer, is_compressed = response.read(), response.getheader("Content-Encoding") == "gzip"
+                return response.status, decompress(answer) if is_compressed else answer
+
+    def shard(self, path: str, replicas: Sequence[str]) -> bytes:
+        try:
+            return self.call("GET", path, at=replicas)
+        except http.client.IncompleteRead as cut:
+            return self.call("GET", path, at=replicas[::-1], held=cut.partial)
 
     def round_info(self, method: str, path: str, body: Json = None) -> Json:
         info = json.loads(self.call(method, path, body))
@@ -214,9 +241,9 @@ class Cluster:
 def runs_of(info: Json) -> list[list[int]]:
     """Put shards with the same replicas in twos, if two pieces are sure to fit in a run."""
     by_replicas: dict[tuple[str, ...], list[int]] = {}
-    for shard, replicas in enumerate(info["placement"]):
+    for shard, replicas in enumerate(info["piece_replicas"]):
         by_replicas.setdefault(tuple(replicas), []).append(shard)
-    length = 2 if info["update_bytes"] / len(info["placement"]) < 1e6 else 1
+    length = 2 if info["update_bytes"] / len(info["piece_replicas"]) < 1e6 else 1
     return [same[i : i + length] for same in by_replicas.values() for i in range(0, len(same), length)]
 
 
@@ -281,7 +308,7 @@ class SecondBank:
             ),
         }
         receipt = json.loads(
-            self.cluster.call("POST", f"/v1/rounds/{round}/commit", claim, info["placement"][0])
+            self.cluster.call("POST", f"/v1/rounds/{round}/commit", claim, info["piece_replicas"][0])
         )
 
         fingerprint = key.format.add_fingerprints([bytes.fromhex(piece["fingerprint"]) for piece in pieces])
@@ -301,7 +328,7 @@ class SecondBank:
     def _send(
         self, info: Json, key: Key, sender: Contributor, run: list[int], ciphertexts: list[bytes]
     ) -> dict[int, Json]:
-        round, shards = info["round"], len(info["placement"])
+        round, shards = info["round"], len(info["piece_replicas"])
         headers, bodies, pieces = b"", b"", {}
         for shard in run:
             indices = range(shard * len(ciphertexts) // shards, (shard + 1) * len(ciphertexts) // shards)
@@ -311,7 +338,9 @@ class SecondBank:
             headers, bodies = headers + header, bodies + body
             pieces[shard] = {"hash": hash_of(header, body).hex(), "fingerprint": fingerprint.hex()}
         path = f"/v1/rounds/{round}/pieces/" + ",".join(piece["hash"] for piece in pieces.values())
-        answer = self.cluster.call("PUT", path, headers + bodies, info["placement"][run[0]], info["ticket"])
+        answer = self.cluster.call(
+            "PUT", path, headers + bodies, info["piece_replicas"][run[0]], info["ticket"]
+        )
         return {shard: piece | {"acks": json.loads(answer)["acks"]} for shard, piece in pieces.items()}
 
     def fetch(self, round: int) -> tuple[Tensors, Manifest]:
@@ -325,7 +354,7 @@ class SecondBank:
         self._check_chain(manifest)
 
         profile, last = profile_of(key, round), self.last_average
-        placement = self.cluster.round_info("GET", f"/v1/rounds/{round}")["placement"]
+        placement = self.cluster.round_info("GET", f"/v1/rounds/{round}")["piece_replicas"]
         self.parts_read = []
         has_guess = manifest.low_bits > 0 and last[0] == manifest.previous_round > 0
         if isinstance(profile, Compact) and not profile.is_summed and has_guess:
@@ -339,7 +368,7 @@ class SecondBank:
     def _download(self, manifest: Manifest, placement: list[list[str]], part: str) -> list[bytes]:
         self.parts_read.append(part)
         paths = [f"/v1/rounds/{manifest.round}/shards/{shard}/{part}" for shard in range(manifest.shards)]
-        shards = [self.cluster.call("GET", path, at=at) for path, at in zip(paths, placement, strict=True)]
+        shards = [self.cluster.shard(path, at) for path, at in zip(paths, placement, strict=True)]
         require(manifest.names(part, shards), "a shard is not the manifest's")
         return shards
 

@@ -23,16 +23,16 @@ def signed_bytes(purpose: str, message: bytes) -> bytes:
 @dataclass(frozen=True)
 class Terms:
     quorum: int
-    largest_share: int = 0
+    largest_portion: int = 0
 
     def encode(self) -> bytes:
-        return struct.pack(">IB", self.quorum, self.largest_share)
+        return struct.pack(">IB", self.quorum, self.largest_portion)
 
     def is_at_least(self, other: "Terms") -> bool:
-        return self.quorum >= other.quorum and (self.largest_share or 100) <= (other.largest_share or 100)
+        return self.quorum >= other.quorum and (self.largest_portion or 100) <= (other.largest_portion or 100)
 
     def is_met_by(self, banks: Sequence[Contributor]) -> bool:
-        most = (self.largest_share or 100) * total_weight(banks)
+        most = (self.largest_portion or 100) * total_weight(banks)
         return len(banks) >= self.quorum and all(100 * bank.weight <= most for bank in banks)
 
 
@@ -99,7 +99,7 @@ class Manifest:
 
     def __init__(self, data: bytes):
         whole = Reader(data)
-        require(whole.take(4) == b"SSM4", "this is not a manifest")
+        require(whole.take(4) == b"SSM5", "this is not a manifest")
         self.statement, results = whole.after_length(), whole.after_length()
         self.hash = hash_of(data[: len(data) - whole.left])
         self._read_statement(Reader(self.statement))
@@ -132,14 +132,14 @@ class Manifest:
 
     def _read_banks(self, section: bytes) -> list[Contributor]:
         require(hash_of(section) == self.banks_hash, "the list of banks is not the statement's")
-        r, name, banks = Reader(section), b"", []
-        while r.left:
+        r, name, names = Reader(section), b"", []
+        for _ in range(self.bank_count):
             previous, name = name, name[: r.number(1)] + r.take(r.number(1))
             require(previous < name, "the banks are not sorted, or one is listed twice")
-            banks.append(Contributor(name.decode(), r.leb128(), r.take(12)))
-        require(
-            (len(banks), total_weight(banks)) == (self.bank_count, self.total_weight), "the totals are off"
-        )
+            names.append(name.decode())
+        weights = [r.leb128() for _ in names]
+        banks = [Contributor(names[i], weight, r.take(12)) for i, weight in enumerate(weights)]
+        require(r.left == 0 and total_weight(banks) == self.total_weight, "the totals are off")
         return banks
 
     def names(self, part: str, shards: list[bytes]) -> bool:

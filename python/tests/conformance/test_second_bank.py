@@ -1,5 +1,6 @@
 """A bank that was written from the documents shares rounds with the real command, on a real cluster."""
 
+import gzip
 import json
 import os
 import shutil
@@ -14,7 +15,7 @@ import pytest
 from cryptography.exceptions import InvalidSignature
 from safetensors.numpy import load_file, save_file
 
-from second_bank import RefusalError, SecondBank, Tensors, runs_of
+from second_bank import MAX_ANSWER_BYTES, RefusalError, SecondBank, Tensors, decompress, runs_of
 from second_ckks import VerificationError, profile_of
 from second_formats import Manifest
 
@@ -58,7 +59,7 @@ def federation(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Feder
     federation = Federation(tmp_path)
     save_file(dict(make_update(0)), tmp_path / "model")
     try:
-        terms = "--quorum 2 --largest-share 60"
+        terms = "--quorum 2 --largest-portion 60"
         federation.run(
             f"dev up --dir dev --nodes 3 --banks 2 --model model --profile {request.param} {terms}"
         )
@@ -105,7 +106,19 @@ def test_both_clients_get_the_same_average(federation: Federation) -> None:
     third = share_a_round(federation, bank, 3, like=2)
     assert bank.parts_read == (["low"] if third.low_bits else ["aggregate"])
 
+    # A start that is wrong shows that the node has sent only the rest.
+    path = "/v1/rounds/3/shards/0/aggregate"
+    assert bank.cluster.call("GET", path, held=b"start") == b"start" + bank.cluster.call("GET", path)[5:]
+
     check_that_lies_are_noticed(bank, third)
+
+
+def test_the_second_bank_limits_what_it_decompresses() -> None:
+    """Nodes compress only a list of thousands of banks, which no cluster in these tests has."""
+    assert decompress(gzip.compress(b"manifest")) == b"manifest"
+    for answer in gzip.compress(b"manifest")[:-1], gzip.compress(bytes(MAX_ANSWER_BYTES + 1), 1):
+        with pytest.raises(VerificationError):
+            decompress(answer)
 
 
 def test_both_clients_get_the_same_exact_sum(tmp_path: Path) -> None:
@@ -151,7 +164,7 @@ def test_the_second_bank_sends_runs(tmp_path: Path) -> None:
     ours, theirs = ({"large": random.uniform(-8, 8, 500_000).astype(np.float32)} for _ in range(2))
     save_file(ours, tmp_path / "model")
     try:
-        federation.run("dev up --dir dev --nodes 3 --banks 2 --model model --quorum 2 --largest-share 60")
+        federation.run("dev up --dir dev --nodes 3 --banks 2 --model model --quorum 2 --largest-portion 60")
         bank = SecondBank(tmp_path / "dev/banks/bank-0002")
         info = bank._begin(1, {"key": bank.kit.key_to_encrypt(1).id.hex(), "weight": OFFICIAL_WEIGHT})
         assert max(map(len, runs_of(info))) == 2

@@ -29,7 +29,7 @@ def test_xgboost_sends_every_row_to_the_leaf_that_it_was_trained_in(monkeypatch:
     y: Any = random.random(4000) < 1 / (1 + np.exp(1 - x[:, 0] - (x[:, 1] == 0) * x[:, 2]))
     x[random.random(x.shape) < 0.1] = np.nan
     with sealedsum.local_cluster(sealedsum.Statistics.layout(), banks=1) as cluster:
-        statistics = sealedsum.Statistics(cluster.banks()[0])
+        statistics = sealedsum.Statistics(cluster.banks()[0], round=1)
         model = load("trees/boosting.py", monkeypatch).boost(statistics, x, y, trees=3, depth=2, rate=0.3)
     ours = xgboost.Booster({"nthread": 1}, model_file=bytearray(json.dumps(model).encode()))
     settings = {"objective": "binary:logistic", "max_depth": 2, "nthread": 1, "base_score": y.mean()}

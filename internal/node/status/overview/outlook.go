@@ -17,10 +17,10 @@ const (
 	maxSilenceS = 10
 	// minAgeS is how old an upload must be before its pace is judged.
 	minAgeS = 5
-	// paceWindow is the share of the deadline over which the pace of receipts is
-	// measured. No round is called at risk before earlyShare of it, when the window
+	// paceWindow is the fraction of the deadline over which the pace of receipts is
+	// measured. No round is called at risk before earlyFraction of it, when the window
 	// has moved past the first moments, in which nobody can have finished.
-	paceWindow, earlyShare = 0.2, 1.0 / 3
+	paceWindow, earlyFraction = 0.2, 1.0 / 3
 	// maxPublishDelay is how long a closed round may take before it is delayed.
 	maxPublishDelay = timing.Transfer
 )
@@ -219,7 +219,7 @@ func forecast(o *api.Overview, count map[api.BankState]int) (api.Outlook, string
 	case expected >= o.Quorum:
 		return api.OnTrack, fmt.Sprintf("At the present pace about %d of the %d banks will be in by the deadline.",
 			expected, o.Banks)
-	case elapsedS < o.DeadlineS*earlyShare:
+	case elapsedS < o.DeadlineS*earlyFraction:
 		return api.Waiting, "It is too early to tell whether it will make its deadline."
 	}
 	return api.AtRisk, fmt.Sprintf(

@@ -70,7 +70,7 @@ func (w *Watcher) Track(n round.Number, bank round.Bank) (done func(pieceBytes i
 	return func(pieceBytes int64) { w.recorder.end(time.Now(), u, pieceBytes) }
 }
 
-// Activity is this node's share of an overview.
+// Activity is this node's part of an overview.
 func (w *Watcher) Activity() *api.Activity {
 	state, _ := w.Node.View.State()
 	a := w.recorder.activity(time.Now(), state)

@@ -14,6 +14,7 @@ import (
 const (
 	probeEvery = 250 * time.Millisecond
 	// quietProbeEvery applies while there are only routine calls, and those are answered promptly.
+	// journal/idle-nodes.md measures what it saves.
 	quietProbeEvery = 30 * time.Second
 	// shortestLead is the least by which another member must beat the current one.
 	// Like probeEvery, it was halved to find a new leader sooner (journal/ledger-failover.md).

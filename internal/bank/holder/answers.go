@@ -115,31 +115,31 @@ func (h *Holder) catchUp(r *roundShares, shares []holders.Share) error {
 	return nil
 }
 
-// open votes for a set of uploads, and gives out its sum once a threshold of holders have.
+// unmask pledges for a set of uploads, and gives out its sum once a threshold of holders have.
 //
-// The sums of two sets that differ by one bank would reveal that bank. So the vote is on
+// The sums of two sets that differ by one bank would reveal that bank. So the pledge is on
 // the disk before it is signed, and no other is ever signed for that round. Any two
-// thresholds of holders share an honest one, so only one set can be elected.
-func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err error) {
+// thresholds of holders share an honest one, so only one set can get a threshold of pledges.
+func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer, err error) {
 	uploads, set, err := h.checkSet(r, call.Banks)
 	if err == nil {
-		err = h.keepUnopened(r.Scope, uploads)
+		err = h.keepMasked(r.Scope, uploads)
 	}
-	if voted := r.voted.Load(); err == nil && (voted == nil || *voted != set) {
-		if err = h.disk.recordVote(r.Scope, set); err == nil {
-			r.voted.Store(&set)
+	if pledged := r.pledged.Load(); err == nil && (pledged == nil || *pledged != set) {
+		if err = h.disk.recordPledge(r.Scope, set); err == nil {
+			r.pledged.Store(&set)
 		}
 	}
 	if refusal.Is(err, refusal.Terms, refusal.Stale, refusal.Forbidden, refusal.BadRequest) {
 		h.Counts.RefusedSets.Add(1)
-		h.Log.Error("refused to open a set of banks; if the terms have not changed, a node is lying",
+		h.Log.Error("refused to unmask a set of banks; if the terms have not changed, a node is lying",
 			"round", r.Round, "reason", err)
 	}
 	if err != nil {
 		return a, err
 	}
-	a.Vote = r.Vote(set)
-	if !r.IsElected(set, call.Votes) {
+	a.Pledge = r.Pledge(set)
+	if !r.IsPledgedByThreshold(set, call.Pledges) {
 		return a, nil
 	}
 	sum, banks := make(ckks.UploadKey, len(uploads[0].share)), make([]record.Entry, len(uploads))
@@ -148,22 +148,22 @@ func (h *Holder) open(r *roundShares, call *holders.Open) (a holders.Answer, err
 		banks[i] = record.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
 	}
 	a.Sum, err = r.SealSum(banks, sum)
-	if err == nil && !r.opened.Swap(true) {
-		h.Log.Info("opened a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
+	if err == nil && !r.unmasked.Swap(true) {
+		h.Log.Info("unmasked a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
 		if r.Model == "" {
-			h.Counts.Opened.Store(uint64(r.Round))
+			h.Counts.Unmasked.Store(uint64(r.Round))
 		}
 		go h.forgetBefore(r.Scope)
 	}
 	return a, err
 }
 
-// keepUnopened makes sure that this holder has voted, and will vote, for no set in a round that one
-// of these banks believes not to have published. It uses up its one vote there on a set that cannot exist.
-func (h *Holder) keepUnopened(scope holders.Scope, uploads []*upload) error {
+// keepMasked makes sure that this holder has pledged, and will pledge, for no set in a round that one
+// of these banks believes not to have published. It uses up its one pledge there on a set that cannot exist.
+func (h *Holder) keepMasked(scope holders.Scope, uploads []*upload) error {
 	earlier := scope
 	for _, u := range uploads {
-		if n := u.header.Unopened; n != 0 {
+		if n := u.header.Masked; n != 0 {
 			earlier.Round = min(earlier.Round, n)
 		}
 	}
@@ -171,10 +171,10 @@ func (h *Holder) keepUnopened(scope holders.Scope, uploads []*upload) error {
 		return refusal.New(refusal.Stale, "a bank believes that no round has published since round %d", earlier.Round-1)
 	}
 	for ; earlier.Round < scope.Round; earlier.Round++ {
-		err := h.disk.recordVote(earlier, round.Hash{})
+		err := h.disk.recordPledge(earlier, round.Hash{})
 		if refusal.Is(err, refusal.Forbidden) {
 			return refusal.New(refusal.Stale,
-				"a bank believes that round %d did not publish, and this holder voted to open it", earlier.Round)
+				"a bank believes that round %d did not publish, and this holder pledged to unmask it", earlier.Round)
 		}
 		if err != nil {
 			return err
@@ -183,7 +183,7 @@ func (h *Holder) keepUnopened(scope holders.Scope, uploads []*upload) error {
 	return nil
 }
 
-// checkSet returns the uploads of a set that may be opened, and its hash. Every header
+// checkSet returns the uploads of a set that may be unmasked, and its hash. Every header
 // here was signed by its bank, so different names are different banks.
 func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*upload, set round.Hash, err error) {
 	var weights round.Weights

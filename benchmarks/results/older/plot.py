@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md from the reports in this folder. Needs matplotlib."""
+"""Draws the plots of journal/older-figures.md from the reports in this folder. Needs matplotlib."""
 
 import json
 import statistics
@@ -7,7 +7,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
-IMAGES = HERE.parent.parent / "docs" / "images"
+IMAGES = HERE.parents[2] / "docs" / "images"
 
 
 def report(name: str) -> dict:

@@ -16,10 +16,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// Nodes take turns at opening a round, so that usually only the first live one does.
-var openTurns = peers.Turns{Length: timing.RoundTrip, Most: 12}
+// Nodes take turns at unmasking a round, so that usually only the first live one does.
+var unmaskTurns = peers.Turns{Length: timing.RoundTrip, Most: 12}
 
-// Run has the holders open each round that closes, until ctx ends. Every step may be
+// Run has the holders unmask each round that closes, until ctx ends. Every step may be
 // repeated, by any node, so a crash at any point loses only time.
 func (r *Relay) Run(ctx context.Context) {
 	var closed round.Number
@@ -32,7 +32,7 @@ func (r *Relay) Run(ctx context.Context) {
 			continue
 		}
 		if closed != theRound.Number {
-			closed, turnAt = theRound.Number, time.Now().Add(openTurns.Wait(state.Nodes, r.View.Self.Name))
+			closed, turnAt = theRound.Number, time.Now().Add(unmaskTurns.Wait(state.Nodes, r.View.Self.Name))
 		}
 		state, changed = r.View.State()
 		if time.Now().Before(turnAt) {
@@ -41,33 +41,33 @@ func (r *Relay) Run(ctx context.Context) {
 			clock.Await(ctx, changed, nil, timing.Retry)
 		} else {
 			if err := r.panelOf(theRound).collectKeySums(ctx, state, theRound); err != nil {
-				r.Log.Debug("the key holders have not opened the round", "round", theRound.Number, "reason", err)
+				r.Log.Debug("the key holders have not unmasked the round", "round", theRound.Number, "reason", err)
 			}
 			r.View.AwaitHead(ctx, state, timing.Retry)
 		}
 	}
 }
 
-// collectKeySums gets the holders' votes for a closed round's banks, then their sums, and records those.
+// collectKeySums gets the holders' pledges for a closed round's banks, then their sums, and records those.
 func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound *round.Round) error {
-	// A vote cannot be taken back, so none is asked for on a record that this node would not vouch for.
+	// A pledge cannot be taken back, so none is asked for on a record that this node would not vouch for.
 	if err := state.CheckRound(theRound); err != nil {
 		return err
 	}
-	entries, ballot := state.Entries(theRound), holders.Open{}
+	entries, request := state.Entries(theRound), holders.Unmask{}
 	for _, e := range entries {
-		ballot.Banks = append(ballot.Banks, holders.Listed{Bank: e.Bank, Nonce: e.Nonce})
+		request.Banks = append(request.Banks, holders.Listed{Bank: e.Bank, Nonce: e.Nonce})
 	}
-	slices.SortFunc(ballot.Banks, func(a, b holders.Listed) int { return cmp.Compare(a.Bank, b.Bank) })
-	voted, err := p.askToOpen(ctx, ballot)
+	slices.SortFunc(request.Banks, func(a, b holders.Listed) int { return cmp.Compare(a.Bank, b.Bank) })
+	pledged, err := p.askToUnmask(ctx, request)
 	if err != nil {
 		return err
 	}
-	ballot.Votes = map[int][]byte{}
-	for seat, answer := range voted.answers {
-		ballot.Votes[seat] = answer.Vote
+	request.Pledges = map[int][]byte{}
+	for seat, answer := range pledged.answers {
+		request.Pledges[seat] = answer.Pledge
 	}
-	released, err := p.askToOpen(ctx, ballot)
+	released, err := p.askToUnmask(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -84,14 +84,14 @@ func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound 
 	return err
 }
 
-// askToOpen waits for more than a threshold, since each further answer makes up for one that is a lie.
-// It asks again only those who have voted, so a holder that has stopped is waited for just once.
-func (p panel) askToOpen(ctx context.Context, ballot holders.Open) (outcome, error) {
+// askToUnmask waits for more than a threshold, since each further answer makes up for one that is a lie.
+// It asks again only those who have pledged, so a holder that has stopped is waited for just once.
+func (p panel) askToUnmask(ctx context.Context, request holders.Unmask) (outcome, error) {
 	seats := p.present()
-	if ballot.Votes != nil {
-		seats = slices.DeleteFunc(seats, func(seat int) bool { return ballot.Votes[seat] == nil })
+	if request.Pledges != nil {
+		seats = slices.DeleteFunc(seats, func(seat int) bool { return request.Pledges[seat] == nil })
 	}
-	o := p.askAll(ctx, seats, p.Threshold, true, func(int) holders.Call { return holders.Call{Open: &ballot} })
+	o := p.askAll(ctx, seats, p.Threshold, true, func(int) holders.Call { return holders.Call{Unmask: &request} })
 	for _, seat := range seats {
 		var why string
 		if err := o.failures[seat]; err != nil && len(o.answers) < p.Threshold {

@@ -71,8 +71,9 @@ func roundBytes(s *rules.State, node round.NodeName) int64 {
 	if r == nil {
 		return 0
 	}
-	share, _ := r.ShareOf(node)
-	return int64(min(float64(share)*float64(r.Banks/len(r.Groups)+sumsAsBanks), math.MaxInt64/(policy.MaxAddedModels+2)))
+	bytesHere, _ := r.BytesAt(node)
+	need := float64(bytesHere) * float64(r.Banks/len(r.Groups)+sumsAsBanks)
+	return int64(min(need, math.MaxInt64/(policy.MaxAddedModels+2)))
 }
 
 // diskUsage remembers how much each model holds. Finding that out walks the whole
@@ -109,7 +110,7 @@ func (u *diskUsage) recent(models int, measure func() []int64) []int64 {
 func (m *machine) measure(all []*model) []int64 {
 	holds := []int64{m.disk.Bytes(".")}
 	for _, added := range all[1:] {
-		its := m.disk.Bytes(blobs.ModelFolder(added.name()))
+		its := m.disk.Bytes(blobs.ModelFolder(added.name))
 		holds[0] -= its
 		holds = append(holds, its)
 	}

@@ -1,0 +1,55 @@
+package aggregator
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/relay"
+	"github.com/sealedsum/sealedsum/internal/node/speed"
+	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// MachineConfig is what is the same for all the models of a process.
+type MachineConfig struct {
+	// Self has the node's name and addresses.
+	Self round.Node
+	// AckKey signs acks. It must be new at every start.
+	AckKey ed25519.PrivateKey
+	// RetiredAuthorities are those in the node's kit, by their serial numbers.
+	RetiredAuthorities []string
+	// Ledger has the federation's list of nodes. The protocol keeps that in the first model's ledger.
+	Ledger *ledger.Ledger
+	Peers  speed.Peers
+	Log    *slog.Logger
+}
+
+// Machine has the parts that a process has once, however many models it runs. A node is slow,
+// or its disk fails, for all of them alike, and a key holder polls it once for all of them.
+type Machine struct {
+	MachineConfig
+	view       *view.View
+	speed      *speed.Judge
+	mailboxes  relay.Mailboxes
+	diskHealth blobs.DiskHealth
+}
+
+// NewMachine returns a machine that runs no model yet.
+func NewMachine(c MachineConfig) *Machine {
+	c.Self.AckKey = c.AckKey.Public().(ed25519.PublicKey)
+	m := &Machine{MachineConfig: c, view: view.New(c.Self, c.Ledger, c.Log)}
+	m.speed = speed.New(speed.Config{Self: c.Self.Name, View: m.view, Peers: c.Peers, Log: c.Log})
+	return m
+}
+
+// viewOf returns the view of a model's ledger. An added model's copies the list of nodes from the machine's.
+func (m *Machine) viewOf(l *ledger.Ledger, log *slog.Logger) *view.View {
+	if l == m.Ledger {
+		return m.view
+	}
+	added := view.New(m.Self, l, log)
+	added.FirstModel = m.view
+	return added
+}

@@ -1,0 +1,186 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+func hasCheckpoint(receipts int) func(*rules.State) bool {
+	return func(s *rules.State) bool {
+		group, _ := s.Group(firstGroup)
+		return group.Checkpoint == receipts
+	}
+}
+
+func (x *cluster) replicasOf(shard int) round.ReplicaSet { return x.state().Rounds[1].Groups[0][shard] }
+
+func (x *cluster) checkpoint() {
+	x.commit(func(s *rules.State) (*rules.Change, error) { return s.Checkpoint(firstGroup), nil })
+}
+
+func sumOf(shard, receipts int) (record.PartialSum, []byte) {
+	data := fmt.Append(nil, shard, receipts)
+	return record.PartialSum{Shard: shard, Receipts: receipts, Hash: round.HashOf(data)}, data
+}
+
+// storeSums has a node store a partial sum of some shards, as package fold does.
+func (n *node) storeSums(receipts int, shards ...int) {
+	for _, shard := range shards {
+		sum, data := sumOf(shard, receipts)
+		must.Do(n.Blobs.PutPartial(round.GroupShard{GroupID: firstGroup, Shard: shard}, sum, data))
+	}
+}
+
+func (n *node) hasReported(shard, receipts int) func(*rules.State) bool {
+	return func(s *rules.State) bool {
+		sum, _ := sumOf(shard, receipts)
+		for _, name := range s.SignersOf(round.GroupShard{GroupID: firstGroup, Shard: shard}, sum) {
+			if name == n.self {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+func TestTheFirstShardsReplicasTakeTurnsAtMarkingACheckpoint(t *testing.T) {
+	const what = "promise 11, the checkpoint"
+	withCluster(t, 4, nil, func(x *cluster) {
+		var nodes []*node
+		for _, node := range x.state().Nodes {
+			if !x.replicasOf(0).Has(node.Name) {
+				nodes = append(nodes, x.start(node.Name))
+			}
+		}
+		nodes[0].run(nodes[0].markCheckpoints)
+		x.receive(0)
+		x.expectAfter(never, what+" of a node that is no replica", hasCheckpoint(1))
+	})
+	for rank := range round.Replicas {
+		withCluster(t, 3, nil, func(x *cluster) {
+			var nodes []*node
+			replicas := x.replicasOf(0)
+			for _, name := range replicas[rank:] {
+				n := x.start(name)
+				n.run(n.markCheckpoints)
+				nodes = append(nodes, n)
+			}
+			pass(never) // a round that has no receipt needs none
+			x.receive(0)
+			pass(time.Second)
+			x.receive(1) // which does not put it off
+			x.expectAfter(checkpointAfter-time.Second+time.Duration(rank)*backupTurn, what, hasCheckpoint(2))
+			pass(time.Second)
+			for i, n := range nodes {
+				n.expectWrites(int64(1-min(i, 1)), what)
+			}
+		})
+	}
+}
+
+func TestCheckpointsComeSoonerInAShortRoundAndLaterWhileTheLastIsNotAgreed(t *testing.T) {
+	withCluster(t, 3, func(s *policy.Settings) { s.Deadline = 8 * time.Second }, func(x *cluster) {
+		first, second := x.start(x.replicasOf(0)[0]), x.start(x.replicasOf(0)[1])
+		first.run(first.markCheckpoints, first.reportPartials)
+		second.run(second.reportPartials)
+		x.receive(0)
+		x.expectAfter(2*time.Second, "the first checkpoint", hasCheckpoint(1))
+		x.receive(1)
+		x.expectAfter(unagreedFactor*2*time.Second, "one after a checkpoint that has no sums", hasCheckpoint(2))
+
+		// Sums that come in time do not delay the next.
+		x.receive(2)
+		pass(time.Second)
+		first.storeSums(2, 0, 1)
+		second.storeSums(2, 0, 1)
+		x.expectAfter(time.Second, "one after a checkpoint whose sums are agreed", hasCheckpoint(3))
+	})
+}
+
+func TestAnotherNodesCheckpointStartsTheWaitAgain(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		first := x.start(x.replicasOf(0)[0])
+		stop := first.run(first.markCheckpoints)
+		x.receive(0)
+		stop()
+
+		// A node that was held up meanwhile sees that checkpoint and a later receipt at once.
+		timers, stale := groupTimers{checkpointWantedAt: time.Now().Add(-time.Hour)}, x.state()
+		x.checkpoint()
+		x.receive(1)
+		first.markGroup(x.Context(), stale, firstGroup, &timers, 0)
+		first.expectWrites(0, "a node whose view was old")
+		if wait := first.markGroup(x.Context(), x.state(), firstGroup, &timers, 0); wait != checkpointAfter {
+			t.Errorf("it looks again after %v", wait)
+		}
+	})
+}
+
+func TestAGroupAnnouncesItsReceiptsOnceTheOthersWaitForThem(t *testing.T) {
+	isAnnounced := func(banks int) func(*rules.State) bool {
+		return func(s *rules.State) bool { return s.SummaryOf(firstGroup).Banks == banks }
+	}
+	withCluster(t, 6, func(s *policy.Settings) { s.GroupBanks = 4 }, func(x *cluster) {
+		second := x.start(x.replicasOf(0)[1])
+		second.run(second.markCheckpoints, second.watchDeadline)
+		x.receive(0)
+		x.expectAfter(checkpointAfter+backupTurn, "before the deadline, with the checkpoint", isAnnounced(1))
+		pass(time.Minute)
+		for bank := range 2 {
+			x.receive(2*bank + 2)
+			x.expectAfter(backupTurn, "after the deadline, in its turn", isAnnounced(bank+2))
+			pass(time.Second)
+		}
+	})
+}
+
+func TestOneReportUsuallyCoversAllOfANodesPartialSums(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		var both, one *node // they sum both shards, and only the first
+		for _, name := range x.replicasOf(0).Active() {
+			if name == x.replicasOf(1).Standby() {
+				one = x.start(name)
+			} else {
+				both = x.start(name)
+			}
+		}
+		both.run(both.reportPartials)
+		one.run(one.reportPartials)
+		next := func(bank int) {
+			x.receive(bank)
+			x.checkpoint()
+			pass(time.Second)
+		}
+		next(0)
+		both.storeSums(1, 0)
+		pass(reportDelay / 3)
+		both.storeSums(1, 1)
+		x.expectAfter(0, "promise 11, the report of every sum", both.hasReported(0, 1))
+		both.expectWrites(1, "two sums")
+		one.storeSums(1, 0)
+		x.expectAfter(0, "a report that lacks only what the node stands by for", one.hasReported(0, 1))
+
+		next(1)
+		both.storeSums(2, 0)
+		x.expectAfter(reportDelay, "a report whose other sum is late", both.hasReported(0, 2))
+
+		// A sum that is no longer the one that is due still lets a new replica start from it.
+		next(2)
+		both.storeSums(2, 1)
+		x.expectAfter(reportDelay, "the report of an older sum", both.hasReported(1, 2))
+
+		both.line.isFull.Store(true)
+		both.storeSums(3, 0, 1)
+		pass(0)
+		both.line.isFull.Store(false)
+		x.expectAfter(timing.Retry, "a report that failed once", both.hasReported(1, 3))
+	})
+}

@@ -1,0 +1,247 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const replaceAfter = policy.DefaultReplaceAfter
+
+func isDown(name round.NodeName) func(*rules.State) bool {
+	return func(s *rules.State) bool {
+		node, _ := s.Node(name)
+		return node.Down
+	}
+}
+
+func (x *cluster) markDown(name round.NodeName, down bool) {
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		node, _ := s.Node(name)
+		return s.MarkDown(name, node.Incarnation, down), nil
+	})
+}
+
+func TestANodeSaysWhyItIsUnfit(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.prepare("a", blobstest.New())
+		expect := func(want string) {
+			t.Helper()
+			if got := a.Problem(); !strings.HasSuffix(got, want) || (got == "") != (want == "") {
+				t.Errorf("its problem is %q, want %q", got, want)
+			}
+		}
+		expect("has not caught up with the ledger")
+		a.join()
+		expect("")
+		for op, word := range map[blobstest.Operation]string{blobstest.Put: "write", blobstest.Get: "read"} {
+			a.hang(op, timing.DiskHung+2*time.Second)
+			pass(timing.DiskHung)
+			expect("")
+			pass(time.Second)
+			expect("it has finished no " + word + " for 11s")
+			pass(time.Second)
+		}
+		a.line.isCut.Store(true)
+		pass(2 * timing.MaxStaleness)
+		expect("cannot reach a majority of the ledger")
+		a.line.isCut.Store(false)
+		pass(time.Second)
+		a.disk.Fail(blobstest.Put, "", fmt.Errorf("pieces/%s is broken", round.HashOf(nil)))
+		a.Blobs.WriteNote("note", 1)
+		expect("it cannot write: pieces/HASH is broken")
+	})
+}
+
+func TestANeighbourIsMarkedDownOnceItHasBeenUnfitForLongEnough(t *testing.T) {
+	for _, c := range []struct {
+		what   string
+		health *api.Health
+		want   time.Duration
+	}{
+		{"a silent node", nil, replaceAfter},
+		{"one with a problem", &api.Health{Problem: "its disk hangs"}, replaceAfter},
+		{"a fit one", &api.Health{}, never},
+	} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			a := x.start("a")
+			x.answerFor("b", c.health)
+			a.run(a.trackNodes)
+			x.expectAfter(c.want, "promise 10, the mark on "+c.what, isDown("b"))
+			if isDown("b")(x.state()) {
+				a.expectLogged(1, "node=b down=true")
+			}
+		})
+	}
+}
+
+func TestOneGoodAnswerStartsTheCountAgain(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		x.answerFor("b", nil)
+		a.run(a.trackNodes)
+		pass(replaceAfter - 2*timing.ProbeEvery)
+		x.answerFor("b", &api.Health{})
+		pass(timing.ProbeEvery)
+		x.answerFor("b", nil)
+		x.expectAfter(timing.ProbeEvery+replaceAfter, "the mark", isDown("b"))
+	})
+}
+
+func TestAnIdleNodeProbesRarelyAndMarksNoLaterForThat(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, probes := x.start("a"), make(chan time.Time, 100)
+		x.answers.Store(round.NodeName("b"), func() *api.Health { probes <- time.Now(); return &api.Health{} })
+		a.run(a.trackNodes)
+		pass(20 * time.Second)
+		for len(probes) > 0 {
+			<-probes
+		}
+		if last := <-probes; (<-probes).Sub(last) != quietProbeEvery {
+			t.Errorf("an idle node probes after %v", time.Since(last))
+		}
+		x.answerFor("b", nil)
+		x.expectAfter(timing.ProbeEvery+replaceAfter, "the mark by an idle node", isDown("b"))
+	})
+}
+
+func TestANodeThatIsUnwellItselfJudgesNobody(t *testing.T) {
+	const outage = 30*time.Second + time.Millisecond
+	for what, begin := range map[string]func(a *node){
+		"its writes hang": func(a *node) { a.hang(blobstest.Put, outage) },
+		"its reads hang":  func(a *node) { a.hang(blobstest.Get, outage) },
+		"it is cut off": func(a *node) {
+			a.line.isCut.Store(true)
+			time.AfterFunc(outage, func() { a.line.isCut.Store(false) })
+		},
+		"it is paused": func(a *node) {
+			until := time.Now().Add(outage)
+			a.x.answers.Store(round.NodeName("c"), func() *api.Health { time.Sleep(time.Until(until)); return &api.Health{} })
+		},
+	} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			a := x.start("a")
+			x.answerFor("b", nil)
+			a.run(a.trackNodes)
+			begin(a)
+			pass(outage + replaceAfter)
+			isEarly := isDown("b")(x.state())
+			pass(2 * timing.ProbeEvery)
+			if isEarly || !isDown("b")(x.state()) {
+				t.Errorf("after %s, a node does not count from when it was well again", what)
+			}
+		})
+	}
+}
+
+func TestANodeClearsItsOwnMarkOnlyOnceItIsFit(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.disk.Fail(blobstest.Put, "", errBroken)
+		a.Blobs.WriteNote("note", 1)
+		x.markDown("a", true)
+		a.run(a.trackNodes)
+		isUp := func(s *rules.State) bool { return !isDown("a")(s) }
+		x.expectAfter(never, "a node whose disk fails is up", isUp)
+		a.disk.Intercept(nil)
+		x.expectAfter(timing.ProbeEvery, "a node whose disk works again is up", isUp)
+		a.expectLogged(1, "marked a node")
+		a.mark(x.Context(), a.View.Self, true) // of an incarnation that is over
+		a.expectLogged(1, "marked a node")
+	})
+}
+
+func TestANodeHearsWhomItsFitNeighboursFindSlow(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		var heard []round.NodeName
+		a.Heard = func(slow []round.NodeName) { heard = append(heard, slow...) }
+		x.answerFor("b", &api.Health{FindsSlow: []round.NodeName{"c"}})
+		x.answerFor("c", &api.Health{FindsSlow: []round.NodeName{"b"}, Problem: "its disk hangs"})
+		a.findUnfit(x.Context(), a.neighbours(x.state()))
+		if !slices.Equal(heard, []round.NodeName{"c"}) {
+			t.Errorf("it heard of %v", heard)
+		}
+	})
+}
+
+func TestEveryNodeThatIsUpHasThreeWatchers(t *testing.T) {
+	state := new(rules.State)
+	for i := range 9 {
+		state.Nodes = append(state.Nodes, round.Node{Name: round.NodeName(rune('a' + i)), Down: i%4 == 0})
+	}
+	neighboursOf := func(self round.Node) []round.Node {
+		return New(Config{View: &view.View{Self: self}}).neighbours(state)
+	}
+	watched := map[round.NodeName]int{}
+	for _, self := range state.Nodes {
+		neighbours := neighboursOf(self)
+		if len(neighbours) != watchers || slices.ContainsFunc(neighbours, func(n round.Node) bool { return n.Down }) {
+			t.Errorf("%s watches %v", self.Name, neighbours)
+		}
+		for _, neighbour := range neighbours {
+			if !self.Down {
+				watched[neighbour.Name]++
+			}
+		}
+	}
+	if len(watched) != 6 || slices.Min(slices.Collect(maps.Values(watched))) != watchers {
+		t.Errorf("promise 10, that a dead node is noticed: the nodes have so many watchers: %v", watched)
+	}
+	if watches := neighboursOf(round.Node{Name: "removed"}); watches != nil {
+		t.Errorf("a node that is not on the list watches %v", watches)
+	}
+}
+
+// startModel gives a node an added model, whose ledger shares its line.
+func (n *node) startModel() (*Controller, *ledger.Ledger) {
+	first := kits.Policy(n.x.genesis)
+	first.Model = "cards"
+	l := n.View.Ledger.ForModel(first, n.Log)
+	go l.Run(n.x.Context())
+	v := view.New(n.View.Self, l, n.Log)
+	v.FirstModel = n.View
+	must.Do(v.Join(n.x.Context(), func(*rules.State) {}))
+	return New(Config{View: v, Peers: n.x, Log: n.Log}), l
+}
+
+func TestAnAddedModelCopiesTheMarksAndProbesNobody(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		model, modelsLedger := b.startModel()
+		var probes atomic.Int64
+		x.answers.Store(round.NodeName("c"), func() *api.Health { probes.Add(1); return nil })
+		b.run(model.trackNodes)
+		b.line.writes.Store(0)
+		cards := &cluster{T: x.T, ledger: modelsLedger}
+
+		x.markDown("c", true)
+		cards.expectAfter(stepTurns.Length, "the mark in the added model", isDown("c"))
+		x.markDown("c", false)
+		cards.expectAfter(stepTurns.Length, "its end", func(s *rules.State) bool { return !isDown("c")(s) })
+		b.expectWrites(2, "two changes")
+
+		b.line.isFull.Store(true)
+		x.markDown("c", true)
+		pass(stepTurns.Length)
+		b.line.isFull.Store(false)
+		cards.expectAfter(2*timing.Retry+stepTurns.Length, "the mark after a failed write", isDown("c"))
+		if probes.Load() > 0 {
+			t.Error("an added model sends probes")
+		}
+	})
+}

@@ -1,0 +1,234 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const noForgery = "promise 12, that a node vouches for one statement a round"
+
+// storeResults has a node store the results of some shards of the newest round, as package fold does.
+func (n *node) storeResults(change func(*round.Result), shards ...int) {
+	s := n.x.state()
+	for _, shard := range shards {
+		data := fmt.Append(nil, shard)
+		result := round.Result{Sum: round.HashOf(data), Aggregate: round.HashOf(data)}
+		if change != nil {
+			change(&result)
+		}
+		must.Do(n.Blobs.PutResult(blobs.Shard{Round: s.Newest, Index: shard}, result, s.Basis(s.Current()), data, data))
+	}
+}
+
+func (n *node) hasResults(shards int) func(*rules.State) bool {
+	return func(s *rules.State) bool { return len(s.CurrentReport(s.Newest, n.self).Results) == shards }
+}
+
+// voucherIn returns who signed a node's report of the closed round, or "" if nobody has for its present statement.
+func (n *node) voucherIn(s *rules.State) (serial string) {
+	report := s.CurrentReport(s.Newest, n.self)
+	message := record.VoucherMessage(s.ManifestOf(s.Current()).Statement(), report.Results)
+	by, _ := s.SigningNode(n.self, record.PurposeVoucher, message, report.Signature)
+	return by.Serial
+}
+
+func (n *node) vouches(s *rules.State) bool { return n.voucherIn(s) != "" }
+
+func (n *node) expectObjection(want string) {
+	n.x.Helper()
+	if got := fmt.Sprint(n.Objection()); !strings.Contains(got, want) {
+		n.x.Errorf("%s: the objection is %q, want %q", noForgery, got, want)
+	}
+}
+
+// withClosedRound has one node that reports.
+func withClosedRound(t *testing.T, test func(x *cluster, a *node, stop func())) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		stop := a.run(a.report)
+		x.receive(0)
+		x.step()
+		test(x, a, stop)
+	})
+}
+
+func TestOneReportUsuallyCoversAllOfANodesResults(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, _ func()) {
+		pass(time.Second)
+		a.storeResults(nil, 0)
+		pass(reportDelay / 3)
+		a.storeResults(nil, 1)
+		x.expectAfter(0, "the report of every result", a.vouches)
+		pass(never)
+		a.expectWrites(1, "two results")
+
+		// Each round has a wait of its own, and a signature of its own even for the same results.
+		x.abandon()
+		x.step()
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0)
+		x.expectAfter(reportDelay, "a report whose other result is late", a.hasResults(1))
+		a.line.isFull.Store(true)
+		a.storeResults(nil, 1)
+		pass(0)
+		a.line.isFull.Store(false)
+		x.expectAfter(timing.Retry, "a report that failed once", a.hasResults(2))
+		x.abandon()
+		x.step()
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher of a later round", a.vouches)
+		a.expectLogged(0, "cannot recall")
+	})
+}
+
+func TestANodeSignsNothingUntilItsCommitmentIsOnItsDisk(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.run(a.report)
+		a.disk.Fail(blobstest.Put, commitmentFile, errBroken)
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, noForgery+", a voucher that a restart would forget", a.vouches)
+
+		var writes atomic.Int64
+		a.disk.Intercept(func(blobstest.Operation, string) error { writes.Add(1); return nil })
+		x.expectAfter(timing.Retry, "the voucher once the disk works", a.vouches)
+		pass(never)
+		if writes.Load() != 1 {
+			t.Errorf("one commitment took %d writes", writes.Load())
+		}
+	})
+}
+
+// changingSigner is a kit whose certificate can be replaced. Without one, it fails.
+type changingSigner struct {
+	atomic.Pointer[identity.Credentials]
+}
+
+func (s *changingSigner) Self() identity.Identity {
+	if s.Load() == nil {
+		return identity.Identity{}
+	}
+	return s.Load().Self()
+}
+
+func (s *changingSigner) Sign(purpose string, message []byte) (identity.Signature, error) {
+	if s.Load() == nil {
+		return identity.Signature{}, errBroken
+	}
+	return s.Load().Sign(purpose, message)
+}
+
+func TestANodeVouchesAgainWithARenewedCertificate(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, stop func()) {
+		stop()
+		signer := new(changingSigner)
+		a.Signer = signer
+		a.storeResults(nil, 0, 1)
+		a.run(a.report)
+		if a.log.Count("cannot sign a report") == 0 {
+			t.Error("a node that cannot sign does not say so")
+		}
+		for range 2 {
+			renewed := kits.Issue(identity.Subject{Role: identity.Node, Name: "a"})
+			signer.Store(renewed)
+			pass(timing.Idle)
+			if a.voucherIn(x.state()) != renewed.Self().Serial {
+				t.Error("promise 10: a round could wait for ever on a voucher whose certificate has ended")
+			}
+		}
+	})
+}
+
+func TestANodeDoesNotGoBackToAnEarlierRound(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, stop func()) {
+		stop()
+		must.Do(a.Blobs.WriteNote(commitmentFile, commitment{Round: 2, Orders: x.state().Position()}))
+		a.Recall(x.state())
+		a.vouching.checked = nil
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, noForgery+", a voucher for a round before the last that it vouched for", a.vouches)
+		a.expectObjection("has changed round 1")
+		a.expectLogged(1, "refusing to vouch")
+	})
+}
+
+func TestEachNewObjectionIsLoggedOnce(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, _ func()) {
+		for times := range 2 {
+			a.expectObjection("<nil>")
+			a.expectLogged(times, "refusing to vouch")
+			x.forge(func(r *round.Round) { r.Salt[0]++ })
+			pass(never)
+			a.expectObjection("has changed round 1")
+			x.forge(func(r *round.Round) { r.Salt[0]-- })
+		}
+	})
+}
+
+func TestANodeWhoseCommitmentHasRottedSaysSoAndCarriesOn(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, stop func()) {
+		stop()
+		must.Do(a.disk.Put(commitmentFile, []byte("{}")))
+		again := x.prepare("a", a.disk).join()
+		again.run(again.report)
+		again.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", again.vouches)
+		again.expectLogged(1, "cannot recall what this node vouched for")
+	})
+}
+
+func TestBanksMayBelieveThatARoundDidNotPublishOnlyIfARestoreLostIt(t *testing.T) {
+	for resumedAt, isAllowed := range map[round.Number]bool{0: false, 1: false, 2: true} {
+		s := (&rules.State{Policy: policy.Policy{ResumedAt: resumedAt}}).Copy()
+		s.AddReceipt(&record.Receipt{Round: 2, Consent: record.Consent{Unpublished: 1}})
+		v := vouching{wanted: commitment{Published: 1}}
+		if err := v.checkBeliefs(s, 2); (err == nil) != isAllowed {
+			t.Errorf("%s: in a cluster that resumed at round %d: %v", noForgery, resumedAt, err)
+		}
+	}
+}
+
+// A node that forges the ledger can have this one copy a result, or add up another list.
+func TestANodeVouchesOnlyForResultsThatItMadeFromTheRoundsOwnList(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, _ func()) {
+		a.storeResults(nil, 0)
+		must.Do(a.Blobs.PutResult(blobs.Shard{Round: 1, Index: 1}, round.Result{}, round.Hash{1}, nil, nil))
+		x.expectAfter(never, "promise 12, that no node can forge a result, a voucher for another list's sum", a.vouches)
+	})
+}
+
+func TestANodeNamesNoReplacedKeyForARoundThatItHasSeenClosed(t *testing.T) {
+	withCluster(t, 3, func(s *policy.Settings) { s.Key.ID = round.KeyID{1} }, func(x *cluster) {
+		a, next := x.start("a"), x.genesis.Settings.Key
+		a.expectObjection("<nil>")
+		a.run(a.report)
+		next.ID = round.KeyID{2}
+		x.order(policy.Instruction{Amend: &policy.Amendment{Key: &next}})
+		whileOpen := a.KeyForUploads(x.state(), 1)
+		x.receive(0)
+		x.step()
+		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		if got := a.KeyForUploads(x.state(), 1); whileOpen != (round.KeyID{1}) || got != (round.KeyID{}) {
+			t.Errorf("promise 12, that no node brings back an old key: it names %v, and for the forged round %v", whileOpen, got)
+		}
+	})
+}
