@@ -254,3 +254,15 @@ func (b *Bank) AskManifest(
 			return nil
 		})
 }
+
+// ManifestHash returns the hash of a published round's manifest, or zero for round 0.
+func ManifestHash(ctx context.Context, c *remote.Cluster, n round.Number) (round.Hash, error) {
+	if n == 0 {
+		return round.Hash{}, nil
+	}
+	m, err := c.Manifest(ctx, n, record.Bare, 0)
+	if err != nil {
+		return round.Hash{}, err
+	}
+	return m.Hash(), nil
+}

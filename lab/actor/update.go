@@ -34,6 +34,8 @@ type Update struct {
 	Values workload.Update
 	// Kit signs the shares of the upload's key, if Key has holders.
 	Kit *kit.Kit
+	// Previous is the hash of the manifest before Round, which is signed with them.
+	Previous round.Hash
 	// These are for cheating. A Factor above 1 multiplies the values, and IsGarbage replaces the ciphertexts by
 	// random residues.
 	Factor    uint64
@@ -142,11 +144,12 @@ func (u *Update) newEncryptor(use *ckks.Round) (*ckks.Encryptor, error) {
 		return nil, err
 	}
 	envelope, err := sharing.Share(u.Key, key, sharing.Upload{
-		Model:  u.Kit.Credentials.Model(),
-		Round:  u.Round,
-		Bank:   u.Kit.Credentials,
-		Weight: u.Weight,
-		Terms:  u.Kit.Federation.Terms,
+		Model:    u.Kit.Credentials.Model(),
+		Round:    u.Round,
+		Bank:     u.Kit.Credentials,
+		Weight:   u.Weight,
+		Terms:    u.Kit.Federation.Terms,
+		Previous: u.Previous,
 	})
 	if err != nil {
 		return nil, err

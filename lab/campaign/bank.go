@@ -19,7 +19,8 @@ import (
 type play struct {
 	*load
 	*actor.Round
-	began time.Time
+	previous round.Hash // of the manifest before this round, if the key has holders
+	began    time.Time
 }
 
 // turn is one bank's part in a round, or with no bank the operator's.
@@ -143,6 +144,7 @@ func (t *turn) encrypt(n round.Number, changes ...func(*actor.Update)) *actor.Up
 		t.made = append(t.made, u)
 		u.Key, u.Kit, u.Round, u.Values = t.Key, t.bank.Kit, n, workload.SpanningUpdate(t.random.Uint64(), t.key.Plan().Bound)
 		u.Bank, u.Weight = t.bank.Name, uint64(math.Pow(float64(t.bank.Cap), t.random.Float64()))
+		u.Previous = t.previous
 		// A cheat keeps the values above, whose norm the screen's limit was set for.
 		if t.training != nil && len(changes) == 0 {
 			u.Values = t.training.Update(int(t.Number-t.terms.First)+1, t.random.Int(), 0)

@@ -57,6 +57,7 @@ func (c client) encrypt(r *round.Round, weight uint64, cheat string) *update {
 	}
 	of := sharing.Upload{
 		Round: r.Number, Bank: c.w.federation.Bank(round.Bank(c.name)), Weight: weight, Terms: c.w.oracle.state.Terms,
+		Previous: r.PreviousManifest,
 	}
 	s.envelope = must.Get(sharing.Enclose(c.w.panel.charter, of, shares))
 	if s.hasBadShare {

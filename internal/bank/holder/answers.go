@@ -29,7 +29,8 @@ func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader
 		return refusal.New(refusal.BadUpdate,
 			"%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
 	}
-	return nil
+	// A receipt from before a revocation stands. An added model's rounds have other numbers.
+	return h.checkRevoked(by.Identity, func(at round.Moment) bool { return scope.Model == "" && scope.Round > at.Newest })
 }
 
 // check takes in a new upload. The share is durable before the answer leaves.
@@ -204,6 +205,9 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 			"these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
 	}
 	for _, u := range uploads {
+		if first := uploads[0].header; u.header.Previous != first.Previous {
+			return nil, set, refusal.New(refusal.Stale, "%s and %s have been shown different histories", first.Bank, u.header.Bank)
+		}
 		if !u.header.Terms.MetBy(weights) {
 			return nil, set, refusal.New(refusal.Terms,
 				"these %d banks do not meet the terms of %s, which are %s", len(banks), u.header.Bank, u.header.Terms)

@@ -61,6 +61,9 @@ type Ledger struct {
 	// Failed calls are retried many times a second, and logged less often.
 	readWarnings, writeWarnings rate.Sometimes
 
+	// beforeOrders is set by Recall, to the policy that the view would otherwise have started from.
+	beforeOrders *policy.Policy
+
 	mu          sync.Mutex
 	state       *rules.State
 	positions   map[stream]position // of state; replaced with it, and never changed

@@ -91,7 +91,22 @@ func (p panel) askToUnmask(ctx context.Context, request holders.Unmask) (outcome
 	if request.Pledges != nil {
 		seats = slices.DeleteFunc(seats, func(seat int) bool { return request.Pledges[seat] == nil })
 	}
-	o := p.askAll(ctx, seats, p.Threshold, true, func(int) holders.Call { return holders.Call{Unmask: &request} })
+	call := func(int) holders.Call { return holders.Call{Unmask: &request} }
+	o := p.askAll(ctx, seats, p.Threshold, true, call)
+	// A holder that has come back since the last upload is still behind. Its sum may make up for a false one.
+	isBehind := func(seat int) bool {
+		return refusal.Is(o.failures[seat], refusal.NotHeld) && !p.trouble(seat).isForGood
+	}
+	if request.Pledges == nil && len(o.answers) >= p.Threshold && slices.ContainsFunc(seats, isBehind) {
+		briefly, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+		defer cancel()
+		for _, seat := range seats {
+			if isBehind(seat) {
+				_ = p.deliverSpares(briefly, seat) // The round can do without it.
+			}
+		}
+		o = p.askAll(ctx, seats, p.Threshold, true, call)
+	}
 	for _, seat := range seats {
 		var why string
 		if err := o.failures[seat]; err != nil && len(o.answers) < p.Threshold {

@@ -15,6 +15,22 @@ type Position struct{ Term, Index uint64 }
 // do with policy.Genesis, which is a federation's first roster and settings.
 var Genesis = Position{Term: 1, Index: 1}
 
+// A ledger's epoch is the first round of the restore that founded it, or zero. It fills the high bits of
+// every term, so Raft and this package compare it first, and a disk from before a restore is the older.
+const (
+	epochShift = 23
+	// MaxEpoch is the highest that fits.
+	MaxEpoch = 1 << 40
+	// OverrideLeap is more elections than the voters that an override gives up can have held by
+	// themselves. Each step from one epoch to the next has room for 32 of these leaps.
+	OverrideLeap = 1 << (epochShift - 5)
+)
+
+// FirstTerm is the term that comes before the first election of an epoch.
+func FirstTerm(epoch uint64) uint64 { return epoch << epochShift }
+
+func epochOf(term uint64) uint64 { return term >> epochShift }
+
 // After is Raft's "more up to date than".
 func (p Position) After(q Position) bool {
 	return p.Term > q.Term || p.Term == q.Term && p.Index > q.Index
