@@ -58,12 +58,17 @@ func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
 	return nodes
 }
 
-// isSuperseded reports whether some files have a later partial sum that can stand in for
-// this one. That sum may have rotted, for no node can rule that out at the moment when it deletes.
+// isSuperseded reports whether some files have an agreed partial sum that can stand in for an earlier one, or for
+// a piece of a round that has published. So a deletion takes no update off any disk.
+// That sum may have rotted, for no node can rule that out at the moment when it deletes.
 func (o *oracle) isSuperseded(it *item, left files, at time.Time) bool {
-	return it.kind == aPartial && (o.w.Miscounts || slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool {
+	if it.kind == aPartial && o.w.Miscounts {
+		return true
+	}
+	mayGo := it.kind == aPartial || it.kind == aPiece && o.history(it.round).manifest != nil
+	return mayGo && slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool {
 		return o.isAgreed(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum, at))
-	}))
+	})
 }
 
 // isSummedElsewhere reports whether a drive other than except has an agreed sum that includes a piece.
