@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Play single cases against real processes, one step at a time and with no load.
 
-    scripts/promise_cases.py bin                   # all of them
-    scripts/promise_cases.py bin CASE...
+    lab/promises/promise_cases.py bin                   # all of them
+    lab/promises/promise_cases.py bin CASE...
 
 Each case is named for what ought to hold. It prints what it saw, and the exit status is 1 if any fails.
 It needs what record_and_check.py needs, and uses that script's cluster.
@@ -21,7 +21,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from record_and_check import BANKS, FIRST, PARAMETERS, QUORUM, Cluster, Stall, now, values, write_tensor
+from cluster import Cluster
+from common import BANKS, FIRST, PARAMETERS, QUORUM, Stall, now, values, write_tensor
 
 CASES = {}
 
@@ -113,6 +114,7 @@ class Federation(Cluster):
 
     def restore(self, first):
         """Steps 1 to 4 of docs/administration.md."""
+        self.first = first
         self.kill(*self.nodes)
         shutil.rmtree(self.kits / "nodes")
         self.deal("--refound")
@@ -123,7 +125,7 @@ class Federation(Cluster):
 
     def resume(self):
         for model in self.models:
-            self.order("resume", "round", "resume", model=model)
+            self.order("resume", "round", "resume", "--first-round", self.first, model=model)
 
     def letters(self, name, *args):
         return self.folder / name, self.must(
@@ -391,7 +393,7 @@ def the_list_of_models_never_goes_back_to_an_earlier_round(f):
 
 @case(nodes=3, holders=4)
 def rounds_go_on_while_the_authorities_are_replaced_as_the_guide_says(f):
-    guide = (Path(__file__).resolve().parent.parent / "docs/operations.md").read_text()
+    guide = (Path(__file__).resolve().parents[2] / "docs/operations.md").read_text()
     who = re.search(r"2\. Every (.*?) runs `sealedsum cert trust", guide, re.S)[1]
     members = f.nodes + f.holders * ("holder" in who)
     f.play()
