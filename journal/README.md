@@ -5,6 +5,9 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 
 | | |
 | --- | --- |
+| **The bugs** | |
+| [bugs](bugs/README.md) | one file for each bug that an independent check has found, and whether it is mended |
+| [own-calendar](own-calendar.md) | tests in which a certificate expires, without a race against the clock |
 | **The design** | |
 | [exactly-once](exactly-once.md) | why the sum is only a cache |
 | [ledger](ledger.md) | what etcd holds, and how nodes follow it |

@@ -23,12 +23,21 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
 // TestScripts runs testdata/*.txtar against the real programs. A cluster in any
 // folder at the top of a script's work folder is cleaned up and has its logs
 // checked.
 func TestScripts(t *testing.T) { runScripts(t, clustertest.Binaries(t), "testdata") }
+
+// In these scripts, "skip-ahead DURATION" moves every program's wall clock ahead.
+func TestScriptsOnTheirOwnCalendar(t *testing.T) {
+	t.Parallel()
+	if !clustertest.RanOnOwnCalendar(t) {
+		runScripts(t, clustertest.Binaries(t), "testdata/calendar")
+	}
+}
 
 // runScripts runs the scripts in dir against the programs in bin.
 func runScripts(t *testing.T, bin, dir string) {
@@ -39,6 +48,7 @@ func runScripts(t *testing.T, bin, dir string) {
 			env.Setenv("PATH", bin+string(os.PathListSeparator)+env.Getenv("PATH"))
 			env.Setenv("HOME", env.WorkDir)
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Setenv(clustertest.CalendarVariable, os.Getenv(clustertest.CalendarVariable))
 			env.Defer(func() {
 				folders, _ := filepath.Glob(filepath.Join(env.WorkDir, "*"))
 				for _, dir := range folders {
@@ -59,6 +69,9 @@ func runScripts(t *testing.T, bin, dir string) {
 			"etcd":       startEtcd,
 			"expand":     expandFile,
 			"eventually": runUntil,
+			"skip-ahead": func(ts *testscript.TestScript, _ bool, args []string) {
+				clustertest.SkipTo(t, time.Now().Add(must.Get(time.ParseDuration(args[0]))))
+			},
 		},
 	})
 }

@@ -19,11 +19,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
 // year is how long a certificate lasts in TestTwoYearsOfAFederation.
-const year = time.Minute
+const year = 20 * time.Minute
 
 // consortium is the people of a federation, who type commands, and its banks' training loops.
 type consortium struct {
@@ -122,9 +124,9 @@ func (c *consortium) start(ctx context.Context, bank string, first uint64) {
 	})
 }
 
-// pass waits until a moment has passed, and then for two more rounds. It returns the later of them.
+// pass skips to a moment, and then waits for two more rounds. It returns the later of them.
 func (c *consortium) pass(moment time.Time) uint64 {
-	time.Sleep(time.Until(moment))
+	clustertest.SkipTo(c, moment)
 	latest := func() uint64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -191,22 +193,32 @@ func (c *consortium) renew(until time.Time) {
 	c.run("authority", "cert", "renew", "--authority", "dealt/authority", "--lifetime", lifetime, "--out",
 		"renewal.mail")
 	c.run("operator", "publish", "--kit", "olga", "renewal.mail")
+	// Nodes pick up their letters by themselves, and banks before their next upload.
+	for i := range 3 {
+		kit := dealer.NodeDir(c.dir, devcluster.NodeName(i))
+		for until.Sub(must.Get(identity.Load(kit)).Certificate().NotAfter) > year/2 {
+			if !clock.Sleep(c.ctx, 100*time.Millisecond) {
+				c.Fatalf("%s never got its renewal", kit)
+			}
+		}
+	}
+	c.pass(time.Time{})
 }
 
 // A round closes only when all its banks are in, so one bank that missed one would stop the test.
 func TestTwoYearsOfAFederation(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long: outlives two sets of certificates")
-	}
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*year+2*clustertest.Patience)
+	if clustertest.RanOnOwnCalendar(t) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute+2*clustertest.Patience)
 	defer cancel()
 	c := &consortium{
 		T: t, ctx: ctx, dir: t.TempDir(), bin: clustertest.Binaries(t), roster: "name,cap,fingerprint\n",
 		typed: map[string]int{}, inIt: map[uint64][]string{},
 	}
 	c.found()
-	founded := time.Now()
+	founded := time.Now().Round(0) // without the monotonic reading, which skips nothing
 	// This only keeps the test from using a whole machine for hundreds of rounds.
 	c.look("settings", "--kit", "olga", "--cadence", "2s")
 	training, stop := context.WithCancel(ctx)

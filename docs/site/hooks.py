@@ -15,7 +15,7 @@ from mkdocs.structure.files import File, Files, InclusionLevel
 from mkdocs.structure.pages import Page
 
 REPOSITORY = Path(__file__).parents[2]
-DOCUMENTS = ["*.md", "docs/**/*.md", "journal/*.md", "examples/*/README.md"]
+DOCUMENTS = ["*.md", "docs/**/*.md", "journal/**/*.md", "examples/*/README.md"]
 IMAGES = (".png", ".svg")
 LINK = re.compile(r"(?<=\]\()[\w./-]+(?=[)#])")
 FENCE_OR_ITEM = re.compile(r"^```(?s:.*?)^```|^(?P<marker>- |\d+\. ).*\n(?:\n*  .*\n)*", re.MULTILINE)
@@ -24,13 +24,12 @@ PROGRAMS = ["sealedsum", "sealedsumd", "sealedsum-holder", "sealedsum-lab"]
 
 def on_files(files: Files, config: MkDocsConfig) -> Files:
     linked = set()
-    journal = (REPOSITORY / "journal/README.md").read_text("utf-8")
     for pattern in DOCUMENTS:
         for path in REPOSITORY.glob(pattern):
             name = path.relative_to(REPOSITORY).as_posix()
             page = File.generated(config, name, abs_src_path=str(path))
-            if name.startswith("journal/") and f"]({path.name})" in journal:
-                page.inclusion = InclusionLevel.NOT_IN_NAV  # The journal's first page is its navigation.
+            if name.startswith("journal/") and name != "journal/README.md" and is_listed(path):
+                page.inclusion = InclusionLevel.NOT_IN_NAV
             files.append(page)
             linked |= {resolve(name, link) for link in LINK.findall(path.read_text("utf-8"))}
 
@@ -49,6 +48,12 @@ def on_files(files: Files, config: MkDocsConfig) -> Files:
         files.append(module_page(config, f"sealedsum.{path.stem}"))
     files.append(module_page(config, "sealedsum"))
     return files
+
+
+def is_listed(path: Path) -> bool:
+    """The first page of each of the journal's folders is its navigation."""
+    folder = path.parent.parent if path.name == "README.md" else path.parent
+    return f"]({path.relative_to(folder).as_posix()})" in (folder / "README.md").read_text("utf-8")
 
 
 def on_page_markdown(markdown: str, page: Page, **_: object) -> str:

@@ -28,6 +28,9 @@ func TestProfilesAreServedOnlyOnRequest(t *testing.T) {
 
 func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
 	t.Parallel()
+	if clustertest.RanOnOwnCalendar(t) {
+		return
+	}
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	node, authority := c.Nodes()[0], must.Get(identity.LoadAuthority(c.AuthorityDir()))
 	readiness := func() string {
@@ -36,10 +39,10 @@ func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
 		return string(must.Get(io.ReadAll(response.Body)))
 	}
 	subject := identity.Subject{Role: identity.Node, Name: node.Name, Hosts: []string{"127.0.0.1"}}
-	subject.NotAfter = time.Now().Add(5 * time.Second)
+	subject.NotAfter = time.Now().Add(20 * time.Minute)
 	must.Do(authority.Issue(node.Dir, subject))
 	readiness() // The node takes up a certificate only while it is valid.
-	time.Sleep(time.Until(subject.NotAfter.Add(time.Second)))
+	clustertest.SkipTo(t, subject.NotAfter)
 	if answer := readiness(); !strings.Contains(answer, "not ready: the certificate of") {
 		t.Errorf("with an expired certificate: %s", answer)
 	}

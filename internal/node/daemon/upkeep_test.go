@@ -212,8 +212,9 @@ func renew(c *devcluster.Cluster, kits map[string]identity.Role, notAfter time.T
 // Every connection is made under certificates that are then renewed, and then
 // really expire, while rounds go on and no process restarts.
 func TestRenewalWithoutDowntime(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long: run 'make test-long'")
+	t.Parallel()
+	if clustertest.RanOnOwnCalendar(t) {
+		return
 	}
 	spec := clustertest.Small()
 	c := clustertest.Create(t, spec)
@@ -224,21 +225,20 @@ func TestRenewalWithoutDowntime(t *testing.T) {
 	for i := range spec.Caps {
 		kits[c.BankKit(i)] = identity.Bank
 	}
-	// A machine too slow to use this time only makes fewer connections in it.
-	expiry := time.Now().Add(15 * time.Second)
+	expiry := time.Now().Add(20 * time.Minute)
 	if err := renew(c, kits, expiry); err != nil {
 		t.Fatal(err)
 	}
-	renewed := make(chan error, 1)
-	time.AfterFunc(time.Until(expiry)-8*time.Second, func() { renewed <- renew(c, kits, time.Time{}) })
 	if err := c.Start(clustertest.Context(t)); err != nil {
 		t.Fatal(err)
 	}
 	tr := startTraffic(t, c, len(spec.Caps))
-	if err := <-renewed; err != nil {
+	tr.awaitRound() // So there are connections under the old certificates.
+	if err := renew(c, kits, time.Time{}); err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(time.Until(expiry) + time.Second)
+	tr.awaitRound()
+	clustertest.SkipTo(t, expiry)
 	tr.awaitRound()
 
 	bank, err := identity.Load(c.BankKit(0))

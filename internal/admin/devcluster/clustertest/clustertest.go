@@ -130,12 +130,11 @@ func build(module string, sources ...string) (string, error) {
 	noteSources(root, sources)
 
 	dir, args := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
-	// With the test's own flags, its compiled packages are reused.
-	for _, flag := range []string{"-race", "-trimpath"} {
-		info, ok := debug.ReadBuildInfo()
-		if ok && slices.Contains(info.Settings, debug.BuildSetting{Key: flag, Value: "true"}) {
-			dir, args = dir+flag, append(args, flag)
-		}
+	for _, flag := range ownBuildFlags() {
+		dir, args = dir+flag, append(args, flag)
+	}
+	if os.Getenv(CalendarVariable) != "" {
+		dir += "-calendar"
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
@@ -154,6 +153,14 @@ func build(module string, sources ...string) (string, error) {
 		return "", fmt.Errorf("building the programs: %w\n%s", err, output)
 	}
 	return dir, nil
+}
+
+// ownBuildFlags returns the test's own flags. A build that has them reuses its compiled packages.
+func ownBuildFlags() []string {
+	info, ok := debug.ReadBuildInfo()
+	return slices.DeleteFunc([]string{"-race", "-trimpath"}, func(flag string) bool {
+		return !ok || !slices.Contains(info.Settings, debug.BuildSetting{Key: flag, Value: "true"})
+	})
 }
 
 // noteSources looks at every source file, so that go test, which records what a
