@@ -160,7 +160,7 @@ func TestReceiptsOutliveTwoDisksOnceTheSlackHasPassed(t *testing.T) {
 	t.Parallel()
 	o := options(t, 0)
 	o.Harsh = true
-	runOn(t, Cluster{Nodes: 3, Holders: 4}, o, (*nemesis).loseTwoDisks)
+	runOn(t, Cluster{Nodes: 5, Holders: 4}, o, (*nemesis).loseTwoDisks)
 }
 
 func TestEveryFounderIsReplaced(t *testing.T) {
@@ -214,7 +214,7 @@ func TestEachDisasterUnderLoad(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	for action, nodes := range map[workload.Action]int{
-		fourOfFive: 5, fourWithAnOldDisk: 5, revokeNode: 3, override: 3, restore: 3,
+		lateVoter: 5, revokeNode: 3, override: 3, restore: 3,
 	} {
 		t.Run(string(action), func(t *testing.T) {
 			t.Parallel()

@@ -30,6 +30,8 @@ const (
 	cheatFactor = 3
 
 	twoDisks workload.Action = "two-disks"
+	// twoStores spares the two nodes' ledgers. With fewer than five voters, losing those too needs an operator.
+	twoStores workload.Action = "two-stores"
 )
 
 // strikeHarshly sometimes adds one of the harsh faults, and reports whether the campaign can go on.
@@ -68,7 +70,11 @@ func (n *nemesis) loseTwoDisks(ctx context.Context) bool {
 	if err != nil || !clock.Sleep(ctx, slack) {
 		return false
 	}
-	n.strike(ctx, twoDisks, targets, time.Duration(n.harshDraws.Int64N(int64(shortFault))))
+	action := twoDisks
+	if voters := len(n.status.Load().WithLedgerRole("leader", "voter")); voters > 0 && voters < 5 {
+		action = twoStores
+	}
+	n.strike(ctx, action, targets, time.Duration(n.harshDraws.Int64N(int64(shortFault))))
 	release()
 	return n.settle(ctx) && n.expectWhole(ctx)
 }

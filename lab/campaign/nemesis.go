@@ -3,6 +3,7 @@ package campaign
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,8 +13,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/fault"
@@ -258,6 +261,8 @@ func (n *nemesis) apply(action workload.Action, targets []string) (heal func() e
 		power, powerErr := n.rig.Apply(fault.PowerLoss, n.nodes...)
 		_, rotErr := n.rig.Apply(workload.LedgerRot, targets...)
 		return power, errors.Join(powerErr, rotErr)
+	case twoStores:
+		return n.rig.WhileDown(fault.WipeStore, targets...)
 	case twoDisks:
 		return n.rig.Apply(workload.Wipe, targets...)
 	case workload.SlowLink:
@@ -341,7 +346,21 @@ func (n *nemesis) loseNode(ctx context.Context, action workload.Action, lost str
 		return isWhole(s, n.nodes) && len(s.WithLedgerRole("leader", "voter")) >= voters && !hasVote(s, lost)
 	})
 	n.must(n.rig.Snapshot(n.nodes[len(n.nodes)-1]))
-	return recovered
+	return recovered && (action == revokeNode || n.giveUp(ctx, lost))
+}
+
+// giveUp drains a node that is lost for good. Until then, a ledger with few voters waits for it after a full stop.
+func (n *nemesis) giveUp(ctx context.Context, lost string) bool {
+	n.leaving = append(n.leaving, lost)
+	ordering, cancel := context.WithTimeout(ctx, n.Patience)
+	defer cancel()
+	began := n.Now()
+	if _, err := operate.SetDraining(ordering, n.Operator, round.NodeName(lost), true); err != nil {
+		return n.stalled(began, fmt.Sprintf("the order to drain %s (%v)", lost, err))
+	}
+	return n.expect(ctx, lost+" to be marked down", func(s *api.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(node api.NodeStatus) bool { return string(node.Name) == lost && node.Down })
+	}) && n.settle(ctx)
 }
 
 func without(nodes []string, name string) []string {

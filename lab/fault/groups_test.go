@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/fault"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -63,8 +64,9 @@ func TestThreeGroupsOutliveAKill(t *testing.T) {
 
 // Both replicas that took a shard's pieces lose their disks as soon as the nodes say that
 // they have finished. The simulation checks that this takes under 10 s. No bank sends anything again.
+// Of three nodes only the stores go: TestTwoEmptyDisksOfThreeDoNotPassForAWholeLedger takes their ledgers too.
 func TestUpdatesSurviveTwoWipedDisks(t *testing.T) {
-	for _, nodes := range []int{3, 6} {
+	for _, nodes := range []int{3, 5, 6} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			w := newWorldOfGroups(t, nodes, workload.Wipe)
 			w.submit(1, 0, 1, 2)
@@ -75,7 +77,11 @@ func TestUpdatesSurviveTwoWipedDisks(t *testing.T) {
 			if len(sums) == 0 {
 				t.Fatal("the standby has no partial sum")
 			}
-			w.apply(workload.Wipe, string(replicas[0]), string(replicas[1]))()
+			if nodes == 3 {
+				w.must(must.Get(w.rig.WhileDown(fault.WipeStore, string(replicas[0]), string(replicas[1])))())
+			} else {
+				w.apply(workload.Wipe, string(replicas[0]), string(replicas[1]))()
+			}
 			w.submit(1, 3)
 			w.check(1)
 		})

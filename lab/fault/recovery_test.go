@@ -49,12 +49,26 @@ func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
 	}
 }
 
-// A restart of all needs every voter, so a missing one must not stay a voter until
-// its shards move, which here they never do.
+// awaitAndOverride waits until the ledger says that it needs a node, and then gives that node up.
+func (w *world) awaitAndOverride(gone string) {
+	w.Helper()
+	survivor := w.namesWithout(gone)[0]
+	w.untilReadyzSays(survivor, "no answer from "+gone+":")
+	if status, err := w.operator.Status(w.briefly(6 * time.Second)); err == nil {
+		w.Fatalf("the ledger went on without %s, which may hold its last writes: %+v", gone, status)
+	}
+	start := w.apply(workload.Kill, survivor)
+	w.command("sealedsumd", "override", "--kit", must.Get(w.cluster.Node(survivor)).Dir, "--gone", gone)
+	start()
+}
+
+// A restart of all needs every voter, so a missing one must not stay a voter until its shards
+// move, which here they never do. With fewer than five voters it needs every node, or an operator.
 func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
+	t.Parallel()
 	for nodes, loss := range map[int]workload.Action{3: workload.Kill, 4: workload.Partition, 6: workload.Kill} {
 		t.Run(fmt.Sprint(loss, " one of ", nodes), func(t *testing.T) {
 			w := newWorldWith(t, nodes, time.Hour, workload.Kill, loss)
@@ -62,8 +76,14 @@ func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
 			victim := w.leader()
 			w.apply(loss, victim)
 			w.untilLogged(`"move":"remove","node":"` + victim + `"`)
+			if nodes > 3 {
+				w.untilLogged(`"move":"promote"`)
+			}
 			w.submit(1, 1)
 			w.apply(workload.Kill)()
+			if nodes < 6 {
+				w.awaitAndOverride(victim)
+			}
 			w.submit(1, 2, 3)
 			w.check(1)
 		})
@@ -102,18 +122,13 @@ func TestPowerLossAfterWhichAVoterStaysDead(t *testing.T) {
 	}
 	for _, nodes := range []int{5, 6} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			w := newWorld(t, nodes, fault.PowerLoss)
+			w := newWorld(t, nodes, fault.PowerLoss, workload.Kill)
 			w.submit(1, 0, 1)
 			dead := w.leader()
-			var others []string
-			for _, n := range w.settled().Nodes {
-				if string(n.Name) != dead {
-					others = append(others, string(n.Name))
-				}
-			}
-			restart := w.apply(fault.PowerLoss, others...)
+			restart := w.apply(fault.PowerLoss, w.namesWithout(dead)...)
 			w.apply(fault.PowerLoss, dead)
 			restart()
+			w.awaitAndOverride(dead)
 			w.submit(1, 2, 3)
 			w.check(1)
 			w.wholeRound(2)

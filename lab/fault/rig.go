@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -239,6 +241,9 @@ func (r *Rig) WhileDown(work func(devcluster.Node) error, nodes ...string) (heal
 		return n.kill(func() error { return n.replaceDisk(func(string) error { return work(n.Node) }) })
 	})
 }
+
+// WipeStore is work for WhileDown. It deletes all of a node's files but its copy of the ledger.
+func WipeStore(n devcluster.Node) error { return os.RemoveAll(filepath.Join(n.DataDir, "store")) }
 
 func (r *Rig) undoable(nodes []string, do func(*node) (undo func() error, err error)) (heal func() error, err error) {
 	var undo sync.Map

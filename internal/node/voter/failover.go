@@ -155,11 +155,6 @@ func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
 	})
 }
 
-// raiseTerm makes the member a follower of nobody in the term, unless it has reached that already.
-func (s *server) raiseTerm(ctx context.Context, term uint64) {
-	_ = s.etcd.Process(ctx, recovery.RaiseTerm(s.id(), term))
-}
-
 // tellRaft steps a local message, for which etcd has no call of its own. Raft
 // accepts those only from a local sender. If it fails, Raft's own timeout applies.
 func (s *server) tellRaft(ctx context.Context, kind raftpb.MessageType) {

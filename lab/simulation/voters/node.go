@@ -204,7 +204,12 @@ func (p *process) report() recovery.Report {
 	if p.server != nil {
 		p.server.describe(&r)
 	} else if p.idle != nil {
-		r.Log = p.idle.log.Summarize(p.idle.db.applied)
+		r.Log, r.Damaged = p.idle.log.Summarize(p.idle.db.applied), p.disk.db.rotten
+	}
+	if r.Log != nil && r.Log.IsSmall() {
+		for _, n := range p.w.nodes {
+			r.Candidates = append(r.Candidates, n.Peer)
+		}
 	}
 	return r
 }
@@ -233,9 +238,6 @@ func (p *process) survey(nodes []*node, a recovery.Action) {
 	for _, n := range nodes {
 		p.call(n, func(q *process, reply func(func())) {
 			r, ok := q.report(), q.server != nil || q.idle != nil
-			if q.server != nil && r.Log != nil && r.Log.Term < a.Term {
-				q.server.step(recovery.RaiseTerm(q.server.id, a.Term))
-			}
 			reply(func() {
 				answers++
 				if ok {

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
 // RunOutages plays one seed in which five voters lose their quorum, again and again, while one of
@@ -114,22 +112,22 @@ func (w *world) bareMajority(voters []*node) []*node {
 	return majority
 }
 
-// powerCut restarts at least two voters while another stays dead. One may have an old disk. The four must go on.
+// powerCut restarts at least three voters while another stays dead. One may have an old disk. The four must wait.
 func (w *world) powerCut(voters []*node) {
 	w.note("power cut", nil)
 	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	w.kill(voters[0])
-	w.restart(pick(w, w.nodes, w.nodes, voters[:3], voters[:4])...)
+	w.restart(pick(w, w.nodes, w.nodes, voters[:4])...)
 	if w.oneIn(2) {
 		w.rollBack(voters[1])
 	}
-	if !w.writes(recoverWithin) {
-		w.violate("four voters with sound disks did not go on: %v", w.nodes)
+	w.wait(5 * time.Second) // One that has kept running applies what it had.
+	if w.writes(15 * time.Second) {
+		w.violate("the voters went on without one that may hold the last writes: %v", w.nodes)
 	}
 }
 
-// lostCopies takes two of the three copies of the last writes. Sometimes the third is out of reach too. If
-// that can be seen, because one disk is empty or two are missing, the others must wait for it.
+// lostCopies takes two of the three copies of the last writes. The third may be late, and the others must wait for it.
 func (w *world) lostCopies(voters []*node) {
 	w.note("lost copies", nil)
 	majority := w.bareMajority(voters)
@@ -139,7 +137,7 @@ func (w *world) lostCopies(voters []*node) {
 	switch w.IntN(4) {
 	case 0:
 		w.rollBack(majority[1])
-		w.calm = true // A late message could make the third go missing.
+		w.kill(majority[2])
 	case 1:
 		w.kill(majority[1])
 	case 2:
@@ -163,7 +161,7 @@ func (w *world) forgottenAck(voters []*node) {
 }
 
 // forgottenVote pauses a candidate that is some terms ahead, and has one vote. That voter forgets it, and
-// the request for another is still on its way. Sometimes an unfinished recovery has raised the candidate's term too.
+// the request for another is still on its way.
 func (w *world) forgottenVote(voters []*node) {
 	w.note("forgotten vote", nil)
 	voters[0], voters[4] = voters[4], voters[0]
@@ -173,12 +171,9 @@ func (w *world) forgottenVote(voters []*node) {
 	if !s.running() {
 		return
 	}
-	if w.oneIn(2) {
-		s.step(recovery.RaiseTerm(s.id, s.log().Term+recovery.TermLeap))
-	}
 	// A node stands like this, with no pre-vote, when its leader is late.
 	stand := func() {
-		s.step(recovery.RaiseTerm(s.id, s.log().Term+1))
+		s.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &s.id, To: &s.id, Term: new(s.log().Term + 1)})
 		s.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &s.id, To: &s.id})
 	}
 	for range 1 + w.IntN(4) {
@@ -225,7 +220,7 @@ func (w *world) movingVotes(voters []*node) {
 	w.writes(20 * time.Second)
 }
 
-// storm lets the faults of Run strike while four voters try to go on. The fifth may return at any moment.
+// storm lets the faults of Run strike while four voters wait. The fifth may return at any moment.
 func (w *world) storm(voters []*node) {
 	w.note("storm", nil)
 	missing := pick(w, w.bareMajority(voters)...)

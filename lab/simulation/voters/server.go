@@ -98,6 +98,9 @@ func (s *server) describe(r *recovery.Report) {
 	if i := s.db.applied.Members.Index(s.lead()); i >= 0 {
 		r.Leader = s.db.applied.Members[i].Name
 	}
+	if s.caughtUp {
+		r.MemberID = s.id
+	}
 	if !s.leads() && (s.lead() == 0 || !s.isVoter()) {
 		r.Log = s.log().Summarize(s.db.applied)
 	}
@@ -245,7 +248,7 @@ func (s *server) applyChange(e *raftpb.Entry) {
 	before.At.Index--
 	after := recovery.Log{Entries: []*raftpb.Entry{e}, Commit: e.GetIndex()}.Summarize(before).Members
 	if !slices.Equal(after, before.Members) { // etcd refuses a change that no longer makes sense.
-		s.db.applied.Members = after
+		s.db.applied = s.db.applied.With(after)
 		s.raft.ApplyConfChange(&change)
 		s.p.learn(s.db.applied)
 	}

@@ -78,8 +78,8 @@ var plantedBugs = []plantedBug{
 	{"a voter trusts its own log", "machine.go", "\t// A log can name voters",
 		"if $ && own.Log != nil && own.Log.Members.Has(own.Name) { return m.vote(Input{}) }\n//"},
 	{
-		"a majority of logs is enough", "compare.go", "case len(silent) > 0:",
-		"case len(silent) > 0 && !($ && 2*len(silent) < len(voters)):",
+		"a majority of logs is enough", "compare.go", "case len(c.silent) > 0:",
+		"case len(c.silent) > 0 && !($ && 2*len(c.silent) < len(voters)):",
 	},
 	{"the longest log is the newest", "compare.go", "r.Log.Last.After(c.newest.Log.Last)",
 		"!$ && r.Log.Last.After(c.newest.Log.Last) || $ && r.Log.Last.Index > c.newest.Log.Last.Index"},
@@ -91,16 +91,9 @@ var plantedBugs = []plantedBug{
 
 // TestOutages must catch these, which all concern going on without a voter.
 var outageBugs = []plantedBug{
-	{"all five must answer", "compare.go", "&& voters.Has(own.Name) {", "&& voters.Has(own.Name) && !$ {"},
-	{"three of five are enough", "compare.go", "len(silent) == 1 &&", "(len(silent) == 1 || $ && len(silent) == 2) &&"},
 	{
-		"an empty disk is sound", "compare.go", "\t\tif !answered {",
-		"if !answered || $ && r.Log != nil && r.Log.Last.Index == 0 {",
-	},
-	{"the terms are not raised", "machine.go", "if c.lowestTerm < m.safeTerm {", "if !$ && c.lowestTerm < m.safeTerm {"},
-	{
-		"one leap is enough", "machine.go", "\t\tm.safeTerm = cmp.Or(",
-		"if $ && m.safeTerm == 0 { m.safeTerm = c.term + TermLeap }\nm.safeTerm = cmp.Or(",
+		"four of five are enough (bug 3)", "compare.go", "\tswitch {\n\tcase leaderRuns:",
+		"if $ && len(voters) == 5 && len(c.silent) == 1 && len(forgetful) == 0 { c.silent = nil }\nswitch {\ncase leaderRuns:",
 	},
 }
 

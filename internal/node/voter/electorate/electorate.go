@@ -20,7 +20,7 @@ type Node struct {
 
 // fewestVoters is how far the ledger shrinks when no spare node can take a
 // vote. Two voters of two tolerate as much as two of three, every write is
-// still on two disks, and either can restart without waiting for the third.
+// still on two disks, and either can restart while the other runs.
 const fewestVoters = 2
 
 // WantedVoters is the number of voters for a number of nodes.

@@ -31,8 +31,9 @@ type Backend struct {
 	backend.Backend
 	Server      *etcdserver.EtcdServer
 	changed     func()
-	start       recovery.Position // etcd reports a zero position until it has applied an entry
-	header      Header            // guarded by the lock of the backend's BatchTx
+	start       recovery.Position                   // etcd reports a zero position until it has applied an entry
+	header      Header                              // guarded by the lock of the backend's BatchTx
+	membership  atomic.Pointer[recovery.Membership] // the header's, for those who must not wait for that lock
 	damage      atomic.Pointer[error]
 	badLogReads atomic.Int32 // how many scrubs in a row could not read the log
 }
@@ -46,6 +47,7 @@ func NewServer(cfg config.ServerConfig, c *Copy, changed func()) (*Backend, erro
 		return nil, err
 	}
 	b := &Backend{Backend: srv.Backend(), Server: srv, changed: changed, start: c.Header.At, header: c.Header}
+	b.membership.Store(new(c.Header.Membership))
 	if err := errors.Join(srv.KV().Restore(b), b.Damage()); err != nil {
 		srv.Cleanup()
 		return nil, err
@@ -59,6 +61,13 @@ func (b *Backend) Members() (members recovery.Members) {
 		members = append(members, recovery.MemberOf(m))
 	}
 	return members.Sorted()
+}
+
+// Membership is Members as of an applied entry. A barrier, which updates the header, comes before every change.
+func (b *Backend) Membership(at recovery.Position) recovery.Membership {
+	m := b.membership.Load().With(b.Members())
+	m.At = at
+	return m
 }
 
 // Damage returns the first damage that was found.
@@ -244,6 +253,7 @@ func (tx checkedBatchTx) LockInsideApply() {
 		s.Version = version.String()
 	}
 	tx.b.header = s
+	tx.b.membership.Store(new(s.Membership))
 }
 
 // Unlock writes the header. bbolt commits only between an Unlock and a Lock.

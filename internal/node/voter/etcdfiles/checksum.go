@@ -48,7 +48,7 @@ func (h Header) withMembers(next recovery.Members) Header {
 			h.Removed = append([]uint64{old.ID}, h.Removed[:min(len(h.Removed), remembered-1)]...)
 		}
 	}
-	h.Members = next
+	h.Membership = h.With(next)
 	return h
 }
 

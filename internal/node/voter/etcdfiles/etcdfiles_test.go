@@ -173,3 +173,37 @@ func TestDamagedCopyIsRefusedAndLeavesTheOwnAlone(t *testing.T) {
 		t.Errorf("a note with a bit flipped: %v", err)
 	}
 }
+
+func TestEvenTheFirstEntryOfARestoredLedgerOutranksOlderLogs(t *testing.T) {
+	d := Folder(t.TempDir())
+	founders := recovery.Members{{ID: 1, Peer: recovery.Peer{Name: "a"}}}
+	must(t, errors.Join(d.Open(), d.FoundInTerm(founders, "a", recovery.FirstTerm(2))))
+	c, err := d.Load()
+	must(t, err)
+	if old := (recovery.Position{Term: recovery.FirstTerm(2) - 1, Index: 900}); !c.Log.Last().After(old) {
+		t.Errorf("promise 10: the restored log ends at %v, and gives way to one that ends at %v", c.Log.Last(), old)
+	}
+}
+
+func TestLogsAreSetAsideWithinABound(t *testing.T) {
+	d := Folder(t.TempDir())
+	founders := recovery.Members{{ID: 1, Peer: recovery.Peer{Name: "a"}}}
+	must(t, d.Open())
+	for range MaxContradicted {
+		// A second attempt, which finds the others further on, must not undo the first one's verdict.
+		must(t, errors.Join(d.Found(founders, "a"), d.KeepAsContradicted(), d.KeepAsPrevious(), d.RemoveLog()))
+		must(t, errors.Join(d.Found(founders, "a"), d.KeepAsPrevious(), d.RemoveLog()))
+	}
+	if must(t, d.Found(founders, "a")); d.KeepAsContradicted() == nil {
+		t.Error("there is no bound")
+	}
+	kept, _ := filepath.Glob(d.path(contradictedPrefix + "*"))
+	if len(kept) != MaxContradicted {
+		t.Errorf("%d contradicted logs are left", len(kept))
+	}
+	for _, dir := range append(kept, d.path(previousDir)) {
+		if c, err := load(dir); err != nil || c.Log.Last() != recovery.Genesis {
+			t.Errorf("%s is not whole: %v", dir, err)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -28,6 +27,14 @@ func (l Log) Last() Position {
 	return positionOf(l.Entries[len(l.Entries)-1])
 }
 
+// Committed is the position of the last entry that is known to be committed.
+func (l Log) Committed() Position {
+	if i := slices.IndexFunc(l.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() == l.Commit }); i >= 0 {
+		return positionOf(l.Entries[i])
+	}
+	return l.Base
+}
+
 // From returns the part of l that continues a database applied up to p. That
 // is nothing if l ends before p, starts after it or disagrees with it.
 func (l Log) From(p Position) Log {
@@ -45,13 +52,16 @@ type Summary struct {
 	Last    Position
 	Term    uint64
 	Members Members // every member that the log has, or would have once committed
+	// Unsettled says that a leader may have counted one voter fewer: the last change of
+	// the voters was a promotion, or a removal is under way.
+	Unsettled bool `json:",omitempty"`
 }
 
 // Summarize adds the log's changes of membership to those already applied. A
 // change that may not be committed counts in the way that asks for more voters:
 // a promotion has happened, and a removal has not.
 func (l Log) Summarize(applied Membership) *Summary {
-	members := slices.Clone(applied.Members)
+	members, unsettled := slices.Clone(applied.Members), applied.Grown
 	for _, e := range l.Entries {
 		var change raftpb.ConfChange
 		if e.GetIndex() <= applied.At.Index || e.GetType() != raftpb.EntryConfChange ||
@@ -61,22 +71,29 @@ func (l Log) Summarize(applied Membership) *Summary {
 		var detail membership.ConfigChangeContext
 		switch kind, i := change.GetType(), members.Index(change.GetNodeId()); {
 		case kind == raftpb.ConfChangeRemoveNode && i >= 0 && e.GetIndex() <= l.Commit:
+			unsettled = unsettled && members[i].Learner
 			members = slices.Delete(members, i, i+1)
+		case kind == raftpb.ConfChangeRemoveNode && i >= 0:
+			unsettled = unsettled || !members[i].Learner
 		case kind == raftpb.ConfChangeAddNode && i >= 0:
-			members[i].Learner = false
+			members[i].Learner, unsettled = false, true
 		case kind == raftpb.ConfChangeAddLearnerNode && i < 0 && json.Unmarshal(change.Context, &detail) == nil:
 			members = append(members, MemberOf(&detail.Member))
 		}
 	}
-	return &Summary{l.Last(), l.Term, members.Sorted()}
+	return &Summary{l.Last(), l.Term, members.Sorted(), unsettled}
 }
 
-// RaiseTerm is the message that moves a running member up to a term. Raft does that for any
-// message from a later term, and this one asks only that it forget a leader, which it does not have.
-func RaiseTerm(member, term uint64) *raftpb.Message {
-	return &raftpb.Message{
-		Type: raftpb.MsgForgetLeader.Enum(), From: new(raft.LocalAppendThread), To: &member, Term: &term,
+// IsSmall reports whether the log has fewer than the five voters that a large cluster wants.
+func (s *Summary) IsSmall() bool { return len(s.Members.Voters()) < 5 }
+
+// fewestToCommit is how few of the voters may have committed an entry that this log lacks.
+func (s *Summary) fewestToCommit() int {
+	voters := len(s.Members.Voters())
+	if s.Unsettled {
+		voters--
 	}
+	return voters/2 + 1
 }
 
 // ConfState returns the members as Raft describes them.

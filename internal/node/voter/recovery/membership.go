@@ -11,18 +11,18 @@ import (
 // Position names an entry of the Raft log. The zero position is an empty log.
 type Position struct{ Term, Index uint64 }
 
-// Genesis is the position of the first entry in every ledger's Raft log. It has nothing to
+// Genesis is the position of the first entry in a new ledger's Raft log. It has nothing to
 // do with policy.Genesis, which is a federation's first roster and settings.
 var Genesis = Position{Term: 1, Index: 1}
 
-// A ledger's epoch is the first round of the restore that founded it, or zero. It fills the high bits of
-// every term, so Raft and this package compare it first, and a disk from before a restore is the older.
+// A ledger's epoch is the first round of its latest restore or lossy override, or zero. It fills the high bits
+// of every term, so Raft and this package compare it first, and a disk from before either is the older.
 const (
 	epochShift = 23
 	// MaxEpoch is the highest that fits.
 	MaxEpoch = 1 << 40
 	// OverrideLeap is more elections than the voters that an override gives up can have held by
-	// themselves. Each step from one epoch to the next has room for 32 of these leaps.
+	// themselves. An epoch has room for 30 of these leaps, and the next override must begin a new one.
 	OverrideLeap = 1 << (epochShift - 5)
 )
 
@@ -30,6 +30,16 @@ const (
 func FirstTerm(epoch uint64) uint64 { return epoch << epochShift }
 
 func epochOf(term uint64) uint64 { return term >> epochShift }
+
+// hasRoomToLeap reports whether an override from a term stays in its epoch, with room for elections after it.
+func hasRoomToLeap(term uint64) bool { return epochOf(term+2*OverrideLeap) == epochOf(term) }
+
+// Contradicts reports whether a log that ends at p cannot be known to continue one that had committed q.
+// It is then behind q, or an override or a restore lies between them.
+func (p Position) Contradicts(q Position) bool {
+	return q.Index > Genesis.Index &&
+		(p.Index < q.Index || p.Term < q.Term || p.Term/OverrideLeap != q.Term/OverrideLeap)
+}
 
 // After is Raft's "more up to date than".
 func (p Position) After(q Position) bool {
@@ -109,6 +119,16 @@ func (ms Members) Peers() (peers []Peer) {
 type Membership struct {
 	At      Position
 	Members Members
+	Grown   bool `json:",omitempty"` // the last change of the voters was a promotion
+}
+
+// With returns the membership after at most one change.
+func (m Membership) With(members Members) Membership {
+	if before, now := len(m.Members.Voters()), len(members.Voters()); now != before {
+		m.Grown = now > before
+	}
+	m.Members = members
+	return m
 }
 
 // Removes reports whether a member that started from a log ending at start has
