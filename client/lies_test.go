@@ -553,9 +553,12 @@ func TestWithHoldersTheSameValuesGoToOnlyOneSum(t *testing.T) {
 		w.answerWith("/commit", func(e *exchange) { e.refuse(refusal.New(refusal.RoundClosed, "too late")) })
 		w.expectRefusal(promise, "a false refusal", submit(1), client.ErrRoundClosed, "")
 		w.intercept(nil)
+		w.expectRefusal(promise, "a round that has yet to open", submit(2), client.ErrRoundNotOpen, "")
+		w.manifest(1)
+		w.answerWith("/manifest", func(e *exchange) { e.refuse(refusal.New(refusal.NotPublished, "not yet")) })
 		w.expectRefusal(promise, "another round before this one is known",
 			submit(2), client.ErrNotPublished, "can go nowhere else")
-		w.manifest(1)
+		w.intercept(nil)
 		w.expectRefusal(promise, "values that are in a sum", submit(2), client.ErrTerms, "were sent to round 1")
 
 		// Only the holders' own signatures can show that it was left out.
@@ -563,6 +566,19 @@ func TestWithHoldersTheSameValuesGoToOnlyOneSum(t *testing.T) {
 			m.Banks[2].Bank, m.Key.Holders, m.KeySums = "bank-2", nil, nil
 		}))
 		w.expectRefusal(promise, "a list that no holder signed", submit(2), client.ErrTerms, "were sent to round 1")
+	})
+}
+
+func TestTheValuesOfAnAbandonedRoundGoToNoOtherEvenWithoutHolders(t *testing.T) {
+	const promise = "promise 12, that no two sums differ by one bank's update"
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		must.Do(w.offer(0, 1, 5))
+		must.Do(operate.Abandon(w.Context(), w.operator, 1, "a pretext"))
+		w.within(time.Minute, "round 2", func(s *rules.State) bool { return s.Newest == 2 })
+		w.expectRefusal(promise, "the next round", w.offer(0, 2, 5), client.ErrTerms, "were sent to round 1")
+		w.play(2, 0, 1, 2, 3)
+		w.within(time.Minute, "round 3", func(s *rules.State) bool { return s.Newest == 3 })
+		w.expectRefusal(promise, "a round after a result", w.offer(0, 3, 5), client.ErrTerms, "were sent to round 1")
 	})
 }
 

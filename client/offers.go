@@ -1,17 +1,21 @@
 package client
 
-// Key holders unmask one set of banks a round, and know nothing of what is in an upload. So
-// lying nodes could have a round opened in secret, say that it was closed or abandoned, and
-// leave one bank out of the next. If the others sent the same values again, the difference
-// of the two sums would be that bank's update. Only the banks themselves can prevent that.
+// A round that did not publish may still have a sum that somebody can read: a lying node can have it
+// signed or unmasked in secret, and a restore gives up rounds that banks have fetched. If all banks but one
+// then sent the same values to another round, the difference of the two sums would be that bank's update.
+// No node can prove that there is no such sum, so only the banks themselves can prevent that.
 
 import (
 	"context"
 	"fmt"
+	"maps"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -20,13 +24,10 @@ import (
 const offersDir, leftOutDir = "offers", "left-out"
 
 // prepareOffer refuses values that may be in a sum of which this bank's caller knows nothing.
-// It returns a function that must succeed before the shares of the upload's key leave the bank.
+// It returns a function that must succeed before the bank's claim, or any share of the upload's key, leaves it.
 func (b *Bank) prepareOffer(
 	ctx context.Context, key *ckks.Key, l label, values plaintext,
 ) (record func() error, err error) {
-	if key.Holders() == nil {
-		return func() error { return nil }, nil
-	}
 	// The oldest key names the values, so that they are recognised after a rotation or a new shape.
 	if oldest := b.keys()[0].Key; oldest != key {
 		l.Values = plaintextTag(oldest, values)
@@ -36,32 +37,61 @@ func (b *Bank) prepareOffer(
 	if err != nil {
 		return nil, err
 	}
-	for name, n := range offers {
-		if name != own && strings.HasSuffix(name, l.Values.String()+".json") {
-			if err := b.checkOffer(ctx, n, b.state.path(offersDir, name)); err != nil {
-				return nil, err
-			}
+	maps.DeleteFunc(offers, func(name string, n round.Number) bool {
+		// A round has one sum, so the same values may go to it again. Holders may differ between its keys.
+		return name == own || n == l.Round && key.Holders() == nil ||
+			!strings.HasSuffix(name, l.Values.String()+".json")
+	})
+	if len(offers) > 0 { // If this round takes no update yet, or has one, the caller needs to hear that first.
+		if _, err := b.cluster.Begin(ctx, l.Round, api.Begin{Key: l.Key, Weight: l.Weight}); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(offers)) {
+		if err := b.checkOffer(ctx, offers[name], b.state.path(offersDir, name)); err != nil {
+			return nil, err
 		}
 	}
 	return func() error {
-		_, err := writeOnce(b.state.path(offersDir, own), sharing.ForNodes(key).Holders)
-		return err
+		if _, err := writeOnce(b.state.path(offersDir, own), sharing.ForNodes(key).Holders); err != nil {
+			return err
+		}
+		// The new note stands for the earlier ones, since a restore that loses their rounds loses this one too.
+		for name, n := range offers {
+			if n < l.Round {
+				os.Remove(b.state.path(offersDir, name))
+			}
+		}
+		return nil
 	}, nil
 }
 
-// checkOffer returns nil only if the holders' own signatures show what became of round n, and
-// that is what the caller was told: either the update is not in the round, or it has its receipt.
+// checkOffer returns nil only if round n has published, and the caller knows what became of its update:
+// it has fetched the round, or the update is not in it, or it has its receipt.
 func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) error {
 	panel, err := readRecord[round.Holders](path)
 	if panel == nil {
 		return err
 	}
+	fetched, err := readRecord[round.Hash](b.state.recordPath(resultsDir, n))
+	if err != nil {
+		return err
+	}
+	kept, err := b.state.notices()
+	if err != nil {
+		return err
+	}
+	b.cluster.Remember(kept...)
 	m, err := b.cluster.Manifest(ctx, n, record.Short, 0)
-	if err != nil && !refusal.Is(err, refusal.Abandoned, refusal.Expired) {
+	switch {
+	case b.cluster.Notices().IsLost(n) || refusal.Is(err, refusal.Abandoned):
+	case err != nil && !refusal.Is(err, refusal.Expired):
 		return fmt.Errorf("these same values were sent to round %d, so they can go nowhere else until it publishes: %w",
 			n, err)
-	}
-	if err == nil && record.CheckKeySums(panel, n, m.Banks, m.KeySums) == nil {
+	case fetched != nil:
+		return nil
+	// With key holders, their own signatures must show the round's banks. Without them, the vouchers' do.
+	case err == nil && (len(panel.Seats) == 0 || record.CheckKeySums(panel, n, m.Banks, m.KeySums) == nil):
 		if _, isIn := m.Entry(b.cluster.Bank()); !isIn {
 			return nil
 		}
@@ -69,15 +99,22 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 			return err
 		}
 	}
-	refused := refusal.New(refusal.Terms, "these same values were sent to round %d, which the key holders may have "+
+	refused := refusal.New(refusal.Terms, "these same values were sent to round %d, whose sum may have been "+
 		"unmasked, and two sums of the same updates would expose any bank that is in only one. Train on from these "+
 		"values, and submit the result. Only if this bank accepts that risk, delete %s", n, path)
 	refused.SentTo = uint64(n)
 	return refused
 }
 
-// dropOffers forgets what was sent up to a round that the bank has decrypted, and so moved on from.
-func (d stateDir) dropOffers(upTo round.Number) { d.drop(offersDir, ".json", upTo) }
+// dropOffers forgets what was sent before the oldest result that the bank keeps, once it keeps as many as it may.
+// Fetching a round is no reason to forget it, since a restore may yet give that round up.
+func (d stateDir) dropOffers() {
+	if results, _ := d.files(resultsDir, ".json"); len(results) >= keptRounds {
+		before := max(slices.Min(slices.Collect(maps.Values(results))), 1) - 1
+		d.drop(offersDir, ".json", before)
+		d.drop(leftOutDir, ".json", before)
+	}
+}
 
 // noteLeftOut returns err. If that tells the caller that an update which has a receipt is not in round n,
 // it first makes a note, because the caller may now send it again in good faith.

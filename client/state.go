@@ -28,7 +28,7 @@ import (
 //	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
 //	first-use/KEY.json               the earliest round in which each key is known to be in use
-//	offers/ROUND-KEY-VALUES.json     the key holders to whom it has sent some values, until it decrypts a later result
+//	offers/ROUND-KEY-VALUES.json     a note that some values went to a round, and to which key holders, for 256 results
 //	left-out/ROUND.json              a note that such an offer was said to have come to nothing
 //	abandoned/ROUND.json             a note that the round was said to be abandoned, until it fetches a later one
 //	claims/ROUND-LATEST.json         a note that an update from a base was signed for one of the last 256 rounds

@@ -31,7 +31,7 @@ func (d stateDir) rounds(folder string) []round.Number {
 
 func TestAFetchedRoundDeletesOnlyTheRecordsThatItHasOvertaken(t *testing.T) {
 	d := stateDir(t.TempDir())
-	left := map[string][]round.Number{outboxDir: {3}, offersDir: {3}, abandonedDir: {2, 3}, claimsDir: {1, 3}}
+	left := map[string][]round.Number{outboxDir: {3}, offersDir: {1, 2, 3}, abandonedDir: {2, 3}, claimsDir: {1, 3}}
 	for folder := range left {
 		d.note(folder, 1, 2, 3)
 		for _, stray := range []string{"notes.json", "9.tmp"} {
@@ -39,12 +39,25 @@ func TestAFetchedRoundDeletesOnlyTheRecordsThatItHasOvertaken(t *testing.T) {
 		}
 	}
 	d.dropSpools(2)
-	d.dropOffers(2)
+	d.dropOffers()
 	d.dropBeliefs(2, false)
 	for folder, want := range left {
 		if _, err := os.Stat(d.path(folder, "notes.json")); err != nil || !slices.Equal(d.rounds(folder), want) {
 			t.Errorf("%s: after round 2, %s has the rounds %v, want %v: %v", oneSum, folder, d.rounds(folder), want, err)
 		}
+	}
+}
+
+func TestAnOfferIsKeptForAsLongAsTheResultsAfterIt(t *testing.T) {
+	d := stateDir(t.TempDir())
+	d.note(offersDir, 1, 2, 3)
+	must.Do(makeFolderFor(d.recordPath(resultsDir, 0)))
+	for n := range keptRounds {
+		must.Do(os.WriteFile(d.recordPath(resultsDir, 2+n), nil, 0o600))
+	}
+	d.dropOffers()
+	if left := d.rounds(offersDir); !slices.Equal(left, []round.Number{2, 3}) {
+		t.Errorf("%s: with results from round 2 on, the offers left are those of %v", oneSum, left)
 	}
 }
 

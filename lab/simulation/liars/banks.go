@@ -49,8 +49,9 @@ func (w *world) runBank(p *process) error {
 		}
 		b.deadline = time.Now().Add(waitFor)
 		next, failure := b.exchange(b.train(base, trainsOn), lag)
-		// Key holders let no values go to a second round, so the bank trains on from its last update.
-		trainsOn = errors.Is(failure, client.ErrTerms) && w.Holders > 0
+		// The values of a round that was given up go to no other, so the bank trains on from its last update.
+		var refused *client.Error
+		trainsOn = errors.As(failure, &refused) && refused.SentTo != 0
 		switch {
 		case trainsOn:
 			b.sentTo = 0

@@ -24,7 +24,10 @@ func Submit(t testing.TB, c *devcluster.Cluster, round uint64, banks ...int) {
 	t.Helper()
 	for _, i := range banks {
 		bank := Bank(t, c, i)
-		if _, err := bank.Submit(Context(t), round, 1, make([]float32, bank.Parameters())); err != nil {
+		// The values of a round that was given up go to no other, so each round's differ, by far less than the noise.
+		values := make([]float32, bank.Parameters())
+		values[0] = float32(round) * 1e-30
+		if _, err := bank.Submit(Context(t), round, 1, values); err != nil {
 			t.Fatal(err)
 		}
 	}
