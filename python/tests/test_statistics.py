@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 import sealedsum
 from sealedsum import Statistics
 from sealedsum._command import run
-from support import PATIENCE_S, make_base
+from support import PATIENCE_S, eventually, make_base
 
 T = TypeVar("T")
 
@@ -155,12 +155,12 @@ def test_a_late_bank_gets_the_answer_and_sends_its_own_nowhere_else() -> None:
         assert late.bank.status().receipts == 0
 
         # Key holders may have unmasked an abandoned round, so the same answer must be known again.
-        late.wait = 0.1
+        eventually(lambda: late.bank.status().open_round == 2)
         with pytest.raises(sealedsum.NotPublished):
-            late.sum(8)
+            Statistics(late.bank, round=2, wait=0.1, new_rows=True).sum(8)
         run("round", "abandon", f"--kit={cluster.operator_kit}", "--round=2", "--reason=a test")
         with pytest.raises(sealedsum.AlreadySent):
-            Statistics(late.bank, round=3, wait=PATIENCE_S).sum(8)
+            Statistics(late.bank, round=3, wait=PATIENCE_S, new_rows=True).sum(8)
 
 
 def test_mistakes_are_refused_before_anything_is_sent(federation: sealedsum.LocalCluster) -> None:

@@ -64,6 +64,7 @@ def test_mistakes_are_refused_with_their_remedy(cluster: sealedsum.LocalCluster,
         (np.array(-beyond), f'"rows" has -{beyond} .* at most ±{beyond - 1}'),
         (np.array(-(2**63)), "at most ±"),
         (np.array(2**64 - 1, np.uint64), "too large for int64"),
+        (np.array(2**64 - 1, ">u8"), "too large for int64"),
         (np.array(1.0), '"rows" is float64, but the model is summed'),
     ]:
         with pytest.raises(sealedsum.BadUpdate, match=problem):

@@ -1,8 +1,11 @@
 """The file in which a bank's private tensors outlive its process."""
 
+import fcntl
 import hashlib
 import os
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +16,7 @@ import safetensors.numpy
 from sealedsum._records import Model
 from sealedsum.errors import CheckpointError
 
+UNFINISHED = ".unfinished-"
 FORMAT = "sealedsum-checkpoint-1"
 REMEDY = "Put the file back from a backup, or pass restore_head=False to go on with the head as it is now."
 
@@ -48,26 +52,45 @@ def write(path: Path, checkpoint: Checkpoint) -> None:
     replace(path, safetensors.numpy.save(tensors, metadata))
 
 
-def set_aside(path: Path) -> Path | None:
-    """Renames a checkpoint instead of deleting it, since a trained head cannot be replaced."""
+def keep_copy(path: Path) -> Path | None:
+    """Copies a checkpoint that is about to be replaced, since a trained head cannot be made again."""
     if not path.exists():
         return None
-    tag = hashlib.sha256(path.read_bytes()).hexdigest()[:8]
-    return path.replace(path.with_name(f"{path.stem}-old-{tag}{path.suffix}"))
+    content = path.read_bytes()
+    copy = path.with_name(f"{path.stem}-old-{hashlib.sha256(content).hexdigest()[:8]}{path.suffix}")
+    replace(copy, content)
+    return copy
+
+
+@contextmanager
+def _only_writer(folder: Path) -> Iterator[None]:
+    """Waits for other writers, and then deletes what killed ones have left."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        with suppress(OSError):  # Some network file systems lock no folder. Nothing is deleted there.
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            for leftover in folder.glob(f"{UNFINISHED}*"):
+                leftover.unlink()
+        yield
+    finally:
+        with suppress(OSError):  # Closing is not enough if the program has forked meanwhile.
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
 
 
 def replace(path: Path, content: bytes) -> None:
     """Writes a file so that a crash or a power cut leaves either the old content or the new."""
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor, temporary = tempfile.mkstemp(dir=path.parent, prefix=".unfinished-")
-    try:
-        with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        Path(temporary).replace(path)
-    finally:
-        Path(temporary).unlink(missing_ok=True)
+    with _only_writer(path.parent):
+        descriptor, temporary = tempfile.mkstemp(dir=path.parent, prefix=UNFINISHED)
+        try:
+            with os.fdopen(descriptor, "wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+            Path(temporary).replace(path)
+        finally:
+            Path(temporary).unlink(missing_ok=True)
     for folder in (path.parent, path.parent.parent):  # The first may be new as well.
         descriptor = os.open(folder, os.O_RDONLY)
         try:

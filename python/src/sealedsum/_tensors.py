@@ -38,7 +38,7 @@ def shape(tensor: Any) -> tuple[int, ...]:
 def to_numpy(tensor: Any) -> NDArray[Any]:
     if hasattr(tensor, "detach"):  # PyTorch, on any device
         tensor = tensor.detach().cpu()
-        if str(tensor.dtype) == "torch.bfloat16":  # which NumPy lacks
+        if str(tensor.dtype).startswith(("torch.bfloat16", "torch.float8")):  # which NumPy lacks
             tensor = tensor.float()
         tensor = tensor.numpy()
     return np.asarray(tensor)
@@ -62,7 +62,7 @@ def to_int64(tensors: Tensors) -> Model:
         array = to_numpy(tensor)
         if array.dtype.kind not in "biu":
             raise BadUpdate(f'tensor "{name}" is {array.dtype}, but the model is summed exactly: send int64')
-        if array.dtype == np.uint64 and (array > np.iinfo(np.int64).max).any():
+        if array.dtype.kind == "u" and int(array.max(initial=0)) > np.iinfo(np.int64).max:
             raise BadUpdate(f'tensor "{name}" has {array.max()}, which is too large for int64')
         arrays[name] = np.asarray(array, dtype=np.int64, order="C")
     return arrays
@@ -100,6 +100,11 @@ def check_shape(name: str, tensor: Any, needed: tuple[int, ...]) -> None:
 def root_mean_square(arrays: Arrays) -> float:
     squares = sum(float(np.square(array).sum(dtype=np.float64)) for array in arrays.values())
     return float(np.sqrt(squares / max(sum(array.size for array in arrays.values()), 1)))
+
+
+def are_within(arrays: Arrays, bound: float) -> bool:
+    """NaN is within no bound."""
+    return all((np.abs(array) <= np.float32(bound)).all() for array in arrays.values())
 
 
 def clip(arrays: Arrays, bound: float, bank: str) -> Arrays:
