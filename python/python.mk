@@ -41,7 +41,7 @@ test-python: python-package
 
 test-frameworks: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests
-	$(VENV)/bin/pytest -rfEs python/tests/frameworks
+	$(VENV)/bin/pytest -rfEs --numprocesses 4 --dist worksteal python/tests/frameworks
 
 example-fraud: python-frameworks
 	@$(VENV)/bin/python examples/fraud/run.py $(ARGS)

@@ -1,6 +1,7 @@
 """What several test files share."""
 
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -15,6 +16,7 @@ import psutil
 from numpy.typing import NDArray
 
 from sealedsum import LocalCluster
+from sealedsum._command import EXECUTABLE
 
 REPOSITORY = Path(__file__).parents[2]
 TOLERANCE = 1e-3
@@ -74,3 +76,14 @@ def run_guide(document: str = "docs/bank-guide.md", until: str | None = None) ->
     snippets = re.findall(r"```python\n(.*?)```", text[: text.index(until) if until else None], re.DOTALL)
     assert snippets
     subprocess.run([sys.executable, "-c", "\n".join(snippets)], cwd=REPOSITORY, check=True)
+
+
+def restore(cluster: LocalCluster, backup: Path) -> None:
+    """Destroys every node's disk, and follows docs/administration.md."""
+    command("dev", "stop", "--dir", cluster.dir, *(node.name for node in (cluster.dir / "nodes").iterdir()))
+    for node in (cluster.dir / "nodes").iterdir():
+        shutil.rmtree(node / "data")
+        daemon = Path(EXECUTABLE).with_name("sealedsumd")
+        subprocess.run([daemon, "restore", "--kit", node, "--first-round", "100", backup], check=True)
+    command("dev", "start", "--dir", cluster.dir)
+    command("round", "resume", "--kit", cluster.operator_kit)

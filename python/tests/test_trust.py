@@ -10,6 +10,7 @@ import safetensors.numpy
 
 from sealedsum import (
     Aggregate,
+    AlreadySent,
     BadUpdate,
     Bank,
     FedAdam,
@@ -25,7 +26,7 @@ from sealedsum import (
 from sealedsum._rounds import LeftOut, Rounds
 from sealedsum._site import Options, Task
 from sealedsum._waiting import Deadline
-from support import PATIENCE_S, assert_close, command, eventually, make_base
+from support import PATIENCE_S, assert_close, command, eventually, make_base, restore
 
 
 class Deceived(Bank):
@@ -250,3 +251,20 @@ def test_a_site_refuses_other_names_for_fedadams_state() -> None:
     options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=FedAdam())
     with local_cluster(layout, banks=1) as cluster, pytest.raises(BadUpdate, match="FedAdam's state"):
         Task(cluster.banks()[0], initial, 0, options, restore=True)
+
+
+def test_the_values_of_a_round_that_a_restore_has_lost_go_to_no_other(tmp_path: Path) -> None:
+    with local_cluster(make_base(0), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        for round in (1, 2):
+            bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+            bank.fetch(round, wait=PATIENCE_S)
+            if round == 1:
+                command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
+        restore(cluster, tmp_path / "backup")
+        with pytest.raises(AlreadySent, match="sent to round 2"):
+            bank.submit(make_base(2), round=100, weight=1, wait=PATIENCE_S)
+        options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+        task = Task(bank, make_base(0), 0, options, restore=True)  # as a job of Flower or FLARE begins
+        assert_close(task.model, make_base(1))
+        assert task.submit(make_base(3), 1)

@@ -2,34 +2,32 @@
 
 from typing import Any
 
-from flwr.app import ArrayRecord, ConfigRecord, MessageType, MetricRecord, RecordDict
+from flwr.app import ArrayRecord, MessageType, MetricRecord, RecordDict
 from flwr.common import Code
 from flwr.compat.common.recorddict_compat import recorddict_to_evaluateres, recorddict_to_fitres
 
 from sealedsum.errors import BadUpdate
 
 
-def add_instructions(content: RecordDict, category: str, terms: dict[str, Any]) -> None:
+def add_instructions(content: RecordDict, category: str) -> None:
     """A mod cannot tell which kind of client is behind it, so the task is given in both forms."""
     prefix = "fitins" if category == MessageType.TRAIN else "evaluateins"
-    content[f"{prefix}.parameters"] = content[terms["arrays"]]
-    content[f"{prefix}.config"] = content.get(terms["config"], ConfigRecord())
+    content[f"{prefix}.parameters"] = content["arrays"]
+    content[f"{prefix}.config"] = content["config"]
 
 
-def translate_result(content: RecordDict, names: list[str], terms: dict[str, Any]) -> RecordDict:
+def translate_result(content: RecordDict, names: list[str], weight_key: str) -> RecordDict:
     """Returns a `NumPyClient`'s result in the form of the Message API, and any other as it is."""
     if "evaluateres.status" in content:
         evaluated = recorddict_to_evaluateres(content)
-        return RecordDict({"metrics": _metrics(evaluated, terms["weight"], loss=evaluated.loss)})
+        return RecordDict({"metrics": _metrics(evaluated, weight_key, loss=evaluated.loss)})
     if "fitres.status" not in content:
         return content
-    metrics = _metrics(recorddict_to_fitres(content, keep_input=True), terms["weight"])
+    metrics = _metrics(recorddict_to_fitres(content, keep_input=True), weight_key)
     arrays = list(content.array_records["fitres.parameters"].values())
     if len(arrays) != len(names):
         raise BadUpdate(f"fit returned {len(arrays)} arrays, but `initial` has {len(names)}: return them all")
-    return RecordDict(
-        {terms["arrays"]: ArrayRecord(dict(zip(names, arrays, strict=True))), "metrics": metrics}
-    )
+    return RecordDict({"arrays": ArrayRecord(dict(zip(names, arrays, strict=True))), "metrics": metrics})
 
 
 def _metrics(result: Any, weight_key: str, **more: float) -> MetricRecord:

@@ -118,7 +118,7 @@ class Terms(SealedSumError):
 
 
 class AlreadySent(Terms):
-    """These values went to a round that the key holders may have unmasked. Train on from them, and submit."""
+    """These values went to a round that was given up, and may have a sum. Train on from them, and submit."""
 
 
 class RejectedUpdate(SealedSumError):

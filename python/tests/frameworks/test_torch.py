@@ -101,7 +101,10 @@ def test_an_exchange_survives_a_timeout_and_an_abandoned_round() -> None:
 
         again = pool.submit(first.exchange, weight=1, wait=PATIENCE_S)
         command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
-        eventually(lambda: second.bank.status().open_round == 2)
+        assert again.result().receipt is None  # That update may be in a sum, so the bank trains on.
+        next(models[0].base.parameters()).data += 0.125  # type: ignore[union-attr]
+        expected = average([copy_of(model) for model in models], [1, 1])
+        again = pool.submit(first.exchange, weight=1, wait=PATIENCE_S)
         second.exchange(weight=1)
         receipt = again.result().receipt
     assert receipt is not None
