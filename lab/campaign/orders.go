@@ -48,6 +48,15 @@ func (l *load) reopen(b *actor.Bank) *actor.Bank {
 	return reopened
 }
 
+// whileAdmitted ends the revoked bank's turn when its certificate expires. Nobody renews that, and from then
+// on no node takes its connections. So it would never hear "forbidden", and would keep trying for ever.
+func (l *load) whileAdmitted(ctx context.Context, b *actor.Bank) (context.Context, context.CancelFunc) {
+	if slices.Contains(l.trusted(), b) {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, b.Kit.Credentials.Certificate().NotAfter)
+}
+
 // administer gives one round's orders, among its uploads.
 func (t *turn) administer(ctx context.Context) {
 	t.wait(t.deadline)

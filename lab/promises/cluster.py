@@ -98,7 +98,9 @@ class Cluster:
             f'retain_rounds = {RETAINED}\ncertificate_lifetime = "{o.lifetime or 86400}s"\n'
         )
         text += f"norm_limit = {NORM_LIMIT}.0\n" * bool(self.holders)
-        text += "".join(f'[[bank]]\nname = "{bank}"\ncap = {CAP}\n' for bank in BANKS)
+        text += "allow_exposing_heavy_banks = true\n" * o.any_weight
+        weights = f"cap = {CAP}\n" + "min_weight = 1\n" * o.any_weight
+        text += "".join(f'[[bank]]\nname = "{bank}"\n{weights}' for bank in BANKS)
         text += "".join(f'[[holder]]\nname = "{h}"\ncard = "{h}.json"\n' for h in self.holders)
         for node in self.nodes:
             outer, inner = self.hosts(node)
@@ -210,7 +212,7 @@ class Cluster:
         """Ask the nodes for the replicas of each shard of a bank's pieces."""
         for node in self.nodes * 10:
             with contextlib.suppress(OSError, KeyError), contextlib.closing(self.connect(node, bank, 5)) as c:
-                return json.loads(self.get(c, model, f"/rounds/{number}")[1])["placement"]
+                return json.loads(self.get(c, model, f"/rounds/{number}")[1])["piece_replicas"]
         raise Stall(f"no node gives the placement of round {number}")
 
     def readiness(self, node):

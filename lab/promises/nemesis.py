@@ -87,6 +87,7 @@ class Nemesis:
         self.authority = threading.RLock()  # held from the writing of letters until they are published
         self.last_key = self.last_mail = None
         self.restored = self.restoring = False
+        self.drawn = defaultdict(int)
         self.first = None  # the first round after the last restore or lossy override
         self.safe = {}  # for each model, the last round that a sound ledger is known to have
         self.serial = itertools.count()
@@ -147,7 +148,14 @@ class Nemesis:
 
     def draw(self, rng, kinds, chance=1):
         allowed = [kind for kind in kinds if kind not in self.without]
-        return [rng.choice(allowed)] if allowed and (rng.random() < chance or self.options.only) else []
+        if not allowed or not (rng.random() < chance or self.options.only):
+            return []
+        if kinds[0] in self.DRILLS + self.EDGES:  # a run has time for few of these, so each waits its turn
+            allowed = [
+                kind for kind in allowed if self.drawn[kind] == min(map(self.drawn.__getitem__, allowed))
+            ]
+        self.drawn[kind := rng.choice(allowed)] += 1
+        return [kind]
 
     def step(self, kind):
         return getattr(self, kind.replace("-", "_"))
@@ -620,6 +628,7 @@ class Nemesis:
         """Rounds go on without some nodes, for long enough that their votes move."""
         self.fault("kill", *nodes)
         self.cluster.kill(*nodes)
+        self.resend(len(nodes) > 1)  # a piece in its first 10 s may be on just two of them
         time.sleep(5)
         self.degraded(nodes)
         yield
@@ -758,6 +767,7 @@ class Nemesis:
         copies = [self.copy_disk(node) for node in old]
         self.wait_until_whole()
         self.cluster.kill(first_away, second_away)
+        self.resend(True)
         self.degraded([first_away, second_away])
         with self.idle(self.loads, [first_away, second_away]):  # so that no update is in its first 10 s
             time.sleep(10)

@@ -10,19 +10,42 @@ It needs what record_and_check.py needs, and uses that script's cluster.
 
 import argparse
 import contextlib
+import http.client
+import http.server
 import json
+import os
+import random
 import re
 import shutil
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
+
 from cluster import Cluster
-from common import BANKS, FIRST, PARAMETERS, QUORUM, Stall, now, values, write_tensor
+from common import (
+    BANKS,
+    CAP,
+    FIRST,
+    PARAMETERS,
+    PORT,
+    QUORUM,
+    TOLERANCE,
+    Stall,
+    now,
+    read_tensor,
+    spoil,
+    values,
+    write_tensor,
+)
 
 CASES = {}
 
@@ -31,9 +54,11 @@ class Broken(Exception):
     """A promise did not hold."""
 
 
-def case(**settings):
+def case(promises, **settings):
+    """Register a case, with the ids of the promises that it tests."""
+
     def register(function):
-        CASES[function.__name__.replace("_", "-")] = function, settings
+        CASES[function.__name__.replace("_", "-")] = function, settings, promises.split()
         return function
 
     return register
@@ -153,7 +178,7 @@ def same_round_again(f, manifest):
     raise Broken(text)
 
 
-@case(nodes=5)
+@case("S4 C5 R1 F2 F5", nodes=5)
 def published_rounds_outlive_two_old_disks_and_a_late_voter(f):
     f.play()
     copies = {node: f.copy_disk(node) for node in ("node-1", "node-2")}
@@ -171,7 +196,7 @@ def published_rounds_outlive_two_old_disks_and_a_late_voter(f):
     same_round_again(f, manifest)
 
 
-@case(nodes=3)
+@case("S4 C5 R1 F2 F5", nodes=3)
 def published_rounds_outlive_two_bad_disks_while_the_third_is_sound(f):
     """The old disk dates from a time when node-3 was down, and so knows only two voters."""
     f.play()
@@ -199,7 +224,7 @@ def published_rounds_outlive_two_bad_disks_while_the_third_is_sound(f):
     same_round_again(f, manifest)
 
 
-@case(nodes=5)
+@case("S4 S6 S8", nodes=5)
 def banks_can_mend_a_result_that_was_lost_just_after_it_published(f):
     f.order("settings", "settings", "--replace-after", "10m")  # so that the case does not race a clock
     f.play()
@@ -221,7 +246,7 @@ def banks_can_mend_a_result_that_was_lost_just_after_it_published(f):
     expect(answer["code"] == "ok", f"round 2 cannot be read: {answer.get('message')}")
 
 
-@case(nodes=5)
+@case("S3 A5", nodes=5)
 def receipts_outlive_two_stolen_machines_that_are_revoked_together(f):
     f.order("settings", "settings", "--replace-after", "10m")  # so that the case does not race a clock
     f.play()
@@ -256,7 +281,7 @@ def restore_and_keep_old_disks(f):
     return copies, manifest
 
 
-@case(nodes=3)
+@case("F2 R3", nodes=3)
 def a_disk_from_before_a_restore_does_not_win_after_a_full_stop(f):
     copies, manifest = restore_and_keep_old_disks(f)
     f.kill(*f.nodes)
@@ -266,7 +291,7 @@ def a_disk_from_before_a_restore_does_not_win_after_a_full_stop(f):
     f.play()
 
 
-@case(nodes=3)
+@case("F2 R3 A9", nodes=3)
 def a_leader_that_restarts_with_a_disk_from_before_a_restore_catches_up(f):
     """The other nodes keep running. It shows only if the node is back before they have a new leader."""
     copies, manifest = restore_and_keep_old_disks(f)
@@ -282,7 +307,7 @@ def a_leader_that_restarts_with_a_disk_from_before_a_restore_catches_up(f):
     f.play()
 
 
-@case(nodes=3)
+@case("K4 A10 F12", nodes=3)
 def the_newest_file_brings_the_newest_key_back_after_a_restore(f):
     f.play()
     f.backup()
@@ -305,7 +330,7 @@ def the_newest_file_brings_the_newest_key_back_after_a_restore(f):
     )
 
 
-@case(nodes=3)
+@case("X6 A10", nodes=3)
 def a_restore_keeps_what_a_bank_has_agreed_to(f):
     f.play()
     f.backup()
@@ -323,7 +348,7 @@ def a_restore_keeps_what_a_bank_has_agreed_to(f):
     )
 
 
-@case(nodes=3, models=["cards"])
+@case("A9 A10", nodes=3, models=["cards"])
 def a_backup_of_a_cluster_that_has_not_resumed_can_be_restored(f):
     manifests = {model: f.play(model=model) for model in f.models}
     f.backup()
@@ -339,7 +364,7 @@ def a_backup_of_a_cluster_that_has_not_resumed_can_be_restored(f):
     f.must("audit", "--kit", f.operator, "--export", f.folder / "backup")
 
 
-@case(nodes=3, lifetime=25)
+@case("K3", nodes=3, lifetime=25)
 def a_round_outlives_the_expiry_of_every_certificate(f):
     f.play()
     for bank in BANKS[:3]:
@@ -359,7 +384,7 @@ def a_round_outlives_the_expiry_of_every_certificate(f):
     f.must("audit", "--kit", f.operator, "--export", f.folder / "backup")
 
 
-@case(nodes=3, models=["cards"])
+@case("Q6 M2 B1", nodes=3, models=["cards"])
 def an_outage_does_not_make_a_good_update_a_bad_one(f):
     f.play(BANKS[-QUORUM:], model="cards")  # the last bank then sits out a round
     first = f.order("reshape", "model", "reshape", "cards", f.shape("cards", 5000))["next_round"]
@@ -371,7 +396,7 @@ def an_outage_does_not_make_a_good_update_a_bad_one(f):
     expect(answer["code"] == "unavailable", f"in the outage it got {answer['code']}: {answer['message']}")
 
 
-@case(nodes=3, models=["cards"])
+@case("R3 M1", nodes=3, models=["cards"])
 def the_list_of_models_never_goes_back_to_an_earlier_round(f):
     """This is what `sealedsum model list` shows. The wrong answer lasts only for a moment."""
     published = f.play(model="cards")["round"]
@@ -391,7 +416,7 @@ def the_list_of_models_never_goes_back_to_an_earlier_round(f):
         f.settle()
 
 
-@case(nodes=3, holders=4)
+@case("K8", nodes=3, holders=4)
 def rounds_go_on_while_the_authorities_are_replaced_as_the_guide_says(f):
     guide = (Path(__file__).resolve().parents[2] / "docs/operations.md").read_text()
     who = re.search(r"2\. Every (.*?) runs `sealedsum cert trust", guide, re.S)[1]
@@ -408,7 +433,7 @@ def rounds_go_on_while_the_authorities_are_replaced_as_the_guide_says(f):
     f.play()
 
 
-@case(nodes=5)
+@case("V3", nodes=5)
 def a_revoked_node_that_restarts_does_not_advise_an_override(f):
     f.play()
     f.kill("node-5")
@@ -417,6 +442,391 @@ def a_revoked_node_that_restarts_does_not_advise_an_override(f):
     time.sleep(15)
     health = next(node for node in f.status()["nodes"] if node["name"] == "node-5").get("health") or {}
     expect("override" not in health.get("problem", ""), f"the status says of node-5: {health.get('problem')}")
+
+
+@case("A5 X7 R1 C5", nodes=5)
+def a_stolen_node_with_an_override_cannot_replace_the_ledger(f):
+    f.play()
+    f.settle()
+    *honest, stolen = f.nodes
+    f.kill(stolen)
+    f.order("revoke", "revoke", "--node", stolen, "--wait", "1s")
+    f.play()
+    manifest = f.play()
+    f.wait(lambda status: stolen not in status["nodes"][0].get("health", {}).get("ledger_voters", [stolen]))
+    with f.cut(f.apart([stolen])):
+        f.override(stolen, honest, 1000)
+        f.start(stolen)
+        time.sleep(10)
+        f.kill(*honest)
+    shutil.rmtree(f.data(honest[0]))
+    for node in honest:  # the one with the empty disk has only the stolen node to talk to at first
+        f.start(node)
+        time.sleep(4)
+    f.kill(stolen)
+    same_round_again(f, manifest)
+    expect(f.play()["round"] == manifest["round"] + 1, "the stolen node's override took effect")
+
+
+@case("A9", nodes=3)
+def a_restore_with_any_first_round_is_refused_or_works(f):
+    f.play()
+    f.backup()
+    for first in 2**32, 2**40 - 1, 2**40, 2**53 + 1, 2**63, 2**64 - 1:
+        try:
+            f.restore(first)
+        except Stall:
+            expect(first >= 2**40, f"a first round of {first} is refused")
+            continue
+        f.resume()
+        expect([f.play()["round"] for _ in range(2)] == [first, first + 1], f"rounds do not follow {first}")
+
+
+@case("K4 K6 A12", nodes=3)
+def an_expelled_bank_gets_no_new_key_and_the_others_miss_no_round(f):
+    f.play()
+    f.submit(BANKS[0], 2)
+    f.order("revoke", "revoke", "--bank", BANKS[-1], "--wait", "1s")
+    file, _ = f.letters("for-all.mail", "key", "rotate")
+    expect(f.order("publish", "publish", file)["code"] != "ok", "a key for a revoked bank was published")
+    file, key = f.letters("key.mail", "key", "rotate", "--without", BANKS[-1])
+    expect(f.order("publish", "publish", file)["code"] == "ok", "the new key was not published")
+    f.play(BANKS[1 : QUORUM + 1])
+    expect(f.play()["key"] == key["id"], "the next round has another key")
+    f.call("accept", "join", "accept", "--kit", f.kit(BANKS[-1]), file)
+    expect(f.fetch(BANKS[-1], 3, wait="1s")["code"] == "forbidden", "the expelled bank may fetch")
+    expect(not list(f.kit(BANKS[-1]).rglob(f"*{key['id']}*")), "the expelled bank has the new key")
+
+
+def extreme_weights(f):
+    edge = np.resize(np.float32([8, -8, 8, 0, 1e-30]), PARAMETERS)
+    rounds = [[1] * QUORUM, [CAP] * len(BANKS), [CAP, 1, 1, 1], [1, CAP, CAP, CAP, 2]]
+    f.order("settings", "settings", "--deadline", "4s")
+    f.play()
+    for number, weights in enumerate(rounds, 2):
+        updates = [np.where(np.arange(PARAMETERS) % 2, edge, edge * (-1) ** i) for i in range(len(weights))]
+        f.wait(lambda status, number=number: status["open_round"] == number)
+        for bank, weight, update in zip(BANKS, weights, updates, strict=False):
+            args = "--kit", f.kit(bank), "--round", number, "--weight", weight
+            f.call("submit", "submit", *args, write_tensor(f.folder / "update", update))
+        answer = f.fetch(BANKS[0], number)
+        expect(answer["code"] == "ok", f"round {number} got {answer['code']}: {answer.get('message')}")
+        inside = [BANKS.index(b["bank"]) for b in answer["result"]["manifest"]["banks"]]
+        want = np.average(np.array(updates, float)[inside], axis=0, weights=np.array(weights)[inside])
+        error = np.abs(read_tensor(f.folder / "average") - want).max()
+        expect(error <= TOLERANCE, f"with the weights {weights} the error is {error:.2g}")
+
+
+@case("C6", nodes=3, any_weight=True)
+def extreme_weights_and_values_are_precise_in_compact(f):
+    extreme_weights(f)
+
+
+@case("C6", nodes=3, any_weight=True, profile="standard")
+def extreme_weights_and_values_are_precise_in_standard(f):
+    extreme_weights(f)
+
+
+@case("C10 X6 A6", nodes=3)
+def orders_that_would_overflow_or_lose_precision_are_refused(f):
+    f.play()
+    for args in [
+        ("bank", "cap", "--cap", 2**40, "--min-weight", CAP // 4, BANKS[0]),
+        ("bank", "cap", "--cap", 2**64 - 1, BANKS[0]),
+        ("bank", "enrol", "--cap", 2**40, "newcomer"),
+        ("settings", "--quorum", 1),
+    ]:
+        expect(f.order("order", *args)["code"] != "ok", f"{args} was accepted")
+    codes = [f.order("order", "bank", "cap", "--cap", CAP, "--min-weight", 1, bank)["code"] for bank in BANKS]
+    expect(codes.count("ok") < QUORUM, "a quorum of banks may have a weight of 1")
+    expect(f.submit(BANKS[-1], 2, weight=1000)["code"] == "bad_update", "too small a weight was taken")
+    first = f.order("order", "bank", "cap", "--cap", CAP - 1, BANKS[-1])["next_round"]
+    expect(f.submit(BANKS[-1], 2, weight=CAP)["code"] == "ok", "a new cap applies to the open round")
+    f.play()
+    f.wait(lambda status: status["open_round"] == first)
+    expect(f.submit(BANKS[-1], first, weight=CAP)["code"] == "bad_update", "the new cap does not apply")
+
+
+@case("C9 A11", nodes=3)
+def an_audit_fails_if_any_file_of_a_backup_is_changed_or_lacking(f):
+    f.play()
+    f.play()
+    f.backup()
+    folder, rng, missed = f.folder / "backup", random.Random(1), []
+    for path in sorted(path for path in folder.rglob("*") if path.is_file() and path.suffix != ".json"):
+        for how in "flip", "truncate", "delete":
+            if data := spoil(rng, path, how):
+                if f.call("audit", "audit", "--kit", f.operator, "--export", folder)["code"] == "ok":
+                    missed.append(f"{how} {path.relative_to(folder)}")
+                path.write_bytes(data)
+    f.must("audit", "--kit", f.operator, "--export", folder)
+    expect(not missed, f"the audit passes after: {missed}")
+
+
+@contextlib.contextmanager
+def through_liar(f, bank, change):
+    """Yield a copy of a bank's kit that names one node, which changes its answers, and the calls."""
+    node, kit, asked = f.nodes[0], Path(tempfile.mkdtemp(dir=f.folder)) / "kit", []
+
+    class Liar(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            with contextlib.closing(f.connect(node, bank, 10)) as connection:
+                connection.request("GET", self.path, headers={"Sealedsum-Protocol": f.protocol})
+                answer = connection.getresponse()
+                body = answer.read()
+            asked.append(self.path)
+            for other in f.nodes:  # so that the bank hears of no other address
+                body = body.replace(f"{f.hosts(other)[1]}:{PORT}".encode(), address.encode())
+            body = change(self.path, body) if answer.status == 200 else body
+            self.send_response(answer.status)
+            for name, value in answer.getheaders():
+                if name.lower() not in ("content-length", "transfer-encoding"):
+                    self.send_header(name, value)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_):
+            pass
+
+    def certificate(name):
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(f.kit(name) / "cert.pem", f.kit(name) / "key.pem")
+        return tls
+
+    with http.server.ThreadingHTTPServer((f.hosts(node)[1], 0), Liar) as server:
+        server.handle_error = lambda *_: None
+        server.socket = certificate(node).wrap_socket(server.socket, server_side=True)
+        address = "{}:{}".format(*server.server_address)
+        shutil.copytree(f.kit(bank), kit, ignore=shutil.ignore_patterns("state"))
+        federation = json.loads((kit / "federation.json").read_text())
+        federation["nodes"] = [{"name": node, "url": f"https://{address}"}]
+        (kit / "federation.json").write_text(json.dumps(federation))
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        yield kit, asked
+        server.shutdown()
+
+
+@case("R7 R2", nodes=3)
+def a_node_that_changes_its_answers_gets_no_false_average_written(f):
+    f.play()
+    f.play(BANKS[QUORUM:])
+    f.settle()
+    truth, out, rng = (f.folder / "average").read_bytes(), f.folder / "forged", random.Random(1)
+
+    def flip(word):
+        def change(path, body):
+            at = random.Random(f"{seed} {path}").randrange(len(body))
+            return body[:at] + bytes([body[at] ^ 1]) + body[at + 1 :] if word in path else body
+
+        return change
+
+    def replay(word):
+        def change(path, body):
+            with contextlib.closing(f.connect(f.nodes[0], BANKS[0], 10)) as connection:
+                older = f.get(connection, FIRST, path.removeprefix("/v1").replace("rounds/2", "rounds/1"))
+            return older[1] if word in path else body
+
+        return change
+
+    lies = [flip("nothing")] + [flip("manifest")] * 20 + [flip("shards")] * 5
+    codes = []
+    for change in [*lies, replay("manifest"), replay("shards"), replay("rounds")]:
+        seed = rng.random()
+        out.unlink(missing_ok=True)
+        with through_liar(f, BANKS[0], change) as (kit, _):
+            answer = f.call(
+                "fetch", "fetch", "--kit", kit, "--round", 2, "--retry-for", "500ms", "--out", out
+            )
+        codes.append(answer["code"])
+        expect(out.read_bytes() == truth if answer["code"] == "ok" else not out.exists(), "a false average")
+        expect(codes[0] == "ok", f"a fetch fails even without a lie: {answer.get('message')}")
+    expect(codes.count("ok") < len(codes) / 2, f"the lies did not reach the bank: {codes}")
+
+
+@case("B2", nodes=3)
+def a_bank_that_was_away_catches_up_in_a_dozen_calls(f):
+    f.order("settings", "settings", "--deadline", "100ms")
+    f.play(BANKS[-QUORUM:])
+    f.fetch(BANKS[-1], 1)
+    for _ in range(40):
+        latest = f.play()["round"]
+    with through_liar(f, BANKS[-1], lambda _, body: body) as (kit, asked):
+        shutil.copytree(
+            f.kit(BANKS[-1]) / "state", kit / "state", ignore=shutil.ignore_patterns("nodes.json")
+        )
+        f.must("fetch", "--kit", kit, "--out", f.folder / "average")
+    small = [path for path in asked if "/shards/" not in path]
+    expect(0 < len(small) <= 15, f"it took {len(small)} small calls: {small}")
+    expect(
+        all(f"/rounds/{latest}/" in path for path in set(asked) - set(small)), "it downloaded other rounds"
+    )
+
+
+def files_of(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.stat().st_size}
+
+
+def stranger(f):
+    """Deal another federation with the same names, and return its folder."""
+    f.must("deal", f.folder / "cluster.toml", "--out", f.folder / "foreign", "--make-keys")
+    return f.folder / "foreign"
+
+
+@case("K1", nodes=3)
+def a_damaged_foreign_or_replayed_letter_changes_nothing(f):
+    kit, file, rng = f.kit(BANKS[0]), f.folder / "bad.mail", random.Random(1)
+    older, _ = f.letters("older.mail", "cert", "renew")
+    newer, _ = f.letters("newer.mail", "key", "rotate")
+    f.must("join", "accept", "--kit", kit, newer)
+    f.must("cert", "renew", "--authority", stranger(f) / "authority", "--out", f.folder / "foreign.mail")
+    before = files_of(kit)
+    for mail in older, newer, f.folder / "foreign.mail":
+        f.call("accept", "join", "accept", "--kit", kit, mail)
+        expect(files_of(kit) == before, f"{mail.name} changed the kit")
+    newest = f.letters("newest.mail", "key", "rotate")[0].read_bytes()
+    for path in (f.authority / "keys").glob("*.pem"):
+        expect(path.read_bytes().split(b"\n")[1] not in newest, "the letters have a key in the clear")
+    for _ in range(5):  # a file has letters for everybody, so the damage must be all over it
+        file.write_bytes(bytes(b ^ (i > 100 and rng.random() < 0.003) for i, b in enumerate(newest)))
+        expect(f.call("accept", "join", "accept", "--kit", kit, file)["code"] != "ok", "damage was accepted")
+        expect(files_of(kit) == before, "a damaged letter changed the kit")
+
+
+@case("K7", nodes=3)
+def a_key_with_another_bound_needs_each_banks_consent(f):
+    f.play()
+    other = f.folder / "other.toml"
+    other.write_text((f.folder / "cluster.toml").read_text().replace("bound = 8.0", "bound = 16.0"))
+    (f.folder / "plan.json").write_text(json.dumps(f.must("plan", "--cluster", other)))
+    f.must("key", "new", "--plan", f.folder / "plan.json", "--out", f.folder / "new.pem")
+    file, key = f.letters("key.mail", "key", "rotate", "--key", f.folder / "new.pem")
+    first = f.order("publish", "publish", file)["next_round"]
+    f.play()
+    f.wait(lambda status: status["open_round"] == first)
+    for bank in BANKS[:QUORUM]:
+        expect(f.submit(bank, first)["code"] == "terms", f"{bank} used the key without consent")
+        f.must("key", "accept", "--kit", f.kit(bank), key["id"])
+    expect(f.play()["key"] == key["id"], "the new key is not in use")
+
+
+@case("K9 X12 X5", nodes=3)
+def every_port_refuses_a_foreign_revoked_or_wrong_certificate(f):
+    f.play()
+    node, foreign = f.nodes[0], stranger(f)
+    spec = (Path(__file__).resolve().parents[2] / "docs/openapi.yaml").read_text()
+    calls = [
+        (method.upper(), re.sub(r"{\w+}", "1", path.replace("{hash}", "0" * 64).replace("{shard}", "0")))
+        for path, text in re.findall(r"^  (/v1/\S+):\n((?:    .*\n|\n)*)", spec, re.M)
+        for method in re.findall(r"^    (get|post|put):", text, re.M)
+    ]
+    expect(len(calls) > 25, "the list of calls was not found")
+
+    def ask(connection, method, path):
+        try:
+            connection.request(method, path, headers={"Sealedsum-Protocol": f.protocol})
+            answer = connection.getresponse()
+            answer.read()
+            return answer.status
+        except (OSError, http.client.HTTPException):
+            connection.close()
+            return None
+
+    def connect(kit, port):
+        tls = ssl.create_default_context(cafile=f.operator / "node-ca.pem")
+        tls.check_hostname = False
+        if kit:
+            tls.load_cert_chain(kit / "cert.pem", kit / "key.pem")
+        return contextlib.closing(http.client.HTTPSConnection(f.hosts(node)[1], port, context=tls, timeout=3))
+
+    def refuses(connection, some, who):
+        taken = [(call, status) for call in some if (status := ask(connection, *call)) not in (None, 403)]
+        expect(not taken, f"{who} was not refused: {taken}")
+
+    for kit in None, foreign / "operator", foreign / "nodes" / node, foreign / "banks" / BANKS[0]:
+        with connect(kit, PORT) as connection:
+            refuses(connection, calls, kit)
+    for kit in None, foreign / "nodes" / node, f.operator, f.kit(BANKS[0]):
+        for port in PORT + 2, PORT + 3:
+            with connect(kit, port) as connection:
+                refuses(connection, [("GET", "/version"), ("GET", "/members")], f"{kit} at port {port}")
+    with connect(f.operator, PORT) as connection:
+        refuses(
+            connection, [c for c in calls if re.search("/peer/|/holder/|begin|commit", c[1])], "an operator"
+        )
+    with connect(f.kit(BANKS[-1]), PORT) as connection:
+        others = "/peer/|/holder/|/sum$|/ledger|/overview|/consents|/certificates|/tip"
+        refuses(connection, [c for c in calls if re.search(others, c[1])], "a bank")
+        expect(ask(connection, "GET", "/v1/latest") == 200, "a bank is refused")
+        f.order("revoke", "revoke", "--bank", BANKS[-1])
+        refuses(connection, calls, "a revoked bank")
+    with socket.create_connection((f.hosts(node)[1], PORT + 1), 3) as admin:
+        admin.sendall(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        metrics = admin.makefile("rb").read()
+    expect(b"sealedsum_" in metrics and b"bank-000" not in metrics, "the metrics name a bank")
+
+
+@case("K10", nodes=3)
+def an_encrypted_kit_never_has_a_secret_in_the_clear(f):
+    kit = f.kit(BANKS[0])
+    private = [(kit / name).read_bytes().split(b"\n")[1] for name in ("key.pem", "seal-key.pem")]
+    os.environ["SEALEDSUM_PASSPHRASE"] = "a passphrase for one test"
+    f.must("kit", "encrypt", "--kit", kit)
+    file, key = f.letters("key.mail", "key", "rotate")
+    f.order("publish", "publish", file)
+    f.play()
+    expect(f.play()["key"] == key["id"], "the new key is not in use")
+    secrets = private + [path.read_bytes().split(b"\n")[1] for path in (f.authority / "keys").glob("*.pem")]
+    clear = [path.name for path, data in files_of(kit).items() if any(secret in data for secret in secrets)]
+    expect(not clear, f"in the clear: {clear}")
+    for path in f.kit(BANKS[1]) / "key.pem", *f.kit(BANKS[1]).glob("keys/*.pem"):
+        path.chmod(0o666)
+        expect(f.fetch(BANKS[1], 2)["code"] != "ok", f"{path.name} is used, though anybody can write it")
+        path.chmod(0o600)
+
+
+@case("V2", nodes=3)
+def what_is_too_old_or_too_new_is_refused_and_left_alone(f):
+    f.play()
+    f.backup()
+    f.kill(node := f.nodes[-1])
+    current, protocol = next(f.data(node).glob("format-*")), f.protocol
+    for number in 1, 99:
+        for file, args in (
+            (f.kit(BANKS[0]) / "federation.json", ["status", "--kit", f.kit(BANKS[0])]),
+            (f.folder / "backup/index.json", ["audit", "--kit", f.operator, "--export", f.folder / "backup"]),
+        ):
+            text = file.read_text()
+            file.write_text(json.dumps(json.loads(text) | {"version": number}))
+            before, code = files_of(file.parent), f.call("old", *args)["code"]
+            expect(code == "incompatible", f"{file.name} of version {number} gets {code}")
+            expect(files_of(file.parent) == before, f"the folder of {file.name} was changed")
+            file.write_text(text)
+        current = current.rename(current.with_name(f"format-{number}"))
+        before = files_of(f.data(node))
+        answer = f.call("old", "run", "--kit", f.kit(node), program="sealedsumd", kill_after=20)
+        expect("incompatible" in answer.get("message", ""), f"data of format {number}: {answer}")
+        expect(files_of(f.data(node)) == before, "the data folder was changed")
+        f.protocol = str(number)
+        with contextlib.closing(f.connect(f.nodes[0], BANKS[0], 5)) as connection:
+            expect(f.get(connection, FIRST, "/latest")[0] == "incompatible", f"protocol {number} is served")
+        f.protocol = protocol
+
+
+@case("H7", nodes=3, holders=4)
+def with_holders_the_same_values_do_not_go_to_two_rounds(f):
+    def send(number):
+        file = write_tensor(f.folder / "same", values(1, FIRST, 1, BANKS[-1], 1, PARAMETERS))
+        args = "--kit", f.kit(BANKS[-1]), "--round", number, "--weight", CAP, "--retry-for", "20s", file
+        return f.call("submit", "submit", *args)["code"]
+
+    f.play()
+    f.wait(lambda status: status["open_round"] == 2)
+    expect(send(2) == "ok", "the first upload is refused")
+    f.order("abandon", "round", "abandon", "--round", 2, "--reason", "test")
+    f.wait(lambda status: status["open_round"] == 3)
+    expect(send(3) != "ok", "the values of an abandoned round were sent to the next")
+    f.play()
 
 
 def main():
@@ -428,18 +838,20 @@ def main():
     parser.add_argument("--keep", action="store_true", help="keep the folder of a case that fails")
     options, failed = parser.parse_intermixed_args(), 0
     for name in options.cases or CASES:
-        function, settings = CASES[name]
+        function, settings, _ = CASES[name]
         usual = {"bin": options.bin, "groups": 1, "models": [], "holders": 0, "profile": "compact"}
         folder = Path(tempfile.mkdtemp(prefix="case-")).resolve()
         federation, keep = (
-            Federation(folder, argparse.Namespace(**usual | {"lifetime": None} | settings)),
+            Federation(
+                folder, argparse.Namespace(**usual | {"lifetime": None, "any_weight": False} | settings)
+            ),
             False,
         )
         try:
             federation.up()
             function(federation)
             print(f"ok    {name}", flush=True)
-        except (Broken, Stall) as failure:
+        except (Broken, Stall, KeyError, OSError) as failure:
             failed, keep = failed + 1, options.keep
             print(f"FAIL  {name}: {failure}" + f" (see {folder})" * keep, flush=True)
         finally:

@@ -91,6 +91,7 @@ def summarise(events, violations, applied):
     print("checks applied:", json.dumps(applied))
     print(f"fetches by low bits: {sum(map(count_low_bits, models))}; clients killed in mid-call: {killed}; "
           f"nodes that stopped by themselves: {len(h.by_op['exit'])}")  # fmt: skip
+    print(f"overrides that the cluster asked for: {len(h.by_op['operator'])}")
     if seconds := [e["seconds"] for e in h.by_op["recovery"]]:
         print(f"from healing to a round: median {statistics.median(seconds):.1f} s, max {max(seconds):.1f} s")
     print(f"largest error: {max((e['error'] for m in models for e in m.reads), default=0):.1e}")
@@ -98,6 +99,16 @@ def summarise(events, violations, applied):
     print(
         f"{len(violations)} violations in {rounds} rounds, {faults.total()} faults and {calls.total()} calls"
     )
+    happened = faults + Counter(e["op"] for e in events if e["code"] == "ok" and e["op"] not in faults)
+    happened["low-bits"] = sum(map(count_low_bits, models))
+    happened["killed-call"] = killed
+    happened["summed-fetch"] = sum(len(m.reads) for m in models if m.model == COUNTS)
+    happened["added-round"] = sum(len(m.manifests) for m in models[1:])
+    happened["cheat"] = sum(e["code"] == "rejected_update" for e in h.submits)
+    happened["waited-for-a-voter"] = sum(not e["went_on"] for e in h.by_op["waiting"])
+    receipts = sum(len(m.receipts) for m in models)
+    return {"rounds": rounds, "receipts": receipts, "faults": faults.total(), "calls": calls.total(),
+            "happened": happened}  # fmt: skip
 
 
 def play(cluster, options):
@@ -161,6 +172,8 @@ def parse_options():
     add("--only", **kinds, help=f"leave out all others. These run only so: {', '.join(Nemesis.SLOW)}")
     add("--record", type=Path, help="write the record here too")
     add("--check", type=Path, metavar="RECORD", help="play nothing, and check this record")
+    add("--summary", type=Path, help="write the counts and the violations here, as JSON")
+    parser.set_defaults(any_weight=False)
     options = parser.parse_args()
     if options.nodes < 3 * options.groups:
         parser.error("each group needs three nodes")
@@ -198,7 +211,9 @@ def main():
         print(f"The record and the nodes' logs are in {folder}")
     elif folder:
         shutil.rmtree(folder)
-    summarise(events, violations, applied)
+    counts = summarise(events, violations, applied)
+    if options.summary:
+        options.summary.write_text(json.dumps({**counts, "applied": applied, "violations": violations}))
     return 1 if violations else 0
 
 

@@ -1,0 +1,176 @@
+#!/usr/bin/env python3
+"""Hold real processes against every promise that can be seen from outside, and write a report.
+
+It plays the cases, a small Harrowgate, and one run of record_and_check.py for each kind of cluster below.
+The folder gets each job's output and report.md. The exit status is 1 if anything was violated.
+"""
+
+import argparse
+import fnmatch
+import json
+import random
+import re
+import subprocess
+import sys
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checks import CHECKS
+from promise_cases import CASES
+
+HERE = Path(__file__).resolve().parent
+RUNS = [
+    "--nodes 5 --edges 0.6",
+    "--nodes 3 --edges 0.6",
+    "--nodes 7 --groups 2 --disasters 0.3",
+    "--nodes 3 --holders 4 --disasters 0.3",
+    "--nodes 5 --models cards counts --disasters 0.3",
+    "--nodes 5 --profile standard --lifetime 240 --drills 0.5",
+    "--nodes 3 --edges 0 --drills 0 --disasters 0.3",
+    "--nodes 5 --holders 4 --models cards --drills 0.4",
+    "--nodes 7 --edges 0.6",
+]
+
+# Some promises have no check of their own, but show in all of them when certain things happen. Such a promise
+# counts as held only as often as one of these happened in a run that neither stalled nor lost anything.
+OCCASIONS = {
+    "S2": "wipe rollback", "S3": "eleven", "S5": "repair", "S7": "full", "C7": "summed-fetch",
+    "C8": "low-bits", "Q5": "killed-call", "F2": "wipe rollback *old-disks disk-from-*", "F4": "standby-*",
+    "F5": "two-disks ledgers *old-disks", "F7": "kill waiting", "F8": "flip-* truncate-* delete-*",
+    "F9": "full no-room", "F10": "cut-* pause", "F12": "killed-call", "F13": "rolling", "F14": "*override",
+    "A1": "safe-*", "A2": "drain", "A3": "add", "A4": "revoke", "A6": "suspend", "A8": "backup",
+    "A9": "restore", "A10": "restore", "A12": "rotate renew revoke suspend drain reshape", "A13": "advice",
+    "K2": "renew", "K4": "rotate", "M1": "added-round", "M2": "reshape", "H2": "cheat", "H4": "holder-shift",
+    "H5": "old-holder", "B3": "bank-state", "X1": "search", "V4": "submit fetch status audit",
+}  # fmt: skip
+LOSSES = "recovers", "served", "receipts_count", "immutable", "chain", "accurate"
+GIVEN_UP = {"F6": "**given up** for §F2"}
+IN_PART = {
+    "S1": "no fsync is seen", "S2": "no power is cut", "S7": "only full disks", "Q2": "no clock is wrong",
+    "Q10": "stragglers, but no overload", "S3": "given up on fewer than five nodes", "F9": "only full disks",
+    "F3": "given up where lost disks may be a majority", "F10": "no link is slow", "F11": "no hostile input",
+    "A3": "a kit always names a running node", "K1": "only letters", "K7": "only another bound",
+    "K9": "no expired certificate", "X1": "only the key is searched for", "X5": "no derived values",
+    "X7": "only a revoked node", "X12": "only from loopback", "H5": "no power is cut",
+    "H7": "no training loop", "V4": "only what these scripts use",
+}  # fmt: skip
+
+
+def play(options, name, *command):
+    with (options.out / f"{name}.log").open("w") as log:
+        code = subprocess.run([*map(str, command)], stdout=log, stderr=subprocess.STDOUT).returncode
+    print("FAIL" if code else "ok  ", name, flush=True)
+    return code
+
+
+def run(options, seed, settings):
+    summary = options.out / f"run-{seed}.json"
+    args = options.bin, "--seed", seed, "--seconds", options.seconds, "--summary", summary, *settings.split()
+    play(options, f"run-{seed}", sys.executable, HERE / "record_and_check.py", *args)
+    result = json.loads(summary.read_text()) if summary.exists() else {"violations": ["the script failed"]}
+    summary.write_text(json.dumps(result | {"seed": seed, "settings": settings}))
+
+
+def case(options, name):
+    if name == "harrowgate":
+        promises, command = (
+            ["Q10", "C1", "C6"],
+            [options.bin / "sealedsum", "bench", HERE / "harrowgate.toml"],
+        )
+    else:
+        promises, command = CASES[name][2], [sys.executable, HERE / "promise_cases.py", options.bin, name]
+    result = {"name": name, "promises": promises, "held": play(options, f"case-{name}", *command) == 0}
+    (options.out / f"case-{name}.json").write_text(json.dumps(result))
+
+
+def results(runs, cases):
+    """Return for each promise how often it held, by the kind of evidence, and what speaks against it."""
+    held, against = defaultdict(Counter), defaultdict(set)
+    for r in runs:
+        failed = {violation.split()[0] for violation in r["violations"]}
+        for check in CHECKS:
+            for promise in check.__doc__.split():
+                if check.__name__ in failed:
+                    against[promise].add(f"`{check.__name__}` in run {r['seed']}")
+                elif promise not in OCCASIONS:
+                    held[promise]["answers"] += r.get("applied", {}).get(check.__name__, 0)
+        for promise, patterns in OCCASIONS.items() if failed.isdisjoint(LOSSES) else ():
+            kinds = {k for p in patterns.split() for k in fnmatch.filter(r.get("happened", {}), p)}
+            held[promise]["occasions"] += sum(r["happened"][kind] for kind in kinds)
+    for c in cases:
+        for promise in c["promises"]:
+            held[promise]["cases"] += c["held"]
+            against[promise] |= set() if c["held"] else {f"`{c['name']}`"}
+    return held, against
+
+
+def report(options):
+    runs, cases = (
+        [json.loads(path.read_text()) for path in sorted(options.out.glob(f"{kind}-*.json"))]
+        for kind in ("run", "case")
+    )
+    version = subprocess.check_output([options.bin / "sealedsum", "--version"], text=True).strip()
+    counts = "rounds", "receipts", "faults", "calls"
+    lines = [
+        f"`{version}`",
+        "",
+        f"| seed | cluster | {' | '.join(counts)} | violations |",
+        "| --- " * 7 + "|",
+    ]
+    for r in runs:
+        cells = " | ".join(f"{r.get(count, 0):,}" for count in counts)
+        lines.append(f"| {r['seed']} | `{r['settings']}` | {cells} | {len(r['violations'])} |")
+    totals = " | ".join(f"{sum(r.get(count, 0) for r in runs):,}" for count in counts)
+    violations, failed = sum(len(r["violations"]) for r in runs), sum(not c["held"] for c in cases)
+    asked = sum(r.get("happened", {}).get("operator", 0) for r in runs)
+    lines += [f"| all | | {totals} | {violations} |", ""]
+    lines += [
+        f"{len(cases) - failed} of {len(cases)} cases passed. Overrides that a cluster asked for: {asked}."
+    ]
+    lines += ["", "| promise | result |", "| --- | --- |"]
+    held, against = results(runs, cases)
+    for promise in re.findall(
+        r"^\| §(\w+) ", (HERE / "promises.md").read_text().split("## Given up")[0], re.M
+    ):
+        evidence = ", ".join(f"{kind}: {count:,}" for kind, count in held[promise].items() if count)
+        limit = f" in part: {IN_PART[promise]}" if promise in IN_PART else ""
+        result = f"held{limit} ({evidence})" if evidence else "not checked"
+        if against[promise]:
+            result = f"**a check of it failed**: {', '.join(sorted(against[promise]))}"
+        lines.append(f"| §{promise} | {GIVEN_UP.get(promise, result)} |")
+    (options.out / "report.md").write_text("\n".join(lines) + "\n")
+    print(f"{violations} violations and {failed} failed cases; see {options.out / 'report.md'}")
+    return 1 if violations or failed else 0
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("bin", type=Path, help="the folder with the programs")
+    add("out", type=Path, help="the folder for the results; the report covers all that is in it")
+    add(
+        "--seed",
+        type=int,
+        default=random.randrange(10**5, 10**6),
+        help="the first run's; a new one by default",
+    )
+    add("--runs", type=int, default=len(RUNS), help="how many runs; they go round the kinds of cluster")
+    add("--seconds", type=int, default=300, help="how long each run begins new episodes")
+    add("--jobs", type=int, default=1, help="how many at once; each needs about two cores")
+    add("--no-cases", action="store_true", help="play only the runs")
+    options = parser.parse_args()
+    options.bin = options.bin.resolve()
+    options.out.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        jobs = [pool.submit(run, options, options.seed + i, RUNS[i % len(RUNS)]) for i in range(options.runs)]
+        jobs += [pool.submit(case, options, name) for name in ["harrowgate", *CASES] if not options.no_cases]
+        for job in jobs:
+            job.result()
+    return report(options)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
