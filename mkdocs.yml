@@ -33,6 +33,8 @@ nav:
       - Versions: docs/compatibility.md
   - Reviewers:
       - Guarantees: docs/guarantees.md
+      - Every promise, by its id: lab/promises/promises.md
+      - Checking them from outside: lab/promises/README.md
       - Architecture and glossary: docs/architecture.md
       - Who suspects whom: docs/failures.md
       - Performance: docs/performance.md

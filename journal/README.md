@@ -111,4 +111,5 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [status-page](status-page.md) | the page and the metrics |
 | [documentation-site](documentation-site.md) | what building the site found, why plainer pages are not shorter, and what tripped a user who followed them |
 | **The end** | |
+| [promise-checks](promise-checks.md) | each check of the promises on real processes: its commit, its counts, and the result for each promise |
 | [targets](targets.md) | every target, met or missed, and what is known to be weak |

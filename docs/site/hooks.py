@@ -15,7 +15,7 @@ from mkdocs.structure.files import File, Files, InclusionLevel
 from mkdocs.structure.pages import Page
 
 REPOSITORY = Path(__file__).parents[2]
-DOCUMENTS = ["*.md", "docs/**/*.md", "journal/**/*.md", "examples/*/README.md"]
+DOCUMENTS = ["*.md", "docs/**/*.md", "journal/**/*.md", "examples/*/README.md", "lab/promises/*.md"]
 IMAGES = (".png", ".svg")
 LINK = re.compile(r"(?<=\]\()[\w./-]+(?=[)#])")
 FENCE_OR_ITEM = re.compile(r"^```(?s:.*?)^```|^(?P<marker>- |\d+\. ).*\n(?:\n*  .*\n)*", re.MULTILINE)

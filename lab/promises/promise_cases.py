@@ -472,7 +472,7 @@ def a_stolen_node_with_an_override_cannot_replace_the_ledger(f):
 def a_restore_with_any_first_round_is_refused_or_works(f):
     f.play()
     f.backup()
-    for first in 2**32, 2**40 - 1, 2**40, 2**53 + 1, 2**63, 2**64 - 1:
+    for first in 2**32, 2**40 - 5, 2**40, 2**53 + 1, 2**63, 2**64 - 1:
         try:
             f.restore(first)
         except Stall:
@@ -491,7 +491,7 @@ def an_expelled_bank_gets_no_new_key_and_the_others_miss_no_round(f):
     expect(f.order("publish", "publish", file)["code"] != "ok", "a key for a revoked bank was published")
     file, key = f.letters("key.mail", "key", "rotate", "--without", BANKS[-1])
     expect(f.order("publish", "publish", file)["code"] == "ok", "the new key was not published")
-    f.play(BANKS[1 : QUORUM + 1])
+    f.play(BANKS[1:QUORUM])
     expect(f.play()["key"] == key["id"], "the next round has another key")
     f.call("accept", "join", "accept", "--kit", f.kit(BANKS[-1]), file)
     expect(f.fetch(BANKS[-1], 3, wait="1s")["code"] == "forbidden", "the expelled bank may fetch")
@@ -542,7 +542,7 @@ def orders_that_would_overflow_or_lose_precision_are_refused(f):
     expect(f.submit(BANKS[-1], 2, weight=1000)["code"] == "bad_update", "too small a weight was taken")
     first = f.order("order", "bank", "cap", "--cap", CAP - 1, BANKS[-1])["next_round"]
     expect(f.submit(BANKS[-1], 2, weight=CAP)["code"] == "ok", "a new cap applies to the open round")
-    f.play()
+    f.play(BANKS[1:QUORUM])
     f.wait(lambda status: status["open_round"] == first)
     expect(f.submit(BANKS[-1], first, weight=CAP)["code"] == "bad_update", "the new cap does not apply")
 
