@@ -47,8 +47,13 @@ func (c *Controller) reportPartials(ctx context.Context) {
 
 func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
 	_, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
-		return s.ReportPartials(round.GroupID{Round: report.Round, Group: report.Group},
-			c.self, report.Sums, c.Signer, time.Now())
+		id := round.GroupID{Round: report.Round, Group: report.Group}
+		if due := s.NewPartialReport(id, c.self, report.Sums); due != nil && due.Final {
+			if err := c.checkBeforeFinalSum(ctx, s, s.Rounds[id.Round]); err != nil {
+				return nil, err
+			}
+		}
+		return s.ReportPartials(id, c.self, report.Sums, c.Signer, time.Now())
 	})
 	if err != nil {
 		clock.Sleep(ctx, timing.Retry)
@@ -88,12 +93,16 @@ func (c *Controller) ownSumsOf(state *rules.State, r *round.Round) ownSums {
 	for _, id := range r.GroupShardsOf(c.self) {
 		sum := c.Blobs.Partial(id)
 		// A group that the view has yet to follow counts as having nothing due, which only sends a report sooner.
-		dueReceipts, _ := state.DueSum(id.GroupID)
+		dueReceipts, known := state.DueSum(id.GroupID)
 		isDue := sum.Receipts == dueReceipts
 		if !isDue && r.ReplicasOf(id).Standby() != c.self {
 			own.lacksDue = true
 		}
 		switch {
+		case known && dueReceipts == 0 && r.Phase != round.Open && len(r.Groups) > 1:
+			// The other groups take no one node's word that this one has no receipts.
+			empty := record.PartialSum{Shard: id.Shard, Entries: record.HashEntries(record.ConditionsOf(r), nil)}
+			own.due[id.Group] = append(own.due[id.Group], empty)
 		case sum.Receipts == 0: // there is no sum yet
 		case isDue:
 			own.due[id.Group] = append(own.due[id.Group], sum)

@@ -19,10 +19,15 @@ func (b *builder) applyComplaint(n round.Number, e Entry) error {
 		return nil
 	}
 	c := new(record.Complaint)
-	err := json.Unmarshal(e.Value, c)
+	if err := json.Unmarshal(e.Value, c); err != nil {
+		return err
+	}
+	if c.Round != n || e.Key != complaintPrefix(n)+string(c.Bank) {
+		return errMisfiled
+	}
 	others := slices.DeleteFunc(slices.Clone(b.Complaints[n]), func(other *record.Complaint) bool {
 		return other.Bank == c.Bank
 	})
 	b.Complaints[n] = append(others, c)
-	return err
+	return nil
 }

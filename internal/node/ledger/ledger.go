@@ -46,8 +46,9 @@ const (
 )
 
 var (
-	errDamaged = errors.New("the ledger holds a record that this version cannot read")
-	errRewound = errors.New("the ledger has gone back in time; it was restored or overridden")
+	errDamaged  = errors.New("the ledger holds a record that this version cannot read")
+	errMisfiled = errors.New("it is filed under the wrong key")
+	errRewound  = errors.New("the ledger has gone back in time; it was restored or overridden")
 )
 
 // Ledger is one node's access to the ledger.
@@ -261,7 +262,11 @@ func (l *Ledger) Receipt(ctx context.Context, id round.GroupID, bank round.Bank)
 	if len(entries) == 0 {
 		return nil, nil
 	}
-	return record.ParseReceipt(entries[0].Value)
+	receipt, err := record.ParseReceipt(entries[0].Value)
+	if err != nil || receipt.Round != id.Round || receipt.Bank != bank {
+		return nil, refusal.New(refusal.Unavailable, "%v in place of a receipt; tell the operator", errDamaged)
+	}
+	return receipt, nil
 }
 
 // poll makes the linearizable reads behind Sync. It also makes one now and

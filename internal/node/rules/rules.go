@@ -30,11 +30,17 @@ type Clock struct {
 // An error means that the replicas' sums do not match the receipts. The round
 // must not publish, and the error says why.
 func (s *State) Next(clock Clock) (*Change, error) {
+	if s.Unreadable != nil {
+		return nil, nil
+	}
 	var miscount error
 	switch r := s.Current(); {
 	case r == nil && s.isOpeningDue(clock):
 		c := s.edit()
-		return c, s.open(c, clock.Now)
+		if err := s.open(c, clock.Now); err != nil {
+			return nil, err
+		}
+		return c, nil
 	case r != nil && r.Phase == round.Open && s.isCloseDue(r, clock):
 		c := s.edit()
 		closed := c.editRound(r)
@@ -72,6 +78,9 @@ func (s *State) open(c *Change, now time.Time) error {
 	params, err := residue.New(set.Key.Residue)
 	if err != nil {
 		return err
+	}
+	if len(c.Head.Nodes) < round.Replicas {
+		return refusal.New(refusal.Unavailable, "no round can open while the ledger lists only %d nodes", len(c.Head.Nodes))
 	}
 	c.Head.Newest++
 	r := &round.Round{

@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -26,6 +27,20 @@ type Head struct {
 	LatestLinks []Link `json:"latest_links,omitempty"`
 	// RestoredAt is the first round after the last restore from a backup.
 	RestoredAt Number `json:"restored_at,omitempty"`
+}
+
+// CheckShape refuses a head that no honest node would have written.
+func (h *Head) CheckShape() error {
+	// Nodes go through every round up to the latest, and with a forged one that might never end.
+	if h.Latest > h.Newest {
+		return errors.New("its latest round has not opened yet")
+	}
+	for i := 1; i < len(h.Nodes); i++ {
+		if h.Nodes[i-1].Name >= h.Nodes[i].Name {
+			return errors.New("its nodes are not in the order of their names")
+		}
+	}
+	return nil
 }
 
 // Node returns the record of a node.

@@ -139,15 +139,7 @@ func (s sink) round(state *rules.State, node *aggregator.Node) {
 	default:
 		closedFor = time.Since(r.ClosedAt)
 	}
-	degraded, bytesPerBank := 0, 0
-	for shard, replicas := range r.ResultReplicas {
-		if slices.ContainsFunc(replicas[:], func(name round.NodeName) bool { n, _ := state.Node(name); return n.Down }) {
-			degraded++
-		}
-		if replicas.Has(node.View.Self.Name) {
-			bytesPerBank += r.PieceBytes(shard)
-		}
-	}
+	degraded, pendingBytes := loadOf(state, r, node.View.Self.Name)
 	receipts := state.ReceiptCount(r)
 	s.gauge("round_newest", "The highest round opened.", float64(state.Newest))
 	s.gauge("round_latest_published", "The highest round published.", float64(state.Latest))
@@ -162,5 +154,22 @@ func (s sink) round(state *rules.State, node *aggregator.Node) {
 		oneIf(node.Control.Miscount() != nil))
 	s.gauge("round_degraded_shards", "Its shards with a replica on a node that is down.", float64(degraded))
 	s.gauge("round_pending_bytes", "What this node must still store if every bank uploads.",
-		float64(bytesPerBank)*float64(r.Banks-receipts))
+		pendingBytes)
+}
+
+// loadOf counts the shards of a round that have a replica down, in any group or among
+// the result replicas, and the bytes of the pieces that one node has yet to be sent.
+func loadOf(state *rules.State, r *round.Round, self round.NodeName) (degraded int, pendingBytes float64) {
+	isDown := func(name round.NodeName) bool { n, _ := state.Node(name); return n.Down }
+	for shard, replicas := range r.ResultReplicas {
+		if slices.ContainsFunc(replicas[:], isDown) ||
+			slices.ContainsFunc(r.Groups, func(g []round.ReplicaSet) bool { return slices.ContainsFunc(g[shard][:], isDown) }) {
+			degraded++
+		}
+	}
+	for _, id := range r.GroupShardsOf(self) {
+		receipts, _ := state.ReceiptsOf(id.GroupID) // a node follows the groups that it is a replica in
+		pendingBytes += float64(r.PieceBytes(id.Shard)) * float64(max(r.GroupBanks[id.Group]-len(receipts), 0))
+	}
+	return degraded, pendingBytes
 }
