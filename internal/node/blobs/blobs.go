@@ -78,6 +78,7 @@ type Store struct {
 	inventory *inventory
 	results   results
 	partials  partials
+	vouched   vouchedRounds
 	manifests manifestCache
 	trials    singleflight.Group
 

@@ -200,8 +200,7 @@ func TestBanksMayBelieveThatARoundDidNotPublishOnlyIfARestoreLostIt(t *testing.T
 	for resumedAt, isAllowed := range map[round.Number]bool{0: false, 1: false, 2: true} {
 		s := (&rules.State{Policy: policy.Policy{ResumedAt: resumedAt}}).Copy()
 		s.AddReceipt(&record.Receipt{Round: 2, Consent: record.Consent{Unpublished: 1}})
-		v := vouching{wanted: commitment{Published: 1}}
-		if err := v.checkBeliefs(s, 2); (err == nil) != isAllowed {
+		if err := checkBeliefs(s, 2, 1); (err == nil) != isAllowed {
 			t.Errorf("%s: in a cluster that resumed at round %d: %v", noForgery, resumedAt, err)
 		}
 	}

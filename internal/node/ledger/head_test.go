@@ -11,9 +11,9 @@ func TestAHeadWhoseLatestRoundHasNotOpenedIsRefused(t *testing.T) {
 		`{"newest": 4, "latest": 4}`:                    true,
 		`{"newest": 4, "latest": 18446744073709551615}`: false,
 	} {
-		_, err := Apply(&rules.State{}, []Entry{{Key: headKey, Value: []byte(head), Revision: 1}})
-		if (err == nil) != sound {
-			t.Errorf("the head %s gave %v", head, err)
+		s, _ := Apply(&rules.State{}, []Entry{{Key: headKey, Value: []byte(head), Revision: 1}})
+		if (s.Unreadable == nil) != sound || (s.Newest == 4) != sound {
+			t.Errorf("the head %s gave %v", head, s.Unreadable)
 		}
 	}
 }

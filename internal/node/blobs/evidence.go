@@ -1,0 +1,72 @@
+package blobs
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// This file has what a node must see before it deletes. Any node can write to the
+// ledger, so neither a record nor the lack of one is enough. Only signatures are.
+
+// vouchedRounds has the newest rounds whose vouchers this node has checked.
+type vouchedRounds struct {
+	mu      sync.Mutex
+	numbers map[round.Number]bool
+}
+
+func (v *vouchedRounds) add(n round.Number, keep int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.numbers == nil {
+		v.numbers = map[round.Number]bool{}
+	}
+	v.numbers[n] = true
+	if len(v.numbers) > keep {
+		delete(v.numbers, slices.Min(slices.Collect(maps.Keys(v.numbers))))
+	}
+}
+
+// list returns them, the oldest first.
+func (v *vouchedRounds) list() []round.Number {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Sorted(maps.Keys(v.numbers))
+}
+
+// isProvenGone reports whether an operator has signed that a round is given up, or two nodes have vouched for as
+// many later rounds as are retained. It counts those, since a forger can make the rounds' numbers leap.
+func (s *Store) isProvenGone(state *rules.State, n round.Number) bool {
+	if _, isGivenUp := state.Gaps.Of(n); isGivenUp {
+		return true
+	}
+	for _, r := range state.SortedRounds() {
+		if r.Number > n && r.IsPublished() {
+			s.isVouchedFor(state, r.Number) // which remembers the answer
+		}
+	}
+	later := slices.DeleteFunc(s.vouched.list(), func(other round.Number) bool { return other <= n })
+	return len(later) >= max(state.Settings.RetainRounds, 1)
+}
+
+// isVouchedFor reports whether two nodes have signed that a round published.
+func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
+	if slices.Contains(s.vouched.list(), n) {
+		return true
+	}
+	if s.manifests.get(n) == nil {
+		data, err := s.findManifest(context.Background(), state, n)
+		if err != nil {
+			return false
+		}
+		if m, err := parseManifest(state, n, data); err != nil || state.CheckVouchers(m.Manifest) != nil {
+			return false
+		}
+	}
+	s.vouched.add(n, 2*state.Settings.RetainRounds+1)
+	return true
+}
