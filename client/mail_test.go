@@ -233,10 +233,16 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 		old := w.firstKey()
 		w.rotate(nil)
 		w.play(1, 0, 1, 2)
+		var given []byte
 		w.intercept(func(e *exchange) {
 			switch {
 			case !strings.HasPrefix(e.URL.Path, "/v1/rounds/1000/"):
 				e.deliver()
+			case given != nil: // even if a second node confirms it
+				duplicate := record.Duplicate(distant, round.Bank(bankName(0)))
+				duplicate.Receipt = given
+				problem := api.ProblemOf(duplicate)
+				e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
 			case strings.HasSuffix(e.URL.Path, "/begin"):
 				e.URL.Path = "/v1/rounds/2/begin"
 				e.deliver()
@@ -249,7 +255,8 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 				}}
 				liar := w.nodeKit(nodeName(0)).Credentials
 				receipt.Signature = must.Get(liar.Sign(api.PurposeReceipt, receipt.ReceiptMessage(distant)))
-				e.status, e.answer = http.StatusOK, must.Get(json.Marshal(receipt))
+				given = must.Get(json.Marshal(receipt))
+				e.status, e.answer = http.StatusOK, given
 			default:
 				e.status, e.answer = http.StatusOK, []byte("{}") // a bank cannot check acks
 			}

@@ -54,6 +54,7 @@ func (x *fixture) runFor(d time.Duration) {
 
 func TestALostFileIsAskedForAgainSoonAndSoundOnesAreLeftAlone(t *testing.T) {
 	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, disk *blobstest.Disk) {
+		x.deleteUnneeded(x.ledger) // which reads the manifest, to see that the pieces may go
 		read := reads(disk, 0)
 		if x.runFor(scrubRest - time.Second); len(read()) > 0 {
 			t.Errorf("before the scrub is due, it reads %v", read())

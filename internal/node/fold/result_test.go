@@ -126,7 +126,7 @@ func TestTheServiceFollowsARoundFromItsFirstPieceUntilItRetires(t *testing.T) {
 		if len(a.Lacking(1, bankName(1))) != 1 || a.cache.free() > 0 {
 			t.Error("at the close it does not know that a piece is lost, or has dropped one that it may need")
 		}
-		x.forge(func(r *round.Round) { r.Phase = round.Retired })
+		x.forge(func(r *round.Round) { r.Phase, r.Results = round.Retired, make([]round.Result, r.Shards()) })
 		pass(0)
 		if tasks := a.tasks(x.state()); len(tasks) > 0 || len(a.Lacking(1, bankName(1))) > 0 {
 			t.Errorf("of a retired round it still has the tasks %v, or asks for a piece", tasks)

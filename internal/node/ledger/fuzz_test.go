@@ -33,7 +33,7 @@ func recordsOfAClosedRound(ctx context.Context) []ledger.Entry {
 			return s.Summarize(round.GroupID{Round: 1, Group: 1}, true), nil
 		},
 		func(s *rules.State) (*rules.Change, error) {
-			return s.ReportPartials(id, "a", []record.PartialSum{{Receipts: 1}}, kits.Node("a"), time.Now())
+			return s.ReportPartials(id, "a", []record.PartialSum{{Receipts: 1}}, kits.Node("a"), time.Time{})
 		},
 		func(s *rules.State) (*rules.Change, error) {
 			complaint, err := record.Complain(kits.Bank("bank-0"), s.Genesis, 1, record.Forged)

@@ -255,13 +255,11 @@ func (o *oracle) checkIntake(p *process, bytes int) {
 	}
 }
 
-// panicked excuses only the liar's own program, and nodes when a node lies, since that may stop the service.
+// panicked excuses only the liar's own program.
 func (o *oracle) panicked(p *process, where string) {
 	switch {
 	case p.lies:
 		o.w.note("the liar's own program panics", p.name, "")
-	case p.role == identity.Node && o.w.Liar == identity.Node:
-		o.w.note("excused: a node panics: "+where[strings.LastIndex(where, " ")+1:], p.name, "")
 	case p.role == identity.Node:
 		o.w.violate("a node panics: %s: %s", p.name, where)
 	default:

@@ -238,10 +238,18 @@ func (d disk) List(dir string) (names []string, err error) {
 
 func (d disk) Remove(path string) error {
 	err := d.wait()
-	if err == nil {
-		maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return strings.HasPrefix(name+"/", path+"/") })
+	if err != nil {
+		return err
 	}
-	return err
+	var removed []string
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		if strings.HasPrefix(name+"/", path+"/") {
+			removed = append(removed, name)
+			delete(d.files, name)
+		}
+	}
+	d.w.oracle.checkRemoved(d.p, removed)
+	return nil
 }
 
 func (disk) Free() int64            { return 1 << 40 }

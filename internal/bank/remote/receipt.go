@@ -1,0 +1,71 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// ConfirmReceipt returns nil only if two nodes give the same receipt, since the first may have filed nothing.
+// A node gives one only once it has noted it on its disk, and then signs nothing for that round without it.
+func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) error {
+	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, receipt.ReceiptMessage(receipt.Round), receipt.Signature)
+	if err != nil {
+		return err
+	}
+	var agreed []round.NodeName
+	if c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
+		agreed = append(agreed, round.NodeName(first.Name))
+	}
+	begin := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+		return node.Begin(ctx, receipt.Round, api.Begin{})
+	})
+	ask := func(node Node) error {
+		_, err := begin(node)
+		if second, ok := ReceiptIn(err); ok && second.Round == receipt.Round && second.Entry == receipt.Entry {
+			return nil
+		}
+		if _, refused := errors.AsType[*refusal.Error](err); err == nil || refused {
+			return refusal.New(refusal.Unavailable, "no second node has the receipt that %s gave (%v)", first.Name, err)
+		}
+		return err
+	}
+	for retry := c.backoff(); ; {
+		failure := error(refusal.New(refusal.Unavailable, "only %s says that the update is saved", first.Name))
+		others := slices.DeleteFunc(slices.Clone(c.nodes.names()), func(n round.NodeName) bool {
+			return slices.Contains(agreed, n)
+		})
+		for name := range c.nodes.healthyFirst(others) {
+			if _, err := c.try(ctx, name, retry, ask); err != nil {
+				failure = err
+			} else if agreed = append(agreed, name); len(agreed) == round.VouchersNeeded {
+				return nil
+			}
+			if ctx.Err() != nil {
+				break
+			}
+		}
+		if err := retry.wait(ctx, failure); err != nil {
+			return err
+		}
+		// The kit may name only one node that still runs, and that one names the others.
+		for _, name := range agreed {
+			if slices.Contains(c.nodes.names(), name) {
+				c.learnReplicas(ctx, c.nodes.conn(name), receipt.Round)
+			}
+		}
+	}
+}
+
+func (c *Cluster) learnReplicas(ctx context.Context, node Node, n round.Number) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	if info, err := node.Round(ctx, n); err == nil && info.Check(n) == nil {
+		c.learnFrom(node, info.Nodes)
+	}
+}
