@@ -212,6 +212,7 @@ func TestLiars(t *testing.T) {
 	// A check that never applies checks nothing.
 	for _, kind := range []string{
 		"checked: an accepted sum", "checked: one bank's secrecy from another", "checked: progress", "field changed",
+		"checked: a deletion", "checked: a receipt",
 	} {
 		if counts[kind] == 0 && *liarRole == "" && *liarSeeds >= 40 {
 			t.Errorf("no run has %q", kind)

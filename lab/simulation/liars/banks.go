@@ -153,6 +153,7 @@ func (b *bank) submit(u *update, lag uint64) (uint64, error) {
 		}
 		_, err := callClient(b, fmt.Sprint("submit to ", b.sentTo), send, client.ErrRoundNotOpen)
 		if err == nil || errors.Is(err, client.ErrDuplicate) {
+			b.w.oracle.checkSaved(b.party, b.sentTo)
 			return b.sentTo, nil
 		}
 		if !isAny(err, client.ErrRoundClosed, client.ErrAbandoned, client.ErrExpired, client.ErrStale) {

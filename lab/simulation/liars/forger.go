@@ -21,6 +21,8 @@ var (
 	namesInKey = regexp.MustCompile(`[0-9a-f]{64}|[0-9]+`)
 	// numberInKey matches a round's or an order's number.
 	numberInKey = regexp.MustCompile(`[0-9]{20}`)
+	// streamInKey matches the part that says which nodes read a record.
+	streamInKey = regexp.MustCompile(`/state/|/group/[0-9]+/`)
 )
 
 func isTick(key string) bool { return strings.HasSuffix(key, "/tick") }
@@ -34,13 +36,13 @@ func (l *liar) forgeLedger() {
 		if slices.ContainsFunc(w.having(identity.Node), isDown) {
 			continue
 		}
-		again, undo := l.forgeRecord(w.ledger)
+		again, undo := pick(w.dice, l.forgeRecord, l.forgeRecord, l.forgeRecord, l.forgeMany)(w.ledger)
 		until, insists := time.Now().Add(w.upTo(pick[time.Duration](w.dice, 1, 6)*time.Second)), w.chance(0.5)
 		// A node can end a bank's program when it likes, with a refusal, and a bank is easiest to deceive as it starts.
 		if w.chance(w.Provokes) {
 			w.restartBanks()
 		}
-		// It can make the other nodes restart too, with a record that they cannot read, and they then forget much.
+		// It can wait for the other nodes to restart too, and they then forget all that is not on their disks.
 		if w.chance(w.Provokes / 4) {
 			l.restartNodes()
 		}
@@ -65,13 +67,13 @@ func (l *liar) restartNodes() {
 	l.w.sleep(4 * time.Second)
 }
 
-// forgeRecord changes a record, deletes it, brings back an earlier one, or files it under another number.
+// forgeRecord changes a record, deletes it, brings back an earlier one, or files it under another number or group.
 // It returns functions that repeat that once the record has been overwritten, and that undo it unless it has.
 func (l *liar) forgeRecord(s *store) (again, undo func()) {
 	w := l.w
 	target, e := l.chooseRecord(s), &edit{seed: w.Uint64()}
 	forge := func(old []byte) []byte { return l.apply(e, old) }
-	switch w.IntN(8) {
+	switch w.IntN(9) {
 	case 0:
 		forge = func([]byte) []byte { return nil }
 	case 1:
@@ -87,6 +89,10 @@ func (l *liar) forgeRecord(s *store) (again, undo func()) {
 			n, _ := strconv.ParseUint(digits, 10, 64)
 			return fmt.Sprintf("%020d", n+pick[uint64](w.dice, 1, 1, ^uint64(0)))
 		})
+	case 3:
+		value := target.Value
+		forge = func([]byte) []byte { return value }
+		target.Key = streamInKey.ReplaceAllString(target.Key, pick(w.dice, "/state/", "/group/0/", "/group/1/"))
 	}
 	var truth, forgery []byte
 	repeats := 0
@@ -111,6 +117,33 @@ func (l *liar) forgeRecord(s *store) (again, undo func()) {
 			s.forge(target.Key, truth)
 		}
 	}
+}
+
+// forgeMany writes a whole earlier transaction again, or deletes all the records of a round or of one kind in it.
+// What it returns is as for forgeRecord.
+func (l *liar) forgeMany(s *store) (again, undo func()) {
+	w := l.w
+	ops, what := pick(w.dice, s.history...), "an earlier transaction"
+	if w.chance(0.5) {
+		key := l.chooseRecord(s).Key
+		number, kind := numberInKey.FindString(key), pick(w.dice, "", kindOf(key))
+		ops, what = nil, "deletes those like "+key
+		for _, e := range s.entries("") {
+			if number != "" && strings.Contains(e.Key, number) && (kind == "" || kindOf(e.Key) == kind) {
+				ops = append(ops, ledger.Op{Key: e.Key})
+			}
+		}
+	}
+	ops = slices.DeleteFunc(slices.Clone(ops), func(op ledger.Op) bool { return isTick(op.Key) })
+	var truth []ledger.Op
+	for _, op := range ops {
+		for _, e := range s.entries(op.Key) {
+			truth = append(truth, ledger.Op{Key: e.Key, Value: e.Value})
+		}
+	}
+	w.note("lie: "+forgeLedger, "liar", what)
+	s.forgeAll(ops)
+	return func() {}, func() { s.forgeAll(truth) }
 }
 
 func kindOf(key string) string { return namesInKey.ReplaceAllString(key, "") }
@@ -143,8 +176,10 @@ func (s *store) value(key string) []byte {
 }
 
 // forge writes or deletes a record. It ends the transaction as a change of the head does, so that all nodes read it.
-func (s *store) forge(key string, value []byte) {
-	ops := []ledger.Op{{Key: key, Value: value}}
+func (s *store) forge(key string, value []byte) { s.forgeAll([]ledger.Op{{Key: key, Value: value}}) }
+
+func (s *store) forgeAll(ops []ledger.Op) {
+	ops = slices.Clone(ops)
 	for _, e := range s.entries("") {
 		if isTick(e.Key) {
 			ops = append(ops, ledger.Op{Key: e.Key, Value: []byte("barrier")})

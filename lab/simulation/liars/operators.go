@@ -50,6 +50,7 @@ func (w *world) chooseChore(p *process, c *remote.Cluster, status *api.Status) (
 	}
 	switch chore := w.IntN(12); {
 	case status.NewestRound != status.LatestPublished && w.chance(w.Abandons*float64(status.Receipts)):
+		w.oracle.givenUp[status.NewestRound] = true
 		return "abandon", func(ctx context.Context) error { return operate.Abandon(ctx, c, status.NewestRound, "stuck") }
 	case chore == 0:
 		retained := w.Federation.RetainRounds + w.IntN(3)

@@ -38,6 +38,7 @@ const (
 type oracle struct {
 	w       *world
 	updates []*update
+	facts
 	// sums has every result that a bank has accepted, once.
 	sums []*sum
 	// accepted has the results in each state folder.
@@ -54,7 +55,10 @@ type oracle struct {
 }
 
 func newOracle(w *world) *oracle {
-	return &oracle{w: w, accepted: map[string][]*sum{}, traces: map[string][][]byte{}}
+	return &oracle{
+		w: w, accepted: map[string][]*sum{}, traces: map[string][][]byte{},
+		facts: facts{map[round.Number]bool{}, map[round.Number]bool{}, w.Federation.RetainRounds},
+	}
 }
 
 // update is one result of a bank's training. It is 0 but for one place of its own, so

@@ -125,6 +125,10 @@ func NewScenario(seed uint64) Scenario {
 		s.Audience = pick(d, clients, clients, servers, slices.Concat(clients, servers))
 	}
 	s.Ways = some(d, waysOf(s.Liar)...)
+	// What is forged in one group's stream reaches only some nodes, so forgers get several groups more often.
+	if slices.Contains(s.Ways, forgeLedger) && seed < FirstRunSeed && d.chance(0.25) {
+		s.Nodes, s.Federation.GroupBanks = 6, 2
+	}
 	if s.Liar != node {
 		s.LieGap /= 5 // its lies mostly just fail, where a node's soon leave nothing working
 	}

@@ -180,6 +180,9 @@ func (k kv) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bo
 	if done && k.store == k.w.ledger && len(ops) > 0 {
 		k.w.note("ledger txn", k.p.name, ops[0].Key)
 		k.w.oracle.checkWritten(ops)
+		if !k.p.lies {
+			k.w.oracle.noteOwnWrite(ops)
+		}
 	}
 	return done, k.travel(ctx)
 }
