@@ -1,6 +1,9 @@
 package plan
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // Limits are what a bank agrees to in the plan of a model. A single operator can
 // add a model or reshape one, so a bank must not take that plan on trust.
@@ -36,4 +39,36 @@ func (l Limits) Admit(p Plan) error {
 		return fmt.Errorf("its norm limit is %g, not %g", p.NormLimit, l.NormLimit)
 	}
 	return nil
+}
+
+// After returns a model's limits once the banks' key has gone from one set of limits to another.
+// What the two keys have in common stays as the model has it.
+func (l Limits) After(before, next Limits) Limits {
+	if next.Bound != before.Bound {
+		l.Bound = next.Bound
+	}
+	if next.Tolerance != before.Tolerance {
+		l.Tolerance = next.Tolerance
+	}
+	if next.NormLimit != before.NormLimit {
+		l.NormLimit = next.NormLimit
+	}
+	return l
+}
+
+// WithLimits returns req with other limits.
+func (req Request) WithLimits(l Limits) Request {
+	req.Bound, req.Tolerance, req.NormLimit = l.Bound, l.Tolerance, l.NormLimit
+	return req
+}
+
+// WithRoomOf returns req for weights as heavy, and for a quorum as light, as either request allows.
+func (req Request) WithRoomOf(other Request) Request {
+	req.TotalWeight, req.LargestCap = max(req.TotalWeight, other.TotalWeight), max(req.LargestCap, other.LargestCap)
+	// The weight that a quorum needs grows as the root of its size. See [residue.Literal.LeastTotal].
+	weight := func(r Request) float64 { return float64(r.QuorumWeight) / math.Sqrt(float64(max(r.Quorum, 1))) }
+	if weight(other) < weight(req) {
+		req.Quorum, req.QuorumWeight = other.Quorum, other.QuorumWeight
+	}
+	return req
 }
