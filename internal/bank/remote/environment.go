@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
@@ -120,7 +121,10 @@ func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 
 // Status returns the cluster's status.
 func (c *Cluster) Status(ctx context.Context) (*api.Status, error) {
-	return Ask(ctx, c.Any, func(conn *api.Conn) (*api.Status, error) {
+	// A node may wait for the ledger, and then for the other nodes.
+	const statusWithin = timing.LedgerRequest + timing.ProbeTimeout
+	call := func(ctx context.Context, node Node) (*api.Status, error) {
+		conn := node.(*api.Conn)
 		status, err := conn.Status(ctx)
 		if err == nil {
 			var addresses []api.Address
@@ -130,7 +134,8 @@ func (c *Cluster) Status(ctx context.Context) (*api.Status, error) {
 			c.learnFrom(conn, addresses)
 		}
 		return status, err
-	})
+	}
+	return Ask(ctx, c.onAnyNode, impatientOnce(ctx, c, statusWithin, call))
 }
 
 // StateFile is the [Memory] in a bank's state folder.

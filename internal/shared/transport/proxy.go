@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 
@@ -34,7 +33,7 @@ func tunnelThrough(proxy *url.URL, pool *http.Transport, config *tls.Config) {
 	pool.Proxy, pool.TLSClientConfig, pool.TLSHandshakeTimeout = http.ProxyURL(proxy), config, timing.Handshake
 	// These reach the proxy itself. One with an https address is verified against the
 	// system's authorities, and is not shown the bank's certificate.
-	dialer := &net.Dialer{Timeout: timing.Handshake}
+	dialer := watchfulDialer(nil)
 	pool.DialContext, pool.DialTLSContext = dialer.DialContext, (&tls.Dialer{NetDialer: dialer}).DialContext
 	pool.OnProxyConnectResponse = func(_ context.Context, _ *url.URL, _ *http.Request, resp *http.Response) error {
 		if resp.StatusCode != http.StatusOK {

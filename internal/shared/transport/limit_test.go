@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+type callerConn struct {
+	net.Conn
+	from string
+}
+
+func (c callerConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.from)} }
+
+type pipePort struct {
+	net.Listener
+	next net.Conn
+}
+
+func (p *pipePort) Accept() (net.Conn, error) { return p.next, nil }
+
+// In a bubble, an Accept that waits for a place fails the test at once.
+func TestSilentConnectionsWithNoKitKeepNoBankOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		port := new(pipePort)
+		limited := Limit(port, 4)
+		connect := func(from string) (accepted net.Conn) {
+			_, far := net.Pipe()
+			port.next = callerConn{far, from}
+			return must.Get(limited.Accept())
+		}
+		isOpen := func(c net.Conn) bool { return c.SetDeadline(time.Time{}) != io.ErrClosedPipe }
+
+		behindTheSameProxy := connect("10.0.0.9")
+		Trust(behindTheSameProxy)
+		slowBank, oldest := connect("10.0.0.1"), connect("10.0.0.9")
+		for range 100 {
+			connect("10.0.0.9")
+		}
+		newBank := connect("10.0.0.2")
+		if isOpen(oldest) || !isOpen(behindTheSameProxy) || !isOpen(newBank) || !isOpen(slowBank) {
+			t.Error("a stranger's connections have taken a bank's place")
+		}
+	})
+}
