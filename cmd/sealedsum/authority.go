@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 // These three commands replace a federation's certificate authorities.
@@ -51,16 +54,22 @@ func authorityCommand(
 
 func newCertTrustCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "trust --kit KIT DIR",
+		Use:   "trust --kit KIT DIR [FILE]",
 		Short: "Put the certificate authorities that 'cert rotate' or 'cert retire' wrote into a kit",
 		Long: "Put the certificate authorities that 'cert rotate' or 'cert retire' wrote into a kit. Whoever holds\n" +
-			"their keys can speak as anyone, so first make sure, by other means, who sent them.",
+			"their keys can speak as anyone, so first make sure, by other means, who sent them.\n\n" +
+			"A kit that has missed the whole replacement also needs FILE, the last that 'cert renew' wrote.",
 		Example: "  sealedsum cert trust --kit alder trust",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.RangeArgs(1, 2),
 	}
 	dir := cmd.Flags().String("kit", "", "the kit")
 	require(cmd, "kit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 2 {
+			if err := takeRenewal(*dir, args[0], args[1]); err != nil {
+				return err
+			}
+		}
 		if err := identity.InstallTrust(*dir, args[0]); err != nil {
 			return err
 		}
@@ -69,4 +78,19 @@ func newCertTrustCommand() *cobra.Command {
 		})
 	}
 	return cmd
+}
+
+// takeRenewal gives a kit its certificate from authorities that it does not know yet.
+func takeRenewal(dir, trustDir, file string) error {
+	bundle, err := readBundle(file)
+	if err != nil {
+		return err
+	}
+	if err := identity.WidenTrust(dir, trustDir); err != nil {
+		return err
+	}
+	if err := inbox.Accept(dir, bundle, ""); err != nil && !errors.Is(err, kit.ErrOldLetter) {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
 }

@@ -18,7 +18,7 @@ import (
 
 func newJoinCommand() *cobra.Command {
 	return newGroup("join", "Get a kit, with two files that can go by ordinary mail",
-		newJoinRequestCommand(), newJoinAcceptCommand())
+		alone(newJoinRequestCommand(), "kit"), alone(newJoinAcceptCommand(), "kit"))
 }
 
 func newJoinRequestCommand() *cobra.Command {

@@ -10,13 +10,14 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 func newKitCommand() *cobra.Command {
 	return newGroup("kit", "Keep a kit's secrets encrypted",
-		newKitEncryptCommand(), newKitUnlockCommand(), newKitDecryptCommand())
+		newKitEncryptCommand(), newKitUnlockCommand(), alone(newKitDecryptCommand(), "kit"))
 }
 
 func newKitEncryptCommand() *cobra.Command {
@@ -39,7 +40,16 @@ func newKitEncryptCommand() *cobra.Command {
 			return errors.New("a node's kit cannot be encrypted, because its ledger reads the key file itself: " +
 				"keep it on an encrypted disk")
 		}
-		if identity.IsLocked(*dir) && *command != "" {
+		if err := durable.MkdirAll(*dir, 0o700); err != nil {
+			return err
+		}
+		unlock, err := durable.Lock(*dir)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		// The same command again finishes a run that was cut short.
+		if identity.IsLocked(*dir) && *command != "" && *command != identity.LockCommand(*dir) {
 			return errors.New("the kit has a passphrase already: to change that or its command, run " +
 				"'sealedsum kit decrypt' first")
 		}
@@ -62,9 +72,6 @@ func newKitEncryptCommand() *cobra.Command {
 func newLock(dir, command string) error {
 	passphrase, err := newPassphrase(dir, command)
 	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	return identity.NewLock(dir, passphrase, command)

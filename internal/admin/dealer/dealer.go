@@ -20,6 +20,7 @@ package dealer
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -65,26 +67,74 @@ func OperatorDir(out, name string) string {
 	return filepath.Join(out, "operators", name)
 }
 
-// Deal checks spec and writes every kit under out. If it fails, it leaves no kit
-// behind. It returns the banks' key.
+// A deal is written in draftDir, which is renamed to dealtDir once it is whole. Its folders then move up.
+const draftDir, dealtDir = ".draft", ".dealt"
+
+// Deal checks spec and writes every kit under out. If it fails or is killed, it leaves no part
+// of a kit to be used, and calling it again finishes the job. It returns the banks' key.
 func Deal(spec Spec, out string) (*ckks.Key, error) {
 	spec = spec.withSummedWeights()
 	if err := spec.check(); err != nil {
 		return nil, err
 	}
-	for _, folder := range folders {
-		if _, err := os.Lstat(filepath.Join(out, folder)); err == nil {
-			return nil, fmt.Errorf("%s already holds kits, and their keys cannot be made again: choose an empty folder", out)
-		}
-	}
-	key, err := deal(spec, out)
-	if err != nil {
-		for _, folder := range folders {
-			os.RemoveAll(filepath.Join(out, folder))
-		}
+	if err := durable.MkdirAll(out, 0o700); err != nil {
 		return nil, err
 	}
-	return key, nil
+	unlock, err := durable.Lock(out)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if _, err := os.Lstat(filepath.Join(out, dealtDir)); err == nil {
+		return finishEarlierDeal(spec, out)
+	}
+	for _, folder := range folders {
+		if _, err := os.Lstat(filepath.Join(out, folder)); err == nil {
+			return nil, errHoldsKits(out)
+		}
+	}
+	draft := filepath.Join(out, draftDir)
+	if err := os.RemoveAll(draft); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(draft)
+	key, err := deal(spec, draft)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.Rename(draft, filepath.Join(out, dealtDir)); err != nil {
+		return nil, err
+	}
+	return key, moveUp(out)
+}
+
+func errHoldsKits(out string) error {
+	return fmt.Errorf("%s already holds kits, and their keys cannot be made again: choose an empty folder", out)
+}
+
+func moveUp(out string) error {
+	for _, folder := range folders {
+		err := durable.Rename(filepath.Join(out, dealtDir, folder), filepath.Join(out, folder))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return os.Remove(filepath.Join(out, dealtDir))
+}
+
+// finishEarlierDeal completes a deal that was cut short when it was whole. That succeeds only if it was of this spec.
+func finishEarlierDeal(spec Spec, out string) (*ckks.Key, error) {
+	if err := moveUp(out); err != nil {
+		return nil, err
+	}
+	d, err := Open(AuthorityDir(out))
+	if err != nil {
+		return nil, err
+	}
+	if spec.genesis(d.Key()).Hash() != d.federation {
+		return nil, errHoldsKits(out)
+	}
+	return d.Key(), nil
 }
 
 func deal(spec Spec, out string) (*ckks.Key, error) {
@@ -194,7 +244,7 @@ func create(dir string, federation kit.Federation, genesis policy.Genesis, key *
 	}
 	genesis.Nodes = nil
 	err = errors.Join(federation.Write(dir), kit.WriteGenesis(dir, genesis),
-		kit.InstallKey(dir, key.ID(), key.Marshal(), 0), os.Mkdir(filepath.Join(dir, registerDir), 0o700))
+		kit.InstallKey(dir, key.ID(), key.Marshal(), 0), durable.MkdirAll(filepath.Join(dir, registerDir), 0o700))
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,13 @@
 package dealer
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
@@ -34,13 +38,24 @@ func Refound(spec Spec, out string) error {
 	d.notAfter = spec.Federation.notAfter()
 	genesis := d.genesis
 	genesis.Nodes, genesis.Refounded = spec.founders(), true
+	// The kits appear last and all at once, so that a run that was cut short can be repeated.
+	draft := filepath.Join(out, draftDir)
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft)
 	for _, node := range spec.Nodes {
-		if err := d.writeFounderKit(out, node, spec.seeds(), genesis); err != nil {
-			os.RemoveAll(NodeDir(out, ""))
+		if err := d.writeFounderKit(draft, node, spec.seeds(), genesis); err != nil {
 			return err
 		}
 	}
-	return kit.SetNodes(AuthorityDir(out), federation.Nodes)
+	if err := kit.SetNodes(AuthorityDir(out), federation.Nodes); err != nil {
+		return err
+	}
+	if err := durable.Rename(NodeDir(draft, ""), NodeDir(out, "")); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil // Every node has sent a request.
 }
 
 func (d *Dealer) writeFounderKit(out string, node Node, seeds []kit.LedgerPeer, genesis policy.Genesis) error {

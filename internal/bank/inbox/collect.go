@@ -25,6 +25,15 @@ func Collect(ctx context.Context, k *kit.Kit, c *remote.Cluster) error {
 	return cmp.Or(r.failure, err)
 }
 
+// CollectAgain is Collect for a kit that may lack a key. It also reads the letter that the kit has taken in
+// already, and keeps trying for as long as the cluster's other methods do, which a slow link needs.
+func CollectAgain(ctx context.Context, k *kit.Kit, c *remote.Cluster) error {
+	r := &receiver{kit: k}
+	_, err := c.BaseKeyOf(ctx, 0, max(k.Edition(), 1)-1, r.receive)
+	r.showRenewal(ctx, c)
+	return cmp.Or(r.failure, err)
+}
+
 // CollectFor is Collect that also returns the key in the banks' kits that round n has, on the word of two
 // nodes. If it returns no error but badLetter, the key is right, and the kit may lack it.
 func CollectFor(

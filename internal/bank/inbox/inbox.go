@@ -60,14 +60,16 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 		return err
 	}
 	answersRequest, err := k.CheckLetter(letter)
-	if err != nil {
+	// The letter that was taken in last can give back a key whose file has been lost.
+	isRepeat := errors.Is(err, kit.ErrOldLetter) && letter.Edition == k.Edition() && k.LacksKeyOf(letter)
+	if err != nil && !isRepeat {
 		return err
 	}
 	keys, err := unsealKeys(k.Dir, answersRequest, letter, bundle)
 	if err != nil {
 		return err
 	}
-	if err := k.AddKeys(keys); err != nil {
+	if err := k.AddKeys(keys); err != nil || isRepeat {
 		return err
 	}
 	return k.TakeCertificate(letter)

@@ -185,7 +185,20 @@ func TestAKitNeverGoesBack(t *testing.T) {
 	must.Do(filepath.WalkDir(f.out, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
 	must.Do(kit.WriteEdition(dealer.AuthorityDir(f.out), 1<<40))
 	f.refuses("an older key", f.renew(time.Hour), "", "never goes back to an older key")
-	f.rotate()
+
+	// Its next key has a number of its own, and so the bank takes it, and keeps the one that the authority has lost.
+	k := must.Get(kit.Open(f.kit("alder")))
+	before := must.Get(k.KeyFiles())
+	time.Sleep(2 * time.Millisecond)
+	must.Do(f.accept("alder", f.rotate(), ""))
+	after := must.Get(k.KeyFiles())
+	if len(after) != len(before)+1 || !bytes.Equal(after[len(before)].PEM, f.dealer().Key().Marshal()) {
+		t.Fatalf("the bank had %d keys, and has %d, of which the authority's must be the newest", len(before), len(after))
+	}
+
+	// A key with the number of another is refused.
+	newest := must.Get(filepath.Glob(filepath.Join(dealer.AuthorityDir(f.out), kit.KeysDir, "*")))[1]
+	must.Do(os.WriteFile(newest, must.Get(ckks.GenerateKey(f.dealer().Key().Plan())).Marshal(), 0o600))
 	f.refuses("another history", f.rotate(), "", "does not agree with this kit")
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 )
 
 // WriteFile is [Replace] for content that is in memory.
@@ -50,6 +51,16 @@ func publish(path string, mode fs.FileMode, write func(io.Writer) error, name fu
 		return err
 	}
 	return Sync(filepath.Dir(path))
+}
+
+// RemoveLeftovers deletes the temporary files that crashes have left in dir, of files whose names match a pattern.
+func RemoveLeftovers(dir, pattern string) error {
+	names, err := fs.Glob(os.DirFS(dir), pattern+"."+strings.Repeat("[A-Z2-7]", len(rand.Text())))
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		err = errors.Join(err, os.Remove(path), Sync(filepath.Dir(path)))
+	}
+	return err
 }
 
 // MkdirAll is [os.MkdirAll], and makes the name of each new folder durable.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 )
@@ -131,7 +132,7 @@ func (t *trust) usable(cert *x509.Certificate) (Identity, error) {
 	id, err := t.issued(cert)
 	if err == nil && issuerAmong(cert, t.of(id.Role).active) == nil {
 		return Identity{}, fmt.Errorf("the certificate of %s is from a retired authority: get the file from "+
-			"the authority's last 'sealedsum cert renew', and give it to 'sealedsum join accept'", id)
+			"the authority's last 'sealedsum cert renew', and run 'sealedsum cert trust --kit KIT DIR FILE' with it", id)
 	}
 	return id, err
 }
@@ -157,7 +158,13 @@ func poolOf(certs ...*x509.Certificate) *x509.CertPool {
 // InstallTrust makes the kit in dir accept the authorities in the folder from, which
 // [Authority.WriteTrust] wrote. It refuses any that would lock the owner out, that
 // belong to another federation, or that would undo a rotation.
-func InstallTrust(dir, from string) error {
+func InstallTrust(dir, from string) error { return installTrust(dir, from, false) }
+
+// WidenTrust is InstallTrust that still accepts what the kit has accepted so far. It lets a kit
+// that has slept through a whole rotation take in a certificate from the new authorities.
+func WidenTrust(dir, from string) error { return installTrust(dir, from, true) }
+
+func installTrust(dir, from string, keepOld bool) error {
 	old, err := readTrust(dir)
 	if err != nil {
 		return err
@@ -174,6 +181,16 @@ func InstallTrust(dir, from string) error {
 				return fmt.Errorf("%s is older than the kit's own, or is another federation's: get the newest from the authority",
 					filepath.Join(from, file))
 			}
+		}
+		// Whatever such an authority certified would be refused too, and its owner could not be reached.
+		if begins := g.active[0].NotBefore; time.Now().Before(begins) {
+			return fmt.Errorf("%s is not valid until %s: check this machine's clock and the authority's, and wait until then",
+				filepath.Join(from, file), begins.Format(time.RFC3339))
+		}
+		if keepOld {
+			isKept := func(cert *x509.Certificate) bool { return slices.ContainsFunc(was.active, cert.Equal) }
+			kept := slices.DeleteFunc(slices.Clone(g.retired), func(cert *x509.Certificate) bool { return !isKept(cert) })
+			g.active, g.retired = append(g.active, kept...), slices.DeleteFunc(g.retired, isKept)
 		}
 	}
 	own, err := readCertificates(filepath.Join(dir, CertFile))
