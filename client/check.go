@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -47,7 +48,7 @@ const renewalWarning = 30 * 24 * time.Hour
 func Check(ctx context.Context, kitDir string, o Options) []Finding {
 	c := &checker{}
 	var err error
-	c.Bank, err = open(kitDir, o)
+	c.Bank, err = open(ctx, kitDir, o)
 	if refusal.Is(err, refusal.WrongKey) {
 		c.fail("key", err)
 	} else if err != nil {
@@ -102,10 +103,13 @@ func (c *checker) checkCertificate() {
 }
 
 func (c *checker) checkSecrets() {
-	switch exposed := c.kit.ExposedSecrets(); {
+	switch exposed, plain := c.kit.ExposedSecrets(), c.kit.ClearSecrets(); {
 	case len(exposed) > 0:
 		c.warn("protection", "other users can read %s; run 'chmod go-rwx' on each, "+
 			"and if anybody may have copied one, tell the operator", strings.Join(exposed, ", "))
+	case identity.IsLocked(c.kit.Dir) && len(plain) > 0:
+		c.warn("protection", "the kit has a passphrase, but not for %s; run 'sealedsum kit encrypt' again",
+			strings.Join(plain, ", "))
 	case identity.IsLocked(c.kit.Dir):
 		c.pass("protection", "they are encrypted")
 	default:
@@ -114,7 +118,7 @@ func (c *checker) checkSecrets() {
 }
 
 func (c *checker) checkMail(ctx context.Context) {
-	if err := c.collect(ctx); err != nil {
+	if err := c.collect(ctx, inbox.CollectAgain); err != nil {
 		c.warn("mail", "a renewed certificate or a new key could not be picked up: %v", err)
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // checkConsent refuses a shape whose limits the bank has not agreed to. The bank began
@@ -19,7 +20,7 @@ import (
 // cannot go back to a bound that the model has outgrown.
 func (b *Bank) checkConsent(shape *policy.OrderedShape) error {
 	accepted := b.kit.Federation.Accepted[cmp.Or(b.cluster.Model(), policy.FirstModel)]
-	// A model keeps its plan through a rotation, so the key that counts is that of its first shape.
+	// An added model keeps its limits through a rotation, so the key that counts is that of its first shape.
 	first, shapes := b.kit.Federation.Plan.Limits(), b.shapes.all()
 	for _, key := range b.keys() {
 		if len(shapes) > 0 && key.ID() == shapes[0].BaseKey && key.objection == nil {
@@ -27,7 +28,16 @@ func (b *Bank) checkConsent(shape *policy.OrderedShape) error {
 		}
 	}
 	consents := slices.Concat([]plan.Limits{first}, accepted)
+	keys, keyLimits, newestKey := b.keys(), first, -1
 	for _, s := range shapes {
+		// The first model follows a newer key in what that has changed, if the bank has agreed to the key.
+		if k := keys.index(s.BaseKey); k > newestKey && keys[k].objection == nil && b.cluster.Model() == "" {
+			next := keys[k].Plan().Limits()
+			if next != keyLimits {
+				consents = slices.Insert(consents, 1, consents[0].After(keyLimits, next))
+			}
+			keyLimits, newestKey = next, k
+		}
 		i := slices.IndexFunc(consents, func(l plan.Limits) bool { return l.Admit(s.Plan) == nil })
 		if s.Order == shape.Order && i >= 0 {
 			return nil
@@ -40,10 +50,10 @@ func (b *Bank) checkConsent(shape *policy.OrderedShape) error {
 	return consents[len(consents)-1].Admit(shape.Plan)
 }
 
-// newestAgreedShape returns the newest shape that the bank would encrypt for, or nil.
-func (b *Bank) newestAgreedShape() *policy.OrderedShape {
+// newestAgreedShape returns the newest shape up to round n that the bank would encrypt for, or nil.
+func (b *Bank) newestAgreedShape(n round.Number) *policy.OrderedShape {
 	for _, shape := range slices.Backward(b.shapes.all()) {
-		if b.checkConsent(&shape) == nil {
+		if shape.From <= max(n, 1) && b.checkConsent(&shape) == nil {
 			return &shape
 		}
 	}

@@ -282,3 +282,21 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 		w.submit(3, 0)
 	})
 }
+
+func TestAKitGetsBackAKeyWhoseFileItHasLost(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		old, next := w.firstKey(), w.rotate(nil)
+		w.play(1, 0, 1, 2)
+		w.play(2, 0, 1, 2)
+		lose := func(bank int, key *ckks.Key) {
+			pattern := filepath.Join(dealer.BankDir(w.dir, bankName(bank)), kit.KeysDir, fmt.Sprintf("*%x.pem", key.ID()))
+			must.Do(os.Remove(must.Get(filepath.Glob(pattern))[0]))
+		}
+		lose(0, next)
+		w.expect(2, 0, 1, 2)
+		lose(1, next)
+		lose(2, old)
+		must.Do(w.fetch(2, 1))
+		w.play(3, 0, 1, 2)
+	})
+}

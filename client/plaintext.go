@@ -1,6 +1,9 @@
 package client
 
 import (
+	"math"
+	"slices"
+
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
@@ -8,6 +11,7 @@ import (
 // plaintext is a model's flat vector: floats if the model is averaged, and integers if it is summed.
 type plaintext interface {
 	check(l model.Layout, bound float64) error
+	areFinite() bool
 	memory() []byte
 	// encrypt works on the values of ciphertext index, of which each ciphertext has so many.
 	encrypt(e *ckks.Encryptor, dst []byte, index, each int) error
@@ -16,6 +20,10 @@ type plaintext interface {
 type floats []float32
 
 func (v floats) check(l model.Layout, bound float64) error { return l.CheckValues(v, bound) }
+
+func (v floats) areFinite() bool {
+	return !slices.ContainsFunc(v, func(x float32) bool { return math.IsNaN(float64(x)) || math.IsInf(float64(x), 0) })
+}
 
 func (v floats) memory() []byte { return model.Memory(v) }
 
@@ -26,6 +34,8 @@ func (v floats) encrypt(e *ckks.Encryptor, dst []byte, index, each int) error {
 type integers []int64
 
 func (v integers) check(l model.Layout, bound float64) error { return l.CheckIntegers(v, bound) }
+
+func (integers) areFinite() bool { return true }
 
 func (v integers) memory() []byte { return model.Memory(v) }
 

@@ -3,11 +3,13 @@ package client
 import (
 	"fmt"
 	"math"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Precision says how exact an aggregate is.
 type Precision struct {
-	// ErrorBound is the most that any value differs from the true weighted average.
+	// ErrorBound is the most that any value differs from the weighted average of the float32 updates.
 	ErrorBound float64 `json:"error_bound"`
 	// Noise is the standard deviation of that difference, for the least favourable
 	// weights that a round may have. Its mean is zero.
@@ -16,11 +18,14 @@ type Precision struct {
 
 // Precision is that of the coarsest key in the kit, or that of the model's newest shape.
 // It is zero for a summed model, which is exact.
-func (b *Bank) Precision() (p Precision) {
+func (b *Bank) Precision() Precision { return b.PrecisionIn(uint64(newest)) }
+
+// PrecisionIn is Precision for the shape of one round.
+func (b *Bank) PrecisionIn(number uint64) (p Precision) {
 	if b.Summed() {
 		return p
 	}
-	if shape := b.shapes.in(newest); shape != nil {
+	if shape := b.shapes.in(round.Number(number)); shape != nil {
 		return Precision{shape.Plan.ErrorBound, shape.Plan.Noise()}
 	}
 	for _, key := range b.keys() {

@@ -26,7 +26,7 @@ func newCheckCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options := client.Options{Model: flags.model, StateDir: flags.stateDir, Patience: flags.patience}
 			findings := client.Check(cmd.Context(), flags.dir, options)
-			if bank, err := client.Open(flags.dir, options); err == nil && len(args) > 0 {
+			if bank, err := client.OpenContext(cmd.Context(), flags.dir, options); err == nil && len(args) > 0 {
 				findings = append(findings, checkUpdate(cmd.Context(), bank, args[0]))
 			}
 			failure := client.FirstFailure(findings)

@@ -25,7 +25,7 @@ func newDescribeCommand() *cobra.Command {
 			"  sealedsum describe --kit alder --model cards --refresh",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			bank, err := client.Open(dir, options)
+			bank, err := client.OpenContext(cmd.Context(), dir, options)
 			if err == nil && refresh {
 				_, err = bank.Refresh(cmd.Context())
 			}
@@ -33,10 +33,10 @@ func newDescribeCommand() *cobra.Command {
 				return err
 			}
 			number = cmp.Or(number, newestRound)
-			layout, precision, digest := layoutOf(bank, number), bank.Precision(), bank.InitialDigest()
-			holders, normLimit := bank.Holders(number), bank.NormLimit(number)
+			layout, precision, digest := layoutOf(bank, number), bank.PrecisionIn(number), bank.InitialDigest()
+			bound, holders, normLimit := bank.BoundIn(number), bank.Holders(number), bank.NormLimit(number)
 			result := map[string]any{
-				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bank.Bound(), "model": layout,
+				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bound, "model": layout,
 				"error_bound": precision.ErrorBound, "noise": precision.Noise, "summed": bank.Summed(),
 				"holders": holders, "norm_limit": normLimit,
 			}
@@ -45,10 +45,10 @@ func newDescribeCommand() *cobra.Command {
 			}
 			return printResult(cmd, result, func(w io.Writer) {
 				if bank.Summed() {
-					fmt.Fprintf(w, "%s: %d int64 values, each within ±%.0f\n", bank.Name(), layout.Parameters(), bank.Bound())
+					fmt.Fprintf(w, "%s: %d int64 values, each within ±%.0f\n", bank.Name(), layout.Parameters(), bound)
 					fmt.Fprintln(w, "They are summed exactly, and every bank's weight is 1.")
 				} else {
-					fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bank.Bound())
+					fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bound)
 					fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n",
 						precision.ErrorBound, precision.Noise)
 				}
@@ -71,7 +71,7 @@ func newDescribeCommand() *cobra.Command {
 	addModelFlag(cmd, &options.Model)
 	cmd.Flags().StringVar(&options.StateDir, "state-dir", "", "as for submit")
 	cmd.Flags().BoolVar(&refresh, "refresh", false, "first ask the cluster whether the model has a new shape")
-	cmd.Flags().Uint64Var(&number, "round", 0, "list the tensors of this round (default: those of the newest shape)")
+	cmd.Flags().Uint64Var(&number, "round", 0, "describe this round (default: the newest shape)")
 	require(cmd, "kit")
 	return cmd
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,6 +52,7 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		outcome.Warning = strings.TrimSpace(doubtName(ctx, c, r) + " " + outcome.Warning)
 		warn(cmd, outcome)
 		unconfirmed, err := operate.Spread(ctx, c, outcome.Revision, *wait)
 		if err != nil {
@@ -57,6 +60,19 @@ func newRevokeCommand() *cobra.Command {
 		}
 		return printRevocation(cmd, r, outcome, unconfirmed)
 	})
+}
+
+// doubtName returns a warning if an operator's or a key holder's name may be misspelt. No roster lists those.
+func doubtName(ctx context.Context, c *remote.Cluster, r round.Revocation) string {
+	if r.Role != string(identity.Operator) && r.Role != string(identity.Holder) {
+		return ""
+	}
+	known, _ := operate.Certificates(ctx, c) // Without the list, the name is in doubt too.
+	if slices.ContainsFunc(known, func(k api.Certificate) bool { return k.Role == r.Role && k.Name == r.Name }) {
+		return ""
+	}
+	return fmt.Sprintf("The cluster has no record of a call from %s %q, or of a letter to it: check its spelling.",
+		r.Role, r.Name)
 }
 
 func printRevocation(cmd *cobra.Command, r round.Revocation, o *api.Outcome, unconfirmed []round.NodeName) error {
