@@ -11,7 +11,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
-// adminHandler serves /metrics, and /readyz, which succeeds while the holder reaches some node.
+// adminHandler serves /metrics, and /readyz, which succeeds while the holder reaches some node
+// and can take shares.
 func adminHandler(h *holder.Holder, server *holder.Server, credentials *identity.Credentials) http.Handler {
 	registry := prometheus.NewRegistry()
 	counter := func(name, help string, value func() uint64) prometheus.Collector {
@@ -41,6 +42,8 @@ func adminHandler(h *holder.Holder, server *holder.Server, credentials *identity
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if server.Reached() == 0 {
 			http.Error(w, "no node answers", http.StatusServiceUnavailable)
+		} else if err := h.Problem(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 	return mux

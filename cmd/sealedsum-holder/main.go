@@ -50,13 +50,19 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(&cobra.Command{
 		Use: "init NAME", Short: "Draw new keys for this holder, and print their card", Args: cobra.ExactArgs(1),
 		Long: "Draw new keys for this holder, and print their card, which is not secret. The banks put\n" +
-			"the card into their key. Earlier keys keep working until you delete their file.",
+			"the card into their key. Earlier keys keep working until 'retire' deletes them.",
 		Example: "  sealedsum-holder init --kit /etc/sealedsum-holder alder-holder > alder-holder.json",
 		RunE:    func(cmd *cobra.Command, args []string) error { return initialise(cmd, *dir, args[0]) },
 	}, &cobra.Command{
 		Use: "run", Short: "Run the holder; it may be stopped or killed at any moment", Args: cobra.NoArgs,
 		Example: "  sealedsum-holder run --kit /etc/sealedsum-holder",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return run(cmd.Context(), *dir) },
+	}, &cobra.Command{
+		Use: "retire", Short: "Delete this holder's older keys, if no round can need them", Args: cobra.NoArgs,
+		Long: "Delete this holder's older keys, once it has unmasked a round under a newer one in every model.\n" +
+			"Until then it deletes nothing, and says what it waits for. Restart the holder afterwards.",
+		Example: "  sealedsum-holder retire --kit /etc/sealedsum-holder",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return retire(cmd, *dir) },
 	})
 	return root
 }
@@ -78,26 +84,47 @@ func initialise(cmd *cobra.Command, dir, name string) error {
 	return json.NewEncoder(cmd.OutOrStdout()).Encode(card)
 }
 
-func run(ctx context.Context, dir string) error {
-	config, err := kit.ReadHolderConfig(dir)
-	if err != nil {
-		return err
+func open(dir string) (h *holder.Holder, k *kit.Kit, config kit.HolderConfig, err error) {
+	config, err = kit.ReadHolderConfig(dir)
+	if err == nil {
+		k, err = kit.OpenWithState(dir, config.DataDir)
 	}
-	k, err := kit.OpenWithState(dir, config.DataDir)
 	if err != nil {
-		return err
+		return nil, nil, config, err
 	}
 	self := k.Credentials.Self()
 	if self.Role != identity.Holder {
-		return fmt.Errorf("%s is the kit of %s: use a key holder's kit", dir, self)
+		return nil, nil, config, fmt.Errorf("%s is the kit of %s: use a key holder's kit", dir, self)
 	}
-	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("holder", self.Name)
-	h, err := holder.Open(holder.Config{
-		Dir: config.DataDir, Credentials: k.Credentials, Terms: k.Federation.Terms, Log: log,
+	h, err = holder.Open(holder.Config{
+		Dir: config.DataDir, Credentials: k.Credentials, Terms: k.Federation.Terms,
+		Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("holder", self.Name),
 	})
+	return h, k, config, err
+}
+
+func retire(cmd *cobra.Command, dir string) error {
+	h, k, _, err := open(dir)
 	if err != nil {
 		return err
 	}
+	h.RecallOrders(k.Federation.Genesis)
+	deleted, err := h.Retire()
+	for _, file := range deleted {
+		fmt.Fprintf(cmd.OutOrStdout(), "Deleted %s. Restart the holder, so that it forgets that key.\n", file)
+	}
+	if err == nil && deleted == nil {
+		fmt.Fprintln(cmd.OutOrStdout(), "This holder has no older key.")
+	}
+	return err
+}
+
+func run(ctx context.Context, dir string) error {
+	h, k, config, err := open(dir)
+	if err != nil {
+		return err
+	}
+	log := h.Log
 	server := holder.NewServer(h, k)
 	if config.AdminListen != "" {
 		listener, err := net.Listen("tcp", config.AdminListen)
@@ -112,20 +139,29 @@ func run(ctx context.Context, dir string) error {
 		log.Warn(warning)
 	}
 	log.Info("started", "version", version.Program, "terms", k.Federation.Terms.String())
-	go renewCertificate(ctx, k, server, log)
+	go renewCertificate(ctx, k, h, server)
 	server.Run(ctx)
 	return nil
 }
 
-// renewCertificate looks for the authority's letter from time to time.
-func renewCertificate(ctx context.Context, k *kit.Kit, server *holder.Server, log *slog.Logger) {
-	for pause := time.Second; clock.Sleep(ctx, pause); pause = inbox.Interval(k) {
+// renewCertificate looks for the authority's letter from time to time, and after any order, which may announce one.
+func renewCertificate(ctx context.Context, k *kit.Kit, h *holder.Holder, server *holder.Server) {
+	log, orders := h.Log, -1
+	for due := (time.Time{}); clock.Sleep(ctx, time.Second); {
+		if h.Orders() == orders && time.Now().Before(due) {
+			continue
+		}
+		orders = h.Orders()
 		// The nodes in the kit may all have been replaced.
 		present := *k
 		present.Federation.Nodes = server.Addresses()
 		cluster, before := remote.New(&present, nil), k.Credentials.Certificate()
 		err := inbox.Collect(ctx, k, cluster)
 		cluster.CloseIdle()
+		due = time.Now().Add(inbox.Interval(k))
+		if err != nil {
+			due = time.Now().Add(min(inbox.Interval(k), timing.Idle))
+		}
 		if cert := k.Credentials.Certificate(); !cert.Equal(before) {
 			log.Info("took in the authority's letter", "certificate_expires", cert.NotAfter)
 		} else if err != nil && k.Credentials.ExpiryWarning() != "" && ctx.Err() == nil {

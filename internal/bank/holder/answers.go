@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -61,23 +62,21 @@ func (h *Holder) part(r *roundShares, asked holders.Upload) (a holders.Answer, e
 }
 
 // judge passes an upload, unless there is a screen that it fails.
-// The absent holders' shares are durable before the answer leaves.
+// The other holders' shares that come with it are durable before the answer leaves.
 func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
 	u := r.find(call.Bank, round.Nonce(call.ID[:]))
 	if u == nil {
 		return errNoShare
 	}
-	for seat := range call.Spares {
-		if seat < 0 || seat >= len(r.Holders.Seats) || seat == r.Index {
-			return refusal.New(refusal.BadRequest, "seat %d is not another holder's", seat)
-		}
+	if err := cmp.Or(r.checkOthers(call.Spares), r.checkOthers(call.Copies)); err != nil {
+		return err
 	}
 	if r.charter.Plan.IsScreened() {
 		if err := h.screen(r, u, call); err != nil {
 			return err
 		}
 	}
-	if err := r.keepSpares(u, call.Spares); err != nil {
+	if err := r.keepSpares(u, call.Spares, call.Copies); err != nil {
 		return err
 	}
 	h.Counts.Passed.Add(1)
@@ -154,7 +153,10 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 		if r.Model == "" {
 			h.Counts.Unmasked.Store(uint64(r.Round))
 		}
-		go h.forgetBefore(r.Scope)
+		go func() {
+			h.witness(r, set, call.Pledges)
+			h.forgetBefore(r.Scope)
+		}()
 	}
 	return a, err
 }

@@ -245,7 +245,7 @@ func TestAHolderGivesOutItsSumOnlyForAThresholdOfPledges(t *testing.T) {
 
 func TestAHolderThatWasAwayGetsEveryShareThatItMissed(t *testing.T) {
 	p := newPanelWithLimit(t, 0)
-	const away, missed = 0, sparesPerCall + 1
+	const away, missed = 0, holders.SharesPerCall + 1
 	for bank := range missed {
 		e := p.encrypt(testBanks+bank, 1)
 		p.hand(1, e)
@@ -255,7 +255,7 @@ func TestAHolderThatWasAwayGetsEveryShareThatItMissed(t *testing.T) {
 		expectAnswer(t, "a spare share", p.ask(1, holders.Call{Judge: judge}), "")
 	}
 	ask := &holders.Spares{Seat: away}
-	for _, want := range []int{sparesPerCall, 1, 0} {
+	for _, want := range []int{holders.SharesPerCall, 1, 0} {
 		keep := p.ask(1, holders.Call{Spares: ask}).Missed
 		if len(keep.Shares) != want {
 			t.Fatalf("promise 10, that a fault costs only time: a call brings %d shares, want %d", len(keep.Shares), want)

@@ -192,12 +192,17 @@ func TestSharesAreDeletedOnlyOnceTheirRoundIsRecordedAsEnded(t *testing.T) {
 	}
 }
 
+// Another bank has a share in each of these rounds, and has gone on to no other, so none can be deleted.
 func TestAHolderKeepsOnlySoManyRounds(t *testing.T) {
+	t.Parallel()
 	p := newPanelWithLimit(t, 0)
-	for i := range maxRounds - 1 {
-		must.Do(os.Mkdir(p.holders[0].disk.path("shares", fmt.Sprint(100+i, "-abandoned")), 0o700))
+	for n := 2; n <= maxRounds; n++ {
+		expectAnswer(t, "the first bank", p.hand(0, p.encrypt(0, round.Number(n))), "")
+		expectAnswer(t, "the other", p.hand(0, p.encrypt(100+n, round.Number(n))), "")
 	}
-	expectAnswer(t, "one round too many", p.hand(0, p.encrypt(0, 2)), "never unmasked")
+	expectAnswer(t, "one round too many", p.hand(0, p.encrypt(0, maxRounds+1)), "never unmasked")
+	expectAnswer(t, "another bank starts it", p.hand(0, p.encrypt(1, maxRounds+1)), "")
+	expectAnswer(t, "the first bank joins it", p.hand(0, p.encrypt(0, maxRounds+1)), "")
 }
 
 func TestAHolderStartsOnlyWithSoundKeysAndTheirPledges(t *testing.T) {

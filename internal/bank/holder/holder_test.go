@@ -160,7 +160,7 @@ func TestASpareShareThatWasNotSavedIsNotOwed(t *testing.T) {
 	h, e := p.holders[0], p.envelopes[0]
 	r := must.Get(h.round(e.Header.Scope, nil))
 	must.Do(os.Remove(h.disk.roundPath(r.Scope, e.Header.ID().String()+".json")))
-	err := r.keepSpares(r.find(e.Header.Bank, e.Header.Nonce()), map[int][]byte{1: e.Sealed[1]})
+	err := r.keepSpares(r.find(e.Header.Bank, e.Header.Nonce()), map[int][]byte{1: e.Sealed[1]}, nil)
 	if err == nil || len(r.behind()) > 0 {
 		t.Errorf("the error is %v, and the seats %v are behind", err, r.behind())
 	}

@@ -18,8 +18,6 @@ const (
 	// maxAttempts bounds a bank's uploads in one round, and the sketches that are judged
 	// for it. Each is one more chance for a cheat, and one more answer for a lying node.
 	maxAttempts = 8
-	// sparesPerCall keeps a call that delivers missed shares to about half a megabyte.
-	sparesPerCall = 12
 )
 
 // roundShares is what a holder has of one round.
@@ -27,6 +25,8 @@ type roundShares struct {
 	*sharing.Seat
 	charter *holders.Charter
 	disk    disk
+	// starter is the bank whose share began the round, if that was in this run.
+	starter round.Bank
 	// pledged is the set whose pledge is known to be durable. It saves a second sync while the banks wait.
 	pledged  atomic.Pointer[round.Hash]
 	unmasked atomic.Bool
@@ -61,7 +61,7 @@ func (r *roundShares) load(log *slog.Logger) error {
 			u, err = r.add(holders.Share{Header: saved.Header, Sealed: saved.Sealed[r.Index]})
 		}
 		if err != nil {
-			log.Warn("a saved share is damaged, so this holder may not be able to unmask its round", "file", name, "error", err)
+			log.Warn("a saved share is damaged, so this holder needs another's copy", "file", name, "error", err)
 			return
 		}
 		u.saved = true
@@ -104,7 +104,7 @@ func (r *roundShares) keep(s holders.Share) (*upload, error) {
 	u.saving.Lock()
 	defer u.saving.Unlock()
 	if !u.saved {
-		err = r.disk.writeShares(r.Scope, u.id, savedShares{s.Header, map[int][]byte{r.Index: s.Sealed}})
+		err = r.disk.writeShares(r.Scope, u.id, savedShares{Header: s.Header, Sealed: map[int][]byte{r.Index: s.Sealed}})
 		u.saved = err == nil
 	}
 	return u, err
@@ -127,22 +127,19 @@ func (r *roundShares) find(bank round.Bank, nonce round.Nonce) *upload {
 	return r.banks[bank].find(nonce)
 }
 
-// keepSpares saves the sealed shares of the holders that have not answered for an upload.
+// keepSpares saves the sealed shares of the holders that have not answered for an upload, and copies of
+// some others.
 //
-// Nobody can tell yet whether those shares are good. So it refuses if the holders that
+// Nobody can tell yet whether the spares are good. So it refuses if the holders that
 // are not known to have every share would be more than the round can do without.
-func (r *roundShares) keepSpares(u *upload, spares map[int][]byte) error {
+func (r *roundShares) keepSpares(u *upload, spares, copies map[int][]byte) error {
 	u.saving.Lock()
 	defer u.saving.Unlock()
 	added, err := r.oweIfSafe(u, slices.Collect(maps.Keys(spares)))
-	if err != nil || len(spares) == 0 {
+	if err != nil {
 		return err
 	}
-	saved, err := r.disk.readSharesOf(r.Scope, u.id)
-	if err == nil {
-		maps.Copy(saved.Sealed, spares)
-		err = r.disk.writeShares(r.Scope, u.id, saved)
-	}
+	err = r.saveOthers(u, spares, copies)
 	if err != nil {
 		// A share that was not saved can never be delivered, so its holder would count as behind for the rest of the round.
 		r.mu.Lock()
@@ -152,6 +149,89 @@ func (r *roundShares) keepSpares(u *upload, spares map[int][]byte) error {
 		}
 	}
 	return err
+}
+
+// saveOthers adds other seats' shares to an upload's file. It needs the upload's lock.
+func (r *roundShares) saveOthers(u *upload, spares, copies map[int][]byte) error {
+	if len(spares)+len(copies) == 0 {
+		return nil
+	}
+	saved, err := r.disk.readSharesOf(r.Scope, u.id)
+	if err != nil {
+		u.saved = false // The next attempt writes the file anew.
+		return err
+	}
+	maps.Copy(saved.Sealed, spares)
+	if saved.Copies == nil {
+		saved.Copies = map[int][]byte{}
+	}
+	maps.Copy(saved.Copies, copies)
+	return r.disk.writeShares(r.Scope, u.id, saved)
+}
+
+// keepCopies saves another seat's shares of those uploads that this holder knows.
+func (r *roundShares) keepCopies(seat int, shares []holders.Share) error {
+	for _, share := range shares {
+		u, copies := r.find(share.Header.Bank, share.Header.Nonce()), map[int][]byte{seat: share.Sealed}
+		err := r.checkOthers(copies)
+		if err == nil && u != nil {
+			u.saving.Lock()
+			err = r.saveOthers(u, nil, copies)
+			u.saving.Unlock()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *roundShares) checkOthers(shares map[int][]byte) error {
+	for seat, sealed := range shares {
+		if seat < 0 || seat >= len(r.Holders.Seats) || seat == r.Index {
+			return refusal.New(refusal.BadRequest, "seat %d is not another holder's", seat)
+		}
+		if len(sealed) > round.MaxSealedBytes {
+			return refusal.New(refusal.BadRequest, "the share of seat %d is too large", seat)
+		}
+	}
+	return nil
+}
+
+// lacking returns the places of the uploads of which this holder has no share.
+func (r *roundShares) lacking(uploads []holders.Listed) (places []int) {
+	for i, listed := range uploads {
+		if r.find(listed.Bank, listed.Nonce) == nil {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// copies returns what this holder has of one seat's shares of some uploads. Nodes have seen them all before.
+func (r *roundShares) copies(call *holders.Copies) *holders.Keep {
+	found := &holders.Keep{Charter: r.charter}
+	for _, listed := range call.Uploads[:min(len(call.Uploads), holders.SharesPerCall)] {
+		u := r.find(listed.Bank, listed.Nonce)
+		if u == nil {
+			continue
+		}
+		saved, err := r.disk.readSharesOf(r.Scope, u.id)
+		sealed := saved.Sealed[call.Seat]
+		if saved.Copies[call.Seat] != nil {
+			sealed = saved.Copies[call.Seat]
+		}
+		if err == nil && sealed != nil {
+			found.Shares = append(found.Shares, holders.Share{Header: saved.Header, Sealed: sealed})
+		}
+	}
+	return found
+}
+
+func (r *roundShares) bankNames() []round.Bank {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Keys(r.banks))
 }
 
 // oweIfSafe returns those of the seats to which the upload was not owed before.
@@ -212,7 +292,7 @@ func (r *roundShares) spares(call *holders.Spares) *holders.Keep {
 		if saved, err := r.disk.readSharesOf(r.Scope, id); err == nil && saved.Sealed[call.Seat] != nil {
 			missed.Shares = append(missed.Shares, holders.Share{Header: saved.Header, Sealed: saved.Sealed[call.Seat]})
 		}
-		if len(missed.Shares) == sparesPerCall {
+		if len(missed.Shares) == holders.SharesPerCall {
 			break
 		}
 	}

@@ -74,19 +74,31 @@ func (s *Seat) UnsealShare(h holders.Header, sealed []byte) (ckks.UploadKey, err
 	return share, nil
 }
 
-func (s *Seat) pledgeMessage(set round.Hash) []byte {
-	b := slices.Concat([]byte("sealedsum pledge\n"), s.Charter[:], set[:])
-	return binary.BigEndian.AppendUint64(b, uint64(s.Round))
+func pledgeMessage(s holders.Scope, set round.Hash) []byte {
+	b := slices.Concat([]byte("sealedsum pledge 2\n"), s.Charter[:], set[:])
+	return append(binary.BigEndian.AppendUint64(b, uint64(s.Round)), s.Model...)
+}
+
+// HasSigned reports whether a pledge was made with these keys.
+func (k *Keys) HasSigned(p *holders.Pledged) bool {
+	return ed25519.Verify(k.sign.Public().(ed25519.PublicKey), pledgeMessage(p.Scope, p.Set), p.Pledge)
+}
+
+// IsPledgedBy reports whether the holder in a seat pledged for a set.
+func (s *Seat) IsPledgedBy(seat int, set round.Hash, pledge []byte) bool {
+	return s.Holders.IsSignedBy(seat, pledgeMessage(s.Scope, set), pledge)
 }
 
 // Pledge signs the hash of a set of uploads.
-func (s *Seat) Pledge(set round.Hash) []byte { return ed25519.Sign(s.keys.sign, s.pledgeMessage(set)) }
+func (s *Seat) Pledge(set round.Hash) []byte {
+	return ed25519.Sign(s.keys.sign, pledgeMessage(s.Scope, set))
+}
 
 // IsPledgedByThreshold reports whether a threshold of the holders pledged for a set.
 func (s *Seat) IsPledgedByThreshold(set round.Hash, pledges map[int][]byte) bool {
 	valid := 0
 	for seat, pledge := range pledges {
-		if s.Holders.IsSignedBy(seat, s.pledgeMessage(set), pledge) {
+		if s.IsPledgedBy(seat, set, pledge) {
 			valid++
 		}
 	}

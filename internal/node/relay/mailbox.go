@@ -28,9 +28,11 @@ type mailbox struct {
 	mu       sync.Mutex
 	polls    int // under way
 	polledAt time.Time
-	queue    []*holders.Call
-	posted   clock.Signal // wakes a poll
-	waiting  map[uint64]chan holders.Answer
+	// returns counts the polls that did not wait. A holder makes one when it starts, or has been cut off.
+	returns int
+	queue   []*holders.Call
+	posted  clock.Signal // wakes a poll
+	waiting map[uint64]chan holders.Answer
 }
 
 // Mailboxes has a node's mailbox for each key holder. Its zero value is ready for use.
@@ -56,6 +58,9 @@ func (r *Relay) mailbox(holder string) *mailbox {
 func (r *Relay) Poll(ctx context.Context, holder string, wait time.Duration) []holders.Call {
 	m := r.mailbox(holder)
 	m.notePoll(1)
+	if wait == 0 {
+		m.noteReturn()
+	}
 	defer m.notePoll(-1)
 	for until := time.Now().Add(wait); ctx.Err() == nil; clock.Await(ctx, nil, m.posted, time.Until(until)) {
 		if calls := m.take(); len(calls) > 0 || !time.Now().Before(until) {
@@ -80,6 +85,18 @@ func (m *mailbox) notePoll(change int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.polls, m.polledAt = m.polls+change, time.Now()
+}
+
+func (m *mailbox) noteReturn() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.returns++
+}
+
+func (m *mailbox) countReturns() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.returns
 }
 
 func (m *mailbox) take() (calls []holders.Call) {

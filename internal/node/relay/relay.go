@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -55,6 +56,8 @@ type Relay struct {
 	// troubles says, by seat, what is wrong with the holders in round troubled.
 	troubled round.Number
 	troubles map[int]trouble
+	// unwell has, by seat, why a holder failed its last probe.
+	unwell [round.MaxHolders]string
 }
 
 type trouble struct {
@@ -191,8 +194,11 @@ func (r *Relay) Describe(state *rules.State) (described []api.HolderStatus) {
 	}
 	p := r.panelOf(theRound)
 	for seat, holder := range p.Seats {
+		r.mu.Lock()
+		unwell := r.unwell[seat]
+		r.mu.Unlock()
 		described = append(described, api.HolderStatus{
-			Name: holder.Name, Away: !p.mailbox(holder.Name).isPresent(), Problem: p.trouble(seat).why,
+			Name: holder.Name, Away: !p.mailbox(holder.Name).isPresent(), Problem: cmp.Or(p.trouble(seat).why, unwell),
 		})
 	}
 	return described

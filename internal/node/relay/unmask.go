@@ -3,7 +3,9 @@ package relay
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
@@ -22,6 +24,9 @@ var unmaskTurns = peers.Turns{Length: timing.RoundTrip, Most: 12}
 // Run has the holders unmask each round that closes, until ctx ends. Every step may be
 // repeated, by any node, so a crash at any point loses only time.
 func (r *Relay) Run(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { r.watch(ctx) })
 	var closed round.Number
 	var turnAt time.Time
 	for ctx.Err() == nil {
@@ -67,6 +72,7 @@ func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound 
 	for seat, answer := range pledged.answers {
 		request.Pledges[seat] = answer.Pledge
 	}
+	p.showLateHolders(ctx, request)
 	released, err := p.askToUnmask(ctx, request)
 	if err != nil {
 		return err
@@ -84,6 +90,18 @@ func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound 
 	return err
 }
 
+// showLateHolders shows the pledges to the holders that made none in time, and does not wait for them.
+// Otherwise one that is always a little slow would never learn that it may delete earlier rounds.
+func (p panel) showLateHolders(ctx context.Context, request holders.Unmask) {
+	for _, seat := range p.present() {
+		if request.Pledges[seat] == nil {
+			p.catchUps.DoChan(fmt.Sprint("late ", p.scope, seat), func() (any, error) {
+				return p.ask(ctx, seat, holders.Call{Unmask: &request})
+			})
+		}
+	}
+}
+
 // askToUnmask waits for more than a threshold, since each further answer makes up for one that is a lie.
 // It asks again only those who have pledged, so a holder that has stopped is waited for just once.
 func (p panel) askToUnmask(ctx context.Context, request holders.Unmask) (outcome, error) {
@@ -93,7 +111,7 @@ func (p panel) askToUnmask(ctx context.Context, request holders.Unmask) (outcome
 	}
 	call := func(int) holders.Call { return holders.Call{Unmask: &request} }
 	o := p.askAll(ctx, seats, p.Threshold, true, call)
-	// A holder that has come back since the last upload is still behind. Its sum may make up for a false one.
+	// A holder that has only just come back is still behind. Its sum may make up for a false one.
 	isBehind := func(seat int) bool {
 		return refusal.Is(o.failures[seat], refusal.NotHeld) && !p.trouble(seat).isForGood
 	}
@@ -102,7 +120,7 @@ func (p panel) askToUnmask(ctx context.Context, request holders.Unmask) (outcome
 		defer cancel()
 		for _, seat := range seats {
 			if isBehind(seat) {
-				_ = p.deliverSpares(briefly, seat) // The round can do without it.
+				_, _ = p.bringShares(briefly, seat, p.sources(o), request.Banks) // The round can do without it.
 			}
 		}
 		o = p.askAll(ctx, seats, p.Threshold, true, call)
@@ -114,7 +132,7 @@ func (p panel) askToUnmask(ctx context.Context, request holders.Unmask) (outcome
 		}
 		p.noteTrouble(seat, trouble{why: why})
 		if why != "" && refusal.Is(o.failures[seat], refusal.NotHeld) {
-			p.catchUp(seat)
+			p.catchUp(seat, p.sources(o), request.Banks)
 		}
 	}
 	return o, p.shortfall(o)

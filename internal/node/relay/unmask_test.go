@@ -131,7 +131,9 @@ func TestTheStatusNamesTheHoldersThatARoundIsWaitingFor(t *testing.T) {
 
 		x.follow(refuse(isUnmask, refusal.NotHeld, 0, 1))
 		x.expect("just enough", x.unmask(), "", "")
-		x.expectAsked("holders that the round does not need", isSpares)
+		if asked, _ := x.asked(isSpares); asked == nil {
+			t.Error("holders that are behind were not caught up, though their sums could make up for a false one")
+		}
 		if got := x.problems(); got != "" {
 			t.Errorf("with just enough holders, the status says %q", got)
 		}

@@ -18,6 +18,15 @@ type Call struct {
 	Spares *Spares `json:"spares,omitempty"`
 	Keep   *Keep   `json:"keep,omitempty"`
 	Unmask *Unmask `json:"unmask,omitempty"`
+	// Lacks asks which of some uploads a holder has no share of. The answer has Lacking.
+	Lacks  []Listed `json:"lacks,omitempty"`
+	Copies *Copies  `json:"copies,omitempty"`
+	// Witness asks for the last pledge that a holder has seen by another, with this signing key. The answer has Pledged.
+	Witness []byte `json:"witness,omitempty"`
+	// Recall shows a holder a pledge of its own, which it has forgotten if its disk is old.
+	Recall *Pledged `json:"recall,omitempty"`
+	// Probe asks whether a holder could take an upload for the seat with this signing key. A refusal says why not.
+	Probe []byte `json:"probe,omitempty"`
 }
 
 // Check asks a holder to verify and save its share of a new upload. The answer has
@@ -42,6 +51,24 @@ type Judge struct {
 	// Parts are by seat. Spares has the sealed share of every holder that did not answer Check.
 	Parts  map[int][]byte `json:"parts,omitempty"`
 	Spares map[int][]byte `json:"spares,omitempty"`
+	// Copies has the sealed shares of some holders that did, in case one of those loses its own.
+	Copies map[int][]byte `json:"copies,omitempty"`
+}
+
+// SharesPerCall keeps a call or an answer that carries shares to about half a megabyte.
+const SharesPerCall = 12
+
+// Copies asks for one seat's sealed shares of up to SharesPerCall uploads. The answer has Missed.
+type Copies struct {
+	Seat    int      `json:"seat"`
+	Uploads []Listed `json:"uploads"`
+}
+
+// Pledged is one holder's pledge, with all that it signed.
+type Pledged struct {
+	Scope
+	Set    round.Hash `json:"set"`
+	Pledge []byte     `json:"pledge"`
 }
 
 // Spares asks for some of the shares that a holder keeps for another, which was away.
@@ -56,6 +83,8 @@ type Spares struct {
 type Keep struct {
 	Charter *Charter `json:"charter"`
 	Shares  []Share  `json:"shares"`
+	// CopiesFor, if it is set, is the other seat whose shares these are.
+	CopiesFor *int `json:"copies_for,omitempty"`
 }
 
 // Unmask asks a holder to pledge for a set of banks. The answer has Pledge. If the call has
@@ -82,8 +111,11 @@ type Answer struct {
 	// Part is the sketch of the masks times the holder's share. Only holders can read it.
 	Part []byte `json:"part,omitempty"`
 	// Behind lists the seats for which this holder keeps undelivered shares.
-	Behind []int         `json:"behind,omitempty"`
-	Missed *Keep         `json:"missed,omitempty"`
-	Pledge []byte        `json:"pledge,omitempty"`
-	Sum    *round.KeySum `json:"sum,omitempty"`
+	Behind []int `json:"behind,omitempty"`
+	// Lacking has places in the call's Lacks.
+	Lacking []int         `json:"lacking,omitempty"`
+	Pledged *Pledged      `json:"pledged,omitempty"`
+	Missed  *Keep         `json:"missed,omitempty"`
+	Pledge  []byte        `json:"pledge,omitempty"`
+	Sum     *round.KeySum `json:"sum,omitempty"`
 }
