@@ -166,6 +166,7 @@ func (c *checker) checkCluster(ctx context.Context) {
 	} else {
 		c.pass("terms", "round %d has %s, which keeps to this kit's terms", status.NewestRound, terms)
 	}
+	c.checkHolders(status)
 	if published, err := c.state.highestRound(resultsDir); err != nil {
 		c.fail("state", err)
 	} else if published > status.NewestRound {
@@ -176,6 +177,27 @@ func (c *checker) checkCluster(ctx context.Context) {
 		c.warn("round", "none is open, so the key and the bank's enrolment could not be checked. %s", status.Why)
 	} else {
 		c.checkOpenRound(ctx, status.OpenRound)
+	}
+}
+
+// checkHolders fails if too few key holders could take an upload.
+func (c *checker) checkHolders(status *api.Status) {
+	var missing []string
+	for _, holder := range status.Holders {
+		if holder.Away || holder.Problem != "" {
+			missing = append(missing, holder.Name)
+		}
+	}
+	key := c.keys().forUpload(status.NewestRound)
+	switch well := len(status.Holders) - len(missing); {
+	case len(status.Holders) == 0:
+	case missing == nil:
+		c.pass("holders", "all %d key holders can take an upload", well)
+	case key.Holders() != nil && well < key.Holders().Threshold:
+		c.fail("holders", refusal.New(refusal.Unavailable, "only %d key holders can take an upload, which needs %d; "+
+			"tell whoever runs %s", well, key.Holders().Threshold, strings.Join(missing, ", ")))
+	default:
+		c.warn("holders", "rounds go on without %s", strings.Join(missing, ", "))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -147,7 +148,14 @@ func newBankListCommand() *cobra.Command {
 			Banks     []bankListing `json:"banks"`
 			Caps      uint64        `json:"sum_of_caps"`
 			MaxWeight uint64        `json:"max_total_weight"`
+			// Holders have yet to pick up a renewed certificate.
+			Holders []string `json:"holders_waiting,omitempty"`
 		}{MaxWeight: ledger.Settings.Key.Residue.MaxWeight}
+		for _, cert := range known {
+			if cert.Role == string(identity.Holder) && cert.Issued.After(cert.Seen) {
+				result.Holders = append(result.Holders, cert.Name)
+			}
+		}
 		for _, m := range ledger.Members {
 			state := "suspended"
 			if m.Cap > 0 {
@@ -173,6 +181,10 @@ func newBankListCommand() *cobra.Command {
 			}
 			table.Flush()
 			fmt.Fprintf(w, "\nThe caps add up to %d of the %d that the key takes.\n", result.Caps, result.MaxWeight)
+			if result.Holders != nil {
+				fmt.Fprintf(w, "A renewed certificate is waiting for these key holders: %s.\n",
+					strings.Join(result.Holders, ", "))
+			}
 		})
 	})
 }

@@ -1,14 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -62,12 +66,36 @@ func newRoundResumeCommand() *cobra.Command {
 	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' was given")
 	require(cmd, "first-round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		if err := checkPublishedKey(ctx, c, cmd.Flag("kit").Value.String()); err != nil {
+			return err
+		}
 		outcome, err := operate.Resume(ctx, c, round.Number(*first))
 		if err != nil {
 			return err
 		}
 		return printOutcome(cmd, outcome, "Rounds go on")
 	})
+}
+
+// checkPublishedKey refuses a restored cluster whose orders lack the last key that was published with this kit.
+func checkPublishedKey(ctx context.Context, c *remote.Cluster, dir string) error {
+	key, err := kit.PublishedKey(dir)
+	if err != nil || key == (round.KeyID{}) {
+		return err
+	}
+	orders, err := cmp.Or(c.First, c).Orders(ctx)
+	if err != nil {
+		return err
+	}
+	for _, signed := range orders {
+		o := signed.Peek()
+		if o.Amend != nil && o.Amend.Key != nil && o.Amend.Key.ID == key ||
+			o.Reshape != nil && o.Reshape.BaseKey == key || slices.Contains(o.BarKeys, key) {
+			return nil
+		}
+	}
+	return refusal.New(refusal.BadRequest, "you published key %s after the backup, so the rounds would go on under "+
+		"one that it replaced; repeat any revocation, and then publish that key's file or a new key", key)
 }
 
 func printRoundState(cmd *cobra.Command, number uint64, state string) error {

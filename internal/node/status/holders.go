@@ -16,7 +16,7 @@ func (s *Service) describeHolders(state *rules.State, status *api.Status, isSurv
 	var missing, rejected []string
 	for i, holder := range status.Holders {
 		if !isSurveyed && holder.Problem != "" {
-			status.Holders[i].Problem = "it cannot unmask the round" // A bank's status names no other bank.
+			status.Holders[i].Problem = "it cannot take part" // A bank's status names no other bank.
 		}
 		if holder.Away || holder.Problem != "" {
 			missing = append(missing, fmt.Sprintf("%s (%s)", holder.Name, cmp.Or(status.Holders[i].Problem, "away")))

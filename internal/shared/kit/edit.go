@@ -1,11 +1,18 @@
 package kit
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Each function here replaces a file atomically, because a running node or bank may be reading it.
@@ -30,10 +37,47 @@ func (c NodeConfig) Write(dir string) error {
 
 // SetNodes replaces the addresses of the nodes in the kit in dir.
 func SetNodes(dir string, nodes []Address) error {
-	federation, err := ReadFederation(dir)
+	federation, err := readDealt(dir)
 	if err != nil {
 		return err
 	}
 	federation.Nodes = nodes
 	return federation.Write(dir)
+}
+
+// NodesIn returns the addresses in a copy of federation.json, if that is of the same federation as the kit in dir.
+func NodesIn(path, dir string) ([]Address, error) {
+	own, err := readDealt(dir)
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var other Federation
+	if json.Unmarshal(text, &other) != nil || other.Genesis != own.Genesis || len(other.Nodes) == 0 {
+		return nil, fmt.Errorf("%s is not a %s of this kit's federation", path, FederationFile)
+	}
+	return other.Nodes, nil
+}
+
+// publishedKeyFile names the last key that was published with an operator's kit. A backup may be from before it.
+const publishedKeyFile = "published-key"
+
+// NotePublishedKey remembers a key in the operator's kit in dir.
+func NotePublishedKey(dir string, key round.KeyID) error {
+	return durable.WriteFile(filepath.Join(dir, publishedKeyFile), fmt.Appendln(nil, key), 0o644)
+}
+
+// PublishedKey returns the key that was last noted, or 0.
+func PublishedKey(dir string) (key round.KeyID, err error) {
+	path := filepath.Join(dir, publishedKeyFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return key, nil
+	} else if err == nil && key.UnmarshalText(bytes.TrimSpace(text)) != nil {
+		err = fmt.Errorf("%s is damaged: publish the newest key's file again", path)
+	}
+	return key, err
 }

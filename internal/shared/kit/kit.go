@@ -4,6 +4,7 @@
 //	seal-key.pem                 opens what the authority seals to it
 //	node-ca.pem, member-ca.pem   whom it trusts
 //	federation.json              the model's layout, the terms, and where the nodes are
+//	choices.json                 what its owner has chosen for itself, which goes before federation.json
 //	keys/*.pem                   banks only: the federation's secret keys
 //	state/                       banks only: what the bank remembers, unless it names another folder
 //	node.toml                    nodes only: addresses, folders and limits
@@ -85,8 +86,17 @@ func (f Federation) Encode() ([]byte, error) {
 	return append(text, '\n'), err
 }
 
-// ReadFederation reads the federation.json in dir.
+// ReadFederation reads the federation.json in dir, with its owner's [Choices] in place of what was dealt.
 func ReadFederation(dir string) (Federation, error) {
+	f, err := readDealt(dir)
+	if err != nil {
+		return f, err
+	}
+	choices, err := readChoices(dir)
+	return choices.applyTo(f), err
+}
+
+func readDealt(dir string) (Federation, error) {
 	path := filepath.Join(dir, FederationFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,25 @@
+package status
+
+import (
+	"fmt"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+)
+
+// barredKey explains an open round that lacks its quorum, and can get no more uploads because of its key.
+func (s *Service) barredKey(state *rules.State, status *api.Status) string {
+	first, n := state, status.OpenRound
+	if s.View.FirstModel != nil {
+		first, _ = s.View.FirstModel.State()
+	}
+	if n == 0 || status.Receipts >= status.Quorum || !first.IsLeakedAndReplaced(state.BaseKeyIn(n)) {
+		return ""
+	}
+	remedy := "abandon it"
+	if first.IsLeakedAndReplaced(state.BaseKeyIn(n + 1)) {
+		remedy = "publish a new key, which abandons it"
+	}
+	return fmt.Sprintf("Round %d takes no more uploads, since its key has been replaced and a revoked bank may "+
+		"hold that: %s.", n, remedy)
+}
