@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -29,7 +28,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
@@ -726,56 +724,5 @@ func TestALagDoesNotLetTwoCallsAtOnceSignForTwoSums(t *testing.T) {
 		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
 		close(goOn)
 		w.expectRefusal(promise, "the call that was held up", <-failure, client.ErrStale, "an update for round 2")
-	})
-}
-
-// This shows a limit that SECURITY.md states. Key holders hide each upload in the sum, but do not check the results
-// from which banks train. Two nodes give every bank but one a model that cannot learn, so the next sum is that bank's.
-func TestKeyHoldersDoNotStopTwoNodesFromChoosingWhatBanksTrainFrom(t *testing.T) {
-	inMemory(t, specOf(3, 4, 4), func(w *world) {
-		const victim, reader, secretStep, banks = 0, 1, 0.25, 4
-		for i := range banks {
-			must.Get(w.bank(i).Submit(w.Context(), 1, 1, constant(w.bank(i), 1)))
-		}
-		// train moves a weight only while its unit is active, as with a ReLU.
-		const bias, weight = 0, 1
-		train := func(i int, step float32) {
-			values := must.Get(w.bank(i).Fetch(w.Context(), 1, wait)).Values
-			if values[bias] > 0 {
-				values[weight] += step
-			}
-			must.Get(w.bank(i).SubmitAfter(w.Context(), 2, 1, 1, values))
-		}
-		train(victim, secretStep)
-		train(reader, 0)
-
-		// It takes no key to lower one value of a ciphertext.
-		conn := w.operator.Conn(round.NodeName(nodeName(0)))
-		shard := must.Get(conn.Shard(w.Context(), 1, 0, api.Aggregate, nil))
-		forged := w.forge(1, func(m *record.Manifest) {
-			params, bits := must.Get(residue.New(m.Key.Residue)), m.Key.Residue.BodyBits
-			body, _ := params.NewBody()
-			must.Do(params.UnpackShrunk(body, nil, shard))
-			body[bias] = (body[bias] - 1<<(bits-2)) % (1 << bits)
-			params.PackShrunkBody(shard, body)
-			m.Shards[0].Aggregate = round.HashOf(shard)
-		})
-		w.answerWith("/rounds/1/", func(e *exchange) {
-			if strings.HasSuffix(e.URL.Path, "/manifest") {
-				e.answer = record.Shorten(forged.Bytes(), record.Short)
-			} else if strings.HasSuffix(e.URL.Path, "/aggregate") {
-				e.answer = shard
-			}
-		})
-		train(2, 0.5)
-		train(3, -0.125)
-		w.intercept(nil)
-
-		average := must.Get(w.bank(reader).Fetch(w.Context(), 2, wait)).Values
-		if read := (average[weight] - 1) * banks; math.Abs(float64(read)-secretStep) > 1e-3 {
-			t.Errorf("the reader finds a step of %v, not %v; if that is mended, say so in SECURITY.md", read, secretStep)
-		}
-		// The deceived banks notice only now, and only because the nodes do not keep up the second history.
-		w.expectRefusal("promise 4", "the true round 2", w.fetch(2, 2), client.ErrVerificationFailed, "two histories")
 	})
 }

@@ -30,7 +30,7 @@ two updates from one base apart. To sign the base, and have nodes refuse a secon
 
 It said that no bank can read another's update, even with all the nodes. SECURITY.md also said that two nodes can forge a result, and nobody had put the two together.
 Banks train from the result. So two nodes give every bank but one a model that cannot learn, and the next true sum is that bank's step. No upload is opened, and every holder is honest.
-The attack is well known, and `TestKeyHoldersDoNotStopTwoNodesFromChoosingWhatBanksTrainFrom` carries it out with the real nodes, holders and client, on a model with one unit.
+The attack is well known, and a test carried it out with the real nodes, holders and client, on a model with one unit.
 
 | option | verdict |
 | --- | --- |

@@ -221,3 +221,44 @@ func TestOnlyTheBankThatGaveABadShareIsNamedAndItsHolderIsLeftAlone(t *testing.T
 		x.expectAsked("a holder that cannot help in this round", isKeep)
 	})
 }
+
+func TestAHolderWhoseDiskHangsKeepsNoOtherFromCatchingUp(t *testing.T) {
+	withFederation(t, func(x *federation) {
+		x.follow(all(keepSpares("first"), x.delay(isSpares, time.Hour, 1)))
+		must.Do(x.screen(x.claim(nil)))
+		pass(timing.QueueWait + time.Second)
+		x.expectAsked("a share that the second holder has too", isKeep, 0)
+	})
+}
+
+func TestAHolderThatIsTooSlowToPledgeIsShownThePledges(t *testing.T) {
+	withFederation(t, func(x *federation) {
+		x.close()
+		x.follow(x.delay(isUnmask, time.Second, 0))
+		x.expect("one that is slow", x.unmask(), "", "")
+		x.expectAsked("so that it can delete earlier rounds", isSum, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+	})
+}
+
+// No holder that is away, and none that does not pass the upload, counts as a keeper.
+func TestEveryShareGoesToMoreHoldersThanMayFailToPassIt(t *testing.T) {
+	withFederation(t, func(x *federation) {
+		x.sendAway(3)
+		x.follow(x.delay(isJudge, time.Second, 0, 1, 2, 4, 5, 6, 7, 8))
+		must.Do(x.screen(x.claim(nil)))
+		var keepers [seats]int
+		x.asked(func(call holders.Call) bool {
+			if isJudge(call) {
+				for _, kept := range []map[int][]byte{call.Judge.Spares, call.Judge.Copies} {
+					for seat := range kept {
+						keepers[seat]++
+					}
+				}
+			}
+			return false
+		})
+		if slices.Min(keepers[:]) <= seats-threshold {
+			t.Errorf("the seats' shares went to so many others: %v", keepers)
+		}
+	})
+}

@@ -1,0 +1,28 @@
+# Bug 60: A key holder that misses 64 openings refuses every later round
+
+Status: mended.
+
+## How it showed
+
+A holder that was always a little slow, or every holder after 64 abandoned rounds, refused all uploads until somebody deleted files. It also kept all those rounds in memory.
+
+## The cause
+
+A holder deleted old shares only when it gave out a sum, and nodes asked only the quick ones for that. At 64 rounds it refused new ones, and so could never give one out.
+
+## The fix
+
+Nodes show the pledges to late holders too. A holder that starts a round deletes those that are behind four later ones with a quorum. From 64 rounds of a model on, it also deletes
+any whose banks all have shares in 32 later ones. The limit is now for each bank. Simply dropping the oldest round would have let a bank and a node push out the real one.
+
+## The tests
+
+`TestAHolderThatOpensNoRoundStillTakesNewOnes`, `TestAHolderKeepsOnlyAFewRoundsThatHaveAQuorum`, `TestAHolderKeepsOnlySoManyRounds` and `TestAHolderThatIsTooSlowToPledgeIsShownThePledges`.
+
+## What it cost
+
+One more call to each late holder. A holder's records of pledges and ended rounds still grow, by 8 kB a round.
+
+## The attack
+
+Not attacked yet.
