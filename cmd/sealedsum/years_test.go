@@ -151,6 +151,7 @@ parameters = 1000
 bound = 8.0
 total_weight = 3000
 quorum = 15
+allow_waiting_for_weight = true
 deadline = "1h"
 banks = "banks.csv"
 requests = "requests"

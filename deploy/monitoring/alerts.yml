@@ -19,10 +19,10 @@ groups:
           runbook: docs/runbook.md#sealedsumroundatrisk
 
       - alert: SealedSumRoundDelayed
-        expr: max by (job, model) (sealedsum_round_remaining_seconds < -30 and sealedsum_round_receipts < sealedsum_round_quorum)
+        expr: max by (job, model) (sealedsum_round_remaining_seconds) < -30
         labels: {severity: critical}
         annotations:
-          summary: The open round is past its deadline without a quorum.
+          summary: The open round is past its deadline, without a quorum or with too much of its weight in one bank.
           runbook: docs/runbook.md#sealedsumrounddelayed
 
       - alert: SealedSumRoundNotPublishing

@@ -58,9 +58,11 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SealedSumRoundDelayed"}', value: 1}
+      # It has its quorum by now. A round that is still open waits for more weight.
       - eval_time: 25m
         expr: *firing
-        exp_samples: []
+        exp_samples:
+          - {labels: '{alertname="SealedSumRoundDelayed"}', value: 1}
 
   - name: a closed round is stuck
     interval: 1m

@@ -386,7 +386,8 @@ func overrideAndLoseAnAddedModelsRound(w *world) {
 // newClusterFile describes three other machines. A restore takes the roster and the settings from the backup.
 func (w *world) newClusterFile() string {
 	dir := w.TempDir()
-	text := `federation = {name = "dev", profile = "compact", parameters = 1000, bound = 8.0, quorum = 4, deadline = "1h"}
+	text := `federation = {name = "dev", profile = "compact", parameters = 1000, bound = 8.0, quorum = 4, ` +
+		`deadline = "1h", allow_waiting_for_weight = true}
 		node_defaults = {bind = "127.0.0.1"}`
 	for bank := range w.banks {
 		text += fmt.Sprintf("\n[[bank]]\nname = %q\ncap = 1000", devcluster.BankName(bank))

@@ -98,7 +98,7 @@ class Cluster:
             f'retain_rounds = {RETAINED}\ncertificate_lifetime = "{o.lifetime or 86400}s"\n'
         )
         text += f"norm_limit = {NORM_LIMIT}.0\n" * bool(self.holders)
-        text += "allow_exposing_heavy_banks = true\n" * o.any_weight
+        text += "allow_exposing_heavy_banks = true\n" * o.any_weight + "allow_waiting_for_weight = true\n"
         weights = f"cap = {CAP}\n" + "min_weight = 1\n" * o.any_weight
         text += "".join(f'[[bank]]\nname = "{bank}"\n{weights}' for bank in BANKS)
         text += "".join(f'[[holder]]\nname = "{h}"\ncard = "{h}.json"\n' for h in self.holders)

@@ -80,6 +80,7 @@ type federationTable struct {
 	Requests            string `toml:"requests"`
 	CertificateLifetime string `toml:"certificate_lifetime"`
 	ExposeHeavyBanks    bool   `toml:"allow_exposing_heavy_banks"`
+	WaitForWeight       bool   `toml:"allow_waiting_for_weight"`
 }
 
 type nodeSettings struct {
@@ -185,7 +186,8 @@ func (c *clusterFile) federation() Federation {
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance,
 		TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
 		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestPortion: t.LargestPortion,
-		Manual: t.Manual, RetainRounds: t.RetainRounds,
+		NoWaitForWeight: t.LargestPortion != 0 && !t.WaitForWeight,
+		Manual:          t.Manual, RetainRounds: t.RetainRounds,
 		Deadline:     c.duration("deadline", t.Deadline),
 		Cadence:      c.duration("cadence", t.Cadence),
 		ReplaceAfter: c.duration("replace_after", t.ReplaceAfter),

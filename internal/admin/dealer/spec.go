@@ -57,6 +57,8 @@ type Federation struct {
 	// LeastQuorum and LargestPortion are the terms in the banks' kits. The least quorum
 	// is Quorum unless it is given.
 	LeastQuorum, LargestPortion int
+	// NoWaitForWeight is as in policy.Settings. A cluster file has it unless it says otherwise.
+	NoWaitForWeight bool
 
 	// The remaining settings mean the same as those in policy.Settings.
 	Quorum       int
@@ -212,6 +214,7 @@ func (s Spec) genesis(key *ckks.Key) policy.Genesis {
 		Manual:       f.Manual,
 		RetainRounds: f.RetainRounds,
 		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks, LowBits: f.LowBits,
+		NoWaitForWeight: f.NoWaitForWeight,
 	}}
 	for _, bank := range s.Banks {
 		g.Members = append(g.Members, policy.Member{Bank: round.Bank(bank.Name), Least: bank.Least, Cap: bank.Cap})

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // exposeSetting is how a cluster file says that its heavy banks need not be hidden.
 const exposeSetting = "allow_exposing_heavy_banks"
+
+// waitSetting is how it says that a round with its quorum may have to wait for more weight.
+const waitSetting = "allow_waiting_for_weight"
 
 // DefaultLeastWeight is a quarter of the cap, rounded up. Each halving of the least
 // weights adds a bit to every value of a compact upload, and a bank's number of
@@ -39,6 +43,11 @@ func (c *clusterFile) checkPortion(s Spec) {
 		c.refuse("bank %q has more than the largest portion of %d%% of all the caps, so no round could publish with "+
 			"its full weight: lower every cap to at most %d, or set federation.%s = true",
 			heaviest.Name, portion, limit, exposeSetting)
+	case s.Federation.NoWaitForWeight:
+		terms := round.Terms{Quorum: s.Federation.Quorum, LargestPortion: portion}
+		if err := policy.CheckNoWait(s.Roster(), terms); err != nil {
+			c.refuse("%v, or accept that wait with federation.%s = true", err, waitSetting)
+		}
 	}
 }
 

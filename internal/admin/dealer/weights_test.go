@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
+
+const mayWait = waitSetting + " = true"
 
 // readRoster reads a cluster file for 5 million parameters, with these further settings and caps.
 func readRoster(t *testing.T, settings string, caps ...uint64) (Spec, error) {
@@ -24,7 +27,7 @@ func readRoster(t *testing.T, settings string, caps ...uint64) (Spec, error) {
 }
 
 func TestDefaultPortionHidesABankFromTheSecondHeaviest(t *testing.T) {
-	terms := must.Get(readRoster(t, "", 1000, 1000, 1000, 1000)).Federation.terms()
+	terms := must.Get(readRoster(t, mayWait, 1000, 1000, 1000, 1000)).Federation.terms()
 	// Whatever two banks weigh, the rest must outweigh the heavier of them.
 	for second := uint64(1); second <= 1000; second += 37 {
 		for rest := uint64(2); rest <= 1000; rest++ {
@@ -49,15 +52,29 @@ func TestARosterThatExposesABankNeedsTheClusterFileToSaySo(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
-		spec, err := readRoster(t, c.settings+"\nallow_exposing_heavy_banks = true", c.caps...)
+		spec, err := readRoster(t, c.settings+"\nallow_exposing_heavy_banks = true\n"+mayWait, c.caps...)
 		if err != nil {
 			t.Errorf("%s: opting out: %v", want, err)
 		} else if portion := spec.Federation.LargestPortion; portion != 0 && portion != 50 {
 			t.Errorf("%s: opting out left a portion of %d", want, portion)
 		}
 	}
-	must.Get(readRoster(t, "", 147, 100, 100, 100))
-	must.Get(readRoster(t, "", 194, 194, 100, 100))
+	must.Get(readRoster(t, mayWait, 147, 100, 100, 100))
+	must.Get(readRoster(t, mayWait, 194, 194, 100, 100))
+}
+
+func TestARosterThatCouldHoldARoundOpenNeedsTheClusterFileToSaySo(t *testing.T) {
+	// The least weights are a quarter of the caps, so it takes nine others to outweigh a whole cap twice.
+	few, enough := slices.Repeat([]uint64{1000}, 12), slices.Repeat([]uint64{1000}, 13)
+	if _, err := readRoster(t, "", few...); err == nil || !strings.Contains(err.Error(), mayWait) {
+		t.Errorf("a quorum of 9 gave %v", err)
+	}
+	if must.Get(readRoster(t, mayWait, few...)).Federation.NoWaitForWeight {
+		t.Error("the cluster file accepts the wait, and orders would be held to the rule all the same")
+	}
+	if !must.Get(readRoster(t, "", enough...)).Federation.NoWaitForWeight {
+		t.Error("orders would not be held to the rule")
+	}
 }
 
 func TestThreeHundredBanksWithZipfCapsUploadAtMost21MBByDefault(t *testing.T) {
@@ -65,7 +82,7 @@ func TestThreeHundredBanksWithZipfCapsUploadAtMost21MBByDefault(t *testing.T) {
 	for i := range caps {
 		caps[i] = uint64(1e7 / math.Pow(float64(i+1), 1.2))
 	}
-	spec := must.Get(readRoster(t, "", caps...))
+	spec := must.Get(readRoster(t, mayWait, caps...))
 	bytes := must.Get(residue.New(must.Get(plan.New(spec.Request())).Residue)).WholeUpdateBytes()
 	if bytes > 21e6 {
 		t.Errorf("an upload has %d bytes", bytes)

@@ -70,3 +70,32 @@ func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
 	s.vouched.add(n, 2*state.Settings.RetainRounds+1)
 	return true
 }
+
+// maxUnprovenRounds is how many rounds a node believes to have published on the ledger's word alone.
+const maxUnprovenRounds = 1 << 16
+
+// manifestsDue is manifestsToKeep, but a forged head cannot make it go through rounds without end. If the
+// latest is far beyond any that two nodes have vouched for, only its own manifest is due, until that is found.
+func (s *Store) manifestsDue(state *rules.State) []File {
+	proven := round.Number(0)
+	if vouched := s.vouched.list(); len(vouched) > 0 {
+		proven = vouched[len(vouched)-1]
+	}
+	unproven := state.Latest - min(proven, state.Latest)
+	for _, gap := range state.Gaps {
+		if gap.First > proven && gap.Last < state.Latest {
+			unproven -= min(unproven, gap.Last-gap.First+1)
+		}
+	}
+	if unproven > maxUnprovenRounds {
+		return []File{manifestFile(state.Latest)}
+	}
+	return manifestsToKeep(state, s.self)
+}
+
+// proveLatest looks for the vouchers of the latest round, if manifestsDue may need them.
+func (s *Store) proveLatest(state *rules.State) {
+	if state.Latest > maxUnprovenRounds {
+		s.isVouchedFor(state, state.Latest)
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 // Unfinished counts what this node must hold by some state, and has not verified since it started.
 func (s *Store) Unfinished(state *rules.State) int {
-	count := s.countUnverified(manifestsToKeep(state, s.self), 0)
+	count := s.countUnverified(s.manifestsDue(state), 0)
 	for _, r := range state.Rounds {
 		count += s.unfinishedIn(state, r, math.MaxInt64, 0)
 	}
@@ -86,7 +86,7 @@ func (s *Store) Holding() (round.Holding, error) {
 			h.Finished[r.Number] = r.Revision
 		}
 	}
-	manifests := manifestsToKeep(state, s.self)
+	manifests := s.manifestsDue(state)
 	if s.countUnverified(manifests, h.RereadFor) == 0 {
 		h.ManifestsCompleteFor = state.UsableNodes()
 	}

@@ -65,7 +65,7 @@ func (s *State) openRound(n round.Number, now time.Time) (*Change, error) {
 		return nil, nil
 	case n > s.Newest+1:
 		return nil, refusal.New(refusal.BadRequest, "the next round is %d, not %d", s.Newest+1, n)
-	case s.Current() != nil:
+	case s.Current() != nil || s.LacksNewestRound():
 		return nil, refusal.New(refusal.NotPublished, "round %d has not published; wait for it or abandon it", s.Newest)
 	case s.Shortfall() != "":
 		return nil, refusal.New(refusal.BadRequest, "%s", s.Shortfall())
@@ -75,7 +75,7 @@ func (s *State) openRound(n round.Number, now time.Time) (*Change, error) {
 }
 
 func (s *State) abandon(n round.Number) (*Change, error) {
-	if r := s.Current(); r == nil || r.Number != n {
+	if n != s.Newest || s.Current() == nil && !s.LacksNewestRound() {
 		return nil, policy.CannotAbandon(n)
 	}
 	c := s.edit()

@@ -30,7 +30,7 @@ type Clock struct {
 // An error means that the replicas' sums do not match the receipts. The round
 // must not publish, and the error says why.
 func (s *State) Next(clock Clock) (*Change, error) {
-	if s.Unreadable != nil {
+	if s.Unreadable != nil || s.LacksNewestRound() {
 		return nil, nil
 	}
 	var miscount error

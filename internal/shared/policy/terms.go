@@ -2,10 +2,12 @@ package policy
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -33,7 +35,9 @@ func (p *Policy) decideTerms(o *Order, by identity.Identity) (effect, error) {
 		return nil, refusal.New(refusal.Terms,
 			"a quorum of %d lets a bank work out another's update; keep it at %d or more", terms.Quorum, round.MinQuorum)
 	}
-	if err := cmp.Or(terms.Check(), settings.check(p.active), p.checkWeights(settings, Member{})); err != nil {
+	proposed := *p
+	proposed.Terms = terms
+	if err := cmp.Or(terms.Check(), settings.check(p.active), proposed.checkWeights(settings, Member{})); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
 	seconds := func(other Proposal) bool {
@@ -49,4 +53,29 @@ func (p *Policy) decideTerms(o *Order, by identity.Identity) (effect, error) {
 		return nil, nil
 	}
 	return func(p *Policy) { p.Proposals = append(others, Proposal{by, terms}) }, nil
+}
+
+// CheckNoWait refuses a roster in which one bank's cap is too large a portion beside the lightest banks that make
+// up a quorum. Such a round can neither publish nor drop the heavy receipt, so it waits for more banks, who may never come.
+func CheckNoWait(roster residue.Roster, terms round.Terms) error {
+	if terms.LargestPortion == 0 || terms.Quorum < 1 || len(roster) < terms.Quorum {
+		return nil
+	}
+	roster = slices.SortedFunc(slices.Values(roster), func(a, b residue.WeightRange) int {
+		return cmp.Or(cmp.Compare(a.Least, b.Least), cmp.Compare(b.Cap, a.Cap))
+	})
+	var lightest uint64
+	for _, bank := range roster[:terms.Quorum] {
+		lightest = residue.AddWeights(lightest, max(bank.Least, 1))
+	}
+	for i, bank := range roster {
+		others := lightest - max(roster[min(i, terms.Quorum-1)].Least, 1)
+		if !terms.MetBy(round.Weights{Banks: terms.Quorum, Heaviest: bank.Cap, Total: residue.AddWeights(bank.Cap, others)}) {
+			return fmt.Errorf("a bank with a cap of %d has more than %d%% of the weight if the other %d banks of a quorum "+
+				"bring only their least weights, %d in all, and that round would stay open past its deadline: "+
+				"lower that cap, or raise the least weights or the quorum",
+				bank.Cap, terms.LargestPortion, terms.Quorum-1, others)
+		}
+	}
+	return nil
 }

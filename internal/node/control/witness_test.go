@@ -1,0 +1,145 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const noDroppedReceipt = "promise 2, that a round does not publish without a receipted update"
+
+// deleteReceipts takes all of the newest round's receipts out of the ledger, as any node can.
+func (x *cluster) deleteReceipts() {
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		return &rules.Change{Head: new(s.Head), Retire: []round.Number{s.Newest}}, nil
+	})
+}
+
+func (n *node) restart() *node { return n.x.prepare(n.self, n.disk).join() }
+
+// confirm has the node confirm the receipt of a bank in round 1.
+func (n *node) confirm(bank round.Bank) error {
+	s := n.x.state()
+	receipt, _ := s.ReceiptOf(1, bank)
+	return n.Witness(n.x.Context(), s, receipt)
+}
+
+func twoGroups(s *policy.Settings) { s.GroupBanks = 1 }
+
+func TestANodeRemembersAReceiptThroughARestart(t *testing.T) {
+	for name, see := range map[string]func(*node){
+		"that it confirmed": func(a *node) { must.Do(a.confirm("bank-0")) },
+		"that it only read": func(a *node) { a.run(a.report)() },
+	} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			a := x.start("a")
+			x.receive(0)
+			see(a)
+			x.deleteReceipts()
+			x.receive(1)
+			x.step()
+			a = a.restart()
+			a.run(a.report)
+			a.storeResults(nil, 0, 1)
+			x.expectAfter(never, noDroppedReceipt+", a voucher without a receipt "+name, a.vouches)
+			a.expectObjection("the receipt of bank-0")
+		})
+	}
+}
+
+func TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		x.receive(0)
+		a.disk.Fail(blobstest.Put, witnessFile, errBroken)
+		if a.confirm("bank-0") == nil {
+			t.Error("it confirms a receipt that a restart would make it forget")
+		}
+		a.disk.Intercept(nil)
+		x.step()
+		must.Do(a.confirm("bank-0"))
+		a = a.restart()
+		x.receive(1)
+		for _, phase := range []round.Phase{round.Closed, round.Open} {
+			x.forge(func(r *round.Round) { r.Phase = phase })
+			if a.confirm("bank-1") == nil || !a.HasSeenClosed(1) {
+				t.Errorf("promise 7: it confirms a receipt from after the close, in a round that is now called %s", phase)
+			}
+			must.Do(a.confirm("bank-0"))
+		}
+	})
+}
+
+func TestANodeSignsNoFinalSumOfAGroupWithoutAReceiptThatItSaw(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		withCluster(t, 6, twoGroups, func(x *cluster) {
+			a := x.start("a")
+			x.receive(0, 2)
+			a.run(a.report)()
+			if isDeleted {
+				x.deleteReceipts()
+			}
+			x.forge(func(r *round.Round) { r.Phase = round.Closed })
+			a = a.restart()
+			s := x.state()
+			if err := a.checkBeforeFinalSum(x.Context(), s, s.Current()); (err != nil) != isDeleted {
+				t.Errorf("%s: with the receipts deleted (%t), the answer is %v", noDroppedReceipt, isDeleted, err)
+			}
+			if !a.restart().HasSeenClosed(1) && !isDeleted {
+				t.Error("it would sign a final sum, and forget that the round has closed")
+			}
+			if isDeleted {
+				a.run(a.reportPartials)
+				x.expectAfter(never, noDroppedReceipt+", a signature that the group is empty", func(s *rules.State) bool {
+					g, _ := s.Group(firstGroup)
+					return len(g.Sums) > 0
+				})
+			}
+		})
+	}
+}
+
+// Node a and the liar confirm a receipt while b is away. The liar deletes it, and b is then its second voucher.
+// To b that looks just like a round in which a has died and nobody lies, which must publish.
+func TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt(t *testing.T) {
+	if knownbug.Stands(t, "bug 13", "b vouches for a round without a confirmed receipt") {
+		return
+	}
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		x.deleteReceipts()
+		x.receive(1)
+		x.step()
+		b := x.start("b")
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		pass(never)
+		if b.vouches(x.state()) {
+			x.Error("b vouches for a round without a confirmed receipt")
+		}
+	})
+}
+
+// The liar shows a the close, and keeps it from b. It has a's voucher, and b's confirmation of a later receipt.
+func TestANodeThatMissedTheCloseConfirmsNoLateReceipt(t *testing.T) {
+	if knownbug.Stands(t, "bug 14", "b confirms a receipt in a round that a has vouched for") {
+		return
+	}
+	withClosedRound(t, func(x *cluster, a *node, stop func()) {
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", a.vouches)
+		stop()
+		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		x.receive(1)
+		if x.start("b").confirm("bank-1") == nil {
+			x.Error("b confirms a receipt in a round that a has vouched for")
+		}
+	})
+}
