@@ -22,6 +22,8 @@ type MachineConfig struct {
 	RetiredAuthorities []string
 	// Ledger has the federation's list of nodes. The protocol keeps that in the first model's ledger.
 	Ledger *ledger.Ledger
+	// Voters, if set, names the ledger's voters.
+	Voters func() []string
 	Peers  speed.Peers
 	Log    *slog.Logger
 }

@@ -150,6 +150,10 @@ func TestANodeThatIsUnwellItselfJudgesNobody(t *testing.T) {
 
 func TestANodeClearsItsOwnMarkOnlyOnceItIsFit(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
+		for _, other := range []round.NodeName{"b", "c"} { // or they would do it
+			x.answerFor(other, nil)
+			x.markDown(other, true)
+		}
 		a := x.start("a")
 		a.disk.Fail(blobstest.Put, "", errBroken)
 		a.Blobs.WriteNote("note", 1)
@@ -162,6 +166,42 @@ func TestANodeClearsItsOwnMarkOnlyOnceItIsFit(t *testing.T) {
 		a.expectLogged(1, "marked a node")
 		a.mark(x.Context(), a.View.Self, true) // of an incarnation that is over
 		a.expectLogged(1, "marked a node")
+	})
+}
+
+// Two nodes of five cannot be reached on their main port, and reach only each other. The ledger's ports work.
+func TestNodesThatAreCutOffMarkNobodyDownAndNobodyUp(t *testing.T) {
+	withCluster(t, 5, nil, func(x *cluster) {
+		a := x.start("a")
+		a.Voters = func() []string { return []string{"a", "b", "c", "d", "e"} }
+		sound := []round.NodeName{"c", "d", "e"}
+		for _, name := range sound {
+			x.answerFor(name, nil)
+		}
+		x.markDown("a", true)
+		x.markDown("b", true)
+		a.run(a.trackNodes)
+		x.expectAfter(never, "promise 10, a mark by a node that is cut off", func(s *rules.State) bool {
+			return slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return n.Down == slices.Contains(sound, n.Name) })
+		})
+	})
+}
+
+func TestANodeClearsTheMarkOfANeighbourOnceThatIsFit(t *testing.T) {
+	withCluster(t, 5, nil, func(x *cluster) {
+		a := x.start("a")
+		a.Voters = func() []string { return []string{"a", "b", "c", "d", "e"} }
+		b := a.neighbours(x.state())[0].Name
+		x.answerFor(b, &api.Health{Problem: "its disk hangs"})
+		x.markDown(b, true)
+		a.run(a.trackNodes)
+		pass(never)
+		wasDown := isDown(b)(x.state())
+		x.answerFor(b, &api.Health{})
+		pass(quietProbeEvery)
+		if !wasDown || isDown(b)(x.state()) {
+			t.Errorf("it was down while unfit: %t; it is down though fit: %t", wasDown, isDown(b)(x.state()))
+		}
 	})
 }
 

@@ -1,0 +1,34 @@
+package control
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// The ledger has round 1 open, and the node's store remembers more.
+func TestANodeWhoseStoreIsAheadOfTheLedgerServesNoBank(t *testing.T) {
+	bank := identity.Identity{Role: identity.Bank, Name: "bank-0"}
+	for want, seen := range map[string]commitment{
+		"": {}, "round 1 closed": {Round: 1}, "round 1 published": {Round: 1, Published: 1}, "round 2 closed": {Round: 2},
+	} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			a := x.prepare("a", blobstest.New())
+			must.Do(a.Blobs.WriteNote(commitmentFile, seen))
+			err := a.join().View.Authorize(x.Context(), bank)
+			if (err == nil) != (want == "") ||
+				err != nil && (!refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), want)) {
+				t.Errorf("promise 5, that rounds never go back: a bank is told %v, want %q", err, want)
+			}
+			x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "the ledger lost it"}})
+			if err := a.View.Behind(); (err == nil) != (seen.Round < 2) {
+				t.Errorf("with round 1 given up, and %q in the store: %v", want, err)
+			}
+		})
+	}
+}
