@@ -20,6 +20,13 @@ type database struct {
 	rotten  bool
 }
 
+func (db database) lastWrite() uint64 {
+	if len(db.writes) == 0 {
+		return 0
+	}
+	return db.writes[len(db.writes)-1]
+}
+
 // ledgerCopy is a database, and the entries that continue it.
 type ledgerCopy struct {
 	db  database
@@ -38,9 +45,10 @@ type node struct {
 	oldDisks        []disk // the first is empty
 	unreadableUntil time.Duration
 	draining        bool
-	paused          bool     // its Raft's clock stands still
-	dead            bool     // it does not start
-	process         *process // nil while it is down
+	paused          bool        // its Raft's clock stands still
+	dead            bool        // it does not start
+	told            *overriding // for its next start
+	process         *process    // nil while it is down
 }
 
 // process is one run of a node. It does what package voter's driver does.
@@ -53,6 +61,7 @@ type process struct {
 	fetched    ledgerCopy
 	server     *server
 	reason     string
+	order      *overriding // until it is carried out or dropped
 }
 
 func (n *node) String() string {
@@ -74,7 +83,7 @@ func (n *node) diskNow() disk {
 func (n *node) start() {
 	if n.process == nil && !n.dead {
 		p := &process{node: n, run: fmt.Sprint(n.w.newID()), membership: n.disk.membership}
-		n.process = p
+		n.process, p.order, n.told = p, n.told, nil
 		p.next(recovery.Input{})
 		p.followMembership()
 	}
@@ -103,8 +112,12 @@ func (p *process) next(in recovery.Input) {
 		}
 		p.survey(nodes, a)
 	case recovery.FetchCommitted, recovery.FetchLog:
+		if a.Kind == recovery.FetchCommitted {
+			p.order = nil
+		}
 		p.fetch(a)
 	case recovery.Vote:
+		p.order = nil
 		p.startServer()
 	case recovery.Wait:
 		p.reason = a.Reason
@@ -122,15 +135,18 @@ func (p *process) useDisk(a recovery.Action) error {
 		p.w.note("drop the log", p)
 		p.disk, p.idle = disk{membership: p.membership}, &ledgerCopy{}
 		return nil
-	case recovery.Install:
-		if a.From != (recovery.Peer{}) {
-			return p.install(p.fetched, a.Term)
-		} else if p.disk.db.rotten {
+	}
+	c := p.fetched
+	if a.From == (recovery.Peer{}) {
+		if p.disk.db.rotten {
 			return errDamaged
 		}
-		return p.install(*p.idle, a.Term)
+		c = *p.idle
 	}
-	panic("no operator has asked for an override")
+	if a.Kind == recovery.Override {
+		return p.override(c, a.Term)
+	}
+	return p.install(c, a.Term)
 }
 
 func (p *process) readDisk() error {
@@ -205,6 +221,9 @@ func (p *process) report() recovery.Report {
 		p.server.describe(&r)
 	} else if p.idle != nil {
 		r.Log, r.Damaged = p.idle.log.Summarize(p.idle.db.applied), p.disk.db.rotten
+	}
+	if p.order != nil {
+		r.Override, r.Gone, r.SkipsRounds = true, p.order.gone, p.order.firstRound != 0
 	}
 	if r.Log != nil && r.Log.IsSmall() {
 		for _, n := range p.w.nodes {

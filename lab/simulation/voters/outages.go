@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 )
 
 // RunOutages plays one seed in which five voters lose their quorum, again and again, while one of
@@ -20,12 +22,7 @@ func RunOutages(seed uint64, logf func(format string, args ...any)) Outcome {
 			}
 			w.calm, w.forgetful = false, nil
 			pick(w, w.powerCut, w.lostCopies, w.forgottenAck, w.forgottenVote, w.movingVotes, w.storm)(voters)
-			w.release()
-			w.healAll()
-			for _, n := range w.nodes {
-				n.dead = false
-				n.start()
-			}
+			w.reviveAll()
 			w.mustRecover(w.now)
 		}
 	})
@@ -39,18 +36,19 @@ func (w *world) waitUntil(limit time.Duration, done func() bool) bool {
 
 // writes waits for a few more writes to be applied.
 func (w *world) writes(limit time.Duration) bool {
-	before := len(w.history)
-	return w.waitUntil(limit, func() bool { return len(w.history) > before+5 })
+	before := w.Writes
+	return w.waitUntil(limit, func() bool { return w.Writes > before+5 })
 }
 
-// settledVoters waits for five voters that agree on the members. The leader is first, and the rest are shuffled.
+// settledVoters waits until all the voters agree on the members. The leader is first, and the rest are shuffled.
 func (w *world) settledVoters() (voters []*node) {
 	w.wait(2 * time.Second)
+	wanted := electorate.WantedVoters(len(w.nodes))
 	settled := w.waitUntil(recoverWithin, func() bool {
 		voters = slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
-			return !n.process.votes() || len(n.process.server.db.applied.Members) != 5
+			return !n.process.votes() || len(n.process.server.db.applied.Members) != wanted
 		})
-		return len(voters) == 5 && slices.ContainsFunc(voters, (*node).leads)
+		return len(voters) == wanted && slices.ContainsFunc(voters, (*node).leads)
 	})
 	if !settled {
 		w.violate("the votes did not settle: %v", w.nodes)
@@ -59,9 +57,7 @@ func (w *world) settledVoters() (voters []*node) {
 	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	leader := slices.IndexFunc(voters, (*node).leads)
 	voters[0], voters[leader] = voters[leader], voters[0]
-	for _, n := range w.nodes {
-		n.oldDisks = append(n.oldDisks, n.diskNow())
-	}
+	w.copyDisks()
 	return voters
 }
 
@@ -103,13 +99,12 @@ func (w *world) release() {
 	w.held = nil
 }
 
-// bareMajority leaves the last writes on the first three voters, and returns those in a random order.
+// bareMajority leaves the last writes on the first few voters, and returns those in a random order.
 func (w *world) bareMajority(voters []*node) []*node {
-	w.isolate(voters[:3])
+	majority := slices.Clone(voters[:len(voters)/2+1])
+	w.isolate(majority)
 	w.wait(300*time.Millisecond + w.upTo(time.Second))
-	majority := slices.Clone(voters[:3])
-	w.Shuffle(len(majority), func(i, j int) { majority[i], majority[j] = majority[j], majority[i] })
-	return majority
+	return w.shuffled(majority)
 }
 
 // powerCut restarts at least three voters while another stays dead. One may have an old disk. The four must wait.

@@ -228,9 +228,12 @@ func (s *server) apply(e *raftpb.Entry) {
 	if e.GetType() == raftpb.EntryConfChange {
 		s.applyChange(e)
 	} else if len(e.Data) > 0 {
-		w, write, place := s.w, binary.BigEndian.Uint64(e.Data), len(s.db.writes)
-		if place == len(w.history) {
-			w.history = append(w.history, write)
+		w, write, place := s.w, writeIn(e), len(s.db.writes)
+		if place > len(w.history) || place > 0 && w.history[place-1] != s.db.lastWrite() {
+			w.violate("%s goes on with a ledger from before a restore or an override", s.p.Name)
+			return
+		} else if place == len(w.history) {
+			w.history, w.Writes = append(w.history, write), w.Writes+1
 		} else if w.history[place] != write {
 			w.violate("%d acknowledged writes are lost: %s applied another in their place", len(w.history)-place, s.p.Name)
 		}
@@ -240,6 +243,8 @@ func (s *server) apply(e *raftpb.Entry) {
 		}
 	}
 }
+
+func writeIn(e *raftpb.Entry) uint64 { return binary.BigEndian.Uint64(e.Data) }
 
 func (s *server) applyChange(e *raftpb.Entry) {
 	var change raftpb.ConfChange
@@ -262,9 +267,13 @@ func (s *server) placeVotes() {
 	state := electorate.State{Leader: s.p.Name, Members: s.db.applied.Members, Live: map[string]recovery.Report{}}
 	for _, n := range s.w.nodes {
 		q := n.process
-		reachable := q != nil && !s.w.cut[[2]*node{n, s.p.node}] && !s.w.cut[[2]*node{s.p.node, n}]
+		reachable := s.w.reaches(s.p.node, n)
+		// A voter that only the leader cannot reach keeps its vote.
+		othersReach := state.Members.Voters().Has(n.Name) && slices.ContainsFunc(s.w.nodes, func(via *node) bool {
+			return via.process.votes() && s.w.reaches(s.p.node, via) && s.w.reaches(via, n)
+		})
 		state.Nodes = append(state.Nodes, electorate.Node{
-			Peer: n.Peer, Draining: n.draining, Down: !reachable && s.w.oneIn(4),
+			Peer: n.Peer, Draining: n.draining, Down: !reachable && !othersReach && s.w.oneIn(4),
 		})
 		if reachable && q.server != nil && q.server.caughtUp &&
 			q.server.lead() == s.id && state.Members.Index(q.server.id) >= 0 {

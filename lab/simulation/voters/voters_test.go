@@ -32,6 +32,14 @@ func TestOutages(t *testing.T) {
 		"forgotten acknowledgement", "forgotten vote", "moving votes", "storm")
 }
 
+func TestDisasters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	playSeeds(t, RunDisasters, "few voters", "bad disks", "lost majority", "lost minority", "needless override",
+		"restore", "fading leader", "override", "lossy override")
+}
+
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
 	t.Parallel()
 	var logf func(string, ...any)
@@ -67,6 +75,9 @@ func TestSeedsReplay(t *testing.T) {
 		if a, b := RunOutages(seed, nil), RunOutages(seed, nil); a.Trace != b.Trace || a.Writes != b.Writes {
 			t.Errorf("the outages of seed %d ran in two ways", seed)
 		}
+		if a, b := RunDisasters(seed, nil), RunDisasters(seed, nil); a.Trace != b.Trace || a.Writes != b.Writes {
+			t.Errorf("the disasters of seed %d ran in two ways", seed)
+		}
 	}
 }
 
@@ -89,12 +100,24 @@ var plantedBugs = []plantedBug{
 		"case in.Err != nil && !$:\nreturn m.retry(in, \"catching up"},
 }
 
-// TestOutages must catch these, which all concern going on without a voter.
+// TestOutages must catch this.
 var outageBugs = []plantedBug{
 	{
 		"four of five are enough (bug 3)", "compare.go", "\tswitch {\n\tcase leaderRuns:",
-		"if $ && len(voters) == 5 && len(c.silent) == 1 && len(forgetful) == 0 { c.silent = nil }\nswitch {\ncase leaderRuns:",
+		"if $ && len(voters) == 5 && len(c.silent) == 1 && len(forgetful) == 0 { c.silent = nil }\n" +
+			"switch {\ncase leaderRuns:",
 	},
+}
+
+// TestDisasters must catch these. Each takes out the fix of a bug in journal/bugs.
+var disasterBugs = []plantedBug{
+	{"a restored ledger starts in the first term (bug 2)", "membership.go", "{ return epoch << epochShift }",
+		"{ if $ { return 0 }; return epoch << epochShift }"},
+	{"a majority may be empty (bug 4)", "compare.go", "case len(forgetful) >=", "case !$ && len(forgetful) >="},
+	{"a log with few voters excuses the other nodes (bug 4)", "compare.go", "if log.IsSmall()", "if !$ && log.IsSmall()"},
+	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
+	{"an override gives up no round (bug 6)", "compare.go", "|| !hasRoomToLeap(c.term)\n",
+		"|| !hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
 }
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
@@ -105,7 +128,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
 	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}
-	bugs := slices.Concat(plantedBugs, outageBugs)
+	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs)
 	for _, bug := range bugs {
 		if files[bug.file] == "" {
 			files[bug.file] = string(must.Get(os.ReadFile(filepath.Join(source, bug.file))))
@@ -132,6 +155,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		test := "^TestSeeds$"
 		if slices.Contains(outageBugs, bug) {
 			test = "^TestOutages$"
+		} else if slices.Contains(disasterBugs, bug) {
+			test = "^TestDisasters$"
 		}
 		cmd := exec.Command(binary, "-test.run="+test, "-seeds=3000")
 		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug.name)

@@ -58,6 +58,8 @@ type world struct {
 	// forgetful has lost or rotted its disk, and has not caught up yet. A second such
 	// loss could take every copy of a write, which nothing can survive.
 	forgetful *node
+	// firstRound is the highest that an operator has given to a restore or an override.
+	firstRound uint64
 }
 
 // Run plays one seed. logf may be nil.
@@ -78,7 +80,6 @@ func play(seed uint64, logf func(format string, args ...any), script func(*world
 		if p := recover(); p != nil { // Raft panics when a member has forgotten what it acknowledged.
 			w.violate("panic: %v\n%s", p, debug.Stack())
 		}
-		w.Writes = len(w.history)
 		outcome = w.Outcome
 	}()
 	script(w)
@@ -86,37 +87,29 @@ func play(seed uint64, logf func(format string, args ...any), script func(*world
 }
 
 func (w *world) mustRecover(since time.Duration) {
-	before := len(w.history)
+	before := w.nextID
 	if !w.runUntil(since+recoverWithin, func() bool { return w.recovered(before) }) {
 		w.violate("the ledger did not recover once all faults were healed: %v", w.nodes)
 	}
 }
 
 func (w *world) found(size int) {
-	var founders recovery.Members
 	for i := range size {
-		n := &node{w: w, Peer: recovery.Peer{Name: string(rune('a' + i))}}
-		w.nodes = append(w.nodes, n)
-		if i < electorate.WantedVoters(size) {
-			founders = append(founders, recovery.Member{ID: uint64(i + 1), Peer: n.Peer})
-		}
+		w.nodes = append(w.nodes, &node{w: w, Peer: recovery.Peer{Name: string(rune('a' + i))}})
 	}
+	w.foundAfter(0, nil)
 	for _, n := range w.nodes {
-		if founders.Has(n.Name) {
-			n.disk.db.applied = recovery.Membership{At: recovery.Genesis, Members: founders}
-			n.disk.log = recovery.Log{}.From(recovery.Genesis)
-		}
 		n.oldDisks = []disk{{}, n.disk}
 		n.start()
 	}
 }
 
 // recovered reports whether all votes are placed, and every voter has a sound
-// database with a write that was made after the first few.
-func (w *world) recovered(few int) bool {
+// database with a write that is newer than the given one.
+func (w *world) recovered(after uint64) bool {
 	voting := 0
 	for _, n := range w.nodes {
-		if p := n.process; p.votes() && !n.disk.db.rotten && len(p.server.db.writes) > few {
+		if p := n.process; p.votes() && !n.disk.db.rotten && p.server.db.lastWrite() > after {
 			voting++
 		}
 	}
@@ -152,6 +145,10 @@ func (w *world) send(from, to *node, deliver func()) {
 	} else if !w.cut[link] {
 		w.after(delay, deliver)
 	}
+}
+
+func (w *world) reaches(from, to *node) bool {
+	return to.process != nil && !w.cut[[2]*node{from, to}] && !w.cut[[2]*node{to, from}]
 }
 
 func (w *world) node(name string) *node { return w.nodes[name[0]-'a'] }

@@ -1,0 +1,269 @@
+package voters
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+)
+
+// RunDisasters plays one seed with more than the ledger can survive unaided, and with an operator.
+// The ledger may then stop and wait. It may never lose a write, unless the operator has given it up.
+//
+// A disk that comes back may be from any earlier time. The one thing left out is that every copy of
+// a write is lost and some of those disks do not show it, which no server can notice.
+func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(pick(w, 3, 3, 4, 5, 5, 6, 7))
+		w.mustRecover(w.now)
+		for range 4 {
+			voters := w.settledVoters()
+			if w.Violation != "" {
+				return
+			}
+			w.calm, w.forgetful = false, nil
+			pick(w, w.shrink, w.badDisks, w.badDisks, w.lostMajority, w.lostMinority,
+				w.needlessOverride, w.restore, w.fadingLeader)(voters)
+			w.reviveAll()
+			w.mustRecover(w.now)
+		}
+	})
+}
+
+// overriding is what an operator has told a node.
+type overriding struct {
+	gone       []string
+	firstRound uint64
+}
+
+func (w *world) reviveAll() {
+	w.release()
+	w.healAll()
+	for _, n := range w.nodes {
+		n.dead = false
+		n.start()
+	}
+}
+
+func (w *world) shuffled(nodes []*node) []*node {
+	nodes = slices.Clone(nodes)
+	w.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+func (w *world) copyDisks() {
+	for _, n := range w.nodes {
+		n.oldDisks = append(n.oldDisks, n.diskNow())
+	}
+}
+
+// nextFirstRound is sometimes the very next number, and sometimes near the highest that is accepted.
+func (w *world) nextFirstRound() uint64 {
+	w.firstRound = max(w.firstRound+1, pick[uint64](w, 0, 100, 1_800_000_000, recovery.MaxEpoch-100))
+	return w.firstRound
+}
+
+// tell restarts a node with an order to override.
+func (w *world) tell(n *node, firstRound uint64, gone ...*node) {
+	w.restart(n)
+	n.told = &overriding{firstRound: firstRound}
+	for _, g := range gone {
+		n.told.gone = append(n.told.gone, g.Name)
+	}
+}
+
+// beginHistory gives up all writes but those kept. A new write marks the place, so that no older log fits.
+func (w *world) beginHistory(kept []uint64) []uint64 {
+	w.history = append(slices.Clone(kept), w.newID())
+	return w.history
+}
+
+// override does what Folder.Alone does. Without a first round, it must keep every acknowledged write.
+func (p *process) override(c ledgerCopy, term uint64) error {
+	w, writes := p.w, slices.Clone(c.db.writes)
+	for _, e := range c.log.Entries {
+		if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 {
+			writes = append(writes, writeIn(e))
+		}
+	}
+	if p.order.firstRound != 0 {
+		w.note("lossy override", p)
+	} else if w.note("override", p); len(writes) < len(w.history) || !slices.Equal(writes[:len(w.history)], w.history) {
+		w.violate("the override on %s loses acknowledged writes, and gives up no round", p.Name)
+	}
+	term = max(term, recovery.FirstTerm(p.order.firstRound)) + recovery.OverrideLeap + 1
+	alone := recovery.Membership{
+		At:      recovery.Position{Term: term, Index: c.log.Last().Index + 2},
+		Members: recovery.Members{{ID: w.newID(), Peer: p.Peer}},
+	}
+	c = ledgerCopy{database{applied: alone, writes: w.beginHistory(writes)}, recovery.Log{}.From(alone.At)}
+	p.disk.ledgerCopy, p.idle = c, &c
+	p.learn(alone)
+	return nil
+}
+
+// shrink takes nodes away one by one, so that disks are left that name few voters.
+func (w *world) shrink([]*node) {
+	w.note("few voters", nil)
+	for _, n := range w.shuffled(w.nodes)[:1+w.IntN(len(w.nodes)-2)] {
+		w.kill(n)
+		w.wait(8 * time.Second)
+	}
+	w.copyDisks()
+}
+
+// badDisks gives two nodes old or empty disks at a full stop. A voter that has every write is sound,
+// but it and some others are late. If the ledger stays stopped, it must be because two logs are plainly lost.
+func (w *world) badDisks(voters []*node) {
+	w.note("bad disks", nil)
+	if w.oneIn(2) {
+		w.bareMajority(voters)
+	}
+	w.restart(w.nodes...)
+	clear(w.cut)
+	all := w.shuffled(w.nodes)
+	sound := slices.MaxFunc(all, func(a, b *node) int {
+		if a.disk.log.Last().After(b.disk.log.Last()) {
+			return 1
+		}
+		return -1
+	})
+	all = slices.DeleteFunc(all, func(n *node) bool { return n == sound })
+	for _, n := range all[:2] {
+		n.disk = pick(w, n.oldDisks[0], pick(w, n.oldDisks...), n.oldDisks[max(len(n.oldDisks)-2, 0)])
+	}
+	sound.dead = true
+	for _, n := range all[2:] {
+		n.dead = w.oneIn(3)
+	}
+	w.writes(15 * time.Second)
+	w.reviveAll()
+	if w.writes(20*time.Second) || w.Violation != "" {
+		return
+	}
+	if len(voters) == 5 || !strings.Contains(sound.process.reason, "have lost their logs") {
+		w.violate("the ledger waits for no good reason: %v", w.nodes)
+	}
+	w.tell(sound, w.nextFirstRound())
+}
+
+// lostMajority destroys every copy of the last writes. The others must wait for an override that admits it.
+func (w *world) lostMajority(voters []*node) {
+	w.note("lost majority", nil)
+	majority, survivor := w.bareMajority(voters), voters[len(voters)-1]
+	w.restart(w.nodes...)
+	clear(w.cut)
+	var gone []*node
+	for _, n := range majority {
+		switch w.IntN(3) {
+		case 0:
+			n.disk = disk{}
+		case 1:
+			n.disk.db.rotten = true
+		default:
+			n.dead, gone = true, append(gone, n)
+		}
+	}
+	w.writes(10 * time.Second)
+	w.tell(survivor, 0, gone...)
+	w.writes(12 * time.Second)
+	w.tell(survivor, w.nextFirstRound(), gone...)
+	w.mustOverride("lossy override")
+}
+
+// mustOverride waits until the operator's order has been carried out, and the new ledger takes writes.
+func (w *world) mustOverride(kind string) {
+	before := w.Counts[kind]
+	w.calm = true
+	if !w.waitUntil(recoverWithin, func() bool { return w.Counts[kind] > before }) || !w.writes(recoverWithin) {
+		w.violate("the %s did not bring the ledger back: %v", kind, w.nodes)
+	}
+}
+
+// lostMinority gives up a voter, which loses nothing. But another that holds the last writes is late.
+func (w *world) lostMinority(voters []*node) {
+	w.note("lost minority", nil)
+	majority, survivor := w.bareMajority(voters), voters[len(voters)-1]
+	w.restart(w.nodes...)
+	clear(w.cut)
+	for _, n := range majority {
+		n.dead = true
+	}
+	w.tell(survivor, 0, majority[0])
+	w.writes(12 * time.Second)
+	for _, n := range majority[1:] {
+		n.dead = false
+		n.start()
+	}
+	// If the votes were moving, the newest log may have too few voters to spare one.
+	if !w.writes(20*time.Second) && w.Violation == "" {
+		w.tell(survivor, w.nextFirstRound(), majority[0])
+		w.mustOverride("lossy override")
+	}
+}
+
+// needlessOverride names one voter as gone, on a node that is then cut off from a running ledger.
+func (w *world) needlessOverride(voters []*node) {
+	w.note("needless override", nil)
+	voters = w.shuffled(voters)
+	before := w.Counts["override"] + w.Counts["lossy override"]
+	w.isolate(voters[:1])
+	w.tell(voters[0], pick(w, 0, w.nextFirstRound()), voters[1])
+	w.wait(12 * time.Second)
+	if w.Counts["override"]+w.Counts["lossy override"] > before {
+		w.violate("%s has started a second ledger beside one that runs", voters[0].Name)
+	}
+	w.restart(voters[0]) // which drops the order
+}
+
+// restore founds the ledger again from a backup. Then one node gets its disk of the lost cluster back.
+func (w *world) restore([]*node) {
+	w.note("restore", nil)
+	w.copyDisks()
+	w.restart(w.nodes...)
+	n := pick(w, w.nodes...)
+	old := n.disk
+	w.foundAfter(recovery.FirstTerm(w.nextFirstRound()), w.beginHistory(w.history[:w.IntN(len(w.history))]))
+	if w.oneIn(3) { // It was never wiped.
+		n.disk = old
+		return
+	}
+	w.mustRecover(w.now)
+	w.settledVoters()
+	w.restart(pick(w, w.nodes, []*node{n})...)
+	n.disk = old
+}
+
+// fadingLeader has the leader lose its links one by one, and then die. The others are sound, and must go on.
+func (w *world) fadingLeader(voters []*node) {
+	w.note("fading leader", nil)
+	w.calm = true
+	leader := voters[0]
+	for _, n := range w.shuffled(voters[1:]) {
+		w.cut[[2]*node{leader, n}], w.cut[[2]*node{n, leader}] = true, true
+		w.wait(w.upTo(8 * time.Second))
+	}
+	w.kill(leader)
+	if !w.writes(recoverWithin) {
+		w.violate("one node has failed, and has taken the ledger with it: %v", w.nodes)
+	}
+}
+
+// foundAfter wipes every disk, and gives the founders a first log that begins after a term.
+func (w *world) foundAfter(term uint64, writes []uint64) {
+	first := recovery.Membership{At: recovery.Genesis}
+	first.At.Term += term
+	for i, n := range w.nodes[:electorate.WantedVoters(len(w.nodes))] {
+		first.Members = append(first.Members, recovery.Member{ID: uint64(i + 1), Peer: n.Peer})
+	}
+	for _, n := range w.nodes {
+		n.disk = disk{}
+		if first.Members.Has(n.Name) {
+			n.disk.ledgerCopy = ledgerCopy{database{applied: first, writes: writes}, recovery.Log{}.From(first.At)}
+		}
+	}
+}
