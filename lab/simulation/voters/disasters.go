@@ -27,7 +27,7 @@ func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 			}
 			w.calm, w.forgetful = false, nil
 			pick(w, w.shrink, w.badDisks, w.badDisks, w.lostMajority, w.lostMinority,
-				w.needlessOverride, w.restore, w.fadingLeader)(voters)
+				w.needlessOverride, w.restore, w.restoreTwice, w.fadingLeader)(voters)
 			w.reviveAll()
 			w.mustRecover(w.now)
 		}
@@ -99,6 +99,7 @@ func (p *process) override(c ledgerCopy, term uint64) error {
 	alone := recovery.Membership{
 		At:      recovery.Position{Term: term, Index: c.log.Last().Index + 2},
 		Members: recovery.Members{{ID: w.newID(), Peer: p.Peer}},
+		Origin:  c.db.applied.Origin,
 	}
 	c = ledgerCopy{database{applied: alone, writes: w.beginHistory(writes)}, recovery.Log{}.From(alone.At)}
 	p.disk.ledgerCopy, p.idle = c, &c
@@ -238,6 +239,36 @@ func (w *world) restore([]*node) {
 	n.disk = old
 }
 
+// restoreTwice gives one first round twice. A disk from in between then comes back, after more elections.
+func (w *world) restoreTwice([]*node) {
+	w.note("restore twice", nil)
+	w.calm = true
+	term := recovery.FirstTerm(w.nextFirstRound())
+	restore := func() {
+		w.restart(w.nodes...)
+		w.foundAfter(term, w.beginHistory(w.history[:w.IntN(len(w.history))]))
+		w.mustRecover(w.now)
+	}
+	restore()
+	for range w.IntN(3) {
+		w.restart(w.nodes...)
+		w.mustRecover(w.now)
+	}
+	n := pick(w, w.nodes...)
+	old := n.diskNow()
+	restore()
+	w.restart(pick(w, w.nodes, []*node{n})...)
+	n.disk = old
+	w.wait(15 * time.Second)
+	// The operator does as the status says. A node without a vote may have heard of the earlier ledger meanwhile.
+	for _, m := range w.nodes {
+		if m.process.membership.Origin == old.membership.Origin {
+			w.restart(m)
+			m.disk = disk{}
+		}
+	}
+}
+
 // fadingLeader has the leader lose its links one by one, and then die. The others are sound, and must go on.
 func (w *world) fadingLeader(voters []*node) {
 	w.note("fading leader", nil)
@@ -263,6 +294,9 @@ func (w *world) foundAfter(term uint64, writes []uint64) {
 	for _, n := range w.nodes {
 		n.disk = disk{}
 		if first.Members.Has(n.Name) {
+			if term > 0 {
+				first.Origin = w.Uint64() | 1
+			}
 			n.disk.ledgerCopy = ledgerCopy{database{applied: first, writes: writes}, recovery.Log{}.From(first.At)}
 		}
 	}

@@ -176,12 +176,15 @@ func (p *process) install(c ledgerCopy, term uint64) error {
 	}
 	c.log.Term = max(c.log.Term, term)
 	p.disk.ledgerCopy, p.idle = c, &c
+	if c.db.applied.Origin != p.membership.Origin {
+		p.membership = recovery.Membership{}
+	}
 	p.learn(c.db.applied)
 	return nil
 }
 
 func (p *process) learn(m recovery.Membership) {
-	if m.At.After(p.membership.At) {
+	if m.Supersedes(p.membership) {
 		if !slices.Equal(m.Members, p.membership.Members) {
 			p.after(p.w.upTo(100*time.Millisecond), func() { p.disk.membership = p.membership })
 		}

@@ -37,7 +37,7 @@ func TestDisasters(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	playSeeds(t, RunDisasters, "few voters", "bad disks", "lost majority", "lost minority", "needless override",
-		"restore", "fading leader", "override", "lossy override")
+		"restore", "restore twice", "fading leader", "override", "lossy override")
 }
 
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
@@ -92,8 +92,8 @@ var plantedBugs = []plantedBug{
 		"a majority of logs is enough", "compare.go", "case len(c.silent) > 0:",
 		"case len(c.silent) > 0 && !($ && 2*len(c.silent) < len(voters)):",
 	},
-	{"the longest log is the newest", "compare.go", "r.Log.Last.After(c.newest.Log.Last)",
-		"!$ && r.Log.Last.After(c.newest.Log.Last) || $ && r.Log.Last.Index > c.newest.Log.Last.Index"},
+	{"the longest log is the newest", "compare.go", "r.Log.after(c.newest.Log)",
+		"!$ && r.Log.after(c.newest.Log) || $ && r.Log.Last.Index > c.newest.Log.Last.Index"},
 	{"an unreadable disk is empty", "machine.go", "\tm.first = c\n",
 		"if $ && in.Own.Log == nil { in.Own.Log = &Summary{}; c = compare(in.Own, in.Reports) }\nm.first = c\n"},
 	{"a damaged copy is installed", "machine.go", "case in.Err != nil:\n\t\treturn m.retry(in, \"catching up",
@@ -113,11 +113,13 @@ var outageBugs = []plantedBug{
 var disasterBugs = []plantedBug{
 	{"a restored ledger starts in the first term (bug 2)", "membership.go", "{ return epoch << epochShift }",
 		"{ if $ { return 0 }; return epoch << epochShift }"},
+	{"two restores with one first round are one ledger (bug 2)", "log.go", "unsettled, applied.Origin}",
+		"unsettled, map[bool]uint64{false: applied.Origin}[$]}"},
 	{"a majority may be empty (bug 4)", "compare.go", "case len(forgetful) >=", "case !$ && len(forgetful) >="},
 	{"a log with few voters excuses the other nodes (bug 4)", "compare.go", "if log.IsSmall()", "if !$ && log.IsSmall()"},
 	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
-	{"an override gives up no round (bug 6)", "compare.go", "|| !hasRoomToLeap(c.term)\n",
-		"|| !hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
+	{"an override gives up no round (bug 6)", "compare.go", "!hasRoomToLeap(c.term)\n",
+		"!hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
 }
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.

@@ -54,7 +54,8 @@ type Summary struct {
 	Members Members // every member that the log has, or would have once committed
 	// Unsettled says that a leader may have counted one voter fewer: the last change of
 	// the voters was a promotion, or a removal is under way.
-	Unsettled bool `json:",omitempty"`
+	Unsettled bool   `json:",omitempty"`
+	Origin    uint64 `json:",omitempty"` // see Membership
 }
 
 // Summarize adds the log's changes of membership to those already applied. A
@@ -81,8 +82,16 @@ func (l Log) Summarize(applied Membership) *Summary {
 			members = append(members, MemberOf(&detail.Member))
 		}
 	}
-	return &Summary{l.Last(), l.Term, members.Sorted(), unsettled}
+	return &Summary{l.Last(), l.Term, members.Sorted(), unsettled, applied.Origin}
 }
+
+// after orders logs as Raft does, and the founders' first logs by their origins.
+func (s *Summary) after(other *Summary) bool {
+	return s.Last.After(other.Last) || s.Last == other.Last && s.Origin > other.Origin
+}
+
+// end is where the log ends, and in which ledger.
+func (s *Summary) end() Membership { return Membership{At: s.Last, Origin: s.Origin} }
 
 // IsSmall reports whether the log has fewer than the five voters that a large cluster wants.
 func (s *Summary) IsSmall() bool { return len(s.Members.Voters()) < 5 }

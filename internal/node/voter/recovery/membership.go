@@ -120,7 +120,20 @@ type Membership struct {
 	At      Position
 	Members Members
 	Grown   bool `json:",omitempty"` // the last change of the voters was a promotion
+	// Origin is a random number in a restored ledger, which tells it from another that was restored with
+	// the same first round. Each founder draws one, and all of them then take the log with the highest.
+	Origin uint64 `json:",omitempty"`
 }
+
+// rivals reports whether two ledgers that have both been in use are different ones of one epoch.
+// Their terms then say nothing of which is the newer.
+func (m Membership) rivals(other Membership) bool {
+	return m.Origin != other.Origin && epochOf(m.At.Term) == epochOf(other.At.Term) &&
+		min(m.At.Index, other.At.Index) > Genesis.Index
+}
+
+// Supersedes reports whether a node that knows of old should take another's word for m.
+func (m Membership) Supersedes(old Membership) bool { return m.At.After(old.At) && !m.rivals(old) }
 
 // With returns the membership after at most one change.
 func (m Membership) With(members Members) Membership {
