@@ -1,5 +1,7 @@
 # Going on with four voters of five
 
+**This was a mistake, and has been deleted** ([bug 3](bugs/03-four-of-five.md)). [ledger-waits.md](ledger-waits.md) has the rule that replaced it.
+
 ## The problem
 
 After a power cut, the voters [compared their logs](ledger-voters.md) only when every one had answered. An independent check

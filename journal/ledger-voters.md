@@ -34,7 +34,7 @@ It goes on only when all voters named by the newest log have answered, and none 
 could still be counting the node's old acknowledgements. It copies the newest log, asks again to check
 that no voter restarted in between, takes the highest term with its vote already spent, and starts.
 Each node does this alone. All then hold the newest log, and etcd elects one of them as usual.
-Later, [four of five](ledger-four-of-five.md) became enough.
+For a time [four of five](ledger-four-of-five.md) were enough. That lost writes, and [the voters now wait for more](ledger-waits.md).
 
 A new ledger is the same case: `Init` leaves a log of one entry, and the founders compare it. So a disk
 that goes back to before its first start cannot found a second ledger, and a first start needs every

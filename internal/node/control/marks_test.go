@@ -171,9 +171,14 @@ func TestANodeClearsItsOwnMarkOnlyOnceItIsFit(t *testing.T) {
 
 // Two nodes of five cannot be reached on their main port, and reach only each other. The ledger's ports work.
 func TestNodesThatAreCutOffMarkNobodyDownAndNobodyUp(t *testing.T) {
+	t.Run("embedded ledger", func(t *testing.T) { cutOffTwoNodes(t, "a", "b", "c", "d", "e") })
+	t.Run("external ledger", func(t *testing.T) { cutOffTwoNodes(t) })
+}
+
+func cutOffTwoNodes(t *testing.T, voters ...string) {
 	withCluster(t, 5, nil, func(x *cluster) {
 		a := x.start("a")
-		a.Voters = func() []string { return []string{"a", "b", "c", "d", "e"} }
+		a.Voters = func() []string { return voters }
 		sound := []round.NodeName{"c", "d", "e"}
 		for _, name := range sound {
 			x.answerFor(name, nil)

@@ -146,6 +146,12 @@ func (w *world) badDisks(voters []*node) {
 	if w.writes(20*time.Second) || w.Violation != "" {
 		return
 	}
+	if strings.Contains(sound.process.reason, "restored twice") {
+		w.moveAway(func(o uint64) bool { return o != sound.disk.db.applied.Origin })
+		if w.writes(20*time.Second) || w.Violation != "" {
+			return
+		}
+	}
 	if len(voters) == 5 || !strings.Contains(sound.process.reason, "have lost their logs") {
 		w.violate("the ledger waits for no good reason: %v", w.nodes)
 	}
@@ -254,17 +260,26 @@ func (w *world) restoreTwice([]*node) {
 		w.restart(w.nodes...)
 		w.mustRecover(w.now)
 	}
-	n := pick(w, w.nodes...)
+	earlier := w.settledVoters()
+	if earlier == nil {
+		return
+	}
+	n, origin := pick(w, w.nodes...), earlier[0].process.server.db.applied.Origin
 	old := n.diskNow()
 	restore()
+	w.settledVoters()
 	w.restart(pick(w, w.nodes, []*node{n})...)
 	n.disk = old
 	w.wait(15 * time.Second)
-	// The operator does as the status says. A node without a vote may have heard of the earlier ledger meanwhile.
-	for _, m := range w.nodes {
-		if m.process.membership.Origin == old.membership.Origin {
-			w.restart(m)
-			m.disk = disk{}
+	w.moveAway(func(o uint64) bool { return o == origin })
+}
+
+// moveAway does as the status says after two restores. A node without a vote may have heard of the earlier ledger too.
+func (w *world) moveAway(isEarlier func(origin uint64) bool) {
+	for _, n := range w.nodes {
+		if n.process != nil && isEarlier(n.process.membership.Origin) {
+			w.restart(n)
+			n.disk = disk{}
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (p *process) readDisk() error {
 	if before == nil || before.log.Last() != p.idle.log.Last() {
 		p.run = fmt.Sprint(p.w.newID())
 	}
-	p.learn(p.idle.db.applied)
+	p.learnOwn(p.idle.db.applied)
 	return nil
 }
 
@@ -176,11 +176,15 @@ func (p *process) install(c ledgerCopy, term uint64) error {
 	}
 	c.log.Term = max(c.log.Term, term)
 	p.disk.ledgerCopy, p.idle = c, &c
-	if c.db.applied.Origin != p.membership.Origin {
+	p.learnOwn(c.db.applied)
+	return nil
+}
+
+func (p *process) learnOwn(m recovery.Membership) {
+	if m.Rivals(p.membership) {
 		p.membership = recovery.Membership{}
 	}
-	p.learn(c.db.applied)
-	return nil
+	p.learn(m)
 }
 
 func (p *process) learn(m recovery.Membership) {

@@ -125,15 +125,15 @@ type Membership struct {
 	Origin uint64 `json:",omitempty"`
 }
 
-// rivals reports whether two ledgers that have both been in use are different ones of one epoch.
+// Rivals reports whether two ledgers that have both been in use are different ones of one epoch.
 // Their terms then say nothing of which is the newer.
-func (m Membership) rivals(other Membership) bool {
+func (m Membership) Rivals(other Membership) bool {
 	return m.Origin != other.Origin && epochOf(m.At.Term) == epochOf(other.At.Term) &&
 		min(m.At.Index, other.At.Index) > Genesis.Index
 }
 
 // Supersedes reports whether a node that knows of old should take another's word for m.
-func (m Membership) Supersedes(old Membership) bool { return m.At.After(old.At) && !m.rivals(old) }
+func (m Membership) Supersedes(old Membership) bool { return m.At.After(old.At) && !m.Rivals(old) }
 
 // With returns the membership after at most one change.
 func (m Membership) With(members Members) Membership {

@@ -1,0 +1,27 @@
+# Bug 08: A leader that lost its links one by one took the ledger with it
+
+Status: mended.
+
+## How it showed
+
+The leader of five voters lost one link after another. It took the vote from each sound node, which deleted its log. When the leader died, four sound nodes had no ledger.
+
+## The cause
+
+The leader took its own failure to reach a voter for that voter's death, and so kept its majority to the end.
+
+## The fix
+
+Before a silent voter counts as down, the leader asks the live voters whether they reach it. If one does, it keeps its vote, and Raft replaces a leader that has lost its majority. A node that does lose its vote sets its log aside.
+
+## The tests
+
+`TestSoundNodesOutliveALeaderThatLosesItsLinksOneByOne`. `TestDisasters` has the fault too, but with a model of the leader's probes.
+
+## What it cost
+
+One more route on the peer port, and up to 0.75 s more before a silent voter loses its vote.
+
+## The attack
+
+Not attacked yet.

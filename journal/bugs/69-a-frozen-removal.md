@@ -1,0 +1,27 @@
+# Bug 69: Removing a cut-off voter froze the leader for up to 20 s
+
+Status: mended.
+
+## How it showed
+
+One follower was cut off silently while the ledger was busy. When it lost its vote, all rounds stopped for 19 to 25 s.
+
+## The cause
+
+etcd applies a removal with its transport locked, and waits for the stream's writer. That was blocked on the dead socket for 10 s, and for 10 s more while closing TLS.
+
+## The fix
+
+The node closes a stream's socket once its reader has been removed, or etcd is stopping.
+
+## The tests
+
+`TestWritesGoOnWhileACutOffVoterLosesItsVote`.
+
+## What it cost
+
+One goroutine for each stream.
+
+## The attack
+
+Not attacked yet.

@@ -1,0 +1,29 @@
+# Bug 71: Unreachable nodes marked the sound ones down, and themselves up
+
+Status: mended.
+
+## How it showed
+
+Two of five nodes had their main port blocked, while the ledger's ports worked. About every 15 s they marked the three sound nodes down and themselves up, so rounds were placed on them again and again.
+
+## The cause
+
+A node cleared its own mark when it had no problem that it knew of, which says nothing of whether others reach it. And it judged its neighbours even if it reached nobody.
+
+## The fix
+
+A node's neighbours clear its mark, and it does so itself only if no node is up. A node sets or clears a mark only while it reaches most of the voters on their main port.
+With an external etcd, it must reach half of the nodes that are in service.
+
+## The tests
+
+`TestNodesThatAreCutOffMarkNobodyDownAndNobodyUp` and `TestANodeClearsTheMarkOfANeighbourOnceThatIsFit`, in memory. The fault was not played again on a real network.
+
+## What it cost
+
+Nodes that are down are probed too. In an idle cluster, one that has become fit without a restart stays marked for up to 4 s.
+With an external etcd, if most nodes die at once, the rest mark none of them until an operator has drained enough.
+
+## The attack
+
+Not attacked yet.
