@@ -152,7 +152,9 @@ func (w *world) badDisks(voters []*node) {
 			return
 		}
 	}
-	if len(voters) == 5 || !strings.Contains(sound.process.reason, "have lost their logs") {
+	// Five voters may have shrunk while the two were cut off.
+	if log := sound.process.report().Log; log == nil || !log.IsSmall() ||
+		!strings.Contains(sound.process.reason, "have lost their logs") {
 		w.violate("the ledger waits for no good reason: %v", w.nodes)
 	}
 	w.tell(sound, w.nextFirstRound())
