@@ -103,6 +103,10 @@ func (m *machine) healthOf(md *model) *api.Health {
 		if m.voter.LacksCopies() {
 			h.Unfinished++
 		}
+		if other := m.calledRevoked.Load(); other != nil {
+			// To a revoked node the voters only seem to be missing, so the voter's advice would be wrong.
+			status.Reason = *other + " says that this node has been revoked: see 'sealedsum log'"
+		}
 		if h.Problem != "" && status.Reason != "" {
 			h.Problem += " (" + status.Reason + ")"
 		}

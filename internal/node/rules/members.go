@@ -49,8 +49,12 @@ func (s *State) Shortfall() string {
 	}
 	if s.awaitsResumption() {
 		advice = append(advice,
-			"The cluster was restored from a backup. "+
-				"Give again every order that came after the backup, and then run 'sealedsum round resume'.")
+			"The cluster was restored from a backup, or overridden. "+
+				"Give again every order that 'sealedsum log' lacks, and then run 'sealedsum round resume'.")
+	}
+	if s.isLedgerCrowded() {
+		advice = append(advice, "No further round opens, because the receipts of the rounds that have not retired "+
+			"would fill the ledger: bring back or replace the nodes that are down, or retain fewer rounds.")
 	}
 	if banks := s.banksIn(s.Newest + 1); banks < s.Settings.Quorum {
 		advice = append(advice,
@@ -58,4 +62,28 @@ func (s *State) Shortfall() string {
 				s.Newest+1, banks, s.Settings.Quorum))
 	}
 	return strings.Join(advice, " ")
+}
+
+// A ledger at its quota takes no write, not even one that would empty it. What grows in it is the receipts
+// of the rounds that have not retired, so no round opens while those of all the models may take too much.
+const (
+	// receiptsBudget is half of the quota that etcd has by default, and a quarter of the embedded ledger's.
+	receiptsBudget = 1 << 30
+	// receiptBytes is a receipt with its key and an ordinary certificate, without its pieces' hashes.
+	receiptBytes = 2 << 10
+)
+
+// isLedgerCrowded counts from the second such round, so that one round of any size can follow another.
+func (s *State) isLedgerCrowded() bool {
+	bytes := 0
+	for _, r := range s.Rounds {
+		if r.Phase == round.Published && r.Number != s.Latest {
+			bytes += r.BanksIn * (receiptBytes + r.Shards()*len(round.Hash{}))
+		}
+	}
+	// An added model does not know how many others there are.
+	if s.Model != "" {
+		return bytes > receiptsBudget/2/policy.MaxModels
+	}
+	return bytes > receiptsBudget/2
 }

@@ -11,7 +11,25 @@ func (s *State) CopyNodes(first *State) *Change {
 	}
 	c := s.edit()
 	c.Head.Nodes, c.Head.NodesAsOf, c.Head.FirstOrders = first.Nodes, first.HeadRevision, first.FederationOrders()
+	if s.HeadRevision == 0 && first.mayHaveLostRoundsOf(s.Model) {
+		c.Head.Newest, c.Head.RestoredAt = first.RestoredAt-1, first.RestoredAt
+	}
 	return c
+}
+
+// mayHaveLostRoundsOf reports whether a model was added before an operator confirmed the last restore or
+// override. If the ledger has no trace of such a model, the order was put back or given again, and the model
+// may have had rounds. It must skip their numbers as the other models do.
+func (s *State) mayHaveLostRoundsOf(model string) bool {
+	for _, signed := range s.Orders {
+		switch o := signed.Peek(); {
+		case o.Resume && o.At.Newest+1 >= s.RestoredAt:
+			return false
+		case o.AddModel != nil && o.AddModel.Name == model:
+			return s.RestoredAt != 0
+		}
+	}
+	return false
 }
 
 // FederationOrders is how much of the first model's chain the list of nodes reflects.

@@ -64,7 +64,7 @@ func (s *State) Next(clock Clock) (*Change, error) {
 
 func (s *State) isOpeningDue(clock Clock) bool {
 	return !s.Settings.Manual && !s.awaitsResumption() && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
-		s.banksIn(s.Newest+1) >= s.Settings.Quorum
+		s.banksIn(s.Newest+1) >= s.Settings.Quorum && !s.isLedgerCrowded()
 }
 
 func (s *State) isCloseDue(r *round.Round, clock Clock) bool {
