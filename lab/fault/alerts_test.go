@@ -31,6 +31,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault"
@@ -309,9 +310,9 @@ func traceBadUploads(w *world) {
 	w.must(w.cluster.Start(w.ctx, node.Name))
 }
 
-// overrideWithOldLedgers loses node-3 for good, and with it whatever the ledger took in during lost.
-func (w *world) overrideWithOldLedgers(lost func()) {
-	survivors := w.cluster.Nodes()[:2]
+// overrideWithOldLedgers loses whatever the ledger took in during lost, and the nodes that are gone.
+func (w *world) overrideWithOldLedgers(lost func(), gone ...string) {
+	survivors := slices.DeleteFunc(w.cluster.Nodes(), func(n devcluster.Node) bool { return slices.Contains(gone, n.Name) })
 	w.must(w.cluster.Kill())
 	for _, node := range survivors {
 		w.must(os.CopyFS(filepath.Join(node.Dir, "old-ledger"), os.DirFS(filepath.Join(node.DataDir, "ledger"))))
@@ -320,40 +321,35 @@ func (w *world) overrideWithOldLedgers(lost func()) {
 	lost()
 	w.untilSafeToRemoveADisk()
 	w.must(w.cluster.Kill())
-	w.destroy("node-3")
+	for _, name := range gone {
+		w.destroy(name)
+	}
 	for _, node := range survivors {
 		w.must(os.RemoveAll(filepath.Join(node.DataDir, "ledger")))
 		w.must(os.Rename(filepath.Join(node.Dir, "old-ledger"), filepath.Join(node.DataDir, "ledger")))
-		w.command("sealedsumd", "override", "--kit", node.Dir)
 	}
-	w.must(w.cluster.Launch("node-1", "node-2"))
+	overrideWith(w, "node-2", "--gone="+strings.Join(gone, ","), "--first-round=100")
+	for _, node := range survivors {
+		w.must(w.cluster.Launch(node.Name))
+	}
 }
 
-// forgetWhatWasVouched stops both survivors at once, since they have no majority without each other.
-func (w *world) forgetWhatWasVouched(file string) {
-	w.must(w.cluster.Kill("node-1", "node-2"))
-	for _, node := range w.cluster.Nodes()[:2] {
-		w.must(os.Remove(filepath.Join(node.DataDir, file)))
-	}
-	w.must(w.cluster.Launch("node-1", "node-2"))
-}
-
+// No voter is gone and their logs agree, so only the operator's word makes this an override.
 func overrideAndLoseAnOrder(w *world) {
-	w.untilRetired(2) // so that nothing but the order changes the files
 	w.overrideWithOldLedgers(func() {
-		memory := func(node string) string {
-			return string(must.Get(os.ReadFile(filepath.Join(w.dataDir(node), "store/vouched"))))
-		}
-		first, second := memory("node-1"), memory("node-2")
 		w.operate("settings", "--deadline=2h")
-		w.poll("both have noted the order", func() bool { return memory("node-1") != first && memory("node-2") != second })
+		w.poll("node-3 has kept the order", func() bool {
+			_, err := os.Stat(filepath.Join(w.dataDir("node-3"), "orders", policy.FirstModel, "0"))
+			return err == nil
+		})
 	})
-	w.untilShown("which this node has seen, is gone from the ledger", w.status)
-	w.forgetWhatWasVouched("store/vouched")
-	w.operate("settings", "--deadline=2h", "--retry-for=1m")
+	w.untilShown("deadline", func() string { return w.operate("log", "--retry-for=5m") })
+	w.resumeAt(100)
+	w.wantAbandoned(w.banks[0], 3)
+	w.wholeRound(100)
 }
 
-// An added model has rounds of its own, and so a node has a file for each model.
+// An added model has rounds of its own, which must be given up too.
 func overrideAndLoseAnAddedModelsRound(w *world) {
 	w.addModel()
 	var banks []*client.Bank
@@ -363,24 +359,23 @@ func overrideAndLoseAnAddedModelsRound(w *world) {
 	}
 	submit := func(n uint64) {
 		for _, bank := range banks {
-			must.Get(bank.Submit(w.ctx, n, 100, make([]float32, 1000)))
+			must.Get(bank.Submit(w.ctx, n, 100, update(n, 0)[:1000]))
 		}
 	}
 	status := func() string { return w.operate("status", "--model=cards", "--json", "--retry-for=1m") }
 	w.overrideWithOldLedgers(func() {
 		submit(2)
+		must.Get(banks[0].Fetch(w.ctx, 2, clustertest.Patience))
 		w.untilShown(`"round":2,[^{}]*"phase":"retired"`, status)
-	})
-	w.operate("round", "abandon", "--model=cards", "--round=2", "--reason=the ledger lost it", "--retry-for=1m")
-	for _, bank := range banks {
-		if _, err := bank.Fetch(w.ctx, 2, clustertest.Patience); !refusal.Is(err, refusal.Abandoned) {
-			w.Fatalf("got %v", err)
-		}
+	}, "node-3")
+	w.resumeAt(100, "cards")
+	for _, bank := range banks[1:] {
+		w.wantAbandoned(bank, 2)
 	}
-	submit(3)
-	w.untilShown("believes that round 2 did not publish, and this node saw that it did", status)
-	w.forgetWhatWasVouched("store/model-cards/vouched")
-	must.Get(banks[0].Fetch(w.ctx, 3, clustertest.Patience))
+	w.untilShown(`"open_round":100\b`, status)
+	submit(100)
+	must.Get(banks[0].Fetch(w.ctx, 100, clustertest.Patience))
+	w.wholeRound(100)
 }
 
 // newClusterFile describes three other machines. A restore takes the roster and the settings from the backup.

@@ -3,6 +3,8 @@ package liar
 import (
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,17 +38,23 @@ func (v *victim) impatientOperator() *remote.Cluster {
 	return operator
 }
 
-// A node that has restarted has only the ledger to learn the orders from.
+// The nodes lose their copies of the orders, and the forger files one that it has kept back in their place.
 func TestNodesThatMissAnOrderSayNothingOfKeysOrOrders(t *testing.T) {
 	v := newVictim(t, nil)
 	f, old := v.forger(), sharing.ForNodes(v.dealer().Key())
+	f.await("round 1", func(s *rules.State) bool { return s.Newest == 1 })
+	spare := must.Get(f.state().Tip().Sign(v.operator.Credentials(), time.Now(), policy.Instruction{Open: 1}))
 	file, _ := v.newKey(nil)
 	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
 	v.play(1)
 	f.await("round 1 retired", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
-	f.deleteKeys("/order/")
+	f.write(func(_ *rules.State, c *rules.Change) { c.Orders, c.FirstOrder = []*policy.SignedOrder{spare}, 1 })
 	f.editRound(2, func(r *round.Round) { r.Key = old })
-	v.restartNodes()
+	for _, node := range v.Nodes() {
+		must.Do(v.Stop(v.ctx, node.Name))
+		must.Do(os.RemoveAll(filepath.Join(node.DataDir, "orders")))
+		must.Do(v.Start(v.ctx, node.Name))
+	}
 	for node := range v.Nodes() {
 		v.until(node, "which this node has seen, is gone")
 	}

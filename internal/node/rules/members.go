@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -81,9 +82,8 @@ func (s *State) isLedgerCrowded() bool {
 			bytes += r.BanksIn * (receiptBytes + r.Shards()*len(round.Hash{}))
 		}
 	}
-	// An added model does not know how many others there are.
-	if s.Model != "" {
-		return bytes > receiptsBudget/2/policy.MaxModels
+	if s.Model != "" { // It does not know how many others there are.
+		return bytes > receiptsBudget/2/policy.MaxAddedModels
 	}
 	return bytes > receiptsBudget/2
 }

@@ -1,0 +1,106 @@
+package fault_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// removeDeadVoter kills a voter that does not lead, and drains it, as the runbook says of a machine that has gone.
+func (w *world) removeDeadVoter() string {
+	w.Helper()
+	gone := w.settled().WithLedgerRole("voter")[0]
+	w.must(w.cluster.Kill(gone))
+	must.Get(operate.Drain(w.ctx, w.operator, round.NodeName(gone), func(string) {}))
+	return gone
+}
+
+// A machine dies and is drained, and is later switched on again. Its service manager starts the node.
+func TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride(t *testing.T) {
+	w := newWorld(t, 4)
+	w.wholeRound(1)
+	gone := w.removeDeadVoter()
+	staying := w.namesWithout(gone)
+	w.settled()
+	// One node's word does not end it, but is enough to withhold the advice.
+	w.must(w.cluster.Kill(staying[1:]...))
+	w.must(w.cluster.Launch(gone))
+	w.untilItSays(gone, staying[0]+" says that this node has been revoked")
+	w.must(w.cluster.Launch(staying...))
+	w.poll("the removed node exits", func() bool { return w.cluster.Pid(gone) == 0 })
+}
+
+// A thief overrides with a removed node's kit, and so has a ledger whose term is far above the true one's.
+func TestARemovedNodeCannotReplaceTheLedger(t *testing.T) {
+	t.Parallel()
+	for name, strike := range map[string]func(w *world, staying []string){
+		"a node restarts":       func(w *world, staying []string) { w.must(w.cluster.Stop(w.ctx, staying[0])) },
+		"a node has a new disk": func(w *world, staying []string) { w.destroy(staying[0]) },
+		"a node has a new disk, and hears only the thief at first": func(w *world, staying []string) {
+			w.must(w.cluster.Kill(staying...))
+			w.destroy(staying[0])
+			w.must(w.cluster.Start(w.ctx, staying[0]))
+			w.must(w.cluster.Launch(staying[1:]...))
+			w.poll("the misled node exits", func() bool { return w.cluster.Pid(staying[0]) == 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4)
+			w.wholeRound(1)
+			gone := must.Get(w.cluster.Node(w.removeDeadVoter()))
+			w.wholeRound(2)
+			w.submit(3, 0, 1)
+			staying := w.namesWithout(gone.Name)
+			w.untilSafeToRemoveADisk()
+
+			w.must(kit.SetNodes(gone.Dir, []kit.Address{gone.Address()})) // so that it does not ask whether it may run
+			overrideWith(w, gone.Name, "--gone="+strings.Join(staying, ","), "--first-round=100")
+			w.must(w.cluster.Start(w.ctx, gone.Name))
+			strike(w, staying)
+			w.must(w.cluster.Start(w.ctx, staying...))
+
+			for _, name := range staying {
+				var status *api.Status
+				w.poll(name+" answers", func() bool {
+					var err error
+					status, err = w.operator.Conn(round.NodeName(name)).Status(w.ctx)
+					return err == nil
+				})
+				if status.LatestPublished != 2 || status.NewestRound != 3 || status.Receipts != 2 {
+					t.Fatalf("%s has round %d as the latest, and %d receipts in round %d",
+						name, status.LatestPublished, status.Receipts, status.NewestRound)
+				}
+			}
+			w.must(w.cluster.Kill(gone.Name))
+			w.submit(3, 2, 3)
+			w.check(3)
+		})
+	}
+}
+
+// Two founders of three are replaced. The third still runs, so docs/operations.md asks for no new kits yet.
+func TestTheLastFounderCatchesUpWithAnEmptyDisk(t *testing.T) {
+	w := newWorld(t, 3)
+	w.wholeRound(1)
+	founder := w.cluster.Nodes()[0]
+	federation, config := must.Get(kit.ReadFederation(founder.Dir)), must.Get(kit.ReadNodeConfig(founder.Dir))
+	for _, leaving := range []string{"node-2", "node-3"} {
+		w.must(w.cluster.Start(w.ctx, must.Get(w.cluster.AddNode("")).Name))
+		must.Get(operate.Drain(w.ctx, w.operator, round.NodeName(leaving), func(string) {}))
+		w.must(w.cluster.Kill(leaving))
+	}
+	w.wholeRound(2)
+	w.untilSafeToRemoveADisk()
+
+	w.destroy(founder.Name)
+	// AddNode rewrites every kit on this machine. A real node's kit is on another, and may be read-only.
+	w.must(federation.Write(founder.Dir))
+	w.must(config.Write(founder.Dir))
+	w.must(w.cluster.Start(w.ctx, founder.Name))
+	w.wholeRound(3)
+}
