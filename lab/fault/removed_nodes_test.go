@@ -42,7 +42,6 @@ func TestARemovedNodeCannotReplaceTheLedger(t *testing.T) {
 		"a node restarts":       func(w *world, staying []string) { w.must(w.cluster.Stop(w.ctx, staying[0])) },
 		"a node has a new disk": func(w *world, staying []string) { w.destroy(staying[0]) },
 		"a node has a new disk, and hears only the thief at first": func(w *world, staying []string) {
-			w.must(w.cluster.Kill(staying...))
 			w.destroy(staying[0])
 			w.must(w.cluster.Start(w.ctx, staying[0]))
 			w.must(w.cluster.Launch(staying[1:]...))
@@ -58,7 +57,8 @@ func TestARemovedNodeCannotReplaceTheLedger(t *testing.T) {
 			staying := w.namesWithout(gone.Name)
 			w.untilSafeToRemoveADisk()
 
-			w.must(kit.SetNodes(gone.Dir, []kit.Address{gone.Address()})) // so that it does not ask whether it may run
+			// The honest program would ask the others whether it may run, until it has a ledger.
+			w.must(w.cluster.Kill(staying...))
 			overrideWith(w, gone.Name, "--gone="+strings.Join(staying, ","), "--first-round=100")
 			w.must(w.cluster.Start(w.ctx, gone.Name))
 			strike(w, staying)

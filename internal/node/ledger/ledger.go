@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -76,6 +77,7 @@ type Ledger struct {
 	confirmed   Mark  // the last one that the view has caught up with
 	wanted      Mark  // the last one that anybody has waited for
 	confirmedAt time.Time
+	fullAt      time.Time     // when etcd last refused a write for want of space, unless one has succeeded since
 	confirms    chan struct{} // closed when confirmed rises
 }
 
@@ -200,6 +202,7 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*rules.Change, error) {
 				return nil, err
 			}
 			done, err := l.kv.Txn(ctx, guards, ops)
+			l.noteSpace(err)
 			if done && err == nil {
 				return change, nil
 			}
@@ -219,6 +222,26 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*rules.Change, error) {
 			return nil, err
 		}
 	}
+}
+
+func (l *Ledger) noteSpace(writeErr error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if errors.Is(writeErr, rpctypes.ErrNoSpace) {
+		l.fullAt = time.Now()
+	} else if writeErr == nil {
+		l.fullAt = time.Time{}
+	}
+}
+
+// Obstacle says that the ledger is at its quota, if this node has lately found it so.
+func (l *Ledger) Obstacle() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.fullAt.IsZero() || time.Since(l.fullAt) > timing.Idle {
+		return ""
+	}
+	return "The ledger is at its quota, and takes no write: see SealedSumLedgerLarge in the runbook."
 }
 
 // Create writes the genesis, unless the ledger has one. The head goes last, so

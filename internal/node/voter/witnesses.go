@@ -119,7 +119,10 @@ func (v *Voter) recallWitness() error {
 	}
 	v.log.Warn("setting aside what a revoked node may have put in this node's ledger folder")
 	w.noted = soleWitness{}
-	err := v.folder.RemoveLog()
+	err := v.folder.KeepAsContradicted()
+	if err == nil {
+		err = v.folder.RemoveLog()
+	}
 	for _, note := range []string{peersNote, witnessNote} {
 		if err == nil {
 			_, err = v.folder.RemoveNote(note)

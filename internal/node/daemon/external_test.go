@@ -1,0 +1,56 @@
+package daemon_test
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+// A stock etcd keeps all its history, and takes no write once that fills its quota.
+func TestAnExistingEtcdIsCompactedAndSaidToBeFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: the first compaction takes up to a minute")
+	}
+	t.Parallel()
+	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config := embed.NewConfig()
+	config.Dir, config.LogOutputs, config.UnsafeNoFsync = t.TempDir(), []string{"/dev/null"}, true
+	config.ListenClientUrls, config.ListenPeerUrls = anyPort, anyPort
+	etcd := must.Get(embed.StartEtcd(config))
+	t.Cleanup(etcd.Close)
+	<-etcd.Server.ReadyNotify()
+	spec := clustertest.Small()
+	spec.External.Endpoints = []string{"http://" + etcd.Clients[0].Addr().String()}
+	c := clustertest.Up(t, spec)
+	operator := clustertest.Operator(t, c)
+
+	written := etcd.Server.KV().Rev()
+	for ctx := clustertest.Context(t); etcd.Server.KV().FirstRev() < written; time.Sleep(100 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("etcd still has its history from revision %d on", etcd.Server.KV().FirstRev())
+		}
+	}
+	ctx := clustertest.Context(t)
+	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
+	must.Get(operator.Await(ctx, 1, clustertest.Patience))
+
+	must.Get(etcd.Server.Alarm(ctx, &etcdserverpb.AlarmRequest{
+		Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: uint64(etcd.Server.MemberID()),
+		Alarm: etcdserverpb.AlarmType_NOSPACE,
+	}))
+	impatient := clustertest.Operator(t, c)
+	impatient.Patience = time.Second
+	for !strings.Contains(must.Get(operator.Status(ctx)).Why, "at its quota") {
+		if operate.Abandon(ctx, impatient, 2, "a test") == nil {
+			t.Fatal("a full ledger took a write")
+		}
+	}
+}

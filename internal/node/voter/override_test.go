@@ -1,0 +1,26 @@
+package voter
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+)
+
+func TestAnOverrideCountsForOneStartWithinTheHour(t *testing.T) {
+	folder := etcdfiles.Folder(t.TempDir())
+	overrides := func() bool {
+		v := &Voter{folder: folder, log: slog.New(slog.DiscardHandler)}
+		must(t, v.openFolder())
+		return v.override
+	}
+	must(t, Override(string(folder), Overriding{Gone: []string{"b"}}))
+	if !overrides() || overrides() {
+		t.Error("an override must count for the next start, and no other")
+	}
+	old := Overriding{Gone: []string{"b"}, GivenAt: time.Now().Add(-overrideLife)}
+	if must(t, folder.WriteNote(overrideNote, old)); overrides() {
+		t.Error("promise 10: an override that has come back with an old disk could split the ledger")
+	}
+}
