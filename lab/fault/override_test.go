@@ -177,3 +177,33 @@ func TestARestoreMaySkipAsManyRoundsAsItLikes(t *testing.T) {
 	w.must(w.cluster.Start(w.ctx, must.Get(w.cluster.AddNode("")).Name))
 	w.operate("node", "drain", "node-1")
 }
+
+// The disk has an order that the backup lacks, and the restored cluster has put another in its place.
+func TestADiskWithOrdersFromBeforeARestoreGoesBackToWork(t *testing.T) {
+	w := newWorld(t, 3)
+	w.wholeRound(1)
+	w.untilRetired(1)
+	backup, old := filepath.Join(t.TempDir(), "backup"), w.cluster.Nodes()[0]
+	w.operate("backup", "--out", backup)
+	w.operate("settings", "--deadline=2h")
+	w.wholeRound(2)
+	w.untilRetired(2) // so node-1 has long noted the order
+	w.must(w.cluster.Kill())
+	snapshot := must.Get(disk.TakeSnapshot(old.DataDir, filepath.Join(t.TempDir(), "snapshot")))
+	for _, n := range w.cluster.Nodes() {
+		w.must(disk.Wipe(n.DataDir))
+		w.command("sealedsumd", "restore", "--kit", n.Dir, "--first-round=100", backup)
+	}
+	w.must(w.cluster.Launch())
+	w.resumeAt(100)
+
+	w.must(w.cluster.Kill(old.Name))
+	w.must(snapshot.Restore(old.DataDir))
+	w.must(w.cluster.Start(w.ctx, old.Name))
+	w.untilSafeToRemoveADisk()
+	w.must(w.cluster.Kill("node-3")) // No round publishes now unless node-1 vouches for it.
+	w.wholeRound(100)
+	if log := w.operate("log"); strings.Contains(log, "deadline") {
+		t.Errorf("the lost order has replaced one of the restored cluster:\n%s", log)
+	}
+}

@@ -39,8 +39,11 @@ func TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride(t *testing.T) {
 func TestARemovedNodeCannotReplaceTheLedger(t *testing.T) {
 	t.Parallel()
 	for name, strike := range map[string]func(w *world, staying []string){
-		"a node restarts":       func(w *world, staying []string) { w.must(w.cluster.Stop(w.ctx, staying[0])) },
-		"a node has a new disk": func(w *world, staying []string) { w.destroy(staying[0]) },
+		"the nodes start": func(*world, []string) {},
+		"a node has a new disk": func(w *world, staying []string) {
+			w.must(w.cluster.Start(w.ctx, staying...))
+			w.destroy(staying[0])
+		},
 		"a node has a new disk, and hears only the thief at first": func(w *world, staying []string) {
 			w.destroy(staying[0])
 			w.must(w.cluster.Start(w.ctx, staying[0]))
