@@ -44,9 +44,10 @@ Every node, voter or not, remembers the newest membership it has heard of and wh
 was. If that is beyond every voter's log, the voters wait. This keeps nodes that were once the voters
 from bringing their old ledger back. A node that loses its seat deletes its log only once that is on disk.
 
-**The override** is for a voter that stays missing when there is no quorum. The node takes the newest
-log among those that answer, commits all of it, becomes the only voter and hands out votes again. Terms
-and revisions leap by 2^32, so the missing log is for ever the older and no revision is reused.
+**The override** is for a voter that stays missing when there is no quorum. The operator names those that are gone. The node waits
+for all the others, takes the newest log, commits all of it, becomes the only voter and hands out votes again. Terms
+and revisions leap, so the missing log is the older and no revision is reused. If a write may be lost, it also
+[gives up the rounds in doubt](bugs/06-override-loses-writes.md).
 
 ## Moving votes
 

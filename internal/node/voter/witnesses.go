@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +28,8 @@ import (
 //
 // If only one answers, that may be the only other node alive, so it believes that one and no other. It
 // notes this on its disk first. Should the next witness show that the first was revoked, the node
-// sets its ledger aside before any other node has heard of it.
+// sets its ledger aside before any other node has heard of it. It does the same if a later
+// greeting shows that both its witnesses were revoked.
 
 const (
 	greetingPath    = "/sealedsum/v1/greeting"
@@ -141,22 +143,24 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 		return fmt.Errorf("%s greets as %s", nameOf(cert), g.From.Name)
 	}
 	w := &v.witnesses
-	if w.areEnough() {
-		return nil
-	}
-	itsCheck := v.cfg.Revocations.Learn(g.Revocations)
 	w.changing.Lock()
 	defer w.changing.Unlock()
-	maps.DeleteFunc(w.heard, func(_ string, c *x509.Certificate) bool { return v.cfg.Revocations.Check(c) != nil })
+	wereSound := !slices.ContainsFunc(slices.Collect(maps.Values(w.heard)), v.isRevoked)
+	itsCheck := v.cfg.Revocations.Learn(g.Revocations)
+	if w.areEnough() {
+		isSound := func(c *x509.Certificate) bool { return !v.isRevoked(c) }
+		if wereSound && !slices.ContainsFunc(slices.Collect(maps.Values(w.heard)), isSound) {
+			return v.noteMisled()
+		}
+		return nil
+	}
+	maps.DeleteFunc(w.heard, func(_ string, c *x509.Certificate) bool { return v.isRevoked(c) })
 	if err := v.cfg.Revocations.Check(cert); err != nil {
 		return err
 	}
 	earlier, err := x509.ParseCertificate(w.noted.Certificate)
 	if w.noted.IsRevoked || err == nil && nameOf(earlier) != g.From.Name && itsCheck(earlier) != nil {
-		w.believe(false, "")
-		w.noted.IsRevoked = true
-		v.fail(errors.Join(errMisled, v.folder.WriteNote(witnessNote, w.noted)))
-		return errMisled
+		return v.noteMisled()
 	}
 	w.heard[g.From.Name] = cert
 	if transport.IsAddress(g.From.ClientURL) && transport.IsAddress(g.From.PeerURL) {
@@ -172,6 +176,17 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	w.believe(true, "")
 	v.activity.Note()
 	return nil
+}
+
+func (v *Voter) isRevoked(cert *x509.Certificate) bool { return v.cfg.Revocations.Check(cert) != nil }
+
+// noteMisled ends the node, and has its next start set the ledger aside.
+func (v *Voter) noteMisled() error {
+	w := &v.witnesses
+	w.believe(false, "")
+	w.noted.IsRevoked = true
+	v.fail(errors.Join(errMisled, v.folder.WriteNote(witnessNote, w.noted)))
+	return errMisled
 }
 
 // believeSoleWitness does nothing unless exactly one node has been heard.
