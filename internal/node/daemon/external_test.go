@@ -2,6 +2,7 @@ package daemon_test
 
 import (
 	"net/url"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
@@ -20,15 +23,22 @@ func TestAnExistingEtcdIsCompactedAndSaidToBeFull(t *testing.T) {
 		t.Skip("long: the first compaction takes up to a minute")
 	}
 	t.Parallel()
-	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	dir, subject := t.TempDir(), identity.Subject{Role: identity.Node, Name: "etcd", Hosts: []string{"127.0.0.1"}}
+	must.Do(must.Get(identity.NewAuthority("someone else")).Issue(dir, subject))
+	cert, key := filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)
 	config := embed.NewConfig()
 	config.Dir, config.LogOutputs, config.UnsafeNoFsync = t.TempDir(), []string{"/dev/null"}, true
-	config.ListenClientUrls, config.ListenPeerUrls = anyPort, anyPort
+	config.ListenClientUrls = []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
+	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.ClientTLSInfo.CertFile, config.ClientTLSInfo.KeyFile = cert, key
 	etcd := must.Get(embed.StartEtcd(config))
 	t.Cleanup(etcd.Close)
 	<-etcd.Server.ReadyNotify()
 	spec := clustertest.Small()
-	spec.External.Endpoints = []string{"http://" + etcd.Clients[0].Addr().String()}
+	spec.External = kit.ExternalLedger{
+		Endpoints: []string{"https://" + etcd.Clients[0].Addr().String()},
+		CertFile:  cert, KeyFile: key, CAFile: filepath.Join(dir, identity.NodeCAFile),
+	}
 	c := clustertest.Up(t, spec)
 	operator := clustertest.Operator(t, c)
 
