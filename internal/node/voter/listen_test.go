@@ -24,7 +24,8 @@ func (pipePort) Accept() (net.Conn, error) {
 // In a bubble, an Accept that waits for a place fails the test at once.
 func TestAStrangerWhoShowsANodesCertificateKeepsNoPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		port, config := new(revocationFilter).guard(transport.Limit(pipePort{}, 2), &tls.Config{})
+		filter := new(revocationFilter)
+		port, config := filter.guard(transport.Limit(pipePort{}, 2), &tls.Config{}, filter.checkPeer)
 		showCertificate := func() net.Conn {
 			conn, _ := port.Accept() // it cannot fail
 			own, _ := config.GetConfigForClient(&tls.ClientHelloInfo{Conn: conn})
