@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,8 @@ func newKitEncryptCommand() *cobra.Command {
 	}
 	dir := cmd.Flags().String("kit", "", "your kit, or the `folder` that will become it")
 	command := cmd.Flags().String("command", "", "a shell `command` that prints the passphrase")
+	stateDir := cmd.Flags().String("state-dir", "",
+		"the state `folder`, if keys have arrived there while the kit was read-only (default: the kit's folder \"state\")")
 	require(cmd, "kit")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if _, err := os.Stat(filepath.Join(*dir, kit.NodeFile)); err == nil {
@@ -59,6 +62,10 @@ func newKitEncryptCommand() *cobra.Command {
 			}
 		}
 		if err := kit.EncryptSecrets(*dir); err != nil {
+			return err
+		}
+		spare := filepath.Join(cmp.Or(*stateDir, filepath.Join(*dir, kit.StateDir)), kit.SpareDir)
+		if err := (&kit.Kit{Dir: *dir, Spare: spare}).EncryptSpare(); err != nil {
 			return err
 		}
 		count := len(kit.SecretFiles(*dir))

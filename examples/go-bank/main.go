@@ -38,7 +38,7 @@ func takePart(ctx context.Context, kit string) error {
 	if err != nil {
 		return err
 	}
-	// A real bank trains here, and flattens its tensors in the order of bank.Layout().
+	// A real bank trains here, and flattens its tensors in the order of bank.LayoutIn(round).
 	values, transactions := slices.Repeat([]float32{0.5}, bank.Parameters()), uint64(1)
 
 	switch submission, err := bank.Submit(ctx, round, transactions, values); {
