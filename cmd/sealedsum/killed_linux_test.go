@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
-	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -92,12 +90,6 @@ var authorityCommands = []struct {
 	{"refound", "deal first.toml --out kits --make-keys --refound", 7},
 	{"rotate", "key rotate --authority kits/authority --key new.pem --out out.mail", 7},
 	{"renew", "cert renew --authority kits/authority --out out.mail", 7},
-}
-
-func commandIn(t *testing.T, dir, line string) *exec.Cmd {
-	cmd := exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), strings.Fields(line)...)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GORACE=atexit_sleep_ms=0")
-	return cmd
 }
 
 func startOf(t *testing.T, name string) (dir string) {
