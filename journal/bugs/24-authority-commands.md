@@ -1,0 +1,33 @@
+# Bug 24: The authority's commands are not durable, and corrupt its folder when run twice at once
+
+Status: mended.
+
+## How it showed
+
+`deal` reported success before its files were synced, and a full disk emptied an entry of the register. Two rotations at once left two keys
+with one number. A failed rotation used up the ceremony's secret. A killed `deal` could not be repeated, and of two at once the loser
+deleted the winner's kits.
+
+## The cause
+
+Files were written in place, nothing locked the folder, and nothing marked work as unfinished.
+
+## The fix
+
+The commands lock their folder. A first deal and `--refound` are written in a draft folder, synced, and then moved. A kit gets its
+certificate last, and `--add` of a kit that is whole succeeds. A rotation notes that it is unfinished, and a repeat sends the same key
+unless somebody has been struck off or added since.
+
+## The tests
+
+`TestTheAuthoritysCommandsFinishAfterAKillAtAnyStep` kills five commands before each rename or link. `TestADealIsOnTheDiskBeforeItSaysSo`
+watches the syncs; no power was cut. In `cmd/sealedsum/testdata/keys-and-plans`, `commands-at-once-lose-nothing` and
+`a-failed-rotation-can-be-run-again`. The lock for Windows has only been compiled.
+
+## What it cost
+
+About twelve syncs for each kit that the dealer makes.
+
+## The attack
+
+Not attacked yet.

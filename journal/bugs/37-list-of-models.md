@@ -1,0 +1,27 @@
+# Bug 37: The list of models goes back to round 0
+
+Status: mended.
+
+## How it showed
+
+Just after a node's restart, its status gave 0 as an added model's latest round.
+
+## The cause
+
+The status gave zeros for a model that was starting, and otherwise a view that the ledger had not confirmed.
+
+## The fix
+
+The status confirms each model's view, and a node answers `unavailable` while one is starting.
+
+## The tests
+
+`TestTheListOfModelsNeverGoesBackToAnEarlierRound`.
+
+## What it cost
+
+The first model's status takes one more read of the ledger for each added model.
+
+## The attack
+
+Not attacked yet.
