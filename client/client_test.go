@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
@@ -112,14 +113,19 @@ func TestWhatIsRefusedWithoutACluster(t *testing.T) {
 	if _, err := client.Open(c.OperatorKit(), client.Options{}); !refusal.Is(err, refusal.Forbidden) {
 		t.Errorf("an operator's kit: %v", err)
 	}
-	bank := clustertest.Bank(t, c, 0)
-	for name, values := range map[string][]float32{
-		"too few values":   constant(bank, 0)[1:],
-		"beyond the bound": constant(bank, float32(bank.Bound())+1),
-		"not a number":     constant(bank, float32(math.NaN())),
+	bank := must.Get(client.Open(c.BankKit(0), client.Options{Patience: time.Millisecond}))
+	defer bank.Close()
+	for name, try := range map[string]struct {
+		values []float32
+		want   client.Code
+	}{
+		// A shape that the bank has not heard of may take these two. See TestBadValuesAreRefusedAndNothingIsSent.
+		"too few values":   {constant(bank, 0)[1:], client.ErrUnavailable},
+		"beyond the bound": {constant(bank, float32(bank.Bound())+1), client.ErrUnavailable},
+		"not a number":     {constant(bank, float32(math.NaN())), client.ErrBadUpdate},
 	} {
-		_, err := bank.Submit(clustertest.Context(t), 1, 1, values)
-		if refused, ok := errors.AsType[*client.Error](err); !ok || refused.Code != client.ErrBadUpdate {
+		_, err := bank.Submit(clustertest.Context(t), 1, 1, try.values)
+		if refused, ok := errors.AsType[*client.Error](err); !ok || refused.Code != try.want {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
