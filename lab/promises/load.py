@@ -39,6 +39,11 @@ from common import (
 )
 
 
+def names_a_round(status):
+    """Just after a restore there is no latest round."""
+    return status.get("latest_published") is not None
+
+
 class Load:
     """Banks that submit to every round of one model, and readers."""
 
@@ -89,18 +94,19 @@ class Load:
 
     def watch(self):
         def keep(status):
-            return {"latest": status["latest_published"]} if "latest_published" in status else {}
+            return {"latest": status["latest_published"]} if names_a_round(status) else {}
 
         while not self.stopping.wait(0.12):
             kit = self.cluster.operator
             answer = self.call("status", "status", "--kit", kit, "--retry-for", "1s", keep=keep)
             if answer["code"] == "ok":
-                for other in (m for m in answer["result"].get("models") or [] if "latest_published" in m):
+                for other in (m for m in answer["result"].get("models") or [] if names_a_round(m)):
                     when = {"start": answer["start"], "end": answer["end"]}
                     self.cluster.note(
                         "listing", model=other["name"], latest=other["latest_published"], **when
                     )
                 self.status = {**answer["result"], "start": answer["start"]}
+                self.status["latest_published"] = self.status.get("latest_published") or 0
                 self.newest = max(self.newest, self.status["newest_round"])
                 self.latest = max(self.latest, self.status["latest_published"])
 
