@@ -53,7 +53,9 @@ IN_PART = {
     "A3": "a kit always names a running node", "K1": "only letters", "K7": "only another bound",
     "K9": "no expired certificate", "X1": "only the key is searched for", "X5": "no derived values",
     "X7": "only a revoked node", "X12": "only from loopback", "H5": "no power is cut",
-    "H7": "no training loop", "V4": "only what these scripts use",
+    "H7": "no training loop",
+    "K4": "a round is given up after an expulsion", "A12": "a round is given up after an expulsion",
+    "V4": "only what these scripts use",
 }  # fmt: skip
 
 

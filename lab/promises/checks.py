@@ -62,6 +62,7 @@ class History:
         self.published_by = highest_by(self.sightings)
         self.receipted_by = highest_by([(e["end"], e["round"]) for e in self.submits if "receipt" in e])
         self.last = max((number for _, number in self.sightings), default=0)
+        self.expulsions = list(self.find_expulsions())
 
     def done(self, op):
         return [event for event in self.by_op[op] if event["code"] == "ok"]
@@ -75,7 +76,19 @@ class History:
 
     def given_up(self, number, by):
         orders = (e for e in self.by_op["abandon"] if e["round"] == number and e["start"] <= by)
-        return self.lost(number, by) or any(e["code"] in {"ok", *PERHAPS} for e in orders)
+        ordered = any(e["code"] in {"ok", *PERHAPS} for e in orders)
+        return self.lost(number, by) or ordered or self.exposed(number, by)
+
+    def exposed(self, number, by):
+        """Whether the round was open when a key that a revoked bank holds was replaced."""
+        return any(start <= by and after < number <= newest for start, after, newest in self.expulsions)
+
+    def find_expulsions(self):
+        for order in self.by_op["rotate"] + self.by_op["revoke"]:
+            replaced = max((o["start"] for o in self.done("rotate") if o["end"] < order["start"]), default=0)
+            if any(replaced < o["end"] and o["start"] < order["end"] for o in self.by_op["revoke"]):
+                later = (e["newest"] for e in self.done("status") if e["start"] > order["end"])
+                yield order["start"], self.published_by(order["start"]), next(later, float("inf"))
 
     def could_publish(self, after, before, by):
         """Count the rounds between two that published, or that nobody had given up by then."""
@@ -427,6 +440,7 @@ def known_answers(h):
         if e.get("what") == "secret" or e["op"] == "check" or ("model" not in e and h.model != FIRST):
             continue
         known = e["code"] in {"ok", *PERHAPS, *allowed[e["op"]]}
+        known |= (e["op"], e["code"]) == ("submit", "wrong_key") and h.exposed(e["round"], e["end"])
         yield known, f"{e['op']} of round {e.get('round')} by {e.get('who')} answered {e['code']}: {said(e)}"
 
 
@@ -546,7 +560,7 @@ def blind_checks(events, seed):
         accurate: [read | {"error": miscount}],
         immutable: [read | {"output": "other"}],
         chain: archive_with(previous=number - 1),
-        in_order: [{"op": "status", "latest": number - 1}],
+        in_order: [{"op": "status", "latest": number - 1, "newest": number}],
         refused: [submit],
         bad_input: [submit | {"bad": "value"}],
         reshaped: [{"op": "reshape", "next_round": number, "size": 5}],

@@ -98,7 +98,7 @@ class Cluster:
             f'retain_rounds = {RETAINED}\ncertificate_lifetime = "{o.lifetime or 86400}s"\n'
         )
         text += f"norm_limit = {NORM_LIMIT}.0\n" * bool(self.holders)
-        text += "allow_exposing_heavy_banks = true\n" * o.any_weight + "allow_waiting_for_weight = true\n"
+        text += "allow_exposing_heavy_banks = true\n" if o.any_weight else "allow_waiting_for_weight = true\n"
         weights = f"cap = {CAP}\n" + "min_weight = 1\n" * o.any_weight
         text += "".join(f'[[bank]]\nname = "{bank}"\n{weights}' for bank in BANKS)
         text += "".join(f'[[holder]]\nname = "{h}"\ncard = "{h}.json"\n' for h in self.holders)
@@ -229,6 +229,13 @@ class Cluster:
         self.kill(node)
         args = ["--gone", ",".join(gone)] * bool(gone) + ["--first-round", first] * bool(first)
         return self.call("override", "override", "--kit", self.kit(node), *args, program="sealedsumd")
+
+    def hand_out_addresses(self):
+        """Step 5 of a restore in docs/administration.md."""
+        for kit in self.operator, *map(self.kit, BANKS + self.holders):
+            self.must("node", "refresh", "--kit", kit, "--from", self.authority / "federation.json")
+        self.kill(*self.holders)
+        self.start(*self.holders)
 
     def signal(self, node, number):
         if process := self.processes.get(node):

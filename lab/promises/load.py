@@ -94,7 +94,8 @@ class Load:
 
     def watch(self):
         def keep(status):
-            return {"latest": status["latest_published"]} if names_a_round(status) else {}
+            latest = {"latest": status["latest_published"]} if names_a_round(status) else {}
+            return {"newest": status.get("newest_round", 0), **latest}
 
         while not self.stopping.wait(0.12):
             kit = self.cluster.operator

@@ -1076,14 +1076,9 @@ class Nemesis:
             for node in cluster.nodes:
                 args = "restore", "--kit", cluster.kit(node), "--first-round", first, backup
                 cluster.must(*args, program="sealedsumd")
-            self.hand_out_addresses()
+            cluster.hand_out_addresses()
             cluster.start(*cluster.nodes)
         return self.repeat_orders
-
-    def hand_out_addresses(self):
-        for kit in self.cluster.operator, *map(self.cluster.kit, BANKS):
-            shutil.copy(self.cluster.authority / "federation.json", kit / "new")
-            (kit / "new").rename(kit / "federation.json")
 
     def repeat_orders(self, _):
         """Step 6 of a restore in docs/administration.md."""

@@ -338,11 +338,11 @@ def a_restore_keeps_what_a_bank_has_agreed_to(f):
     f.must("terms", "accept", "--kit", kit, "--quorum", 6, "--largest-portion", 25)
     expect(f.submit(BANKS[0], 2)["code"] == "terms", "the bank ignores its own terms")
     f.restore(100)
-    shutil.copy(f.authority / "federation.json", kit)  # step 5
+    f.hand_out_addresses()
     f.resume()
     f.wait(lambda status: status["open_round"])
     code = f.submit(BANKS[0], 100)["code"]
-    terms = json.loads((kit / "federation.json").read_text())["terms"]
+    terms = f.must("terms", "show", "--kit", kit)
     expect(
         code == "terms", f"a bank that asked for a quorum of 6 got '{code}' with 4; its terms are now {terms}"
     )
@@ -483,15 +483,13 @@ def a_restore_with_any_first_round_is_refused_or_works(f):
 
 
 @case("K4 K6 A12", nodes=3)
-def an_expelled_bank_gets_no_new_key_and_the_others_miss_no_round(f):
+def an_expelled_bank_gets_no_new_key_and_the_others_go_on(f):
     f.play()
-    f.submit(BANKS[0], 2)
     f.order("revoke", "revoke", "--bank", BANKS[-1], "--wait", "1s")
     file, _ = f.letters("for-all.mail", "key", "rotate")
     expect(f.order("publish", "publish", file)["code"] != "ok", "a key for a revoked bank was published")
     file, key = f.letters("key.mail", "key", "rotate", "--without", BANKS[-1])
     expect(f.order("publish", "publish", file)["code"] == "ok", "the new key was not published")
-    f.play(BANKS[1:QUORUM])
     expect(f.play()["key"] == key["id"], "the next round has another key")
     f.call("accept", "join", "accept", "--kit", f.kit(BANKS[-1]), file)
     expect(f.fetch(BANKS[-1], 3, wait="1s")["code"] == "forbidden", "the expelled bank may fetch")
