@@ -312,11 +312,21 @@ class SecondBank:
         )
 
         fingerprint = key.format.add_fingerprints([bytes.fromhex(piece["fingerprint"]) for piece in pieces])
-        kit.verify_json(
-            "node", "receipt", receipt_statement(round, sender, digest, fingerprint), receipt["signature"]
-        )
+        statement = receipt_statement(round, sender, digest, fingerprint)
+        first = subject(kit.verify_json("node", "receipt", statement, receipt["signature"]).certificate)
+        self._confirm(round, statement, [node for node in info["piece_replicas"][0] if node != first])
         self.sent[round] = sender
         return receipt
+
+    def _confirm(self, round: int, statement: bytes, others: list[str]) -> None:
+        try:
+            self.cluster.call("POST", f"/v1/rounds/{round}/begin", {}, others)
+        except RefusalError as refusal:
+            if refusal.code != "duplicate":
+                raise
+            self.kit.verify_json("node", "receipt", statement, refusal.problem["receipt"]["signature"])
+        else:
+            raise AssertionError("no second node has the receipt")
 
     def _begin(self, round: int, request: Json) -> Json:
         while True:

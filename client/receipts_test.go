@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func TestAnUpdateIsSavedOnlyOnceASecondNodeConfirmsItsReceipt(t *testing.T) {
+	for _, form := range []string{"receipt", "duplicate"} {
+		t.Run(form, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.intercept(func(e *exchange) {
+					var claim record.Claim
+					if !strings.HasSuffix(e.URL.Path, "/commit") || json.Unmarshal(e.body, &claim) != nil {
+						e.deliver()
+						return
+					}
+					receipt := api.Receipt{Round: 1, Entry: record.Entry{
+						Bank: round.Bank(bankName(0)), Weight: claim.Weight, Nonce: claim.Nonce, Digest: claim.Digest(),
+					}}
+					liar := w.nodeKit(nodeName(0)).Credentials
+					receipt.Signature = must.Get(liar.Sign(api.PurposeReceipt, receipt.ReceiptMessage(1)))
+					e.status, e.answer = http.StatusOK, must.Get(json.Marshal(receipt))
+					if form == "duplicate" {
+						duplicate := record.Duplicate(1, receipt.Bank)
+						duplicate.Receipt = e.answer
+						problem := api.ProblemOf(duplicate)
+						e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
+					}
+				})
+				if err := w.offer(0, 1, 1); !errors.Is(err, client.ErrUnavailable) {
+					w.Errorf("promise 1: for a receipt that one node made up, Submit returns %v", err)
+				}
+				w.intercept(nil)
+				must.Do(w.offer(0, 1, 1))
+			})
+		})
+	}
+}
+
+// Otherwise a forger could take that round out of the chain, and have this node vouch for the next.
+func TestANodeThatWasAwayForTheCloseStillNotesThatTheRoundPublished(t *testing.T) {
+	inMemory(t, specOf(4, 3, 0), func(w *world) {
+		w.stop(nodeName(3))
+		w.play(1, 0, 1, 2)
+		w.start(nodeName(3))
+		time.Sleep(time.Second)
+		var note struct{ Published round.Number }
+		if err := w.node(nodeName(3)).Blobs.ReadNote("vouched", &note); err != nil || note.Published != 1 {
+			w.Errorf("it has noted that round %d published (%v)", note.Published, err)
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package liar
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// wantNoRoundWithoutFirstBank has the forger close round 1, for which the first bank has a receipt.
+func (f *forger) wantNoRoundWithoutFirstBank() {
+	f.t.Helper()
+	f.editRound(1, func(r *round.Round) { r.Phase = round.Closed })
+	if p, err := f.operator.Await(f.ctx, 1, 10*time.Second); err == nil {
+		if _, isIn := p.Manifest.Entry("bank-0001"); !isIn {
+			f.t.Errorf("round 1 has published with %d banks, and without bank-0001, which has a receipt",
+				len(p.Manifest.Banks))
+		}
+	}
+}
+
+func TestRoundDoesNotPublishWithoutAReceiptThatOneNodeDeleted(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Caps = append(s.Caps, 1000) })
+	f := v.forger()
+	clustertest.Submit(t, v.Cluster, 1, 1, 2, 3, 0)
+	others := f.state().ReceiptsInView(1)[:3]
+	first := remoteOf(v.BankKit(0))
+	for _, node := range v.Nodes() {
+		// Once a node has confirmed the receipt, it has seen it.
+		for err := error(nil); !refusal.Is(err, refusal.Duplicate) && v.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, err = first.Conn(round.NodeName(node.Name)).Begin(v.ctx, 1, api.Begin{})
+		}
+	}
+	f.write(func(_ *rules.State, c *rules.Change) { c.Retire = []round.Number{1} })
+	for _, receipt := range others {
+		f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
+	}
+	f.wantNoRoundWithoutFirstBank()
+}
+
+func TestBankDoesNotTakeAReceiptThatIsInNoLedger(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	v := newVictim(t, nil)
+	own := v.credentials(0)
+	liar := v.standIn(0, v.BankKit(0), func(w http.ResponseWriter, r *http.Request) bool {
+		var claim record.Claim
+		if !strings.HasSuffix(r.URL.Path, "/commit") || json.NewDecoder(r.Body).Decode(&claim) != nil {
+			return false
+		}
+		entry := record.Entry{Bank: "bank-0001", Weight: claim.Weight, Nonce: claim.Nonce, Digest: claim.Digest()}
+		n := round.Number(must.Get(strconv.Atoi(strings.Split(r.URL.Path, "/")[3])))
+		signature := must.Get(own.Sign(api.PurposeReceipt, entry.ReceiptMessage(n)))
+		return json.NewEncoder(w).Encode(api.Receipt{Round: n, Entry: entry, Signature: signature}) == nil
+	})
+	// The ledger sends banks to it, and a bank asks it for the receipt in one case of three.
+	f := v.forger()
+	f.write(func(s *rules.State, c *rules.Change) {
+		c.Head.Nodes = slices.Clone(s.Nodes)
+		c.Head.Nodes[0].URL = liar.URL
+	})
+	nodes := must.Get(kit.Open(v.BankKit(0))).Federation.Nodes
+	nodes[0] = liar
+	for n := round.Number(1); n <= 40; n++ {
+		bank := v.bankReaching(0, nodes...)
+		if _, err := bank.Submit(v.ctx, uint64(n), 1, privateValues(int(n), bank.Parameters())); err == nil {
+			if receipt, _ := f.state().ReceiptOf(n, "bank-0001"); receipt == nil {
+				t.Fatalf("Submit says that the update is saved, and round %d has no receipt of it", n)
+			}
+		}
+		bank.Close()
+		must.Do(operate.Abandon(v.ctx, v.operator, n, "to try again"))
+		f.await("the next round", func(s *rules.State) bool { return s.Newest == n+1 })
+	}
+}
