@@ -29,7 +29,8 @@ This argument was written before the code.
    groups' announcements. Those can only be too low, because receipts are never taken back.
 5. **Each group's sum covers exactly that group's receipts.** A replica names the receipts in its sum by their number and by a
    hash of their entries. A result replica takes a sum only if two different nodes name the same bytes, and the same hash
-   as the group's final list in the ledger. The manifest is made from those same lists.
+   as the group's final list in the ledger. The manifest is made from those same lists. Any node can write such a list, so
+   for another group's sum both nodes must have signed it as final, even if it is empty ([bug 12](bugs/12-forged-summary.md)).
 6. **A group's sum cannot be added twice or left out unnoticed.** The fingerprint of the total must be the weighted sum of the
    fingerprints in all the lists. Each result replica checks its own shard, and the transaction that publishes checks the whole.
 

@@ -42,7 +42,8 @@ The oracle checks the following.
 - **One bank stops no round and gets no node blamed**, and no honest bank is refused because of it. A holder that has an
   honest upload refused is named. Nobody but the authority gets a key into a kit.
 - **No client panics, hangs or grows.** A call must return within 20 s of being cancelled, and may keep 24 MB of what it
-  is sent. No node may panic unless a node lies.
+  is sent. No honest node may panic either.
+- **Nothing that was confirmed is deleted from an honest disk**, and no bank is told of a receipt that the ledger never had.
 
 ## Decisions
 
@@ -72,7 +73,7 @@ consistently. Independent changes of fields will not do that. A real node on a f
 from *Twins* (Bano and others, 2020).
 
 **A panic ends one simulated process.** The patched runtime knows whose each goroutine is. It also turns 256 MB of allocation
-without a pause into a panic, because a forged `latest` of 2^63 makes honest nodes list that many manifests.
+without a pause into a panic, because a forged `latest` of 2^63 once made honest nodes list that many manifests.
 
 ## Does it find holes?
 
@@ -128,6 +129,7 @@ Two things were seen that the promises allow, and we left them.
 
 - **A forged ledger crashes honest nodes.** They panicked or ran out of memory 575 times, in 22 places. A node may stop
   the service anyway, and a record that cannot be read already stops the others. But the operator gets a stack trace and not a sentence.
+  That was a mistake: it is [bug 59](bugs/59-malformed-record.md), and the oracle no longer excuses it.
 - **In 9 runs a lying node had banks accept two histories.** No bank with its state accepted both, and none of those forks
   isolated a bank. The oracle counts such an exposure and does not fail on it, since `SECURITY.md` admits it.
 

@@ -71,9 +71,6 @@ func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
 	return true
 }
 
-// maxUnprovenRounds is how many rounds a node believes to have published on the ledger's word alone.
-const maxUnprovenRounds = 1 << 16
-
 // manifestsDue is manifestsToKeep, but a forged head cannot make it go through rounds without end. If the
 // latest is far beyond any that two nodes have vouched for, only its own manifest is due, until that is found.
 func (s *Store) manifestsDue(state *rules.State) []File {
@@ -81,13 +78,7 @@ func (s *Store) manifestsDue(state *rules.State) []File {
 	if vouched := s.vouched.list(); len(vouched) > 0 {
 		proven = vouched[len(vouched)-1]
 	}
-	unproven := state.Latest - min(proven, state.Latest)
-	for _, gap := range state.Gaps {
-		if gap.First > proven && gap.Last < state.Latest {
-			unproven -= min(unproven, gap.Last-gap.First+1)
-		}
-	}
-	if unproven > maxUnprovenRounds {
+	if state.IsFarBeyond(state.Latest, proven) {
 		return []File{manifestFile(state.Latest)}
 	}
 	return manifestsToKeep(state, s.self)
@@ -95,7 +86,7 @@ func (s *Store) manifestsDue(state *rules.State) []File {
 
 // proveLatest looks for the vouchers of the latest round, if manifestsDue may need them.
 func (s *Store) proveLatest(state *rules.State) {
-	if state.Latest > maxUnprovenRounds {
+	if state.IsFarBeyond(state.Latest, 0) {
 		s.isVouchedFor(state, state.Latest)
 	}
 }

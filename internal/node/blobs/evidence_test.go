@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -38,7 +39,7 @@ func TestARoundIsDeletedOnlyAfterAsManyVouchedRoundsAsAreRetained(t *testing.T) 
 }
 
 func TestAForgedLatestRoundCostsNoEndlessWork(t *testing.T) {
-	const far = 4 * maxUnprovenRounds
+	const far = 4 * rules.MaxUnprovenRounds
 	x := newFixtureOn(blobstest.New(), round.Retired)
 	x.ledger.Newest, x.ledger.Latest = far, far
 	x.proveLatest(x.ledger)

@@ -143,3 +143,22 @@ func TestANodeThatMissedTheCloseConfirmsNoLateReceipt(t *testing.T) {
 		}
 	})
 }
+
+// With two vouchers for such a round, every node would look for the manifests of all before it.
+func TestANodeVouchesForNoRoundWhoseNumberHasLeapt(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.run(a.report)
+		x.commit(func(s *rules.State) (*rules.Change, error) {
+			head := s.Head
+			head.Newest, head.Latest = 1<<40, 1<<40
+			return &rules.Change{Head: &head, Drop: []round.Number{1}}, nil
+		})
+		x.step()
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "a voucher for a round with a huge number", a.vouches)
+		a.expectObjection("far beyond")
+	})
+}

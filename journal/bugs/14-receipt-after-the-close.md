@@ -1,0 +1,34 @@
+# Bug 14: Honest nodes give receipts in a round that they have published
+
+Status: partly mended.
+
+## How it showed
+
+One node marked a finished round as open, let a late bank upload to honest nodes, and put the record back. The bank had a receipt for a round that had published without it.
+
+## The cause
+
+A node believed the phase in the ledger, although it had itself seen the round close.
+
+## The fix
+
+A node notes each close that it sees in `store/witnessed`, with a hash of each group's list. The close is on its disk before it signs a voucher or a final sum.
+From then on it acks no new piece and commits no claim for that round, and confirms only the receipts that it had seen before or that are in those lists. Repairs are still taken.
+
+## What is left
+
+A liar can vouch with one honest node, and confirm a later receipt with another that never saw the close. This is [bug 13's open part](13-invented-or-deleted-receipt.md#what-is-left) with the two steps
+in the other order, and the same argument holds: the second node cannot tell it from a round that is still open while the first node is dead.
+
+## The tests
+
+`TestNodesGiveNoReceiptInARoundThatTheySawClose` in `lab/liar`, with one group and with two; `TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose`.
+`TestANodeThatMissedTheCloseConfirmsNoLateReceipt` shows what is left, and is expected to fail.
+
+## The cost
+
+One fsync at each close. A round that was closed by a forgery cannot be opened again, and must be abandoned.
+
+## The attack
+
+Not attacked yet.

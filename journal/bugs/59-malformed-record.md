@@ -1,0 +1,37 @@
+# Bug 59: One malformed record crashes honest nodes at every start
+
+Status: mended.
+
+## How it showed
+
+A round without results, a group without shards, a head with two nodes, an address without TLS or a key of no known kind made every node panic or exit, also after a restart.
+Nobody could then revoke the node that wrote it. The generated liars had met such panics, and excused them.
+
+## The cause
+
+Nothing checked a record's shape, and a record that could not be decoded ended the process.
+
+## The fix
+
+- `builder.apply`, in `ledger/records.go`, checks each record where it is read: that it decodes, that it is under its own key and in its own stream, and that its lists and numbers fit.
+- A record that fails is left out, and the view says so until it is replaced or deleted. The node stays up, serves what has published, and takes orders.
+  It takes no other step, gives no receipt and vouches for nothing. The status names the record.
+- If a receipt is rewritten, or a record of a live round deleted, the node lists the ledger again. It used to forget all of that round's receipts.
+- An operator can abandon a round whose record is gone or malformed, which also deletes what was filed under it.
+- No round opens on fewer than three nodes. A node looks for the manifests of at most 65,536 rounds beyond the last that it has seen vouched for,
+  and vouches for no round that is further ahead than that. Rounds that an operator has given up do not count.
+
+## The tests
+
+`TestHonestNodesOutliveAnyRecordInTheLedger`, `TestOneForgedRecordCrashesNoHonestNode` and `TestAMalformedRecordMakesNoNodePanic` in `lab/liar`; `FuzzRecords`, which also runs the rules on the view;
+`TestARecordThatCannotBeReadIsNotPassedOver`; `TestADamagedHeadStopsTheStepsAndNotTheNode`; `TestAWatcherAndANewcomerAgreeAfterOneReceiptIsDeletedOrRewritten`; `TestAForgedLatestRoundCostsNoEndlessWork`;
+`TestANodeVouchesForNoRoundWhoseNumberHasLeapt`.
+The generated liars no longer excuse any honest node's panic.
+
+## The cost
+
+A stray record that belongs to no round stops the rounds until the cluster is restored, since no command deletes it. A node that starts while the head itself is malformed stays up, and does not join.
+
+## The attack
+
+Not attacked yet.
