@@ -34,7 +34,7 @@ func spools(c *devcluster.Cluster) []string {
 	return must.Get(filepath.Glob(stateFile(c, "outbox/*.bin")))
 }
 
-func TestCiphertextIsKeptUntilItsRoundPublishes(t *testing.T) {
+func TestCiphertextIsKeptUntilItsRoundRetires(t *testing.T) {
 	c := clustertest.Up(t, clustertest.Small())
 	ctx, bank := clustertest.Context(t), clustertest.Bank(t, c, 0)
 	receipt := must.Get(bank.Submit(ctx, 1, 1, constant(bank, 4))).Receipt
@@ -59,14 +59,25 @@ func TestCiphertextIsKeptUntilItsRoundPublishes(t *testing.T) {
 		t.Error(err)
 	}
 
+	// With one of three nodes down, the round publishes and cannot retire.
+	must.Do(c.Kill("node-3"))
 	clustertest.Submit(t, c, 1, 1, 2, 3)
 	for i, v := range must.Get(bank.Fetch(ctx, 1, clustertest.Patience)).Values {
 		if !(math.Abs(float64(v)-1) <= 1e-3) {
 			t.Fatalf("parameter %d is %v, want 1", i, v)
 		}
 	}
-	if left := must.Get(os.ReadDir(stateFile(c, "outbox"))); len(left) > 0 {
-		t.Errorf("the outbox still has %v", left)
+	must.Get(bank.Submit(ctx, 2, 1, constant(bank, 4)))
+	if !slices.Contains(spools(c), kept[0]) {
+		t.Fatal("the bank has deleted its ciphertext of a round that is on only two disks")
+	}
+	must.Do(c.Start(ctx, "node-3"))
+	for slices.Contains(spools(c), kept[0]) {
+		must.Get(bank.Fetch(ctx, 1, 0)) // fails once the test's time is up
+		time.Sleep(100 * time.Millisecond)
+	}
+	if left := must.Get(os.ReadDir(stateFile(c, "outbox"))); len(left) != 2 {
+		t.Errorf("the outbox has %v, want only the ciphertext and the label of round 2", left)
 	}
 }
 

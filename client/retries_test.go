@@ -59,6 +59,8 @@ func TestKeptCiphertextThatIsDamagedIsMadeAgain(t *testing.T) {
 			}
 		}
 		w.expect(1, 0, 1, 2, 3)
+		time.Sleep(time.Minute) // on the fake clock, for the round to retire
+		w.expect(1, 0, 1, 2, 3)
 		if kept := must.Get(os.ReadDir(w.stateOf(0, "outbox"))); len(kept) > 0 {
 			w.Errorf("after the round it still keeps %v", kept)
 		}

@@ -21,7 +21,7 @@ import (
 // stateDir is what a bank remembers between runs, so that it can hold the cluster
 // to what it said before:
 //
-//	outbox/ROUND-UPLOAD.bin, .json   ciphertext, until its round is over
+//	outbox/ROUND-UPLOAD.bin, .json   ciphertext, until its round has retired
 //	receipts/ROUND.json              its last 256 receipts
 //	results/ROUND.json               the hashes of the last 256 manifests that it has accepted
 //	witnesses/ROUND.json             the last few of those manifests, with their vouchers

@@ -31,7 +31,7 @@ func (d stateDir) rounds(folder string) []round.Number {
 
 func TestAFetchedRoundDeletesOnlyTheRecordsThatItHasOvertaken(t *testing.T) {
 	d := stateDir(t.TempDir())
-	left := map[string][]round.Number{outboxDir: {3}, offersDir: {1, 2, 3}, abandonedDir: {2, 3}, claimsDir: {1, 3}}
+	left := map[string][]round.Number{outboxDir: {1, 3}, offersDir: {1, 2, 3}, abandonedDir: {2, 3}, claimsDir: {1, 3}}
 	for folder := range left {
 		d.note(folder, 1, 2, 3)
 		for _, stray := range []string{"notes.json", "9.tmp"} {

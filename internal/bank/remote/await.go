@@ -229,3 +229,23 @@ func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 		c.nodes.avoid(avoidFor, silent...)
 	}
 }
+
+// HasRetired reports whether a node said, during the wait, that the round had retired.
+func (p *Publication) HasRetired() bool { return p.info != nil && p.info.Phase == round.Retired }
+
+// NeedOfUpdate asks two nodes about a round to which the bank has sent an update. It isOver if both say that
+// it has retired, has expired or was abandoned. It isLacking if either can get a piece of that update from nowhere.
+func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number) (isOver, isLacking bool) {
+	isOver = true
+	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+		info, err := conn.Round(ctx, n)
+		if refusal.Is(err, refusal.Expired, refusal.Abandoned) {
+			return nil
+		}
+		if err == nil {
+			isOver, isLacking = isOver && info.Phase == round.Retired, isLacking || len(info.Lacking) > 0
+		}
+		return err
+	})
+	return isOver && err == nil, isLacking
+}
