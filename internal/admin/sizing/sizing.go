@@ -102,6 +102,11 @@ func (l Load) on(nodes int) Cluster {
 	// Only the first two replicas of a shard take its pieces, and each serves half of its readers.
 	taken, kept := fullest(p, round.ActiveReplicas, groups...), fullest(p, round.Replicas, results)
 	stored := banks * taken * float64(p.UploadBytes())
+	sum := kept * float64(p.SumBytes())
+	published := policy.DefaultRetainRounds * (sum + kept*float64(p.ShrunkBytes()))
+	// While a replica is down and has no spare, the other two take all its shards' pieces. No round retires, so each
+	// keeps its last partial sum, and the open one needs room for two of those and a result.
+	degraded := stored*round.Replicas/round.ActiveReplicas + (policy.DefaultRetainRounds+4)*sum
 	manifest := float64(l.Banks) * entryBytes
 	in := stored / l.UploadWindow.Seconds()
 	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas +
@@ -109,8 +114,7 @@ func (l Load) on(nodes int) Cluster {
 	work := in / round.ActiveReplicas * (1 + bankCost/float64(p.WholeUpdateBytes()))
 	return Cluster{
 		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: work <= uploadRate && served <= downloadRate,
-		DiskBytes: roundsOnDisk*stored +
-			policy.DefaultRetainRounds*kept*float64(p.SumBytes()+p.ShrunkBytes()) + fixedDiskBytes,
+		DiskBytes:    max(roundsOnDisk*stored, degraded) + published + fixedDiskBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}
