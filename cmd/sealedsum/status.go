@@ -10,15 +10,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func newStatusCommand() *cobra.Command {
 	var flags kitFlags
-	var watching bool
+	var watching, rereading bool
 	cmd := &cobra.Command{
-		Use:   "status --kit KIT [--watch]",
+		Use:   "status --kit KIT [--watch | --reread]",
 		Short: "Show the open round, the latest published one and the nodes",
 		Example: "  sealedsum status --kit alder\n" +
 			"  sealedsum status --kit olga --watch",
@@ -31,6 +33,12 @@ func newStatusCommand() *cobra.Command {
 			if watching {
 				return watch(cmd, cluster)
 			}
+			if rereading {
+				waiting := func(why string) { cmd.PrintErrf("Waiting: %s.\n", why) }
+				if err := operate.Reread(cmd.Context(), cluster, waiting); err != nil {
+					return err
+				}
+			}
 			status, err := cluster.Status(cmd.Context())
 			if err != nil {
 				return err
@@ -38,10 +46,12 @@ func newStatusCommand() *cobra.Command {
 			defer flags.collect(cmd.Context(), cluster)
 			result := struct {
 				*api.Status
+				Latest *round.Number `json:"latest_published,omitempty"` // it hides the status's own field
 				Window *windowReport `json:"window,omitempty"`
-			}{status, windowOf(receive.Steps(receive.Folder(flags.stateFolder(), cluster.Model())))}
+			}{status, status.Latest(), windowOf(receive.Steps(receive.Folder(flags.stateFolder(), cluster.Model())))}
 			return printResult(cmd, result, func(w io.Writer) {
 				printStatus(w, status)
+				printDisks(w, status.Disks, rereading)
 				printShardsSent(w, status.Nodes)
 				result.Window.print(w)
 			})
@@ -49,22 +59,39 @@ func newStatusCommand() *cobra.Command {
 	}
 	flags.addState(cmd, 10*time.Second)
 	cmd.Flags().BoolVar(&watching, "watch", false, "keep showing it; with an operator's kit, all that the status page has")
+	cmd.Flags().BoolVar(&rereading, "reread", false,
+		"have every node read its files again, and wait until one disk may be taken away")
+	cmd.MarkFlagsMutuallyExclusive("watch", "reread")
 	return cmd
 }
 
 func printStatus(w io.Writer, s *api.Status) {
-	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %d\n\n",
-		s.Why, s.Receipts, s.Banks, s.Quorum, s.LatestPublished)
+	fmt.Fprintf(w, "%s\nreceipts %d of %d banks, quorum %d; latest published round %s\n\n",
+		s.Why, s.Receipts, s.Banks, s.Quorum, roundOrUnknown(s.Latest()))
 	printWarnings(w, s)
 	if len(s.Models) > 0 {
 		printModels(w, s.Models)
 		fmt.Fprintln(w)
 	}
 	printNodes(w, s.Nodes, hasHealth(s))
-	if s.Disks != nil && s.Disks.SafeToRemoveOne {
-		fmt.Fprintln(w, "\nEvery node holds all that it should, so it is safe to take one disk away.")
-	} else if s.Disks != nil {
-		fmt.Fprintf(w, "\nTake no disk away now: %s.\n", s.Disks.Why)
+}
+
+func roundOrUnknown(n *round.Number) string {
+	if n == nil {
+		return "unknown"
+	}
+	return fmt.Sprint(*n)
+}
+
+func printDisks(w io.Writer, disks *api.Disks, wasReread bool) {
+	switch {
+	case disks == nil:
+	case !disks.SafeToRemoveOne:
+		fmt.Fprintf(w, "\nTake no disk away now: %s.\n", disks.Why)
+	case wasReread:
+		fmt.Fprintln(w, "\nEvery node has just read all that it should hold, so it is safe to take one disk away.")
+	default:
+		fmt.Fprintln(w, "\nEvery node holds all that it should. Before you take a disk away, run this with --reread.")
 	}
 }
 

@@ -69,7 +69,7 @@ func fetchFrame(ctx context.Context, cluster *remote.Cluster) (frame any, text f
 		return o, func(w io.Writer) { printOverview(w, o) }, err
 	}
 	s, err := cluster.Status(ctx)
-	return s, func(w io.Writer) { printStatus(w, s) }, err
+	return s, func(w io.Writer) { printStatus(w, s); printDisks(w, s.Disks, false) }, err
 }
 
 func printOverview(w io.Writer, o *api.Overview) {

@@ -1,12 +1,18 @@
 package backup
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -111,6 +117,7 @@ func TestBackup(t *testing.T) {
 	}
 	t.Run("a ledger that disagrees with the rounds cannot be restored", func(t *testing.T) {
 		for name, edit := range map[string]func(*Index){
+			"last order":    func(index *Index) { index.Ledger.Orders.Count++ },
 			"latest round":  func(index *Index) { index.Ledger.Head.Latest++ },
 			"result":        func(index *Index) { index.Ledger.Rounds[0].Results[0].Sum[0]++ },
 			"retained sums": func(index *Index) { index.WithSums = index.WithSums[1:] },
@@ -120,6 +127,45 @@ func TestBackup(t *testing.T) {
 			if err := open(f).CheckBackup(); err == nil || !strings.Contains(err.Error(), "does not match") {
 				t.Errorf("another %s: %v", name, err)
 			}
+		}
+	})
+	t.Run("it is safe to run twice at once, and after a kill", func(t *testing.T) {
+		// A kill leaves some whole files, perhaps a temporary one, and no new index.
+		for _, unwritten := range []string{"manifests", "manifests/1", "rounds", "rounds/1/0.sum", "rounds/1/consents", ""} {
+			f := duplicate(t)
+			must.Do(os.Rename(f.indexPath(), f.indexPath()+".TEMPORARY"))
+			must.Do(os.RemoveAll(filepath.Join(string(f.folder), unwritten)))
+			var both errgroup.Group
+			for range 2 {
+				both.Go(func() error { _, err := From(operator).Backup(ctx, string(f.folder)); return err })
+			}
+			if err := both.Wait(); err != nil || open(f).CheckBackup() != nil {
+				t.Errorf("without %q: %v, and then %v", unwritten, err, open(f).CheckBackup())
+			}
+		}
+	})
+	t.Run("it waits for another that is writing to the folder", func(t *testing.T) {
+		f := duplicate(t)
+		must.Do(os.Remove(f.indexPath()))
+		unlock, ended := must.Get(durable.Lock(string(f.folder))), make(chan error, 1)
+		go func() { _, err := From(operator).Backup(ctx, string(f.folder)); ended <- err }()
+		must.Get(From(operator).Backup(ctx, t.TempDir())) // which has more to do
+		if _, err := os.Stat(f.indexPath()); err == nil {
+			t.Error("it wrote meanwhile, so an older index could replace a newer")
+		}
+		must.Do(errors.Join(unlock(), <-ended))
+	})
+	t.Run("it keeps the index that it replaces", func(t *testing.T) {
+		f := duplicate(t)
+		must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "bank", Name: "bank-0004"}))
+		must.Get(From(operator).Backup(ctx, string(f.folder)))
+		earlier := must.Get(filepath.Glob(filepath.Join(string(f.folder), "earlier", "2-*.json")))
+		if len(earlier) != 1 || len(open(f).Orders) != 1 {
+			t.Fatalf("it has the earlier indexes %v, and %d orders", earlier, len(open(f).Orders))
+		}
+		must.Do(os.Rename(earlier[0], f.indexPath()))
+		if err := open(f).CheckBackup(); err != nil || len(open(f).Orders) != 0 {
+			t.Errorf("the earlier index cannot be restored: %v", err)
 		}
 	})
 	t.Run("the next backup mends a damaged one", func(t *testing.T) {

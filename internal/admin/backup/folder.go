@@ -2,6 +2,7 @@
 // copy with no cluster and no key. An export is a folder:
 //
 //	index.json                 which rounds it has; written last
+//	earlier/ROUND-HASH.json    in a backup, each index that a later one has replaced
 //	manifests/N                a manifest, with its vouchers
 //	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
 //	rounds/N/SHARD.sum         the exact sum, which no bank may see
@@ -12,12 +13,14 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
@@ -38,7 +41,10 @@ type Index struct {
 	LastManifest round.Hash   `json:"last_manifest"`
 	// WithSums lists the rounds whose ciphertext it has too.
 	WithSums []round.Number `json:"with_sums"`
-	// Warnings names those of them in which some banks' signatures were gone from the cluster.
+	// LostSums lists the retained rounds whose ciphertext was gone from the cluster, and Holes the manifests.
+	LostSums []round.Number `json:"lost_sums,omitempty"`
+	Holes    []Hole         `json:"holes,omitempty"`
+	// Warnings names whatever was gone from the cluster: those files, or some banks' signatures.
 	Warnings []string `json:"warnings,omitempty"`
 	// Ledger is set in a backup.
 	Ledger *policy.Snapshot `json:"ledger,omitempty"`
@@ -47,6 +53,20 @@ type Index struct {
 	// Model is set in the export of an added model, with the chain of orders that added it.
 	Model            string                `json:"model,omitempty"`
 	FirstModelOrders []*policy.SignedOrder `json:"first_model_orders,omitempty"`
+}
+
+// Hole is a lost manifest. The chain goes on with the round that was published before it, if that is not 0.
+type Hole struct {
+	Round          round.Number `json:"round"`
+	Before         round.Number `json:"before"`
+	BeforeManifest round.Hash   `json:"before_manifest"`
+}
+
+func (index *Index) hole(n round.Number) *Hole {
+	if i := slices.IndexFunc(index.Holes, func(h Hole) bool { return h.Round == n }); i >= 0 {
+		return &index.Holes[i]
+	}
+	return nil
 }
 
 // modelFolder is where a backup keeps that of an added model.
@@ -86,6 +106,34 @@ func (f folder) index() (*Index, error) {
 		return nil, err
 	}
 	return &index, nil
+}
+
+// lock waits until no other backup or export is writing to the folder.
+func (f folder) lock() (unlock func() error, err error) {
+	if err := durable.MkdirAll(string(f), 0o700); err != nil {
+		return nil, err
+	}
+	return durable.Lock(string(f))
+}
+
+// replaceIndex keeps the index that it replaces. A node that has forged the ledger can get honest nodes to
+// agree on a snapshot that is of no use, and nothing that an earlier index names is ever deleted.
+func (f folder) replaceIndex(index *Index) error {
+	encoded, err := json.Marshal(index)
+	if err != nil {
+		return err
+	}
+	old, err := os.ReadFile(f.indexPath())
+	if err == nil && !bytes.Equal(old, encoded) {
+		var header struct{ Last round.Number }
+		_ = json.Unmarshal(old, &header) // it is only for the name
+		name := fmt.Sprintf("%d-%.16s.json", header.Last, round.HashOf(old).String())
+		err = f.write(filepath.Join(string(f), "earlier", name), old)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.write(f.indexPath(), encoded)
 }
 
 func readJSON(path string, v any) error {

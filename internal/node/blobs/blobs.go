@@ -98,7 +98,7 @@ func New(c Config) *Store {
 			slots:       make(chan struct{}, maxFetches),
 			overtakenAt: map[round.NodeName]time.Time{},
 		},
-		inventory: &inventory{entries: map[File]entry{}},
+		inventory: &inventory{entries: map[File]entry{}, lostFiles: map[File]bool{}},
 		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
 		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -30,11 +29,13 @@ func (s *Store) HeldConsents(r *round.Round) []int {
 func (s *Store) Consents(n round.Number) ([]byte, error) {
 	state := s.state()
 	var all []byte
+	var failures []error
 	if r := state.Rounds[n]; r != nil && r.IsPublished() {
 		for group := range r.Groups {
 			id := round.GroupID{Round: n, Group: group}
 			data, err := s.Load(consentsFile(id), nil)
 			if err != nil {
+				failures = append(failures, err)
 				receipts, _ := state.ReceiptsOf(id) // the caller asks other nodes for the groups that are left out
 				data = record.ConsentsOf(receipts).Bytes()
 			}
@@ -42,7 +43,7 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 		}
 	}
 	if len(all) == 0 {
-		return nil, refusal.New(refusal.NotHeld, "%s holds no signatures of round %d; ask another node", s.self, n)
+		return nil, s.refuseFile(fmt.Sprintf("the signatures of round %d", n), failures...)
 	}
 	return all, nil
 }

@@ -14,7 +14,14 @@ import (
 // The answer is worked out from the ledger at each call. A count that a loop kept would
 // be 0 until that loop had first run, and out of date after each change of the ledger.
 
-// Unfinished counts what this node must hold by some state, and has not verified since it started.
+// Reread makes the node read all its files again. It is unfinished until it has.
+func (s *Store) Reread() {
+	s.inventory.reread()
+	s.damageFound.Raise()
+}
+
+// Unfinished counts what this node must hold by some state, and has not verified since it started
+// or was told to reread. It leaves out the files that are lost.
 func (s *Store) Unfinished(state *rules.State) int {
 	count := s.countUnverified(s.manifestsDue(state), 0)
 	for _, r := range state.Rounds {
@@ -51,7 +58,7 @@ func (s *Store) unfinishedIn(state *rules.State, r *round.Round, revision int64,
 
 func (s *Store) countUnverified(files []File, since uint64) (count int) {
 	for _, f := range files {
-		if !s.inventory.isVerifiedSince(f, since) {
+		if !s.inventory.isVerifiedSince(f, since) && !s.inventory.isLostSince(f, since) {
 			count++
 		}
 	}
@@ -91,7 +98,7 @@ func (s *Store) Holding() (round.Holding, error) {
 		h.ManifestsCompleteFor = state.UsableNodes()
 	}
 	for _, f := range manifests {
-		if e := s.inventory.get(f); !e.sound && !e.failedAt.IsZero() {
+		if e := s.inventory.get(f); !e.sound && !e.failedAt.IsZero() && !s.inventory.isLostSince(f, h.RereadFor) {
 			h.Unreadable = f.Round
 		}
 	}

@@ -28,12 +28,14 @@ type entry struct {
 	writers     int
 	// failedAt is when it last could not be read, written or replaced.
 	failedAt time.Time
+	// lostAt, if set, is when the last search for it began, which found that no node has it.
+	lostAt moment
 }
 
 // markSound believes a read or write only if nothing has failed since it began.
 func (e *entry) markSound(began moment) {
 	if !began.time.Before(e.failedAt) {
-		e.sound, e.verified = true, began
+		e.sound, e.verified, e.lostAt = true, began, moment{}
 	}
 }
 
@@ -44,6 +46,10 @@ func (e *entry) markFailed() { e.sound, e.failedAt = false, time.Now() }
 type inventory struct {
 	mu      sync.Mutex
 	entries map[File]entry
+	// lostFiles has the entries whose lostAt is set, so that a health check need not look at all the others.
+	lostFiles map[File]bool
+	// rereadAt is when an operator last asked for every file to be read again.
+	rereadAt time.Time
 }
 
 func (v *inventory) get(f File) entry {
@@ -55,7 +61,34 @@ func (v *inventory) get(f File) entry {
 // isVerifiedSince reports whether a file has been found sound since the view had so many orders.
 func (v *inventory) isVerifiedSince(f File, orders uint64) bool {
 	e := v.get(f)
-	return e.sound && e.verified.orders >= orders
+	return e.sound && v.isRecent(e.verified, orders)
+}
+
+// isLostSince is isVerifiedSince for a file that has been found lost.
+func (v *inventory) isLostSince(f File, orders uint64) bool {
+	e := v.get(f)
+	return e.lostAt != moment{} && v.isRecent(e.lostAt, orders)
+}
+
+func (v *inventory) isRecent(m moment, orders uint64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return m.orders >= orders && !m.time.Before(v.rereadAt)
+}
+
+func (v *inventory) reread() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.rereadAt = time.Now()
+}
+
+func (v *inventory) lost() (files []File) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for f := range v.lostFiles {
+		files = append(files, f)
+	}
+	return files
 }
 
 func (v *inventory) update(f File, change func(*entry)) {
@@ -65,6 +98,10 @@ func (v *inventory) update(f File, change func(*entry)) {
 	change(&e)
 	if e != (entry{}) {
 		v.entries[f] = e
+	}
+	delete(v.lostFiles, f)
+	if e.lostAt != (moment{}) {
+		v.lostFiles[f] = true
 	}
 }
 
@@ -116,6 +153,7 @@ func (v *inventory) forget(match func(File) bool) (beingWritten map[round.Number
 			beingWritten[f.Round] = true
 		default:
 			delete(v.entries, f)
+			delete(v.lostFiles, f)
 		}
 	}
 	return beingWritten

@@ -14,7 +14,7 @@ import (
 type Backup interface {
 	// Manifests calls use with each round's manifest.
 	Manifests(use func(n round.Number, manifest []byte) error) error
-	// Shard returns the two files of a shard.
+	// Shard returns the two files of a shard, or nil if the cluster had lost that round's results.
 	Shard(n round.Number, shard int) (aggregate, sum []byte, err error)
 	// Consents returns the banks' signatures of a round, as far as the backup has them.
 	Consents(n round.Number) (record.Consents, error)
@@ -34,7 +34,7 @@ func Restore(disk Disk, name round.NodeName, g policy.Genesis, backup Backup) er
 		for _, index := range r.ShardsOf(name) {
 			id, want := Shard{r.Number, index}, r.Results[index]
 			aggregate, sum, err := backup.Shard(r.Number, index)
-			if err == nil {
+			if err == nil && sum != nil {
 				err = errors.Join(put(id.Result(want.Aggregate), aggregate), put(id.Result(want.Sum), sum))
 			}
 			if err != nil {

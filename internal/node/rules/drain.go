@@ -53,6 +53,9 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 		switch holding := h.Holdings[other]; {
 		case holding.Incarnation != node.Incarnation:
 			return fmt.Sprintf("%s has not said what it holds", other)
+		case holding.Unreadable != 0 && leaving.Down && !s.Revoked.Has(round.RevocationOfNode(name)):
+			return fmt.Sprintf("%s cannot read the manifest of round %d, and %s may have the last copy: "+
+				"start it, or revoke it if it has gone for good", other, holding.Unreadable, name)
 		case holding.Unreadable != 0:
 			return fmt.Sprintf("%s cannot read the manifest of round %d, and is looking for a sound copy",
 				other, holding.Unreadable)

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -24,4 +25,30 @@ func judgeDisks(state *rules.State, nodes []api.NodeStatus) *api.Disks {
 		}
 	}
 	return &api.Disks{SafeToRemoveOne: true}
+}
+
+// losses names the files of published rounds that no node has, and the pieces that such a round needs again.
+func losses(state *rules.State, nodes []api.NodeStatus) (warnings []string) {
+	const maxShown = 8
+	warn := func(format string, args ...any) {
+		if text := fmt.Sprintf(format, args...); len(warnings) < maxShown && !slices.Contains(warnings, text) {
+			warnings = append(warnings, text)
+		}
+	}
+	for _, node := range nodes {
+		if node.Health == nil {
+			continue
+		}
+		for _, loss := range node.Health.Lost {
+			warn("Some %s of rounds %d to %d are lost: no node that is up has a sound copy. "+
+				"Backups and drains go on without them.", loss.Files, loss.First, loss.Last)
+		}
+		for _, lack := range node.Health.Lacking {
+			if r := state.Rounds[lack.Round]; r != nil && r.IsPublished() {
+				warn("Round %d has published, but a replica of shard %d can get the piece of %s from nowhere. If the "+
+					"round cannot be fetched, that bank mends it by fetching it too.", lack.Round, lack.Shard, lack.Bank)
+			}
+		}
+	}
+	return warnings
 }

@@ -70,6 +70,11 @@ func (c *Conn) Snapshot(ctx context.Context) (*policy.Snapshot, error) {
 	return getLarge[policy.Snapshot](ctx, c, "/v1/ledger")
 }
 
+// Reread tells a node to read all its files of one model again.
+func (c *Conn) Reread(ctx context.Context) error {
+	return c.Call(ctx, http.MethodPost, "/v1/reread", nil, nil)
+}
+
 // Consents asks for the banks' signatures that the node has kept of round n.
 func (c *Conn) Consents(ctx context.Context, n round.Number) ([]byte, error) {
 	return c.get(ctx, fmt.Sprintf("/v1/rounds/%d/consents", n), nil)

@@ -48,3 +48,18 @@ type Holding struct {
 
 // TakesWork reports whether the node should be given shards of a round that is under way.
 func (n Node) TakesWork() bool { return n.Usable() && !n.Slow }
+
+// Loss says that no node has a sound copy of some file of each round from First to Last.
+type Loss struct {
+	First Number `json:"first"`
+	Last  Number `json:"last"`
+	// Files is the kind of file: LostResults, LostManifest or LostConsents.
+	Files string `json:"files"`
+}
+
+// The kinds of file that can be lost.
+const (
+	LostResults  = "results"
+	LostManifest = "manifests"
+	LostConsents = "consents"
+)

@@ -1,0 +1,64 @@
+package blobs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A file is lost if it cannot be made again, and the nodes say that they have no sound copy. Nothing waits for
+// such a file, and the status names it. The node goes on asking for it, so a copy that turns up is still used.
+
+// maxLossesShown bounds a node's account of itself.
+const maxLossesShown = 256
+
+// isLost asks every node for a file. Silence or a failed read is no answer, except from a node that is marked
+// down and is not draining. A drain never goes on without the word of the node that leaves, unless an
+// operator has given that node up by revoking it.
+func (s *Store) isLost(ctx context.Context, f File) bool {
+	state := s.state()
+	if r := state.Rounds[f.Round]; r == nil && f.kind != manifest || r != nil && r.Phase != round.Retired {
+		return false // it can still be made from the ledger and the pieces, or nobody needs it
+	}
+	isNotHeld := func(node round.Node) bool {
+		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+		defer cancel()
+		var err error
+		switch {
+		case node.Name == s.self:
+			_, err = s.Load(f, nil)
+			return isAbsent(err)
+		case f.kind == manifest:
+			_, err = s.fetcher.peers.ArchivedManifest(ctx, node, f.Round)
+		case f.kind == consents:
+			_, err = s.fetcher.peers.Consents(ctx, node, f.Round)
+		default:
+			_, err = s.fetcher.peers.File(ctx, node, f.Round, f.Index, f.hash)
+		}
+		return refusal.Is(err, refusal.NotHeld)
+	}
+	return !slices.ContainsFunc(state.Nodes, func(node round.Node) bool {
+		isGivenUp := state.Revoked.Has(round.RevocationOfNode(node.Name))
+		return !isGivenUp && (!node.Down || node.Draining) && !isNotHeld(node)
+	})
+}
+
+// Losses lists the files that this node must hold, and that it has found to be lost.
+func (s *Store) Losses() (losses []round.Loss) {
+	files := s.inventory.lost()
+	slices.SortFunc(files, func(a, b File) int {
+		return cmp.Or(cmp.Compare(b.kind, a.kind), cmp.Compare(a.Round, b.Round))
+	})
+	for _, f := range files {
+		if last := len(losses) - 1; last >= 0 && losses[last].Files == f.kind && f.Round <= losses[last].Last+1 {
+			losses[last].Last = f.Round
+		} else {
+			losses = append(losses, round.Loss{First: f.Round, Last: f.Round, Files: f.kind})
+		}
+	}
+	return losses[:min(len(losses), maxLossesShown)]
+}
