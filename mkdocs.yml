@@ -35,6 +35,7 @@ nav:
       - Guarantees: docs/guarantees.md
       - Every promise, by its id: lab/promises/promises.md
       - Checking them from outside: lab/promises/README.md
+      - What is deleted: docs/deletions.md
       - Architecture and glossary: docs/architecture.md
       - Who suspects whom: docs/failures.md
       - Performance: docs/performance.md

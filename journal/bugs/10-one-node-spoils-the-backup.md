@@ -1,0 +1,30 @@
+# Bug 10: One node empties or ruins the existing backup
+
+Status: mended.
+
+## How it showed
+
+One false answer to `GET /v1/ledger` left a folder that could not be restored, or had no rounds or no revocations, and `backup` succeeded.
+
+## The cause
+
+The index was replaced by one node's unsigned snapshot, and it alone had the orders.
+
+## The fix
+
+Two nodes must give the same snapshot, apart from the placement of shards, and it must have every order that two nodes showed just before. Nodes read the ledger afresh for it, so one of the two
+is honest and current. An earlier rule, that the snapshot reach the latest round which either of two nodes named, is gone: it added nothing, and let one node stop all backups.
+The new chain must pass through the old index's last manifest, and no sound manifest is overwritten. A node that forges the ledger can still get honest nodes to agree on
+nonsense, so each replaced index is kept in `earlier/`. A lock makes two runs take turns. [Every overwrite is listed](../../docs/deletions.md).
+
+## The tests
+
+`TestOneNodeCannotSpoilTheBackupThatIsAlreadyThere`, `TestOneNodeCannotEmptyABackup`, `TestOneNodeCannotLeaveOrdersRoundsOrModelsOutOfABackup`, and three cases of `TestBackup`. The case about kills builds the folders that a kill leaves, and kills no process.
+
+## The cost
+
+Every node is asked for a snapshot, and two must answer. `earlier/` grows by one index for each run that finds something new. Restoring from an earlier index is a copy by hand.
+
+## The attack
+
+Not attacked yet.

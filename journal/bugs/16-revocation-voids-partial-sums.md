@@ -1,0 +1,34 @@
+# Bug 16: Revocation or expiry voids updates that are on three disks
+
+Status: mended.
+
+## How it showed
+
+Two disks were lost and their nodes revoked, or all nodes restarted after their certificates had expired. The round could not publish, though a sound sum was on a disk.
+
+## The cause
+
+Old reports were judged by today's certificates.
+
+## The fix
+
+A sum is agreed if two nodes in good standing have signed it, or if three have signed it in time: with a certificate that was valid at the round's opening, and before any revocation.
+A node signs every sum that its disk has, so a sum on three disks has three signers, or gets the third when that node next runs.
+For that, a node takes up from its own disk a sum that two nodes signed in time, and signs it again. It never takes up a sum on one node's word, not even its own: a first attempt did, and the simulation objected.
+
+Why not let any two signatures stand? A node that forges the ledger can backdate a round's opening, and can delete a revocation and write it again later. With one stolen key that is expired or
+revoked, it could then pass off a false sum. A sum with only two signers is on at most two disks, and the others make it again from the pieces.
+
+## The tests
+
+`TestUpdatesOnThreeDisksSurviveTheRevocationOfTwoLostNodes`, `TestUpdatesOnThreeDisksSurviveTheExpiryOfTheCertificatesThatSignedThem`, `TestUpdatesOnThreeDisksSurviveTwoLostDisksAndAnExpiryAtOnce`,
+`TestTwoSignersTakeUpTheirOwnSumAfterAnExpiry`, `TestRevokingTwoDeadNodesLosesNoUpdateThatWasOnThreeDisks` and `TestOnlyASumThatThreeNodesSignedInTimeOutlivesTheirRevocation`.
+
+## The cost
+
+A false sum that two stolen nodes got a third to copy is no longer voided by revoking them, so that round must be abandoned. A node that forges the ledger and has the lapsed keys of two other nodes can
+make a false sum count: in any round if they have expired, and in the round of the revocation if they were revoked. Both need three nodes' keys or two live ones, which is beyond promise 12.
+
+## The attack
+
+Not attacked yet.

@@ -1,0 +1,33 @@
+# Bug 56: With one of three nodes down, the disks fill and the rounds stop
+
+Status: mended.
+
+## How it showed
+
+On disks of the planned size, banks got no receipts in the second round.
+
+## The cause
+
+Pieces were deleted only at retirement, which needs three replicas.
+
+## The fix
+
+While a replica of a published round is down, a node deletes that round's pieces once two nodes have vouched for it, and its own disk has an agreed sum of all the receipts for each of its shards.
+`plan` also allows for the sums that then stay until the round expires, which matters with few banks.
+
+The simulation's rule had to change. It forbade deleting a receipted piece before retirement. It now also allows that if the round has published, and the same disk keeps, durably, a right partial sum
+that includes the piece and that two nodes have signed. That is the rule which it already had for earlier partial sums, and that sum in turn may not go before retirement. So no deletion lowers the
+number of disks from which an update can be had. As for sums, rot that the node could not yet know of is excused.
+
+## The tests
+
+`TestRoundsGoOnWithOneOfThreeNodesDownOnDisksOfThePlannedSize` runs 15 rounds with a retention of 12, on disks in memory. `TestPiecesOfPublishedRoundsDoNotPileUpWhileOneOfThreeNodesIsDown` has real processes.
+Neither uses a real file system that is full.
+
+## The cost
+
+If such a round then loses a shard's result and its partial sum on both disks, it needs the banks' ciphertext, where the pieces might have served.
+
+## The attack
+
+Not attacked yet.

@@ -1,0 +1,34 @@
+# Bug 66: One file that is lost for good stops all backups and drains
+
+Status: mended.
+
+## How it showed
+
+With one shard or one manifest gone from every disk, `backup` failed and no drain ended.
+
+## The cause
+
+Both demanded every file, and nothing told a lost file from an outage.
+
+## The fix
+
+A node that cannot repair a file of a retired round, or a manifest, asks every node for it. It calls the file lost if all that are up, and any that is draining, say that they have no sound copy.
+A read that fails is now answered with `unavailable`, so it is no such word. The node goes on asking, and reports the loss in its health, which the status shows.
+
+A drain does not wait for a lost file. A dead node cannot say what it lacks, so it must be revoked first; otherwise a pause during a drain could cost the last copy.
+A backup leaves out what two nodes call lost, names it in a warning and in its index, and follows the chain on past a lost manifest. It can be restored, and its audit names the round.
+
+A drain still waits until the round expires for the result of a round that never retired, and for lost signatures in a round with several groups or a lost manifest.
+
+## The tests
+
+`TestBackupSavesWhatIsLeftWhenOneResultIsLost`, `TestDrainDoesNotWaitForAManifestThatTheLeavingNodeLacksToo`, `TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode`
+and `TestAFileIsNotLostWhileADiskFailsToReadIt`.
+
+## The cost
+
+A node's health has the new field `lost`, and a backup's index `lost_sums` and `holes`. A backup that is made while all of a file's nodes are down succeeds with a warning, and the next one fetches the file.
+
+## The attack
+
+Not attacked yet.
