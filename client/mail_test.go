@@ -139,11 +139,12 @@ func TestBadValuesAreRefusedSoonEvenInAnOutage(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		w.stop(nodeName(0), nodeName(1), nodeName(2))
 		began := time.Now()
-		w.expectRefusal("promise 6", "a value beyond the bound", w.offer(0, 1, 9), client.ErrBadUpdate, "")
+		w.expectRefusal("promise 6", "an infinite value", w.offer(0, 1, float32(math.Inf(1))), client.ErrBadUpdate, "")
 		if time.Since(began) > 5*time.Second {
 			w.Errorf("the caller heard that after %v", time.Since(began))
 		}
 		w.expectRefusal("promise 10", "sound values", w.offer(0, 1, 1), client.ErrUnavailable, "")
+		w.expectRefusal("promise 10", "a value that a new bound may take", w.offer(0, 1, 9), client.ErrUnavailable, "")
 	})
 }
 
