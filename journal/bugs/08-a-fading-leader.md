@@ -12,7 +12,7 @@ The leader took its own failure to reach a voter for that voter's death, and so 
 
 ## The fix
 
-Before a silent voter counts as down, the leader asks the live voters whether they reach it. If one does, it keeps its vote, and Raft replaces a leader that has lost its majority. A node that does lose its vote sets its log aside.
+Before a silent voter counts as down, the leader asks the live voters whether they reach it. If one has within 3 s, it keeps its vote, and Raft replaces a leader that has lost its majority. A node that does lose its vote sets its log aside.
 
 ## The tests
 

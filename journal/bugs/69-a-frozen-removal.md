@@ -16,7 +16,7 @@ The node closes a stream's socket once its reader has been removed, or etcd is s
 
 ## The tests
 
-`TestWritesGoOnWhileACutOffVoterLosesItsVote`.
+`TestWritesGoOnWhileACutOffVoterLosesItsVote`. It measures no time: its blocked writes never time out, so without the fix the ledger stops for good.
 
 ## What it cost
 

@@ -11,6 +11,13 @@ import (
 // tell if enough of their ledger folders are old, but the store may be newer than those.
 func (c *Controller) noteIfBehind(s *rules.State) {
 	recalled := c.vouching.durable
+	c.witness.mu.Lock()
+	for n, seen := range c.witness.Rounds { // A round can publish before a slow node has committed to it.
+		if seen.Closed && len(seen.Receipts) > 0 {
+			recalled.Round = max(recalled.Round, n)
+		}
+	}
+	c.witness.mu.Unlock()
 	if err := recalled.checkReached(s); err != nil {
 		c.Log.Error("stopping the rounds", "error", err)
 		c.View.NoteBehind(recalled.checkReached)
@@ -18,7 +25,7 @@ func (c *Controller) noteIfBehind(s *rules.State) {
 }
 
 // checkReached fails until the ledger has reached the round that the node had seen closed, or has given it up.
-// Only a round with a quorum of signed receipts gets into a commitment, so no node can forge one that is far ahead.
+// That round had receipts which banks signed, so no node can have forged one that is far ahead.
 func (seen commitment) checkReached(s *rules.State) error {
 	r, how := s.Current(), "closed"
 	if seen.Published == seen.Round {

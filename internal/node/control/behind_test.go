@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // The ledger has round 1 open, and the node's store remembers more.
@@ -31,4 +32,15 @@ func TestANodeWhoseStoreIsAheadOfTheLedgerServesNoBank(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACloseThatANodeOnlyWitnessedShowsThatTheLedgerIsBehind(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.prepare("a", blobstest.New())
+		seen := roundSeen{Closed: true, Receipts: map[round.Bank]round.Hash{"bank-0": {1}}}
+		must.Do(a.Blobs.WriteNote(witnessFile, testimony{Rounds: map[round.Number]roundSeen{1: seen}}))
+		if a.join().View.Behind() == nil {
+			t.Error("promise 5, that rounds never go back: the node serves a round that it has seen close")
+		}
+	})
 }

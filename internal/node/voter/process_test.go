@@ -28,6 +28,9 @@ const nodeEnv = "VOTER_TEST_NODE"
 
 func TestMain(m *testing.M) {
 	if config := os.Getenv(nodeEnv); config != "" {
+		if strings.Contains(config, "TestWritesGoOnWhileACutOff") { // Its folder has the test's name.
+			writeTimeout = time.Hour
+		}
 		if err := runNode(config); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)

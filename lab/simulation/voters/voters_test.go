@@ -113,8 +113,8 @@ var outageBugs = []plantedBug{
 var disasterBugs = []plantedBug{
 	{"a restored ledger starts in the first term (bug 2)", "membership.go", "{ return epoch << epochShift }",
 		"{ if $ { return 0 }; return epoch << epochShift }"},
-	{"two restores with one first round are one ledger (bug 2)", "log.go", "unsettled, applied.Origin}",
-		"unsettled, map[bool]uint64{false: applied.Origin}[$]}"},
+	{"two restores with one first round are one ledger (bug 2)", "membership.go", "return m.Origin != other.Origin",
+		"return !$ && m.Origin != other.Origin"},
 	{"a majority may be empty (bug 4)", "compare.go", "case len(forgetful) >=", "case !$ && len(forgetful) >="},
 	{"a log with few voters excuses the other nodes (bug 4)", "compare.go", "if log.IsSmall()", "if !$ && log.IsSmall()"},
 	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
