@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func newRevokeCommand() *cobra.Command {
@@ -58,6 +59,9 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if r.Role == string(identity.Bank) || r.Serial != "" {
+			abandonAfterRevocation(ctx, cmd, c)
+		}
 		return printRevocation(cmd, r, outcome, unconfirmed)
 	})
 }
@@ -73,6 +77,17 @@ func doubtName(ctx context.Context, c *remote.Cluster, r round.Revocation) strin
 	}
 	return fmt.Sprintf("The cluster has no record of a call from %s %q, or of a letter to it: check its spelling.",
 		r.Role, r.Name)
+}
+
+// abandonAfterRevocation is for a key that was replaced just before. The revocation stands whatever happens here.
+func abandonAfterRevocation(ctx context.Context, cmd *cobra.Command, c *remote.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
+	defer cancel()
+	abandoned, err := operate.AbandonRoundsWithoutKey(ctx, c)
+	writeAbandoned(cmd.ErrOrStderr(), abandoned)
+	if err != nil {
+		cmd.PrintErrln("Warning:", err)
+	}
 }
 
 func printRevocation(cmd *cobra.Command, r round.Revocation, o *api.Outcome, unconfirmed []round.NodeName) error {

@@ -15,6 +15,7 @@ Nothing ever told a holder what it had pledged.
 ## The fix
 
 - Each holder that passes an upload keeps copies of the sealed shares of the `n - t + 1` holders before it. At most `n - t` fail to pass, so at a receipt every share is on two disks.
+  No later call replaces a copy.
 - When a holder returns, each node asks it which receipted uploads it lacks. It brings those shares, and the copies that the holder keeps for others. At the close it brings the shares again.
 - A holder that unmasks a round saves the pledges that it saw. A node shows a holder that returns its own last one. If its disk lacks that, it records it, and pledges in
   no earlier round. Only its own signature counts, which now covers the model too.

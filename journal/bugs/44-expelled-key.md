@@ -17,7 +17,8 @@ One rule, which looks only at the first model's signed orders: after a revocatio
 So it does not matter which came first, the revocation or the new key, nor whether the first model ever had the old key. The orders are on each node's disk (bug 1), and `publish` takes
 the models' names from them. The older rule of one last round stays for rotations with no revocation.
 
-The open round under the old key can then get no more uploads. `publish` abandons it unless it has its quorum, and otherwise `status` says what to do.
+The open round under the old key can then get no more uploads. `publish` or `revoke` abandons it unless it has its quorum. If they are interrupted, `status` says what to do.
+`publish` prints each model's first round under the new key.
 
 ## The tests
 

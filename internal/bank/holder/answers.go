@@ -153,10 +153,8 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 		if r.Model == "" {
 			h.Counts.Unmasked.Store(uint64(r.Round))
 		}
-		go func() {
-			h.witness(r, set, call.Pledges)
-			h.forgetBefore(r.Scope)
-		}()
+		h.witness(r, set, call.Pledges)
+		go h.forgetBefore(r.Scope)
 	}
 	return a, err
 }
@@ -208,7 +206,8 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 	}
 	for _, u := range uploads {
 		if first := uploads[0].header; u.header.Previous != first.Previous {
-			return nil, set, refusal.New(refusal.Stale, "%s and %s have been shown different histories", first.Bank, u.header.Bank)
+			return nil, set, refusal.New(refusal.Stale,
+				"%s and %s have been shown different histories", first.Bank, u.header.Bank)
 		}
 		if !u.header.Terms.MetBy(weights) {
 			return nil, set, refusal.New(refusal.Terms,

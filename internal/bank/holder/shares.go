@@ -161,12 +161,16 @@ func (r *roundShares) saveOthers(u *upload, spares, copies map[int][]byte) error
 		u.saved = false // The next attempt writes the file anew.
 		return err
 	}
-	maps.Copy(saved.Sealed, spares)
-	if saved.Copies == nil {
-		saved.Copies = map[int][]byte{}
-	}
-	maps.Copy(saved.Copies, copies)
+	saved.Sealed, saved.Copies = withMore(saved.Sealed, spares), withMore(saved.Copies, copies)
 	return r.disk.writeShares(r.Scope, u.id, saved)
+}
+
+// withMore replaces no share, since a receipt may rest on it and the new one is a node's word.
+func withMore(kept, more map[int][]byte) map[int][]byte {
+	all := map[int][]byte{}
+	maps.Copy(all, more)
+	maps.Copy(all, kept)
+	return all
 }
 
 // keepCopies saves another seat's shares of those uploads that this holder knows.
@@ -218,7 +222,7 @@ func (r *roundShares) copies(call *holders.Copies) *holders.Keep {
 		}
 		saved, err := r.disk.readSharesOf(r.Scope, u.id)
 		sealed := saved.Sealed[call.Seat]
-		if saved.Copies[call.Seat] != nil {
+		if saved.Copies[call.Seat] != nil { // A spare has a call of its own.
 			sealed = saved.Copies[call.Seat]
 		}
 		if err == nil && sealed != nil {
