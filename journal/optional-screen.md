@@ -59,8 +59,11 @@ the share of the step's squared norm, as the mean and the worst of 20 cases: eac
 Training again is what our guide advised, and what Flower and FLARE did by themselves. It is safe only if training is
 random, which the package cannot know. With fixed batches the client would refuse exactly equal values and stall, and
 would let nearly equal ones through. We chose to train on. We had guessed that it would show no more than an ordinary
-round. With random batches it shows somewhat more, perhaps because the missing bank is absent from two passes. It is
-never near the whole update. This is one small model, and no proof.
+round. With random batches it shows somewhat more, perhaps because the missing bank is absent from two passes. This is
+one small model early in its training, and no proof.
+
+**These figures are no limit.** An independent check later measured 99.8% for two ordinary rounds, and 99.5% for training
+on, with another model once its training had settled. See [bug 55](bugs/55-absence-shows-a-step.md).
 
 A task of Flower or FLARE, or a program that restarts, would begin from the base again. So with holders the package
 keeps the last update beside the checkpoint, and begins from that for as long as no round has published since.

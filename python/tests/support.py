@@ -86,4 +86,4 @@ def restore(cluster: LocalCluster, backup: Path) -> None:
         daemon = Path(EXECUTABLE).with_name("sealedsumd")
         subprocess.run([daemon, "restore", "--kit", node, "--first-round", "100", backup], check=True)
     command("dev", "start", "--dir", cluster.dir)
-    command("round", "resume", "--kit", cluster.operator_kit)
+    command("round", "resume", "--kit", cluster.operator_kit, "--first-round", 100)

@@ -41,6 +41,11 @@ class Cohort:
             self.begin(first := latest or round)
         if first == round:
             return None
+        if banks is None and latest < first and round < first:
+            raise AlreadySent(
+                f'this bank has offered an answer to round {first} of "{self._bank.model}", which may yet have '
+                f"a sum of these rows over other banks than round {round}. {REMEDY}"
+            )
         if banks is None:
             try:
                 manifest = self._bank.fetch(first, wait=wait).manifest
