@@ -43,8 +43,8 @@ class Cohort:
             return None
         if banks is None and latest < first and round < first:
             raise AlreadySent(
-                f'this bank has offered an answer to round {first} of "{self._bank.model}", which may yet have '
-                f"a sum of these rows over other banks than round {round}. {REMEDY}"
+                f'this bank has offered an answer to round {first} of "{self._bank.model}", which may '
+                f"yet have a sum of these rows over other banks than round {round}. {REMEDY}"
             )
         if banks is None:
             try:
