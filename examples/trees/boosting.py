@@ -14,7 +14,7 @@ from sealedsum import Statistics
 BINS = 32
 """A feature's bins, between quantiles. One more has its missing values."""
 UNIT = 2**-16
-"""Gradients are sent as whole numbers of this. None is above 1, so a bank may have 8 million rows."""
+"""Gradients are sent as whole numbers of this. None is above 1, so a bank may have 4 billion rows."""
 L2, LEAST_HESSIAN = 1, 1
 """As XGBoost's lambda and min_child_weight."""
 

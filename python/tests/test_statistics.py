@@ -166,7 +166,7 @@ def test_a_late_bank_gets_the_answer_and_sends_its_own_nowhere_else() -> None:
 def test_mistakes_are_refused_before_anything_is_sent(federation: sealedsum.LocalCluster) -> None:
     statistics = Statistics(federation.banks()[0], round=1)
     mistakes: dict[str, Callable[[], object]] = {
-        "takes 20002 cells": lambda: statistics.sum(np.zeros(20_000, np.int64)),
+        "takes 40002 cells": lambda: statistics.sum(np.zeros(20_000, np.int64)),
         "coarser unit": lambda: statistics.sum(2**50),
         "send int64": lambda: statistics.sum(1.5),
         "infinity": lambda: statistics.moments([1, np.inf]),
