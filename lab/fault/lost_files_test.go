@@ -3,6 +3,7 @@ package fault_test
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/daemon"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -214,4 +216,38 @@ type kitOnly struct{ fs.ReadDirFS }
 func (k kitOnly) ReadDir(name string) ([]fs.DirEntry, error) {
 	entries, err := k.ReadDirFS.ReadDir(name)
 	return slices.DeleteFunc(entries, fs.DirEntry.IsDir), err
+}
+
+// All three copies of one old manifest rot. That is beyond the promises, and the backup still has it.
+func TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Nodes, spec.Federation.ReplaceAfter, spec.Federation.RetainRounds = 4, 3*time.Second, 2
+	w := newWorldOf(t, spec)
+	for n := uint64(1); n <= 4; n++ {
+		w.wholeRound(n)
+	}
+	w.settled()
+	w.must(w.cluster.Kill())
+	for _, n := range w.cluster.Nodes() {
+		path := filepath.Join(n.DataDir, "store", "manifests", "0", "1")
+		if data, err := os.ReadFile(path); err == nil {
+			data[len(data)/2] ^= 1
+			w.must(os.WriteFile(path, data, 0o600))
+		}
+	}
+	w.must(w.cluster.Start(w.ctx))
+	w.wholeRound(5)
+
+	backup := exec.CommandContext(w.ctx, filepath.Join(clustertest.Binaries(t), "sealedsum"),
+		"backup", "--kit", w.cluster.OperatorKit(), "--retry-for", "10s", "--out", filepath.Join(t.TempDir(), "backup"))
+	if output, err := backup.CombinedOutput(); err != nil {
+		t.Errorf("no new backup can be made of the four sound rounds: %s", output)
+	}
+	w.must(w.cluster.Kill("node-4"))
+	// For all that the others know, it has the last copy. So an operator must sign that it will not come back.
+	w.operate("revoke", "--wait=0s", "--node", "node-4")
+	var why string
+	if _, err := operate.Drain(w.briefly(40*time.Second), w.operator, "node-4", func(s string) { why = s }); err != nil {
+		t.Errorf("a dead node cannot be removed: %s", why)
+	}
 }

@@ -110,7 +110,9 @@ func (d *boundedDisk) List(dir string) (names []string, _ error) {
 func (d *boundedDisk) Remove(name string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.files, func(other string, _ []byte) bool { return other == name || strings.HasPrefix(other, name+"/") })
+	maps.DeleteFunc(d.files, func(other string, _ []byte) bool {
+		return other == name || strings.HasPrefix(other, name+"/")
+	})
 	return nil
 }
 
