@@ -399,7 +399,9 @@ func onNode[T any](p directPeers, to round.Node, call func(*Node) (T, error)) (n
 	return call(n)
 }
 
-func (p directPeers) File(_ context.Context, to round.Node, r round.Number, shard int, hash round.Hash) ([]byte, error) {
+func (p directPeers) File(
+	_ context.Context, to round.Node, r round.Number, shard int, hash round.Hash,
+) ([]byte, error) {
 	return onNode(p, to, func(n *Node) ([]byte, error) { return n.Blobs.File(r, shard, hash) })
 }
 
