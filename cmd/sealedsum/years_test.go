@@ -37,6 +37,8 @@ type consortium struct {
 	mu    sync.Mutex
 	typed map[string]int      // by who typed them
 	inIt  map[uint64][]string // the banks of each round
+	// held is a round to which no loop submits.
+	held  uint64
 	loops sync.WaitGroup
 }
 
@@ -93,6 +95,13 @@ func (c *consortium) train(ctx context.Context, name string, first uint64) error
 		if err != nil {
 			return err
 		}
+		c.mu.Lock()
+		isHeld := n == c.held
+		c.mu.Unlock()
+		if isHeld {
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
 		value := float32(n) / 1024
 		_, err = bank.Submit(ctx, n, 50, slices.Repeat([]float32{value}, bank.Parameters()))
 		// An earlier round does not wait for this bank, so it may close between the two calls.
@@ -139,6 +148,20 @@ func (c *consortium) pass(moment time.Time) uint64 {
 		}
 	}
 	return target
+}
+
+// hold returns a round once it is open, and no loop has submitted to it or will.
+func (c *consortium) hold() uint64 {
+	c.mu.Lock()
+	n := slices.Max(slices.Collect(maps.Keys(c.inIt))) + 2 // A loop notes each round before it begins the next.
+	c.held = n
+	c.mu.Unlock()
+	for c.look("status", "--kit", "olga")["open_round"] != float64(n) {
+		if c.Failed() || !clock.Sleep(c.ctx, 100*time.Millisecond) {
+			c.Fatalf("round %d never opened", n)
+		}
+	}
+	return n
 }
 
 // found has 20 banks, three nodes and an operator join, and starts the nodes.
@@ -243,7 +266,12 @@ func TestTwoYearsOfAFederation(t *testing.T) {
 	c.run("operator", "revoke", "--kit", "olga", "--bank", "bank-20")
 	expelled := c.pass(time.Time{})
 	c.run("authority", "key", "rotate", "--authority", "dealt/authority", "--without", "bank-20", "--out", "key.mail")
+	// The open round has the expelled bank's key, and is given up. With its quorum it would wait an hour for its deadline.
+	givenUp := c.hold()
 	rotation := c.run("operator", "publish", "--kit", "olga", "key.mail")
+	if abandoned, _ := rotation["abandoned"].(map[string]any); abandoned["default"] != float64(givenUp) {
+		t.Fatalf("round %d is under the old key, and publish said %v", givenUp, rotation)
+	}
 	c.renew(founded.Add(10 * year))
 	last := c.pass(founded.Add(2*year + 5*time.Second))
 	c.pass(time.Time{})
@@ -254,6 +282,9 @@ func TestTwoYearsOfAFederation(t *testing.T) {
 		want := 19
 		if n >= joined {
 			want++
+		}
+		if n == givenUp {
+			want = 0
 		}
 		in := slices.DeleteFunc(slices.Clone(c.inIt[n]), func(bank string) bool { return bank == "bank-20" })
 		if len(in) != want || n > expelled && len(c.inIt[n]) != want {
