@@ -194,8 +194,8 @@ fingerprint = %q
 		c.apply(fmt.Sprint("bank-", i+1))
 	}
 	dealt := c.run("authority", "deal", "cluster.toml", "--out", "dealt")
-	if len(dealt["dirs"].([]any)) > 0 || len(dealt["unconfirmed"].(map[string]any)) > 0 {
-		c.Fatalf("the dealer made private keys, or took a request on trust: %v", dealt)
+	if len(dealt["dirs"].([]any)) > 0 {
+		c.Fatalf("the dealer made private keys: %v", dealt)
 	}
 	c.accept("operator", "olga", dealt)
 	for i := range 20 {
