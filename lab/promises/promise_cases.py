@@ -827,6 +827,18 @@ def with_holders_the_same_values_do_not_go_to_two_rounds(f):
     f.play()
 
 
+@case("A9 A10", nodes=3, holders=4)
+def with_holders_banks_that_saw_a_lost_round_go_on_after_a_restore(f):
+    f.play()
+    f.backup()
+    f.play()
+    f.restore(100)
+    f.hand_out_addresses()
+    f.resume()
+    f.play()
+    f.play()
+
+
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
