@@ -85,11 +85,11 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 	m, err := b.cluster.Manifest(ctx, n, record.Short, 0)
 	switch {
 	case b.cluster.Notices().IsLost(n) || refusal.Is(err, refusal.Abandoned):
+	case fetched != nil && !refusal.Is(err, refusal.Unavailable): // Its vouchers may have been revoked since.
+		return nil
 	case err != nil && !refusal.Is(err, refusal.Expired):
 		return fmt.Errorf("these same values were sent to round %d, so they can go nowhere else until it publishes: %w",
 			n, err)
-	case fetched != nil:
-		return nil
 	// With key holders, their own signatures must show the round's banks. Without them, the vouchers' do.
 	case err == nil && (len(panel.Seats) == 0 || record.CheckKeySums(panel, n, m.Banks, m.KeySums) == nil):
 		if _, isIn := m.Entry(b.cluster.Bank()); !isIn {
