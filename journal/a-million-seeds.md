@@ -54,4 +54,6 @@ Most failures were the oracle's. Each time we first asked whether any node or cl
 - **Seeds with runs of pieces are dear.** Each takes about 10 s of a core, and a process may grow to 7 GB. Of 800, 125 were not finished, because the machine ran out of memory.
 - **Nodes panicked on a forged ledger 1,548 times in the last 10,000 seeds with liars.** That is excused, since one node may stop the service, and `SECURITY.md` says so.
 - **A liars' seed does not always replay.** On an overloaded machine, seed 6 had another trace in about one run of a hundred, and so failed `TestLiarsSeedsReplay` once. We have not found the cause.
+  It did not come back in over 600 further runs of that seed under load. We did close one way for the collector to reorder goroutines: the cleanups of Go's cache of signing keys
+  took its locks from outside the simulation. Nothing shows that this was the cause.
 - Liars take about 1.5 s of a core each, so they are only 3% of the seeds. They found the worst bug.
