@@ -29,7 +29,10 @@ const (
 // fetched before. Those have been checked against each other, so the nearest on each side will do.
 // One side is not enough, because only a shortcut may have joined the two, and a node can forge that.
 func (b *Bank) checkChain(ctx context.Context, m *record.Manifest) error {
-	notices := b.cluster.Notices()
+	return b.checkChainWith(ctx, m, b.cluster.Notices())
+}
+
+func (b *Bank) checkChainWith(ctx context.Context, m *record.Manifest, notices policy.Notices) error {
 	if notices.IsLost(m.Round) {
 		return refusal.New(refusal.Abandoned,
 			"round %d was lost when the cluster was restored from a backup; use a later round", m.Round)
