@@ -22,8 +22,8 @@ import (
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
-// mendingTime is several times what the cluster needs to mend any of the losses in this file.
-const mendingTime = 45 * time.Second
+// mendingTime only ends the wait for something that never happens. The cluster needs a few seconds.
+const mendingTime = clustertest.Patience
 
 func (w *world) untilADiskMayGo() {
 	w.Helper()
@@ -116,7 +116,7 @@ func TestPiecesOfPublishedRoundsDoNotPileUpWhileOneOfThreeNodesIsDown(t *testing
 		w.wholeRound(n)
 	}
 	var kept []string
-	for ctx := w.briefly(25 * time.Second); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	for ctx := w.briefly(mendingTime); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		kept = must.Get(filepath.Glob(filepath.Join(w.dataDir("node-1"), "store/rounds/*/pieces")))
 		if len(kept) <= 2 {
 			return
@@ -160,7 +160,7 @@ func TestBackupSavesWhatIsLeftWhenOneResultIsLost(t *testing.T) {
 		w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/rounds/1/results/0")))
 	}
 	dir := w.TempDir()
-	w.operate("backup", "--out", dir, "--retry-for=10s")
+	w.operate("backup", "--out", dir)
 	w.operate("audit", "--export", dir, "--from=2")
 	w.mustBeRestorable(dir, 1)
 	node := w.TempDir()
@@ -239,7 +239,7 @@ func TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode(t *testing.T) 
 	w.wholeRound(5)
 
 	backup := exec.CommandContext(w.ctx, filepath.Join(clustertest.Binaries(t), "sealedsum"),
-		"backup", "--kit", w.cluster.OperatorKit(), "--retry-for", "10s", "--out", filepath.Join(t.TempDir(), "backup"))
+		"backup", "--kit", w.cluster.OperatorKit(), "--out", filepath.Join(t.TempDir(), "backup"))
 	if output, err := backup.CombinedOutput(); err != nil {
 		t.Errorf("no new backup can be made of the four sound rounds: %s", output)
 	}
@@ -247,7 +247,7 @@ func TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode(t *testing.T) 
 	// For all that the others know, it has the last copy. So an operator must sign that it will not come back.
 	w.operate("revoke", "--wait=0s", "--node", "node-4")
 	var why string
-	if _, err := operate.Drain(w.briefly(40*time.Second), w.operator, "node-4", func(s string) { why = s }); err != nil {
+	if _, err := operate.Drain(w.briefly(mendingTime), w.operator, "node-4", func(s string) { why = s }); err != nil {
 		t.Errorf("a dead node cannot be removed: %s", why)
 	}
 }
