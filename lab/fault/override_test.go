@@ -60,14 +60,15 @@ func TestAnOverrideThatWasNeverNeededDoesNothingLater(t *testing.T) {
 	w.must(w.cluster.Kill(node.Name))
 	wantRefusal("name the voters that are gone")
 
-	// The other two have a leader, so this one is dropped, and does not act when they are next away.
-	overrideWith(w, node.Name, "--gone=node-2,node-3", "--first-round=100")
-	w.must(w.cluster.Start(w.ctx, node.Name))
+	// The other two have a leader, so this override is dropped, and does not act when node-3 is next away.
 	w.submit(1, 0)
+	overrideWith(w, node.Name, "--gone=node-3")
+	w.must(w.cluster.Start(w.ctx, node.Name))
 	w.must(w.cluster.Kill())
-	w.must(w.cluster.Launch(node.Name))
-	w.untilItSays(node.Name, "no answer from")
+	w.must(w.cluster.Launch(node.Name, "node-2"))
+	w.untilItSays(node.Name, "no answer from node-3")
 	time.Sleep(overrideActsWithin)
+	w.untilItSays(node.Name, "no answer from node-3")
 	w.must(w.cluster.Start(w.ctx))
 	w.submit(1, 1, 2, 3)
 	w.check(1)
