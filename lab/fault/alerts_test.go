@@ -31,7 +31,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault"
@@ -338,10 +337,7 @@ func (w *world) overrideWithOldLedgers(lost func(), gone ...string) {
 func overrideAndLoseAnOrder(w *world) {
 	w.overrideWithOldLedgers(func() {
 		w.operate("settings", "--deadline=2h")
-		w.poll("node-3 has kept the order", func() bool {
-			_, err := os.Stat(filepath.Join(w.dataDir("node-3"), "orders", policy.FirstModel, "0"))
-			return err == nil
-		})
+		w.untilOrderIsKept("node-3")
 	})
 	w.untilShown("deadline", func() string { return w.operate("log", "--retry-for=5m") })
 	w.resumeAt(100)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/lab/fault/disk"
 )
@@ -35,6 +37,15 @@ func (w *world) resumeAt(first uint64, models ...string) {
 		w.operate("round", "resume", fmt.Sprint("--first-round=", first), "--retry-for=5m", "--model="+name)
 	}
 	w.until("the first round is open", func(s *api.Status) bool { return uint64(s.OpenRound) == first })
+}
+
+// untilOrderIsKept waits until the first model's first order is on a node's disk.
+func (w *world) untilOrderIsKept(node string) {
+	w.Helper()
+	w.poll(node+" has kept the order", func() bool {
+		_, err := os.Stat(filepath.Join(w.dataDir(node), "orders", policy.FirstModel, "0"))
+		return err == nil
+	})
 }
 
 func (w *world) wantAbandoned(bank *client.Bank, n uint64) {
@@ -105,7 +116,13 @@ func TestAnOverrideThatMayLoseWritesGivesUpTheRoundsInDoubt(t *testing.T) {
 	w.settled()
 	w.must(w.cluster.Kill("node-1"))
 	w.submit(1, 0)
-	w.addModel() // The ledger of node-1 has no trace of this model, which publishes its round 1.
+	// The ledger of node-1 has no trace of this model, which opens its round 1.
+	const header = `{"base":{"dtype":"F32","shape":[1000],"data_offsets":[0,4000]}}`
+	path := filepath.Join(w.TempDir(), "update")
+	w.must(os.WriteFile(path, slices.Concat([]byte{byte(len(header)), 7: 0}, []byte(header), make([]byte, 4000)), 0o600))
+	w.operate("model", "add", "cards", path)
+	w.untilShown(`"open_round":1\b`, func() string { return w.operate("status", "--model=cards", "--json") })
+	w.untilOrderIsKept("node-2")
 	w.must(w.cluster.Kill())
 	for _, node := range w.cluster.Nodes()[1:] {
 		w.must(os.RemoveAll(filepath.Join(node.DataDir, "ledger")))
