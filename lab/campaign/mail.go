@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -35,13 +36,36 @@ func (t *turn) post(ctx context.Context) {
 	outcome := t.Persist(ctx, e, func(ctx context.Context, e *history.Event) error {
 		var result struct {
 			NextRound round.Number `json:"next_round"`
+			Abandoned map[string]round.Number
 		}
+		noteAbandoned := t.expectAbandoned()
 		err := t.command(ctx, &result, "publish", file)
 		e.Round = result.NextRound
+		noteAbandoned(result.Abandoned)
 		return err
 	})
 	if outcome == history.OK && e.Op == history.Renew {
 		t.renewedTo.Store(e.Expires.Unix())
+	}
+}
+
+// expectAbandoned returns a function that records, as orders that began now, the rounds that a command says
+// it gave up. Only the replacing of a revoked bank's key may do that, so no other campaign records any.
+func (l *load) expectAbandoned() func(byModel map[string]round.Number) {
+	starts := map[*load]time.Duration{l: l.Now()}
+	if l.second != nil {
+		starts[l.second] = l.second.Now()
+	}
+	return func(byModel map[string]round.Number) {
+		for model, n := range byModel {
+			of := l.second
+			if model == policy.FirstModel {
+				of = l
+			}
+			if l.Administer && of != nil {
+				of.Add(history.Event{Op: history.Abandon, Start: starts[of], Outcome: history.OK, Round: n})
+			}
+		}
 	}
 }
 
