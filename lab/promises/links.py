@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import glob
 import os
 import socket
@@ -39,34 +40,40 @@ async def relay(pipe):
     state, listening, changed = {"pids": {}, "cuts": set()}, set(), asyncio.Event()
     loop, messages = asyncio.get_running_loop(), asyncio.Queue()
 
-    async def passable(source, target):
-        while (source, target) in state["cuts"]:
+    async def passable(link):
+        while state["cuts"] and link() in state["cuts"]:
             await changed.wait()
 
-    async def pump(reader, writer, source, target):
+    async def pump(reader, writer, link):
         with contextlib.suppress(OSError):
             while data := await reader.read(1 << 16):
-                await passable(source, target)
+                await passable(link)
                 writer.write(data)
                 await writer.drain()
-        await passable(source, target)
+        await passable(link)
         writer.close()
 
     async def serve(reader, writer, callee, address):
         name = "socket:[{}]".format(socket_at_far_end(*map(writer.get_extra_info, ["peername", "sockname"])))
+
+        @functools.cache
+        def caller():
+            """This is so slow that on a busy machine it would hold up every link. So only a cut asks."""
+            return next((node for node, pid in state["pids"].items() if name in sockets_of(pid)), None)
+
+        def there():
+            return caller(), callee
+
         try:
             first = await reader.read(1 << 16)
             far = await asyncio.open_connection(*address) if first and not state["cuts"] else None
-            caller = next((node for node, pid in state["pids"].items() if name in sockets_of(pid)), None)
-            await asyncio.wait_for(passable(caller, callee), 15)
+            await asyncio.wait_for(passable(there), 15)
             far_reader, far_writer = far or await asyncio.open_connection(*address)
         except (OSError, asyncio.TimeoutError):
             writer.close()
             return
         far_writer.write(first)
-        await asyncio.gather(
-            pump(reader, far_writer, caller, callee), pump(far_reader, writer, callee, caller)
-        )
+        await asyncio.gather(pump(reader, far_writer, there), pump(far_reader, writer, lambda: there()[::-1]))
 
     def receive():
         try:
