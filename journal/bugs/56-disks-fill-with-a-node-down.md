@@ -17,7 +17,7 @@ While a replica of a published round is down, a node deletes that round's pieces
 
 The simulation's rule had to change. It forbade deleting a receipted piece before retirement. It now also allows that if the round has published, and the same disk keeps, durably, a right partial sum
 that includes the piece and that two nodes have signed. That is the rule which it already had for earlier partial sums, and that sum in turn may not go before retirement. So no deletion lowers the
-number of disks from which an update can be had. As for sums, rot that the node could not yet know of is excused.
+number of disks from which an update can be had. As for sums, rot that the node could not yet know of is excused. The planted bug "pieces go without their sum" shows that the rule still objects.
 
 ## The tests
 

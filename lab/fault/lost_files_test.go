@@ -175,6 +175,19 @@ func TestDrainDoesNotWaitForAManifestThatTheLeavingNodeLacksToo(t *testing.T) {
 	w.wholeRound(2)
 	w.operate("settings", "--retain-rounds=1")
 	w.until("round 1 has expired", func(s *api.Status) bool { return s.Rounds[0].Round == 2 })
+	w.loseTheFirstManifestAndDrain()
+}
+
+// The successors cannot check the banks' signatures of a retained round without its manifest, and do not wait for them.
+func TestDrainDoesNotWaitForARetainedRoundWhoseManifestIsLost(t *testing.T) {
+	w := newWorld(t, 4, workload.Kill)
+	w.wholeRound(1)
+	w.wholeRound(2)
+	w.untilRetired(1)
+	w.loseTheFirstManifestAndDrain()
+}
+
+func (w *world) loseTheFirstManifestAndDrain() {
 	w.untilRetired(2)
 	w.untilADiskMayGo()
 	restart := w.apply(workload.Kill)
@@ -194,7 +207,7 @@ func TestDrainDoesNotWaitForAManifestThatTheLeavingNodeLacksToo(t *testing.T) {
 			return
 		}
 	}
-	t.Fatalf("the drain does not end: %s", waiting)
+	w.Fatalf("the drain does not end: %s", waiting)
 }
 
 // mustBeRestorable checks a backup that lacks a file of one round. The backup and the status must both say so.

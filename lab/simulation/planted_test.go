@@ -106,6 +106,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"report outlives restart", "with too few copies"},
 		{"retire on two copies", "retired with too few copies"},
 		{"retire without signatures", "signatures"},
+		{"pieces go without their sum", "with a piece of round"},
 		{"early sweep", "deleted what is needed"},
 		{"manifest expires", "deleted what is needed"},
 		{"read counts as synced", "receipt without two durable copies"},

@@ -30,6 +30,7 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 	state := s.state()
 	var all []byte
 	var failures []error
+	isUnread := false
 	if r := state.Rounds[n]; r != nil && r.IsPublished() {
 		for group := range r.Groups {
 			id := round.GroupID{Round: n, Group: group}
@@ -38,11 +39,13 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 				failures = append(failures, err)
 				receipts, _ := state.ReceiptsOf(id) // the caller asks other nodes for the groups that are left out
 				data = record.ConsentsOf(receipts).Bytes()
+				isUnread = isUnread || len(data) == 0 && !isAbsent(err)
 			}
 			all = append(all, data...)
 		}
 	}
-	if len(all) == 0 {
+	// What is left out must be what this node lacks, or the caller might take it for lost.
+	if len(all) == 0 || isUnread {
 		return nil, s.refuseFile(fmt.Sprintf("the signatures of round %d", n), failures...)
 	}
 	return all, nil

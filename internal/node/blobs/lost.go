@@ -24,6 +24,14 @@ func (s *Store) isLost(ctx context.Context, f File) bool {
 	if r := state.Rounds[f.Round]; r == nil && f.kind != manifest || r != nil && r.Phase != round.Retired {
 		return false // it can still be made from the ledger and the pieces, or nobody needs it
 	}
+	var m *Manifest
+	if f.kind == consents {
+		var err error
+		m, err = s.Manifest(ctx, state, f.Round)
+		if err != nil {
+			return s.isLost(ctx, manifestFile(f.Round)) // nobody can check or use the signatures without it
+		}
+	}
 	isNotHeld := func(node round.Node) bool {
 		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 		defer cancel()
@@ -35,7 +43,13 @@ func (s *Store) isLost(ctx context.Context, f File) bool {
 		case f.kind == manifest:
 			_, err = s.fetcher.peers.ArchivedManifest(ctx, node, f.Round)
 		case f.kind == consents:
-			_, err = s.fetcher.peers.Consents(ctx, node, f.Round)
+			var encoded []byte
+			encoded, err = s.fetcher.peers.Consents(ctx, node, f.Round)
+			if err == nil { // they may be those of other groups
+				id := round.GroupID{Round: f.Round, Group: f.Index}
+				_, err = state.ConsentsOfGroup(state.Rounds[f.Round], id, m.Manifest, encoded)
+				return err != nil
+			}
 		default:
 			_, err = s.fetcher.peers.File(ctx, node, f.Round, f.Index, f.hash)
 		}
