@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -45,10 +47,8 @@ func (s *Store) isLost(ctx context.Context, f File) bool {
 		case f.kind == consents:
 			var encoded []byte
 			encoded, err = s.fetcher.peers.Consents(ctx, node, f.Round)
-			if err == nil { // they may be those of other groups
-				id := round.GroupID{Round: f.Round, Group: f.Index}
-				_, err = state.ConsentsOfGroup(state.Rounds[f.Round], id, m.Manifest, encoded)
-				return err != nil
+			if err == nil {
+				return hasOnlyOtherGroups(state, m, f.Index, encoded)
 			}
 		default:
 			_, err = s.fetcher.peers.File(ctx, node, f.Round, f.Index, f.hash)
@@ -59,6 +59,19 @@ func (s *Store) isLost(ctx context.Context, f File) bool {
 		isGivenUp := state.Revoked.Has(round.RevocationOfNode(node.Name))
 		return !isGivenUp && (!node.Down || node.Draining) && !isNotHeld(node)
 	})
+}
+
+// hasOnlyOtherGroups reports whether a node has sent sound signatures of a round, and none of one group.
+// An answer that is damaged says nothing of what its disk has.
+func hasOnlyOtherGroups(state *rules.State, m *Manifest, group int, encoded []byte) bool {
+	sent := record.Consents{}
+	sent.Add(state.Verifier, m.Manifest, encoded)
+	for bank := range sent {
+		if state.GroupOf(state.Rounds[m.Round], bank).Group == group {
+			return false
+		}
+	}
+	return len(sent) > 0 && len(sent.Bytes()) == len(encoded)
 }
 
 // Losses lists the files that this node must hold, and that it has found to be lost.
