@@ -16,7 +16,7 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 - Each node keeps the signed orders on its disk, and loads them before it opens a port. It puts back those that the ledger has lost or that were overwritten.
 - A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two have answered.
 - One other node may be all that is left, and waiting for a second would stop a cluster that is sound. So after 2 s it believes that one alone, and notes so on its disk. If the next to answer shows
-  that the first was revoked, the node exits and sets its ledger aside, before any honest node has heard of that ledger. It does the same if a later greeting shows that both of two were revoked.
+  that the first was revoked, the node starts again and sets its ledger aside, before any honest node has heard of that ledger. It does the same if a later greeting shows that both of two were revoked.
 - A node gives up its log only when a second running member confirms that its vote has moved. A report counts only under the name in its certificate.
 - A revoked node exits when two others refuse it. When one does, its `/readyz` says that, in place of the advice to override.
 - Orders from before a restore give way only to a restore that an operator has signed for. The node's note of what it has vouched for follows, so it goes back to work.

@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -48,7 +49,10 @@ func TestARemovedNodeCannotReplaceTheLedger(t *testing.T) {
 			w.destroy(staying[0])
 			w.must(w.cluster.Start(w.ctx, staying[0]))
 			w.must(w.cluster.Launch(staying[1:]...))
-			w.poll("the misled node exits", func() bool { return w.cluster.Pid(staying[0]) == 0 })
+			misled := must.Get(w.cluster.Node(staying[0]))
+			w.poll("the misled node has set its ledger aside, with nobody to start it again", func() bool {
+				return strings.Contains(string(must.Get(os.ReadFile(misled.LogPath()))), "setting aside what a revoked node")
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -41,10 +42,10 @@ const (
 	maxGreetingBytes = 64 << 20
 )
 
-var (
-	errUnheard = errors.New("a node that starts believes no other before two have told it who is revoked")
-	errMisled  = errors.New("it has followed a node that turns out to be revoked, and will set its ledger aside")
-)
+var errUnheard = errors.New("a node that starts believes no other before two have told it who is revoked")
+
+// ErrMisled comes from Failed. Nothing is wrong with the machine, so the program should start again at once.
+var ErrMisled = errors.New("it has followed a node that turns out to be revoked, and will set its ledger aside")
 
 // Revocations is what a node knows of the operators' signed revocations.
 type Revocations interface {
@@ -185,8 +186,8 @@ func (v *Voter) noteMisled() error {
 	w := &v.witnesses
 	w.believe(false, "")
 	w.noted.IsRevoked = true
-	v.fail(errors.Join(errMisled, v.folder.WriteNote(witnessNote, w.noted)))
-	return errMisled
+	v.fail(cmp.Or(v.folder.WriteNote(witnessNote, w.noted), ErrMisled))
+	return ErrMisled
 }
 
 // believeSoleWitness does nothing unless exactly one node has been heard.

@@ -1,0 +1,28 @@
+# Bug 92: An honest node exits after it has heard only a revoked one
+
+Status: mended.
+
+## How it showed
+
+An independent check started a node with an empty disk while only a revoked node was up. When the others came back, it exited. No answer was wrong, but a node should exit only if it cannot write its ledger,
+or is revoked or incompatible.
+
+## The cause
+
+The mend of [bug 1](01-revoked-node-replaces-the-ledger.md). A node that has been misled must forget what it has in memory too, and it left that to its service manager.
+
+## The fix
+
+`sealedsumd` replaces itself by a new run of the same program, under the same process id. It exits only if it cannot note on its disk that the ledger is to be set aside.
+
+## The tests
+
+`TestARemovedNodeCannotReplaceTheLedger` in `lab/fault`, in which nobody starts the misled node again.
+
+## The cost
+
+None.
+
+## The attack
+
+Not attacked yet.
