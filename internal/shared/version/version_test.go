@@ -34,7 +34,7 @@ func TestTheChangelogsNewestReleaseIsThisOne(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	newest := regexp.MustCompile(`(?m)^## (\d\S*)`).FindSubmatch(text)
+	newest := regexp.MustCompile(`(?m)^## (?:Unreleased, to be )?(\d\S*)`).FindSubmatch(text)
 	if newest == nil || string(newest[1]) != Release {
 		t.Errorf("the first release in CHANGELOG.md is not %s", Release)
 	}
