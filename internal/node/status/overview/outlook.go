@@ -47,7 +47,7 @@ func markUnknown(o *api.Overview, s *rules.State, age time.Duration) {
 	o.Outlook, o.Why = api.Unknown, fmt.Sprintf("%s is not in touch with the ledger.", o.Node)
 	if s.HeadRevision == 0 {
 		o.Forecast = "It has heard nothing since it started. " +
-			"After a full stop, start every node. Its /readyz names those that the ledger waits for."
+			"After a full stop, start every node. The /readyz of a voter says what the ledger waits for."
 		return
 	}
 	answering := 0
