@@ -602,7 +602,7 @@ func TestALagDoesNotLetAnUpdateFollowOneThatGotNoReceipt(t *testing.T) {
 		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
 
 		bank = w.bank(0)
-		_, err = bank.SubmitLate(w.Context(), 3, base, lag, 1, constant(bank, 0))
+		_, err = bank.SubmitLate(w.Context(), 3, base, lag, 1, constant(bank, 0.001))
 		w.expectRefusal(promise, "an update from the same base", err, client.ErrStale, "round 2 had not published")
 
 		// A bank that sent nothing to round 2 may be late, and the first goes on once it has that round.
