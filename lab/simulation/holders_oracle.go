@@ -49,6 +49,11 @@ func nameOfSet(banks []holders.Listed) string {
 // checkAnswer checks an answer as it leaves a holder, whether or not it ever arrives.
 func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answer) {
 	o.checkWhatIsRevealed(m, call, a)
+	// The other holders' copies would hide this at the receipt.
+	if call.Check != nil && a.Refusal == nil && !m.disk.synced().hasShare(call.Check.Share.Sealed) {
+		o.w.violate("share is not durable: %s took one in round %d, and a loss of power could make it forget",
+			m.name, call.Round)
+	}
 	if a.Pledge == nil && a.Sum == nil {
 		return
 	}
@@ -115,7 +120,7 @@ func (o *oracle) isSplit(n round.Number) bool {
 }
 
 // checkShares checks, at an update's receipt, that its key could be unmasked with any one holder away. So
-// each share must be on its holder's disk, or on two others. The weak holder may have lost what it had.
+// each share must be on two disks. The weak holder may have lost what it had.
 func (o *oracle) checkShares(u *update) {
 	var synced []holderFileSet
 	for _, m := range o.w.panel.seats {
@@ -128,7 +133,7 @@ func (o *oracle) checkShares(u *update) {
 				keepers = append(keepers, m.seat)
 			}
 		}
-		if !slices.Contains(keepers, seat) && len(keepers) < 2 {
+		if len(keepers) < 2 {
 			o.w.violate("receipt without durable shares: in round %d, the share of %s for seat %d is with the seats %v",
 				u.header.Round, u.header.Bank, seat, keepers)
 		}

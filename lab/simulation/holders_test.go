@@ -99,7 +99,7 @@ func TestPlantedHolderBugsAreCaught(t *testing.T) {
 		{"holders miscount the banks", "too few banks", anySeed},
 		{"verdict is ignored", "has a receipt", anySeed},
 		{"spares are not saved", "receipt without durable shares", anySeed},
-		{"found folder counts as synced", "receipt without durable shares", unreliable},
+		{"found folder counts as synced", "share is not durable", unreliable},
 		{"found pledge counts as synced", "pledge is not durable", unreliable},
 		{"no catching up", "no progress", anySeed},
 	} {
