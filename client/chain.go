@@ -35,7 +35,7 @@ func (b *Bank) checkChain(ctx context.Context, m *record.Manifest) error {
 func (b *Bank) checkChainWith(ctx context.Context, m *record.Manifest, notices policy.Notices) error {
 	if notices.IsLost(m.Round) {
 		return refusal.New(refusal.Abandoned,
-			"round %d was lost when the cluster was restored from a backup; use a later round", m.Round)
+			"round %d was lost when the cluster was restored from a backup, or overridden; use a later round", m.Round)
 	}
 	files, err := b.state.files(resultsDir, ".json")
 	if err != nil {

@@ -58,12 +58,13 @@ func newRoundResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "resume --kit KIT --first-round N", Args: cobra.NoArgs,
 		Short: "Confirm that the cluster was restored from a backup, and let rounds open again",
-		Long: "Confirm that the cluster was restored from a backup, and let rounds open again.\n\n" +
+		Long: "Confirm that the cluster was restored from a backup, or overridden with a first round,\n" +
+			"and let rounds open again.\n\n" +
 			"Banks take this order as proof that the rounds since the backup are lost, so give it only\n" +
 			"after a restore that you know of. First repeat every order that came after the backup.",
 		Example: "  sealedsum round resume --kit olga --first-round 5000",
 	}
-	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' was given")
+	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' or 'override' was given")
 	require(cmd, "first-round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		if err := checkPublishedKey(ctx, c, cmd.Flag("kit").Value.String()); err != nil {

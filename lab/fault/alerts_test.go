@@ -311,7 +311,8 @@ func traceBadUploads(w *world) {
 
 // overrideWithOldLedgers loses whatever the ledger took in during lost, and the nodes that are gone.
 func (w *world) overrideWithOldLedgers(lost func(), gone ...string) {
-	survivors := slices.DeleteFunc(w.cluster.Nodes(), func(n devcluster.Node) bool { return slices.Contains(gone, n.Name) })
+	isGone := func(n devcluster.Node) bool { return slices.Contains(gone, n.Name) }
+	survivors := slices.DeleteFunc(w.cluster.Nodes(), isGone)
 	w.must(w.cluster.Kill())
 	for _, node := range survivors {
 		w.must(os.CopyFS(filepath.Join(node.Dir, "old-ledger"), os.DirFS(filepath.Join(node.DataDir, "ledger"))))

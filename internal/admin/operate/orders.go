@@ -76,7 +76,7 @@ func Resume(ctx context.Context, c *remote.Cluster, first round.Number) (*api.Ou
 		}
 		if first == 0 || ledger.Head.RestoredAt != first {
 			return refusal.New(refusal.BadRequest, "the cluster was not restored with round %d as its first; "+
-				"give the number that 'sealedsumd restore' was given", first)
+				"give the number that 'sealedsumd restore' or 'override' was given", first)
 		}
 		tip, err := conn.Tip(ctx)
 		if err != nil || tip.Moment.Newest >= first {

@@ -79,7 +79,8 @@ func (h *Head) CheckLatest() error {
 	switch {
 	case h.Latest < h.RestoredAt:
 		return refusal.New(refusal.Unavailable,
-			"the cluster was restored from a backup, so the latest round is unknown until a new one publishes; "+
+			"the cluster was restored from a backup, or overridden, "+
+				"so the latest round is unknown until a new one publishes; "+
 				"wait for round %d, or fetch an older one by its number", max(h.RestoredAt, h.Newest))
 	case h.Latest == 0:
 		return refusal.New(refusal.NotPublished, "no round is published yet; wait for the first")
