@@ -99,7 +99,9 @@ def stop(process: subprocess.Popen[bytes]) -> None:
 
 
 def free_port() -> int:
-    with socket.create_server((HOST, 0)) as server:
+    """A closed connection keeps its port for a minute, from all but a server that asks for that very one."""
+    with socket.create_server((HOST, 0)) as server, socket.create_connection(server.getsockname()):
+        server.accept()[0].close()
         return int(server.getsockname()[1])
 
 

@@ -1,5 +1,6 @@
 import os
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -8,6 +9,12 @@ from support import make_base
 
 # The models are tiny, and on a busy machine PyTorch's threads would spend minutes waiting for each other.
 os.environ["OMP_NUM_THREADS"] = "1"
+
+
+@pytest.fixture
+def flare_ports(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Keeps other tests off the ports that FLARE's simulator chooses."""
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent / "frameworks" / "flare_ports"), os.pathsep)
 
 
 @pytest.fixture

@@ -13,6 +13,8 @@ from example_apps import load, plaintext_bases, plaintext_rounds
 from flare_spy import Spy
 from support import assert_close
 
+pytestmark = pytest.mark.usefixtures("flare_ports")
+
 
 @pytest.mark.parametrize("transfer", [TransferType.FULL, TransferType.DIFF])
 def test_training_matches_plaintext_and_the_server_sees_only_receipts(
