@@ -571,7 +571,7 @@ def blind_checks(events, seed):
         rotated: [{"op": "rotate", "key": "new", "next_round": number}],
         sealed: [{"op": "probe", "what": "secret", "node": "node-0", "path": "/ledger", "round": number}],
         backed_up: [{"op": "backup", "last": number - 1}],
-        logged: [{"op": "abandon", "round": 10**6}, {"op": "log", "orders": []}],
+        logged: [{"op": "abandon", "round": h.last + 1}, {"op": "log", "orders": []}],
         known_answers: [{"op": "fetch", "code": "verification_failed", "round": number}],
         stays_up: [{"op": "exit", "node": "node-0", "message": "panic"}],
         served: [{"op": "served", "by": "node-0", "round": number, "answer": "unavailable"}],
