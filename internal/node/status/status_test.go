@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -77,6 +78,18 @@ func TestAPieceIsLostOnlyIfTwoReplicasLackOne(t *testing.T) {
 		if got := lostPieces(&rules.State{}, r, tc.nodes); !strings.Contains(got, tc.want) || tc.want == "" && got != "" {
 			t.Errorf("got %q, want %q", got, tc.want)
 		}
+	}
+}
+
+func TestAPieceIsNotCalledGoneWhileItsReplicaIsStarting(t *testing.T) {
+	if knownbug.Stands(t, "bug 94", `every copy is gone`) {
+		return
+	}
+	r := &round.Round{Number: 1, Groups: [][]round.ReplicaSet{{{"a", "b", "c"}}}}
+	lacking := &api.Health{Lacking: []api.Lack{{Round: 1, Bank: "north"}}}
+	starting := &api.Health{Problem: "it is starting, and has not caught up with the ledger"}
+	if got := lostPieces(&rules.State{}, r, surveyed(lacking, lacking, starting)); strings.Contains(got, "is gone") {
+		t.Errorf("the third replica may have the piece, and the status says %q", got)
 	}
 }
 
