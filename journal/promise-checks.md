@@ -187,3 +187,16 @@ let it pass. With that mended, both records were checked again, and had no viola
 | §V3 | **broken**: [bug 94](bugs/94-copies-called-gone.md), which was seen by eye in run 501388 |
 | §V4 | held in part: only what these scripts use (occasions: 5,910) |
 | §V5 | not checked |
+
+## Afterwards, at 217bcc9
+
+Seed 9118 played the episode of bug 92 three times, each with a wiped disk, and no honest node exited: 45 rounds, 6 faults, 3,156 calls and no violation.
+
+`sealedsum campaign` had two mistakes of its own when `--administer` met `--mail`. It waited for ever for a revoked bank whose certificate had
+expired, and it did not know of the round that is given up after an expulsion. With both mended, this passed, with 41 rounds and 50 faults:
+
+```sh
+sealedsum campaign --seed 77011 --nodes 3 --banks 6 --duration 100s --administer --mail --certificate-lifetime 80s
+```
+
+The seven-minute campaign that first showed the wait has not been repeated, and no test covers either mend.
