@@ -1,1 +1,102 @@
 # Bugs
+
+Independent checks of commit 3bbdef7 found bugs 1 to 89, which are in order, worst first. Later numbers were found while those were being mended.
+Each file says how the bug showed, what caused it, how it was mended, which test shows it, what the mend cost, and what an independent attack on it found.
+Whatever is still open is also in [the known issues](../../README.md#known-issues).
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [1](01-revoked-node-replaces-the-ledger.md) | A revoked node replaces or deletes the ledger when an honest node restarts | mended |
+| [2](02-a-disk-from-before-a-restore.md) | One disk from before a restore undid the restore | mended |
+| [3](03-four-of-five.md) | Four of five voters went on, and lost what the fifth held | mended |
+| [4](04-a-lost-majority.md) | Voters went on although a majority was empty, or an old log named too few of them | mended |
+| [5](05-override-discards-a-voter.md) | An override discards a voter that is only slow, or acts months later | mended |
+| [6](06-override-loses-writes.md) | An override that loses writes publishes the round without them, or a second time | mended |
+| [7](07-evidence-of-a-loss.md) | Evidence of a loss on other disks, or in a node's own store, was ignored | partly mended |
+| [8](08-a-fading-leader.md) | A leader that lost its links one by one took the ledger with it | mended |
+| [9](09-large-first-round.md) | A large first round stops the restored cluster for good | mended |
+| [10](10-one-node-spoils-the-backup.md) | One node empties or ruins the existing backup | mended |
+| [11](11-forged-record-deletes-files.md) | One forged record makes honest nodes delete results and pieces | mended |
+| [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | mended |
+| [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | partly mended |
+| [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | partly mended |
+| [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | mended |
+| [16](16-revocation-voids-partial-sums.md) | Revocation or expiry voids updates that are on three disks | mended |
+| [17](17-interrupted-restore.md) | An interrupted restore cannot be repeated, and its advice loses rounds | mended |
+| [18](18-safe-to-take-a-disk-away.md) | "Safe to take a disk away" lets the last sound copy go | mended |
+| [19](19-aggregate-not-made-again.md) | A lost aggregate is not made again from its sum | mended |
+| [20](20-old-disk-of-a-holder.md) | A key holder with an old or rotten disk never catches up | partly mended |
+| [21](21-old-holder-key-deleted.md) | The guide to new holder keys destroys an added model's open round | mended |
+| [22](22-old-authority.md) | An authority that was restored from a backup loses a key, and stops every round | mended |
+| [23](23-new-passphrase.md) | A new passphrase makes the newest keys unreadable, and `kit encrypt` leaves some in the clear | mended |
+| [24](24-authority-commands.md) | The authority's commands are not durable, and corrupt its folder when run twice at once | mended |
+| [25](25-diverged-head.md) | diverged training overwrote the only copy of a bank's head | mended |
+| [26](26-old-values-in-new-tensors.md) | After a reshape of equal size, Go's `Submit` puts old values into the new tensors | mended |
+| [27](27-old-limits.md) | After a reshape, `--clip` scales legal updates to the old limit | mended |
+| [28](28-tolerance-above-the-promise.md) | The default tolerance exceeds 1e-3 for a bound above 800 | mended |
+| [29](29-float64-updates.md) | F64 updates miss the tolerance | mended |
+| [30](30-keys-and-shapes.md) | Rotations and shapes ignore each other's plans | mended |
+| [31](31-statistics-after-a-reshape.md) | statistics were silently wrong after a reshape | mended |
+| [32](32-deviations-and-averages.md) | deviations of times and dates were wrong, and `averages` dropped large banks | mended |
+| [33](33-mixed-steps.md) | scores and metrics mixed different rounds | mended |
+| [34](34-base-goes-backwards.md) | after a timeout the loop's base went backwards, with a false receipt | mended |
+| [35](35-audit-passes-spoilt-backups.md) | `audit --export` passes backups that cannot be restored | mended |
+| [36](36-operator-counts-a-revoked-node.md) | An operator's command counts a revoked node | mended |
+| [37](37-list-of-models.md) | The list of models goes back to round 0 | mended |
+| [38](38-bad-update-in-an-outage.md) | An outage makes a good update a `bad_update` | mended |
+| [39](39-holders-reported-well.md) | Key holders that refuse every upload are reported as well | mended |
+| [40](40-flare-server.md) | a FLARE server got each bank's trained weights in the clear | mended |
+| [41](41-flower-server-sets-the-model.md) | a Flower server replaced the base and each bank's private head | mended |
+| [42](42-flower-server-reads-metrics.md) | a Flower server read one bank's metrics | mended |
+| [43](43-one-update-in-two-sums.md) | one update entered two sums, through a lying node, a kill or Ctrl-C | mended |
+| [44](44-expelled-key.md) | Five ways back to an expelled bank's key | mended |
+| [45](45-old-key-after-a-restore.md) | After a restore, rounds go on under an expelled bank's key | mended |
+| [46](46-restore-erases-choices.md) | The guide to a restore erases the terms that a bank chose, and leaves out the holders | mended |
+| [47](47-chosen-base.md) | With key holders, two nodes and a bank read an update | partly mended |
+| [48](48-address-with-a-path.md) | A node's address can carry a path, or have no TLS | mended |
+| [49](49-unconfirmed-request.md) | A request to join that nobody confirmed gets the banks' secret | mended |
+| [50](50-count-of-frauds.md) | one operator read a bank's exact count of frauds | partly mended |
+| [51](51-predictable-noise.md) | another bank could cancel the privacy noise | mended |
+| [52](52-belief-in-another-group.md) | With groups, a published round is taken out of the chain against a bank's signed belief | mended |
+| [53](53-callers-with-no-kit.md) | A caller with no kit shuts banks out | mended |
+| [54](54-fork-around-an-abandoned-round.md) | one node forked around an abandoned round, and the two sums revealed an update | mended |
+| [55](55-absence-shows-a-step.md) | leaving a bank out of one round shows its step to the other banks | open |
+| [56](56-disks-fill-with-a-node-down.md) | With one of three nodes down, the disks fill and the rounds stop | mended |
+| [57](57-pieces-fill-the-disks.md) | Pieces fill the disks, so that a round with its quorum never closes | mended |
+| [58](58-training-after-a-restore.md) | after a restore, training could never start again | mended |
+| [59](59-malformed-record.md) | One malformed record crashes honest nodes at every start | mended |
+| [60](60-holder-stops-after-64-rounds.md) | A key holder that misses 64 openings refuses every later round | mended |
+| [61](61-fast-clock.md) | A renewal from a fast clock makes every node unreachable | mended |
+| [62](62-heavy-bank-holds-a-round.md) | One heavy bank holds a round open for ever, with no alert | mended |
+| [63](63-external-etcd-fills-up.md) | Nothing compacts an external etcd, so the rounds stop after some weeks | mended |
+| [64](64-long-chain-of-orders.md) | A restarted node never catches up with a long chain of orders | mended |
+| [65](65-last-founder-with-an-empty-disk.md) | The last founder never catches up from an empty disk | mended |
+| [66](66-lost-file-stops-backups-and-drains.md) | One file that is lost for good stops all backups and drains | mended |
+| [67](67-new-authorities-with-holders.md) | Replacing the certificate authorities stops a federation with key holders | mended |
+| [68](68-wrong-clock-dates-a-round.md) | One wrong clock spoils for good the round that it opens | mended |
+| [69](69-a-frozen-removal.md) | Removing a cut-off voter froze the leader for up to 20 s | mended |
+| [70](70-dead-connection.md) | A bank waits a minute on a dead connection to a sound node | partly mended |
+| [71](71-marks-by-unreachable-nodes.md) | Unreachable nodes marked the sound ones down, and themselves up | mended |
+| [72](72-hung-holder.md) | One holder's hung disk keeps the others from catching up | mended |
+| [73](73-holder-back-before-the-close.md) | A holder that is back before the close is not caught up | mended |
+| [74](74-revoked-pair-stops-holders.md) | A revoked node and a revoked bank stop all key holders | mended |
+| [75](75-padded-certificate.md) | One bank pads its certificate to 1.5 MB | mended |
+| [76](76-round-waits-for-revoked-banks.md) | With groups, a round waits for revoked banks | mended |
+| [77](77-two-replicas-in-a-zone.md) | With groups and one node down, two replicas of a shard share a zone | mended |
+| [78](78-slow-link.md) | A slow link, or many replaced nodes, shuts a bank out | mended |
+| [79](79-full-disk.md) | A bank's full disk costs it the round, even after it is freed | mended |
+| [80](80-half-installed-keys.md) | A crash while new private keys arrive leaves a kit that does not open | mended |
+| [81](81-restart-with-a-lag.md) | with `max_lag`, a restarted bank deadlocked the round | mended |
+| [82](82-one-failed-task.md) | one failed Flower task ended the run | mended |
+| [83](83-repeating-a-call.md) | `quantiles` and `moments` could not be repeated after an error | mended |
+| [84](84-fedadam-at-the-bound.md) | FedAdam with `clip=True` stopped for good at the bound | mended |
+| [85](85-older-data-folders.md) | Older data folders read as damaged | mended |
+| [86](86-smaller-faults.md) | Seven smaller faults of the command | mended |
+| [87](87-four-small-faults-in-python.md) | four smaller faults in Python | mended |
+| [88](88-full-ledger.md) | A ledger at its quota cannot be emptied | mended |
+| [89](89-metrics-ignore-groups.md) | Two metrics ignore groups | mended |
+| [90](90-latest-round-zero-after-a-restore.md) | After a restore, the status gives 0 as the latest round | mended |
+| [91](91-bound-as-a-probe.md) | one operator finds a bank's number by lowering a summed model's bound | partly mended |
+| [92](92-misled-node-exits.md) | An honest node exits after it has heard only a revoked one | mended |
+| [93](93-holders-after-a-restore.md) | With key holders, banks that saw a lost round cannot submit after a restore | mended |
+| [94](94-copies-called-gone.md) | The status says that every copy of a piece is gone while its nodes are only starting | open |
