@@ -1,6 +1,6 @@
 # Bug 94: The status says that every copy of a piece is gone while its nodes are only starting
 
-Status: open.
+Status: mended.
 
 **How it showed.** During [a check of the promises](../promise-checks.md), several nodes had just restarted, and two showed "it is starting".
 The status said that round 3 could not publish, since every copy of a piece was gone, and offered abandoning it. No piece had been
@@ -9,9 +9,10 @@ damaged, and the round published by itself within seconds. That breaks §V3, by 
 **The cause.** `lostPieces` in `internal/node/status` hopes for a replica only if that does not answer at all. One that answers, but is
 starting and so serves no file, is taken to have no copy.
 
-**The fix.** None has been tried, for lack of time. A replica that reports a problem should count among those that may have the piece.
+**The fix.** A replica that reports a problem, and has not itself said that it lacks a piece, now counts among those that may have it.
+The status then says that no copy can be reached unless that node comes back. That costs nothing.
 
-**The test.** `TestAPieceIsNotCalledGoneWhileItsReplicaIsStarting` is expected to fail.
+**The test.** `TestAPieceIsNotCalledGoneWhileItsReplicaIsStarting` failed before the fix, and passes with it.
 
 ## The attack
 

@@ -11,7 +11,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -82,9 +81,6 @@ func TestAPieceIsLostOnlyIfTwoReplicasLackOne(t *testing.T) {
 }
 
 func TestAPieceIsNotCalledGoneWhileItsReplicaIsStarting(t *testing.T) {
-	if knownbug.Stands(t, "bug 94", `every copy is gone`) {
-		return
-	}
 	r := &round.Round{Number: 1, Groups: [][]round.ReplicaSet{{{"a", "b", "c"}}}}
 	lacking := &api.Health{Lacking: []api.Lack{{Round: 1, Bank: "north"}}}
 	starting := &api.Health{Problem: "it is starting, and has not caught up with the ledger"}
