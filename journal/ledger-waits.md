@@ -39,5 +39,6 @@ So promise 11 holds on three nodes for the updates, but not for the round: that 
 `TestDisasters`, in `lab/simulation/voters`, has the faults that the earlier tests withheld: disks from any earlier time, two of them at once with late voters, a lost majority,
 overrides that are needless, lossless and lossy, restores with first rounds up to 2^40, and a leader that loses its links one by one. The ledger may stop, but may lose no write
 that an operator has not given up. `TestPlantedBugsAreCaught` takes out the fixes of bugs 2 to 6, and each is found.
+10,000 new seeds of `TestDisasters`, and 6,800 each of `TestSeeds` and `TestOutages`, had no violation.
 
 The simulation has its own model of the leader's probes, of the override's files and of the list of nodes, which there never changes. It has no revoked nodes.
