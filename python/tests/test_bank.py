@@ -10,10 +10,12 @@ from typing import Any, Literal
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 import sealedsum
 from sealedsum import LocalCluster, _progress, errors
 from sealedsum._tensors import matching
+from sealedsum._waiting import Deadline
 from support import PATIENCE_S, REPOSITORY, assert_close, average, command, eventually, make_base, stopped
 
 
@@ -184,3 +186,24 @@ def test_a_pattern_that_matches_nothing_gets_a_short_hint() -> None:
         matching(names, "lora_A")
     with pytest.raises(sealedsum.BadRequest, match=r"choose from layers\.42\.lora_A.* and 94 more$"):
         matching(names, "layer.42.lora_A")
+
+
+def test_clipping_waits_for_the_bound_that_its_round_opens_with(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    update = {name: 5 * array for name, array in make_base(1).items()}
+    safetensors.numpy.save_file({name: np.array(array) for name, array in update.items()}, tmp_path / "base")
+    with sealedsum.local_cluster(make_base(0), banks=1) as cluster:
+        (bank,) = cluster.banks()
+
+        def raise_the_bound_and_end_round_1(_: Deadline) -> None:
+            monkeypatch.undo()
+            limits = "--bound=64", "--tolerance=1e-4"
+            command("model", "accept", "--kit", bank.kit, "default", *limits)
+            command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "base", *limits)
+            bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
+
+        monkeypatch.setattr(Deadline, "pause", raise_the_bound_and_end_round_1)
+        bank.submit(update, round=2, weight=1, clip=True, wait=PATIENCE_S)
+        average = bank.fetch(2, wait=PATIENCE_S).tensors["dense.weight"]
+    np.testing.assert_allclose(average, update["dense.weight"], atol=1e-3)
