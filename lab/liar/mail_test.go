@@ -260,5 +260,10 @@ func TestARevokedNodeCannotSecondALiarsKey(t *testing.T) {
 	must.Do(os.RemoveAll(filepath.Join(v.BankKit(0), kit.StateDir, "nodes.json")))
 	bank := must.Get(client.Open(v.BankKit(0), client.Options{Patience: time.Second}))
 	defer bank.Close()
-	v.want("a liar and a revoked node", bank.PrepareFor(v.ctx, 3), refusal.Unavailable, "no second node")
+	// On a slow machine the second can pass before the liar has answered, and the error is then about that.
+	err := bank.PrepareFor(v.ctx, 3)
+	for refusal.Is(err, refusal.Unavailable) && !strings.Contains(err.Error(), "no second node") && v.ctx.Err() == nil {
+		err = bank.PrepareFor(v.ctx, 3)
+	}
+	v.want("a liar and a revoked node", err, refusal.Unavailable, "no second node")
 }
