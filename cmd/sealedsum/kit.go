@@ -65,6 +65,9 @@ func newKitEncryptCommand() *cobra.Command {
 			return err
 		}
 		spare := filepath.Join(cmp.Or(*stateDir, filepath.Join(*dir, kit.StateDir)), kit.SpareDir)
+		if err := kit.RemoveLeftovers(spare); err != nil {
+			return err
+		}
 		if err := (&kit.Kit{Dir: *dir, Spare: spare}).EncryptSpare(); err != nil {
 			return err
 		}

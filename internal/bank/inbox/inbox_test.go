@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -164,6 +165,24 @@ func TestEveryDamagedByteOfAnAnswerIsRefusedOrHarmless(t *testing.T) {
 	}
 }
 
+// A cluster that has the earlier letters refuses this file. A restored one takes it, and moves the rounds to its key.
+func TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 22", `the bank lacks the new key: .*already has this letter`) {
+		return
+	}
+	f := found(t, t.TempDir())
+	f.join("alder")
+	authority := dealer.AuthorityDir(f.out)
+	backup := (&kit.Kit{Dir: authority}).Edition()
+	must.Do(kit.WriteEdition(authority, uint64(time.Now().AddDate(10, 0, 0).Unix())))
+	must.Do(f.accept("alder", f.renew(time.Hour), ""))
+	must.Do(kit.WriteEdition(authority, backup))
+	if err := f.accept("alder", f.rotate(), ""); err != nil {
+		t.Fatalf("the bank lacks the new key: %v", err)
+	}
+}
+
 func TestAKitNeverGoesBack(t *testing.T) {
 	f := found(t, t.TempDir())
 	f.join("alder")
@@ -184,12 +203,22 @@ func TestAKitNeverGoesBack(t *testing.T) {
 	must.Do(os.Rename(backup, dealer.AuthorityDir(f.out)))
 	must.Do(filepath.WalkDir(f.out, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
 	must.Do(kit.WriteEdition(dealer.AuthorityDir(f.out), 1<<40))
-	f.refuses("an older key", f.renew(time.Hour), "", "never goes back to an older key")
+	k := must.Get(kit.Open(f.kit("alder")))
+	before, keyFiles := must.Get(k.KeyFiles()), contents(filepath.Join(k.Dir, kit.KeysDir))
+	// The bank takes the certificate, and its keys stay as they are.
+	must.Do(f.accept("alder", f.renew(time.Hour), ""))
+	if !maps.Equal(keyFiles, contents(filepath.Join(k.Dir, kit.KeysDir))) || k.Edition() <= 1<<40 {
+		t.Fatalf("after a renewal with only an older key, the bank's edition is %d, or its keys have changed", k.Edition())
+	}
+	older := kit.NewKey{Generation: 2, PEM: must.Get(ckks.GenerateKey(f.dealer().Key().Plan())).Marshal()}
+	if err := k.AddKeys([]kit.NewKey{older}); err == nil || !strings.Contains(err.Error(), "never goes back") {
+		t.Errorf("an older key that the bank has never had: %v", err)
+	}
 
 	// Its next key has a number of its own, and so the bank takes it, and keeps the one that the authority has lost.
-	k := must.Get(kit.Open(f.kit("alder")))
-	before := must.Get(k.KeyFiles())
-	time.Sleep(2 * time.Millisecond)
+	for time.Now().UnixMilli() <= int64(before[len(before)-1].Generation) {
+		time.Sleep(time.Millisecond)
+	}
 	must.Do(f.accept("alder", f.rotate(), ""))
 	after := must.Get(k.KeyFiles())
 	if len(after) != len(before)+1 || !bytes.Equal(after[len(before)].PEM, f.dealer().Key().Marshal()) {
