@@ -1,6 +1,6 @@
 # Bug 22: An authority that was restored from a backup loses a key, and stops every round
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Keys were numbered by what the folder had, and the cluster compared only the edi
 
 A new key's number follows the clock, so it is never that of a lost key. The cluster refuses a letter that forgets a key of the one that it
 replaces, and says how to get the key back. A restored cluster has no letters to compare with. There the banks take the new key and keep the
-lost one. They still refuse a mere renewal, with an error that tells the authority to rotate.
+lost one.
 
 ## The tests
 
@@ -29,4 +29,15 @@ get that key back first.
 
 ## The attack
 
-Not attacked yet.
+An independent check tried a wrong clock at the authority, by running, and read the rest. It found two holes.
+
+- **A fast clock, and then an old backup, still stopped every round.** The restored authority's letters counted as old, and `publish` moved the rounds to their key all the same,
+  although no bank could get it. Now the cluster calls a file merely old only if the newer letters have its key. Otherwise nothing moves, and the refusal says which two files to copy.
+  The script `an-old-authority-behind-a-fast-clock-stops-no-round` failed before.
+- **Banks refused a renewal that a restored cluster had published.** They now take its certificate, and their keys stay as they are. `TestAKitNeverGoesBack` shows that.
+
+Neither of these further mends has been attacked yet.
+
+**What is left** takes three faults together: a restored cluster, an authority from an old backup, and a clock that is or was wrong. The cluster then has no letters to compare with, and the rounds move to a key
+that banks refuse. To a bank, that letter looks just like an old one that a node replays, so it cannot take it. Rounds wait until the authority has copied the two files and rotated again.
+`TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast` shows the bank's part, and is expected to fail. Keeping the letters in backups would mend it, and was not tried.

@@ -28,4 +28,4 @@ cannot be helped.
 
 ## The attack
 
-Not attacked yet.
+By reading only: a shape that comes back, three shapes of two sizes, a shape that is learnt between reading the file and the upload, and the retry after `wrong_key`. Nothing was found.

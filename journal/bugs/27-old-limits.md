@@ -26,4 +26,11 @@ In `cmd/sealedsum/testdata/keys-and-plans`, `clip-uses-the-limit-of-the-round`, 
 
 ## The attack
 
-Not attacked yet.
+An independent check asked for the limit before the round had opened, and raised it afterwards. Both ways to clip then used the old one, and the update got a receipt.
+
+- **The command** did so if its update came late through a pipe. `Submit` now refuses, as `wrong_key`, values whose norm is the limit that `NormLimit` last gave for their round, if the limit has risen since.
+  The same command then works. The script `clip-never-uses-a-limit-that-has-been-raised` failed before.
+- **Python's `submit(clip=True, wait=...)`** clipped to the bound first, and then waited for the round. It now waits first, which costs one status when something must be clipped. That the round has opened is one node's word.
+  `test_clipping_waits_for_the_bound_that_its_round_opens_with` failed before.
+
+These further mends have not been attacked yet. A Go program that clips to `BoundIn` by itself must ask once its round is open.

@@ -26,4 +26,4 @@ keys with a larger error are refused.
 
 ## The attack
 
-Not attacked yet.
+By reading only: stated and default tolerances, plans from outside, summed models, and plans that a rotation derives. Each goes through the one function that has the limit. Nothing was found.

@@ -25,4 +25,4 @@ took over 50.
 
 ## The attack
 
-Not attacked yet.
+By reading only: bounds at and between powers of two, and the check of a plan from outside. Nothing was found.

@@ -31,4 +31,5 @@ be.
 
 ## The attack
 
-Not attacked yet.
+By reading only: the same key published twice, a model that has missed keys, a bank that joined after a rotation, and an operator who gives a false `key_plan`, which the banks' consent still bounds. Nothing was found.
+The mixed test has no restores, outages, key holders or added models, so those are covered only by the scripts.

@@ -24,4 +24,5 @@ The first model's status takes one more read of the ledger for each added model.
 
 ## The attack
 
-Not attacked yet.
+By reading only. No way back to round 0 was found. The cost is larger than stated: while a node has not joined one added model, it gives no status of the first model either.
+No case was found in which an honest node joins the first model and never the added one.

@@ -25,4 +25,4 @@ An update that really is wrong waits out an outage before it is refused.
 
 ## The attack
 
-Not attacked yet.
+By reading only: a file of another layout, values beyond the bound, and a layout that the caller has not seen. Each asks the cluster before it is refused. Nothing was found.

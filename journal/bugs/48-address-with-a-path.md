@@ -25,4 +25,4 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+An independent check took the check of addresses out, and both tests failed. By reading, it tried a path, a query, a fragment and a user name: none is equal to `https://` and the host. Nothing was found.

@@ -26,4 +26,4 @@ The telephone calls come before the deal.
 
 ## The attack
 
-Not attacked yet.
+By reading only: the cluster file and the banks' table, a wrong fingerprint and a missing one. Nothing was found.

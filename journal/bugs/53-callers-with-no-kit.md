@@ -27,4 +27,7 @@ is beyond a node.
 
 ## The attack
 
-Not attacked yet.
+No test showed that the banks' port has the limit. `TestTheBanksPortMakesRoomWhenItIsFull` now does, on a real node with 8,392 connections, and fails if the limit is taken off that port.
+`TestSilentConnectionsWithNoKitKeepNoBankOut` fails if a full port closes nobody, and `TestAStrangerWhoShowsANodesCertificateKeepsNoPlace` fails if a certificate counts before its proof.
+
+By reading: a stranger with thousands of addresses, and one connection from each, makes a bank with several handshakes under way the first to lose one. That bank's last handshake is no likelier to be cut than any other, and a finished one keeps its place. This was not run.

@@ -25,4 +25,4 @@ Authorities that were made by a fast clock can be trusted only once their time h
 
 ## The attack
 
-Not attacked yet.
+By reading: once the clock is set, the authority's editions and key numbers stay ahead of it, and go on rising. That did harm only together with an old backup, which is in [bug 22](22-old-authority.md).

@@ -29,4 +29,6 @@ A few packets on idle connections. On Linux, a request that a node leaves unread
 
 ## The attack
 
-Not attacked yet.
+An independent check took the keep-alives and `TCP_USER_TIMEOUT` out, and `TestACallLeavesAConnectionWhosePacketsAreDropped` failed after a minute.
+
+The rest can be mended, although not by the caller alone: a ping could name the silent call, and the node could say whether it still works on that. This changes the protocol, and was not tried for lack of time.

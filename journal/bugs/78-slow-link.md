@@ -26,4 +26,4 @@ A fetch that lacks a key now waits out an outage, as other calls do.
 
 ## The attack
 
-Not attacked yet.
+Only the bank's side of collecting a letter was read, and nothing was run. Nothing was found.

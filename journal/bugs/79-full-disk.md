@@ -24,4 +24,4 @@ After such a failure or a kill, encrypting and uploading do not overlap in that 
 
 ## The attack
 
-Not attacked yet.
+Only the upload's order of steps was read, and nothing was run. Nothing was found.

@@ -24,4 +24,4 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+By reading only: a crash after each of the renames in taking a letter. Opening the kit, or the same letter again, finishes the job. Nothing was found.

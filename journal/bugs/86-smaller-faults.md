@@ -38,4 +38,4 @@ In `cmd/sealedsum/testdata/keys-and-plans`, `fetch-writes-through-a-link`, `addi
 
 ## The attack
 
-Not attacked yet.
+Only 3, 5 and 7 were read, and nothing was run. A letter that is read again gives back keys, and cannot change the certificate. Nothing was found.
