@@ -28,4 +28,5 @@ cannot be helped.
 
 ## The attack
 
-By reading only: a shape that comes back, three shapes of two sizes, a shape that is learnt between reading the file and the upload, and the retry after `wrong_key`. Nothing was found.
+By reading: a shape that comes back, three shapes of two sizes, a shape that is learnt between reading the file and the upload, and the retry after `wrong_key`. Nothing was found.
+With the refusal taken out, `TestEveryAverageIsRightThroughMixedChanges` failed with a wrong average.

@@ -31,5 +31,5 @@ be.
 
 ## The attack
 
-By reading only: the same key published twice, a model that has missed keys, a bank that joined after a rotation, and an operator who gives a false `key_plan`, which the banks' consent still bounds. Nothing was found.
-The mixed test has no restores, outages, key holders or added models, so those are covered only by the scripts.
+By reading: the same key published twice, a model that has missed keys, a bank that joined after a rotation, and an operator who gives a false `key_plan`, which the banks' consent still bounds. Nothing was found.
+The mixed test failed once a reshaped model no longer took a key's limits. It has no restores, outages, key holders or added models, so those are covered only by the scripts.
