@@ -24,4 +24,5 @@ One goroutine for each stream.
 
 ## The attack
 
-Not attacked yet.
+The test set a variable in the product's code, which the project's rules forbid. Its nodes now serve their peers on a second listener without a timeout, and the variable is gone.
+An independent check saw the test pass like that, and fail with the fix taken out. By reading, it found no other way for a removal to wait for a dead socket.

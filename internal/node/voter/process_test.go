@@ -28,9 +28,6 @@ const nodeEnv = "VOTER_TEST_NODE"
 
 func TestMain(m *testing.M) {
 	if config := os.Getenv(nodeEnv); config != "" {
-		if strings.Contains(config, "TestWritesGoOnWhileACutOff") { // Its folder has the test's name.
-			writeTimeout = time.Hour
-		}
 		if err := runNode(config); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
@@ -74,6 +71,17 @@ func runNode(config string) error {
 	v, err := startOnFreePorts(&cfg)
 	if err != nil {
 		return err
+	}
+	// The nodes of this test, whose name is in their folders', are reached at a second port, where no write times out.
+	if strings.Contains(cfg.Dir, "TestWritesGoOnWhileACutOff") {
+		patient, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		if _, err := v.servePeers(patient); err != nil {
+			return err
+		}
+		cfg.ListenPeer = patient.Addr().String()
 	}
 	control, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
