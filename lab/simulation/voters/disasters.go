@@ -210,6 +210,11 @@ func (w *world) lostMinority(voters []*node) {
 	}
 	// If the votes were moving, the newest log may have too few voters to spare one.
 	if !w.writes(20*time.Second) && w.Violation == "" {
+		if !slices.ContainsFunc(w.nodes, func(n *node) bool {
+			return n.process != nil && n.process.report().Log != nil && len(n.process.report().Log.Members.Voters()) == 2
+		}) {
+			w.violate("an override that can lose nothing waits for a first round: %v", w.nodes)
+		}
 		w.tell(survivor, w.nextFirstRound(), majority[0])
 		w.mustOverride("lossy override")
 	}

@@ -107,12 +107,12 @@ func (w *world) bareMajority(voters []*node) []*node {
 	return w.shuffled(majority)
 }
 
-// powerCut restarts at least three voters while another stays dead. One may have an old disk. The four must wait.
+// powerCut restarts at least two voters while another stays dead. One may have an old disk. The four must wait.
 func (w *world) powerCut(voters []*node) {
 	w.note("power cut", nil)
 	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	w.kill(voters[0])
-	w.restart(pick(w, w.nodes, w.nodes, voters[:4])...)
+	w.restart(pick(w, w.nodes, w.nodes, voters[:3], voters[:4])...)
 	if w.oneIn(2) {
 		w.rollBack(voters[1])
 	}
