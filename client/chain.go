@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
@@ -125,6 +126,25 @@ func (b *Bank) compare(later *record.Manifest, n round.Number, hash round.Hash, 
 	}
 	return errors.Join(refusal.New(refusal.VerificationFailed,
 		"the cluster has shown this bank two histories: %s. %s, and tell the other banks", contradiction, proof), err)
+}
+
+// showProof gives the nodes the newest manifest that this bank has fetched, and its receipt for round n. If
+// enough of their disks are old, only banks know that the ledger has gone back. The caller has an error of its own.
+func (b *Bank) showProof(ctx context.Context, n round.Number) {
+	var proof record.Proof
+	newest, _ := b.state.highestRound(witnessesDir)
+	if m, _ := b.state.witness(newest); m != nil {
+		proof.Manifest = bare(m)
+	}
+	receipt, _ := b.state.receipt(n)
+	if receipt != nil {
+		proof.Receipt, proof.Entry = receipt.Signature, receipt.Entry
+	}
+	if proof.Manifest != nil || receipt != nil {
+		ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+		defer cancel()
+		_ = b.cluster.Show(ctx, n, proof)
+	}
 }
 
 func bare(m *record.Manifest) []byte {

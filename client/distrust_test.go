@@ -43,7 +43,7 @@ func snapshot(t *testing.T, c *devcluster.Cluster) (rollBack func()) {
 	return func() {
 		whileStopped(func(data, copy string) {
 			must.Do(os.RemoveAll(data))
-			must.Do(os.Rename(copy, data))
+			must.Do(exec.Command("cp", "-Rp", copy, data).Run())
 		})
 	}
 }
@@ -78,9 +78,10 @@ func TestRolledBackClusterIsRefused(t *testing.T) {
 	} {
 		_, err := bank.Submit(ctx, 1, 1, constant(bank, 1))
 		wantCode(t, "submitting again with "+what, err, refusal.VerificationFailed)
-	}
-	if status := must.Get(clustertest.Operator(t, c).Status(ctx)); status.Receipts != 0 {
-		t.Fatalf("the round has %d receipts", status.Receipts)
+		if status := must.Get(clustertest.Operator(t, c).Status(ctx)); status.Receipts != 0 {
+			t.Fatalf("the round has %d receipts", status.Receipts)
+		}
+		rollBack() // The bank has stopped the nodes, and they must forget that too.
 	}
 
 	playForgetfully(t, c, 1)
@@ -93,8 +94,10 @@ func TestRolledBackClusterIsRefused(t *testing.T) {
 	wantCode(t, "a result without the bank's receipt", err, refusal.VerificationFailed)
 	_, err = reader.Fetch(ctx, 1, 0)
 	wantCode(t, "a second result", err, refusal.VerificationFailed)
+	rollBack = snapshot(t, c)
 	_, err = lateReader.Fetch(ctx, client.Latest, 0)
 	wantCode(t, "an earlier latest round", err, refusal.VerificationFailed)
+	rollBack()
 	playForgetfully(t, c, 2)
 	_, err = reader.Fetch(ctx, 2, 0)
 	wantCode(t, "a result that follows a second result", err, refusal.VerificationFailed)

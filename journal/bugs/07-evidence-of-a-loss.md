@@ -14,28 +14,48 @@ A node saved its place in the log only when the voters changed, and counted only
 
 - A node saves its place once a second. With fewer than five voters, they wait for it however late it is.
 - A node that starts holds the ledger against the last round that it saw closed (`control/behind.go`). While the ledger is behind, it refuses banks, and its status says why.
+- If that round could close anew, or a receipt that the node has seen is gone from an open round, the node puts a signed *stop* in the ledger's head (`rules/stop.go`). No node then closes or publishes a round,
+  or serves a bank, until an operator has given up the lost round or revoked the signer.
+- A bank shows two nodes its newest manifest and its receipt when the cluster denies a round that it has fetched, offers it one again, or says that its round is not open.
+  A node that finds them sound and missing from the ledger signs a stop too. A manifest takes two nodes' vouchers. A receipt takes one node's signature, so it counts only for the open round or the next.
 - A log that the others contradict is set aside for good, up to 16 of them. A ledger that went back and has since grown longer cannot be recognized, so the last log that was replaced for any reason is kept too.
 
 **What stays open.** Two of three whole disks go back, and the third node had missed the writes. Every server is then in a state that it also has in a run where those writes
 never happened and the same nodes restarted. In that run it must go on, so it goes on in both. The same holds for one old and one empty disk, and for three of five.
 
-Only banks have evidence, in their receipts and signed manifests. We worked through letting them show it, and did not build it, because it cannot keep the promise:
+Only banks have evidence, in their receipts and signed manifests. They now show it, which helps whenever one of them calls in time. It cannot keep the promise in every case:
 
 - A bank that holds a lost receipt need not call before the others have made a quorum and the round has published.
 - So the cluster would have to hear every bank on the roster after every restart of a majority. One absent bank would then stop all rounds, and banks may be absent by design.
 - Hearing only a quorum protects a published round if any two quorums share a bank, and never a single receipt. Banks already give that much, since a bank refuses to send to a round that the cluster has forgotten.
 
-With five voters, a node whose store is ahead stops only itself. It takes three silently old disks for that to matter.
+Until the first such call, the cluster also names an older round as the latest. A bank that only waits in `fetch` for a round in which it has a receipt shows nothing.
 
 ## The tests
 
 `TestANodeWithoutAVoteObjectsToAnOldLedgerAfterItsRestart`, `TestOldLedgerFoldersBesideNewStoresStopTheRounds`, `TestANodeWhoseStoreIsAheadOfTheLedgerServesNoBank`, `TestLogsAreSetAsideWithinABound` and `TestOverride`.
+For the stop: `TestABankThatShowsALostRoundStopsTheCluster`, `TestOneStoreOfFiveThatIsAheadStopsEveryNode`, `TestNoBankStopsAClusterThatHasLostNothing` and `TestAStopEndsWhenItsNodeIsRevoked` in memory,
+and `TestABankShowsWhatTwoSilentlyOldDisksHaveLost` on real processes, up to the override.
 `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` shows what is open, and is expected to fail.
 
 ## What it cost
 
 One small write a second on a busy node, and room for one more copy of the ledger, besides those that were contradicted.
+A bank that submits too early makes two more calls each time, with a bare manifest. The head and a complaint each have one more optional field.
+A lying node can sign a stop, which ends when it is revoked. It can also delete an honest one, which comes back only at that node's next start or a bank's next call.
+With a bank's signature for a round far ahead, it can forge a close that honest nodes remember and, after a restart, sign a stop for. That takes an override, or a restore.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the argument, and found that it holds only for banks that do not call in time. It did not excuse a cluster that went on after a bank had seen the loss.
+It then ran these cases in memory, and in each the round published with other banks:
+
+- a bank that had the lost round submitted or fetched, got its error, and told nobody;
+- one node of five had the close in its store, and the other four went on without it;
+- that node had only a receipt, and did not even say that the ledger was behind.
+
+The stop mends all three. **That further mend has not been attacked yet.**
+
+By reading, it found two more things. The status and the runbook advised bringing back a newer disk, but once the old ledger runs, that disk is only set aside; the advice is gone.
+And two old disks of five can be enough: if they date from a time of three nodes, and the third has been down since, those three are a sound cluster of that time, and know of no other node.
+The argument above covers that, and the README now says it.

@@ -132,10 +132,20 @@ func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) 
 // Complain tells the cluster that this bank refuses round n. It tells two nodes,
 // since the first may be the one that lies.
 func (c *Cluster) Complain(ctx context.Context, n round.Number, fault record.Fault) error {
+	return c.complain(ctx, n, fault, nil)
+}
+
+// Show gives two nodes a proof. If their ledger lacks what it proves, they stop the rounds.
+func (c *Cluster) Show(ctx context.Context, n round.Number, proof record.Proof) error {
+	return c.complain(ctx, n, record.Forged, &proof)
+}
+
+func (c *Cluster) complain(ctx context.Context, n round.Number, fault record.Fault, proof *record.Proof) error {
 	complaint, err := record.Complain(c.env, c.Genesis, n, fault)
 	if err != nil {
 		return err
 	}
+	complaint.Proof = proof
 	told := 0
 	for name := range c.nodes.healthyFirst(c.nodes.names()) {
 		if err = c.nodes.conn(name).Complain(ctx, complaint); err == nil {

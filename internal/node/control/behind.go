@@ -1,10 +1,16 @@
 package control
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // noteIfBehind holds the ledger that a node finds at its start against its own store. The voters cannot
@@ -22,6 +28,90 @@ func (c *Controller) noteIfBehind(s *rules.State) {
 		c.Log.Error("stopping the rounds", "error", err)
 		c.View.NoteBehind(recalled.checkReached)
 	}
+	// A round that the ledger has as closed will publish just as it did before.
+	if isNotClosed(s, recalled.Round) {
+		c.lost = recalled.Round
+	}
+	c.lost = max(c.lost, c.witness.lastWithLostReceipt(s))
+}
+
+func isNotClosed(s *rules.State, n round.Number) bool {
+	r := s.Rounds[n]
+	return n > s.Newest || r != nil && r.Phase == round.Open
+}
+
+// lastWithLostReceipt returns the last round that could still close without a receipt that the node has seen, or 0.
+func (w *witness) lastWithLostReceipt(s *rules.State) (last round.Number) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for n, seen := range w.Rounds {
+		if !isNotClosed(s, n) || n > s.Newest+1 { // A round further ahead counts only by its close.
+			continue
+		}
+		for bank, digest := range seen.Receipts {
+			receipt, isFollowed := s.ReceiptOf(n, bank)
+			if n > s.Newest || isFollowed && (receipt == nil || receipt.Digest != digest) {
+				last = max(last, n)
+			}
+		}
+	}
+	return last
+}
+
+// stopIfBehind returns once the other nodes are bound by what this one's store has shown. They
+// may be enough to publish without it.
+func (c *Controller) stopIfBehind(ctx context.Context) {
+	for c.lost != 0 && c.stopFor(ctx, c.lost) != nil && clock.Sleep(ctx, timing.Retry) {
+	}
+}
+
+func (c *Controller) stopFor(ctx context.Context, n round.Number) error {
+	change, err := c.update(ctx, "stop the rounds", func(s *rules.State) (*rules.Change, error) {
+		return s.StopFor(n, c.Signer)
+	})
+	if change != nil {
+		c.Log.Error("stopped the rounds on every node, because the ledger has lost writes", "round", n)
+	}
+	return err
+}
+
+// Examine stops the rounds if a bank's proof shows that the ledger has gone back. Its receipt is for round n.
+func (c *Controller) Examine(ctx context.Context, n round.Number, proof *record.Proof) error {
+	s, err := c.View.Fresh(ctx)
+	if err != nil {
+		return err
+	}
+	var lost round.Number
+	if m, err := record.ParseManifest(proof.Manifest); err == nil && s.LacksCloseOf(m, c.View.AgreedNow()) {
+		lost = m.Round
+	}
+	if lacks, err := c.lacksReceipt(ctx, s, n, proof); err != nil {
+		return err
+	} else if lacks {
+		lost = max(lost, n)
+	}
+	return c.stopFor(ctx, lost)
+}
+
+// lacksReceipt believes a receipt only for the open round or the next. One node signs it, and
+// could otherwise have this one stop the rounds up to any number, even after its revocation.
+func (c *Controller) lacksReceipt(
+	ctx context.Context, s *rules.State, n round.Number, proof *record.Proof,
+) (bool, error) {
+	if !isNotClosed(s, n) || n > s.Newest+1 {
+		return false, nil
+	}
+	by, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n), proof.Receipt)
+	if err != nil || s.CheckMayVouch(by, c.View.AgreedNow()) != nil {
+		return false, nil
+	}
+	r := s.Rounds[n]
+	if r == nil {
+		return true, nil
+	}
+	// If the round retires meanwhile, its receipts go. But then it has published, and there is nothing to stop.
+	receipt, err := c.View.Ledger.Receipt(ctx, s.GroupOf(r, proof.Entry.Bank), proof.Entry.Bank)
+	return err == nil && (receipt == nil || receipt.Entry != proof.Entry), err
 }
 
 // checkReached fails until the ledger has reached the round that the node had seen closed, or has given it up.

@@ -82,6 +82,13 @@ func (s *Server) complain(c *call) error {
 	if err := c.readJSON(complaint); err != nil {
 		return err
 	}
+	if complaint.Proof != nil {
+		if err := s.Node.Control.Examine(c.Context(), complaint.Round, complaint.Proof); err != nil {
+			return err
+		}
+		c.w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
 	if _, err := s.Node.View.Fresh(c.Context()); err != nil {
 		return err
 	}

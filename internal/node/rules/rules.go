@@ -41,6 +41,7 @@ func (s *State) Next(clock Clock) (*Change, error) {
 			return nil, err
 		}
 		return c, nil
+	case s.Stopped() != nil: // Rounds still open, so that an operator can abandon them.
 	case r != nil && r.Phase == round.Open && s.isCloseDue(r, clock):
 		c := s.edit()
 		closed := c.editRound(r)
@@ -126,6 +127,7 @@ func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
 	published.Vouchers = record.EncodeVouchers(vouchers, results)
 	published.Manifest, published.BanksIn, published.TotalWeight = m.Hash(), len(m.Banks), m.TotalWeight
 	c.Head.Latest, c.Head.LatestManifest, c.Head.LatestLinks = r.Number, published.Manifest, m.Links()
+	c.Head.Stop = nil // it no longer holds
 	if s.isOpeningDue(clock) {
 		// In the same step, so that whoever has read round r finds r+1 open.
 		if err := s.open(c, clock.Now); err != nil {

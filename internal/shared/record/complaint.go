@@ -35,6 +35,17 @@ type Complaint struct {
 	Bank      round.Bank         `json:"bank"`
 	Fault     Fault              `json:"fault"`
 	Signature identity.Signature `json:"signature"`
+	// Proof comes from a bank that doubts whether the ledger still has all its writes. Such a complaint is not filed.
+	Proof *Proof `json:"proof,omitempty"`
+}
+
+// Proof has what nodes have signed for a bank. It shows nothing that they did not know then.
+type Proof struct {
+	// Manifest is the newest that the bank has fetched, bare.
+	Manifest []byte `json:"manifest,omitempty"`
+	// Receipt is the signature of the bank's receipt for the complaint's round, and Entry is what that says.
+	Receipt identity.Signature `json:"receipt,omitzero"`
+	Entry   Entry              `json:"entry,omitzero"`
 }
 
 // Message is what the bank signs.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
@@ -27,6 +28,14 @@ type Head struct {
 	LatestLinks []Link `json:"latest_links,omitempty"`
 	// RestoredAt is the first round after the last restore from a backup.
 	RestoredAt Number `json:"restored_at,omitempty"`
+	// Stop is set once a node has found that the ledger has gone back.
+	Stop *Stop `json:"stop,omitempty"`
+}
+
+// Stop is a node's signed word that the ledger has lost writes of a round.
+type Stop struct {
+	Round     Number             `json:"round"`
+	Signature identity.Signature `json:"signature"`
 }
 
 // CheckShape refuses a head that no honest node would have written.

@@ -1,0 +1,71 @@
+package rules
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The voters cannot tell that the ledger has gone back if enough of their disks are old. A node's store, or
+// a bank, may know better. That node then puts a signed stop in the head, which holds for every node.
+
+// purposeStop keeps the signature of a stop from passing for any other.
+const purposeStop = "stop"
+
+func (s *State) stopMessage(n round.Number) []byte {
+	return binary.BigEndian.AppendUint64(s.Genesis[:], uint64(n))
+}
+
+// mayPublish reports whether round n has neither published nor been given up.
+func (s *State) mayPublish(n round.Number) bool {
+	if n <= s.Latest {
+		return false
+	}
+	_, isGivenUp := s.Gap(n)
+	return !isGivenUp
+}
+
+// Stopped says why no round may close or publish, or returns nil. A stop holds
+// until an operator has given up its round, or revoked the node that signed it.
+func (s *State) Stopped() error {
+	if s.Stop == nil || !s.mayPublish(s.Stop.Round) {
+		return nil
+	}
+	by, err := s.Verifier.Verify(identity.Node, purposeStop, s.stopMessage(s.Stop.Round), s.Stop.Signature)
+	if err != nil || s.Revoked.Bars(by.Identity) {
+		return nil
+	}
+	return fmt.Errorf("the ledger has lost writes of round %d, as %s knows from its own store or from a bank",
+		s.Stop.Round, by.Name)
+}
+
+// StopFor is the rule for a node that knows the ledger to have lost writes of round n.
+func (s *State) StopFor(n round.Number, node round.Signer) (*Change, error) {
+	if !s.mayPublish(n) || s.Stopped() != nil && s.Stop.Round >= n {
+		return nil, nil
+	}
+	signature, err := node.Sign(purposeStop, s.stopMessage(n))
+	if err != nil {
+		return nil, err
+	}
+	c := s.edit()
+	c.Head.Stop = &round.Stop{Round: n, Signature: signature}
+	return c, nil
+}
+
+// LacksCloseOf reports whether two nodes have vouched for a close that the ledger does not have, and whose round
+// could still publish. The state must be newer than the manifest. No bank, and no single node, can make one up.
+func (s *State) LacksCloseOf(m *record.Manifest, now time.Time) bool {
+	if m.Federation != s.Genesis || !s.mayPublish(m.Round) {
+		return false
+	}
+	if r := s.Rounds[m.Round]; r != nil && r.Phase != round.Open && r.ClosedAt.UnixMilli() == m.ClosedAt.UnixMilli() {
+		return false
+	}
+	_, err := m.CheckVouchers(s.Verifier, s.Revoked, now)
+	return err == nil
+}
