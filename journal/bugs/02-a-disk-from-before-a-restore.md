@@ -27,4 +27,5 @@ The first round is at most 2^40. The 31st override in one epoch gives up the ope
 
 ## The attack
 
-Not attacked yet.
+An independent check read the epoch, the origin and the comparison, for disks from before a restore among voters and non-voters, and for overrides near the end of an epoch. It found no way back.
+It ran `TestDisasters` on its 300 usual seeds, with a stricter oracle. It did not run the tests on real processes without the fix.

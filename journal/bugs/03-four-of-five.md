@@ -26,4 +26,5 @@ A voter that stays dead after a power cut needs an override.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the comparison, and found no path that goes on without a voter of the newest log, but an override. One case had been dropped from the simulation's power cut:
+one voter dead, two restarted and two still running. It is back, and on 300 seeds the voters wait. [The changed tests](../checked-tests/voters.md) have a page of their own.

@@ -26,4 +26,6 @@ The ledger's header records whether the last change of voters was a promotion.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the rule for needless waits. A rolling restart has none, since the voters that keep running excuse the missing nodes, and neither has a drain or an added node.
+But a cluster of any size whose nodes are stopped one by one ends with few voters, and then waits for every node that is not drained. That follows from the rule, and the operations guide now says it.
+The nodes to wait for come from the newest log's disk, which may not know of newer ones: see [bug 7](07-evidence-of-a-loss.md). Nothing was run on more than seven nodes, and those only in the simulation.

@@ -24,4 +24,4 @@ One more route on the peer port, and up to 0.75 s more before a silent voter los
 
 ## The attack
 
-Not attacked yet.
+An independent check read the leader's probes, for a voter whose disk hangs, one that has restarted, and links that fail one way. It found nothing. It ran the simulation's fading leader, and no real one.

@@ -26,4 +26,4 @@ With an external etcd, if most nodes die at once, the rest mark none of them unt
 
 ## The attack
 
-Not attacked yet.
+An independent check read the rules for a node that could stay marked for good: with every node marked, with the only unmarked node dead, and with two voters. It found none. It ran only the tests in memory.
