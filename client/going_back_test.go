@@ -56,7 +56,7 @@ func (w *world) expectStop() {
 		_, err := bank.Submit(w.Context(), 1, 1, constant(bank, 0))
 		w.expectRefusal("promise 5, that rounds never go back", "a lost round", err, client.ErrUnavailable, "the ledger")
 	}
-	time.Sleep(wait)
+	time.Sleep(30 * time.Second) // three deadlines
 	if latest := w.state().Latest; latest != 0 {
 		w.Fatalf("LOST: round %d has published with other banks", latest)
 	}
@@ -117,7 +117,7 @@ func TestABankThatShowsALostRoundStopsTheCluster(t *testing.T) {
 			_ = fetch(1)(w)
 			w.start(nodeName(1))
 			w.start(nodeName(2))
-			time.Sleep(wait)
+			time.Sleep(30 * time.Second) // three deadlines
 			if w.state().Latest != 0 {
 				w.Error("LOST: round 1 has published with other banks")
 			}
