@@ -25,7 +25,7 @@ import (
 
 // In these tests the ledger goes back in a way that its voters cannot see, and only a bank or one store knows better.
 
-// goingBack runs do, and then restarts every node on the ledger as it was before. Only the named nodes keep their stores.
+// goingBack runs do, and then restarts every node on the ledger as it was before. Only the named keep their stores.
 func (w *world) goingBack(do func(), keeping ...string) {
 	var ops []ledger.Op
 	for _, e := range must.Get(w.store.List(w.Context(), "")) {
@@ -151,7 +151,8 @@ func TestNoBankStopsAClusterThatHasLostNothing(t *testing.T) {
 			}
 		}
 		receipt := func(signer *kit.Kit, n round.Number, e record.Entry) record.Proof {
-			return record.Proof{Entry: e, Receipt: must.Get(signer.Credentials.Sign(api.PurposeReceipt, e.ReceiptMessage(n)))}
+			signature := must.Get(signer.Credentials.Sign(api.PurposeReceipt, e.ReceiptMessage(n)))
+			return record.Proof{Entry: e, Receipt: signature}
 		}
 		w.play(1, 0, 1, 2)
 		w.submit(2, 0)
@@ -182,7 +183,8 @@ func TestAStopEndsWhenItsNodeIsRevoked(t *testing.T) {
 		liar := w.nodeKit(nodeName(3)).Credentials
 		w.submit(1, 0, 1, 2)
 		w.expect(1, 0, 1, 2)
-		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.StopFor(1<<60, liar) }))
+		stop := func(s *rules.State) (*rules.Change, error) { return s.StopFor(1<<60, liar) }
+		must.Get(w.ledger.Update(w.Context(), stop))
 		if err := w.state().Stopped(); err == nil || !strings.Contains(err.Error(), nodeName(3)) {
 			w.Fatalf("the stop does not name its node: %v", err)
 		}
