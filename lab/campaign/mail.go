@@ -50,7 +50,8 @@ func (t *turn) post(ctx context.Context) {
 }
 
 // expectAbandoned returns a function that records, as orders that began now, the rounds that a command says
-// it gave up. Only the replacing of a revoked bank's key may do that, so no other campaign records any.
+// it gave up. Only the replacing of a revoked bank's key may do that. So it records none before the
+// revocation, and one at most for each model.
 func (l *load) expectAbandoned() func(byModel map[string]round.Number) {
 	starts := map[*load]time.Duration{l: l.Now()}
 	if l.second != nil {
@@ -62,7 +63,10 @@ func (l *load) expectAbandoned() func(byModel map[string]round.Number) {
 			if model == policy.FirstModel {
 				of = l
 			}
-			if l.Administer && of != nil {
+			if !l.expelling.Load() || of == nil {
+				continue
+			}
+			if of.givenUp.CompareAndSwap(0, uint64(n)) {
 				of.Add(history.Event{Op: history.Abandon, Start: starts[of], Outcome: history.OK, Round: n})
 			}
 		}

@@ -62,6 +62,7 @@ func (t *turn) administer(ctx context.Context) {
 	t.wait(t.deadline)
 	if t.Number == t.terms.First+revokeAfter {
 		expelled := t.banks[len(t.banks)-1].Name
+		t.expelling.Store(true)
 		t.Persist(ctx, history.Event{Op: history.Revoke, Round: t.Number, Bank: expelled},
 			func(ctx context.Context, _ *history.Event) error {
 				_, err := operate.Revoke(ctx, t.Operator, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})

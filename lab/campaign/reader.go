@@ -62,7 +62,7 @@ func (l *load) probe(ctx context.Context, draw int, node string, n round.Number,
 		l.Call(ctx, probeLimit,
 			history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
 				status, err := l.Operator.Conn(round.NodeName(node)).Status(ctx)
-				if err == nil && status.LatestPublished == 0 && l.restored.Load() {
+				if err == nil && status.LatestUnknown && l.restored.Load() {
 					return refusal.New(refusal.Unavailable, "a restored cluster does not know its latest round")
 				}
 				if err == nil {

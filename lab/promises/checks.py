@@ -84,7 +84,13 @@ class History:
         return any(start <= by and after < number <= newest for start, after, newest in self.expulsions)
 
     def find_expulsions(self):
-        for order in self.by_op["rotate"] + self.by_op["revoke"]:
+        def follows_a_new_key(revocation):
+            """Alone, a revocation costs no round. Another model's next round is not printed."""
+            published = self.published_by(revocation["start"]) if self.model == FIRST else 0
+            keys = (o for o in self.by_op["rotate"] if o["start"] < revocation["end"])
+            return any(o.get("next_round", float("inf")) > published + 1 for o in keys)
+
+        for order in [*self.by_op["rotate"], *filter(follows_a_new_key, self.by_op["revoke"])]:
             replaced = max((o["start"] for o in self.done("rotate") if o["end"] < order["start"]), default=0)
             if any(replaced < o["end"] and o["start"] < order["end"] for o in self.by_op["revoke"]):
                 later = (e["newest"] for e in self.done("status") if e["start"] > order["end"])

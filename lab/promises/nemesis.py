@@ -359,18 +359,19 @@ class Nemesis:
 
     def lose_disks(self, rng, kind):
         """Set back two whole disks, or the ledger of every voter but the leader."""
-        if kind == "two-disks" and len(self.voters()) == 5:
+        voters = len(self.voters())
+        if kind == "two-disks" and voters == 5:
             nodes, part = rng.sample(self.cluster.nodes, 2), ""
             self.resend(True)
         else:
             nodes, part, kind = self.voters(["voter"])[:2], "ledger", "ledgers"
-            nodes = nodes if len(self.voters()) == 5 else nodes[:1]
+            nodes = nodes if voters == 5 else nodes[:1]
         with self.cluster.hands_off:
             self.cluster.kill(*nodes)
             how = [
                 self.replace_disk(rng, n, rng.choice(["wipe", "rollback", "rollback"]), part) for n in nodes
             ]
-        self.fault(kind, *nodes, how=how)
+        self.fault(kind, *nodes, how=how, voters=voters)
         return nodes
 
     def disk_fault(self, rng, kind, node=None):
@@ -525,7 +526,7 @@ class Nemesis:
         began, others = now(), [node for node in self.cluster.nodes if node not in late]
         self.cluster.start(*others, *self.cluster.holders)
         time.sleep(seconds)
-        while now() < began + 40:
+        while now() < began + seconds + 30:
             answers = [self.cluster.readiness(node) for node in others]
             named = any(re.search(rf"{node}\b", text) for node in late for _, text in answers)
             if (went_on := self.load.status["start"] > began) or named:
@@ -762,7 +763,7 @@ class Nemesis:
         )
 
     def two_old_disks(self, rng):
-        """Three voters of five publish rounds. Two come back with old disks, and the third is late."""
+        """Three voters of five publish rounds. Two come back with old disks, and the third is 30 s late."""
         late, *old, first_away, second_away = rng.sample(self.voters(), 5)
         copies = [self.copy_disk(node) for node in old]
         self.wait_until_whole()
@@ -776,7 +777,7 @@ class Nemesis:
         for node, source in zip(old, copies, strict=True):
             self.replace_disk(rng, node, "rollback", source=source)
         self.fault("two-old-disks", *old, late=late)
-        self.start_without([late], 15)
+        self.start_without([late], 30)
 
     def disk_from_before_restore(self, rng):
         """After a restore and a full stop, one node comes back with a disk from before the restore."""
@@ -878,8 +879,11 @@ class Nemesis:
             self.keep_banks_renewed(self.options.lifetime + 5)
             nodes = rng.choice(self.cluster.placement(load.model, number, banks[0]))[:2]
             with self.cluster.hands_off:
+                voters = len(self.voters())
                 self.cluster.kill(*nodes)
-                self.fault("eleven-expired", *nodes, how=[self.replace_disk(rng, n, "wipe") for n in nodes])
+                how = [self.replace_disk(rng, node, "wipe") for node in nodes]
+                self.mark_safe()
+                self.fault("eleven-expired", *nodes, how=how, voters=voters)
 
     def keep_banks_renewed(self, seconds):
         until = now() + seconds
