@@ -96,4 +96,8 @@ async def relay(pipe):
 
 
 def run_relay(pipe):
+    # Every byte between nodes passes through this one thread. If it has to queue for a core among all the
+    # clients, every link is seconds slow, and no ledger can work.
+    with contextlib.suppress(PermissionError):
+        os.nice(-10)
     asyncio.run(relay(pipe))

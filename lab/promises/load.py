@@ -106,8 +106,8 @@ class Load:
                     self.cluster.note(
                         "listing", model=other["name"], latest=other["latest_published"], **when
                     )
-                self.status = {**answer["result"], "start": answer["start"]}
-                self.status["latest_published"] = self.status.get("latest_published") or 0
+                latest = answer["result"].get("latest_published") or 0
+                self.status = {**answer["result"], "start": answer["start"], "latest_published": latest}
                 self.newest = max(self.newest, self.status["newest_round"])
                 self.latest = max(self.latest, self.status["latest_published"])
 

@@ -259,7 +259,8 @@ class Nemesis:
         while self.load.status["start"] < began and now() < began + PATIENCE_S:
             cluster.start(*cluster.everyone())
             advice = {node: cluster.readiness(node)[1] for node in cluster.nodes}
-            asking = [node for node, text in advice.items() if "--first-round" in text]
+            # A node that has not heard from another advises an override only if that one is lost for good.
+            asking = [n for n, text in advice.items() if "--first-round" in text and "no answer" not in text]
             since = since if asking else now()
             if now() > since + 15:
                 cluster.note("operator", message=advice[asking[0]])
