@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -95,6 +96,7 @@ func TestAnOverrideKeepsWhatAVoterThatStartsLaterHolds(t *testing.T) {
 	w.must(w.cluster.Kill("node-1"))
 	w.wholeRound(1)
 	first := must.Get(w.operator.Await(w.ctx, 1, 0)).Manifest.Hash()
+	w.submit(2, 0, 1)
 	w.must(w.cluster.Kill())
 	w.destroy("node-3")
 	overrideWith(w, "node-1", "--gone=node-3")
@@ -107,7 +109,38 @@ func TestAnOverrideKeepsWhatAVoterThatStartsLaterHolds(t *testing.T) {
 	if now := must.Get(w.operator.Await(w.ctx, 1, 0)).Manifest.Hash(); now != first {
 		t.Fatalf("round 1 was published as %.8s, and now as %.8s", first, now)
 	}
-	w.wholeRound(2)
+	w.submit(2, 2, 3)
+	w.check(2)
+}
+
+// The operator is told that no write can be lost, since only one voter is gone. But the disk of the other
+// that took the writes has gone back, with nothing on it to show that.
+func TestAnOverrideBesideASilentlyOldDiskLosesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	if knownbug.Stands(t, "bug 6", `LOST: round 1 is open again`) {
+		return
+	}
+	w := newWorld(t, 3)
+	w.settled()
+	w.must(w.cluster.Kill())
+	snapshot := must.Get(disk.TakeSnapshot(w.dataDir("node-1"), filepath.Join(t.TempDir(), "snapshot")))
+	w.must(w.cluster.Start(w.ctx))
+	w.settled()
+	w.must(w.cluster.Kill("node-2"))
+	w.wholeRound(1)
+	w.must(w.cluster.Kill())
+	w.destroy("node-3")
+	w.must(snapshot.Restore(w.dataDir("node-1")))
+	overrideWith(w, "node-1", "--gone=node-3")
+	w.must(w.cluster.Launch("node-1", "node-2"))
+	w.until("round 1 is published", func(s *api.Status) bool {
+		if s.OpenRound == 1 {
+			t.Fatal("LOST: round 1 is open again")
+		}
+		return s.LatestPublished == 1
+	})
 }
 
 // Two voters of three are gone with their disks, so the loss is real. The ledger must not go on as if it were not.

@@ -1,14 +1,18 @@
 package fault_test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -88,6 +92,79 @@ func TestARemovedNodeCannotReplaceTheLedger(t *testing.T) {
 			w.check(3)
 		})
 	}
+}
+
+// stealLedger leaves all the nodes stopped but a removed one, whose thief has overridden. It has none of the rounds.
+func (w *world) stealLedger() (thief string, staying []string) {
+	w.Helper()
+	thief = w.removeDeadVoter()
+	staying = w.namesWithout(thief)
+	w.wholeRound(1)
+	w.untilSafeToRemoveADisk()
+	for _, name := range staying {
+		w.untilOrdersRemove(name, thief)
+	}
+	w.must(w.cluster.Kill(staying...))
+	overrideWith(w, thief, "--gone="+strings.Join(staying, ","), "--first-round=100")
+	w.must(w.cluster.Start(w.ctx, thief))
+	return thief, staying
+}
+
+// untilOrdersRemove waits until the removal of one node is on another's disk.
+func (w *world) untilOrdersRemove(node, removed string) {
+	w.Helper()
+	w.poll(node+" has kept the removal", func() bool {
+		kept, _ := os.ReadFile(filepath.Join(w.dataDir(node), "orders", policy.FirstModel, "0"))
+		return strings.Contains(string(kept), `remove\":\"`+removed)
+	})
+}
+
+// Two nodes with new disks are each other's second witness, and take the thief's ledger. The third has the true one.
+func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
+	w := newWorld(t, 4)
+	thief, staying := w.stealLedger()
+	misled, knowing := staying[:2], staying[2]
+	hasLogged := func(node, text string) bool {
+		return strings.Contains(string(must.Get(os.ReadFile(must.Get(w.cluster.Node(node)).LogPath()))), text)
+	}
+	for _, name := range misled {
+		w.destroy(name)
+	}
+	w.must(w.cluster.Start(w.ctx, misled...))
+	w.settled(knowing)
+
+	w.must(w.cluster.Launch(knowing))
+	w.poll("the node that knows better waits for an operator", func() bool {
+		if hasLogged(knowing, "setting aside") {
+			t.Fatal("LOST: the only true ledger has given way to the thief's")
+		}
+		return strings.Contains(fmt.Sprint(must.Get(w.cluster.Node(knowing)).Ready(w.ctx)), "have lost their logs")
+	})
+	w.must(w.cluster.Kill(knowing))
+	overrideWith(w, knowing, "--first-round=200")
+	w.must(w.cluster.Start(w.ctx, staying...))
+	w.must(w.cluster.Kill(thief))
+	w.resumeAt(200)
+	w.check(1)
+}
+
+// Nothing that the node can reach differs from a cluster whose last node was rightly overridden.
+func TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger(t *testing.T) {
+	if knownbug.Stands(t, "bug 1", `LOST: \S+ answers from a ledger without the revocation`) {
+		return
+	}
+	w := newWorld(t, 4)
+	_, staying := w.stealLedger()
+	w.destroy(staying[0])
+	w.must(w.cluster.Launch(staying[0]))
+	// Whoever mends the bug must end this wait, by starting the others after a while.
+	w.poll("it answers", func() bool {
+		orders, err := w.operator.Conn(round.NodeName(staying[0])).Orders(w.ctx, 0)
+		if err == nil && len(orders) == 0 {
+			t.Fatalf("LOST: %s answers from a ledger without the revocation", staying[0])
+		}
+		return err == nil
+	})
 }
 
 // Two founders of three are replaced. The third still runs, so docs/operations.md asks for no new kits yet.

@@ -21,9 +21,13 @@ func suspend(bank round.Bank) policy.Instruction {
 
 // startWithLostOrder starts a node that has kept a first order which the ledger does not have.
 func startWithLostOrder(t *testing.T, kv ledger.KV) node {
+	return startWithOrder(t, kv, "ops", suspend("bank-0"))
+}
+
+func startWithOrder(t *testing.T, kv ledger.KV, operator string, what policy.Instruction) node {
 	first := kits.Policy(genesis())
 	tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: 1}}
-	lost := must.Get(tip.Sign(kits.Operator("ops"), time.Now(), suspend("bank-0")))
+	lost := must.Get(tip.Sign(kits.Operator(operator), time.Now(), what))
 	n := node{ledger.New(kv, first, "", slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
 	n.Recall(must.Get(first.With(lost)))
 	go func() { n.ended <- n.Run(t.Context()) }()
@@ -74,6 +78,18 @@ func TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned(t *testing.T) {
 			if s := n.sync(); s.Position() != healthy.sync().Position() || s.Tampering != "" {
 				t.Errorf("promise 10: after an old disk came back, a node has %d orders: %s", len(s.Orders), s.Tampering)
 			}
+		}
+	})
+}
+
+// A node forges a restore, and files the revoked operator's confirmation in the place of its revocation.
+func TestARevokedOperatorCannotSignItsRevocationAway(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, forger node) {
+		forger.commit(skipTo100, order(policy.Instruction{Resume: true}))
+		revocation := round.Revocation{Role: "operator", Name: "ops"}
+		restarted := startWithOrder(t, store, "olga", policy.Instruction{Revoke: &revocation})
+		if s, _ := restarted.State(); !s.Revoked.Has(revocation) {
+			t.Error("a node that restarts has taken the revocation back")
 		}
 	})
 }

@@ -31,6 +31,9 @@ import (
 // notes this on its disk first. Should the next witness show that the first was revoked, the node
 // sets its ledger aside before any other node has heard of it. It does the same if a later
 // greeting shows that both its witnesses were revoked.
+//
+// A witness may also be honest and have lost the revocation too. So before the node takes another's log, it notes
+// whom it has heard, and when. It sets that ledger aside if a greeting shows that one was already revoked by then.
 
 const (
 	greetingPath    = "/sealedsum/v1/greeting"
@@ -56,6 +59,9 @@ type Revocations interface {
 	Learn(json.RawMessage) func(*x509.Certificate) error
 	// Check fails for a revoked certificate.
 	Check(*x509.Certificate) error
+	// WereMissed reports whether Learn has brought a revocation of a
+	// certificate that was signed before some time, and that this node's own orders lack.
+	WereMissed(cert *x509.Certificate, before time.Time) bool
 }
 
 // greeting is both the request and its answer. From lets a node whose disk is empty find
@@ -71,11 +77,19 @@ type soleWitness struct {
 	IsRevoked   bool
 }
 
+// hearing says when a witness was last heard.
+type hearing struct {
+	Certificate []byte
+	At          time.Time
+}
+
 type witnesses struct {
 	// changing orders the changes, which write to the disk. Readers need only mu.
 	changing sync.Mutex
 	heard    map[string]*x509.Certificate
+	heardAt  time.Time // when the last of them was
 	noted    soleWitness
+	reliedOn map[string]hearing // the witnesses of the runs that took another node's log
 
 	mu          sync.Mutex
 	believesAll bool
@@ -116,9 +130,9 @@ func (w *witnesses) areEnough() bool {
 // recallWitness comes before anything else is read from the folder.
 func (v *Voter) recallWitness() error {
 	w := &v.witnesses
-	w.heard = map[string]*x509.Certificate{}
+	w.heard, w.reliedOn = map[string]*x509.Certificate{}, map[string]hearing{}
 	if err := v.readNote(witnessNote, &w.noted); err != nil || !w.noted.IsRevoked {
-		return err
+		return cmp.Or(err, v.readNote(reliedOnNote, &w.reliedOn))
 	}
 	v.log.Warn("setting aside what a revoked node may have put in this node's ledger folder")
 	w.noted = soleWitness{}
@@ -126,7 +140,7 @@ func (v *Voter) recallWitness() error {
 	if err == nil {
 		err = v.folder.RemoveLog()
 	}
-	for _, note := range []string{peersNote, witnessNote} {
+	for _, note := range []string{peersNote, reliedOnNote, witnessNote} {
 		if err == nil {
 			_, err = v.folder.RemoveNote(note)
 		}
@@ -148,6 +162,11 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	defer w.changing.Unlock()
 	wereSound := !slices.ContainsFunc(slices.Collect(maps.Values(w.heard)), v.isRevoked)
 	itsCheck := v.cfg.Revocations.Learn(g.Revocations)
+	for _, h := range w.reliedOn {
+		if c, err := x509.ParseCertificate(h.Certificate); err == nil && v.cfg.Revocations.WereMissed(c, h.At) {
+			return v.noteMisled()
+		}
+	}
 	if w.areEnough() {
 		isSound := func(c *x509.Certificate) bool { return !v.isRevoked(c) }
 		if wereSound && !slices.ContainsFunc(slices.Collect(maps.Values(w.heard)), isSound) {
@@ -163,7 +182,7 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	if w.noted.IsRevoked || err == nil && nameOf(earlier) != g.From.Name && itsCheck(earlier) != nil {
 		return v.noteMisled()
 	}
-	w.heard[g.From.Name] = cert
+	w.heard[g.From.Name], w.heardAt = cert, time.Now()
 	if transport.IsAddress(g.From.ClientURL) && transport.IsAddress(g.From.PeerURL) {
 		v.known.introduce(g.From)
 	}
@@ -177,6 +196,20 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	w.believe(true, "")
 	v.activity.Note()
 	return nil
+}
+
+// noteWitnesses comes before this node takes another's log.
+func (v *Voter) noteWitnesses() error {
+	w := &v.witnesses
+	w.changing.Lock()
+	defer w.changing.Unlock()
+	if len(w.heard) == 0 {
+		return nil
+	}
+	for name, cert := range w.heard {
+		w.reliedOn[name] = hearing{cert.Raw, w.heardAt}
+	}
+	return v.folder.WriteNote(reliedOnNote, w.reliedOn)
 }
 
 func (v *Voter) isRevoked(cert *x509.Certificate) bool { return v.cfg.Revocations.Check(cert) != nil }

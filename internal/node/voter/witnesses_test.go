@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
@@ -36,6 +37,11 @@ func (r *revokedNames) Check(cert *x509.Certificate) error {
 	return nil
 }
 
+// WereMissed takes the revocation of s to have been signed after the node started.
+func (r *revokedNames) WereMissed(cert *x509.Certificate, _ time.Time) bool {
+	return nameOf(cert) != "s" && r.Check(cert) != nil
+}
+
 func TestWhomANodeThatStartsBelieves(t *testing.T) {
 	authority, err := identity.NewAuthority("test")
 	must(t, err)
@@ -48,7 +54,8 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 		certs[name], err = identity.ParseCertificate(text)
 		must(t, err)
 	}
-	// In a script, "b:rs" is a greeting from b which shows that r and s are revoked.
+	// In a script, "b:rs" is a greeting from b which shows that r and s are revoked. At "copy", the node
+	// takes another's log.
 	for _, tc := range []struct {
 		script, believed string
 		keepsLog         bool
@@ -63,6 +70,11 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 		{"r: wait b:r", "", false},
 		{"r: wait restart b:r c:r", "", false},
 		{"r: s: b:rs", "", false},
+		{"r: c: b:r", "bcs", true},
+		{"s: c: copy b:s", "bcr", true},
+		{"r: c: copy b:r", "", false},
+		{"r: c: copy restart c: s: copy b:r", "", false},
+		{"r: wait copy restart c: wait b:r", "", false},
 	} {
 		folder := etcdfiles.Folder(t.TempDir())
 		start := func() *Voter {
@@ -79,6 +91,8 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 			switch from, revoked, _ := strings.Cut(step, ":"); step {
 			case "wait":
 				must(t, v.believeSoleWitness())
+			case "copy":
+				must(t, v.noteWitnesses())
 			case "restart":
 				v = start()
 			default:

@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+// A node that believes a shown revocation shuts a peer out, and may set its own ledger aside.
+func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
+	kits, now := roundtest.New(), time.Now()
+	first := policy.Policy{Verifier: kits.Node("a"), Revoked: round.Revocations{}}
+	sign := func(by string, newest round.Number, after time.Duration, what policy.Instruction) *policy.SignedOrder {
+		tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: newest}}
+		return must.Get(tip.Sign(kits.Operator(by), now.Add(after), what))
+	}
+	revokeB := policy.Instruction{Revoke: new(round.RevocationOfNode("b"))}
+	revokeEve := sign("olga", 1, 0, policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}})
+	resume, plain := sign("olga", 99, 0, policy.Instruction{Resume: true}), sign("olga", 5, -time.Minute, revokeB)
+	own := must.Get(kits.Node("b").ServerTLS().GetCertificate(nil))
+	b := must.Get(x509.ParseCertificate(own.Certificate[0]))
+	for name, tc := range map[string]struct {
+		own, shown           *policy.SignedOrder
+		isRevoked, wasMissed bool
+	}{
+		"one that it missed":             {revokeEve, plain, true, true},
+		"one that was signed later":      {revokeEve, sign("olga", 5, time.Minute, revokeB), true, false},
+		"one that it has":                {plain, plain, true, false},
+		"a revoked operator's":           {revokeEve, sign("eve", 5, -time.Minute, revokeB), false, false},
+		"one that a restore gave up":     {resume, plain, false, false},
+		"one since, with a forged round": {resume, sign("olga", 5, time.Minute, revokeB), true, false},
+		"one since, with a slow clock":   {resume, sign("olga", 100, -time.Minute, revokeB), true, true},
+	} {
+		view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
+		view.Recall(must.Get(first.With(tc.own)))
+		r := newRevocations(view, "a")
+		isShown := r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{nil, tc.shown})))(b) != nil
+		isRevoked, wasMissed := r.Check(b) != nil, r.WereMissed(b, now)
+		if isShown != tc.isRevoked || isRevoked != tc.isRevoked || wasMissed != tc.wasMissed {
+			t.Errorf("%s: shown %v, revoked %v, missed %v", name, isShown, isRevoked, wasMissed)
+		}
+	}
+}
