@@ -26,4 +26,5 @@ One flag. An override must be given again if the node restarts before it has act
 
 ## The attack
 
-Not attacked yet.
+An independent check read the note's life and the conditions for acting, and found no way to an override that acts twice, or beside a voter that was not named. An override that has been read at a start has no time limit:
+it acts when the last awaited node answers, unless the ledger has a leader by then. The test of the late voter had lost its check of receipts, which is back and passes.

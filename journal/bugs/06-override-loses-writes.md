@@ -1,6 +1,6 @@
 # Bug 06: An override that loses writes publishes the round without them, or a second time
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -20,6 +20,13 @@ which is the runbook's answer when they are all old copies. Nothing is deleted b
 
 The nodes cannot know the highest round that was opened, so that number is the operator's word, as in a restore.
 
+## What is left
+
+An override without `--first-round` takes the survivors' disks for what they say. If one voter of three is gone, one has a disk that went back without a trace, and the third was behind, a published round opens again.
+`TestAnOverrideBesideASilentlyOldDiskLosesNothing` shows this, and is expected to fail. It is [bug 7](07-evidence-of-a-loss.md) with a missing disk in place of an old one: the survivors are just as they would be if the round had never happened.
+
+We considered demanding a first round at every override. That would drop the confirmed receipts of the open round each time, also in the usual case in which nothing is lost. So it is the operator's choice, and the runbook says when to make it.
+
 ## The tests
 
 `TestAnOverrideDoesNotPublishARoundASecondTime`, `TestAnOverrideThatMayLoseWritesGivesUpTheRoundsInDoubt` and the runbook's three scripts for an override in `lab/fault`, and `TestOverrideLeadsToNoSecondSumOfARound` in `lab/liar`.
@@ -30,4 +37,4 @@ The round under way is lost in every model, even if it happened to be whole, and
 
 ## The attack
 
-Not attacked yet.
+An independent check ran the case under "What is left", which had been stated and not tested. It read how rounds are skipped in added models, in a model without a head, and after two overrides with no resumption between, and found nothing more.

@@ -26,4 +26,5 @@ The highest first round is 2^40, where it was 2^48. A cluster that was restored 
 
 ## The attack
 
-Not attacked yet.
+An independent check took the one-step pass out, and `TestRoundNumbersThatARestoreSkippedCostNothing` failed. It read how the gap is recorded after a restore, an override and both in turn, and found no skipped numbers outside it.
+It did not read the other loops again.

@@ -25,4 +25,5 @@ Two more calls to each node for a command, which take up to 2 s each if a node i
 
 ## The attack
 
-Not attacked yet.
+An independent check put the test back from 30 commands to 100, and ran it. By reading, it found no way for a revoked node to be counted once an honest node has answered.
+A lying node can show a signed revocation that was never carried out, and that operator's commands then leave out its subject until `revocations` is deleted from the state folder. That gives no wrong answer.

@@ -24,4 +24,4 @@ Other programs that share that etcd lose their history too. The guide says so.
 
 ## The attack
 
-Not attacked yet.
+By reading only: several nodes that compact at once, an etcd that was restored to an earlier revision, and a watch whose revision is compacted are all handled. Nothing was found.

@@ -24,4 +24,4 @@ None. A start still checks every order once.
 
 ## The attack
 
-Not attacked yet.
+By reading only: the kept files after a crash between two writes, a shorter chain after a restore, and the checked orders of a failed load when the view has moved on. Nothing was found.

@@ -26,4 +26,4 @@ Such a node is found only once it has been marked down.
 
 ## The attack
 
-Not attacked yet.
+By reading only: a greeting gives addresses only under the name in its certificate, and the ledger's own list overrides them. It takes a leader to greet, so while the ledger has no quorum such a node is found only by others that start.

@@ -24,4 +24,4 @@ Data folders from those builds cannot be used.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the test, which makes only the old marker, and saw that `run`, `init`, `restore` and `override` all check the format first. It ran no earlier build.

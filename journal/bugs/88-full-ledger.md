@@ -25,4 +25,4 @@ With 30,000 banks and no third replica, the rounds wait after about ten, unless 
 
 ## The attack
 
-Not attacked yet.
+By reading only: an operator's `round open` obeys the bound too. The bound is an estimate, and a lying node can still fill the ledger. No real ledger was filled.

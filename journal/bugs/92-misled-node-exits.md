@@ -25,4 +25,6 @@ None.
 
 ## The attack
 
-Not attacked yet.
+An independent check took the new start out, and the test failed. It also ran two nodes that start again at the same moment (`TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger`).
+By reading: the note is on the disk before the new start and is removed last, so a crash between them is harmless. If the program's file has been replaced, the new one runs.
+The node does exit if it already has 16 logs set aside, and says which to move.
