@@ -1,7 +1,6 @@
 package fault_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -132,18 +131,19 @@ func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
 	}
 	w.must(w.cluster.Start(w.ctx, misled...))
 	w.settled(knowing)
+	w.must(w.cluster.Kill(thief))
 
 	w.must(w.cluster.Launch(knowing))
-	w.poll("the node that knows better waits for an operator", func() bool {
+	w.poll("both have set the thief's ledger aside", func() bool {
 		if hasLogged(knowing, "setting aside") {
 			t.Fatal("LOST: the only true ledger has given way to the thief's")
 		}
-		return strings.Contains(fmt.Sprint(must.Get(w.cluster.Node(knowing)).Ready(w.ctx)), "have lost their logs")
+		return hasLogged(misled[0], "what a revoked node") && hasLogged(misled[1], "what a revoked node")
 	})
+	w.untilItSays(knowing, "--first-round")
 	w.must(w.cluster.Kill(knowing))
 	overrideWith(w, knowing, "--first-round=200")
 	w.must(w.cluster.Start(w.ctx, staying...))
-	w.must(w.cluster.Kill(thief))
 	w.resumeAt(200)
 	w.check(1)
 }
