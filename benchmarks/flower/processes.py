@@ -20,7 +20,6 @@ class Processes(ExitStack):
         super().__init__()
         self.job = job
         self._banks: list[psutil.Process] = []
-        self._ports: set[int] = set()
 
     def start(self, name: str, *command: object) -> psutil.Popen:
         """A process whose name begins with "bank" counts as a bank's, and any other as a server's."""
@@ -55,12 +54,14 @@ class Processes(ExitStack):
         return servers, sum(map(_cpu_seconds, self._banks))
 
     def free_port(self) -> int:
-        while True:
-            with socket.create_server((HOST, 0)) as server:
-                port: int = server.getsockname()[1]
-            if port not in self._ports:
-                self._ports.add(port)
-                return port
+        """The port stays bound, which keeps it from all but a server that asks for that very one."""
+        holder = self.enter_context(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind((HOST, 0))
+        port: int = holder.getsockname()[1]
+        if sys.platform != "linux":  # Elsewhere it would keep that server out too.
+            holder.close()
+        return port
 
 
 def await_port(port: int) -> None:
