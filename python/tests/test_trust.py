@@ -1,6 +1,7 @@
 """What a bank does about a node that lies, and about its own certificate."""
 
 import shutil
+import subprocess
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,7 @@ from sealedsum import (
     Unavailable,
     local_cluster,
 )
+from sealedsum._command import EXECUTABLE
 from sealedsum._rounds import LeftOut, Rounds
 from sealedsum._site import Options, Task
 from sealedsum._waiting import Deadline
@@ -268,3 +270,44 @@ def test_the_values_of_a_round_that_a_restore_has_lost_go_to_no_other(tmp_path: 
         task = Task(bank, make_base(0), 0, options, restore=True)  # as a job of Flower or FLARE begins
         assert_close(task.model, make_base(1))
         assert task.submit(make_base(3), 1)
+
+
+def test_the_last_update_is_kept_only_encrypted() -> None:
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    with local_cluster(make_base(0), banks=2) as cluster:
+        bank, other = cluster.banks()
+        assert Task(bank, make_base(0), 0, options, restore=True).submit(make_base(1), 1)
+        secret = make_base(1)["dense.bias"].tobytes()[:16]
+        assert not [path for path in bank.kit.rglob("*") if path.is_file() and secret in path.read_bytes()]
+        assert_close(Task(bank, make_base(0), 0, options, restore=True).model, make_base(1))
+
+        (kept,) = bank.checkpoint.parent.glob("*last-update*")
+        other.checkpoint.parent.mkdir(parents=True)
+        other.checkpoint.with_name(kept.name).write_bytes(kept.read_bytes())
+        assert_close(Task(other, make_base(0), 0, options, restore=True).model, make_base(0))
+        kept.write_bytes(kept.read_bytes()[:-4] + b"rot!")
+        assert_close(Task(bank, make_base(0), 0, options, restore=True).model, make_base(0))
+
+
+def test_the_values_of_a_round_that_an_override_gives_up_go_to_no_other() -> None:
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    with local_cluster(make_base(0), banks=2) as cluster:
+        banks = cluster.banks()
+        for bank in banks:
+            assert Task(bank, make_base(0), 0, options, restore=True).submit(make_base(1), 1)
+        assert Task(banks[0], make_base(0), 1, options, restore=True).submit(make_base(2), 1)
+
+        nodes = sorted((cluster.dir / "nodes").iterdir())
+        command("dev", "stop", "--dir", cluster.dir, *(node.name for node in nodes))
+        daemon = Path(EXECUTABLE).with_name("sealedsumd")
+        subprocess.run([daemon, "override", "--kit", nodes[0], "--first-round", "100"], check=True)
+        command("dev", "start", "--dir", cluster.dir)
+        command("round", "resume", "--kit", cluster.operator_kit, "--first-round", 100)
+
+        with pytest.raises(AlreadySent, match="sent to round 2"):
+            banks[0].submit(make_base(2), round=100, weight=1, wait=PATIENCE_S)
+        for bank, start in zip(banks, (2, 1), strict=True):
+            task = Task(bank, make_base(0), 2, options, restore=True)
+            assert_close(task.model, make_base(start))
+            assert task.submit(make_base(3), 1)
+        assert_close(banks[0].fetch(100, wait=PATIENCE_S).tensors, make_base(3))
