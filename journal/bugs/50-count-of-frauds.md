@@ -19,15 +19,16 @@ The first sum of a summed model chooses the banks of all later ones. That is in 
 - Each bank keeps the first round on its disk before it sends, and that round's banks once it has them. A bank with no
   such record takes the banks of the latest round.
 - A bank that is not among them sends nothing.
-- The others sign for a quorum of them all, which nodes and holders enforce. They also refuse if the status shows a
-  larger roster, so that no other bank can take an absent one's place.
+- The others sign for a quorum of them all, which nodes and holders enforce. They also refuse unless two nodes say
+  that the open round's roster is just those banks, so that no other can take an absent one's place (`client/sums.go`).
 - In Flower and FLARE a bank answers each step once, so that a server cannot have one bank train on and then ask again.
 
-No operator can now do it alone. **What is left** takes a bank that is not in the first sum, and a node that lies about
-the roster's size. That bank can then take an absent one's place, since a claim names a quorum and not the banks. To
-mend it, a claim would have to name them, for nodes and key holders to check. That change of the protocol has not been
-tried. `test_a_node_cannot_put_a_bank_from_outside_the_first_sum_in_the_place_of_one_inside` shows it, and is expected
-to fail.
+No one operator or node can now do it, even with a bank's help. **What is left** takes a bank that is not in the first
+sum, and two nodes that lie about the roster. Key holders should withstand that, and do not, since a claim names a
+quorum and not the banks. To mend it, a claim would have to name them, for nodes and key holders to check. That change
+of the protocol has not been tried.
+`test_two_nodes_cannot_put_a_bank_from_outside_the_first_sum_in_the_place_of_one_inside` is expected to fail. It stands
+in for the two nodes by leaving out the question that they would answer falsely.
 
 ## The test
 
@@ -37,8 +38,16 @@ those with `differ_by_one_bank` and `evaluated_twice` in `python/tests/framework
 ## What it cost
 
 A summed model's quorum must be its whole roster, and one absent bank stops its statistics. A change of the banks needs
-a new model, or `new_rows=True` at every bank. Each question asks for the status once more.
+a new model, or `new_rows=True` at every bank. Each question makes up to four more calls. The status has a new field,
+`roster`.
 
 ## The attack
 
-Not attacked yet.
+An independent check found that the first fix compared only the roster's **size**, by one node's word. So one operator
+needed no lying node: it suspended the victim, left a bank from outside the first sum on the roster, and that bank read
+the victim's count of 58. The check also ran before the round had opened, and a node that was starting could make it
+fail for no reason (both by reading).
+
+Two nodes now confirm the roster's names once the round is open. The tests are
+`test_one_operator_cannot_put_a_bank_from_outside_the_first_sum_in_the_place_of_one_inside` and
+`TestOneNodeCannotConfirmAFalseRoster`. Both were seen to fail without that. This further mend has not been attacked yet.

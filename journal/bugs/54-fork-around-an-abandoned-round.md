@@ -33,8 +33,15 @@ Values that are only nearly the same are not recognised. That is bug 55.
 ## What it cost
 
 One small synced file for each round, and two more calls if values repeat. After an abandoned round a program must train
-on before it submits. The loops always keep their last update beside the checkpoint, unencrypted.
+on before it submits. The loops always keep their last update beside the checkpoint. Encrypting it takes one more
+command and one pass of SHAKE-256 in each round. A bank that gets new private keys cannot read it, and does without.
 
 ## The attack
 
-Not attacked yet.
+An independent check took the fix out, and both Go tests failed. It tried an override, which held:
+`test_the_values_of_a_round_that_an_override_gives_up_go_to_no_other`. It also restored a cluster under a loop that was
+waiting for a lost round, and under tasks whose server named one. None waited for ever.
+
+The fix had broken another promise: that no update is written to a file unencrypted unless there are key holders. The
+last update is now always encrypted, under a key derived from the bank's own private key (`_last_update.py`).
+`test_the_last_update_is_kept_only_encrypted` was seen to fail without that. This further mend has not been attacked yet.

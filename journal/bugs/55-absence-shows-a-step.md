@@ -63,4 +63,16 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+An independent check went through the argument, and agrees with it. Step 3 holds for any system, since it uses only
+what is published. The check thought of four more ways, none of which adds noise to a bank's values:
+
+- **A fresh public weight for each bank in each round**, so that the others' steps do not cancel. In a simulation in
+  plaintext, with ten banks whose steps vary by 2%, this was worse: 30 rounds gave enough equations to show 99% of
+  *every* bank's step, with nobody absent.
+- **A secret random factor on each step.** In the same simulation, ten exclusions showed 52% of the step and a hundred
+  96%. It also gives up step 2.
+- **Putting an absent bank's last update in again.** That update is then in two sums, against promise 2 (not run).
+- **Two operators for a suspension.** Lateness, or one node, does the same (not run).
+
+It corrected the README's advice. A quorum of the whole roster protects a bank only if no other bank has a kit, since an
+operator could otherwise swap that one in, as in [bug 50](50-count-of-frauds.md).

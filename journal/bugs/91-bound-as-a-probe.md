@@ -1,6 +1,6 @@
 # Bug 91: one operator finds a bank's number by lowering a summed model's bound
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -15,19 +15,24 @@ A summed model's bound needs no bank's consent, down to 2^24, and whether a bank
 
 `Statistics`, `Scoring` and the frameworks' metrics send only digits below 2^24, which every plan takes.
 
-**What is left:** a program that submits larger numbers itself, from Python, Go or the command. The mend is to have
-banks consent to a smaller bound, as they do in an averaged model. A roster that grows would then need that consent too.
-It has not been tried.
+For a program that submits numbers itself, the client keeps the model's first bound, or the one that the caller names
+with `--bound`. It refuses a round with a smaller bound whatever the numbers are, and holds the numbers to its own bound
+in a round with a larger one. So no new shape makes a bank's taking part depend on its numbers.
+
+A bank with a number beyond its own bound still stays out, and that can be seen. The operator who adds a model chooses
+the first bound, once, and a bank can read it before it uses the model.
 
 ## The test
 
-The two tests that begin with `test_a_lower_bound` in `python/tests/test_statistics_hold_up.py`. The second is expected
-to fail.
+The two tests that begin with `test_a_lower_bound` in `python/tests/test_statistics_hold_up.py`.
 
 ## What it cost
 
 A whole number takes two cells, so a model holds half as large a question. For numbers above 2^24, banks learn a carry.
+After a new shape with a smaller bound, a program that submits numbers itself stops until it names a bound.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the digits of `Statistics` and found no number that depends on the bound. It ran the case that
+had been left open, saw it fail, and added the bank's own bound. Raising a bound would have been a probe as well (by
+reading), and the same mend covers it. This further mend has not been attacked yet.
