@@ -34,7 +34,7 @@ func (b *Bank) checkRoster(ctx context.Context, n round.Number, begin api.Begin)
 			return refusal.New(refusal.NotHeld, "round %d is over", n)
 		case status.NewestRound < n || status.Banks == 0:
 			return refusal.New(refusal.Unavailable, "a node has not heard of round %d yet", n)
-		case status.Roster != b.among:
+		case status.RosterDigest != b.among:
 			return refusal.New(refusal.Terms, "round %d is not among just the banks that this update is for, with "+
 				"a quorum of them all; have an operator set the roster and the quorum so, and abandon the round", n)
 		}

@@ -33,7 +33,7 @@ func TestOneNodeCannotConfirmAFalseRoster(t *testing.T) {
 			w.answerWith("/status", func(e *exchange) {
 				var status api.Status
 				if strings.HasPrefix(e.URL.Host, nodeName(liar)) && json.Unmarshal(e.answer, &status) == nil {
-					status.Roster = client.RosterDigest(others)
+					status.RosterDigest = client.RosterDigest(others)
 					e.answer = must.Get(json.Marshal(status))
 				}
 			})

@@ -30,4 +30,5 @@ One copy of the head for each such jump.
 
 ## The attack
 
-Not attacked yet.
+An independent check read every way to the checkpoint, and found none that saves before the checks. The test failed when
+the save was put first. A head that worsens slowly, or grows less than fourfold in each round, still leaves no copy.

@@ -29,4 +29,5 @@ cannot be read.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the digits and the retry in the round's own shape, and found no unit that depends on a bound.
+It ran the tests again after the further mend of bug 91. It did not run the seeded test with this fix taken out.

@@ -27,4 +27,5 @@ The cells of bug 31. `moments` takes one round in place of two.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the arithmetic. The digits have room for the largest column and metric that are accepted, and
+the subtraction is exact. It found nothing, and ran only the existing tests.

@@ -28,4 +28,5 @@ A step that one bank misses costs the results of that step and of the next.
 
 ## The attack
 
-Not attacked yet.
+An independent check read how each question is named. A server cannot choose the name, and a round that mixes two steps
+fails its tag. It found nothing.

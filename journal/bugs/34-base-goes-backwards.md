@@ -26,4 +26,5 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+An independent check read what the loop remembers across timeouts and `catch_up`, and found nothing. The test failed
+with the fix taken out.

@@ -41,4 +41,5 @@ A script cannot get settings from the server's `meta`.
 
 ## The attack
 
-Not attacked yet.
+An independent check read both filters and the recipe, and found nothing that passes beyond the tables above. It ran no
+new attack. The list of headers has been tried only in FLARE's simulator.

@@ -39,4 +39,6 @@ says so if it is given any.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the mod. No array or setting of the server's reaches the app. The message's own type and
+`server-round` still do, and a server can give each bank another. So an app should not choose its learning rate by
+`server-round`. No new attack was run.

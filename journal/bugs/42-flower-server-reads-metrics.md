@@ -35,4 +35,5 @@ The mod has one more option, `weight_key`. Whoever runs the server must ask a ba
 
 ## The attack
 
-Not attacked yet.
+An independent check read every reply and error of the mod, and found no number of one bank's but the receipt's weight.
+The server does learn which kind of error a bank had. No new attack was run.

@@ -30,4 +30,6 @@ One small synced file for each round.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the loop together with the client's claims and offers, and found no way to a second sum.
+Ctrl-C in the moment between loading the average and returning makes a repeated call send that average untrained. That
+is no second sum of an update, but other banks could guess the values.

@@ -39,7 +39,7 @@ those with `differ_by_one_bank` and `evaluated_twice` in `python/tests/framework
 
 A summed model's quorum must be its whole roster, and one absent bank stops its statistics. A change of the banks needs
 a new model, or `new_rows=True` at every bank. Each question makes up to four more calls. The status has a new field,
-`roster`.
+`roster_digest`.
 
 ## The attack
 

@@ -26,4 +26,5 @@ Eight random bytes for each parameter and step, drawn on the processor even if t
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and saw the test fail with it taken out. The batches are still drawn by a Mersenne
+Twister, with a secret state whose outputs are not published. It found nothing.

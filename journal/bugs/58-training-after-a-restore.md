@@ -28,4 +28,5 @@ One more call for the status whenever a loop asks for the latest round.
 
 ## The attack
 
-Not attacked yet.
+An independent check took the fix out, and the test failed. It restored a cluster under a running loop, and under tasks
+whose server named a lost round, and none waited for ever. A test now does the like with an override (bug 54).

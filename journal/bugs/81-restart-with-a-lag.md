@@ -27,4 +27,4 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found nothing. It did not run the test with the fix taken out.

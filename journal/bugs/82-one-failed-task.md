@@ -25,4 +25,4 @@ The failure uses up one round of the framework. So does each task of a server th
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found nothing. The test failed with the fix taken out.

@@ -25,4 +25,4 @@ Nothing. The cluster must still keep the call's first round.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix and ran its test, and found nothing. It did not take the fix out.

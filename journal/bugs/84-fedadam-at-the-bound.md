@@ -24,4 +24,4 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix and ran its test, and found nothing. It did not take the fix out.

@@ -31,4 +31,5 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the changes to the loop and the checkpoint, and found nothing. The 8-bit floats still have no
+test.
