@@ -3,13 +3,16 @@ package aggregator
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func firstBanks(count int) (banks []int) {
@@ -35,6 +38,37 @@ func TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks(t *testing.T)
 		}
 		x.mustRead(1)
 	})
+}
+
+// A node that is full must add up pieces that only the others took, and banks that send at once all find room
+// before any of them has used it. Neither may cost the room for the sums.
+func TestRoundsGoOnAfterPiecesHaveFilledUnequalDisksOrAllCameAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		updates  [3]int64
+		oneByOne int
+	}{"unequal": {[3]int64{10, 26, 26}, 40}, "at once": {[3]int64{24, 24, 24}, 16}} {
+		t.Run(name, func(t *testing.T) {
+			withWholeNodes(t, clusterShape{nodes: 3, banks: 40, quorum: 12, before: func(x *wholeNodes) {
+				for i, updates := range c.updates {
+					x.disks[nodeName(i)].capacity = updates * updateBytes
+					x.disks[nodeName(i)].writeTime = time.Millisecond
+				}
+			}}, func(x *wholeNodes) {
+				x.mustSubmit(1, firstBanks(12)...)
+				var wg sync.WaitGroup
+				for bank := 12; bank < 40; bank++ {
+					wg.Go(func() { x.within(3*time.Second, func() bool { return x.submit(1, bank) == nil }) })
+					if bank < c.oneByOne {
+						wg.Wait()
+					}
+				}
+				wg.Wait()
+				x.mustRead(1)
+				x.mustSubmit(2, firstBanks(12)...)
+				x.mustRead(2)
+			})
+		})
+	}
 }
 
 // The disks have what package sizing plans: two rounds' pieces, and twelve rounds' results.
@@ -184,5 +218,84 @@ func TestAFileIsNotLostWhileADiskFailsToReadIt(t *testing.T) {
 		if !x.within(time.Minute, isLost) {
 			x.Fatal("every copy of the manifest has rotted, and it does not count as lost")
 		}
+	})
+}
+
+// Promise 11. The one disk that is left has no pieces of the first updates, only a sum. It has added one
+// more update to that with a second node, which is then lost and revoked before the third has signed.
+func TestASumOnThreeDisksIsKeptUntilALaterOneHasThreeSigners(t *testing.T) {
+	withWholeNodes(t, clusterShape{nodes: 5, banks: 5, quorum: 5, diskBytes: ampleDisk}, func(x *wholeNodes) {
+		x.mustSubmit(1, 0, 1, 2)
+		time.Sleep(10 * time.Second)
+		replicas := x.state().Rounds[1].Groups[0][0]
+		x.wipe(replicas[0])
+		x.start(replicas[0])
+		x.mustSettle()
+		x.wipe(replicas.Standby())
+		x.mustSubmit(1, 3)
+		time.Sleep(10 * time.Second)
+		x.wipe(replicas[1])
+		for _, name := range replicas[1:] {
+			x.order(policy.Instruction{Revoke: new(round.RevocationOfNode(name))})
+		}
+		x.mustSubmit(1, 4)
+		x.mustRead(1)
+	})
+}
+
+// Two nodes have called a result lost while the third was down. It comes back with the last copy.
+func TestTheLastCopyMayNotGoJustBecauseItWasOnceThoughtLost(t *testing.T) {
+	withWholeNodes(t, clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk}, func(x *wholeNodes) {
+		x.mustSubmit(1, 0, 1)
+		x.mustRead(1)
+		time.Sleep(time.Minute)
+		x.stop(x.all()...)
+		x.disks["node-1"].rot("results")
+		x.disks["node-2"].rot("results")
+		x.start("node-1", "node-2")
+		if !x.within(mendingTime, func() bool {
+			return must.Get(x.node("node-1")).Blobs.Losses() != nil && x.isSettled()
+		}) {
+			x.Fatalf("no result counts as lost\n%s", x.describe())
+		}
+		x.sendTime.Store(int64(timing.Transfer / 2))
+		x.start("node-3")
+		if !x.within(mendingTime, func() bool {
+			status, err := must.Get(x.node("node-1")).Status.Status(x.Context())
+			return err == nil && status.Disks != nil && status.Disks.SafeToRemoveOne
+		}) {
+			x.Fatalf("it is never safe to take a disk away\n%s", x.describe())
+		}
+		x.wipe("node-3")
+		x.sendTime.Store(0)
+		time.Sleep(time.Minute)
+		x.mustRead(1)
+	})
+}
+
+// Any node can write that a round has retired. The standby has the whole sum, and not yet the result.
+func TestAForgedRetirementTakesNoUpdateOffADisk(t *testing.T) {
+	withWholeNodes(t, clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk}, func(x *wholeNodes) {
+		x.disks["node-3"].failWith(func(write bool, name string) error {
+			if write && strings.Contains(name, "results") {
+				return errors.New("input/output error")
+			}
+			return nil
+		})
+		x.mustSubmit(1, 0, 1)
+		x.mustRead(1)
+		time.Sleep(time.Minute)
+		x.state()
+		must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+			forged, head := *s.Rounds[1], s.Head
+			forged.Phase = round.Retired
+			return &rules.Change{Head: &head, Rounds: []*round.Round{&forged}, Retire: []round.Number{1}}, nil
+		}))
+		time.Sleep(time.Minute)
+		x.wipe("node-1", "node-2")
+		x.stop("node-3") // so that it has nothing in memory
+		x.disks["node-3"].failWith(nil)
+		x.start(x.all()...)
+		x.mustRead(1)
 	})
 }

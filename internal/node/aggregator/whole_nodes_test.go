@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,8 @@ type boundedDisk struct {
 	mu       sync.Mutex
 	files    map[string][]byte
 	capacity int64
+	// writeTime is how long a write takes.
+	writeTime time.Duration
 	// fails, if set, may refuse a read or a write of a name.
 	fails func(write bool, name string) error
 }
@@ -59,6 +62,7 @@ func (d *boundedDisk) Free() int64 {
 }
 
 func (d *boundedDisk) Put(name string, data []byte) error {
+	time.Sleep(d.writeTime)
 	if int64(len(data)) > d.Free() {
 		return errors.New("the disk is full")
 	}
@@ -138,6 +142,8 @@ type wholeNodes struct {
 	ledger  *ledger.Ledger // the operator's
 	disks   map[round.NodeName]*boundedDisk
 	signers map[round.NodeName]round.Signer
+	// sendTime is how many nanoseconds a node takes to answer another that asks for a file.
+	sendTime atomic.Int64
 
 	mu      sync.Mutex
 	running map[round.NodeName]*Node
@@ -402,6 +408,7 @@ func onNode[T any](p directPeers, to round.Node, call func(*Node) (T, error)) (n
 func (p directPeers) File(
 	_ context.Context, to round.Node, r round.Number, shard int, hash round.Hash,
 ) ([]byte, error) {
+	time.Sleep(time.Duration(p.x.sendTime.Load()))
 	return onNode(p, to, func(n *Node) ([]byte, error) { return n.Blobs.File(r, shard, hash) })
 }
 

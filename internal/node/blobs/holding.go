@@ -58,7 +58,7 @@ func (s *Store) unfinishedIn(state *rules.State, r *round.Round, revision int64,
 
 func (s *Store) countUnverified(files []File, since uint64) (count int) {
 	for _, f := range files {
-		if !s.inventory.isVerifiedSince(f, since) && !s.inventory.isLostSince(f, since) {
+		if !s.inventory.isVerifiedSince(f, since) && !s.isLostSince(f, since) {
 			count++
 		}
 	}
@@ -98,7 +98,7 @@ func (s *Store) Holding() (round.Holding, error) {
 		h.ManifestsCompleteFor = state.UsableNodes()
 	}
 	for _, f := range manifests {
-		if e := s.inventory.get(f); !e.sound && !e.failedAt.IsZero() && !s.inventory.isLostSince(f, h.RereadFor) {
+		if e := s.inventory.get(f); !e.sound && !e.failedAt.IsZero() && !s.isLostSince(f, h.RereadFor) {
 			h.Unreadable = f.Round
 		}
 	}

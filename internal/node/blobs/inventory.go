@@ -30,12 +30,14 @@ type entry struct {
 	failedAt time.Time
 	// lostAt, if set, is when the last search for it began, which found that no node has it.
 	lostAt moment
+	// unasked names the nodes that were down then. Any of them may have it after all.
+	unasked string
 }
 
 // markSound believes a read or write only if nothing has failed since it began.
 func (e *entry) markSound(began moment) {
 	if !began.time.Before(e.failedAt) {
-		e.sound, e.verified, e.lostAt = true, began, moment{}
+		e.sound, e.verified, e.lostAt, e.unasked = true, began, moment{}, ""
 	}
 }
 
@@ -62,12 +64,6 @@ func (v *inventory) get(f File) entry {
 func (v *inventory) isVerifiedSince(f File, orders uint64) bool {
 	e := v.get(f)
 	return e.sound && v.isRecent(e.verified, orders)
-}
-
-// isLostSince is isVerifiedSince for a file that has been found lost.
-func (v *inventory) isLostSince(f File, orders uint64) bool {
-	e := v.get(f)
-	return e.lostAt != moment{} && v.isRecent(e.lostAt, orders)
 }
 
 func (v *inventory) isRecent(m moment, orders uint64) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -21,8 +22,7 @@ const maxLossesShown = 256
 // isLost asks every node for a file. Silence or a failed read is no answer, except from a node that is marked
 // down and is not draining. A drain never goes on without the word of the node that leaves, unless an
 // operator has given that node up by revoking it.
-func (s *Store) isLost(ctx context.Context, f File) bool {
-	state := s.state()
+func (s *Store) isLost(ctx context.Context, state *rules.State, f File) bool {
 	if r := state.Rounds[f.Round]; r == nil && f.kind != manifest || r != nil && r.Phase != round.Retired {
 		return false // it can still be made from the ledger and the pieces, or nobody needs it
 	}
@@ -31,7 +31,7 @@ func (s *Store) isLost(ctx context.Context, f File) bool {
 		var err error
 		m, err = s.Manifest(ctx, state, f.Round)
 		if err != nil {
-			return s.isLost(ctx, manifestFile(f.Round)) // nobody can check or use the signatures without it
+			return s.isLost(ctx, state, manifestFile(f.Round)) // nobody can check or use the signatures without it
 		}
 	}
 	isNotHeld := func(node round.Node) bool {
@@ -61,6 +61,33 @@ func (s *Store) isLost(ctx context.Context, f File) bool {
 	})
 }
 
+// unaskedNodes names the nodes whose word isLost does without because they are down.
+func unaskedNodes(state *rules.State) (names string) {
+	for _, node := range state.Nodes {
+		if node.Down && !node.Draining {
+			names += string(node.Name) + " "
+		}
+	}
+	return names
+}
+
+// isLostSince is isVerifiedSince for a file that has been found lost.
+// That finding lapses when a node that was not asked comes back, for it may have the last copy.
+func (s *Store) isLostSince(f File, orders uint64) bool {
+	e := s.inventory.get(f)
+	if e.lostAt == (moment{}) || !s.inventory.isRecent(e.lostAt, orders) {
+		return false
+	}
+	return !s.hasReturned(e.unasked)
+}
+
+func (s *Store) hasReturned(unasked string) bool {
+	return slices.ContainsFunc(strings.Fields(unasked), func(name string) bool {
+		node, isListed := s.state().Node(round.NodeName(name))
+		return isListed && !node.Down
+	})
+}
+
 // hasOnlyOtherGroups reports whether a node has sent sound signatures of a round, and none of one group.
 // An answer that is damaged says nothing of what its disk has.
 func hasOnlyOtherGroups(state *rules.State, m *Manifest, group int, encoded []byte) bool {
@@ -76,7 +103,7 @@ func hasOnlyOtherGroups(state *rules.State, m *Manifest, group int, encoded []by
 
 // Losses lists the files that this node must hold, and that it has found to be lost.
 func (s *Store) Losses() (losses []round.Loss) {
-	files := s.inventory.lost()
+	files := slices.DeleteFunc(s.inventory.lost(), func(f File) bool { return s.hasReturned(s.inventory.get(f).unasked) })
 	slices.SortFunc(files, func(a, b File) int {
 		return cmp.Or(cmp.Compare(b.kind, a.kind), cmp.Compare(a.Round, b.Round))
 	})

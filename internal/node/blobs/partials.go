@@ -30,6 +30,12 @@ func (p *partials) newest(id round.GroupShard) record.PartialSum {
 	return record.PartialSum{}
 }
 
+func (p *partials) list(id round.GroupShard) []record.PartialSum {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.own[id])
+}
+
 func (p *partials) add(id round.GroupShard, sum record.PartialSum) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -39,15 +45,18 @@ func (p *partials) add(id round.GroupShard, sum record.PartialSum) {
 }
 
 // takeEarlier forgets the sums of a shard that cover fewer receipts than a later
-// one, and returns those whose files no other sum needs.
-func (p *partials) takeEarlier(id round.GroupShard, later record.PartialSum) (earlier []record.PartialSum) {
+// one, apart from some that are spared, and returns those whose files no other sum needs.
+func (p *partials) takeEarlier(
+	id round.GroupShard, later record.PartialSum, spared ...record.PartialSum,
+) (earlier []record.PartialSum) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.own[id] = slices.DeleteFunc(p.own[id], func(sum record.PartialSum) bool {
-		if sum.Receipts < later.Receipts {
+		mayGo := sum.Receipts < later.Receipts && !slices.Contains(spared, sum)
+		if mayGo {
 			earlier = append(earlier, sum)
 		}
-		return sum.Receipts < later.Receipts
+		return mayGo
 	})
 	// Files are named by their content, and a bank that sends zeros leaves a sum's bytes as they were.
 	return slices.DeleteFunc(earlier, func(sum record.PartialSum) bool { return p.uses(partialFile(id, sum)) })
@@ -107,13 +116,24 @@ func (s *Store) RecoverPartial(id round.GroupShard, sum record.PartialSum) bool 
 // DeleteEarlierPartials deletes the sums of a shard that cover less than one that two nodes
 // agree on. The caller names that sum, because a newer one may have been stored since it looked.
 // Any sums that an earlier process left stay until the round retires.
+//
+// The newest that three nodes have signed stays too. A sum with two signers is of no use to
+// a new replica once either is revoked, and this disk may lack the pieces of the earlier one.
 func (s *Store) DeleteEarlierPartials(id round.GroupShard, agreed record.PartialSum) {
 	// That sum may also have been found damaged since. An earlier one is then this
 	// disk's only copy of the first receipts.
 	if !s.Holds(partialFile(id, agreed)) {
 		return
 	}
-	for _, sum := range s.partials.takeEarlier(id, agreed) {
+	var lasting record.PartialSum
+	if own, state := s.partials.list(id), s.state(); len(own) > 1 {
+		for _, sum := range own {
+			if sum.Receipts > lasting.Receipts && sum.Receipts <= agreed.Receipts && state.IsLasting(id, sum) {
+				lasting = sum
+			}
+		}
+	}
+	for _, sum := range s.partials.takeEarlier(id, agreed, lasting) {
 		if !s.Holds(partialFile(id, agreed)) {
 			return // Each removal takes time. The sums that are left stay until the round retires.
 		}
