@@ -56,6 +56,33 @@ func (w *world) flipAByteOfResult(node string, n round.Number, shard int, hash r
 // still has its ciphertext, and the ledger still has every receipt, so nothing need be lost.
 func TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks(t *testing.T) {
 	w := newWorldWith(t, 5, time.Hour, workload.Wipe, workload.Pause)
+	w.publishAndLoseTwoDisks()
+	if err := w.trySubmit(w.ctx, 1, 3); !refusal.Is(err, refusal.Duplicate) {
+		t.Fatalf("got %v", err)
+	}
+	w.mustFetchSoon(3, 1)
+}
+
+// The fourth bank never asks for that round again. It only goes on to the next, and another bank fetches.
+func TestABankMendsAnEarlierRoundWhenItSubmitsToTheNext(t *testing.T) {
+	spec := clustertest.Small()
+	spec.Nodes, spec.Holders, spec.Federation.ReplaceAfter = 5, 4, time.Hour
+	w := newWorldOf(t, spec, workload.Wipe, workload.Pause)
+	w.publishAndLoseTwoDisks()
+	w.until("the status names the bank", func(s *api.Status) bool {
+		return strings.Contains(strings.Join(s.Warnings, " "), "the piece of bank-0004 from nowhere")
+	})
+	// A bank looks back for only a moment, and leaves the rest to its next call.
+	for n := uint64(2); ; n++ {
+		w.submit(n, 0, 1, 2, 3)
+		if _, err := w.banks[0].Fetch(w.briefly(20*time.Second), 1, mendingTime); err == nil || w.ctx.Err() != nil {
+			break
+		}
+	}
+	w.check(1)
+}
+
+func (w *world) publishAndLoseTwoDisks() {
 	w.submit(1, 0, 1, 2)
 	w.untilADiskMayGo()
 	replicas := w.placement(1)[0]
@@ -66,10 +93,6 @@ func TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks(t *testing.T) {
 	resume()
 	restart()
 	w.must(w.cluster.WaitReady(w.ctx))
-	if err := w.trySubmit(w.ctx, 1, 3); !refusal.Is(err, refusal.Duplicate) {
-		t.Fatalf("got %v", err)
-	}
-	w.mustFetchSoon(3, 1)
 }
 
 // Promise 11: the updates are on three disks, and two of those are lost. The operator then revokes the two
@@ -166,6 +189,7 @@ func TestBackupSavesWhatIsLeftWhenOneResultIsLost(t *testing.T) {
 	node := w.TempDir()
 	w.must(os.CopyFS(node, kitOnly{os.DirFS(w.cluster.Nodes()[1].Dir).(fs.ReadDirFS)}))
 	w.must(daemon.Restore(node, dir, 100))
+	w.restoreAndGoOn(dir)
 }
 
 // No disk has the manifest of round 1 any more, so the cluster has no need of the leaving node for it.
@@ -208,6 +232,23 @@ func (w *world) loseTheFirstManifestAndDrain() {
 		}
 	}
 	w.Fatalf("the drain does not end: %s", waiting)
+}
+
+// restoreAndGoOn restores a backup that lacks a file of round 1. Round 2, new rounds and new backups must all work.
+func (w *world) restoreAndGoOn(dir string) {
+	w.must(w.cluster.Kill())
+	for _, n := range w.cluster.Nodes() {
+		w.must(os.RemoveAll(n.DataDir))
+		w.command("sealedsumd", "restore", "--kit", n.Dir, "--first-round=100", dir)
+	}
+	w.must(w.cluster.Launch())
+	w.resumeAt(100)
+	w.wholeRound(100)
+	must.Get(w.banks[1].Fetch(w.ctx, 2, mendingTime))
+	w.operate("status", "--reread")
+	again := w.TempDir()
+	w.operate("backup", "--out", again)
+	w.mustBeRestorable(again, 1)
 }
 
 // mustBeRestorable checks a backup that lacks a file of one round. The backup and the status must both say so.
