@@ -27,4 +27,6 @@ Every node is asked for a snapshot, and two must answer. `earlier/` grows by one
 
 ## The attack
 
-Not attacked yet.
+An independent check read what a restore takes from the snapshot. The parts that two nodes need not agree on (the nodes, the phases and the placement) are all replaced by the restore.
+Calling a file lost takes two nodes' own findings, as shown by two nodes. It also ran `backup` 96 times on one folder over eight rounds, and killed it at times spread over a run; 59 kills came before the end.
+After each, the folder passed the checks of a restore, and the next whole run passed its audit. That was run once and is not in CI. Nothing was found.

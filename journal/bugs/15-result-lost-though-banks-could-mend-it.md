@@ -25,4 +25,11 @@ A bank's disk usually holds the last update until the next receipt. While one of
 
 ## The attack
 
-Not attacked yet.
+An independent check added `TestABankMendsAnEarlierRoundWhenItSubmitsToTheNext`. With key holders, the status names the bank, and the bank mends the round by submitting to a later one. That held. The same after a later fetch was only read.
+
+It found another way to the same loss. One node wrote that a published round had retired, and the third replica then deleted its sum before it had the result. With the other two disks the round was lost.
+A node now deletes a retired round's pieces and sums only once its own disk has its shards of the result, and takes a result from its own last sum if no node can send it.
+`TestAForgedRetirementTakesNoUpdateOffADisk` failed before that. This further mend has not been attacked yet.
+
+A forged retirement still deletes the receipts, and makes the banks drop their ciphertext. So a round is still lost if a node forges that, and every disk that has the result or the whole sum is then lost.
+With several groups only the result counts. That takes a lying node and the loss of an honest disk, before the third replica has copied the result.

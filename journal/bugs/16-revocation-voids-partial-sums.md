@@ -17,7 +17,7 @@ A node signs every sum that its disk has, so a sum on three disks has three sign
 For that, a node takes up from its own disk a sum that two nodes signed in time, and signs it again. It never takes up a sum on one node's word, not even its own: a first attempt did, and the simulation objected.
 
 Why not let any two signatures stand? A node that forges the ledger can backdate a round's opening, and can delete a revocation and write it again later. With one stolen key that is expired or
-revoked, it could then pass off a false sum. A sum with only two signers is on at most two disks, and the others make it again from the pieces.
+revoked, it could then pass off a false sum. A sum with only two signers is on at most two disks, and the others make it again from an earlier sum and the pieces.
 
 ## The tests
 
@@ -31,4 +31,9 @@ make a false sum count: in any round if they have expired, and in the round of t
 
 ## The attack
 
-Not attacked yet.
+An independent check agrees, by reading, that two lapsed signatures must not count for other nodes. But the last sentence of that argument was false: the others cannot always make such a sum again from the pieces.
+A replica that had copied its sum has no pieces. It deleted the sum with three signers as soon as a later one had two. If the other two disks were then lost and the second signer revoked,
+no new replica could use what was left, and the round could not publish, against promise 11.
+
+A node now keeps its newest sum with three signers until it has a later one with three. It has the pieces that came after that, unless its disk was full.
+`TestASumOnThreeDisksIsKeptUntilALaterOneHasThreeSigners` failed before. It costs one more sum for each shard while a replica is behind. This further mend has not been attacked yet.

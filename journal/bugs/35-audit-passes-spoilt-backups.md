@@ -24,4 +24,4 @@ The audit of a backup reads its files more than once.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the audit of a backup beside the restore. Both call the same checks of the folder and of each model. Only the restore also checks the first round and the founders' names, which an audit is not given. It found nothing, and tried no new kind of damage.

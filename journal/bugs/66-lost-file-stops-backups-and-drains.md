@@ -33,4 +33,6 @@ A node's health has the new field `lost`, and a backup's index `lost_sums` and `
 
 ## The attack
 
-Not attacked yet.
+An independent check started a cluster from a backup that lacked a result, and one from a backup that lacked a manifest. Both published a new round, served the sound one, passed `status --reread` and were backed up again.
+The first is now part of `TestBackupSavesWhatIsLeftWhenOneResultIsLost`; the second was run once.
+It found that a file stayed "lost" after a node that had not been asked came back. [Bug 18](18-safe-to-take-a-disk-away.md) has the harm and the mend.

@@ -87,6 +87,10 @@ func TestAPieceIsNotCalledGoneWhileItsReplicaIsStarting(t *testing.T) {
 	if got := lostPieces(&rules.State{}, r, surveyed(lacking, lacking, starting)); strings.Contains(got, "is gone") {
 		t.Errorf("the third replica may have the piece, and the status says %q", got)
 	}
+	starting.Lacking = []api.Lack{{Round: 1, Shard: 1, Bank: "south"}}
+	if got := lostPieces(&rules.State{}, r, surveyed(lacking, lacking, starting)); strings.Contains(got, "is gone") {
+		t.Errorf("the third replica lacks only another piece, and the status says %q", got)
+	}
 }
 
 func TestReceiptsOfOtherGroupsAreCountedByTheirOwnNodes(t *testing.T) {
