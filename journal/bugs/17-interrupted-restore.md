@@ -24,4 +24,4 @@ None.
 
 ## The attack
 
-Not attacked yet.
+An independent check took out the refusal to run beside an unfinished restore, and `TestScripts/restore` then failed. It read the order of the durable steps, and found nothing. It killed no restore.

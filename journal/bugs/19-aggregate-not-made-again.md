@@ -24,4 +24,4 @@ None.
 
 ## The attack
 
-Not attacked yet.
+An independent check took the fix out, and the test then failed. It read that the aggregate which is made again is checked against the hash before it is stored or served, and found nothing.

@@ -16,7 +16,7 @@ Pieces leave room for the round's partial sums, results and manifest. A node tha
 
 ## The tests
 
-`TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks`, on disks in memory. No test uses a real file system that is full.
+`TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks`, on disks in memory. The attack used real file systems.
 
 ## The cost
 
@@ -24,4 +24,13 @@ A nearly full disk takes a few updates fewer.
 
 ## The attack
 
-Not attacked yet.
+An independent check found that the fix held only for equal disks and one bank at a time. The round still never published in two cases:
+
+- The disks differed. A node that had to add up pieces which only the others had taken fetched them, and stored them in the room for its sums.
+- Many banks sent at once. All passed the check for room before any had used it.
+
+Every write of a piece now sets its room aside first, and none may take the room for the sums. A full node adds a fetched piece to its sum without storing it.
+`TestRoundsGoOnAfterPiecesHaveFilledUnequalDisksOrAllCameAtOnce` failed in both cases before. This further mend has not been attacked yet.
+
+With real nodes and 40 banks on file systems of 10, 23 and 23 MB (tmpfs), the round did not publish without this mend, and two rounds published with it. So did two on three of 21 MB.
+That needs the right to mount, so it is not in CI. A disk that several models fill was not tried.

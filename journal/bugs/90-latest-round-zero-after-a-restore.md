@@ -24,4 +24,4 @@ A script must allow for the missing field.
 
 ## The attack
 
-Not attacked yet.
+An independent check took the fix out of the node, and `TestScripts/restore` then failed. It tried nothing else.

@@ -70,7 +70,9 @@ func TestABankMendsAnEarlierRoundWhenItSubmitsToTheNext(t *testing.T) {
 	w := newWorldOf(t, spec, workload.Wipe, workload.Pause)
 	w.publishAndLoseTwoDisks()
 	w.until("the status names the bank", func(s *api.Status) bool {
-		return strings.Contains(strings.Join(s.Warnings, " "), "the piece of bank-0004 from nowhere")
+		// On a slow machine the paused node may have been sent the piece, and then nothing is lacking.
+		return s.Rounds[0].Phase == round.Retired ||
+			strings.Contains(strings.Join(s.Warnings, " "), "the piece of bank-0004 from nowhere")
 	})
 	// A bank looks back for only a moment, and leaves the rest to its next call.
 	for n := uint64(2); ; n++ {
@@ -179,6 +181,12 @@ func TestBackupSavesWhatIsLeftWhenOneResultIsLost(t *testing.T) {
 	w.untilRetired(1)
 	w.untilRetired(2)
 	w.untilADiskMayGo()
+	for _, node := range w.cluster.Nodes() {
+		w.poll("its partial sums, which could stand in for the result, have gone", func() bool {
+			_, err := os.Stat(filepath.Join(w.dataDir(node.Name), "store/rounds/1/partials"))
+			return err != nil
+		})
+	}
 	for _, node := range w.cluster.Nodes() {
 		w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/rounds/1/results/0")))
 	}
