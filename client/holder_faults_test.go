@@ -73,6 +73,28 @@ func TestHoldersWhoseSharesHaveRottedCatchUpAtTheClose(t *testing.T) {
 	})
 }
 
+// No holder has any copy left. Two banks wait for the result, and the third only submits again.
+func TestBanksSendTheirSharesAgainIfAllHoldersHaveOldDisks(t *testing.T) {
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		w.submit(1, 0, 1, 2)
+		for i := range 4 {
+			w.stop(holderName(i))
+			must.Do(os.RemoveAll(w.holderData(i, "shares")))
+			must.Do(os.Mkdir(w.holderData(i, "shares"), 0o700))
+		}
+		for i := range 4 {
+			w.startHolder(holderName(i))
+		}
+		w.within(time.Hour, "round 1 closes", func(s *rules.State) bool { return s.Rounds[1].LacksKeySums() })
+		bank := w.bank(2)
+		if _, err := bank.Submit(w.Context(), 1, 3, constant(bank, 2.01)); !errors.Is(err, client.ErrDuplicate) {
+			w.Fatalf("a second call: %v", err)
+		}
+		go w.bank(1).Fetch(w.Context(), 1, wait)
+		w.expect(1, 0, 1, 2)
+	})
+}
+
 func TestAHolderWithAnOldDiskIsToldOfItsPledges(t *testing.T) {
 	inMemory(t, patientSpec(), func(w *world) {
 		w.play(1, 0, 1, 2, 3)
@@ -132,6 +154,8 @@ func TestWithHoldersAnUpdateFromAnOlderResultIsRefusedWhateverItsLag(t *testing.
 		w.play(2, 0, 1, 2)
 		if _, err := bank.SubmitLate(w.Context(), 3, 1, 1, 1, base); !errors.Is(err, client.ErrStale) {
 			w.Errorf("promise 13, that all the banks of a sum trained from one result: %v", err)
+		} else if !strings.Contains(err.Error(), "no lag is allowed") {
+			w.Errorf("the refusal does not say why the lag had no effect: %v", err)
 		}
 	})
 }

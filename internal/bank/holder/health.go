@@ -37,9 +37,12 @@ func (h *Holder) Problem() error {
 }
 
 // probe answers a node that asks whether this holder could take a share for a seat.
-func (h *Holder) probe(signKey []byte) error {
+func (h *Holder) probe(scope holders.Scope, signKey []byte) error {
 	if h.keyWith(signKey) == nil {
 		return refusal.New(refusal.WrongKey, "it lacks the key of its seat; the banks must make a key with its present card")
+	}
+	if err := h.disk.checkNotForgotten(scope); err != nil && !refusal.Is(err, refusal.Expired) {
+		return err
 	}
 	h.testDisk()
 	return h.Problem()

@@ -85,12 +85,13 @@ func (h *Holder) recall(p *holders.Pledged) error {
 		return err
 	}
 	if err := h.disk.checkNotForgotten(p.Scope); refusal.Is(err, refusal.Expired) {
-		return nil // It has been shown a later one.
+		return nil // It has been shown a later one, or has deleted the record itself.
+	} else if err != nil {
+		return err
 	}
 	h.Log.Error("this holder has come back with an old disk, and had forgotten a pledge; give it new keys",
 		"model", p.Model, "round", p.Round)
-	text, _ := durable.EncodeRecord(p.Round) // a number always encodes
-	if err := h.disk.Replace(h.disk.forgottenPath(p.Scope), text); err != nil {
+	if err := h.disk.writeForgotten(p.Scope); err != nil {
 		return err
 	}
 	return h.disk.recordPledge(p.Scope, p.Set)
@@ -98,6 +99,13 @@ func (h *Holder) recall(p *holders.Pledged) error {
 
 func (d disk) forgottenPath(scope holders.Scope) string {
 	return d.path("pledges", "forgotten"+extension(scope))
+}
+
+// writeForgotten ends the holder's part in every round before one. That must have passed checkNotForgotten
+// while h.noting was held, so that the mark never goes back.
+func (d disk) writeForgotten(before holders.Scope) error {
+	text, _ := durable.EncodeRecord(before.Round) // a number always encodes
+	return d.Replace(d.forgottenPath(before), text)
 }
 
 // checkNotForgotten refuses a round in which this holder may have made a pledge that its disk lacks.
@@ -112,7 +120,8 @@ func (d disk) checkNotForgotten(scope holders.Scope) error {
 	case !durable.DecodeRecord(text, &before):
 		return errors.New("this holder's record of its pledges is damaged; it needs an empty folder and new keys")
 	case scope.Round < before:
-		return refusal.New(refusal.Expired, "this holder has had an old disk, and pledges in no round before %d", before)
+		return refusal.New(refusal.Expired,
+			"this holder pledges in no round before %d, since it has had an old disk or is long past them", before)
 	}
 	return nil
 }

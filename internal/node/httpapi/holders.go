@@ -35,6 +35,14 @@ func (s *Server) holderAnswer(c *call) error {
 	return c.sendJSON(struct{}{}, nil)
 }
 
+func (s *Server) sharesAgain(c *call) error {
+	envelope := new(holders.Envelope)
+	if err := c.readJSON(envelope); err != nil {
+		return err
+	}
+	return c.sendJSON(struct{}{}, s.Node.Relay.TakeAgain(c.Context(), c.round, c.bank(), envelope))
+}
+
 func (s *Server) sketchPiece(c *call) error {
 	var request api.SketchRequest
 	if err := c.readJSON(&request); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -85,6 +86,11 @@ func (c *Conn) AckAgain(
 // Commit asks for the receipt.
 func (c *Conn) Commit(ctx context.Context, n round.Number, claim record.Claim) (*Receipt, error) {
 	return callFor[Receipt](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/commit", n), claim)
+}
+
+// SendShares gives a node the envelope of an upload again, for key holders that have lost their shares.
+func (c *Conn) SendShares(ctx context.Context, n round.Number, envelope json.RawMessage) error {
+	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/shares", n), envelope, nil)
 }
 
 // Manifest asks for round n's manifest, and waits a little for it to publish.
