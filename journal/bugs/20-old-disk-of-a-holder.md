@@ -20,18 +20,20 @@ Nothing ever told a holder what it had pledged.
 - A holder that unmasks a round saves the pledges that it saw. A node shows a holder that returns its own last one. If its disk lacks that, it records it, and pledges in
   no earlier round. Only its own signature counts, which now covers the model too.
 
-A bank does not send its envelope again. So a share is lost if all its disks lose it before any catches up, and a round if that happens to more holders than it can spare.
+- A bank sends its envelope again while a closed round waits: from `fetch` after a minute, and from a repeated `submit`. So a round gets past old disks at all holders at once, if its banks come back.
+
 After the certificate authorities are replaced, a holder takes back no share that was signed under the old ones.
 
 ## The tests
 
 `TestHoldersThatComeBackWithOldDisksOneAfterAnotherLoseNoShare`, `TestHoldersWhoseSharesHaveRottedCatchUpAtTheClose` and `TestAHolderWithAnOldDiskIsToldOfItsPledges` in `client`;
-`TestAHolderThatIsShownAPledgeOfItsOwnPledgesForNothingElse`; `TestEveryShareGoesToMoreHoldersThanMayFailToPassIt`.
+`TestBanksSendTheirSharesAgainIfAllHoldersHaveOldDisks`; `TestAHolderThatIsShownAPledgeOfItsOwnPledgesForNothingElse`; `TestEveryShareGoesToMoreHoldersThanMayFailToPassIt`.
 `TestAHolderWithAnOldDiskDoesNotVoteASecondTime` shows what is left, and is expected to fail.
 
 ## What it cost
 
-With 7 of 10, a holder receives and stores five shares for each upload instead of one, and syncs twice instead of once. The time was not measured. The protocol has five new calls and a new form of pledge.
+With 7 of 10, a holder receives and stores five shares for each upload instead of one, and syncs twice instead of once. The time was not measured. The protocol has five new calls to holders, one from banks, and a new form of pledge.
+While a closed round waits for its holders, each waiting bank sends two envelopes, less and less often.
 
 ## What is left, and why
 
@@ -50,4 +52,12 @@ With at most two corrupt holders and one old disk, only one set is ever unmasked
 
 ## The attack
 
-Not attacked yet.
+**Found, and mended:** when all the holders of a share lost it together, the round was lost although every bank still had its envelope. Banks now send it again.
+The test fails with the node's half taken out. This further mend has not been attacked yet. The holder's own tests of pledges and copies were run with their fixes taken out, and fail.
+
+By reading: the copies do not weaken promise 13. Each is sealed to its own holder and bound to its header, and the nodes have carried them all before. So three holders with all the
+nodes can still open three shares. `witness` gives out only pledges that nodes have seen, and `recall` can only make a holder refuse.
+A lying node or holder can put a false copy in first, which is then never replaced. That costs a copy, and such a liar can stop a round anyway.
+
+The argument for the rest holds. One lying node is enough to be first at a holder that restarts. We also thought of having banks sign a number that each holder draws at its start, so that a holder
+pledges only for uploads made since. That stops the second pledge, but a restart of four holders would then lose a round with its receipts.

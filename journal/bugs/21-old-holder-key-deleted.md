@@ -25,4 +25,6 @@ A model that publishes no round keeps the old key alive. The command says which.
 
 ## The attack
 
-Not attacked yet.
+By reading: keys drawn and never used, a holder that was away, a model with no round, and a crash during `retire`. None deletes a key that is needed.
+But `retire` takes the models from the holder's orders, and those stopped growing after a restore: [bug 95](95-holder-orders-after-a-restore.md).
+Shares of a model that never unmasks again keep the old key alive, and the command names them.

@@ -30,4 +30,6 @@ The round under way at an expulsion is lost with its receipts, in every model, u
 
 ## The attack
 
-Not attacked yet.
+`TestAKeyThatWasReplacedBeforeARevocationTakesNoMoreUploads` was run with the rule switched off, and fails. By reading: two new keys before the first comes into use, a key that the first model never had,
+and a revocation repeated after a restore. No way back to the old key was found, other than the rest of [bug 45](45-old-key-after-a-restore.md).
+A round under a barred key that has its quorum and waits for more weight is not abandoned by `publish`. After its deadline `status` says to abandon it.

@@ -1,6 +1,6 @@
 # Bug 45: After a restore, rounds go on under an expelled bank's key
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ If an operator whose kit never saw the key resumes without publishing any file, 
 
 ## The tests
 
-`cmd/sealedsum/testdata/holders-restore.txtar`.
+`cmd/sealedsum/testdata/holders-restore.txtar`. `TestNoOperatorCanResumeUnderAKeyThatWasReplacedAfterTheBackup` in `lab/liar` shows what is left, and is expected to fail.
 
 ## What it cost
 
@@ -27,4 +27,7 @@ An outdated file is now refused as `stale`, and not as `bad_request`. An operato
 
 ## The attack
 
-Not attacked yet.
+The case that was admitted is real, so the bug is only partly mended. In the test an operator skips the guide's step 6, and the expelled bank's key opens an upload.
+
+No restored disk, and no bank that was offline, knows of the new key. Only the authority does. A whole mend would have `resume` need a statement that the authority signs after the restore.
+Then no restore or override could finish without the authority. That was not built. Having `deal --refound` name the key in the nodes' kits would miss a restore with the original kits.

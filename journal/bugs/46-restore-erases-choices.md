@@ -24,4 +24,5 @@ A kit has one more file. An older program ignores it.
 
 ## The attack
 
-Not attacked yet.
+By reading only: the commands that write `choices.json` hold the kit's lock, a damaged file stops the kit, and `--from` refuses another federation's file. Nothing was found.
+Any choice also fixes the bank's terms as they are then, so a later edit of the terms in `federation.json` has no effect.

@@ -22,7 +22,7 @@ The bank refuses, as `stale`, an update whose base is older than that manifest, 
 
 ## What it cost
 
-Two more calls for each upload, and a new field in the header. With key holders `max_lag` has no effect.
+Two more calls for each upload, and a new field in the header. With key holders `max_lag` has no effect, and the refusal says so.
 
 ## What is left, and why
 
@@ -36,4 +36,9 @@ A tight norm limit or a small largest portion makes the shift smaller, and does 
 
 ## The attack
 
-Not attacked yet.
+By reading. The argument holds: its test has honest nodes, honest holders and a legal upload, so no check on nodes or holders can stop it.
+A forged restore does not get round the mend, since the bank checks the orders' signatures. A true one does: banks that trained from a lost round all sign the backup's last result,
+so two nodes that showed them different averages just before go unnoticed. To refuse those updates would stop loops that [must train on](../../docs/holders.md#after-an-abandoned-round).
+This belongs to what is left, and takes the same two nodes and a restore as well.
+
+With key holders, a loop that was left out advised raising `max_lag`, which could not help. Its warning and the refusal now say that no lag is allowed.

@@ -21,8 +21,12 @@ any whose banks all have shares in 32 later ones. The limit is now for each bank
 
 ## What it cost
 
-One more call to each late holder. A holder's records of pledges and ended rounds still grow, by 8 kB a round.
+One more call to each late holder.
 
 ## The attack
 
-Not attacked yet.
+The three tests in `holder` were run with the deletion or the limit taken out, and fail.
+
+**Found, and mended:** the records of pledges and of ended rounds grew by 8 kB a round for ever. At 512 pledges of a model, a holder now keeps the last 256. It first syncs a mark, and takes no part in any round before it.
+`TestAHoldersRecordsOfOldRoundsGoAndItStillPledgesOnlyOnce` fails without that. The cost is that a holder whose mark rots needs new keys. This further mend has not been attacked yet.
+A run of thousands of rounds was not made.

@@ -25,4 +25,5 @@ One call by each holder after each order.
 
 ## The attack
 
-Not attacked yet.
+By reading: a holder takes again only a share with the very header and signature that it has, so a retired authority can still invent no bank.
+After a restore a holder noticed no new order, and so looked for its letter only once an hour: [bug 95](95-holder-orders-after-a-restore.md).

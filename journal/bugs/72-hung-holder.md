@@ -24,4 +24,4 @@ Nothing.
 
 ## The attack
 
-Not attacked yet.
+By reading only: several hung holders, and one that hangs after it has answered. Each costs 4 s, and a catch-up that runs out of time starts again where it stopped. Nothing was found.

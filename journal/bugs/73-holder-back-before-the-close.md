@@ -24,4 +24,4 @@ Up to 2 s at a close, if a holder is still behind.
 
 ## The attack
 
-Not attacked yet.
+By reading only: a holder that returns during the close, and a node that restarts. Nothing was found. A holder that needs more than 2 s at the close is still left out of that round's sums.

@@ -24,4 +24,5 @@ Such a bank reads the orders for each upload, until it has fetched a round from 
 
 ## The attack
 
-Not attacked yet.
+By reading: the bank checks the orders' signatures and their chain, so nodes cannot make a restore up. What a true restore lets through is in [bug 47](47-chosen-base.md#the-attack).
+The holders had a fault of their own after a restore: [bug 95](95-holder-orders-after-a-restore.md).
