@@ -137,7 +137,8 @@ func (d disk) recordsBefore(folder string, before holders.Scope) (map[string]rou
 	for _, name := range names {
 		stem, model, _ := strings.Cut(name, ".")
 		number, _, _ := strings.Cut(stem, "-")
-		if n, err := strconv.ParseUint(number, 10, 64); err == nil && model == before.Model && round.Number(n) < before.Round {
+		n, err := strconv.ParseUint(number, 10, 64)
+		if err == nil && model == before.Model && round.Number(n) < before.Round {
 			records[d.path(folder, name)] = round.Number(n)
 		}
 	}
