@@ -31,7 +31,7 @@ type testimony struct {
 }
 
 type roundSeen struct {
-	// Receipts has the digest of each receipt that its bank has signed.
+	// Receipts has the digest of each receipt that its bank has signed, until Lists can stand for them all.
 	Receipts map[round.Bank]round.Hash `json:"receipts"`
 	Closed   bool                      `json:"closed,omitempty"`
 	// Lists has the hash of each group's list of banks, as the node first saw it after the close.
@@ -136,6 +136,39 @@ func (w *witness) forget(state *rules.State, committed round.Number) {
 	})
 }
 
+// condense drops the receipts of the published rounds before the one that the node has committed to, if their
+// lists have them all. The node signs for no other lists. Rounds do not retire while one of three nodes is
+// down, and the note would otherwise grow with each. It is saved with the next change.
+func (w *witness) condense(state *rules.State, committed round.Number) {
+	for n, r := range state.Rounds {
+		if n >= committed || r.Phase != round.Published || state.Unreadable != nil || !w.isCondensable(state, r) ||
+			w.check(state, r) != nil {
+			continue
+		}
+		w.mu.Lock()
+		if seen, known := w.Rounds[n]; known {
+			clear(seen.Receipts)
+		}
+		w.mu.Unlock()
+	}
+}
+
+// isCondensable reports whether the node has receipts of a round, and both it and the view have every group's list.
+func (w *witness) isCondensable(state *rules.State, r *round.Round) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	seen := w.Rounds[r.Number]
+	if len(seen.Receipts) == 0 || len(seen.Lists) != len(r.Groups) {
+		return false
+	}
+	for group := range r.Groups {
+		if _, known := state.GroupEntries(round.GroupID{Round: r.Number, Group: group}); !known {
+			return false
+		}
+	}
+	return true
+}
+
 // check refuses a view of a round that goes against the testimony. The view must have been observed.
 func (w *witness) check(state *rules.State, r *round.Round) error {
 	if r.Phase == round.Open {
@@ -180,6 +213,20 @@ func (c *Controller) HasSeenClosed(n round.Number) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return n <= max(w.Over, c.vouching.seen.Load().Round) || w.Rounds[n].Closed
+}
+
+// checkNotReopened fails if the node has seen the open round close, and so takes no uploads for it.
+func (c *Controller) checkNotReopened() error {
+	before, _ := c.View.State()
+	if !c.HasSeenClosed(before.Newest) || c.View.Behind() != nil {
+		return nil
+	}
+	// Only a view that is read after the testimony cannot be older than it.
+	state, _ := c.View.State()
+	if r := state.Rounds[before.Newest]; r == nil || r.Phase != round.Open {
+		return nil
+	}
+	return fmt.Errorf("round %d is open in the ledger, and this node has seen it or a later one close", before.Newest)
 }
 
 // Witness returns nil once a receipt is on this node's disk, so that the node will

@@ -162,3 +162,79 @@ func TestANodeVouchesForNoRoundWhoseNumberHasLeapt(t *testing.T) {
 		a.expectObjection("far beyond")
 	})
 }
+
+// Nobody is down or slow here. The liar gives the group to nodes that have not followed it, and they ask nobody.
+func TestANodeThatIsGivenAGroupSignsNoSumWithoutAConfirmedReceipt(t *testing.T) {
+	if knownbug.Stands(t, "bug 12", "signs that a group with a confirmed receipt is empty") {
+		return
+	}
+	withCluster(t, 6, twoGroups, func(x *cluster) {
+		groups := x.state().Current().Groups
+		a, b := x.start(groups[0][0][0]), x.start(groups[1][0][0])
+		a.run(a.report, a.reportPartials)
+		b.run(b.report, b.reportPartials)
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		x.deleteReceipts()
+		x.forge(func(r *round.Round) { r.Phase, r.Groups = round.Closed, [][]round.ReplicaSet{groups[1], groups[1]} })
+		pass(never)
+		if g, _ := x.state().Group(firstGroup); len(g.Sums) > 0 {
+			x.Errorf("%s signs that a group with a confirmed receipt is empty", b.self)
+		}
+	})
+}
+
+// It takes no uploads then, so the round would wait for ever with nothing to say why.
+func TestANodeObjectsToARoundThatHasBeenOpenedAgain(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.run(a.report)
+		x.receive(0)
+		must.Do(a.Objection())
+		x.step()
+		must.Do(a.Objection())
+		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		a.expectObjection("round 1 is open in the ledger")
+		x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "it was forged"}})
+		x.step()
+		must.Do(a.Objection())
+	})
+}
+
+// While one of three nodes is down no round retires, and the whole note is written again for each receipt.
+func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.run(a.report)
+		for n := range round.Number(4) {
+			x.receive(0, 1)
+			x.step()
+			x.commit(func(s *rules.State) (*rules.Change, error) {
+				r, head := *s.Current(), s.Head
+				r.Phase, r.Results, head.Latest = round.Published, make([]round.Result, r.Shards()), n+1
+				return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+			})
+			if n == 1 {
+				x.deleteReceipts()
+			}
+			x.step()
+		}
+		x.receive(0)
+		var note testimony
+		must.Do(a.Blobs.ReadNote(witnessFile, &note))
+		// The list of round 2 lacks its receipts, and round 4 is the one that the node has committed to.
+		for n, want := range map[round.Number]int{1: 0, 2: 2, 3: 0, 4: 2, 5: 1} {
+			if got := len(note.Rounds[n].Receipts); got != want {
+				x.Errorf("the note has %d receipts of round %d, want %d", got, n, want)
+			}
+		}
+		a = a.restart()
+		must.Do(a.confirm("bank-1"))
+		x.commit(func(s *rules.State) (*rules.Change, error) {
+			return &rules.Change{Head: new(s.Head), Retire: []round.Number{1}}, nil
+		})
+		if s := x.state(); a.checkBeforeFinalSum(x.Context(), s, s.Rounds[1]) == nil {
+			x.Error(noDroppedReceipt + ": it would sign for round 1 without its receipts")
+		}
+	})
+}
