@@ -5,10 +5,12 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -60,4 +62,55 @@ func TestANodeThatWasAwayForTheCloseStillNotesThatTheRoundPublished(t *testing.T
 			w.Errorf("it has noted that round %d published (%v)", note.Published, err)
 		}
 	})
+}
+
+// Much can happen between the commit and the bank's call to a second node.
+func TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound(t *testing.T) {
+	publish := func(w *world) {
+		w.submit(1, 1, 2, 3)
+		time.Sleep(time.Minute)
+	}
+	for name, c := range map[string]struct {
+		meanwhile func(w *world, first string)
+		want      error
+	}{
+		"the first node dies": {meanwhile: func(w *world, first string) { w.stop(first) }},
+		"it retires":          {meanwhile: func(w *world, _ string) { publish(w) }},
+		"it publishes with a node down": {meanwhile: func(w *world, first string) {
+			w.stop(first)
+			publish(w)
+		}},
+		"it retires and all nodes restart": {meanwhile: func(w *world, _ string) {
+			publish(w)
+			for name := range w.running {
+				w.stop(name)
+				w.start(name)
+			}
+		}},
+		"it is abandoned": {want: client.ErrUnavailable, meanwhile: func(w *world, _ string) {
+			must.Do(operate.Abandon(w.Context(), w.operator, 1, "test"))
+		}},
+	} {
+		for layout, nodes := range map[string]int{"one group": 3, "two groups": 6} {
+			t.Run(name+", "+layout, func(t *testing.T) {
+				spec := specOf(nodes, 4, 0)
+				spec.Federation.GroupBanks = 2
+				inMemory(t, spec, func(w *world) {
+					var hasHappened atomic.Bool
+					w.intercept(func(e *exchange) {
+						e.deliver()
+						var receipt api.Receipt
+						if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.answer, &receipt) == nil {
+							w.intercept(nil)
+							c.meanwhile(w, e.URL.Hostname())
+							hasHappened.Store(true)
+						}
+					})
+					if err := w.offer(0, 1, 1); !errors.Is(err, c.want) || !hasHappened.Load() {
+						w.Errorf("Submit returns %v (after it happened: %t), want %v", err, hasHappened.Load(), c.want)
+					}
+				})
+			})
+		}
+	}
 }
