@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -113,4 +114,24 @@ func TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Such a request kept its buffer for ever, also after the round was abandoned and the forger revoked.
+func TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.forgeRound(1, func(r *round.Round) {
+			only := r.ResultReplicas[0][0]
+			r.Groups = [][]round.ReplicaSet{slices.Repeat([]round.ReplicaSet{{only, only, only}}, r.Shards())}
+		})
+		ended := make(chan error, 1)
+		go func() { ended <- w.offer(0, 1, 1) }()
+		select {
+		case err := <-ended:
+			if !errors.Is(err, client.ErrUnavailable) {
+				w.Errorf("promise 1: with one replica, Submit returns %v", err)
+			}
+		case <-time.After(10 * time.Minute):
+			w.Error("the node never answers the upload")
+		}
+	})
 }

@@ -60,6 +60,14 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	var acks []record.Ack
 	var failures []error
 	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
+		// One node may have answered twice, as when a forged record names it twice.
+		if len(pending) == 0 {
+			if len(untried) == 0 {
+				failures = append(failures, errors.New("the round's record names too few different replicas"))
+				break
+			}
+			startNext()
+		}
 		select {
 		case <-late.C:
 			s.noteLate(pending)
@@ -114,7 +122,7 @@ func (s *Service) noteLate(names []round.NodeName) {
 // newcomers brings a piece's replicas up to date, and returns those that are new.
 func newcomers(state *rules.State, h record.Header, replicas *round.ReplicaSet) []round.NodeName {
 	r, before := state.Rounds[h.Round], *replicas
-	if r == nil {
+	if r == nil || h.Shard >= r.Shards() { // a forger can change the number of shards
 		return nil
 	}
 	*replicas = state.ReplicasFor(r, h.Bank)[h.Shard]
