@@ -40,4 +40,5 @@ It can also call a vouched round retired early. Its pieces then go while its res
 
 ## The attack
 
-Not attacked yet.
+By reading only. An independent check went through the evidence for each deletion, forged round numbers, a lowered retention, and vouchers whose nodes were revoked later.
+It found no way for one node to have a result or an unpublished piece deleted. The limits under "The cost" stand.

@@ -32,6 +32,10 @@ Only the bank could tell B, and a round must not wait for every bank. A fix need
 With three, one of the sets is then all three, and one dead node stops the rounds. With four or more it could be had, by sets of three out of a fixed four, which the liar must not be
 able to choose. That is a Byzantine quorum for placement and receipts, which the design leaves out. So for larger clusters this is a choice, and not a proof.
 
+The argument shows that no fix is complete. It does not show that today's hole is the smallest: B does not ask A, so the liar wins even while A is up and within reach.
+Asking would help only with a list of nodes that the liar cannot rewrite, and has not been tried. Nor need B have been away: it notes receipts from its newest view, and can miss one that is deleted at once.
+With several groups the liar needs no luck at all ([bug 12](12-forged-summary.md#what-is-left)).
+
 A confirming node also sees no acks, since the ledger keeps none. So a liar can file a receipt whose pieces are on no honest disk. That round does not publish until the bank sends them again.
 
 ## The tests
@@ -47,4 +51,15 @@ We have not measured it. A node whose disk takes no writes gives no receipts. Th
 
 ## The attack
 
-Not attacked yet.
+An independent check agrees with the argument for three nodes: its two runs look the same to B, and each step follows from going on with one node down. For more nodes it is no proof, as it says.
+It added the paragraph on what the argument leaves out.
+
+By running: the bank still gets its confirmation if the first node dies, or the round publishes or retires, or all nodes restart in between, with one group and with two
+(`TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound`). If the round is abandoned in between, `Submit` says `unavailable` once its patience has run out.
+The test in `client` fails without the confirmation.
+
+By reading: old and empty disks, restores, overrides, abandoned rounds, a changed retention and full disks. It found no way for the note to stop an honest cluster for good.
+
+It found that the note kept the receipts of every round that had not retired, and none retires while one of three nodes is down. The note then grew to thirteen rounds or more, and was written
+whole for each receipt. A node now drops a published round's receipts once the hashes of its lists stand for them all (`TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished`).
+That further mend has not been attacked yet.

@@ -28,7 +28,11 @@ in the other order, and the same argument holds: the second node cannot tell it 
 ## The cost
 
 One fsync at each close. A round that was closed by a forgery cannot be opened again, and must be abandoned.
+A forger that shows a node more closed rounds than it remembers, with high numbers, makes it refuse all rounds below those. The way back is then a restore onto new nodes.
 
 ## The attack
 
-Not attacked yet.
+An independent check agrees with the argument, as far as it does for [bug 13](13-invented-or-deleted-receipt.md#the-attack). It found the last of the costs by reading.
+
+By running, it found that a node raised no objection to a round that had been opened again. It took no uploads, so the round waited with no true reason in the status and no alert of a forgery.
+The node now objects (`TestANodeObjectsToARoundThatHasBeenOpenedAgain`). That further mend has not been attacked yet.

@@ -34,4 +34,11 @@ A stray record that belongs to no round stops the rounds until the cluster is re
 
 ## The attack
 
-Not attacked yet.
+An independent check ran `FuzzRecords` for 179,000 executions. It also wrote some thirty kinds of odd but well-formed record into running clusters in memory, most of them also
+with key holders or groups or in more than one phase, and then uploaded, fetched and wiped a node. No node panicked.
+
+One record did harm. If a round named one node as all three replicas of a shard, that node never answered an upload, and kept its buffer until it was restarted.
+It now refuses once no replica is left to ask (`TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes`). By reading, a record with fewer shards that arrived during an upload
+made that request panic. That is now checked, and has no test. These further mends have not been attacked yet.
+
+A stray record still stops the rounds until a restore. Promise 12 allows a node to stop the service.

@@ -27,4 +27,5 @@ Small and uneven federations need the new setting, the example and the documente
 
 ## The attack
 
-Not attacked yet.
+An independent check saw the tests of the roster, the orders and the cluster file fail with the rule taken out. It did not do that for the status or the alert.
+By reading, the rule finds the lightest quorum for every bank. It found nothing.

@@ -24,4 +24,5 @@ The answer to a health probe has a new field, `now`. Two wrong clocks among thre
 
 ## The attack
 
-Not attacked yet.
+The fix set right clocks back by the length of a probe. That is [bug 96](96-agreed-clock-runs-behind.md), now mended. By reading, a clock that is behind spoils no round, since a certificate
+is judged only by its end.

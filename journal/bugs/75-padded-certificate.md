@@ -24,4 +24,4 @@ None.
 
 ## The attack
 
-Not attacked yet.
+By reading only. All but 32 bytes of a certificate are now what the authority signed, or its signature. Nothing was found.

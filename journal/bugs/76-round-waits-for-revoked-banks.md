@@ -24,4 +24,4 @@ Each node reads those groups' receipts for that round. The warning that `revoke`
 
 ## The attack
 
-Not attacked yet.
+By reading only. A node that begins to follow a group in the middle of a round lists it before it judges by it. Nothing was found.

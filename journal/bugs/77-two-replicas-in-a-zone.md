@@ -24,4 +24,4 @@ The remaining groups each carry more. With very uneven zones, or many nodes of o
 
 ## The attack
 
-Not attacked yet.
+By reading only. Nothing was found beyond the limit under "The cost".

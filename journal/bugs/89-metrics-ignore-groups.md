@@ -24,4 +24,4 @@ None.
 
 ## The attack
 
-Not attacked yet.
+An independent check saw the test fail with the other groups left out of both counts. It found nothing.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -216,6 +217,7 @@ func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 			})
 			if n == 1 {
 				x.deleteReceipts()
+				pass(time.Second) // in which the node lists the ledger again
 			}
 			x.step()
 		}
