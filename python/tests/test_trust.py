@@ -279,6 +279,7 @@ def test_the_last_update_is_kept_only_encrypted() -> None:
         assert Task(bank, make_base(0), 0, options, restore=True).submit(make_base(1), 1)
         secret = make_base(1)["dense.bias"].tobytes()[:16]
         assert not [path for path in bank.kit.rglob("*") if path.is_file() and secret in path.read_bytes()]
+        command("kit", "encrypt", "--kit", bank.kit, "--command", "echo sesame")  # It keeps the key.
         assert_close(Task(bank, make_base(0), 0, options, restore=True).model, make_base(1))
 
         (kept,) = bank.checkpoint.parent.glob("*last-update*")
