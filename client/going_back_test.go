@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -191,5 +193,34 @@ func TestAStopEndsWhenItsNodeIsRevoked(t *testing.T) {
 		must.Get(operate.Revoke(w.Context(), w.operator, round.Revocation{Role: "node", Name: nodeName(3)}))
 		w.stop(nodeName(3))
 		w.play(2, 0, 1, 2)
+	})
+}
+
+// Nobody can tell this from a receipt that the ledger has lost. The stop is an honest node's, so it must say whose
+// word it took, or the operator would revoke the wrong one.
+func TestANodeNamesTheSignerOfAReceiptThatItStopsFor(t *testing.T) {
+	inMemory(t, specOf(4, 6, 0), func(w *world) {
+		log := must.Get(os.Create(filepath.Join(w.dir, "log")))
+		w.Cleanup(func() { log.Close() })
+		w.log = slog.New(slog.NewTextHandler(log, nil))
+		for i := range 3 {
+			w.stop(nodeName(i))
+			w.start(nodeName(i))
+		}
+		w.submit(1, 0)
+		w.stop(nodeName(3))
+		invented := record.Entry{Bank: "bank-1", Weight: 1}
+		signature := must.Get(w.nodeKit(nodeName(3)).Credentials.Sign(api.PurposeReceipt, invented.ReceiptMessage(1)))
+		bankKit := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(1))))
+		proof := record.Proof{Entry: invented, Receipt: signature}
+		must.Do(remote.New(bankKit, w.networkOf(bankKit)).Show(w.Context(), 1, proof))
+		w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
+		if text := string(must.Get(os.ReadFile(log.Name()))); !strings.Contains(text, "signed_by="+nodeName(3)) {
+			w.Errorf("no log names the node that made the receipt up:\n%s", text)
+		}
+		must.Get(operate.Revoke(w.Context(), w.operator, round.Revocation{Role: "node", Name: nodeName(3)}))
+		must.Do(operate.Abandon(w.Context(), w.operator, 1, "a receipt was made up"))
+		w.within(wait, "round 2 opens", func(s *rules.State) bool { return s.Newest == 2 })
+		w.play(2, 0, 2, 3)
 	})
 }

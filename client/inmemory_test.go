@@ -61,6 +61,7 @@ type world struct {
 	store    *ledgertest.Memory
 	ledger   *ledger.Ledger // for a test to read, or to forge
 	operator *remote.Cluster
+	log      *slog.Logger // if set, for the nodes that start from then on
 
 	mu      sync.Mutex
 	nodes   map[string]*memoryNode
@@ -205,7 +206,8 @@ func (w *world) start(name string) {
 		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, Log: discard,
 	})
 	n := &memoryNode{breakableDisk: disk, kv: kv, Node: machine.NewNode(aggregator.Config{
-		Signer: k.Credentials, Ledger: view, Disk: disk, Peers: peers, Workers: 2, CacheBytes: 1 << 20, Log: discard,
+		Signer: k.Credentials, Ledger: view, Disk: disk, Peers: peers, Workers: 2, CacheBytes: 1 << 20,
+		Log: cmp.Or(w.log, discard),
 	})}
 	n.api = httpapi.New(httpapi.Config{
 		Node: n.Node, Credentials: k.Credentials, Health: n.Status.Health, Metrics: metrics.New(), Log: discard,

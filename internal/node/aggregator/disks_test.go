@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -294,6 +296,39 @@ func TestAForgedRetirementTakesNoUpdateOffADisk(t *testing.T) {
 		time.Sleep(time.Minute)
 		x.wipe("node-1", "node-2")
 		x.stop("node-3") // so that it has nothing in memory
+		x.disks["node-3"].failWith(nil)
+		x.start(x.all()...)
+		x.mustRead(1)
+	})
+}
+
+// The forger also takes the third replica off the record for a while, so that it has no result to wait for.
+func TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk(t *testing.T) {
+	if knownbug.Stands(t, "bug 15", `round 1 cannot be read after .*no node that answers holds`) {
+		return
+	}
+	withWholeNodes(t, clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk}, func(x *wholeNodes) {
+		x.disks["node-3"].failWith(func(write bool, name string) error {
+			if write && strings.Contains(name, "results") {
+				return errors.New("input/output error")
+			}
+			return nil
+		})
+		x.mustSubmit(1, 0, 1)
+		x.mustRead(1)
+		time.Sleep(time.Minute)
+		replicas := x.state().Rounds[1].ResultReplicas
+		without := slices.Repeat([]round.ReplicaSet{{"node-1", "node-2", "node-4"}}, len(replicas))
+		for _, named := range [][]round.ReplicaSet{without, replicas} {
+			must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+				forged, head := *s.Rounds[1], s.Head
+				forged.Phase, forged.ResultReplicas = round.Retired, named
+				return &rules.Change{Head: &head, Rounds: []*round.Round{&forged}, Retire: []round.Number{1}}, nil
+			}))
+			time.Sleep(time.Minute)
+		}
+		x.wipe("node-1", "node-2")
+		x.stop("node-3")
 		x.disks["node-3"].failWith(nil)
 		x.start(x.all()...)
 		x.mustRead(1)

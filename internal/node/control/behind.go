@@ -105,13 +105,17 @@ func (c *Controller) lacksReceipt(
 	if err != nil || s.CheckMayVouch(by, c.View.AgreedNow()) != nil {
 		return false, nil
 	}
-	r := s.Rounds[n]
-	if r == nil {
-		return true, nil
+	if r := s.Rounds[n]; r != nil {
+		// If the round retires meanwhile, its receipts go. But then it has published, and there is nothing to stop.
+		receipt, err := c.View.Ledger.Receipt(ctx, s.GroupOf(r, proof.Entry.Bank), proof.Entry.Bank)
+		if err != nil || receipt != nil && receipt.Entry == proof.Entry {
+			return false, err
+		}
 	}
-	// If the round retires meanwhile, its receipts go. But then it has published, and there is nothing to stop.
-	receipt, err := c.View.Ledger.Receipt(ctx, s.GroupOf(r, proof.Entry.Bank), proof.Entry.Bank)
-	return err == nil && (receipt == nil || receipt.Entry != proof.Entry), err
+	// The stop will name this node. If the receipt was made up, only this line names the one to revoke.
+	c.Log.Error("a bank has shown a receipt that the ledger lacks", "round", n, "bank", proof.Entry.Bank,
+		"signed_by", by.Name)
+	return true, nil
 }
 
 // checkReached fails until the ledger has reached the round that the node had seen closed, or has given it up.
