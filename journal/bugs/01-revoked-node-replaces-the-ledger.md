@@ -45,7 +45,8 @@ and the data folder has `orders/`, `ledger/witness` and `ledger/relied`. The las
 
 ## The attack
 
-An independent check read the greeting, the kept orders and the recovery, and found four faults. Each has a test that was seen to fail without its mend. **These further mends have not been attacked yet.**
+An independent check read the greeting, the kept orders and the recovery, and found four faults. Each has a test that was seen to fail without its mend. A second check read these further mends, for an honest node that sets a sound ledger aside and for a damaged `relied` note, and found nothing new.
+It ran three tests of disks from before a restore on real processes, and the tests of deleted orders in `lab/liar`. It tried no new attack on running nodes.
 
 - **Two nodes with new disks were each other's second witness.** Both took the thief's ledger, and when the third node came back it gave up the only true one for theirs. A node now notes whom it has heard, and when,
   before it takes a log. It sets that ledger aside if a greeting shows that one of them had been revoked by then, and its own orders lack that. The note outlives a restart, which used to make it forget a sole witness too.

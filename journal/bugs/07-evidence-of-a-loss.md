@@ -54,7 +54,12 @@ It then ran these cases in memory, and in each the round published with other ba
 - one node of five had the close in its store, and the other four went on without it;
 - that node had only a receipt, and did not even say that the ledger was behind.
 
-The stop mends all three. **That further mend has not been attacked yet.**
+The stop mends all three.
+
+A second check attacked the stop. By reading, a bank alone cannot bring one about: a receipt's signature covers its model and every field of its entry. Nor can a plain restart, since the node reads the ledger afresh first.
+It ran the tests of `lab/liar` that forge the ledger and restart nodes, those of old ledgers in `lab/fault`, and 40 seeds of the liars' simulation, and they held.
+It found that a lying node and one bank can show a receipt that was never filed. An honest node then signs the stop, the status names only that one, and revoking the liar does not end it: the round must be abandoned.
+Nobody can tell such a receipt from a lost one, so the node now logs who signed it (`TestANodeNamesTheSignerOfAReceiptThatItStopsFor`). That log line has not been attacked.
 
 By reading, it found two more things. The status and the runbook advised bringing back a newer disk, but once the old ledger runs, that disk is only set aside; the advice is gone.
 And two old disks of five can be enough: if they date from a time of three nodes, and the third has been down since, those three are a sound cluster of that time, and know of no other node.

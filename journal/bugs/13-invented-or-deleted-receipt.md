@@ -62,4 +62,4 @@ By reading: old and empty disks, restores, overrides, abandoned rounds, a change
 
 It found that the note kept the receipts of every round that had not retired, and none retires while one of three nodes is down. The note then grew to thirteen rounds or more, and was written
 whole for each receipt. A node now drops a published round's receipts once the hashes of its lists stand for them all (`TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished`).
-That further mend has not been attacked yet.
+A second check read that further mend beside the stop of [bug 7](07-evidence-of-a-loss.md), which uses the same note, and found no clash: only rounds before the committed one lose their receipts.

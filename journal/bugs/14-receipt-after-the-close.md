@@ -35,4 +35,4 @@ A forger that shows a node more closed rounds than it remembers, with high numbe
 An independent check agrees with the argument, as far as it does for [bug 13](13-invented-or-deleted-receipt.md#the-attack). It found the last of the costs by reading.
 
 By running, it found that a node raised no objection to a round that had been opened again. It took no uploads, so the round waited with no true reason in the status and no alert of a forgery.
-The node now objects (`TestANodeObjectsToARoundThatHasBeenOpenedAgain`). That further mend has not been attacked yet.
+The node now objects (`TestANodeObjectsToARoundThatHasBeenOpenedAgain`). A second check read that further mend for an objection to an honest round, and found none.

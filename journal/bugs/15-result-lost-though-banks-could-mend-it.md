@@ -1,6 +1,6 @@
 # Bug 15: A published result is lost with two disks, although the banks could mend it
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -29,7 +29,11 @@ An independent check added `TestABankMendsAnEarlierRoundWhenItSubmitsToTheNext`.
 
 It found another way to the same loss. One node wrote that a published round had retired, and the third replica then deleted its sum before it had the result. With the other two disks the round was lost.
 A node now deletes a retired round's pieces and sums only once its own disk has its shards of the result, and takes a result from its own last sum if no node can send it.
-`TestAForgedRetirementTakesNoUpdateOffADisk` failed before that. This further mend has not been attacked yet.
+`TestAForgedRetirementTakesNoUpdateOffADisk` failed before that.
+
+A second check got round that further mend, by running it. The node reads which shards are its own from the round's record. So the forger also takes the third replica off that record for a while,
+and the replica deletes its sum as before. `TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk` shows this, and is expected to fail.
+A node could instead keep any sum that the manifest names as a result, until it has that result. That has not been tried, and would not help with several groups.
 
 A forged retirement still deletes the receipts, and makes the banks drop their ciphertext. So a round is still lost if a node forges that, and every disk that has the result or the whole sum is then lost.
 With several groups only the result counts. That takes a lying node and the loss of an honest disk, before the third replica has copied the result.

@@ -36,4 +36,4 @@ A replica that had copied its sum has no pieces. It deleted the sum with three s
 no new replica could use what was left, and the round could not publish, against promise 11.
 
 A node now keeps its newest sum with three signers until it has a later one with three. It has the pieces that came after that, unless its disk was full.
-`TestASumOnThreeDisksIsKeptUntilALaterOneHasThreeSigners` failed before. It costs one more sum for each shard while a replica is behind. This further mend has not been attacked yet.
+`TestASumOnThreeDisksIsKeptUntilALaterOneHasThreeSigners` failed before. It costs one more sum for each shard while a replica is behind. A second check read this further mend, and found no fault. The room that is kept for [bug 57](57-pieces-fill-the-disks.md) counts two sums of a shard, and there can now be three for a moment. That was not tried on a full disk.

@@ -27,6 +27,6 @@ One read of every file for each disk that is taken away, and a new endpoint, `PO
 
 An independent check found that the mend of bug 66 had opened a new way to this one. Two nodes called a file lost while the third was down, and no longer counted it as unfinished.
 When the third came back with the last copy, `safe_to_remove_one` was true before they had fetched it. Such a finding now lapses when a node that was not asked comes back.
-`TestTheLastCopyMayNotGoJustBecauseItWasOnceThoughtLost` failed before. This further mend has not been attacked yet.
+`TestTheLastCopyMayNotGoJustBecauseItWasOnceThoughtLost` failed before. A second check read this further mend, and found no fault. It ran nothing for it.
 
 The rest was read. No answer can exclude rot that comes after the last read, so the plain answer differs from `--reread` only in how old that read may be. The command's text and the runbook ask for `--reread`.

@@ -53,7 +53,7 @@ With at most two corrupt holders and one old disk, only one set is ever unmasked
 ## The attack
 
 **Found, and mended:** when all the holders of a share lost it together, the round was lost although every bank still had its envelope. Banks now send it again.
-The test fails with the node's half taken out. This further mend has not been attacked yet. The holder's own tests of pledges and copies were run with their fixes taken out, and fail.
+The test fails with the node's half taken out. A second check read this further mend for a bank that sends other shares the second time. The signed header has the hash of each share, and the node takes only the header that the receipt names. It ran nothing for it. The holder's own tests of pledges and copies were run with their fixes taken out, and fail.
 
 By reading: the copies do not weaken promise 13. Each is sealed to its own holder and bound to its header, and the nodes have carried them all before. So three holders with all the
 nodes can still open three shares. `witness` gives out only pledges that nodes have seen, and `recall` can only make a holder refuse.

@@ -36,7 +36,7 @@ An independent check tried a wrong clock at the authority, by running, and read 
   The script `an-old-authority-behind-a-fast-clock-stops-no-round` failed before.
 - **Banks refused a renewal that a restored cluster had published.** They now take its certificate, and their keys stay as they are. `TestAKitNeverGoesBack` shows that.
 
-Neither of these further mends has been attacked yet.
+A second check read both further mends, and found no fault. It also checked the change to `TestAKitNeverGoesBack` ([the verdict](../checked-tests/second-mends.md)).
 
 **What is left** takes three faults together: a restored cluster, an authority from an old backup, and a clock that is or was wrong. The cluster then has no letters to compare with, and the rounds move to a key
 that banks refuse. To a bank, that letter looks just like an old one that a node replays, so it cannot take it. Rounds wait until the authority has copied the two files and rotated again.

@@ -31,4 +31,4 @@ A kit that was once encrypted has one more file. A state folder that `kit encryp
 
 An independent check read the code for kills and races between `kit encrypt`, `kit decrypt` and a key that arrives, and found no way to lose a key.
 By running, it found that `kit encrypt` left a crash's temporary key file in the clear if that lay in the state folder. It now removes those too, and `encrypting-again-finishes-the-job` failed before.
-This further mend has not been attacked yet.
+A second check read this further mend, and found no fault. It ran nothing for it.

@@ -32,4 +32,4 @@ About twelve syncs for each kit that the dealer makes.
 
 An independent check read each command's steps, and did not rerun the kills. By running, it found a hole that the fix had made. After a rotation that had failed, `cert renew` sent the unfinished key to the banks,
 and the next `key rotate`, however much later, used that key again and drew none. A rotation after a leak would then have changed nothing. A renewal now ends the unfinished rotation.
-`a-failed-rotation-can-be-run-again` failed before. This further mend has not been attacked yet.
+`a-failed-rotation-can-be-run-again` failed before. A second check read this further mend, and found no fault. It ran nothing for it.

@@ -33,4 +33,4 @@ An independent check asked for the limit before the round had opened, and raised
 - **Python's `submit(clip=True, wait=...)`** clipped to the bound first, and then waited for the round. It now waits first, which costs one status when something must be clipped. That the round has opened is one node's word.
   `test_clipping_waits_for_the_bound_that_its_round_opens_with` failed before.
 
-These further mends have not been attacked yet. A Go program that clips to `BoundIn` by itself must ask once its round is open.
+A second check read these further mends, and found no fault. It ran nothing for them. A Go program that clips to `BoundIn` by itself must ask once its round is open.

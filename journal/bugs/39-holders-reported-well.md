@@ -27,4 +27,4 @@ One small call for each node, holder and model every 5 s, and at most one write 
 ## The attack
 
 `TestAHolderSaysWhyItCannotTakeUploads` was run with the probe taken out, and fails. By reading, one more cause went unreported: a rotten `pledges/forgotten` keeps a holder from pledging.
-The probe now says so, though `/readyz` does not. That has not been attacked yet. A lying node can make a well holder look unwell, until its next good share.
+The probe now says so, though `/readyz` does not. A second check only read that change, and found no fault. A lying node can make a well holder look unwell, until its next good share.

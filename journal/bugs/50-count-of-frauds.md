@@ -50,4 +50,4 @@ fail for no reason (both by reading).
 
 Two nodes now confirm the roster's names once the round is open. The tests are
 `test_one_operator_cannot_put_a_bank_from_outside_the_first_sum_in_the_place_of_one_inside` and
-`TestOneNodeCannotConfirmAFalseRoster`. Both were seen to fail without that. This further mend has not been attacked yet.
+`TestOneNodeCannotConfirmAFalseRoster`. Both were seen to fail without that. A second check read this further mend, and found no fault. It ran nothing for it.

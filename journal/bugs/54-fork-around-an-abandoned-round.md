@@ -44,4 +44,4 @@ waiting for a lost round, and under tasks whose server named one. None waited fo
 
 The fix had broken another promise: that no update is written to a file unencrypted unless there are key holders. The
 last update is now always encrypted, under a key derived from the bank's own private key (`_last_update.py`).
-`test_the_last_update_is_kept_only_encrypted` was seen to fail without that. This further mend has not been attacked yet.
+`test_the_last_update_is_kept_only_encrypted` was seen to fail without that. A second check read this further mend, and found no fault: each write has a fresh nonce, and the MAC is checked before anything is decrypted. It ran nothing for it.

@@ -30,7 +30,7 @@ An independent check found that the fix held only for equal disks and one bank a
 - Many banks sent at once. All passed the check for room before any had used it.
 
 Every write of a piece now sets its room aside first, and none may take the room for the sums. A full node adds a fetched piece to its sum without storing it.
-`TestRoundsGoOnAfterPiecesHaveFilledUnequalDisksOrAllCameAtOnce` failed in both cases before. This further mend has not been attacked yet.
+`TestRoundsGoOnAfterPiecesHaveFilledUnequalDisksOrAllCameAtOnce` failed in both cases before. A second check read this further mend, for a fetched piece that is summed and not stored, and found no fault. `TestFullDisksRefuseEarlyAndTheLedgerLives` still passes on real processes.
 
 With real nodes and 40 banks on file systems of 10, 23 and 23 MB (tmpfs), the round did not publish without this mend, and two rounds published with it. So did two on three of 21 MB.
 That needs the right to mount, so it is not in CI. A disk that several models fill was not tried.

@@ -39,6 +39,6 @@ with key holders or groups or in more than one phase, and then uploaded, fetched
 
 One record did harm. If a round named one node as all three replicas of a shard, that node never answered an upload, and kept its buffer until it was restarted.
 It now refuses once no replica is left to ask (`TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes`). By reading, a record with fewer shards that arrived during an upload
-made that request panic. That is now checked, and has no test. These further mends have not been attacked yet.
+made that request panic. That is now checked, and has no test. A second check read these further mends, and found no fault. It ran nothing new for them.
 
 A stray record still stops the rounds until a restore. Promise 12 allows a node to stop the service.

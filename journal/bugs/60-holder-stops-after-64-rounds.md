@@ -28,5 +28,5 @@ One more call to each late holder.
 The three tests in `holder` were run with the deletion or the limit taken out, and fail.
 
 **Found, and mended:** the records of pledges and of ended rounds grew by 8 kB a round for ever. At 512 pledges of a model, a holder now keeps the last 256. It first syncs a mark, and takes no part in any round before it.
-`TestAHoldersRecordsOfOldRoundsGoAndItStillPledgesOnlyOnce` fails without that. The cost is that a holder whose mark rots needs new keys. This further mend has not been attacked yet.
+`TestAHoldersRecordsOfOldRoundsGoAndItStillPledgesOnlyOnce` fails without that. The cost is that a holder whose mark rots needs new keys. A second check read this further mend for a second pledge in a round whose record has gone, and found none: the mark is durable before any record goes, and is read again after each pledge. It ran nothing for it.
 A run of thousands of rounds was not made.

@@ -28,7 +28,7 @@ A holder asks each node for new orders every 5 s, and keeps them on its disk.
 `TestInventedRoundsPushOutNoOtherBanksShares` was run with a holder that drops its oldest round, and fails.
 
 **Found, and mended:** the old limit was on all rounds, and the new one is for each model. So a bank and a node could fill a holder's memory and disk by inventing models.
-A bank can now start rounds in no more models than a federation can have. `TestABankCannotFillAHolderWithInventedModels` fails without that. This further mend has not been attacked yet.
+A bank can now start rounds in no more models than a federation can have. `TestABankCannotFillAHolderWithInventedModels` fails without that. A second check read this further mend, and found no fault. It ran nothing for it.
 After a restore holders also read no more revocations, which is [bug 95](95-holder-orders-after-a-restore.md).
 
 **Left:** each invented round that a holder deletes leaves a small file, so that its shares cannot be handed in again for more verdicts. A bank and a lying node can add those until the disk is full,

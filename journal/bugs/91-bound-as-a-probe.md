@@ -35,4 +35,4 @@ After a new shape with a smaller bound, a program that submits numbers itself st
 
 An independent check read the digits of `Statistics` and found no number that depends on the bound. It ran the case that
 had been left open, saw it fail, and added the bank's own bound. Raising a bound would have been a probe as well (by
-reading), and the same mend covers it. This further mend has not been attacked yet.
+reading), and the same mend covers it. A second check read this further mend, and found no fault. It ran nothing for it.

@@ -17,4 +17,4 @@ The status then says that no copy can be reached unless that node comes back. Th
 ## The attack
 
 By reading, an independent check found that a replica with a problem was still taken to have no copy if it lacked any other piece. It now counts unless it
-lacks that very piece, and the test has this case. This further mend has not been attacked yet. A replica's word is from its last attempt, so for a second or two after a node has come back the status can still be out of date.
+lacks that very piece, and the test has this case. A second check read this further mend, and found no other fault. A replica's word is from its last attempt, so for a second or two after a node has come back the status can still be out of date.

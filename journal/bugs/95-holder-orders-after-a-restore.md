@@ -26,4 +26,5 @@ One more order in each answer, and one more file, `revoked`. While a node is beh
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, for a node that makes up a restore or sends pages without end, and found no fault. Each order must be signed and follow the last, and no revocation is given up.
+So a revocation that a restore has lost still holds at the holder, even if no operator repeats it. The check ran nothing for this fix.

@@ -26,4 +26,5 @@ A clock that is a few seconds ahead may date a round.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and ran nothing for it. A node that is paused during its probes gets a window as long as the pause, and so trusts a clock that is ahead by that much, until its next probe.
+That takes a wrong clock and a pause on the same node. It found nothing else.
