@@ -17,5 +17,4 @@ The checks of the first mends found more faults, mended them, and changed some t
 | Two Python tests of an operator who suspends a bank during statistics | As strict. A long deadline makes sure that all four banks are in the first sum. The suspended bank now gets `Forbidden` in place of `Terms`, and the others must still refuse. |
 | The Python tests of bugs 50 and 91 | Right. They are no longer marked as known bugs, and want more. What is left of bug 50 has a new marked test. |
 | `test_one_operator_cannot_show_a_banks_step_by_suspending_it_for_a_round` | As strict. It waits for the round to open before it suspends the bank. |
-
-The changes to the checks in `lab/campaign` and `lab/promises` were not read by this check.
+| The checks in `lab/campaign` and `lab/promises` | Stricter. They excuse fewer abandoned rounds and fewer answers without a latest round, and a late voter stays away longer. |
