@@ -30,5 +30,5 @@ The checks `served`, `gap`, `expelled`, `advised` and `unattended` are new, and 
 - The campaign still excused a status that named round 0 after a restore, which is bug 90. It now excuses only a status that says that it does not know.
 - The script's operator gave a lossy override to a node that had merely not heard from the others, against that node's own advice. It now waits, and a wait
   that does not end is a violation. This change, and the others above, have not been checked by a third person.
-- The script could crash on a status without a latest round.
+- The script could crash on a status without a latest round, and on a folder that a node deleted during the search for keys.
 - The relay between the nodes runs at a higher priority where it may. On overloaded cores it made every link seconds slow.

@@ -6,6 +6,7 @@ import glob
 import http.client
 import itertools
 import json
+import os
 import random
 import re
 import resource
@@ -1134,7 +1135,9 @@ class Nemesis:
             key.split("\n")[1].encode() for key in keys
         ]
         for node in cluster.nodes[:2]:
-            files = [p for p in [*cluster.kit(node).rglob("*"), self.folder / f"{node}.log"] if p.is_file()]
+            # Unlike rglob, walk bears with a folder that the node deletes meanwhile.
+            files = [Path(at, name) for at, _, names in os.walk(cluster.kit(node)) for name in names]
+            files = [path for path in [*files, self.folder / f"{node}.log"] if path.is_file()]
             parts = itertools.chain(map(read, files), memory_of(cluster.processes[node].pid))
             cluster.note("search", node=node, found=any(s in part for part in parts for s in secrets))
 
