@@ -30,8 +30,12 @@ func doubleLoss(seed uint64) Scenario {
 
 // playAll wants some seeds to pass, and between them to reach some events.
 func playAll(t *testing.T, scenario func(seed uint64) Scenario, events ...string) {
+	playSeeds(t, 12, scenario, events...)
+}
+
+func playSeeds(t *testing.T, seeds uint64, scenario func(seed uint64) Scenario, events ...string) {
 	counts := map[string]int{}
-	for seed := range uint64(12) {
+	for seed := range seeds {
 		o := play(t, scenario(seed), nil)
 		if o.Violation != "" {
 			t.Errorf("seed %d: %s", seed, o.Violation)

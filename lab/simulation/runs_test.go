@@ -7,8 +7,13 @@ import (
 	"github.com/sealedsum/sealedsum/lab/simulation/liars"
 )
 
-func TestSeedsWithRuns(t *testing.T) {
-	playAll(t, func(seed uint64) Scenario { return NewScenario(FirstRunSeed + seed) },
+// With the race detector these twelve seeds take half an hour on one core. As three tests, they get three.
+func TestSeedsWithRuns(t *testing.T)  { playFourWithRuns(t, 0) }
+func TestSeedsWithRuns2(t *testing.T) { playFourWithRuns(t, 4) }
+func TestSeedsWithRuns3(t *testing.T) { playFourWithRuns(t, 8) }
+
+func playFourWithRuns(t *testing.T, from uint64) {
+	playSeeds(t, 4, func(seed uint64) Scenario { return NewScenario(FirstRunSeed + from + seed) },
 		"run of pieces: ok", "run of pieces: unavailable")
 }
 
