@@ -6,28 +6,28 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [1](01-revoked-node-replaces-the-ledger.md) | A revoked node replaces or deletes the ledger when an honest node restarts | mended |
+| [1](01-revoked-node-replaces-the-ledger.md) | A revoked node replaces or deletes the ledger when an honest node restarts | partly mended |
 | [2](02-a-disk-from-before-a-restore.md) | One disk from before a restore undid the restore | mended |
 | [3](03-four-of-five.md) | Four of five voters went on, and lost what the fifth held | mended |
 | [4](04-a-lost-majority.md) | Voters went on although a majority was empty, or an old log named too few of them | mended |
 | [5](05-override-discards-a-voter.md) | An override discards a voter that is only slow, or acts months later | mended |
-| [6](06-override-loses-writes.md) | An override that loses writes publishes the round without them, or a second time | mended |
+| [6](06-override-loses-writes.md) | An override that loses writes publishes the round without them, or a second time | partly mended |
 | [7](07-evidence-of-a-loss.md) | Evidence of a loss on other disks, or in a node's own store, was ignored | partly mended |
 | [8](08-a-fading-leader.md) | A leader that lost its links one by one took the ledger with it | mended |
 | [9](09-large-first-round.md) | A large first round stops the restored cluster for good | mended |
 | [10](10-one-node-spoils-the-backup.md) | One node empties or ruins the existing backup | mended |
 | [11](11-forged-record-deletes-files.md) | One forged record makes honest nodes delete results and pieces | mended |
-| [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | mended |
+| [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | partly mended |
 | [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | partly mended |
 | [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | partly mended |
-| [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | mended |
+| [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | partly mended |
 | [16](16-revocation-voids-partial-sums.md) | Revocation or expiry voids updates that are on three disks | mended |
 | [17](17-interrupted-restore.md) | An interrupted restore cannot be repeated, and its advice loses rounds | mended |
 | [18](18-safe-to-take-a-disk-away.md) | "Safe to take a disk away" lets the last sound copy go | mended |
 | [19](19-aggregate-not-made-again.md) | A lost aggregate is not made again from its sum | mended |
 | [20](20-old-disk-of-a-holder.md) | A key holder with an old or rotten disk never catches up | partly mended |
 | [21](21-old-holder-key-deleted.md) | The guide to new holder keys destroys an added model's open round | mended |
-| [22](22-old-authority.md) | An authority that was restored from a backup loses a key, and stops every round | mended |
+| [22](22-old-authority.md) | An authority that was restored from a backup loses a key, and stops every round | partly mended |
 | [23](23-new-passphrase.md) | A new passphrase makes the newest keys unreadable, and `kit encrypt` leaves some in the clear | mended |
 | [24](24-authority-commands.md) | The authority's commands are not durable, and corrupt its folder when run twice at once | mended |
 | [25](25-diverged-head.md) | diverged training overwrote the only copy of a bank's head | mended |
@@ -50,7 +50,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [42](42-flower-server-reads-metrics.md) | a Flower server read one bank's metrics | mended |
 | [43](43-one-update-in-two-sums.md) | one update entered two sums, through a lying node, a kill or Ctrl-C | mended |
 | [44](44-expelled-key.md) | Five ways back to an expelled bank's key | mended |
-| [45](45-old-key-after-a-restore.md) | After a restore, rounds go on under an expelled bank's key | mended |
+| [45](45-old-key-after-a-restore.md) | After a restore, rounds go on under an expelled bank's key | partly mended |
 | [46](46-restore-erases-choices.md) | The guide to a restore erases the terms that a bank chose, and leaves out the holders | mended |
 | [47](47-chosen-base.md) | With key holders, two nodes and a bank read an update | partly mended |
 | [48](48-address-with-a-path.md) | A node's address can carry a path, or have no TLS | mended |
@@ -79,7 +79,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [71](71-marks-by-unreachable-nodes.md) | Unreachable nodes marked the sound ones down, and themselves up | mended |
 | [72](72-hung-holder.md) | One holder's hung disk keeps the others from catching up | mended |
 | [73](73-holder-back-before-the-close.md) | A holder that is back before the close is not caught up | mended |
-| [74](74-revoked-pair-stops-holders.md) | A revoked node and a revoked bank stop all key holders | mended |
+| [74](74-revoked-pair-stops-holders.md) | A revoked node and a revoked bank stop all key holders | partly mended |
 | [75](75-padded-certificate.md) | One bank pads its certificate to 1.5 MB | mended |
 | [76](76-round-waits-for-revoked-banks.md) | With groups, a round waits for revoked banks | mended |
 | [77](77-two-replicas-in-a-zone.md) | With groups and one node down, two replicas of a shard share a zone | mended |
@@ -96,7 +96,9 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [88](88-full-ledger.md) | A ledger at its quota cannot be emptied | mended |
 | [89](89-metrics-ignore-groups.md) | Two metrics ignore groups | mended |
 | [90](90-latest-round-zero-after-a-restore.md) | After a restore, the status gives 0 as the latest round | mended |
-| [91](91-bound-as-a-probe.md) | one operator finds a bank's number by lowering a summed model's bound | partly mended |
+| [91](91-bound-as-a-probe.md) | one operator finds a bank's number by lowering a summed model's bound | mended |
 | [92](92-misled-node-exits.md) | An honest node exits after it has heard only a revoked one | mended |
 | [93](93-holders-after-a-restore.md) | With key holders, banks that saw a lost round cannot submit after a restore | mended |
-| [94](94-copies-called-gone.md) | The status says that every copy of a piece is gone while its nodes are only starting | open |
+| [94](94-copies-called-gone.md) | The status says that every copy of a piece is gone while its nodes are only starting | mended |
+| [95](95-holder-orders-after-a-restore.md) | After a restore, a key holder reads no more orders | mended |
+| [96](96-agreed-clock-runs-behind.md) | Right clocks date a round too early | mended |
