@@ -24,3 +24,8 @@ With the same patch and no delay it passed.
 ## `TestTheChangelogsNewestReleaseIsThisOne`
 
 It now also takes the heading "Unreleased, to be 0.1.0", and still compares that number with the program's. It is as strict about the number. It does not notice a release that is made with the word "Unreleased" left in.
+
+## Not checked by anybody else yet
+
+`TestSeedsWithRuns` was later split into three tests, so that it runs on three cores. They play the same twelve seeds, and each third must
+now reach the events that the twelve had to reach together.

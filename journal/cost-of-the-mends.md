@@ -1,0 +1,30 @@
+# What the mends cost
+
+Each [bug's file](bugs/README.md) says what its own mend cost. This page has what they cost together.
+
+## Speed
+
+We played `workloads/one-machine.toml` on 3bbdef7 and da5dcf9 alternately, three times each, on a machine of 32 cores that ran nothing else.
+It has 300 banks, 5 million parameters, six nodes and a kill. Every run passed every check.
+
+| | 3bbdef7 | da5dcf9 |
+| --- | --- | --- |
+| p99 added wait, worst round | 5.5, 2.3, 3.0 s | 1.7, 2.1, 4.5 s |
+| p50 receipt wait, all rounds | 26 to 38 ms | 30 to 38 ms |
+| the nodes' processor time | 317, 266, 280 s | 265, 284, 317 s |
+| fsyncs in a round without a kill | about 8,050 | about 9,770 |
+
+So there are a fifth more fsyncs, and no change in time that shows above the noise. Both commits' slowest runs were those in which the host was busiest.
+Key holders, groups, `standard` and slow disks were not timed.
+
+## Availability
+
+- After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
+- Three nodes that lose two disks need an operator, and lose the open round.
+- An expulsion and its new key cost the open round, unless that has its quorum.
+- Statistics about the same rows are summed only over the same banks, so one absent bank stops them.
+- With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
+
+## Formats
+
+The protocol is now 6, kits are 4, and data folders and backups are 3. Nothing converts older ones.
