@@ -234,9 +234,10 @@ func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 func (p *Publication) HasRetired() bool { return p.info != nil && p.info.Phase == round.Retired }
 
 // NeedOfUpdate asks two nodes about a round to which the bank has sent an update. It isOver if both say that
-// it has retired, has expired or was abandoned. It isLacking if either can get a piece of that update from nowhere.
+// it has retired, has expired or was abandoned. It isLacking if a replica can get a piece of that update from nowhere.
 func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number) (isOver, isLacking bool) {
 	isOver = true
+	isPublished := false
 	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
 		info, err := conn.Round(ctx, n)
 		if refusal.Is(err, refusal.Expired, refusal.Abandoned) {
@@ -244,8 +245,13 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number) (isOver, isL
 		}
 		if err == nil {
 			isOver, isLacking = isOver && info.Phase == round.Retired, isLacking || len(info.Lacking) > 0
+			isPublished = isPublished || info.Phase == round.Published
 		}
 		return err
 	})
+	// Only a shard's own replicas know what they lack, and those two nodes may be none of them.
+	if isPublished && !isLacking {
+		isLacking = len(c.lackingShards(ctx, n)) > 0
+	}
 	return isOver && err == nil, isLacking
 }
