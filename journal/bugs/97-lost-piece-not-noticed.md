@@ -1,6 +1,6 @@
 # Bug 97: A bank does not notice that a published round has lost its piece
 
-Status: mended.
+Status: partly mended.
 
 **How it showed.** `TestABankMendsAnEarlierRoundWhenItSubmitsToTheNext` failed in one run of CI, and hung in one of ten more. A published round had lost
 two disks, and stayed unreadable while the bank that could mend it went on to later rounds. In the cluster that hung, the bank still had its ciphertext.
@@ -17,4 +17,9 @@ With five nodes or more, the two may both be no replica of that shard.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and ran nothing. It found these, which are not mended and have no test:
+
+- All of a bank's earlier rounds share the 2 s. A silent replica of the oldest can use them up, so later rounds wait until that round retires or the node is marked down.
+  The fix brought this in. It is kept, since the bug that it mends could leave a round unreadable for good. Asking about all the rounds at once would end it.
+- A paused node among the first two that are asked uses up the 2 s too, and leaves the question to the bank's next call.
+- The bank takes the round's phase and replicas from one node, so a liar can keep it from sending the piece again.

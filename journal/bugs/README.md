@@ -102,4 +102,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [94](94-copies-called-gone.md) | The status says that every copy of a piece is gone while its nodes are only starting | mended |
 | [95](95-holder-orders-after-a-restore.md) | After a restore, a key holder reads no more orders | mended |
 | [96](96-agreed-clock-runs-behind.md) | Right clocks date a round too early | mended |
-| [97](97-lost-piece-not-noticed.md) | A bank does not notice that a published round has lost its piece | mended |
+| [97](97-lost-piece-not-noticed.md) | A bank does not notice that a published round has lost its piece | partly mended |
