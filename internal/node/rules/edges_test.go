@@ -125,7 +125,7 @@ func TestARestoreLosesOnlyTheRoundsAfterItsBackup(t *testing.T) {
 		gaps int
 	}{{round.Moment{Newest: 1, Latest: 1}, 1}, {round.Moment{Newest: 3, Latest: 1}, 2}, {round.Moment{Newest: 3}, 1}} {
 		p := f.Policy
-		resume := &policy.Order{At: c.at, Instruction: policy.Instruction{Resume: true}}
+		resume := &policy.Order{At: c.at, Instruction: f.kits.Resume(&p, c.at.Newest+1)}
 		must.Get(p.Decide(resume, f.kits.Operator("olga").Self()))(&p)
 		if _, isGone := p.Gaps.Of(1); !isGone || len(p.Gaps) != c.gaps {
 			t.Errorf("promise 4, that an abandoned round never publishes: a restore at %v leaves the gaps %v", c.at, p.Gaps)

@@ -21,6 +21,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Patience is how long a test waits for what should take a moment. It turns a
@@ -174,4 +176,18 @@ func noteSources(root string, sources []string) {
 			return nil
 		})
 	}
+}
+
+// Confirm returns the authority's confirmation of its newest key, for an order to resume with round first.
+func Confirm(t testing.TB, c *devcluster.Cluster, first round.Number) *policy.Confirmation {
+	t.Helper()
+	d, err := dealer.Open(c.AuthorityDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	confirmation, err := d.Confirm(first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return confirmation
 }
