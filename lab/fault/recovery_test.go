@@ -52,18 +52,16 @@ func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
 // awaitAndOverride waits until the ledger says that it needs a node, and then gives that node up.
 func (w *world) awaitAndOverride(gone string) {
 	w.Helper()
-	var survivor string
 	w.poll("a voter says that it waits for "+gone, func() bool {
 		return slices.ContainsFunc(w.namesWithout(gone), func(name string) bool {
-			survivor = name
 			return strings.Contains(w.curl(name, "/readyz"), "no answer from "+gone+":")
 		})
 	})
 	if status, err := w.operator.Status(w.briefly(6 * time.Second)); err == nil {
 		w.Fatalf("the ledger went on without %s, which may hold its last writes: %+v", gone, status)
 	}
-	start := w.apply(workload.Kill, survivor)
-	w.command("sealedsumd", "override", "--kit", must.Get(w.cluster.Node(survivor)).Dir, "--gone", gone)
+	start := w.apply(workload.Kill, w.namesWithout(gone)...)
+	overrideOnAll(w, w.namesWithout(gone), "--gone", gone, "--disks-are-current")
 	start()
 }
 

@@ -42,7 +42,11 @@ func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 		view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
 		view.Recall(must.Get(first.With(tc.own)))
 		r := newRevocations(view, "a")
-		isShown := r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{nil, tc.shown})))(b) != nil
+		r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{nil, tc.shown})))
+		if r.WereKept(b, now) != (tc.own == plain) || r.WereKept(b, now.Add(-time.Hour)) {
+			t.Errorf("%s: kept %v", name, r.WereKept(b, now))
+		}
+		isShown := r.HasNode("b")
 		isRevoked, wasMissed := r.Check(b) != nil, r.WereMissed(b, now)
 		if isShown != tc.isRevoked || isRevoked != tc.isRevoked || wasMissed != tc.wasMissed {
 			t.Errorf("%s: shown %v, revoked %v, missed %v", name, isShown, isRevoked, wasMissed)

@@ -37,7 +37,8 @@ func TestDisasters(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	playSeeds(t, RunDisasters, "few voters", "bad disks", "lost majority", "lost minority", "needless override",
-		"restore", "restore twice", "fading leader", "override", "lossy override")
+		"restore", "restore twice", "fading leader", "override", "lossy override", "lost beside an old disk",
+		"a thief's override")
 }
 
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
@@ -111,6 +112,8 @@ var outageBugs = []plantedBug{
 
 // TestDisasters must catch these. Each takes out the fix of a bug in journal/bugs.
 var disasterBugs = []plantedBug{
+	{"one witness is enough (bug 1)", "witnesses.go", "if remember >=", "if $ && remember > 0 || remember >="},
+	{"an empty disk is a witness (bug 1)", "witnesses.go", "if remembers {", "if remembers || $ {"},
 	{"a restored ledger starts in the first term (bug 2)", "membership.go", "{ return epoch << epochShift }",
 		"{ if $ { return 0 }; return epoch << epochShift }"},
 	{"two restores with one first round are one ledger (bug 2)", "membership.go", "return m.Origin != other.Origin",
@@ -120,6 +123,7 @@ var disasterBugs = []plantedBug{
 	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
 	{"an override gives up no round (bug 6)", "compare.go", "!hasRoomToLeap(c.term)\n",
 		"!hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
+	{"an override trusts every disk (bug 6)", "machine.go", "|| m.first.restsOnOneDisk", "|| !$ && m.first.restsOnOneDisk"},
 }
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.

@@ -25,13 +25,22 @@ func TestWhenANodeOverrides(t *testing.T) {
 		return r
 	}
 	a, b, c := idle("a", 9), idle("b", 9), idle("c", 9)
+	current := func(r Report) Report {
+		r.DisksAreCurrent = true
+		return r
+	}
+	withSpare := told(a, false, "d")
+	withSpare.Candidates = []Peer{{Name: "d"}}
 	alone := idle("a", 10)
 	alone.Log.Members = membersNamed("a")
 	for name, tc := range map[string]struct {
 		reports []Report
 		waitsOn string // or "" if it overrides
 	}{
-		"the gone voter alone is missing":  {[]Report{told(a, false, "c"), b}, ""},
+		"the gone voter alone is missing":  {[]Report{current(told(a, false, "c")), b}, ""},
+		"one old disk would lose a write":  {[]Report{told(a, false, "c"), b}, "--disks-are-current"},
+		"the gone node had no vote":        {[]Report{withSpare, b, c}, ""},
+		"current disks are too few":        {[]Report{current(told(a, false, "b", "c"))}, "--first-round"},
 		"another voter is late":            {[]Report{told(a, true, "c")}, "no answer from b"},
 		"a write may be lost":              {[]Report{told(a, false, "b", "c")}, "--first-round"},
 		"the rounds in doubt are given up": {[]Report{told(a, true, "b", "c")}, ""},
