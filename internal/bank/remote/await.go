@@ -233,7 +233,7 @@ func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 // HasRetired reports whether a node said, during the wait, that the round had retired.
 func (p *Publication) HasRetired() bool { return p.info != nil && p.info.Phase == round.Retired }
 
-// NeedOfUpdate asks two nodes about a round to which the bank has sent an update. It isOver if both say that
+// NeedOfUpdate asks two nodes about a round to which the bank has sent an update. It isOver if both are sure that
 // it has retired, has expired or was abandoned. It isLacking if a replica can get a piece of that update from nowhere.
 func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number) (isOver, isLacking bool) {
 	isOver = true
@@ -241,10 +241,12 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number) (isOver, isL
 	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
 		info, err := conn.Round(ctx, n)
 		if refusal.Is(err, refusal.Expired, refusal.Abandoned) {
+			isOver = isOver && !refusal.From(err).InDoubt
 			return nil
 		}
 		if err == nil {
-			isOver, isLacking = isOver && info.Phase == round.Retired, isLacking || len(info.Lacking) > 0
+			isOver = isOver && info.Phase == round.Retired && !info.InDoubt
+			isLacking = isLacking || len(info.Lacking) > 0
 			isPublished = isPublished || info.Phase == round.Published
 		}
 		return err

@@ -10,9 +10,9 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -304,9 +304,6 @@ func TestAForgedRetirementTakesNoUpdateOffADisk(t *testing.T) {
 
 // The forger also takes the third replica off the record for a while, so that it has no result to wait for.
 func TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk(t *testing.T) {
-	if knownbug.Stands(t, "bug 15", `round 1 cannot be read after .*no node that answers holds`) {
-		return
-	}
 	withWholeNodes(t, clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk}, func(x *wholeNodes) {
 		x.disks["node-3"].failWith(func(write bool, name string) error {
 			if write && strings.Contains(name, "results") {
@@ -332,5 +329,57 @@ func TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk(t *testing.
 		x.disks["node-3"].failWith(nil)
 		x.start(x.all()...)
 		x.mustRead(1)
+	})
+}
+
+// One replica cannot store its results. With several groups, no disk has a partial sum that equals one.
+func TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult(t *testing.T) {
+	shape := clusterShape{nodes: 6, banks: 4, quorum: 4, groupBanks: 2, diskBytes: ampleDisk}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		slow := x.state().Rounds[1].ResultReplicas[0].Standby()
+		x.disks[slow].failWith(func(write bool, name string) error {
+			if write && strings.Contains(name, "results") {
+				return errors.New("input/output error")
+			}
+			return nil
+		})
+		x.mustSubmit(1, 0, 1, 2, 3)
+		x.mustRead(1)
+		forge := func(change *rules.Change) {
+			x.state()
+			must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+				change.Head = new(s.Head)
+				return change, nil
+			}))
+		}
+		// Each answer is a node's to a bank, and each file a sum that a node has kept.
+		expect := func(isKept bool, when string) {
+			for _, name := range x.all() {
+				info, err := must.Get(x.node(name)).Download.Round(x.Context(), 1, bankName(0))
+				if isInDoubt := err == nil && info.InDoubt || err != nil && refusal.From(err).InDoubt; isInDoubt != isKept {
+					x.Errorf("promise 4: %s, %s tells a bank that the round is in doubt: %t (%v)", when, name, isInDoubt, err)
+				}
+				if sums, _ := x.disks[name].List("rounds/1/partials"); name != slow && (len(sums) > 0) != isKept {
+					x.Errorf("promise 4: %s, %s has the sums of shards %v", when, name, sums)
+				}
+			}
+		}
+		retired := *x.state().Rounds[1]
+		retired.Phase = round.Retired
+		renamed := retired
+		renamed.ResultReplicas = slices.Clone(retired.ResultReplicas)
+		renamed.ResultReplicas[0][2] = renamed.ResultReplicas[0][0]
+		for _, r := range []*round.Round{&retired, &renamed} {
+			forge(&rules.Change{Rounds: []*round.Round{r}, Retire: []round.Number{1}})
+			time.Sleep(3 * time.Second) // too short for the slow node to be replaced
+			expect(true, "after a forged retirement")
+		}
+		forge(&rules.Change{Drop: []round.Number{1}})
+		time.Sleep(time.Minute)
+		expect(true, "after a forged expiry")
+		x.disks[slow].failWith(nil)
+		forge(&rules.Change{Rounds: []*round.Round{&retired}})
+		time.Sleep(2 * time.Minute)
+		expect(false, "once there are three copies")
 	})
 }

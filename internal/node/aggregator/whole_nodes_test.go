@@ -211,11 +211,11 @@ func (x *wholeNodes) start(names ...round.NodeName) {
 		l := ledger.New(x.kv, x.kits.Policy(x.genesis), name, quiet)
 		_, ackKey, _ := ed25519.GenerateKey(nil)
 		machine := NewMachine(MachineConfig{
-			Self: round.Node{Name: name}, AckKey: ackKey, Ledger: l, Peers: directPeers{x}, Log: quiet,
+			Self: round.Node{Name: name}, AckKey: ackKey, Ledger: l, Peers: directPeers{x, name}, Log: quiet,
 		})
 		n := machine.NewNode(Config{
 			Signer: x.signers[name], Ledger: l,
-			Disk: x.disks[name], Peers: directPeers{x}, Workers: 2, Log: quiet,
+			Disk: x.disks[name], Peers: directPeers{x, name}, Workers: 2, Log: quiet,
 		})
 		var wg sync.WaitGroup
 		wg.Go(func() { l.Run(ctx) })
@@ -394,7 +394,10 @@ func (x *wholeNodes) mustSettle() {
 }
 
 // directPeers calls the other nodes' parts, with no network.
-type directPeers struct{ x *wholeNodes }
+type directPeers struct {
+	x    *wholeNodes
+	self round.NodeName
+}
 
 func onNode[T any](p directPeers, to round.Node, call func(*Node) (T, error)) (none T, _ error) {
 	time.Sleep(time.Millisecond)
@@ -426,6 +429,14 @@ func (p directPeers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run
 
 func (p directPeers) Health(_ context.Context, to round.Node) (*api.Health, error) {
 	return onNode(p, to, func(n *Node) (*api.Health, error) { return n.Status.Health(), nil })
+}
+
+func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Number) ([]round.Hash, error) {
+	return onNode(p, to, func(n *Node) ([]round.Hash, error) { return n.Blobs.HeldResults(r), nil })
+}
+
+func (p directPeers) Testimony(_ context.Context, to round.Node, q *api.Inquiry) (*api.Testimony, error) {
+	return onNode(p, to, func(n *Node) (*api.Testimony, error) { return n.Control.Testify(p.self, q) })
 }
 
 func (p directPeers) Trial(context.Context, round.Node, int) error { return nil }

@@ -58,14 +58,8 @@ func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
 	if slices.Contains(s.vouched.list(), n) {
 		return true
 	}
-	if s.manifests.get(n) == nil {
-		data, err := s.findManifest(context.Background(), state, n)
-		if err != nil {
-			return false
-		}
-		if m, err := parseManifest(state, n, data); err != nil || state.CheckVouchers(m.Manifest) != nil {
-			return false
-		}
+	if _, isVouchedFor := s.vouchedResults(context.Background(), state, n); !isVouchedFor {
+		return false
 	}
 	s.vouched.add(n, 2*state.Settings.RetainRounds+1)
 	return true

@@ -244,7 +244,7 @@ func (c *Controller) Witness(ctx context.Context, state *rules.State, receipt *r
 	if err := c.saveTestimony(ctx); err != nil {
 		return refusal.New(refusal.Unavailable, "%s cannot note the receipt on its disk; try another node", c.self)
 	}
-	return nil
+	return c.checkNotLeftOut(ctx, state, r, receipt.Entry)
 }
 
 // admit adds a receipt that the view may lack. After the close it must be in the list that the node saw then.

@@ -159,6 +159,18 @@ func (s *Server) peerManifest(c *call) error {
 	return c.sendBytes(s.Node.Blobs.ArchivedManifest(c.round))
 }
 
+func (s *Server) heldResults(c *call) error {
+	return c.sendJSON(s.Node.Blobs.HeldResults(c.round), nil)
+}
+
+func (s *Server) testimony(c *call) error {
+	q := new(api.Inquiry)
+	if err := c.readJSON(q); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Node.Control.Testify(round.NodeName(c.caller.Name), q))
+}
+
 // bankIfAny returns "" for a caller who is not a bank.
 func (c *call) bankIfAny() round.Bank {
 	if c.caller.Role != identity.Bank {
