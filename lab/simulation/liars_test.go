@@ -212,7 +212,8 @@ func TestLiars(t *testing.T) {
 	// A check that never applies checks nothing.
 	for _, kind := range []string{
 		"checked: an accepted sum", "checked: one bank's secrecy from another", "checked: progress", "field changed",
-		"checked: a deletion", "checked: a receipt",
+		"checked: a deletion", "checked: a receipt", "checked: a receipt against its round",
+		"checked: a bank's leave to delete",
 	} {
 		if counts[kind] == 0 && *liarRole == "" && *liarSeeds >= 40 {
 			t.Errorf("no run has %q", kind)
@@ -274,6 +275,8 @@ func TestLiarsFindPlantedHoles(t *testing.T) {
 		{"no nodes", "empty list of nodes", "node", `^a client hangs`},
 		{"fingerprints", "banks get fingerprints", "bank", `^exposed: .*was served`},
 		{"dropped record", "absence is proof", "node", `^deleted what is needed`},
+		{"forged retirement", "retirement is believed", "node", `^deleted what is needed`},
+		{"dropped receipt", "nobody is asked, receipts are forgotten", "node", `^a receipt is left out|^two histories`},
 		{"invented receipt", "one node's receipt", "node", `^an invented receipt`},
 		{"malformed round", "any shape", "node", `^a node panics`},
 		{"one voucher", "one voucher is enough", "node", `^wrong sum`},

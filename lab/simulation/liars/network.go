@@ -179,6 +179,7 @@ func (w *world) serve(p *process, q *request) *answer {
 		w.count(fmt.Sprint("run of pieces: ", a.status))
 	}
 	w.oracle.checkServed(q, a)
+	w.oracle.checkToldOver(q, a)
 	return a
 }
 

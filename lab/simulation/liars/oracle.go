@@ -57,7 +57,7 @@ type oracle struct {
 func newOracle(w *world) *oracle {
 	return &oracle{
 		w: w, accepted: map[string][]*sum{}, traces: map[string][][]byte{},
-		facts: facts{map[round.Number]bool{}, map[round.Number]bool{}, w.Federation.RetainRounds},
+		facts: newFacts(w.Federation.RetainRounds),
 	}
 }
 
@@ -373,7 +373,11 @@ func (o *oracle) awaitProgress() {
 // checkWritten notes the traces of uploads that go into the ledger.
 func (o *oracle) checkWritten(ops []ledger.Op) {
 	for _, op := range ops {
-		if r, err := record.ParseReceipt(op.Value); err == nil && o.w.Liar == identity.Bank {
+		r, err := record.ParseReceipt(op.Value)
+		if err == nil && o.spans[r.Round].from.IsZero() {
+			o.extendSpan(r.Round)
+		}
+		if err == nil && o.w.Liar == identity.Bank {
 			fingerprint := must.Get(binary.Append(nil, binary.BigEndian, r.Fingerprint))
 			for _, trace := range [][]byte{fingerprint, r.Digest[:]} {
 				o.traces[string(r.Bank)] = append(o.traces[string(r.Bank)], trace, hex.AppendEncode(nil, trace))

@@ -150,6 +150,8 @@ func (w *world) direct() {
 	w.oracle.isOver = true
 	w.sleep(2 * hangsAfter)
 	w.oracle.checkKeys()
+	w.oracle.checkNoneLeftOut()
+	w.oracle.checkForks()
 	w.oracle.checkSecrecy()
 	w.oracle.checkSummedOnce()
 }
@@ -160,9 +162,16 @@ func (w *world) supervise(p *party) {
 		identity.Node: func(p *process) error { return w.runNode(p, w.ledger, p.files) },
 		identity.Bank: w.runBank, identity.Operator: w.runOperator, identity.Holder: w.runHolder,
 	}
+	noteAbsence := func() {
+		if p.role == identity.Node && !p.lies {
+			go w.oracle.watchAbsence(p)
+		}
+	}
+	noteAbsence()
 	for pause := time.Second; w.ctx.Err() == nil && !w.oracle.isOver; pause = min(pause+time.Second/2, 5*time.Second) {
 		p.latest = w.start(p, programs[p.role])
 		<-p.latest.ctx.Done()
+		noteAbsence()
 		w.sleep(pause/2 + w.upTo(pause))
 	}
 }
