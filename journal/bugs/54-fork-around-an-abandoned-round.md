@@ -45,3 +45,6 @@ waiting for a lost round, and under tasks whose server named one. None waited fo
 The fix had broken another promise: that no update is written to a file unencrypted unless there are key holders. The
 last update is now always encrypted, under a key derived from the bank's own private key (`_last_update.py`).
 `test_the_last_update_is_kept_only_encrypted` was seen to fail without that. A second check read this further mend, and found no fault: each write has a fresh nonce, and the MAC is checked before anything is decrypted. It ran nothing for it.
+
+That cipher was home-made, from SHAKE-256 and HMAC, against the project's own rule. The executable now encrypts the file with AES-256-GCM from Go's standard library
+(`cmd/sealedsum/state_cipher.go`), and Python no longer sees the key. A file of either older format is not read. The same test covers this. It has not been attacked yet.
