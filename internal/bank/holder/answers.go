@@ -189,6 +189,7 @@ func (h *Holder) keepMasked(scope holders.Scope, uploads []*upload) error {
 func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*upload, set round.Hash, err error) {
 	var weights round.Weights
 	var ids []byte
+	var names []round.Bank
 	for i, listed := range banks {
 		if i > 0 && banks[i-1].Bank >= listed.Bank {
 			return nil, set, refusal.New(refusal.BadRequest, "%q is out of order or listed twice", listed.Bank)
@@ -199,12 +200,17 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 		}
 		weights.Add(u.header.Weight)
 		uploads, ids = append(uploads, u), append(ids, u.id[:]...)
+		names = append(names, listed.Bank)
 	}
 	if !h.Terms.MetBy(weights) {
 		return nil, set, refusal.New(refusal.Terms,
 			"these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
 	}
+	among := round.Among(names)
 	for _, u := range uploads {
+		if u.header.Among != (round.Hash{}) && u.header.Among != among {
+			return nil, set, refusal.New(refusal.Terms, "%s signed for a sum among other banks than these", u.header.Bank)
+		}
 		if first := uploads[0].header; u.header.Previous != first.Previous {
 			return nil, set, refusal.New(refusal.Stale,
 				"%s and %s have been shown different histories", first.Bank, u.header.Bank)
