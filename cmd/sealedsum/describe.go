@@ -26,7 +26,9 @@ func newDescribeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			bank, err := client.OpenContext(cmd.Context(), dir, options)
-			if err == nil && refresh {
+			if err == nil && refresh && number != 0 {
+				err = prepareFor(cmd.Context(), bank, number)
+			} else if err == nil && refresh {
 				_, err = bank.Refresh(cmd.Context())
 			}
 			if err != nil {
@@ -70,7 +72,7 @@ func newDescribeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "kit", "", "your kit")
 	addModelFlag(cmd, &options.Model)
 	cmd.Flags().StringVar(&options.StateDir, "state-dir", "", "as for submit")
-	cmd.Flags().BoolVar(&refresh, "refresh", false, "first ask the cluster whether the model has a new shape")
+	cmd.Flags().BoolVar(&refresh, "refresh", false, "first ask the cluster for any new shape, and with --round for that round's key")
 	cmd.Flags().Uint64Var(&number, "round", 0, "describe this round (default: the newest shape)")
 	require(cmd, "kit")
 	return cmd

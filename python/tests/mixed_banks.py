@@ -89,7 +89,9 @@ class Banks:
     def ask(self, kind: str, seed: int, round: int, banks: int, new_rows: bool) -> int:
         """Returns the round of the next question."""
         call, exact, relative, absolute = make_question(kind, seed, banks)
-        askers = [Statistics(b, round=round, wait=self._wait, new_rows=new_rows) for b in self._askers[:banks]]
+        askers = [
+            Statistics(b, round=round, wait=self._wait, new_rows=new_rows) for b in self._askers[:banks]
+        ]
         with ThreadPoolExecutor(banks) as pool:
             for found in pool.map(call, askers, range(banks)):
                 if relative:
