@@ -57,6 +57,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
 | [a-million-seeds](a-million-seeds.md) | what the simulation found only when it ran a hundred times longer |
 | [mutation-tests](mutation-tests.md) | breaking each check in turn, and checks that checked nothing |
+| [mixed-changes](mixed-changes.md) | random changes against real nodes, with every average and statistic held to exact arithmetic |
 | [liars](liars.md) | one party lies at random against the real client, and linear algebra says who is exposed |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,14 +29,15 @@ import (
 
 var (
 	firstMix = flag.Uint64("first-mix", 1, "the first seed of TestEveryAverageIsRightThroughMixedChanges")
-	mixes    = flag.Uint64("mixes", 3, "how many seeds it runs")
+	mixes    = flag.Uint64("mixes", 4, "how many seeds it runs")
 )
 
 // TestEveryAverageIsRightThroughMixedChanges gives real nodes a random sequence of new shapes, new keys, changes of
 // the roster, abandoned rounds, restores, outages, and restarts of nodes and banks. The first bank is a Go program
 // that keeps running, another is the Python package's training loop, and the rest use the command, with F64 files.
-// Every average is held to the tolerance that its round should have. In half the seeds the banks also work out a
-// statistic after each round, in a summed model that changes too. See journal/mixed-changes.md.
+// Every average is held to the tolerance that its round should have. In some seeds the banks also work out a
+// statistic after each round, in a summed model that changes too, and some have key holders with a screen.
+// See journal/mixed-changes.md.
 func TestEveryAverageIsRightThroughMixedChanges(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: it runs hundreds of commands")
@@ -95,9 +97,10 @@ type mix struct {
 	files int
 	mail  string
 	loop  pythonLoop
-	// hasSums says that there is a summed model. No key can then have the profile standard.
-	hasSums bool
-	sums    summedModel
+	// With a summed model or with key holders, no key can have the profile standard.
+	hasSums, hasHolders bool
+	parameters          int
+	sums                summedModel
 }
 
 // exactModel is what some tensors should be, and the round that they are of or were trained from.
@@ -114,18 +117,28 @@ type mixedBackup struct {
 	since  []string
 }
 
-const mixedBanks, mixedParameters = 4, 100
+const mixedBanks, mixedHolders = 4, 4
 
 func newMix(t *testing.T, seed uint64) *mix {
+	m := &mix{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), keyBound: 8, keyTolerance: 1e-3, parameters: 100}
+	m.hasSums, m.hasHolders = slices.Contains([]uint64{0, 3, 6, 7}, seed%8), slices.Contains([]uint64{4, 6}, seed%8)
 	spec := clustertest.Small()
+	if m.hasHolders {
+		m.parameters, spec.Holders = 4000, mixedHolders // A screen takes no fewer parameters.
+	}
 	spec.Caps, spec.LeastWeights = []uint64{1000, 1000, 1000, 1000}, []uint64{1, 1, 1, 1}
-	spec.Federation.Model, spec.Federation.Quorum = model.Flat(mixedParameters), 3
-	spec.Federation.Bound, spec.Federation.Tolerance = 8, 1e-3
-	m := &mix{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), c: clustertest.Up(t, spec), keyBound: 8, keyTolerance: 1e-3}
+	spec.Federation.Model, spec.Federation.Quorum = model.Flat(m.parameters), 3
+	spec.Federation.Bound, spec.Federation.Tolerance, spec.Federation.NormLimit = 8, 1e-3, m.normLimit(8)
+	m.c = clustertest.Create(t, spec)
+	for _, holder := range m.c.Holders() {
+		program := filepath.Join(clustertest.Binaries(t), "sealedsum-holder")
+		card := must.Get(exec.Command(program, "init", "--kit", holder.Dir, holder.Name).Output())
+		must.Do(os.WriteFile(filepath.Join(m.c.Dir, holder.Name), card, 0o600))
+	}
+	must.Do(m.c.Start(clustertest.Context(t)))
 	m.next = expectation{spec.Federation.Model, 8, 1e-3, map[int]uint64{0: 1000, 1: 1000, 2: 1000, 3: 1000}}
 	m.fate, m.loop.bank = rand.New(rand.NewPCG(seed, 1)), 1+int(seed%2)
 	m.restartProgram()
-	m.hasSums = seed%4 == 0 || seed%4 == 3
 	if m.hasSums {
 		m.addSummedModel()
 	}
@@ -181,9 +194,17 @@ func (m *mix) limits() (bound, tolerance float64) {
 	return []float64{8, 64}[m.IntN(2)], []float64{5e-5, 1e-3}[m.IntN(2)]
 }
 
+// normLimit goes with a bound. No update is above it, and with a bound of 64 each is above that of a bound of 8.
+func (m *mix) normLimit(bound float64) float64 {
+	if !m.hasHolders {
+		return 0
+	}
+	return 50 * bound
+}
+
 func (m *mix) reshape() {
 	// Few names and sizes make it likely that a shape has the size of the last, or comes back.
-	size, first := []int{mixedParameters, mixedParameters, 5000}[m.IntN(3)], 10*(1+m.IntN(2))
+	size, first := []int{m.parameters, m.parameters, 5000}[m.IntN(3)], 10*(1+m.IntN(2))
 	m.next.layout = model.Layout{{Name: "a", Shape: []int{first}}, {Name: "b", Shape: []int{size - first}}}
 	file := m.newFile("shape")
 	m.writeUpdate(file, m.next, 0)
@@ -191,6 +212,9 @@ func (m *mix) reshape() {
 	if m.IntN(2) == 0 {
 		m.next.bound, m.next.tolerance = m.limits()
 		flags = fmt.Sprintf("--bound %g --tolerance %g", m.next.bound, m.next.tolerance)
+		if m.hasHolders {
+			flags += fmt.Sprint(" --norm-limit ", m.normLimit(m.next.bound))
+		}
 		m.everyBank("model accept default %s", flags)
 		m.restartProgram()
 	}
@@ -207,17 +231,22 @@ func (m *mix) rotate() {
 	}
 	m.keyBound, m.keyTolerance = bound, tolerance
 	request := plan.Request{
-		Profile: []plan.Profile{plan.Compact, plan.Standard}[m.IntN(2)], Parameters: mixedParameters,
+		Profile: []plan.Profile{plan.Compact, plan.Standard}[m.IntN(2)], Parameters: m.parameters,
 		Bound: bound, Tolerance: tolerance, TotalWeight: 10_000 << m.IntN(8),
 	}
-	if m.hasSums {
+	if m.hasSums || m.hasHolders {
 		request.Profile = plan.Compact
+	}
+	cards := ""
+	for _, holder := range m.c.Holders() {
+		request.NormLimit, request.LargestCap = m.normLimit(bound), 1000
+		cards += " --holder " + holder.Name
 	}
 	info := must.Get(json.Marshal(publicKeyInfo{Plan: must.Get(plan.New(request))}))
 	must.Do(os.WriteFile(filepath.Join(m.c.Dir, "plan.json"), info, 0o600))
 	m.Logf("the next key is for %+v", request)
 	var key publicKeyInfo
-	must.Do(json.Unmarshal(m.run("key new --json --plan plan.json --out new.pem"), &key))
+	must.Do(json.Unmarshal(m.run("key new --json --plan plan.json --out new.pem%s", cards), &key))
 	m.mail = m.newFile("mail")
 	m.run("key rotate --authority authority --key new.pem --out %s", m.mail)
 	must.Do(os.Remove(filepath.Join(m.c.Dir, "new.pem")))
@@ -365,7 +394,8 @@ func (m *mix) play(now expectation) {
 			m.submitFromPython(now, weight)
 		default:
 			m.writeUpdate("update", now, bank)
-			m.call("banks/"+devcluster.BankName(bank), "submit --round %d --weight %d update", m.round, weight)
+			m.call("banks/"+devcluster.BankName(bank), "submit --round %d --weight %d --clip=%t update",
+				m.round, weight, m.hasHolders)
 		}
 		exactWeight := new(big.Rat).SetUint64(weight)
 		total.Add(total, exactWeight)

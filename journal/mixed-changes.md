@@ -1,0 +1,30 @@
+# Mixed changes
+
+Bugs 26 to 31 lay where two features meet, and each feature had been tested alone. So
+`TestEveryAverageIsRightThroughMixedChanges`, in `cmd/sealedsum`, plays a random sequence of changes against three real nodes.
+
+```sh
+make python-package    # the test takes NumPy from .venv, and the package from python/src
+go test ./cmd/sealedsum -run MixedChanges -timeout 0 -first-mix 101 -mixes 200
+```
+
+A seed fixes the sequence, and not the timing. CI runs seeds 1 to 4.
+
+## What a seed does
+
+It plays seven rounds with four banks. One is a Go program that keeps running, one is the Python loop that Flower and FLARE use,
+and two use the command. `SharedBase` shares that loop's `Member` and `Rounds`, but its own code is not run here.
+
+- **In each round** there may be new shapes, keys, bounds, tolerances and profiles, a suspended or enrolled bank, and a restarted node.
+  The round may be abandoned after two uploads.
+- **Between any two uploads**, all the nodes may be killed, or the Go or Python program may start again.
+- **After a round** there may be a backup, or a restore that loses the rounds since one. The operator then repeats the lost orders.
+- **Half the seeds have a summed model.** After each round its banks ask for moments, averages, a sum, a histogram, scores or quantiles.
+  It gets new shapes, a lower bound, another roster and abandoned rounds, and only some banks hear of each change. Earlier answers are read again.
+- **A quarter have four key holders** and a norm limit that changes with the bound. The command's banks then use `--clip`.
+
+Every average that the command, Go or Python reads is held to its round's tolerance against rational arithmetic. So is the model that
+the loop trains from, which must be its own last update after a round that was given up. Statistics are held against fractions of the pooled rows.
+Any refusal fails the seed too, but for Go's of a layout that is out of date.
+
+It has no lying party, no override, no expelled bank, and no restore after which the operator leaves an order out.
