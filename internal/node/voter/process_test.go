@@ -140,7 +140,7 @@ func handle[In, Out any](f func(In) (Out, error)) http.HandlerFunc {
 }
 
 func (c call) run(conn *etcdconn.Conn) (out outcome, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	ctx, cancel := within(c.Timeout)
 	defer cancel()
 	if c.Create == "" {
 		err = conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
@@ -185,7 +185,7 @@ type churn struct {
 }
 
 func (c churn) run(conn *etcdconn.Conn) error {
-	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	ctx, cancel := within(c.Timeout)
 	defer cancel()
 	do := func(op clientv3.Op) error {
 		return conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
