@@ -20,7 +20,7 @@ import (
 func commitSlowly(t *testing.T, meanwhile func(*devcluster.Cluster)) error {
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	slow := newBank(c, 0, 1, func(next http.RoundTripper) http.RoundTripper {
-		return roundTripper(func(r *http.Request) (*http.Response, error) {
+		return unhurried(func(r *http.Request) (*http.Response, error) {
 			if strings.HasSuffix(r.URL.Path, "/commit") {
 				body := append(must.Get(io.ReadAll(r.Body)), bytes.Repeat([]byte(" "), 700_000)...)
 				r.Body, r.ContentLength = trickling{io.NopCloser(bytes.NewReader(body)), nil}, int64(len(body))
