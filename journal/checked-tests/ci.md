@@ -25,7 +25,15 @@ With the same patch and no delay it passed.
 
 It now also takes the heading "Unreleased, to be 0.1.0", and still compares that number with the program's. It is as strict about the number. It does not notice a release that is made with the word "Unreleased" left in.
 
+## The split of `TestSeedsWithRuns`
+
+Somebody who did not write the change read it. **The three tests are as strict as the one, and stricter in one way.**
+
+- They play `FirstRunSeed` plus 0 to 3, 4 to 7 and 8 to 11, which are the same twelve scenarios. Each seed sets all of its own randomness, so it does not matter which process plays it.
+- Any violation still fails its test. Each third must reach both events, where the twelve had to reach them together.
+- The other users of `playAll` still play twelve seeds. CI finds the new names by listing the tests, and nothing else named the old one.
+- One blemish: a failure names its seed as 0 to 3 in all three tests. Add 4 or 8 to find the scenario.
+
 ## Not checked by anybody else yet
 
-`TestSeedsWithRuns` was later split into three tests, so that it runs on three cores. They play the same twelve seeds, and each third must
-now reach the events that the twelve had to reach together.
+The changes in [tests that raced](../tests-that-raced.md).
