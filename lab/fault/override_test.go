@@ -119,7 +119,7 @@ func TestAnOverrideKeepsWhatAVoterThatStartsLaterHolds(t *testing.T) {
 	w.check(2)
 }
 
-// Only one voter is gone. But the disk of the other that took the writes has gone back, with nothing on it to show that.
+// Only one voter is gone. But the disk of the other that took the writes has gone back without a trace.
 func TestAnOverrideBesideASilentlyOldDiskLosesNothing(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")

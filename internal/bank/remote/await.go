@@ -141,6 +141,26 @@ func (w *waiter) shardsHaveMoved() bool {
 	return isNews && slices.ContainsFunc(w.avoid, w.info.Uses)
 }
 
+// askAndNoteOutage is askForManifest. After an outage it does not wait, since the ledger may have gone back.
+func (w *waiter) askAndNoteOutage(
+	ctx context.Context, node Node, n round.Number, detail record.Detail, wait time.Duration,
+) ([]byte, error) {
+	wasOutage := w.AfterOutage != nil && w.failedWaits.Load() > 1
+	if wasOutage {
+		wait = 0
+	}
+	encoded, err := w.askForManifest(ctx, node, n, detail, wait)
+	if refusal.Is(err, refusal.Unavailable) {
+		w.failedWaits.Add(1)
+	} else if ctx.Err() == nil {
+		w.failedWaits.Store(0)
+	}
+	if wasOutage && refusal.Is(err, refusal.NotPublished) {
+		w.AfterOutage(ctx, n)
+	}
+	return encoded, err
+}
+
 // askForManifest waits at one node for as long as its pulses come on time. The grace
 // doubles with each move, so that banks do not chase round an overloaded cluster.
 func (w *waiter) askForManifest(

@@ -33,7 +33,7 @@ import (
 // Two honest nodes that have both missed a revocation can still be misled together. So a node notes its witnesses
 // before it takes another's log, and through which nodes it has heard of an override. Then
 //
-//   - it sets its ledger aside if a greeting shows that one of those had been revoked by then, and its orders lack that;
+//   - it sets its ledger aside if a greeting shows that one of those was revoked by then, and its orders lack that;
 //   - a node that has the revocation keeps its own ledger, and does not follow an override that came that way.
 
 const (

@@ -57,6 +57,21 @@ func TestWhenANodeOverrides(t *testing.T) {
 	}
 }
 
+// The voter does not wait for the other node, so it overrides whether or not it hears that one.
+func TestANodeWithoutAVoteLeavesTheOverrideToAVoter(t *testing.T) {
+	told := func(name string, log Summary) Report {
+		return Report{Name: name, Log: &log, Override: true, Gone: []string{"f"}, From: Peer{Name: name}}
+	}
+	log := Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed("bcdef")}
+	a, b, c, d, e := told("a", Summary{}), told("b", log), told("c", log), told("d", log), told("e", log)
+	if _, action := surveyed(a, b, c, d, e); action.Kind != Wait {
+		t.Errorf("promise 4: a second ledger may start: %+v", action)
+	}
+	if _, action := surveyed(b, a, c, d, e); action.Kind != Override {
+		t.Errorf("the first voter does not override: %+v", action)
+	}
+}
+
 func TestOneNodesWordDoesNotTakeALogAway(t *testing.T) {
 	without := Membership{At: Position{9, 99}, Members: membersNamed("bc")}
 	member := func(name string) Report {
