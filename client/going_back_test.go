@@ -143,7 +143,7 @@ func TestABankThatOnlyWaitsShowsItsReceiptAfterAnOutage(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second) // for the bank's next attempt
 		w.expectStop()
-		w.expectRefusal("promise 2", "a round that was given up", <-fetched, client.ErrAbandoned, "round 1")
+		w.expectRefusal("promise 2", "a lost receipt", <-fetched, client.ErrUnavailable, "the ledger has lost writes")
 	})
 }
 

@@ -14,34 +14,48 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 ## The fix
 
 - Each node keeps the signed orders on its disk, and loads them before it opens a port. It puts back those that the ledger has lost or that were overwritten.
-- A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two have answered.
-- One other node may be all that is left, and waiting for a second would stop a cluster that is sound. So after 2 s it believes that one alone, and notes so on its disk. If the next to answer shows
-  that the first was revoked, the node starts again and sets its ledger aside, before any honest node has heard of that ledger. It does the same if a later greeting shows that both of two were revoked.
+- A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two that remember the cluster
+  have answered, or all the voters that its disk knows of (`recovery.Unheard`). An empty disk knows of all the nodes in its kit. Revoked nodes are not waited for, nor those that an operator has told this node to be gone.
+  An earlier mend believed a lone witness after 2 s. That is deleted.
+- Two nodes that have both missed a revocation are still each other's second witness. So a node notes its witnesses before it takes a log, and through which nodes word of an override came to it, and when.
+  It passes that on with the word. If a greeting shows that one of them had been revoked by then, and its own orders lack that, it starts again and sets its ledger aside.
+- A node that has the revocation does not follow an override that came that way, whatever that ledger now holds. It keeps its own log, greets those nodes, and names them in its `/readyz`.
 - A node gives up its log only when a second running member confirms that its vote has moved. A report counts only under the name in its certificate.
 - A revoked node exits when two others refuse it. When one does, its `/readyz` says that, in place of the advice to override.
 - Orders from before a restore give way only to a restore that an operator has signed for. The node's note of what it has vouched for follows, so it goes back to work.
 
 ## What is left
 
-A node cannot hold to a revocation of which none that it hears has heard. It takes a revoked node that still runs, and an honest one that lacks the order because its disk is old or empty, or because it was down.
-If that one hears only the revoked node, or that and another like itself, it follows the revoked node's ledger and answers from it. `TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger` shows this, and is expected to fail.
+Two honest nodes that remember the cluster but not the revocation, and hear from none that has it, follow the revoked node's ledger and answer from it.
+`TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger` shows this, and is expected to fail.
 
-Such a node sees exactly what it would see if nothing had been revoked and the other machines were lost, as when new nodes join the one survivor of an override. Waiting for more witnesses would stop that cluster for good.
-So the 2 s decide only when the node goes on, and no longer wait would tell the two cases apart. We found no fix for that time, short of an operator's signature at every such start.
+Take a second run, in which nobody was revoked, the nodes that know have died, and the third node is honest. The two have the same disks in both runs, and get the same messages. No rule can make them wait
+in the first and go on in the second. To wait in both is to wait for every node at every start, so that one dead node of any number would keep all others from coming back. Asking for one more witness only takes one more such node.
+The same argument covers two narrower cases, which have no test of their own:
 
-When a node that knows better comes back, the misled ones usually set the ledger aside. These cases are not caught, by reading: the thief has filed its own revocation in its ledger, the misled node was given no vote
-and so took no log, or it took the log while both its witnesses were honest nodes that had been misled themselves. The true ledger can then give way, and is kept only in `ledger/contradicted-*` or `ledger/previous`.
+- One node whose disk has gone back to a time when the revoked node was the only other voter. It looks like a restart of one of two voters while the third node is dead.
+- Nodes with empty disks whose kit names no node that knows, and is not revoked.
+
+To misled nodes, the revoked one is like [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). If it runs a changed program, it can hand them a forged ledger that shows no override, and that has its own revocation.
+The true ledger then gives way, and is kept in `ledger/previous`. They would have the same if it had forged that just before it was revoked. Both checks also compare an operator's clock with a node's,
+so a revocation that is dated later than the misleading is missed.
 
 ## The tests
 
-In `lab/fault`: `TestARemovedNodeCannotReplaceTheLedger`, `TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride` and `TestADiskWithOrdersFromBeforeARestoreGoesBackToWork`.
+In `lab/fault`: `TestARemovedNodeCannotReplaceTheLedger`, `TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger`, `TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo`,
+`TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride` and `TestADiskWithOrdersFromBeforeARestoreGoesBackToWork`.
 In `lab/liar`: `TestARevokedNodeCannotHarmTheLedgerWhenAnotherRestarts`, `TestNodeCannotUndoAnOrderByDeletingIt` and four in `after_revocation_test.go`.
 Quick ones: `TestWhomANodeThatStartsBelieves`, `TestOneNodesWordDoesNotTakeALogAway`, `TestOrdersThatTheLedgerHasLostArePutBack` and `TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned`.
+`TestTheTrueLedgerDoesNotGiveWayToMisledNodes` has three routes that were found by reading: the thief has filed its own revocation, the misled node took no log, and it heard only other misled nodes.
+The voters' simulation has a revoked node that overrides, in `TestDisasters`.
 
 ## The cost
 
-One file is written for each order. A start takes one more call to each of up to eight nodes, and 2 s more if only one other node is up. The peer port has a new call, without which a node cannot join,
-and the data folder has `orders/`, `ledger/witness` and `ledger/relied`. The last is written each time that a node takes another's log.
+One file is written for each order, and a start takes one more call to each of up to eight nodes. The peer port has a new call, without which a node cannot join. Greetings and reports name the sources of an override.
+The data folder has `orders/`, `ledger/relied` and, for a moment, `ledger/misled`.
+
+With one node of three dead, a second that comes back with an old or empty disk waits for the dead one, or for an operator. It used to go on.
+An override must be given on every node that is left, and on new nodes that join a lone survivor.
 
 ## The attack
 
@@ -63,3 +77,6 @@ By reading only:
   and a running node that has the other needs a restart.
 - A node takes a leader's copy on that one node's word. A revoked leader is the case above. One that is not revoked can [write to the ledger](../../SECURITY.md#orders-that-a-node-has-not-seen) anyway, so a second word would add nothing.
 - A node that has kept back a signed revocation, which was never carried out, can show it. That shuts its subject out of another node's ledger ports until a restart, and can make that node set its log aside.
+
+The rule that replaced the lone witness, and the sources of an override, have not been attacked yet. Since the rule, two nodes with new disks are not misled at all, so
+`TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger` gives them old ones.

@@ -27,6 +27,11 @@ node, and a shorter limit would cut off slow links.
 
 A few packets on idle connections. On Linux, a request that a node leaves unread for 14 s, with its buffers full, is made again.
 
+## With packets really dropped
+
+The scripts that found the bug were run again, with each node in its own network namespace, on a busy machine. When a firewall forgot every connection, the longest gap between rounds of 5 s was 12 and 13 s in two runs. It had been 61 s.
+When one node's large packets were dropped, it was 9 to 13 s in three runs.
+
 ## The attack
 
 An independent check took the keep-alives and `TCP_USER_TIMEOUT` out, and `TestACallLeavesAConnectionWhosePacketsAreDropped` failed after a minute.

@@ -150,7 +150,7 @@ func (w *waiter) askAndNoteOutage(
 		wait = 0
 	}
 	encoded, err := w.askForManifest(ctx, node, n, detail, wait)
-	if refusal.Is(err, refusal.Unavailable) {
+	if err != nil && refusal.From(err).Code == refusal.Unavailable {
 		w.failedWaits.Add(1)
 	} else if ctx.Err() == nil {
 		w.failedWaits.Store(0)

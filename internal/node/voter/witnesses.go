@@ -155,7 +155,7 @@ func (w *witnesses) obstacle() string {
 	defer w.mu.Unlock()
 	if names := slices.Sorted(maps.Keys(w.refused)); len(names) > 0 {
 		return fmt.Sprintf("the ledger of %s comes from an override by way of %s, which had been revoked, so this node "+
-			"keeps its own: unless that override was yours, stop those nodes and move their ledger folders away",
+			"keeps its own: unless that override was yours, stop those nodes and move their data folders away",
 			strings.Join(names, ", "), w.refused[names[0]])
 	}
 	if len(w.unheard) > 0 {
