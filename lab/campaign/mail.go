@@ -27,8 +27,14 @@ func (t *turn) post(ctx context.Context) {
 		return
 	}
 	defer t.rotating.Unlock()
-	file := filepath.Join(t.scratch, "letters.mail")
-	e, err := t.writeLetters(file, (t.Number-t.terms.First)%rotateOneIn == 0 && !t.isRenewalUrgent())
+	t.unlessQuiet(func() { t.publishLetters(ctx) })
+}
+
+func (l *load) lettersFile() string { return filepath.Join(l.scratch, "letters.mail") }
+
+func (t *turn) publishLetters(ctx context.Context) {
+	file := t.lettersFile()
+	e, err := t.writeLetters(file, t.ordinal()%rotateOneIn == 0 && !t.isRenewalUrgent())
 	if err != nil {
 		t.abort(err)
 		return

@@ -24,6 +24,20 @@ func withRevocations(events []Event) []Event {
 	return events
 }
 
+// withForfeits returns the events with an outcome unknown if it only says that a forfeited round is gone.
+// Every other answer is still checked, so the round may not open again, or come back as another.
+func withForfeits(events []Event) []Event {
+	for _, loss := range only(events, Forfeit) {
+		for i, e := range events {
+			isGone := e.Outcome == refusal.Abandoned || e.Op == Submit && e.Outcome == refusal.RoundClosed
+			if isGone && e.Round == loss.Round && loss.Start < e.End {
+				events[i].Outcome = Unknown
+			}
+		}
+	}
+	return events
+}
+
 // checkRevoked requires that no update counts which a bank first sent after its
 // revocation. That an earlier receipt stands is the concern of checkSaved.
 func checkRevoked(r *record, complain complain) (applied int) {

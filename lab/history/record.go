@@ -58,6 +58,7 @@ const (
 	Exit      Op = "exit"      // a node with a sound disk ended by itself
 	Calm      Op = "calm"      // a time with no fault, long enough for a round
 	Excuse    Op = "excuse"    // the round need not publish or be readable, for the reason in Note
+	Forfeit   Op = "forfeit"   // an operator gave up Round, which had published, with the ledger that had it
 	Plaintext Op = "plaintext" // a bank was answered without TLS 1.3
 	Upgrade   Op = "upgrade"   // a node was started from another build than before
 	Lie       Op = "lie"       // the node in Nodes lied about Round; What says where, and Note how
