@@ -55,14 +55,22 @@ const (
 )
 
 var calamities = []workload.Action{
-	oldDisks, oldDisks, lastWitness, lastWitness, lostMajority, goneMajority, hastyOverride, needlessOverride,
-	failingLinks, usurper,
+	oldDisks, lastWitness, lostMajority, goneMajority, hastyOverride, needlessOverride, failingLinks, usurper,
+}
+
+// isTimeForCalamity is asked after each fault. A cluster that is being drained has its calamities between the drains.
+func (n *nemesis) isTimeForCalamity() bool {
+	return n.Calamities && !n.Administer && (n.OnlyCalamities != nil || n.calamityDraws.IntN(calamityOneIn) == 0)
 }
 
 // nextCalamity goes through all the calamities, in a random order, and reports whether the campaign can go on.
 func (n *nemesis) nextCalamity(ctx context.Context) bool {
-	if len(n.calamities) == 0 {
+	if len(n.calamities) == 0 && n.OnlyCalamities == nil {
 		n.calamities = shuffled(n, calamities)
+	} else if len(n.calamities) == 0 {
+		for _, name := range n.OnlyCalamities {
+			n.calamities = append(n.calamities, workload.Action(name))
+		}
 	}
 	action := n.calamities[0]
 	n.calamities = n.calamities[1:]

@@ -139,7 +139,7 @@ func (n *nemesis) strikeUntil(ctx context.Context, done func() bool) bool {
 		if (n.Disasters || n.Restores) && !n.strikeDisaster(ctx) {
 			return false
 		}
-		if n.Calamities && !n.Administer && n.calamityDraws.IntN(calamityOneIn) == 0 && !n.nextCalamity(ctx) {
+		if n.isTimeForCalamity() && !n.nextCalamity(ctx) {
 			return false
 		}
 	}

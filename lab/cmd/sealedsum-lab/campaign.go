@@ -71,6 +71,8 @@ func newCampaignCommand() *cobra.Command {
 		"keep a backup, and now and then destroy the cluster and restore it")
 	flags.BoolVar(&f.options.Calamities, "calamities", false,
 		"add several old or empty disks at once, links that fail one by one, and needless and lossy overrides")
+	flags.StringSliceVar(&f.options.OnlyCalamities, "only", nil,
+		"with --calamities, the `names` of the only ones to strike, in turn and in quick succession")
 	flags.BoolVar(&f.options.Liar, "liar", false, "have one node lie to banks and to its peers, and forge the ledger")
 	flags.StringVar(&f.cluster.OtherBinary, "other-build", "",
 		"another sealedsumd `program`, to and from which a node changes at every start")
@@ -81,7 +83,7 @@ func newCampaignCommand() *cobra.Command {
 	for _, local := range []string{"administer", "harsh", "second-model",
 		"dir", "nodes", "banks", "group-banks", "parameters", "profile",
 		"holders", "summed", "mail", "certificate-lifetime", "disasters", "restores", "other-build", "etcd", "liar",
-		"calamities"} {
+		"calamities", "only"} {
 		cmd.MarkFlagsMutuallyExclusive("kits", local)
 	}
 	for _, other := range []string{"restores", "calamities"} {
