@@ -225,7 +225,9 @@ func (n *nemesis) strikeOutage(ctx context.Context, action workload.Action) bool
 // awaitCopies returns once every node has all that it must hold, and all of the ledger.
 func (n *nemesis) awaitCopies(ctx context.Context) bool {
 	return n.expect(ctx, "three copies of everything", func(s *api.Status) bool {
-		return isWhole(s, n.nodes) && s.Disks != nil && s.Disks.SafeToRemoveOne
+		return isWhole(s, n.nodes) && !slices.ContainsFunc(s.Nodes, func(node api.NodeStatus) bool {
+			return node.Down && slices.Contains(n.nodes, string(node.Name))
+		})
 	}) && n.awaitLedger(ctx, n.nodes...)
 }
 
