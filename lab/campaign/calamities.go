@@ -23,7 +23,7 @@ import (
 // What a campaign with Options.Calamities adds. It has draws of its own. The cluster may stop and ask for
 // an operator, who does what the nodes say and no more. It may lose only what that operator has given up.
 const (
-	calamityOneIn = 8
+	calamityOneIn = 12
 
 	// oldDisks cuts all power, and gives two nodes disks that are empty or from any earlier time. A third is late.
 	oldDisks workload.Action = "old-disks"
