@@ -231,20 +231,17 @@ func (n *nemesis) awaitCopies(ctx context.Context) bool {
 	}) && n.awaitLedger(ctx, n.nodes...)
 }
 
-// awaitLedger returns once some nodes have followed the ledger as far as any had when it was called.
+// awaitLedger returns once each of some nodes has given a status, for which it must have caught up with the ledger.
 func (n *nemesis) awaitLedger(ctx context.Context, names ...string) bool {
-	var newest int64
-	return n.expect(ctx, fmt.Sprint(names, " to follow the ledger"), func(s *api.Status) bool {
-		revisions, highest := map[string]int64{}, int64(0)
-		for _, node := range s.Nodes {
-			if node.Health != nil {
-				revisions[string(node.Name)], highest = node.Health.Revision, max(highest, node.Health.Revision)
-			}
-		}
-		if newest == 0 {
-			newest = highest
-		}
-		return !slices.ContainsFunc(names, func(name string) bool { return revisions[name] < newest })
+	left := slices.Clone(names)
+	return n.await(ctx, fmt.Sprint(names, " to follow the ledger"), func() bool {
+		left = slices.DeleteFunc(left, func(name string) bool {
+			ctx, cancel := context.WithTimeout(ctx, callLimit)
+			defer cancel()
+			_, err := n.Operator.Conn(round.NodeName(name)).Status(ctx)
+			return err == nil
+		})
+		return len(left) == 0
 	})
 }
 
