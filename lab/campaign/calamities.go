@@ -259,9 +259,8 @@ func (o *outage) loseTwoDisks(ctx context.Context, voters []string) bool {
 }
 
 func (o *outage) overrideNeedlessly(ctx context.Context, voters []string) bool {
-	o.adviser, o.gone = voters[0], voters[1:2]
-	o.override(false)
-	o.gone = nil
+	o.adviser = voters[0]
+	o.tell([]string{o.adviser}, "override", "--gone", voters[1], "--disks-are-current")
 	if !o.fill(ctx) || !o.awaitCopies(ctx) {
 		return false
 	}
@@ -313,19 +312,27 @@ func (o *outage) strikeMajority(ctx context.Context, action workload.Action, vot
 	return true
 }
 
-// override restarts the adviser with an override.
+// override restarts the adviser with an override or, if some nodes are gone, all that are left.
+// Unless it gives up rounds, no disk is old.
 func (o *outage) override(givesUpRounds bool) {
-	args := []string{"override"}
+	args, told := []string{"override"}, []string{o.adviser}
 	if len(o.gone) > 0 {
 		args = append(args, "--gone", strings.Join(o.gone, ","))
+		told = slices.DeleteFunc(slices.Clone(o.nodes), func(name string) bool { return slices.Contains(o.gone, name) })
 	}
 	if givesUpRounds {
 		o.first, o.recordLoss = o.giveUpRounds(o.hold)
 		args = append(args, "--first-round", fmt.Sprint(o.first))
-		o.Add(history.Event{Op: history.Fault, Start: o.Now(), Note: string(lossyOverride), Nodes: []string{o.adviser}})
+		o.Add(history.Event{Op: history.Fault, Start: o.Now(), Note: string(lossyOverride), Nodes: told})
+	} else {
+		args = append(args, "--disks-are-current")
 	}
-	o.logf("%s: %s", o.adviser, strings.Join(args, " "))
-	restart, err := o.rig.WhileDown(o.onNode(args...), o.adviser)
+	o.tell(told, args...)
+}
+
+func (o *outage) tell(names []string, args ...string) {
+	o.logf("%v: %s", names, strings.Join(args, " "))
+	restart, err := o.rig.WhileDown(o.onNode(args...), names...)
 	o.must(errors.Join(err, restart()))
 }
 
@@ -356,7 +363,8 @@ func (o *outage) attend(ctx context.Context) bool {
 		if limited.Err() == nil {
 			advice = o.advice(limited)
 		}
-		isAdvised := strings.Contains(advice, "--first-round") && !o.survivable && o.first == 0
+		isAdvised := strings.Contains(advice, "--first-round") && !strings.Contains(advice, "--disks-are-current") &&
+			!o.survivable && o.first == 0
 		if match := silentNodes.FindStringSubmatch(advice); match != nil {
 			for name := range strings.SplitSeq(match[1], ", ") {
 				isAdvised = isAdvised && slices.Contains(o.gone, name)

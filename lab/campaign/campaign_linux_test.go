@@ -226,6 +226,22 @@ func TestEachDisasterUnderLoad(t *testing.T) {
 	}
 }
 
+// Each passes only if the cluster waits, names what it waits for, and then loses no more than the operator gave up.
+func TestCalamitiesUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	for _, action := range []workload.Action{lostMajority, hastyOverride} {
+		t.Run(string(action), func(t *testing.T) {
+			t.Parallel()
+			o := options(t, 0)
+			o.Calamities = true
+			runLocal(t, o, func(n *nemesis, ctx context.Context) bool { return n.strikeCalamity(ctx, action) })
+		})
+	}
+}
+
 func TestAgainstRunningCluster(t *testing.T) {
 	t.Parallel()
 	spec := clustertest.Small()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
@@ -83,6 +84,9 @@ func (l *load) rotate(ctx context.Context) {
 		if err == nil {
 			err = kit.InstallKey(b.Kit.Dir, key.ID(), key.Marshal(), 0)
 		}
+	}
+	if err == nil { // The authority must know the newest key, to confirm it after a restore.
+		err = kit.InstallNextKey(dealer.AuthorityDir(l.kits), key.ID(), key.Marshal())
 	}
 	if err != nil {
 		l.abort(err)
