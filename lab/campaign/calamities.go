@@ -34,7 +34,7 @@ const (
 	lostMajority workload.Action = "lost-majority"
 	// goneMajority is lostMajority, but they stay away until after the override, and come back with their disks.
 	goneMajority workload.Action = "gone-majority"
-	// hastyOverride is lastWitness, but the others of the majority stay away, and the operator does not wait for the last.
+	// hastyOverride is lastWitness, but the others stay away, and the operator does not wait for the last.
 	hastyOverride workload.Action = "hasty-override"
 	// needlessOverride names a sound node as gone while the ledger runs, and later gives up a sound round.
 	needlessOverride workload.Action = "needless-override"
@@ -88,8 +88,11 @@ func (n *nemesis) strikeCalamity(ctx context.Context, action workload.Action) bo
 	if !n.awaitHealth(ctx) {
 		return false
 	}
-	if action == usurper {
+	switch action {
+	case usurper:
 		return n.revokeNode(ctx, shuffled(n, n.nodes)[0])
+	case restore:
+		return n.restore(ctx)
 	}
 	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: n.nodes}
 	n.logf("%s", action)

@@ -209,8 +209,11 @@ func (n *nemesis) giveUpRounds(held *hold) (first round.Number, recordLoss func(
 		l.restoredAt.Store(uint64(first))
 		l.numbering.skip(lost+1, first)
 		// Readers ask about the number before the first, and check rotated looks at the one before that.
-		for _, number := range slices.Compact(slices.Sorted(slices.Values([]round.Number{lost, lost + 1, first - 2, first - 1}))) {
-			losses[l] = append(losses[l], history.Event{Op: history.Abandon, Start: l.Now(), Outcome: history.OK, Round: number})
+		numbers := []round.Number{lost, lost + 1, first - 2, first - 1}
+		slices.Sort(numbers)
+		for _, number := range slices.Compact(numbers) {
+			order := history.Event{Op: history.Abandon, Start: l.Now(), Outcome: history.OK, Round: number}
+			losses[l] = append(losses[l], order)
 		}
 		if r.published != 0 {
 			losses[l] = append(losses[l], history.Event{Op: history.Forfeit, Start: l.Now(), Round: r.published})
