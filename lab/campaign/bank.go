@@ -110,6 +110,9 @@ func (t *turn) beEarly(ctx context.Context) {
 	t.bank.SubmitOnce(ctx, callLimit, u)
 }
 
+// drill is the reason in the campaign's own orders to abandon a round.
+const drill = "a drill"
+
 // abandon gives the round up among its uploads, or races its publication.
 func (t *turn) abandon(ctx context.Context) {
 	if t.random.IntN(2) == 0 {
@@ -123,7 +126,7 @@ func (t *turn) abandon(ctx context.Context) {
 
 func (t *turn) orderAbandon(ctx context.Context) {
 	t.Persist(ctx, history.Event{Op: history.Abandon, Round: t.Number}, func(ctx context.Context, _ *history.Event) error {
-		return operate.Abandon(ctx, t.Operator, t.Number, "a drill")
+		return operate.Abandon(ctx, t.Operator, t.Number, drill)
 	})
 }
 

@@ -60,7 +60,7 @@ func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
 // A node with a read-only kit keeps its renewed certificate in its data folder.
 func TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 101", `with an empty disk: (?s).*the certificate of node node-1 expired`) {
+	if knownbug.Stands(t, "bug 101", `with an empty disk: (?s).*the certificate of node-1 expired`) {
 		return
 	}
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
