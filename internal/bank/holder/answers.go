@@ -30,8 +30,27 @@ func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader
 		return refusal.New(refusal.BadUpdate,
 			"%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
 	}
-	// A receipt from before a revocation stands. An added model's rounds have other numbers.
+	// A receipt from before a revocation stands. An added model's rounds have other numbers, so see isRevoked too.
 	return h.checkRevoked(by.Identity, func(at round.Moment) bool { return scope.Model == "" && scope.Round > at.Newest })
+}
+
+// isRevoked reports whether an upload's signer is revoked by now. The upload may be from before that, so the
+// holder keeps it. But it starts no round and counts towards no deletion, since the round may as well be invented.
+func (h *Holder) isRevoked(header holders.SignedHeader) bool {
+	id := header.ID()
+	by, err := h.Credentials.ForModel(header.Model).Verify(identity.Bank, holders.PurposeHeader, id[:], header.Signature)
+	return err != nil || h.checkRevoked(by.Identity, round.AtAnyMoment) != nil
+}
+
+// countInGoodStanding counts the banks that have signed one of some uploads with a certificate that is not revoked.
+func (h *Holder) countInGoodStanding(uploads []*upload) int {
+	banks := map[round.Bank]bool{}
+	for _, u := range uploads {
+		if !h.isRevoked(u.header) {
+			banks[u.header.Bank] = true
+		}
+	}
+	return len(banks)
 }
 
 // check takes in a new upload. The share is durable before the answer leaves.
@@ -88,6 +107,9 @@ func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
 func (h *Holder) screen(r *roundShares, u *upload, call *holders.Judge) error {
 	if err := h.disk.countVerdict(u.header.Header, round.HashOf(fmt.Append(u.id[:], call.Sketch))); err != nil {
 		return err
+	}
+	if r.isPushedOut.Load() {
+		return errNoShare // The count may have come too late to be noted.
 	}
 	err := r.Screen(u.id, u.header.Weight, call.Sketch, call.Parts)
 	if err == nil || errors.Is(err, sharing.ErrTooFewParts) {
@@ -154,7 +176,9 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 			h.Counts.Unmasked.Store(uint64(r.Round))
 		}
 		h.witness(r, set, call.Pledges)
-		go h.forgetBefore(r.Scope)
+		if h.countInGoodStanding(uploads) >= h.Terms.Quorum {
+			go h.forgetBefore(r.Scope)
+		}
 	}
 	return a, err
 }

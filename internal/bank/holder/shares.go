@@ -30,6 +30,8 @@ type roundShares struct {
 	// pledged is the set whose pledge is known to be durable. It saves a second sync while the banks wait.
 	pledged  atomic.Pointer[round.Hash]
 	unmasked atomic.Bool
+	// isPushedOut is set before the round is deleted for room.
+	isPushedOut atomic.Bool
 
 	mu    sync.Mutex
 	banks map[round.Bank]*bankShares
@@ -236,6 +238,15 @@ func (r *roundShares) bankNames() []round.Bank {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Collect(maps.Keys(r.banks))
+}
+
+func (r *roundShares) allUploads() (uploads []*upload) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(r.banks)) {
+		uploads = append(uploads, r.banks[name].uploads...)
+	}
+	return uploads
 }
 
 // oweIfSafe returns those of the seats to which the upload was not owed before.
