@@ -28,20 +28,25 @@ type gauge struct {
 	isShownOnly bool
 }
 
-// One key holder of four runs for only a fifth of the time, so it is always the last to answer.
+// One key holder of four runs for only a third of the time, so it is the last to answer. Every ten seconds it stops
+// for longer than the nodes wait for it.
 func TestEnduranceWithASlowKeyHolder(t *testing.T) {
 	if *enduranceRounds == 0 {
 		t.Skip("this takes half an hour: give -rounds 5000")
 	}
 	const stages = 10
 	spec := clustertest.Small()
-	spec.Holders, spec.Federation.Model = 4, model.Flat(2000)
+	spec.Holders, spec.Caps, spec.Federation.Model = 4, spec.Caps[:3], model.Flat(2000)
 	c := clustertest.Up(t, spec)
 	operator, tr := clustertest.Operator(t, c), startTraffic(t, c, len(spec.Caps))
 	go func() {
-		for slow := c.Holders()[3].Name; clock.Sleep(t.Context(), 50*time.Millisecond); {
+		slow := c.Holders()[3].Name
+		for i := 1; clock.Sleep(t.Context(), 15*time.Millisecond); i++ {
 			c.Signal(slow, syscall.SIGSTOP)
-			time.Sleep(200 * time.Millisecond)
+			time.Sleep(30 * time.Millisecond)
+			if i%200 == 0 {
+				time.Sleep(time.Second)
+			}
 			c.Signal(slow, syscall.SIGCONT)
 		}
 	}()
