@@ -231,13 +231,18 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 			"these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
 	}
 	among := round.Among(names)
+	// Honest banks may have got to different rounds before a restore, but not to different results of one.
+	firstAt := map[round.Number]*upload{}
 	for _, u := range uploads {
+		firstAt[u.header.Lost.Round] = cmp.Or(firstAt[u.header.Lost.Round], u)
 		if u.header.Among != (round.Hash{}) && u.header.Among != among {
 			return nil, set, refusal.New(refusal.Terms, "%s signed for a sum among other banks than these", u.header.Bank)
 		}
 		if first := uploads[0].header; u.header.Previous != first.Previous {
-			return nil, set, refusal.New(refusal.Stale,
-				"%s and %s have been shown different histories", first.Bank, u.header.Bank)
+			return nil, set, differentHistories(first.Bank, u.header.Bank)
+		}
+		if first := firstAt[u.header.Lost.Round].header; u.header.Lost != first.Lost {
+			return nil, set, differentHistories(first.Bank, u.header.Bank)
 		}
 		if !u.header.Terms.MetBy(weights) {
 			return nil, set, refusal.New(refusal.Terms,
@@ -245,4 +250,8 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 		}
 	}
 	return uploads, round.HashOf(ids), nil
+}
+
+func differentHistories(a, b round.Bank) error {
+	return refusal.New(refusal.Stale, "%s and %s have been shown different histories", a, b)
 }
