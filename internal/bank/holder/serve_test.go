@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -157,4 +158,22 @@ func TestAnAnswerIsSentAgainOnlyIfThatMayHelp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneNodeCannotTakeAnotherOffAHoldersDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var polls atomic.Int64
+		server, _, stop := serve(t, localFiles{}, scriptedNode{calls: func() (api.Calls, error) {
+			if polls.Add(1) == 1 {
+				return api.Calls{Nodes: []api.Address{{Name: "honest", URL: "https://honest"}}}, nil
+			}
+			return api.Calls{Nodes: []api.Address{{Name: "first", URL: "https://first"}}}, nil
+		}})
+		time.Sleep(time.Minute)
+		stop()
+		saved := server.holder.disk.readNodes()
+		if !slices.Contains(saved, kit.Address{Name: "honest", URL: "https://honest"}) {
+			t.Errorf("after a restart it would know only of %v", saved)
+		}
+	})
 }

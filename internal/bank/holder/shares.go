@@ -106,7 +106,12 @@ func (r *roundShares) keep(s holders.Share) (*upload, error) {
 	u.saving.Lock()
 	defer u.saving.Unlock()
 	if !u.saved {
-		err = r.disk.writeShares(r.Scope, u.id, savedShares{Header: s.Header, Sealed: map[int][]byte{r.Index: s.Sealed}})
+		saved := savedShares{Header: s.Header, Sealed: map[int][]byte{r.Index: s.Sealed}}
+		// The file may be sound, with other holders' shares, although an earlier read failed.
+		if kept, err := r.disk.readSharesOf(r.Scope, u.id); err == nil {
+			saved.Sealed, saved.Copies = withMore(saved.Sealed, kept.Sealed), kept.Copies
+		}
+		err = r.disk.writeShares(r.Scope, u.id, saved)
 		u.saved = err == nil
 	}
 	return u, err
