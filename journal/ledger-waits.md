@@ -29,6 +29,7 @@ within its power to stop the service.
 | --- | --- | --- |
 | a power cut after which one of five voters stays dead | went on after 5 s | an override, which loses nothing |
 | a power cut while one of three, four or five nodes is dead, and not yet drained | went on | an override |
+| one of three nodes is dead, and another comes back with an old or empty disk | went on | an override on that node, which loses nothing |
 | two of three voters lose their disks | went on, perhaps without their last writes | an override that gives up the open round |
 | a power cut while one of six or more nodes is dead, and its vote has moved | went on | goes on |
 

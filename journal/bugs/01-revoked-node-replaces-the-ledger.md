@@ -54,7 +54,7 @@ The voters' simulation has a revoked node that overrides, in `TestDisasters`.
 One file is written for each order, and a start takes one more call to each of up to eight nodes. The peer port has a new call, without which a node cannot join. Greetings and reports name the sources of an override.
 The data folder has `orders/`, `ledger/relied` and, for a moment, `ledger/misled`.
 
-With one node of three dead, a second that comes back with an old or empty disk waits for the dead one, or for an operator. It used to go on.
+With one node of three dead, a second that comes back with an old or empty disk waits for the dead one, or for an operator. It used to go on (`TestAnEmptyDiskBesideADeadNodeWaitsAndLosesNothing`).
 An override must be given on every node that is left, and on new nodes that join a lone survivor.
 
 ## The attack

@@ -22,15 +22,13 @@ The nodes cannot know the highest round that was opened, so that number is the o
 
 A disk can also go back without a trace. With one voter of three gone, one such disk and a third voter that was behind, the survivors are just as they would be if a round had never happened, and
 the override used to open it again. So it now does nothing either when the voters that are gone or have lost their logs, and any one more, could have been a majority.
-Then `--first-round` is always safe. But it drops the confirmed receipts of the open round, also in the usual case in which nothing is lost. Only the operator can know that no disk was put back,
+The same holds if as many nodes are gone, with or without a vote, as make a majority. Then `--first-round` is always safe. But it drops the confirmed receipts of the open round, also in the usual case in which nothing is lost. Only the operator can know that no disk was put back,
 and may say so with `--disks-are-current`, which keeps them all. Like the first round, that is taken on trust. Two silently old disks beside one gone voter of five are [bug 7](07-evidence-of-a-loss.md).
-
-Every node that is left is now told to override. A voter goes before a node that nobody waits for, or both could act if one did not hear the other.
 
 ## The tests
 
 `TestAnOverrideDoesNotPublishARoundASecondTime`, `TestAnOverrideThatMayLoseWritesGivesUpTheRoundsInDoubt` and the runbook's three scripts for an override in `lab/fault`, and `TestOverrideLeadsToNoSecondSumOfARound` in `lab/liar`.
-For the old disk: `TestAnOverrideBesideASilentlyOldDiskLosesNothing`, `TestWhenANodeOverrides` and the simulation's `TestDisasters`. For the order: `TestANodeWithoutAVoteLeavesTheOverrideToAVoter`.
+For the old disk: `TestAnOverrideBesideASilentlyOldDiskLosesNothing`, `TestWhenANodeOverrides` and the simulation's `TestDisasters`.
 
 ## The cost
 

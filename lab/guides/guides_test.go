@@ -257,7 +257,7 @@ func TestLostMachineInAPowerCut(t *testing.T) {
 		t.Fatal("the ledger goes on without an override")
 	}
 
-	g.says("Stop one of the nodes that are left, tell it which are gone, and start it again")
+	g.says("Stop the nodes that are left, give each of them the same command, and start them again")
 	g.says("If writes may be lost, add `--first-round N`")
 	f.must(f.first.Stop(clustertest.Context(t), "node-1", "node-2"))
 	for _, kit := range f.kits("nodes/*") {

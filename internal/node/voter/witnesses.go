@@ -160,7 +160,7 @@ func (w *witnesses) obstacle() string {
 	}
 	if len(w.unheard) > 0 {
 		return fmt.Sprintf("too few nodes have told it who is revoked, and there is no answer from %s: start what is "+
-			"missing or, if it is lost for good, override with --gone on every node that is left",
+			"missing or, if it is lost for good, override with --gone on this node",
 			strings.Join(w.unheard, ", "))
 	}
 	return ""

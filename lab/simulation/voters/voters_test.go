@@ -123,8 +123,8 @@ var disasterBugs = []plantedBug{
 	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
 	{"an override gives up no round (bug 6)", "compare.go", "!hasRoomToLeap(c.term)\n",
 		"!hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
-	{"an override trusts every disk (bug 6)", "machine.go", "|| m.first.restsOnOneDisk",
-		"|| !$ && m.first.restsOnOneDisk"},
+	{"an override trusts every disk (bug 6)", "machine.go", "|| m.first.restsOnDisks",
+		"|| !$ && m.first.restsOnDisks"},
 }
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.

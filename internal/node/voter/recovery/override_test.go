@@ -31,6 +31,8 @@ func TestWhenANodeOverrides(t *testing.T) {
 	}
 	withSpare := told(a, false, "d")
 	withSpare.Candidates = []Peer{{Name: "d"}}
+	withSpares := told(a, false, "d", "e")
+	withSpares.Candidates = []Peer{{Name: "d"}, {Name: "e"}}
 	alone := idle("a", 10)
 	alone.Log.Members = membersNamed("a")
 	for name, tc := range map[string]struct {
@@ -40,6 +42,8 @@ func TestWhenANodeOverrides(t *testing.T) {
 		"the gone voter alone is missing":  {[]Report{current(told(a, false, "c")), b}, ""},
 		"one old disk would lose a write":  {[]Report{told(a, false, "c"), b}, "--disks-are-current"},
 		"the gone node had no vote":        {[]Report{withSpare, b, c}, ""},
+		"two such may have had votes":      {[]Report{withSpares, b, c}, "--disks-are-current"},
+		"but not if no disk is old":        {[]Report{current(withSpares), b, c}, ""},
 		"current disks are too few":        {[]Report{current(told(a, false, "b", "c"))}, "--first-round"},
 		"another voter is late":            {[]Report{told(a, true, "c")}, "no answer from b"},
 		"a write may be lost":              {[]Report{told(a, false, "b", "c")}, "--first-round"},
