@@ -17,11 +17,11 @@ The mod gives the app a content of its own making.
 
 | the server can send | what becomes of it |
 | --- | --- |
-| a query, or any other kind but training and evaluation | refused |
-| the round to start from, the round for metrics, and `server-round` | used, if they are whole numbers |
+| a query, a named action, or any other kind but training and evaluation | refused |
+| the round to start from, and the round for metrics | used, if they are whole numbers |
 | a request for averages | answered only for the round that has the bank's last metrics, and only for the bank's own question |
 | the name of the weight | refused unless it is the mod's `weight_key` |
-| arrays, metrics, settings and the names of records | dropped |
+| arrays, metrics, settings, `server-round` and the names of records | dropped |
 
 A setting is dropped because a learning rate of 0 at all banks but one would make the average that bank's update. The
 app's code and the run's own settings come from the server's side, and a bank must review them.
@@ -42,3 +42,7 @@ says so if it is given any.
 An independent check read the mod. No array or setting of the server's reaches the app. The message's own type and
 `server-round` still do, and a server can give each bank another. So an app should not choose its learning rate by
 `server-round`. No new attack was run.
+
+Both are now closed: the mod refuses a type such as `train.frozen`, and works out `server-round` from the round of the bank's own base.
+So that number no longer starts at 1 in a second run. `test_a_server_chooses_neither_the_apps_count_of_rounds_nor_its_way_to_train`
+failed before. This has not been attacked yet. FLARE's script still gets the server's count of rounds, which FLARE's own code reads too.
