@@ -70,8 +70,8 @@ func TestRestore(t *testing.T) {
 // resume has the rounds of both models go on after a restore or an override.
 func (f *federation) resume(g *guide) {
 	f.Helper()
-	f.run("sealedsum key confirm --authority kits/authority --first-round 5000 --out confirmation.json")
-	resume := g.command("sealedsum round resume") + " --confirmation confirmation.json"
+	f.run(g.command("sealedsum key confirm"))
+	resume := g.command("sealedsum round resume")
 	f.run(resume)
 	f.run(resume + " --model cards")
 }
