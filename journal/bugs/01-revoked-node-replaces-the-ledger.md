@@ -20,6 +20,7 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 - Two nodes that have both missed a revocation are still each other's second witness. So a node notes its witnesses before it takes a log, and through which nodes word of an override came to it, and when.
   It passes that on with the word. If a greeting shows that one of them had been revoked by then, and its own orders lack that, it starts again and sets its ledger aside.
 - A node that has the revocation does not follow an override that came that way, whatever that ledger now holds. It keeps its own log, greets those nodes, and names them in its `/readyz`.
+  So does one that has only been shown the revocation, if they lack it.
 - A node gives up its log only when a second running member confirms that its vote has moved. A report counts only under the name in its certificate.
 - A revoked node exits when two others refuse it. When one does, its `/readyz` says that, in place of the advice to override.
 - Orders from before a restore give way only to a restore that an operator has signed for. The node's note of what it has vouched for follows, so it goes back to work.

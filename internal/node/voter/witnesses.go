@@ -80,6 +80,18 @@ type greeting struct {
 type hearing struct {
 	Certificate []byte
 	At          time.Time
+	// IsKnownRevoked says, among the sources that a node passes on, that its own orders had revoked that one by then.
+	IsKnownRevoked bool `json:",omitempty"`
+}
+
+// ownSources returns this node's sources as it passes them on.
+func (v *Voter) ownSources() []hearing {
+	sources := v.known.sources()
+	for i := range sources {
+		sources[i].IsKnownRevoked = v.cfg.Revocations != nil &&
+			firstRevoked(sources[i:i+1], v.cfg.Revocations.WereKept) != ""
+	}
+	return sources
 }
 
 // firstRevoked names the first node that had been revoked when it was heard, if any had.
@@ -129,8 +141,15 @@ func (v *Voter) checkBelieved(cert *x509.Certificate) error {
 // checkSources fails for a node whose ledger would supplant this one's, and came from a node that was revoked by then.
 func (v *Voter) checkSources(name string, theirs recovery.Position, sources []hearing) error {
 	revoked := ""
-	if own, _ := v.known.membership(); v.cfg.Revocations != nil && own.At.Index > 0 && theirs.Supplants(own.At) {
-		revoked = firstRevoked(sources[max(len(sources)-maxSources, 0):], v.cfg.Revocations.WereKept)
+	if own, _ := v.known.membership(); v.cfg.Revocations != nil && theirs.Supplants(own.At) {
+		sources = sources[max(len(sources)-maxSources, 0):]
+		if own.At.Index > 0 {
+			revoked = firstRevoked(sources, v.cfg.Revocations.WereKept)
+		}
+		// Hearsay counts only against a node that lacks the revocation, and is about to learn that it was misled.
+		// Otherwise an operator's slow clock could keep every new node out of a sound cluster.
+		unknown := slices.DeleteFunc(slices.Clone(sources), func(h hearing) bool { return h.IsKnownRevoked })
+		revoked = cmp.Or(revoked, firstRevoked(unknown, v.cfg.Revocations.WereMissed))
 	}
 	w := &v.witnesses
 	w.mu.Lock()
@@ -275,7 +294,7 @@ func (v *Voter) noteWitnesses() error {
 		return nil
 	}
 	for name, cert := range w.heard {
-		w.reliedOn[name] = hearing{cert.Raw, w.heardAt}
+		w.reliedOn[name] = hearing{Certificate: cert.Raw, At: w.heardAt}
 	}
 	return v.folder.WriteNote(reliedOnNote, w.reliedOn)
 }
@@ -294,7 +313,7 @@ func (v *Voter) noteMisled() error {
 func (v *Voter) ownGreeting() []byte {
 	known, _ := v.known.membership()
 	// Strings and JSON always encode, and so do times that were decoded.
-	data, _ := json.Marshal(greeting{v.cfg.Self, v.cfg.Revocations.Encode(), known.At, v.known.sources()})
+	data, _ := json.Marshal(greeting{v.cfg.Self, v.cfg.Revocations.Encode(), known.At, v.ownSources()})
 	return data
 }
 

@@ -111,8 +111,9 @@ func (g greeters) greets(from, to *Voter) {
 }
 
 func (g greeters) reports(from, to *Voter) error {
-	r := sourcedReport{from.idleReport(), from.known.sources()}
-	return cmp.Or(to.learnFrom(r, hearing{g.certs[r.Name].Raw, time.Now()}), to.known.save())
+	r := sourcedReport{from.idleReport(), from.ownSources()}
+	source := hearing{Certificate: g.certs[r.Name].Raw, At: time.Now()}
+	return cmp.Or(to.learnFrom(r, source), to.known.save())
 }
 
 func hasLog(v *Voter) bool { return v.copy.Log.Last().Index > 0 }
@@ -218,6 +219,10 @@ func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 		}
 		if why := k.witnesses.obstacle(); strings.Contains(why, "by way of r") == tc.follows {
 			t.Errorf("%s: k says %q", name, why)
+		}
+		empty := g.start("c", "")
+		if g.greets(k, empty); (g.reports(tc.other, empty) != nil) != tc.resets {
+			t.Errorf("%s: a node that has only heard of the revocation says %q", name, empty.witnesses.obstacle())
 		}
 		g.greets(k, tc.other)
 		again := g.restart(tc.other)
