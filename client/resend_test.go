@@ -2,9 +2,14 @@ package client_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -35,8 +40,170 @@ func TestALostPieceIsNoticedThoughTheFirstTwoNodesLackNothing(t *testing.T) {
 			}
 			e.answer = must.Get(json.Marshal(info))
 		})
-		if isOver, isLacking := w.operator.NeedOfUpdate(w.Context(), 1); isOver || !isLacking {
-			w.Errorf("a replica lacks a piece, and the caller finds isOver %v and isLacking %v", isOver, isLacking)
+		if need := w.operator.NeedOfUpdate(w.Context(), 1, wait); need.IsOver || !need.IsLacking() {
+			w.Errorf("a replica lacks a piece, and the caller finds %+v", need)
+		}
+	})
+}
+
+// loss plays a cluster in which no round retires, and notes where the first bank offers pieces again.
+type loss struct {
+	*world
+	mu sync.Mutex
+	// asked has the nodes in the order in which the bank has first asked them about the round.
+	asked, offeredTo []string
+	// hasBegun is set by the bank's first commit after the rounds have been played.
+	hasPlayed, hasBegun bool
+}
+
+// lose has rounds up to n publish, and then lets say change what the nodes answer about them. place is the node's
+// place in asked, which counts from the bank's next commit. If say returns false, the node stays silent.
+func (w *world) lose(n uint64, say func(place int, info *api.RoundInfo) bool) *loss {
+	l := &loss{world: w}
+	w.intercept(func(e *exchange) {
+		e.deliver()
+		if e.from.Name == bankName(0) && !l.tamper(e, n, say) {
+			<-e.Context().Done()
+			e.status = 0
+		}
+	})
+	for i := range n {
+		w.play(i+1, 0, 1, 2)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hasPlayed = true
+	return l
+}
+
+func (l *loss) tamper(e *exchange, n uint64, say func(int, *api.RoundInfo) bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	node := e.URL.Hostname()
+	l.hasBegun = l.hasBegun || l.hasPlayed && strings.HasSuffix(e.URL.Path, "/commit")
+	if l.hasBegun && isOffer(e, n) {
+		l.offeredTo = append(l.offeredTo, node)
+	}
+	var info api.RoundInfo
+	if strings.Count(e.URL.Path, "/") != 3 || !strings.HasPrefix(e.URL.Path, "/v1/rounds/") ||
+		e.status != http.StatusOK || json.Unmarshal(e.answer, &info) != nil || info.Phase == round.Open {
+		return true
+	}
+	info.Phase = round.Published
+	if l.hasBegun && !slices.Contains(l.asked, node) {
+		l.asked = append(l.asked, node)
+	}
+	answers := !l.hasBegun || say(slices.Index(l.asked, node), &info)
+	e.answer = must.Get(json.Marshal(info))
+	return answers
+}
+
+func isOffer(e *exchange, n uint64) bool {
+	return strings.HasPrefix(e.URL.Path, fmt.Sprintf("/v1/rounds/%d/", n)) &&
+		(strings.Contains(e.URL.Path, "/acks/") || strings.Contains(e.URL.Path, "/pieces/"))
+}
+
+// wantOfferAt wants the bank to have offered a piece to the node at a place.
+func (l *loss) wantOfferAt(place int) {
+	l.Helper()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.asked) <= place || !slices.Contains(l.offeredTo, l.asked[place]) {
+		l.Errorf("the bank asked %v, of which number %d lacks a piece, and offered it to %v", l.asked, place+1, l.offeredTo)
+	}
+}
+
+func TestASilentReplicaOfOneRoundKeepsNoLaterRoundFromBeingMended(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		l := w.lose(2, func(place int, info *api.RoundInfo) bool {
+			if info.Round == 2 {
+				info.Lacking = []int{0}
+			}
+			return info.Round == 2 || place != 2
+		})
+		w.submit(3, 0)
+		l.wantOfferAt(0)
+	})
+}
+
+func TestAPausedNodeThatIsAskedFirstKeepsNoRoundFromBeingMended(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		l := w.lose(1, func(place int, info *api.RoundInfo) bool {
+			if place == 2 {
+				info.Lacking = []int{0}
+			}
+			return place != 0
+		})
+		w.submit(2, 0)
+		l.wantOfferAt(2)
+	})
+}
+
+func TestALyingNodeKeepsNoRoundFromBeingMended(t *testing.T) {
+	for name, lie := range map[string]func(*api.RoundInfo){
+		"that it has retired": func(info *api.RoundInfo) { info.Phase = round.Retired },
+		"that it is open":     func(info *api.RoundInfo) { info.Phase = round.Open },
+		"of its replicas":     func(info *api.RoundInfo) { info.PieceReplicas[0] = round.ReplicaSet{} },
+		"that they are down": func(info *api.RoundInfo) {
+			for i := range info.Nodes {
+				info.Nodes[i].Down = true
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 3, 0), func(w *world) {
+				l := w.lose(1, func(place int, info *api.RoundInfo) bool {
+					if place == 0 {
+						lie(info)
+					} else if place == 2 {
+						info.Lacking = []int{0}
+					}
+					return true
+				})
+				w.submit(2, 0)
+				l.wantOfferAt(2)
+			})
+		})
+	}
+}
+
+// The node at which the bank waits never says that the round has closed.
+func TestAWaitingBankMendsARoundThatOneNodeCallsOpen(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.submit(1, 0)
+		var hasOffered atomic.Bool
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			if isOffer(e, 1) {
+				hasOffered.Store(true)
+			}
+			if info := new(api.RoundInfo); e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
+				info.Phase, info.Lacking = round.Closed, []int{0}
+				e.answer = must.Get(json.Marshal(info))
+			}
+		})
+		_, _ = w.bank(0).Fetch(w.Context(), 1, wait) // The round has no quorum.
+		if !hasOffered.Load() {
+			w.Error("the bank has offered nothing")
+		}
+	})
+}
+
+// Any node can have a bank send it pieces. This one takes them, and never answers.
+func TestANodeThatAsksForPiecesHoldsNoSubmitUpForLong(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.lose(1, func(_ int, info *api.RoundInfo) bool { info.Lacking = []int{0}; return true })
+		lose := w.tamper
+		w.intercept(func(e *exchange) {
+			if isOffer(e, 1) {
+				<-e.Context().Done()
+			} else {
+				lose(e)
+			}
+		})
+		began := time.Now()
+		if w.submit(2, 0); time.Since(began) > time.Minute {
+			w.Errorf("the submit took %v", time.Since(began))
 		}
 	})
 }

@@ -44,11 +44,11 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 
 // AwaitAndMend is Await for a bank that still has its update. Two disks that are lost
 // within seconds of its receipt can take a piece with them, and the round then stays
-// closed. In that case it calls resend, which should offer those shards to [Cluster.Resend].
+// closed. In that case it calls resend, which should pass the update to [Cluster.Mend].
 func (c *Cluster) AwaitAndMend(
-	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, shards []int),
+	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, need Need),
 ) (*Publication, error) {
-	w, wasClosed := &waiter{Cluster: c}, false
+	w, wasClosed, askedAt := &waiter{Cluster: c}, false, c.env.Now()
 	for until := c.env.Now().Add(wait); ; {
 		began := c.env.Now()
 		err := w.poll(ctx, n, min(max(until.Sub(began), 0), pollFor))
@@ -63,37 +63,15 @@ func (c *Cluster) AwaitAndMend(
 			c.env.Sleep(ctx, pause)
 		}
 		// Nearly every round publishes within one poll of its close, and then this costs nothing.
-		if wasClosed && resend != nil {
-			if shards := c.lackingShards(ctx, n); len(shards) > 0 {
-				resend(ctx, shards)
+		// That the round is still open is one node's word, so the bank also asks now and then.
+		if resend != nil && n != 0 && (wasClosed || c.env.Now().Sub(askedAt) >= timing.Idle) {
+			if need := c.NeedOfUpdate(ctx, n, timing.LedgerRequest); need.IsLacking() {
+				resend(ctx, need)
 			}
+			askedAt = c.env.Now()
 		}
 		wasClosed = refusal.From(err).Closed
 	}
-}
-
-// lackingShards asks each of the bank's replicas which of its pieces that one can get
-// from nowhere. One that does not answer is asked again next time.
-func (c *Cluster) lackingShards(ctx context.Context, n round.Number) []int {
-	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
-	defer cancel()
-	info, err := c.Round(ctx, n)
-	if err != nil {
-		return nil
-	}
-	var asking sync.WaitGroup
-	lacking := make([][]int, len(info.Nodes))
-	for i, address := range info.Nodes {
-		if node := c.nodes.conn(address.Name); node != nil && !address.Down && info.Uses(address.Name) {
-			asking.Go(func() {
-				if answer, err := node.Round(ctx, n); err == nil {
-					lacking[i] = answer.Lacking
-				}
-			})
-		}
-	}
-	asking.Wait()
-	return slices.Concat(lacking...)
 }
 
 // waiter is one wait for a manifest.
@@ -252,28 +230,3 @@ func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 
 // HasRetired reports whether a node said, during the wait, that the round had retired.
 func (p *Publication) HasRetired() bool { return p.info != nil && p.info.Phase == round.Retired }
-
-// NeedOfUpdate asks two nodes about a round to which the bank has sent an update. It isOver if both are sure that
-// it has retired, has expired or was abandoned. It isLacking if a replica can get a piece of that update from nowhere.
-func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number) (isOver, isLacking bool) {
-	isOver = true
-	isPublished := false
-	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
-		info, err := conn.Round(ctx, n)
-		if refusal.Is(err, refusal.Expired, refusal.Abandoned) {
-			isOver = isOver && !refusal.From(err).InDoubt
-			return nil
-		}
-		if err == nil {
-			isOver = isOver && info.Phase == round.Retired && !info.InDoubt
-			isLacking = isLacking || len(info.Lacking) > 0
-			isPublished = isPublished || info.Phase == round.Published
-		}
-		return err
-	})
-	// Only a shard's own replicas know what they lack, and those two nodes may be none of them.
-	if isPublished && !isLacking {
-		isLacking = len(c.lackingShards(ctx, n)) > 0
-	}
-	return isOver && err == nil, isLacking
-}
