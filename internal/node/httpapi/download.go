@@ -23,7 +23,7 @@ import (
 const banksWorthCompressing = 2000
 
 func (s *Server) ping(c *call) error {
-	c.w.WriteHeader(http.StatusNoContent)
+	s.calls.AnswerPing(c.w, c.Request)
 	return nil
 }
 

@@ -101,6 +101,7 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*http.Response) error) error {
 	// The end of a handshake is a sign of life, and saves a ping and the handshake that it would need.
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		watch.socket.Store(socketOf(got.Conn))
 		if !got.Reused {
 			watch.progress()
 		}
@@ -113,8 +114,9 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		return err
 	}
 	if r.Header != nil {
-		req.Header = r.Header
+		req.Header = r.Header.Clone()
 	}
+	req.Header.Set(headerCall, watch.name)
 	// Every call is safe to repeat. Saying so lets net/http resend one that met
 	// a pooled connection which the node had already closed.
 	req.Header["Idempotency-Key"] = nil
