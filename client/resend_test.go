@@ -207,3 +207,28 @@ func TestANodeThatAsksForPiecesHoldsNoSubmitUpForLong(t *testing.T) {
 		}
 	})
 }
+
+// The node that is asked first says that the round is open, and the others that it has closed.
+func TestALyingNodeKeepsNoBankFromSendingItsSharesAgain(t *testing.T) {
+	inMemory(t, specOf(3, 3, 4), func(w *world) {
+		w.submit(1, 0)
+		var liar atomic.Value
+		var hasSent atomic.Bool
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			if e.URL.Path == "/v1/rounds/1/shares" {
+				hasSent.Store(true)
+			}
+			if info := new(api.RoundInfo); e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
+				if liar.CompareAndSwap(nil, e.URL.Host); liar.Load() != e.URL.Host {
+					info.Phase = round.Closed
+				}
+				e.answer = must.Get(json.Marshal(info))
+			}
+		})
+		bank := w.bank(0)
+		if _, err := bank.Submit(w.Context(), 1, 1, constant(bank, 0.01)); !hasSent.Load() {
+			w.Errorf("the bank has sent no shares: %v", err)
+		}
+	})
+}

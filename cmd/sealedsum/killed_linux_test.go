@@ -182,7 +182,9 @@ func isStep(thread int, call syscallInfo) bool {
 }
 
 // runTo runs the command in a new copy, and calls atStep once it has made so many steps.
-func (p procedure) runTo(t *testing.T, step int, atStep func(dir string) (mayGoOn bool)) (dir string, reached, ok bool) {
+func (p procedure) runTo(
+	t *testing.T, step int, atStep func(dir string) (mayGoOn bool),
+) (dir string, reached, ok bool) {
 	dir = filepath.Join(t.TempDir(), "copy")
 	must.Do(exec.Command("cp", "-Rp", p.start, dir).Run())
 	wasKilled, hasFailed := trace(t, p.command(dir), func(thread int, call syscallInfo) bool {

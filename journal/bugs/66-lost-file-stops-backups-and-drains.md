@@ -26,6 +26,7 @@ The result of a round that has not retired is never called lost, because the ban
 `TestBackupSavesWhatIsLeftWhenOneResultIsLost`, `TestDrainDoesNotWaitForAManifestThatTheLeavingNodeLacksToo`, `TestDrainDoesNotWaitForARetainedRoundWhoseManifestIsLost`,
 `TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode`
 and `TestAFileIsNotLostWhileADiskFailsToReadIt`.
+`node drain` ends by naming what it went on without, which `TestADrainAndABackupGoOnWithoutALostResultOrLostSignaturesAndNameThem` shows.
 
 ## The cost
 

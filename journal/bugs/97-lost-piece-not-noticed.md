@@ -1,6 +1,6 @@
 # Bug 97: A bank does not notice that a published round has lost its piece
 
-Status: partly mended.
+Status: mended.
 
 **How it showed.** `TestABankMendsAnEarlierRoundWhenItSubmitsToTheNext` failed in one run of CI, and hung in one of ten more. A published round had lost
 two disks, and stayed unreadable while the bank that could mend it went on to later rounds. In the cluster that hung, the bank still had its ciphertext.
@@ -9,17 +9,25 @@ The shard's three replicas said that they lacked its piece, and the other two no
 **The cause.** The mend of [bug 15](15-result-lost-though-banks-could-mend-it.md) asked two nodes whether a piece was lacking. But a node tells only of what it lacks itself.
 With five nodes or more, the two may both be no replica of that shard.
 
-**The fix.** If the round has published and not retired, `NeedOfUpdate` also asks the round's replicas.
+**The fix.** `NeedOfUpdate` asks two nodes at once, and another each half second until two have answered. It also asks every replica that any answer names, unless that answer calls the round open.
+`Mend` sends a piece to the very node that lacks it, since a liar could take it and pass nothing on. A bank asks about all its earlier rounds at once, 32 at a time, and each has its own 2 s.
 
-**The test.** `TestALostPieceIsNoticedThoughTheFirstTwoNodesLackNothing` fails without the fix. The test on real processes is unchanged.
+The same cause had three more effects. A waiting bank asked only if the node at which it waited called the round closed; it now also asks once a minute. It sent the key holders' shares again only if one node called the round closed; now either of two will do.
+And a node that asked for a piece, and never took it, held a submit up for minutes.
 
-**The cost.** While an earlier round has not retired, a submit or fetch makes one more call to each of its replicas. A paused replica can hold that up for 2 s.
+**The tests.** Each of these fails without the fix: `TestALostPieceIsNoticedThoughTheFirstTwoNodesLackNothing`, `TestASilentReplicaOfOneRoundKeepsNoLaterRoundFromBeingMended`,
+`TestAPausedNodeThatIsAskedFirstKeepsNoRoundFromBeingMended`, `TestALyingNodeKeepsNoRoundFromBeingMended`, `TestAWaitingBankMendsARoundThatOneNodeCallsOpen`,
+`TestALyingNodeKeepsNoBankFromSendingItsSharesAgain` and `TestANodeThatAsksForPiecesHoldsNoSubmitUpForLong`. They change the nodes' answers on the way. The test on real processes is unchanged.
+
+**The cost.** While an earlier round has not retired, a submit or fetch makes one more call to each of its replicas. A paused replica can hold that up for 2 s. A waiting bank makes two more calls a minute.
+A piece that three replicas lack may be sent three times. Any node can have a bank send its ciphertext again, for 30 s plus twice the time that the call's own transfer took.
 
 ## The attack
 
-An independent check read the fix, and ran nothing. It found these, which are not mended and have no test:
+An independent check read the fix, and ran nothing. It found these in the first fix, which only asked a published round's replicas too:
 
 - All of a bank's earlier rounds share the 2 s. A silent replica of the oldest can use them up, so later rounds wait until that round retires or the node is marked down.
-  The fix brought this in. It is kept, since the bug that it mends could leave a round unreadable for good. Asking about all the rounds at once would end it.
 - A paused node among the first two that are asked uses up the 2 s too, and leaves the question to the bank's next call.
 - The bank takes the round's phase and replicas from one node, so a liar can keep it from sending the piece again.
+
+All three are now mended, as above. The new mend has not been attacked yet.

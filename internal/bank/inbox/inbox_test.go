@@ -178,7 +178,8 @@ func TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast(t *testing.T) {
 	if err := f.accept("alder", f.rotate(), ""); err != nil {
 		t.Fatalf("the bank lacks the new key: %v", err)
 	}
-	if keys := must.Get(must.Get(kit.Open(f.kit("alder"))).SecretKeys()); !bytes.Equal(keys[1], f.dealer().Key().Marshal()) {
+	keys := must.Get(must.Get(kit.Open(f.kit("alder"))).SecretKeys())
+	if !bytes.Equal(keys[1], f.dealer().Key().Marshal()) {
 		t.Error("the bank's second key is not the authority's")
 	}
 }

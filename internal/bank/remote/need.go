@@ -16,6 +16,8 @@ import (
 type Need struct {
 	// IsOver is set if two nodes are sure that the round has retired, has expired or was abandoned.
 	IsOver bool
+	// IsClosed is set if any node says that the round has closed, and has yet to publish.
+	IsClosed bool
 	// lacks has the answer of each node that can get some piece of the update from nowhere.
 	lacks []roundAnswer
 }
@@ -93,6 +95,7 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 			heard++
 		case a.err == nil:
 			heard++
+			need.IsClosed = need.IsClosed || a.info.Phase == round.Closed
 			if len(a.info.Lacking) > 0 {
 				need.lacks = append(need.lacks, a)
 			}
