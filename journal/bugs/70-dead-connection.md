@@ -30,12 +30,13 @@ an upload and a download that are lost half way end within 17 s, and a link of 5
 
 A few packets on idle connections. On Linux, a request that a node leaves unread for 14 s, with its buffers full, is made again.
 
+The protocol has three new headers, which a caller may ignore. A call that is silent for 10 s costs a ping every 5 s. A connection that carries no byte for 15 s,
+while another to the same node works, is now given up even if it would have recovered.
+
 ## With packets really dropped
 
 The scripts that found the bug were run again, with each node in its own network namespace, on a busy machine. When a firewall forgot every connection, the longest gap between rounds of 5 s was 12 and 13 s in two runs. It had been 61 s.
 When one node's large packets were dropped, it was 9 to 13 s in three runs.
-The protocol has three new headers, which a caller may ignore. A call that is silent for 10 s costs a ping every 5 s. A connection that carries no byte for 15 s,
-while another to the same node works, is now given up even if it would have recovered.
 
 ## The attack
 
