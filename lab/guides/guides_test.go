@@ -59,7 +59,7 @@ func TestRestore(t *testing.T) {
 	g.says("Publish again any new key that came after it. Then publish the authority's newest file in any case")
 	f.run(newKey.command("sealedsum publish"))
 	f.run(renewal.command("sealedsum publish"))
-	g.says("Run that again with `--model` for each")
+	g.says("Run `resume` again with `--model` for each")
 	f.resume(g)
 	log := f.run(g.command("sealedsum log") + " --kit olga")
 	f.find(`resume with round 5000, from a backup whose latest round is [1-9]`, log)
@@ -231,6 +231,11 @@ func TestLostMachine(t *testing.T) {
 	f.addNode("node-4")
 	f.drain("node-1")
 
+	operator := clustertest.Operator(t, f.first)
+	f.until("the ledger has three voters again", func() bool {
+		status, err := operator.Status(clustertest.Context(t))
+		return err == nil && len(status.WithLedgerRole("leader")) == 1 && len(status.WithLedgerRole("voter")) == 2
+	})
 	// The new node must have all that the lost one had, or this loses a copy too many.
 	g.says("If its disk is lost, start it with an empty data folder and without `init`")
 	f.must(f.first.Kill("node-2"))
@@ -257,12 +262,21 @@ func TestLostMachineInAPowerCut(t *testing.T) {
 		t.Fatal("the ledger goes on without an override")
 	}
 
-	g.says("Stop the nodes that are left, give each of them the same command, and start them again")
-	g.says("If writes may be lost, add `--first-round N`")
-	f.must(f.first.Stop(clustertest.Context(t), "node-1", "node-2"))
-	for _, kit := range f.kits("nodes/*") {
-		f.run(g.command("sealedsumd override")+" --first-round 5000", "/etc/sealedsum", kit)
+	override := func(flag string) {
+		g.says("Stop the nodes that are left, give each of them the same command, and start them again")
+		f.must(f.first.Stop(clustertest.Context(t), "node-1", "node-2"))
+		for _, kit := range f.kits("nodes/*") {
+			f.run(g.command("sealedsumd override")+flag, "/etc/sealedsum", kit)
+		}
+		f.must(f.first.Launch("node-1", "node-2"))
 	}
+	override("")
+	g.says("`/readyz` asks for one more flag. It always does with one voter of three gone")
+	f.until("a node asks for a flag", func() bool {
+		return strings.Contains(readyz(node.AdminURL())+readyz(f.first.Nodes()[1].AdminURL()), "--first-round")
+	})
+	g.says("If writes may be lost, add `--first-round N`")
+	override(" --first-round 5000")
 	f.start("node-1", "node-2")
 
 	f.find("cards", f.run(g.command("sealedsum log")+" --kit olga"))
