@@ -426,6 +426,10 @@ func (p memoryPeers) HeldResults(ctx context.Context, n round.Node, number round
 	return p.to(n).HeldResults(ctx, number)
 }
 
+func (p memoryPeers) FinalSums(ctx context.Context, n round.Node, r round.Number, i int) (map[int]round.Hash, error) {
+	return p.to(n).FinalSums(ctx, r, i)
+}
+
 func (p memoryPeers) Testimony(ctx context.Context, n round.Node, q *api.Inquiry) (*api.Testimony, error) {
 	return p.to(n).Testimony(ctx, q)
 }

@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -132,6 +136,55 @@ func TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes(t *testing.T) {
 			}
 		case <-time.After(10 * time.Minute):
 			w.Error("the node never answers the upload")
+		}
+	})
+}
+
+// With one of three nodes down, the round is on two disks.
+func TestABankKeepsItsCiphertextThroughAForgedRetirement(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.stop(nodeName(2))
+		w.submit(1, 0, 1, 2, 3)
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		time.Sleep(time.Minute) // in which the nodes store the manifest
+		w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		if kept, _ := os.ReadDir(w.stateOf(0, "outbox")); len(kept) == 0 {
+			t.Fatal("promise 4: the bank has deleted its ciphertext on one node's word")
+		}
+		w.start(nodeName(2))
+		time.Sleep(time.Minute)
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		if kept, _ := os.ReadDir(w.stateOf(0, "outbox")); len(kept) > 0 {
+			t.Errorf("the result has three copies, and the outbox still has %v", kept)
+		}
+	})
+}
+
+// The third node was down all along, so only the banks have the updates.
+func TestBanksMendARoundWhoseRetirementWasForged(t *testing.T) {
+	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
+		return
+	}
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.stop(nodeName(2))
+		w.submit(1, 0, 1, 2, 3)
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		time.Sleep(time.Minute)
+		w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
+		w.stop(nodeName(0), nodeName(1))
+		for i := range 3 {
+			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "rounds")))
+			w.start(nodeName(i))
+		}
+		var err error
+		for _, i := range []int{0, 1, 2, 3, 0} {
+			ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+			_, err = w.bank(i).Fetch(ctx, 1, 0)
+			cancel()
+		}
+		if err != nil {
+			t.Errorf("the banks have their ciphertext, and round 1 cannot be fetched: %v", err)
 		}
 	})
 }

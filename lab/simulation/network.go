@@ -174,6 +174,14 @@ func (p peers) HeldResults(ctx context.Context, of round.Node, number round.Numb
 		})
 }
 
+func (p peers) FinalSums(ctx context.Context, of round.Node, r round.Number, shard int) (map[int]round.Hash, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, of,
+		fmt.Sprint("finals ", r), func(_ context.Context, n *aggregator.Node) (map[int]round.Hash, error) {
+			return n.Blobs.FinalSums(r, shard), nil
+		})
+}
+
 func (p peers) Testimony(ctx context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opCall, of, "testimony", func(_ context.Context, n *aggregator.Node) (*api.Testimony, error) {

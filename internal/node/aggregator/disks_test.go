@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -382,4 +383,43 @@ func TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		expect(false, "once there are three copies")
 	})
+}
+
+// Every copy of the results is then lost, all nodes restart, and the forger names a false sum for each group.
+func TestAResultIsAddedUpAgainFromItsGroupsAfterAForgedRetirement(t *testing.T) {
+	shape := clusterShape{nodes: 6, banks: 4, quorum: 4, groupBanks: 2, diskBytes: ampleDisk}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		slow := x.state().Rounds[1].ResultReplicas[0].Standby()
+		x.disks[slow].failWith(func(write bool, name string) error {
+			if write && strings.Contains(name, "results") {
+				return errors.New("input/output error")
+			}
+			return nil
+		})
+		x.mustSubmit(1, 0, 1, 2, 3)
+		x.mustRead(1)
+		time.Sleep(time.Second)
+		for group := range 3 {
+			lie := []record.PartialSum{{Receipts: 1, Hash: round.Hash{1}}}
+			must.Do(must.Get(x.node("node-6")).Blobs.NoteFinalSums(round.GroupID{Round: 1, Group: group}, lie))
+		}
+		x.forgeRetirement(1)
+		time.Sleep(3 * time.Second)
+		x.stop(x.all()...)
+		x.disks[slow].failWith(nil)
+		for _, name := range x.all() {
+			must.Do(x.disks[name].Remove("rounds/1/results"))
+		}
+		x.start(x.all()...)
+		x.mustRead(1)
+	})
+}
+
+func (x *wholeNodes) forgeRetirement(n round.Number) {
+	x.state()
+	must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+		forged := *s.Rounds[n]
+		forged.Phase = round.Retired
+		return &rules.Change{Head: new(s.Head), Rounds: []*round.Round{&forged}, Retire: []round.Number{n}}, nil
+	}))
 }

@@ -435,6 +435,10 @@ func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Numbe
 	return onNode(p, to, func(n *Node) ([]round.Hash, error) { return n.Blobs.HeldResults(r), nil })
 }
 
+func (p directPeers) FinalSums(_ context.Context, to round.Node, r round.Number, i int) (map[int]round.Hash, error) {
+	return onNode(p, to, func(n *Node) (map[int]round.Hash, error) { return n.Blobs.FinalSums(r, i), nil })
+}
+
 func (p directPeers) Testimony(_ context.Context, to round.Node, q *api.Inquiry) (*api.Testimony, error) {
 	return onNode(p, to, func(n *Node) (*api.Testimony, error) { return n.Control.Testify(p.self, q) })
 }

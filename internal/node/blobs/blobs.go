@@ -41,6 +41,7 @@ type Peers interface {
 	ArchivedManifest(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
 	Consents(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
 	HeldResults(ctx context.Context, of round.Node, n round.Number) ([]round.Hash, error)
+	FinalSums(ctx context.Context, of round.Node, n round.Number, shard int) (map[int]round.Hash, error)
 }
 
 // View is the part of view.View that a Store needs.

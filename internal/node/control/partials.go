@@ -48,7 +48,7 @@ func (c *Controller) reportPartials(ctx context.Context) {
 
 func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
 	var asked *inquiry
-	_, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
+	change, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
 		asked = nil
 		id := round.GroupID{Round: report.Round, Group: report.Group}
 		if due := s.NewPartialReport(id, c.self, report.Sums); due != nil && due.Final {
@@ -67,6 +67,10 @@ func (c *Controller) commitPartialReport(ctx context.Context, report *record.Par
 		}
 		return s.ReportPartials(id, c.self, report.Sums, c.Signer, time.Now())
 	})
+	if state, _ := c.View.State(); change != nil && change.Partial.Final && state.GroupsInUse() > 1 {
+		// A failure shows in the node's health, and the round has no need of the note unless a node lies.
+		_ = c.Blobs.NoteFinalSums(round.GroupID{Round: report.Round, Group: report.Group}, change.Partial.Sums)
+	}
 	if asked != nil {
 		<-asked.done // and the loop makes the report again
 	}

@@ -133,6 +133,10 @@ func (x *cluster) Consents(context.Context, round.Node, round.Number) ([]byte, e
 	return nil, errors.ErrUnsupported
 }
 
+func (x *cluster) FinalSums(context.Context, round.Node, round.Number, int) (map[int]round.Hash, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (x *cluster) HeldResults(context.Context, round.Node, round.Number) ([]round.Hash, error) {
 	return nil, errors.ErrUnsupported
 }

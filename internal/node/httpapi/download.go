@@ -159,6 +159,10 @@ func (s *Server) peerManifest(c *call) error {
 	return c.sendBytes(s.Node.Blobs.ArchivedManifest(c.round))
 }
 
+func (s *Server) finalSums(c *call) error {
+	return c.sendJSON(s.Node.Blobs.FinalSums(c.round, c.shard), nil)
+}
+
 func (s *Server) heldResults(c *call) error {
 	return c.sendJSON(s.Node.Blobs.HeldResults(c.round), nil)
 }

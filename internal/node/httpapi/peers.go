@@ -132,6 +132,15 @@ func (p *Peers) HeldResults(ctx context.Context, of round.Node, n round.Number) 
 	return conn.HeldResults(ctx, n)
 }
 
+// FinalSums implements aggregator.Peers.
+func (p *Peers) FinalSums(ctx context.Context, of round.Node, n round.Number, shard int) (map[int]round.Hash, error) {
+	conn, err := p.conn(of)
+	if err != nil {
+		return nil, err
+	}
+	return conn.FinalSums(ctx, n, shard)
+}
+
 // Testimony implements aggregator.Peers. A suspect node may be back, but a round waits less for it.
 func (p *Peers) Testimony(ctx context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
 	conn, err := p.conn(of)

@@ -67,6 +67,13 @@ func (c *Conn) HeldResults(ctx context.Context, n round.Number) ([]round.Hash, e
 	return *held, err
 }
 
+// FinalSums asks another node for the hashes of its final partial sums of a shard, by group.
+func (c *Conn) FinalSums(ctx context.Context, n round.Number, shard int) (map[int]round.Hash, error) {
+	path := fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/finals", n, shard)
+	sums, err := callFor[map[int]round.Hash](ctx, c, http.MethodGet, path, nil)
+	return *sums, err
+}
+
 // Lists has the hashes of the lists of banks of some of a closed round's groups.
 type Lists struct {
 	Round  round.Number       `json:"round"`
