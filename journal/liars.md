@@ -29,7 +29,7 @@ is told to some parties in some calls. Its victims may meanwhile reach no other 
 | invent calls | any method of `api.Conn` with made-up arguments, or an old request to another node |
 | answer from a twin | a second real node with the liar's kit and a private copy of the ledger, as it is or was |
 | forge a file | alters a stored file, and names the new hash wherever the old one stood |
-| forge the ledger, change its own writes | changes, deletes, brings back or renumbers any record |
+| forge the ledger, change its own writes | changes, deletes, brings back, renumbers or misfiles any record; or puts a round in another phase, gives its groups to other nodes and deletes some receipts, all at once |
 | mislead its own client | a bank changes a field of its kit or an argument of its upload |
 
 The oracle checks the following.
@@ -44,6 +44,9 @@ The oracle checks the following.
 - **No client panics, hangs or grows.** A call must return within 20 s of being cancelled, and may keep 24 MB of what it
   is sent. No honest node may panic either.
 - **Nothing that was confirmed is deleted from an honest disk**, and no bank is told of a receipt that the ledger never had.
+  A node deletes a round's last sums, or lets a bank delete its ciphertext, only once two honest disks have each result.
+- **No receipt is left out, and there is no fork.** Both are excused only if a node lies and an honest one was down during those rounds
+  ([why](bugs/13-invented-or-deleted-receipt.md#what-is-left)). A fork is also excused if an operator gave up a round that two nodes had vouched for, since nobody can take a signature back.
 
 ## Decisions
 
