@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -29,8 +30,9 @@ import (
 const (
 	acquaintancesFile = "acquaintances"
 	// keptInquiries covers the round under way and each of this node's groups in it.
-	keptInquiries = 64
-	maxURLBytes   = 512
+	keptInquiries   = 64
+	maxURLBytes     = 512
+	greetAgainAfter = 5 * time.Second
 )
 
 var errStillAsking = errors.New("the other nodes have yet to say what they have witnessed")
@@ -52,6 +54,9 @@ type inquiries struct {
 	// heard has what each node has committed to. After a restart the node asks again.
 	heard  map[round.NodeName]api.Commitment
 	recent []*inquiry
+	// missed has the nodes that have not answered some question, and are to be greeted again.
+	missed    map[round.NodeName]bool
+	hasMissed clock.Signal
 }
 
 // inquiry is one question to all the nodes. Its findings may be read once it is done.
@@ -167,6 +172,7 @@ func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimon
 	c.hear(from, q.Word)
 	c.witness.mu.Lock()
 	receipts := maps.Clone(c.witness.Rounds[q.About.Round].Receipts)
+	isOver := q.About.Round <= c.witness.Over
 	c.witness.mu.Unlock()
 	// What the asker is known to have, or does not ask about, is left out. That is usually all.
 	listed := map[int]map[round.Bank]round.Hash{}
@@ -185,7 +191,11 @@ func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimon
 		}
 		return !isAsked || listed[id.Group][bank] == digest
 	})
-	return &api.Testimony{Word: c.ownWord(), Receipts: receipts}, nil
+	word := c.ownWord()
+	state, _ = c.View.State() // which is at least as new as any that made the node forget
+	_, isGivenUp := state.Gaps.Of(q.About.Round)
+	isOver = isOver || isGivenUp || q.About.Round < word.Commitment.Round
+	return &api.Testimony{Word: word, Receipts: receipts, IsOver: isOver}, nil
 }
 
 func digestsOf(state *rules.State, id round.GroupID) map[round.Bank]round.Hash {
@@ -234,30 +244,68 @@ func (c *Controller) inquire(ctx context.Context, state *rules.State, about api.
 	return q
 }
 
-// conduct takes at most timing.ProbeTimeout, unless some node has gone on to a later round.
-func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry) {
-	defer c.Blobs.Stored.Raise() // which wakes the loop that vouches
-	defer close(q.done)
-	question, nodes, n := &api.Inquiry{Word: c.ownWord(), About: q.about}, c.toAsk(), q.about.Round
+// survey asks some nodes, and notes those that do not answer.
+func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.Lists) []*api.Testimony {
+	question := &api.Inquiry{Word: c.ownWord(), About: about}
 	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
 			return c.Peers.Testimony(ctx, node, question)
 		})
+	missed := map[round.NodeName]bool{}
+	for _, node := range nodes {
+		missed[node.Name] = true
+	}
+	for i, answer := range answers {
+		if answer != nil {
+			c.hear(nodes[i].Name, answer.Word)
+			delete(missed, nodes[i].Name)
+		}
+	}
+	if in := &c.inquiries; len(missed) > 0 {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		maps.Copy(in.missed, missed)
+		in.hasMissed.Raise()
+	}
+	return answers
+}
+
+// keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
+// One that was only cut off would otherwise not hear what this node has signed meanwhile.
+func (c *Controller) keepInTouch(ctx context.Context) {
+	in := &c.inquiries
+	for c.greet(ctx); ctx.Err() == nil; {
+		select {
+		case <-in.hasMissed:
+		case <-ctx.Done():
+		}
+		if !clock.Sleep(ctx, greetAgainAfter) {
+			return
+		}
+		in.mu.Lock()
+		missed := maps.Clone(in.missed)
+		clear(in.missed)
+		in.mu.Unlock()
+		c.survey(ctx, slices.DeleteFunc(c.toAsk(), func(node round.Node) bool { return !missed[node.Name] }), api.Lists{})
+	}
+}
+
+// conduct takes at most timing.ProbeTimeout, unless some node has done with the round.
+func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry) {
+	defer c.Blobs.Stored.Raise() // which wakes the loop that vouches
+	defer close(q.done)
+	nodes, n := c.toAsk(), q.about.Round
+	answers := c.survey(ctx, nodes, q.about)
 	listed, isPassed := map[round.Bank]round.Hash{}, false
 	for group := range q.about.Hashes {
 		maps.Copy(listed, digestsOf(state, round.GroupID{Round: n, Group: group}))
 	}
 	for i, answer := range answers {
-		if answer == nil {
+		if answer == nil || n == 0 {
 			continue
 		}
-		c.hear(nodes[i].Name, answer.Word)
-		if n == 0 {
-			continue
-		}
-		// Such a node may have forgotten the receipts.
-		if answer.Commitment.Round > n {
-			q.against[nodes[i].Name], isPassed = "has seen a later round close", true
+		if answer.IsOver {
+			q.against[nodes[i].Name], isPassed = "has seen the round end", true
 		}
 		for _, bank := range slices.Backward(slices.Sorted(maps.Keys(answer.Receipts))) {
 			if listed[bank] != answer.Receipts[bank] {

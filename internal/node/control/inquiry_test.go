@@ -150,3 +150,48 @@ func TestATestimonyLeavesOutWhatTheAskerHas(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatWasCutOffAtTheCloseHearsOfItOnceItIsWithinReach(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		<-b.greet(x.Context()).done
+		x.nodes.Delete(round.NodeName("b"))
+		a.run(a.report, a.keepInTouch)
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", a.vouches)
+		pass(never)
+		x.nodes.Store(round.NodeName("b"), b)
+		pass(greetAgainAfter)
+		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		x.receive(1)
+		if b.confirm("bank-1") == nil {
+			t.Error("promise 7: b confirms a receipt in a round that a has vouched for")
+		}
+	})
+}
+
+// A node remembers only so many rounds, and a forger can show it any number of them.
+func TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		s := x.state()
+		for n := range round.Number(spareRounds + s.Settings.RetainRounds + 1) {
+			invented := *s.Current()
+			invented.Number, invented.Phase = n+2, round.Closed
+			a.witness.observe(s, &invented)
+		}
+		a.witness.forget(s, 0)
+		x.deleteReceipts()
+		x.receive(1)
+		x.step()
+		b := x.start("b")
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.expectObjection("a says that it has seen the round end")
+	})
+}

@@ -105,6 +105,8 @@ type Testimony struct {
 	Word
 	// Receipts has their digests. It leaves out those that the node knows to be in the asker's lists.
 	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
+	// IsOver says that the node has done with the round, and may have forgotten its receipts.
+	IsOver bool `json:"is_over,omitempty"`
 }
 
 // Testimony asks another node what it has witnessed.
