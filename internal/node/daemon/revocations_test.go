@@ -24,7 +24,7 @@ func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 	}
 	revokeB := policy.Instruction{Revoke: new(round.RevocationOfNode("b"))}
 	revokeEve := sign("olga", 1, 0, policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}})
-	resume, plain := sign("olga", 99, 0, policy.Instruction{Resume: true}), sign("olga", 5, -time.Minute, revokeB)
+	resume, plain := sign("olga", 99, 0, kits.Resume(&first, 100)), sign("olga", 5, -time.Minute, revokeB)
 	own := must.Get(kits.Node("b").ServerTLS().GetCertificate(nil))
 	b := must.Get(x509.ParseCertificate(own.Certificate[0]))
 	for name, tc := range map[string]struct {
