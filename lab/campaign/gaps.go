@@ -213,6 +213,7 @@ func (n *nemesis) giveUpRounds(held *hold) (first round.Number, recordLoss func(
 		slices.Sort(numbers)
 		for _, number := range slices.Compact(numbers) {
 			order := history.Event{Op: history.Abandon, Start: l.Now(), Outcome: history.OK, Round: number}
+			order.What = history.Skipped
 			losses[l] = append(losses[l], order)
 		}
 		if r.published != 0 {

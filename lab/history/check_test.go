@@ -223,6 +223,11 @@ func TestSoundRecordsPass(t *testing.T) {
 			s["retry"] = new(*s["fetch"])
 			s.lie(InRead, "fetch").Outcome = refusal.VerificationFailed
 		},
+		"a bank asks for the key of a round that a restore skipped": func(s story) {
+			s.askTooLate()
+			delete(s, "rotate")
+			s["order"].What = Skipped
+		},
 		"an operator gives up a round": func(s story) { s.forfeit() },
 		"a round that was given up turns out not to be lost": func(s story) {
 			ninth := s.forfeit()
@@ -385,6 +390,11 @@ var badRecords = []struct {
 	{"immutable", "a shard changes after the lie", func(s story) {
 		s.lie(InRead, "shard").Hash = round.Hash{99}
 		s.move("shard", 52, 53)
+	}},
+	{"delivered", "a round has no key before a restore skips it", func(s story) {
+		s.askTooLate().End = 109
+		delete(s, "rotate")
+		s["order"].What = Skipped
 	}},
 	{"immutable", "a round is left out that nobody gave up", func(s story) { s.forfeit(); delete(s, "forfeit") }},
 	{"immutable", "more is lost than was given up", func(s story) { s.forfeit().Previous = 0 }},

@@ -51,6 +51,9 @@ const (
 	LowAndHigh = "low and high"
 )
 
+// Skipped is the What of an Abandon by a restore or an override, after which the cluster knows nothing of the round.
+const Skipped = "skipped"
+
 // What went on around them.
 const (
 	Setup     Op = "setup"     // the first event, with the Terms
