@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -40,6 +42,10 @@ const (
 	needlessOverride workload.Action = "needless-override"
 	// failingLinks cuts one link after another, the leader's first, and then mends them one by one.
 	failingLinks workload.Action = "failing-links"
+	// longOutage keeps a node down for longer than results are kept, while other faults go on.
+	longOutage workload.Action = "long-outage"
+	// rottenNotes damages a node's manifests, orders and other small files, which ordinary rot spares.
+	rottenNotes workload.Action = "rotten-notes"
 	// usurper is a revoked node that gets an old disk and an override, and then runs beside nodes that restart.
 	usurper workload.Action = "usurper"
 
@@ -56,6 +62,7 @@ const (
 
 var calamities = []workload.Action{
 	oldDisks, lastWitness, lostMajority, goneMajority, hastyOverride, needlessOverride, failingLinks, usurper,
+	longOutage, rottenNotes,
 }
 
 // isTimeForCalamity is asked after each fault. A cluster that is being drained has its calamities between the drains.
@@ -97,9 +104,14 @@ func (n *nemesis) strikeCalamity(ctx context.Context, action workload.Action) bo
 	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: n.nodes}
 	n.logf("%s", action)
 	ok := true
-	if action == failingLinks {
+	switch action {
+	case failingLinks:
 		n.failLinks(ctx)
-	} else {
+	case longOutage:
+		ok = n.keepDown(ctx, shuffled(n, n.nodes)[0])
+	case rottenNotes:
+		n.rotNotes(shuffled(n, n.nodes)[0])
+	default:
 		ok = n.strikeOutage(ctx, action)
 	}
 	n.Add(e)
@@ -128,6 +140,52 @@ func (n *nemesis) failLinks(ctx context.Context) {
 		heal()
 		pause(shortFault / 2)
 	}
+}
+
+func (n *nemesis) keepDown(ctx context.Context, name string) bool {
+	restart := n.kill(fault.PowerLoss, name)
+	defer func() { n.must(restart()) }()
+	others := without(n.nodes, name)
+	for range n.terms.Retained {
+		// Only a passing fault, since a restart may rightly wait for the node that is down.
+		n.strike(ctx, shuffled(n, passing)[0], shuffled(n, others)[:1], shortFault/2)
+		n.healing.Wait()
+		if !n.everyModel(func(l *load) bool { return l.calm(ctx, others) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// rotNotes flips a bit in half of a node's small files, or cuts them short.
+func (n *nemesis) rotNotes(name string) {
+	draw, struck := n.calamityDraws, 0
+	restart, err := n.rig.WhileDown(func(node devcluster.Node) error {
+		return filepath.WalkDir(node.DataDir, func(path string, entry fs.DirEntry, err error) error {
+			switch {
+			case err != nil:
+				return err
+			case entry.IsDir() && (entry.Name() == "rounds" || entry.Name() == "member"):
+				return fs.SkipDir
+			case entry.IsDir() || entry.Name() == "reserve" || filepath.Dir(path) == node.DataDir || draw.IntN(2) == 0:
+				return nil
+			}
+			data, err := os.ReadFile(path)
+			if err != nil || len(data) == 0 {
+				return err
+			}
+			if at := draw.IntN(len(data)); draw.IntN(4) == 0 {
+				data = data[:at]
+			} else {
+				data[at] ^= 1 << draw.IntN(8)
+			}
+			struck++
+			// The copies of this disk are links to the file, and stay sound.
+			return errors.Join(os.Remove(path), os.WriteFile(path, data, 0o600))
+		})
+	}, name)
+	n.logf("%d files of %s are damaged", struck, name)
+	n.must(errors.Join(err, restart()))
 }
 
 // keepDisks copies every node's disk, so that a calamity can bring it back from before what happens next.
