@@ -449,7 +449,9 @@ func (o *outage) abandonIfLost(ctx context.Context) bool {
 		defer cancel()
 		s, err := r.play.Operator.Status(asking)
 		lacks := func(node api.NodeStatus) bool { return node.Health != nil && len(node.Health.Lacking) > 0 }
-		if err == nil && s.NewestRound == r.play.Number && s.Blocked && slices.ContainsFunc(s.Nodes, lacks) {
+		mayHelp := func(word string) bool { return slices.Contains(o.nodes, word) } // "unless node-2 comes back"
+		if err == nil && s.NewestRound == r.play.Number && s.Blocked && slices.ContainsFunc(s.Nodes, lacks) &&
+			!slices.ContainsFunc(strings.Fields(s.Why), mayHelp) {
 			o.logf("the status says: %s", s.Why)
 			o.Add(history.Event{Op: history.Fault, Start: o.Now(), Note: string(lostPieces), Nodes: o.nodes})
 			(&turn{play: r.play}).orderAbandon(asking)
