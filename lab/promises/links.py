@@ -1,12 +1,17 @@
-"""Links between nodes that can be cut."""
+"""Links between nodes that can be cut, and links from banks that can be slow."""
 
 import asyncio
+import base64
 import contextlib
 import functools
 import glob
 import os
+import re
 import socket
 import struct
+import threading
+import time
+from collections import Counter, defaultdict
 
 from common import (
     PORT,
@@ -101,3 +106,51 @@ def run_relay(pipe):
     with contextlib.suppress(PermissionError):
         os.nice(-10)
     asyncio.run(relay(pipe))
+
+
+class Proxy:
+    """An HTTPS proxy on loopback. The user's name picks a link, whose uploads are counted and may be slow."""
+
+    def __init__(self, network, hosts):
+        self.hosts, self.listener = hosts, socket.create_server((f"{network}.250", 0), backlog=4096)
+        self.speeds = {}  # in bytes a second, by link
+        self.sent, self.sent_to, self.free_at = Counter(), Counter(), defaultdict(float)
+        self.lock = threading.Lock()
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def environment(self, link):
+        url = "http://{}:x@{}:{}".format(link or "other", *self.listener.getsockname())
+        return {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
+
+    def accept(self):
+        while True:
+            threading.Thread(target=self.serve, args=[self.listener.accept()[0]], daemon=True).start()
+
+    def serve(self, near):
+        with contextlib.suppress(OSError, TypeError), near:
+            request = near.recv(4096).decode()
+            node = re.match(r"CONNECT (node-\d+)\.invalid:", request)[1]
+            link = base64.b64decode(re.search(r"Basic (\S+)", request)[1]).decode().split(":")[0]
+            with socket.create_connection((self.hosts(node)[1], PORT)) as far:
+                for end in near, far:
+                    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                near.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+                back = threading.Thread(target=self.pump, args=[far, near], daemon=True)
+                back.start()
+                self.pump(near, far, link, node)
+                back.join()
+
+    def pump(self, source, target, link=None, node=None):
+        with contextlib.suppress(OSError):
+            while data := source.recv(min(1 << 19, int(self.speeds.get(link, 1e9) / 20))):
+                if link:
+                    with self.lock:
+                        self.sent[link] += len(data)
+                        self.sent_to[node] += len(data)
+                        began = max(self.free_at[link], time.monotonic() - 0.1)
+                        self.free_at[link] = due = began + len(data) / self.speeds.get(link, 1e12)
+                    time.sleep(max(0, due - time.monotonic()))
+                target.sendall(data)
+        for end in source, target:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)

@@ -66,7 +66,7 @@ class Nemesis:
         "old-disks", "two-old-disks", "disk-from-before-restore", "needless-override", "lossy-override",
         "revoked-runs", "revoked-restart", "eleven-revoked", "lost-result", "leaked-key",
     )  # fmt: skip
-    SLOW = ("eleven-expired", "expired-node", "new-authorities")
+    SLOW = ("eleven-expired", "expired-node", "new-authorities", "lost-before-drain", "wrong-clock")
     KINDS = (*DISK_FAULTS, *JOINT_FAULTS, *PROCESS_FAULTS, *ORDERS, *DISASTERS, *DRILLS, *EDGES, *SLOW)
 
     def __init__(self, cluster, loads, options):
@@ -85,6 +85,7 @@ class Nemesis:
         self.copies = defaultdict(list)  # older copies of each node's data folder
         self.rotten = {}  # damaged sums that only the scrub will find, and their true bytes
         self.revoked, self.suspended, self.gone = [], [], []
+        self.lost = {}  # nodes whose disks were destroyed for good, and how many voters there were then
         self.authority = threading.RLock()  # held from the writing of letters until they are published
         self.last_key = self.last_mail = None
         self.restored = self.restoring = False
@@ -256,7 +257,7 @@ class Nemesis:
 
     def override_if_asked(self):
         """Every node runs. If for 15 s they keep asking for an override, the operator gives one."""
-        cluster, began, since = self.cluster, now(), now()
+        cluster, began, since, missed_since = self.cluster, now(), now(), now()
         while self.load.status["start"] < began and now() < began + PATIENCE_S:
             cluster.start(*cluster.everyone())
             advice = {node: cluster.readiness(node)[1] for node in cluster.nodes}
@@ -268,8 +269,32 @@ class Nemesis:
                 self.give_up_rounds(asking[0], [], self.skip_rounds(random), asked=True)
                 cluster.start(asking[0])
                 return True
+            missed_since = missed_since if (lost := self.waiting_for_the_lost(advice)) else now()
+            if now() > missed_since + 15:
+                return self.go_on_without(*lost)
             time.sleep(0.2)
         return False
+
+    def waiting_for_the_lost(self, advice):
+        """If the nodes wait only for some whose disks were destroyed, return who says so, what, and those."""
+        pattern = r"no answer from ([\w, -]+): start what is missing or, if it is lost for good, override"
+        named = {node: m[1].split(", ") for node, text in advice.items() if (m := re.search(pattern, text))}
+        missing = sorted({name for names in named.values() for name in names})
+        if missing and all(name in self.lost and name not in self.cluster.processes for name in missing):
+            return min(named), advice[min(named)], missing
+        return None
+
+    def go_on_without(self, node, advice, missing):
+        """Steps 2 and 3 of the runbook's SealedSumLedgerUnavailable. Return whether rounds were given up."""
+        voters = max(self.lost[name] for name in missing)
+        self.cluster.note("operator-gone", message=advice, missing=missing, voters=voters)
+        if lossy := "--first-round" in advice:
+            self.cluster.note("operator", message=advice)
+            self.give_up_rounds(node, missing, self.skip_rounds(random), asked=True)
+        elif (answer := self.cluster.override(node, missing))["code"] != "ok":
+            raise Stall(f"the override failed: {answer['message']}")
+        self.cluster.start(node)
+        return lossy
 
     # Processes and links.
 
@@ -583,6 +608,18 @@ class Nemesis:
                 process.send_signal(signal.SIGQUIT)
                 raise Stall(f"{node} does not stop at SIGTERM") from None
             self.wait(f"{node} is not ready", lambda node=node: self.cluster.readiness(node)[0])
+
+    def wrong_clock(self, rng):
+        """One node's clock jumps about, within the certificates' validity, while others fail."""
+        node = rng.choice(self.cluster.nodes + self.voters(["leader"]) * 2)
+        for seconds in rng.sample([-3000, -60, -2, 2, 60, 20_000], 3):
+            self.wait(f"{node} is not ready", lambda: self.cluster.readiness(node)[0])
+            self.fault("wrong-clock", node, seconds=seconds)
+            self.cluster.set_clock(node, seconds)
+            self.degraded([])
+            self.process_fault(rng)
+        self.wait(f"{node} is not ready", lambda: self.cluster.readiness(node)[0])
+        self.cluster.set_clock(node, 0)
 
     def bank_state(self, rng):
         for load in self.loads:
@@ -1034,9 +1071,25 @@ class Nemesis:
         self.fault("revoke-node" if revoke else "lose-node", node)
         if revoke:
             self.revoke_node(node)
+        self.lost[node] = 5 if len(self.cluster.nodes) >= 5 else 3
         self.forget(node)
         self.wait_for_vote_to_move(node)
         return lambda _: self.drain(node)
+
+    def lost_before_drain(self, rng):
+        """A node is lost for good, and all the others restart before it has been drained."""
+        self.make_room()
+        node = rng.choice(self.cluster.nodes)
+        self.fault("lose-node", node)
+        self.lost[node] = 5 if len(self.cluster.nodes) >= 5 else 3
+        self.forget(node)
+        self.wait_for_vote_to_move(node)
+        self.wait("too few voters", lambda: len(self.voters()) == self.lost[node])
+        self.fault("kill", *self.cluster.nodes)
+        self.cluster.kill(*self.cluster.nodes)
+        if self.override_if_asked():
+            self.repeat_orders(rng)
+        self.drain(node)
 
     def override(self, rng):
         """Everything stops, and a minority of the voters stays away. So no ledger entry may be lost."""
