@@ -160,6 +160,7 @@ class Cluster:
             Path(program).name == "sealedsum"
         )
         command += ["--model", fields.get("model")] * (fields.get("model", FIRST) != FIRST)
+        command = ["nice", "-n", "19", *command] if fields.get("nice") else command
         event = {"op": op, "start": now(), "utc": time.time(), **fields}
         process = subprocess.Popen(
             command,
@@ -245,10 +246,11 @@ class Cluster:
             return answer.status == 200, answer.read().decode().strip()
         return False, ""
 
-    def override(self, node, gone=(), first=None):
+    def override(self, node, gone=(), first=None, current=False):
         """Stop a node, and tell it to go on without some voters."""
         self.kill(node)
         args = ["--gone", ",".join(gone)] * bool(gone) + ["--first-round", first] * bool(first)
+        args += ["--disks-are-current"] * current
         return self.call("override", "override", "--kit", self.kit(node), *args, program="sealedsumd")
 
     def hand_out_addresses(self):

@@ -45,13 +45,18 @@ def play(f, number, starts, speeds, meanwhile):
         write_tensor(f.folder / f"update-{bank}", update(number, bank))
     f.proxy.speeds = speeds
     f.proxy.sent_to.clear()
-    f.must("round", "open", "--kit", f.operator)
+    f.proxy.sent.clear()
+    f.must("round", "open", "--kit", f.operator, "--round", number)
     opened = now()
 
     def submit(bank):
         time.sleep(max(0, opened + starts[bank] - now()))
         args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
-        return f.call("submit", "submit", *args, f.folder / f"update-{bank}", link=bank, kill_after=900)
+        if speeds.get(bank, 1e6) < 1e6:  # as the bank's guide asks
+            args += "--uplink-mb-s", speeds[bank] / 1e6
+        # Real banks have machines of their own. Here hundreds of them would starve the nodes and the links.
+        options = {"link": bank, "nice": bank not in speeds, "kill_after": 900}
+        return f.call("submit", "submit", *args, f.folder / f"update-{bank}", **options)
 
     def fetch(bank):
         out = f.folder / f"update-{bank}"
@@ -65,6 +70,11 @@ def play(f, number, starts, speeds, meanwhile):
         other = pool.submit(meanwhile)
         answers = dict(zip(CAPS, pool.map(submit, CAPS), strict=True))
         other.result()
+    for bank, speed in speeds.items():
+        took, sent = answers[bank]["end"] - opened, f.proxy.sent[bank] / UPLOAD
+        print(
+            f"  {bank} needs {UPLOAD / speed:.0f} s, sent {sent:.0%}: {answers[bank]['code']} at {took:.0f} s"
+        )
     codes = Counter(answer["code"] for answer in answers.values())
     odd = [a.get("message") for a in answers.values() if a["code"] not in ("ok", "duplicate", "round_closed")]
     expect(not odd, f"the answers were {codes}: {odd[:2]}")

@@ -112,19 +112,25 @@ class Proxy:
     """An HTTPS proxy on loopback. The user's name picks a link, whose uploads are counted and may be slow."""
 
     def __init__(self, network, hosts):
-        self.hosts, self.listener = hosts, socket.create_server((f"{network}.250", 0), backlog=4096)
+        self.hosts = hosts
+        self.fast, self.slow = (socket.create_server((f"{network}.250", 0), backlog=4096) for _ in range(2))
+        # On loopback the kernel would take megabytes at once, and no caller could tell that its link is slow.
+        self.slow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
+        self.slow.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
         self.speeds = {}  # in bytes a second, by link
         self.sent, self.sent_to, self.free_at = Counter(), Counter(), defaultdict(float)
         self.lock = threading.Lock()
-        threading.Thread(target=self.accept, daemon=True).start()
+        for listener in self.fast, self.slow:
+            threading.Thread(target=self.accept, args=[listener], daemon=True).start()
 
     def environment(self, link):
-        url = "http://{}:x@{}:{}".format(link or "other", *self.listener.getsockname())
+        listener = self.slow if link in self.speeds else self.fast
+        url = "http://{}:x@{}:{}".format(link or "other", *listener.getsockname())
         return {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
 
-    def accept(self):
+    def accept(self, listener):
         while True:
-            threading.Thread(target=self.serve, args=[self.listener.accept()[0]], daemon=True).start()
+            threading.Thread(target=self.serve, args=[listener.accept()[0]], daemon=True).start()
 
     def serve(self, near):
         with contextlib.suppress(OSError, TypeError), near:

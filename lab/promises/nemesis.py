@@ -247,13 +247,19 @@ class Nemesis:
             load.skipped.append((load.newest, first))
         return first
 
-    def give_up_rounds(self, node, gone, first, **fields):
-        """Override at a node, accepting that the rounds since the last safe one may be lost."""
+    def override_on(self, nodes, gone, first=None):
+        """Stop some nodes, and give each the same override. Without a first round nothing may be lost."""
+        self.cluster.kill(*nodes)
+        for node in nodes:
+            answer = self.cluster.override(node, gone, first, current=not first)
+            if answer["code"] != "ok":
+                raise Stall(f"the override failed: {answer['message']}")
+
+    def give_up_rounds(self, nodes, gone, first, **fields):
+        """Override at some nodes, accepting that the rounds since the last safe one may be lost."""
         self.first, self.restoring = first, True
         self.fault("lossy-override", *gone, last=dict(self.safe), first=first, **fields)
-        answer = self.cluster.override(node, gone, first)
-        if answer["code"] != "ok":
-            raise Stall(f"the override failed: {answer['message']}")
+        self.override_on(nodes, gone, first)
 
     def override_if_asked(self):
         """Every node runs. If for 15 s they keep asking for an override, the operator gives one."""
@@ -266,7 +272,7 @@ class Nemesis:
             since = since if asking else now()
             if now() > since + 15:
                 cluster.note("operator", message=advice[asking[0]])
-                self.give_up_rounds(asking[0], [], self.skip_rounds(random), asked=True)
+                self.give_up_rounds(asking[:1], [], self.skip_rounds(random), asked=True)
                 cluster.start(asking[0])
                 return True
             missed_since = missed_since if (lost := self.waiting_for_the_lost(advice)) else now()
@@ -276,24 +282,24 @@ class Nemesis:
         return False
 
     def waiting_for_the_lost(self, advice):
-        """If the nodes wait only for some whose disks were destroyed, return who says so, what, and those."""
+        """If the nodes wait only for some whose disks were destroyed, return what one says, and those."""
         pattern = r"no answer from ([\w, -]+): start what is missing or, if it is lost for good, override"
         named = {node: m[1].split(", ") for node, text in advice.items() if (m := re.search(pattern, text))}
         missing = sorted({name for names in named.values() for name in names})
         if missing and all(name in self.lost and name not in self.cluster.processes for name in missing):
-            return min(named), advice[min(named)], missing
+            return advice[min(named)], missing
         return None
 
-    def go_on_without(self, node, advice, missing):
+    def go_on_without(self, advice, missing):
         """Steps 2 and 3 of the runbook's SealedSumLedgerUnavailable. Return whether rounds were given up."""
         voters = max(self.lost[name] for name in missing)
         self.cluster.note("operator-gone", message=advice, missing=missing, voters=voters)
-        if lossy := "--first-round" in advice:
+        if lossy := "--first-round" in advice and "--disks-are-current" not in advice:
             self.cluster.note("operator", message=advice)
-            self.give_up_rounds(node, missing, self.skip_rounds(random), asked=True)
-        elif (answer := self.cluster.override(node, missing))["code"] != "ok":
-            raise Stall(f"the override failed: {answer['message']}")
-        self.cluster.start(node)
+            self.give_up_rounds(self.cluster.nodes, missing, self.skip_rounds(random), asked=True)
+        else:
+            self.override_on(self.cluster.nodes, missing)
+        self.cluster.start(*self.cluster.nodes)
         return lossy
 
     # Processes and links.
@@ -726,7 +732,7 @@ class Nemesis:
         with self.authority:
             cluster.kill(*cluster.nodes)
             began = now()
-            self.give_up_rounds(left[0], gone, self.skip_rounds(rng))
+            self.give_up_rounds(left, gone, self.skip_rounds(rng))
         cluster.start(*left)
         while self.load.status["start"] < began:
             if now() > began + PATIENCE_S:
@@ -1098,8 +1104,7 @@ class Nemesis:
         present = [node for node in self.cluster.nodes if node not in missing]
         self.fault("override", *missing)
         self.cluster.kill(*self.cluster.nodes)
-        for node in rng.sample([voter for voter in voters if voter in present], rng.randint(1, 2)):
-            self.cluster.override(node, missing)
+        self.override_on(present, missing)
         self.resend(len(missing) > 1)
         self.degraded(missing)
         if rng.random() < 0.5:
