@@ -17,7 +17,7 @@ import (
 // A node that believes a shown revocation shuts a peer out, and may set its own ledger aside.
 func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 	kits, now := roundtest.New(), time.Now()
-	first := policy.Policy{Verifier: kits.Node("a"), Revoked: round.Revocations{}}
+	first, _ := policy.Genesis{}.Policy(kits.Node("a")) // It has no roster, which these orders do not need.
 	sign := func(by string, newest round.Number, after time.Duration, what policy.Instruction) *policy.SignedOrder {
 		tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: newest}}
 		return must.Get(tip.Sign(kits.Operator(by), now.Add(after), what))
