@@ -195,6 +195,28 @@ func (x *wholeNodes) renewAndStart(names ...round.NodeName) {
 	x.start(names...)
 }
 
+// The nodes still have the other group's signatures of that round, and send those when they are asked.
+func TestTheLostSignaturesOfOneGroupAreNamedAndHoldNothingUp(t *testing.T) {
+	shape := clusterShape{nodes: 6, banks: 4, quorum: 4, groupBanks: 2, diskBytes: ampleDisk}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		x.mustSubmit(1, 0, 1, 2, 3)
+		x.mustRead(1)
+		x.mustSettle()
+		time.Sleep(time.Minute)
+		keeper := x.state().Rounds[1].Groups[1][0][0]
+		x.stop(x.all()...)
+		for _, disk := range x.disks {
+			disk.rot("consents-1")
+		}
+		x.start(x.all()...)
+		files, want := must.Get(x.node(keeper)).Blobs, []round.Loss{{First: 1, Last: 1, Files: round.LostConsents}}
+		isSettled := func() bool { return slices.Equal(files.Losses(), want) && files.Unfinished(x.state()) == 0 }
+		if !x.within(time.Minute, isSettled) {
+			x.Errorf("%s names the losses %v, and waits for %d files", keeper, files.Losses(), files.Unfinished(x.state()))
+		}
+	})
+}
+
 // A drain may go on without a file only if the nodes have no sound copy. A read that fails does not show that.
 func TestAFileIsNotLostWhileADiskFailsToReadIt(t *testing.T) {
 	withWholeNodes(t, clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk}, func(x *wholeNodes) {

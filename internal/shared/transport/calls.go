@@ -108,6 +108,8 @@ func (all *Calls) AnswerPing(w http.ResponseWriter, r *http.Request) {
 
 // askAfter returns the state of a call. It is taken to be working unless the node says otherwise.
 func (c *Conn) askAfter(ctx context.Context, name string) string {
+	ctx, cancel := context.WithTimeout(ctx, maxPingTimeout) // Its own connection may be lost too.
+	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+PingPath, nil)
 	if err != nil {
 		return working
