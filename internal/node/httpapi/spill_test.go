@@ -40,10 +40,11 @@ func (t trickling) Read(p []byte) (int, error) {
 }
 
 // unhurried is for a test that makes one long call. A bank gives such a call up, and makes it again, if a ping takes
-// over a second, as it may on a busy machine. So this answers the pings itself.
+// over a second, as it may on a busy machine. So this answers the pings itself, except those that ask after the call:
+// only the node knows of that, and a late answer to one ends nothing.
 func unhurried(f roundTripper) roundTripper {
 	return func(r *http.Request) (*http.Response, error) {
-		if r.URL.Path == transport.PingPath {
+		if r.URL.Path == transport.PingPath && r.Header.Get("Sealedsum-Ask-After") == "" {
 			return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
 		}
 		return f(r)
