@@ -66,6 +66,9 @@ func (f *federation) train(ctx context.Context, t *trainer) error {
 	defer bank.Close()
 	for {
 		err := t.takePart(ctx, bank)
+		if err != nil && ctx.Err() == nil {
+			f.Logf("%s bank %d, model %s, round %d: %v", time.Now().Format(time.TimeOnly), t.bank+1, t.model, t.round, err)
+		}
 		mayBeGivenUp := t.round < f.givesUpBelow.Load()
 		switch {
 		case err == nil, mayBeGivenUp && (errors.Is(err, client.ErrAbandoned) || errors.Is(err, client.ErrRoundClosed)):
