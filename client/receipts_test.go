@@ -120,6 +120,37 @@ func TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound(t *testing.T) {
 	}
 }
 
+// The bank would otherwise wait out all its patience, and miss the rounds that follow. This clock is simulated.
+func TestABankDoesNotWaitToConfirmAReceiptWhoseRoundWasGivenUp(t *testing.T) {
+	for name, dies := range map[string]func(first string) []string{
+		"all nodes run":       func(string) []string { return nil },
+		"the first node dies": func(first string) []string { return []string{first} },
+		"another node dies": func(first string) []string {
+			return slices.DeleteFunc([]string{nodeName(0), nodeName(1)}, func(n string) bool { return n == first })[:1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				var givenUpAt atomic.Int64
+				w.intercept(func(e *exchange) {
+					e.deliver()
+					if strings.HasSuffix(e.URL.Path, "/commit") && e.status == http.StatusOK {
+						w.intercept(nil)
+						must.Do(operate.Abandon(w.Context(), w.operator, 1, "test"))
+						w.stop(dies(e.URL.Hostname())...)
+						givenUpAt.Store(time.Now().UnixNano())
+					}
+				})
+				w.expectRefusal("a true answer", "a lost receipt", w.offer(0, 1, 1), client.ErrUnavailable, "round 1 is over")
+				if waited := time.Since(time.Unix(0, givenUpAt.Load())); waited > 10*time.Second {
+					w.Errorf("the bank waited for %v", waited)
+				}
+				w.expectRefusal("a true answer", "a repeat", w.offer(0, 1, 1), client.ErrRoundClosed, "")
+			})
+		})
+	}
+}
+
 // Such a request kept its buffer for ever, also after the round was abandoned and the forger revoked.
 func TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {

@@ -18,7 +18,7 @@ Any refusal fails the test, except for a round that a restore or an override giv
 | `TestLostMachine` | a node is added and the lost one drained; then another loses its disk |
 | `TestLostMachineInAPowerCut` | the same loss with the others restarted, which needs an override |
 
-**What they found.** Bugs [99](bugs/99-banks-programs-after-a-restore.md) and [100](bugs/100-consent-to-unseen-cards.md), both in the guides.
+**What they found.** Bugs [99](bugs/99-banks-programs-after-a-restore.md) and [100](bugs/100-consent-to-unseen-cards.md), both in the guides, and [106](bugs/106-waiting-to-confirm-a-lost-receipt.md), in the client.
 
 **What they leave out.** Everything runs on one machine, without systemd. The banks use the Go client, and not the Python package. The models have 1,000 values, so the load is on
 the rounds' logic and not on the disks or links.

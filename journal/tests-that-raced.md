@@ -4,7 +4,7 @@ An independent check ranked the tests that a slow or paused machine could fail w
 
 | test | its race | now |
 | --- | --- | --- |
-| all that use `clustertest.Context`, `eventually` in the scripts, and the voters' waits and writes | a limit of 3 minutes or 90 s on the ordinary clock | The same limit from package `patience`, which leaves out the time by which the process is woken late. On a machine that keeps up, it is the old limit. One that is only slow, or has a slow disk, can still use it up |
+| all that use `clustertest.Context`, `eventually` in the scripts, and the voters' waits and writes | a limit of 3 minutes or 90 s on the ordinary clock | The same limit from package `patience`, which leaves out the time by which the test's process is woken late. A voter's own process no longer has a copy of the limit. On a machine that keeps up, it is the old limit. One that is only slow, or has a slow disk, can still use it up |
 | `holders.txtar` | a certificate of 100 s | It lasts a day, and [a simulated clock](own-calendar.md) times the holder |
 | `TestLeaderWithSlowDiskStepsAside` | the other nodes' last 15 fsyncs all had to take under 120 ms | The kernel answers theirs at once, without the disk. The slow node and the product's thresholds are as before |
 | `TestSlowClaimGetsItsReceipt`, and the other tests of one slow request | the client gave the call up if a ping took 1.3 s | The test answers the pings itself. So it no longer shows that a node answers pings during that one request |
