@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -80,5 +81,29 @@ func (g *guide) says(words string) {
 	g.t.Helper()
 	if !strings.Contains(strings.Join(strings.Fields(g.text), " "), words) {
 		g.t.Fatalf("%s no longer says %q: change its test with it", g.name, words)
+	}
+}
+
+// The other tests take minutes. This one tells whoever edits a guide at once, if that has cost them a line.
+func TestTheGuidesHaveWhatTheirTestsQuote(t *testing.T) {
+	const quoted = `("(?:[^"\\]|\\.)*")`
+	step := regexp.MustCompile(`(?m)^func |(\w+) := (?:follow|lookUp)\([\w.]+, ` + quoted + `, ` + quoted +
+		`|(\w+)\.(says|command)\(` + quoted)
+	text := func(literal string) string { return must.Get(strconv.Unquote(literal)) }
+	for _, file := range []string{"guides_test.go", "federation_test.go"} {
+		guides := map[string]*guide{}
+		for _, m := range step.FindAllStringSubmatch(string(must.Get(os.ReadFile(file))), -1) {
+			switch g := guides[m[4]]; {
+			case m[0] == "func ":
+				clear(guides)
+			case m[1] != "":
+				guides[m[1]] = lookUp(t, text(m[2]), text(m[3]))
+			case g == nil: // another function looked it up
+			case m[5] == "says":
+				g.says(text(m[6]))
+			default:
+				g.command(text(m[6]))
+			}
+		}
 	}
 }

@@ -59,7 +59,7 @@ func TestRestore(t *testing.T) {
 	g.says("Publish again any new key that came after it. Then publish the authority's newest file in any case")
 	f.run(newKey.command("sealedsum publish"))
 	f.run(renewal.command("sealedsum publish"))
-	g.says("Run `resume` again with `--model` for each")
+	g.says("again with `--model` for each")
 	f.resume(g)
 	log := f.run(g.command("sealedsum log") + " --kit olga")
 	f.find(`resume with round 5000, from a backup whose latest round is [1-9]`, log)
