@@ -1,7 +1,7 @@
 """Python runs this in each process of FLARE's simulator, if this folder is on its path.
 
 FLARE finds a free port, lets it go, and binds it seconds later. Another test could take it meanwhile.
-For its inner listeners it draws any port from 1025 up, which may be one that a cluster has booked and not yet bound.
+For its inner listeners it draws any port from 1025 up, even one that a cluster has booked and not yet bound.
 """
 
 import socket
