@@ -28,3 +28,24 @@ the loop trains from, which must be its own last update after a round that was g
 Any refusal fails the seed too, but for Go's of a layout that is out of date.
 
 It has no lying party, no override, no expelled bank, and no restore after which the operator leaves an order out.
+
+## With the fixes taken out
+
+Each fix was taken out by hand, in a copy. For bug 31 the old unit was put into today's code.
+
+| bug | what was taken out | seeds run | seeds that failed | how |
+| --- | --- | --- | --- | --- |
+| 26 | the refusal of a layout that the caller has not seen | 1, 2 | 2 | an average of -1.37 for 0.71 |
+| 27 | reading the orders before values are refused, once the bank knows of any new shape | 1, 2 | 1 | a legal value is refused |
+| 27 | reading the orders before `--clip` | 4, 6, 84 | 84 | a norm of 2,327 is clipped to 400, which the later check in `Submit` refuses |
+| 30 | a reshaped model takes a new key's limits | 1, 2 | 1 | a legal value is refused |
+| 30 | a new shape starts from the present plan | 1, 2 | 2 | an error of 1.7e-4, with a tolerance of 5e-5 |
+| 31 | a unit that no bound changes | 3, 7 | 3, 7 | a mean of 0.199 for 0.257 |
+| 31 | trying again with the round's own shape and bound | 7 | 7 | a legal answer is refused |
+
+Seed 84 was chosen for its sequence. That fault needs key holders and a new shape that only raises the limits, which two of the first 300 seeds
+have. In CI the script `clip-uses-the-limit-of-the-round` covers it.
+
+## What it found
+
+Of seeds 1 to 24, six failed with a wrong average. All were [bug 98](bugs/98-clipped-to-the-old-key.md).
