@@ -21,7 +21,8 @@ Key holders, groups, `standard` and slow disks were not timed.
 
 - After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
 - Three nodes that lose two disks need an operator, and lose the open round.
-- An expulsion and its new key cost the open round, unless that has its quorum.
+- An expulsion and its new key cost the open round, unless that has its quorum and waits for no more weight.
+- No restore, and no override with a first round, can finish without a file from the authority.
 - Statistics about the same rows are summed only over the same banks, so one absent bank stops them.
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
 
