@@ -100,6 +100,8 @@ func (n *nemesis) strikeCalamity(ctx context.Context, action workload.Action) bo
 		return n.revokeNode(ctx, shuffled(n, n.nodes)[0])
 	case restore:
 		return n.restore(ctx)
+	case replace:
+		return n.replaceNode(ctx, shuffled(n, n.nodes)[0])
 	}
 	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: n.nodes}
 	n.logf("%s", action)
@@ -268,6 +270,9 @@ func (n *nemesis) strikeOutage(ctx context.Context, action workload.Action) bool
 		return false
 	}
 	n.must(o.bringBack())
+	if !o.attendToEach(ctx) {
+		return false
+	}
 	if o.first != 0 {
 		began := n.Now()
 		err := n.resume(ctx, o.first)
@@ -296,12 +301,7 @@ func (n *nemesis) awaitCopies(ctx context.Context) bool {
 func (n *nemesis) awaitLedger(ctx context.Context, names ...string) bool {
 	left := slices.Clone(names)
 	return n.await(ctx, fmt.Sprint(names, " to follow the ledger"), func() bool {
-		left = slices.DeleteFunc(left, func(name string) bool {
-			ctx, cancel := context.WithTimeout(ctx, callLimit)
-			defer cancel()
-			_, err := n.Operator.Conn(round.NodeName(name)).Status(ctx)
-			return err == nil
-		})
+		left = slices.DeleteFunc(left, func(name string) bool { return n.givesStatus(ctx, name, callLimit) })
 		return len(left) == 0
 	})
 }
@@ -330,7 +330,8 @@ func (o *outage) overrideNeedlessly(ctx context.Context, voters []string) bool {
 	// The runbook has the node with the override start first.
 	others := o.kill(workload.Kill, without(o.nodes, o.adviser)...)
 	o.must(power())
-	isUp := o.await(ctx, o.adviser+" to start", func() bool { return strings.Contains(o.advice(ctx), "no answer") })
+	isWaiting := func() bool { return strings.Contains(o.advice(ctx, o.adviser), "no answer") }
+	isUp := o.await(ctx, o.adviser+" to start", isWaiting)
 	o.must(others())
 	return isUp
 }
@@ -397,16 +398,20 @@ func (o *outage) tell(names []string, args ...string) {
 	o.must(errors.Join(err, restart()))
 }
 
-// advice returns why the adviser is not ready, if it says so at once.
-func (o *outage) advice(ctx context.Context) string {
+// advice returns why a node is not ready, if it says so at once.
+func (o *outage) advice(ctx context.Context, name string) string {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
-	node, err := o.cluster.Node(o.adviser)
+	node, err := o.cluster.Node(name)
 	o.must(err)
 	return fmt.Sprint(node.Ready(ctx))
 }
 
-var silentNodes = regexp.MustCompile(`no answer from ([^:]*):`)
+var (
+	silentNodes    = regexp.MustCompile(`no answer from ([^:]*):`)
+	otherOverrider = regexp.MustCompile(`waiting for (\S+), which an operator has told to override`)
+	unheardNodes   = regexp.MustCompile(`told it who is revoked, and there is no answer from ([^:]*):`)
+)
 
 // attend returns once the ledger runs. The operator gives up rounds if the adviser keeps saying that it must.
 func (o *outage) attend(ctx context.Context) bool {
@@ -422,7 +427,10 @@ func (o *outage) attend(ctx context.Context) bool {
 			return true
 		}
 		if limited.Err() == nil {
-			advice = o.advice(limited)
+			advice = o.advice(limited, o.adviser)
+		}
+		if match := otherOverrider.FindStringSubmatch(advice); match != nil {
+			o.adviser = match[1]
 		}
 		isAdvised := strings.Contains(advice, "--first-round") && !strings.Contains(advice, "--disks-are-current") &&
 			!o.survivable && o.first == 0
@@ -441,6 +449,36 @@ func (o *outage) attend(ctx context.Context) bool {
 	return o.stalled(began, fmt.Sprintf("the ledger to run again, while %s says: %s", o.adviser, advice))
 }
 
+// attendToEach returns once every node has caught up. One with an old or empty disk may
+// keep asking after nodes that were lost for good long ago, and is then told that they are gone.
+func (o *outage) attendToEach(ctx context.Context) bool {
+	left, since := slices.Clone(o.nodes), o.Now()
+	return o.await(ctx, "every node to catch up", func() bool {
+		o.must(o.rig.Revive())
+		left = slices.DeleteFunc(left, func(name string) bool {
+			advice := o.advice(ctx, name)
+			match := unheardNodes.FindStringSubmatch(advice)
+			if match != nil && o.Now()-since > adviceTakes {
+				if gone := strings.Split(match[1], ", "); !slices.ContainsFunc(gone, o.isPresent) {
+					o.tell([]string{name}, "override", "--gone", strings.Join(gone, ","))
+					since = o.Now()
+				}
+			}
+			return o.givesStatus(ctx, name, time.Second+(o.Now()-since)/8)
+		})
+		return len(left) == 0
+	})
+}
+
+func (n *nemesis) isPresent(name string) bool { return slices.Contains(n.nodes, name) }
+
+func (n *nemesis) givesStatus(ctx context.Context, name string, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := n.Operator.Conn(round.NodeName(name)).Status(ctx)
+	return err == nil
+}
+
 // abandonIfLost waits for the held rounds to end, and gives up one of which the status says that it cannot.
 // Its banks have by now shown that the ledger still has their receipts.
 func (o *outage) abandonIfLost(ctx context.Context) bool {
@@ -449,9 +487,9 @@ func (o *outage) abandonIfLost(ctx context.Context) bool {
 		defer cancel()
 		s, err := r.play.Operator.Status(asking)
 		lacks := func(node api.NodeStatus) bool { return node.Health != nil && len(node.Health.Lacking) > 0 }
-		mayHelp := func(word string) bool { return slices.Contains(o.nodes, word) } // "unless node-2 comes back"
+		// The status may still hope for a node: "unless node-2 comes back".
 		if err == nil && s.NewestRound == r.play.Number && s.Blocked && slices.ContainsFunc(s.Nodes, lacks) &&
-			!slices.ContainsFunc(strings.Fields(s.Why), mayHelp) {
+			!slices.ContainsFunc(strings.Fields(s.Why), o.isPresent) {
 			o.logf("the status says: %s", s.Why)
 			o.Add(history.Event{Op: history.Fault, Start: o.Now(), Note: string(lostPieces), Nodes: o.nodes})
 			(&turn{play: r.play}).orderAbandon(asking)
