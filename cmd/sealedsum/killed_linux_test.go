@@ -248,7 +248,7 @@ func waitsForLock(pid int) bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", pid))
 	return len(threads) == 0 || slices.ContainsFunc(threads, func(thread string) bool {
 		call, err := os.ReadFile(thread)
-		return errors.Is(err, fs.ErrPermission) || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_FLOCK, " "))
+		return err != nil || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_FLOCK, " "))
 	})
 }
 
