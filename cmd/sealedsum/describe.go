@@ -72,7 +72,8 @@ func newDescribeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "kit", "", "your kit")
 	addModelFlag(cmd, &options.Model)
 	cmd.Flags().StringVar(&options.StateDir, "state-dir", "", "as for submit")
-	cmd.Flags().BoolVar(&refresh, "refresh", false, "first ask the cluster for any new shape, and with --round for that round's key")
+	cmd.Flags().BoolVar(&refresh, "refresh", false,
+		"first ask the cluster for any new shape, and with --round for that round's key")
 	cmd.Flags().Uint64Var(&number, "round", 0, "describe this round (default: the newest shape)")
 	require(cmd, "kit")
 	return cmd
