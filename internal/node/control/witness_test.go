@@ -256,3 +256,21 @@ func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 		}
 	})
 }
+
+// The node has seen nothing of round 1, which may have published.
+func TestANodeVouchesForNoRoundThatPassesOverAnother(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.commit(func(s *rules.State) (*rules.Change, error) {
+			second, head := *s.Current(), s.Head
+			second.Number, head.Newest = 2, 2
+			return &rules.Change{Head: &head, Rounds: []*round.Round{&second}, Drop: []round.Number{1}}, nil
+		})
+		x.receive(0)
+		x.step()
+		a := x.start("a")
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "promise 12, a voucher for a second history", a.vouches)
+		a.expectObjection("passes over round 1")
+	})
+}

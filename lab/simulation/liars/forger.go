@@ -150,7 +150,7 @@ func (l *liar) forgeMany(s *store) (again, undo func()) {
 }
 
 // moveRound waits for the next change to a round's record. It then puts the round in another phase, gives its groups to
-// each other's nodes, deletes some of its receipts, or hides a node. No change of one field does several of those at once.
+// each other's nodes, deletes some of its receipts, or hides a node. One changed field cannot do all that at once.
 // What it returns is as for forgeRecord.
 func (l *liar) moveRound(s *store) (again, undo func()) {
 	w := l.w
