@@ -67,7 +67,9 @@ func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
 
 // manifestsDue is manifestsToKeep, but a forged head cannot make it go through rounds without end. If the
 // latest is far beyond any that two nodes have vouched for, only its own manifest is due, until that is found.
-func (s *Store) manifestsDue(state *rules.State) []File {
+func (s *Store) manifestsDue(state *rules.State) []File { return s.manifestsDueAfter(state, 0) }
+
+func (s *Store) manifestsDueAfter(state *rules.State, after round.Number) []File {
 	proven := round.Number(0)
 	if vouched := s.vouched.list(); len(vouched) > 0 {
 		proven = vouched[len(vouched)-1]
@@ -75,7 +77,7 @@ func (s *Store) manifestsDue(state *rules.State) []File {
 	if state.IsFarBeyond(state.Latest, proven) {
 		return []File{manifestFile(state.Latest)}
 	}
-	return manifestsToKeep(state, s.self)
+	return manifestsToKeep(state, s.self, after)
 }
 
 // proveLatest looks for the vouchers of the latest round, if manifestsDue may need them.
