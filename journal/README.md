@@ -61,6 +61,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [mutation-tests](mutation-tests.md) | breaking each check in turn, and checks that checked nothing |
 | [mixed-changes](mixed-changes.md) | random changes against real nodes, with every average and statistic held to exact arithmetic |
 | [liars](liars.md) | one party lies at random against the real client, and linear algebra says who is exposed |
+| [five-thousand-rounds](five-thousand-rounds.md) | memory, disk and health checks over 5,000 rounds with a slow key holder |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |
 | [older-figures](older-figures.md) | every workload's runs from before 0.1.0 |

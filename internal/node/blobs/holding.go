@@ -12,7 +12,7 @@ import (
 
 // This file answers one question, for the operator who is about to take a disk away and
 // for a drain alike: what must this node hold, that it has not found sound on its disk?
-// The answer is worked out from the ledger at each call. A count that a loop kept would
+// The answer is worked out from the ledger at each call, but for what is settled. A count that a loop kept would
 // be 0 until that loop had first run, and out of date after each change of the ledger.
 
 // Reread makes the node read all its files again. It is unfinished until it has.
