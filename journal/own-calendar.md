@@ -18,5 +18,5 @@ The tests are `TestTwoYearsOfAFederation`, `TestRenewalWithoutDowntime`, `TestAN
 They demand the same outcomes as before. The last two have left `make test`, and still run in CI.
 
 They no longer demand that a renewal is picked up within a minute. Two tests on a simulated clock do that instead. `TestANodePicksUpARenewalAtOnce` gives a node
-0.1 s. `TestHowSoonAHolderLooksForARenewal` gives a key holder a second after an order, 5 s if its certificate has 100 s left, and otherwise an hour.
+0.1 s, and failed with a planted delay of a second. `TestHowSoonAHolderLooksForARenewal` gives a key holder a second after an order, 5 s if its certificate has 100 s left, and otherwise an hour.
 So `holders.txtar` no longer needs a certificate of 100 s.

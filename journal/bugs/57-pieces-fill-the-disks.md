@@ -17,7 +17,7 @@ Pieces leave room for the round's partial sums, results and manifest. A node tha
 ## The tests
 
 `TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks`, on disks in memory. `TestARoundWithItsQuorumPublishesOnRealDisksThatPiecesHaveFilled` has real processes, on
-three small tmpfs that differ. Its round closes because the banks that found no room are revoked, so only the first test covers the deadline.
+three small tmpfs that differ. Its round closes because the banks that found no room are revoked, so only the first test covers the deadline. With no room kept for the sums, its round never publishes.
 
 ## The cost
 
