@@ -54,6 +54,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | **Faults** | |
 | [fault-injection](fault-injection.md) | harming real processes without root |
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |
+| [calamities](calamities.md) | faults beyond what a cluster can survive, on real processes |
 | [changed-fault-tests](changed-fault-tests.md) | an independent check of every fault test that was changed for 0.1.0, with a planted bug for each new excuse |
 | [one-lab](one-lab.md) | one set of banks, faults and checks, outside the product |
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
