@@ -87,7 +87,7 @@ func TestANodeTakesNoSharesForOtherBanksThanTheClaimNames(t *testing.T) {
 			must.Do(claim.Sign(k.Credentials, k.Federation.Genesis, 1, claim.Terms))
 		})
 		err := w.sumAmong(0, bankName(0), bankName(1), "left-out")
-		w.expectRefusal("promise 7, that no bank can stop a round", "such shares", err, client.ErrBadUpdate, "not those")
+		w.expectRefusal("promise 10, that a fault costs only time", "such shares", err, client.ErrBadUpdate, "not those")
 	})
 }
 

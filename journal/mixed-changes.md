@@ -49,3 +49,9 @@ have. In CI the script `clip-uses-the-limit-of-the-round` covers it.
 ## What it found
 
 Of seeds 1 to 24, six failed with a wrong average. All were [bug 98](bugs/98-clipped-to-the-old-key.md).
+
+With that mended, seeds 101 to 300 were run once each, without the race detector. **199 passed, and seed 216 found
+[bug 108](bugs/108-bound-raised-after-an-unused-key.md).** It passes with that mend; the other 199 were not run again. Together they checked 1,189 averages and
+699 questions of statistics, through 453 rotations, 738 new shapes (with those repeated after a restore), 342 abandoned rounds, 199 restores, 301 outages and 830 restarts of a bank's program.
+
+A seed takes about 20 s of processor time. With the race detector, CI's four took 11 minutes of it, with their build.

@@ -37,7 +37,7 @@ those with `differ_by_one_bank` and `evaluated_twice` in `python/tests/framework
 In Go, `TestHoldersOpenNoSumInWhichAnOutsiderTakesABanksPlace` plays nodes that all lie: it takes real clients' shares to
 real holders. `TestOneNodeCannotConfirmAFalseRoster`, `TestASumAmongSomeBanksNeedsThemAll` and
 `TestANodeTakesNoSharesForOtherBanksThanTheClaimNames` show the nodes' checks, and
-`TestAnAuditTakesNoSignatureForOtherBanks` the audit's.
+`TestAnAuditTakesNoSignatureForOtherBanks` the audit's. The first four failed with their checks taken out.
 `test_two_nodes_cannot_put_a_bank_from_outside_the_first_sum_in_the_place_of_one_inside` was expected to fail, and now
 passes. It stood in for the two nodes by leaving out a question to them, which no bank asks any more. So it now has key
 holders and a false status, and leaves the rest to the first of those Go tests.
