@@ -135,6 +135,9 @@ Two things were seen that the promises allow, and we left them.
   That was a mistake: it is [bug 59](bugs/59-malformed-record.md), and the oracle no longer excuses it.
 - **In 9 runs a lying node had banks accept two histories.** No bank with its state accepted both, and none of those forks
   isolated a bank. The oracle counts such an exposure and does not fail on it, since `SECURITY.md` admits it.
+  That excuse was too wide. With the narrower one, 2 runs of about 500 in which a node lied showed [bug 109](bugs/109-round-passed-over.md).
+  After its mend, seeds 200,000 to 200,329 broke no promise. The check that no receipt is left out has yet to prove itself: with the nodes' memory
+  of receipts and their asking switched off, two short runs of the liars did not find the hole.
 
 ## What it does not cover
 
