@@ -29,8 +29,8 @@ Bugs 3 to 6 were planted before the last change to overrides, and both halves of
 
 ## The runs
 
-Up to ten campaigns shared four cores, with their disks in memory. They had `--banks 6`, and `--parameters 9000` unless the table says otherwise. Commits before 22fdec5 were later rebased.
-The runs with no violation have 972 faults in 1,899 rounds: 624 with three nodes, 230 with five and 118 with seven.
+Up to ten campaigns shared four cores, with their disks in memory. They had `--banks 6`, and `--parameters 9000` unless the table says otherwise. Some of the commits were later rebased.
+The runs with no violation have 1,353 faults in 2,430 rounds: 674 with three nodes, 421 with five and 258 with seven.
 
 | seed | commit | nodes | options | rounds | faults | violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -48,8 +48,13 @@ The runs with no violation have 972 faults in 1,899 rounds: 624 with three nodes
 | 35061 | 7d699f9 | 3 | `--parameters 4000 --duration 6m --calamities --restores --mail --second-model --administer` | 143 | 33 | 0 |
 | 35080 | 9982c9c | 3 | `--parameters 4000 --calamities --duration 2m --only replace,lost-majority` | 46 | 11 | 0 |
 | 35041 | 9982c9c | 3 | `--parameters 4000 --calamities --duration 10m` | 130 | 126 | 0 |
+| 35043 | 9982c9c | 7 | `--parameters 4000 --calamities --duration 10m --group-banks 3 --restores` | 166 | 114 | 0 |
+| 35083 | 9982c9c | 5 | `--parameters 4000 --calamities --duration 10m --restores` | 183 | 125 | 0 |
 | 35084 | 9982c9c | 3 | `--parameters 4000 --calamities --duration 10m --disasters` | 186 | 108 | 0 |
 | 35085 | 9982c9c | 7 | `--parameters 4000 --calamities --duration 10m --disasters` | 196 | 107 | 0 |
+| 35091 | 4c47537 | 3 | `--parameters 4000 --calamities --duration 4m --restores` | 63 | 50 | 0 |
+| 35092 | 4c47537 | 7 | `--parameters 4000 --calamities --duration 4m` | 65 | 26 | 0 |
+| 35093 | 4c47537 | 5 | `--parameters 4000 --calamities --duration 4m` | 54 | 66 | 0 |
 
 The seven minutes of seed 77011, which had waited for a revoked bank, pass at 1833c2a with 189 rounds and 167 faults.
 
