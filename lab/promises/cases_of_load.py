@@ -337,27 +337,25 @@ def disks_and_a_banks_state_keep_no_more_than_the_retained_rounds(f):
     expect(all(b - a < 21 * 10_000 + 500_000 for a, b in zip(early, late, strict=True)), "they grow")
 
 
-@case(
-    "M4",
-    nodes=3,
-    profile="standard",
-    proxied=True,
-    edit=lambda text: text + "[node_defaults]\nbuffer_mb = 8\n",
-)
+def little_memory(text):
+    return (
+        text.replace(f"parameters = {PARAMETERS}", "parameters = 2000000")
+        + "[node_defaults]\nbuffer_mb = 8\n"
+    )
+
+
+@case("M4", nodes=3, profile="standard", models=["cards"], proxied=True, edit=little_memory)
 def a_busy_model_does_not_keep_another_from_memory(f):
-    size = 3_000_000
-    f.order("setup", "model", "add", "cards", f.shape("cards", size), "--deadline", "10m")
-    f.play()
-    f.wait(lambda status: status["open_round"], model="cards")
-    f.proxy.speeds = dict.fromkeys(BANKS[QUORUM:], 300_000)
+    f.play(model="cards")
+    f.proxy.speeds, seen = dict.fromkeys(BANKS[QUORUM:], 300_000), []
     with ThreadPoolExecutor() as pool:
-        busy = [pool.submit(f.submit, b, 1, model="cards", size=size, retry="3m") for b in BANKS[QUORUM:]]
+        args = {"size": 2_000_000, "retry": "5m", "kill_after": 500}
+        busy = [pool.submit(f.submit, bank, 1, **args) for bank in BANKS[QUORUM:]]
         try:
-            seen = []
             f.wait(lambda _: seen.extend(f.metric(n, "buffer_bytes") for n in f.nodes) or max(seen) > 4e6)
-            expect(max(seen) > 4e6, f"the other model holds only {max(seen)} bytes of the memory")
+            expect(max(seen) > 4e6, f"the first model holds only {max(seen)} bytes of the memory")
             for _ in range(3):
-                f.right(BANKS[0], f.play()["round"])
+                f.right(BANKS[0], f.play(model="cards")["round"], "cards")
             expect(not any(upload.done() for upload in busy), "the rounds waited for the busy model")
         finally:
             f.proxy.speeds.clear()

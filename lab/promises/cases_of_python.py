@@ -116,8 +116,10 @@ def training_loops(f):
             )
             used |= set(inside)
             for name in inside:
-                earlier = [m["update"] for (b, w), m in made.items() if b == name[0] and w < name[1]][-3:]
-                bases = [averages[max(averages)], *earlier * (max(averages) < number - 1)]
+                # After an abandoned round or a restart, a bank trains on from an update that no round has.
+                last, own = max(averages), (n for n in made if n[0] == name[0] and n[1] < name[1])
+                lost = [made[n]["update"] for n in own if n not in used and made[n]["after"] == last]
+                bases = [averages[last], *lost]
                 fresh = any(np.array_equal(made[name]["start"], base) for base in bases)
                 expect(
                     fresh,
