@@ -32,6 +32,8 @@ RUNS = [
     "--nodes 7 --edges 0.6",
     "--nodes 3 --only lost-before-drain wrong-clock",
     "--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient",
+    "--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient",
+    "--nodes 3 --models cards --only reshape kill",
 ]
 
 ALONE = "harrowgate-with-stragglers-a-kill-and-overload"  # its 300 processes would starve any other job
@@ -84,7 +86,7 @@ IN_PART = {
 BUGS = {
     1: "A5 C5 R1", 6: "F14 C5 R1", 7: "S4 C5 R1 F2", 12: "C1", 13: "C1", 14: "C1", 15: "S4", 20: "H1 H5",
     22: "K4", 44: "A12", 45: "K4 A10", 47: "H1", 50: "B9 H1", 55: "X3 H1", 59: "F3", 70: "F10", 74: "F15",
-    97: "S8",
+    97: "S8", 101: "K2",
 }  # fmt: skip
 
 
