@@ -416,3 +416,191 @@ Until the script learns that step, other seeds can stall in the same way.
 | §V3 | held (answers: 20, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 18,874) |
 | §V5 | not checked |
+
+## A third check, which began at 1833c2a
+
+Somebody who wrote none of the product made this check, in an hour, on four cores of a busy machine. **It is a small check, and not of the final code.**
+Mends were arriving meanwhile, so it spans three commits. No sum was wrong, no receipt was lost, no published round changed, and it found no new bug.
+
+| commit | what was played |
+| --- | --- |
+| 1833c2a | seeds 640107, 715201 to 715206 and 715210; 29 of the 31 older cases; most new cases |
+| fbdea67 | seeds 715301 to 715303, after the runbook's override had changed; the other two older cases; Harrowgate at 350,000 parameters; the new cases of §S9, §M4 and §H8, and FLARE |
+| 7750192 | seeds 715402 and 715403; two campaigns of a minute, with seed 715401; Harrowgate at 100,000 parameters; the training loops and five other new cases |
+
+**Seed 640107 no longer stalls.** It again lost a node and restarted the rest before the drain. This time the script gave the override that the nodes asked for,
+[within narrow limits](../lab/promises/README.md#what-is-excused), and the cluster went on and lost nothing. A new kind of episode, `lost-before-drain`, does that on purpose. Three nodes needed
+the override all three times, and five nodes, in one try, did not.
+
+**Harrowgate** had five nodes, and 300 banks in `standard`, each a process of its own. The model had 350,000 parameters, so a round had 4.2 GB of uploads. That is 7% of the real size.
+
+| round | what happened | in the round | closed after | largest error |
+| --- | --- | --- | --- | --- |
+| 1 | 20 stragglers, and the busiest node was killed half way | all but the ten stragglers whose links were too slow | 180.1 s of 180 | 3.4e-6 |
+| 2 | all banks came at once, and the nodes ran for a fifth of the time; they said `overloaded` 479 times | a quorum of 20, with all five stragglers | 33.4 s of 32, on reaching its quorum | 3.5e-6 |
+
+Each of the others got `round_closed`, all 300 fetched the same bytes, and the largest node took 285 MB.
+
+**New cases** cover 34 of the 35 promises that no check had reached, many of them only in part, and also wrong clocks, weights 10^8 apart, and the Python loops.
+[The README](../lab/promises/README.md#what-it-cannot-see) says what cannot be seen from outside, and why. Only §V5 is still unchecked:
+`--release` checks it, but had built one platform of five when the time ran out.
+
+The table counts each case's last try. These failed before that, and the script was changed, not the product:
+
+- **Harrowgate, twice.** First one straggler of ten was left out. Its link took megabytes at once into the kernel's buffers, and the bank was not told its speed as the guide asks. Then the
+  other banks were so slow that the quorum came only after 237 s, while no node was overloaded: 300 clients had starved the script's proxy of processor time. The round was right both times. Both
+  causes are inferred. With real back pressure, the speed declared, and the clients at a lower priority, both later tries passed.
+- **The training loops, once.** An update had been trained from neither the last average nor an abandoned round's update. A bank that restarts also trains on from its own unpublished update, by design, and
+  the check now allows that, from the same base only. The failed record was not kept, so it is not proven that this was what happened.
+- **A deleted order** was not put back while the ledger was idle. The nodes went on showing it, and raised the alert and put it back at the next write. The case now plays a round first.
+- **`submit --after 1`** got `stale` from a bank that had a receipt for round 1, and had never fetched it. That is deliberate, since it cannot have trained from that round. The case now fetches first.
+- **Plain mistakes of the script**: a flag given twice, a wrong pattern, a record that was not in the ledger, a metric of the wrong model, a liar that gave away the other nodes' addresses, and the like.
+  Two older cases could not find the documents, because they ran from a copy.
+
+A promise is shown as broken if a bug in the README's known issues broke it when the table was made, although no run met that bug.
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 640107 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 88 | 380 | 45 | 7,176 | 0 |
+| 715201 | `--nodes 5 --edges 0.6` | 38 | 169 | 6 | 3,117 | 0 |
+| 715202 | `--nodes 3 --edges 0.6` | 43 | 196 | 7 | 3,086 | 0 |
+| 715203 | `--nodes 7 --groups 2 --disasters 0.3` | 23 | 104 | 5 | 2,639 | 0 |
+| 715204 | `--nodes 3 --holders 4 --disasters 0.3` | 28 | 130 | 8 | 2,576 | 0 |
+| 715205 | `--nodes 5 --models cards counts --disasters 0.3` | 144 | 632 | 6 | 11,231 | 0 |
+| 715206 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 27 | 114 | 12 | 2,051 | 0 |
+| 715210 | `--nodes 3 --only lost-before-drain` | 31 | 136 | 4 | 3,051 | 0 |
+| 715301 | `--nodes 3 --only override` | 17 | 83 | 2 | 1,845 | 0 |
+| 715302 | `--nodes 3 --only lossy-override lost-before-drain wrong-clock` | 38 | 173 | 7 | 3,281 | 0 |
+| 715303 | `--nodes 5 --only lossy-override lost-before-drain wrong-clock` | 39 | 178 | 7 | 3,083 | 0 |
+| 715402 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 35 | 160 | 33 | 2,782 | 0 |
+| 715403 | `--nodes 3 --models cards --only reshape kill` | 90 | 387 | 8 | 5,917 | 0 |
+| all | | 641 | 2,842 | 150 | 51,835 | 0 |
+
+68 of 68 cases passed. Overrides that a cluster asked for: 0, and 4 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | held in part: only the campaign sees an fsync (answers: 2,802, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 8, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (cases: 2) |
+| §S4 | **broken** by open bug 7, 15; otherwise held (answers: 3,863, cases: 3) |
+| §S5 | held (occasions: 52) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 5, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 13, 14; otherwise held (answers: 7,677, cases: 2) |
+| §C2 | held (answers: 5,480, cases: 1) |
+| §C3 | held (answers: 2,842) |
+| §C4 | held (answers: 5,516, cases: 1) |
+| §C5 | **broken** by open bug 1, 7; otherwise held (answers: 11,480, cases: 3) |
+| §C6 | held (answers: 4,875, cases: 7) |
+| §C7 | held (occasions: 293) |
+| §C8 | held (occasions: 1,557, cases: 1) |
+| §C9 | held (answers: 153, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7; otherwise held (answers: 11,480, cases: 4) |
+| §R2 | held (answers: 4,875, cases: 1) |
+| §R3 | held (answers: 17,987, cases: 3) |
+| §R4 | held (answers: 506) |
+| §R5 | held (answers: 638, cases: 1) |
+| §R6 | held (answers: 49,101) |
+| §R7 | held (answers: 5,550, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 641, cases: 1) |
+| §Q2 | held (answers: 493, occasions: 6, cases: 3) |
+| §Q3 | held (answers: 1,309, cases: 1) |
+| §Q4 | held (answers: 1,309) |
+| §Q5 | held (occasions: 1,253) |
+| §Q6 | held (answers: 321, cases: 1) |
+| §Q7 | held (answers: 1,435, cases: 1) |
+| §Q8 | held (answers: 370, cases: 1) |
+| §Q9 | held (answers: 288) |
+| §Q10 | held (cases: 2) |
+| §F1 | held (answers: 69, cases: 1) |
+| §F2 | **broken** by open bug 7; otherwise held (occasions: 12, cases: 4) |
+| §F3 | held in part: given up where lost disks may be a majority, or a small cluster has lost a node (answers: 680) |
+| §F4 | held (cases: 1) |
+| §F5 | held (occasions: 8, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 44) |
+| §F8 | held (occasions: 5, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 5, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 20, cases: 1) |
+| §F11 | held (answers: 8, cases: 1) |
+| §F12 | held (occasions: 1,253, cases: 1) |
+| §F13 | held (occasions: 5) |
+| §F14 | held (occasions: 17) |
+| §F15 | held in part: the ledger's size is not followed (cases: 3) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 1) |
+| §A1 | held (occasions: 3) |
+| §A2 | held (occasions: 9, cases: 1) |
+| §A3 | held (occasions: 10, cases: 1) |
+| §A4 | held (occasions: 4) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 51, cases: 2) |
+| §A6 | held (occasions: 2, cases: 1) |
+| §A7 | held (answers: 2) |
+| §A8 | held (occasions: 8, cases: 1) |
+| §A9 | held (occasions: 1, cases: 4) |
+| §A10 | held (occasions: 1, cases: 4) |
+| §A11 | held (answers: 153, cases: 1) |
+| §A12 | held in part: a round is given up after an expulsion (occasions: 31, cases: 1) |
+| §A13 | held (occasions: 2) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | **broken** by open bug 101; otherwise held (occasions: 7) |
+| §K3 | held (cases: 1) |
+| §K4 | held in part: a round is given up after an expulsion (occasions: 5, cases: 2) |
+| §K5 | held (answers: 288) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 1) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 132, cases: 1) |
+| §M2 | held (occasions: 4, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 26) |
+| §X2 | held in part: only a fixed list of lies (cases: 3) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 5,550, cases: 1) |
+| §X6 | held (answers: 641, cases: 3) |
+| §X7 | held in part: only a revoked node, and a deleted order (cases: 2) |
+| §X8 | held (cases: 1) |
+| §X9 | held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 1) |
+| §H2 | held (occasions: 6, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | held (occasions: 4) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 49,101, cases: 1) |
+| §B2 | held (cases: 1) |
+| §B3 | held (occasions: 25) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 1) |
+| §B8 | held (cases: 1) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 1) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 7, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 10,121) |
+| §V5 | not checked |
