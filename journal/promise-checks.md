@@ -604,3 +604,6 @@ A promise is shown as broken if a bug in the README's known issues broke it when
 | §V3 | held (answers: 7, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 10,121) |
 | §V5 | not checked |
+
+Afterwards, at 7750192, two more runs on three nodes played what the changed override and restore could touch. Seed 715411 had `needless-override`, `old-disks` and `revoked-runs`, and
+seed 715412 had two restores. They had 70 rounds, 8 faults and no violation. Four of the older cases of that kind passed there too.
