@@ -115,3 +115,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [107](107-health-check-grows.md) | A node's health check grew with every round | mended |
 | [108](108-bound-raised-after-an-unused-key.md) | a bank that had not yet used a new key refused values within a raised bound | mended |
 | [109](109-round-passed-over.md) | A forged head takes a published round out of the chain | mended |
+| [110](110-planned-disks-fill-in-slow-rounds.md) | With one of three nodes dead and slow rounds, disks of the planned size can still fill | open |
