@@ -1,6 +1,6 @@
 # Bug 110: With one of three nodes dead and slow rounds, disks of the planned size can still fill
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -9,19 +9,27 @@ Both disks were full for a moment in round 12, and for three minutes in round 13
 
 ## The cause
 
-Not found. A guess: a slow round stores several partial sums, and a round that cannot retire keeps more of them than the one that `plan` counts.
+We ran it twice on one core, and listed a node's files every second. One run stopped in round 13 again. The pieces of round 1 were still on the disk, and no round had spare partial sums.
+
+The test kills its node just after round 1. If that round has retired by then, the others may not yet have asked the node whether it holds the result, as the mend of
+[bug 15](15-result-lost-though-banks-could-mend-it.md) has them do. They then kept the pieces until the round expired, which takes the very round for which there was no room.
+The mend of [bug 56](56-disks-fill-with-a-node-down.md) covered only rounds that had not retired. Slow rounds only made that moment easier to hit.
+
+Reading found a second way. A slow node becomes the standby, and the round lists it as replaced. If another node then died, bug 56's mend spared that round's pieces on the slow one, although it had summed them all.
 
 ## The fix
 
-None has been tried.
+A node deletes a retired round's pieces without the others' word if its own disk has every shard of the result that two nodes have vouched for. Its partial sums stay.
+And a node that is listed as replaced is treated like any other if it is still a replica of every shard. Either way, each piece that goes is in a vouched or agreed sum on the same disk.
 
 ## The tests
 
-That test shows it only now and then, so it cannot be marked as expected to fail.
+`TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize` and `TestANodeThatWasSlowDeletesThePiecesOfARoundThatCannotRetire` fail every time without their fixes.
+The second then loses the other two disks, and reads both rounds. The test that first showed the bug is unchanged.
 
 ## The cost
 
-None yet.
+As for bug 56: if such a round loses its result and its sums on both disks, it needs the banks' ciphertext.
 
 ## The attack
 

@@ -24,7 +24,7 @@ number of disks from which an update can be had. As for sums, rot that the node 
 `TestRoundsGoOnWithOneOfThreeNodesDownOnDisksOfThePlannedSize` runs 15 rounds with a retention of 12, on disks in memory. `TestPiecesOfPublishedRoundsDoNotPileUpWhileOneOfThreeNodesIsDown` has real processes.
 `TestRoundsOutlastTheRetentionOnRealDisksOfThePlannedSizeWithANodeDead` plays 16 rounds with real processes, each with its store on a small tmpfs. That has what `plan` gives, with 2 MB in place of
 the 1.5 GB that it adds for the ledger, the reserve and small files. With only the reserve of 1 MB, round 13 found no room: the rest of the plan counts ciphertext exactly, and no manifests, signatures or ends of blocks.
-Without the fix, that test stops in round 5. With it, the test has failed once on an overloaded machine, which is [bug 110](110-planned-disks-fill-in-slow-rounds.md).
+Without the fix, that test stops in round 5. With it, the test failed now and then on an overloaded machine, which was [bug 110](110-planned-disks-fill-in-slow-rounds.md).
 
 ## The cost
 

@@ -74,6 +74,33 @@ func TestRoundsGoOnAfterPiecesHaveFilledUnequalDisksOrAllCameAtOnce(t *testing.T
 	}
 }
 
+// A slow node becomes the standby, and the round lists it as replaced. Then another node dies, so that the round cannot
+// retire. The disks have no room for two rounds' pieces.
+func TestANodeThatWasSlowDeletesThePiecesOfARoundThatCannotRetire(t *testing.T) {
+	const banks = 30
+	shape := clusterShape{nodes: 3, banks: banks, quorum: banks, diskBytes: (banks + 12) * updateBytes}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		x.mustSubmit(1, firstBanks(banks-1)...)
+		slow, _ := x.state().Node("node-1")
+		must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+			return s.MarkSlow(slow.Name, slow.Incarnation, true), nil
+		}))
+		if !x.within(mendingTime, func() bool { return slices.Contains(x.state().Rounds[1].Former, slow.Name) }) {
+			x.Fatal("the slow node keeps its place")
+		}
+		x.stop("node-3")
+		x.mustSubmit(1, banks-1)
+		x.mustRead(1)
+		x.mustSubmit(2, firstBanks(banks)...)
+		x.mustRead(2)
+		// Its disk alone is still enough for both rounds.
+		x.wipe("node-2", "node-3")
+		x.start("node-2", "node-3")
+		x.mustRead(1)
+		x.mustRead(2)
+	})
+}
+
 // The disks have what package sizing plans: two rounds' pieces, and twelve rounds' results.
 // The control shows that this is enough while all three nodes are up.
 func TestRoundsGoOnWithOneOfThreeNodesDownOnDisksOfThePlannedSize(t *testing.T) {
