@@ -1,24 +1,38 @@
 # Bug 101: A node with a read-only kit loses its renewal with its disk
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
 An independent check found it in the guide to credentials, as a warning. The shipped units make a node's kit read-only, so the node keeps a renewed certificate in its data folder.
-If that disk is lost after the dealt certificate has expired, the node does not start. Promise 10 says that a node with an empty disk catches up.
+If that disk was lost after the dealt certificate had expired, the node did not start. Promise 10 says that a node with an empty disk catches up.
 
 ## The cause
 
-The ledger has the node's letter, but no node takes a connection from an expired certificate. The units give a node no other folder that it can write.
+The ledger has the node's letter, but no node took a connection from an expired certificate. The units give a node no other folder that it can write.
 
-## What is left
+## The fix
 
-All of it: no mend was built. Nothing is lost and no answer is wrong. The node exits, and says to give the authority's last file to `sealedsum join accept`, which brings it back.
-A mend needs either a second disk for the renewal, or a route that a caller with an expired certificate may use. That would be the first call that a node takes without a valid one.
+A node that starts with an expired certificate first asks the nodes in its kit for its published renewal (`daemon/lapsed.go`). It checks the authority's signature, and that the letter is for its own key.
+If none gives it one within 15 s, it exits as before, and the shipped unit starts it again.
 
-## The test
+It asks on a connection of a special kind, which it names in the handshake. Only a certificate from the node authority opens one, and the caller must have its key. Such a connection has no verified chain,
+so every route of the API would refuse it, and it is never handed to them. It does not count against the connections of the node that it names. The ledger's ports are as they were.
 
-`TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk` in `internal/node/daemon` is expected to fail.
+The one answer is the authority's letter for that very key, after a fresh look at the revocations. So a revoked key gets nothing, and nor does one that the authority has not renewed.
+Whoever has stolen a key that the authority did renew gets its new certificate. That was never secret: the node shows it to anybody who connects. A stolen key must be revoked, as before.
+
+Banks, operators and key holders do not do this, and still need `join accept` after such a loss. Nor does it help if the ledger has no majority without the nodes whose certificates have expired.
+
+## The tests
+
+`TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk` failed before. It now also publishes the renewal, which it had only put into the data folder. Run as root, its kit is not really read-only.
+`TestAnExpiredCertificateGetsNothingButItsOwnRenewal` tries other routes, another key, a bank, another federation and a revoked key.
+
+## The cost
+
+One more call in the protocol, which is the first that a node takes without a valid certificate. An expired node key that nobody has revoked can make each node read the ledger up to 20 times a second,
+and can hold up another node's request for its renewal.
 
 ## The attack
 

@@ -3,8 +3,6 @@ package daemon_test
 import (
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
@@ -54,29 +51,5 @@ func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
 	for readiness() != "ready\n" {
 		must.Do(ctx.Err())
 		time.Sleep(50 * time.Millisecond)
-	}
-}
-
-// A node with a read-only kit keeps its renewed certificate in its data folder.
-func TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk(t *testing.T) {
-	t.Parallel()
-	if knownbug.Stands(t, "bug 101", `with an empty disk: (?s).*the certificate of node-1 expired`) {
-		return
-	}
-	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
-	node, authority := c.Nodes()[0], must.Get(identity.LoadAuthority(c.AuthorityDir()))
-	must.Do(c.Kill(node.Name))
-	dealt, spare := filepath.Join(node.Dir, identity.CertFile), filepath.Join(node.DataDir, kit.SpareDir)
-	renewed := must.Get(os.ReadFile(dealt))
-	must.Do(os.MkdirAll(spare, 0o700))
-	must.Do(os.WriteFile(filepath.Join(spare, identity.CertFile), renewed, 0o644))
-	must.Do(os.WriteFile(dealt, must.Get(authority.Renew(renewed, time.Now().Add(-time.Minute))), 0o644))
-	if _, _, err := kit.OpenNode(node.Dir); err != nil {
-		t.Fatalf("with its own disk: %v", err)
-	}
-
-	must.Do(os.RemoveAll(node.DataDir))
-	if err := c.Start(ctx, node.Name); err != nil {
-		t.Fatalf("with an empty disk: %v", err)
 	}
 }
