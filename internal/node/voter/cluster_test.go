@@ -31,7 +31,7 @@ import (
 // patience bounds every wait for something that must happen.
 const patience = 90 * time.Second
 
-// within sets a limit. One on what must happen leaves out the time in which this process is stopped or starved.
+// within sets a limit. One on what must happen leaves out the time in which this process is stopped.
 // A shorter one is part of a test's faults, and is real time.
 func within(limit time.Duration) (context.Context, context.CancelFunc) {
 	if limit < patience {

@@ -209,7 +209,7 @@ func (c churn) run(conn *etcdconn.Conn) error {
 }
 
 // withinCall leaves the limit on what must happen to the test's process. That
-// relays all the nodes' traffic, so it is the one whose starving holds them up.
+// relays all the nodes' traffic, so it is the one whose stopping holds them up.
 func withinCall(limit time.Duration) (context.Context, context.CancelFunc) {
 	if limit >= patience {
 		return context.WithCancel(context.Background())

@@ -1,7 +1,7 @@
-// Package patience gives tests a time limit that does not run while the machine keeps them from running.
+// Package patience gives tests a time limit that does not run while the machine is paused.
 //
 // A limit is there to turn a hang into a failure. One on the ordinary clock also fails a sound test whose
-// process is stopped or starved. On a machine that does neither, this limit is the same as that one.
+// process is stopped. Time in which the process is only starved counts, since the code under test may be the cause.
 package patience
 
 import (
@@ -10,10 +10,10 @@ import (
 	"time"
 )
 
-// tick is how often a limit looks at the clock. A process that wakes over a tick late was kept waiting.
-const tick = 10 * time.Millisecond
+// A limit looks at the clock every tick. A process that takes over longestWait to wake was stopped.
+const tick, longestWait = 10 * time.Millisecond, time.Second
 
-// WithLimit is like context.WithTimeout, but leaves out the time by which this process is woken too late.
+// WithLimit is like context.WithTimeout, but counts only the first second of each stop of this process.
 // The context has no deadline, and its error is context.Canceled.
 func WithLimit(parent context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	return withLimit(parent, limit, time.Sleep)
@@ -27,7 +27,7 @@ func withLimit(
 		for used, last := time.Duration(0), time.Now(); used < limit && ctx.Err() == nil; {
 			sleep(tick)
 			now := time.Now()
-			used, last = used+min(now.Sub(last), 2*tick), now
+			used, last = used+min(now.Sub(last), longestWait), now
 		}
 		cancel(fmt.Errorf("the test's limit of %v has run out", limit))
 	}()

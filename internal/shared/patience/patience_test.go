@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-func TestOnlyTheTimeThatAProcessIsKeptWaitingIsLeftOut(t *testing.T) {
+func TestOnlyTheTimeThatAProcessIsStoppedIsLeftOut(t *testing.T) {
 	for name, c := range map[string]struct{ late, pause, want time.Duration }{
 		"punctual":      {0, 0, time.Minute},
 		"a little late": {tick, 0, time.Minute},
-		"starved":       {5 * tick, 0, 3 * time.Minute},
-		"paused once":   {0, time.Hour, time.Hour + time.Minute - tick},
+		"starved":       {49 * tick, 0, time.Minute},
+		"paused once":   {0, time.Hour, time.Hour + time.Minute - longestWait + tick},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()

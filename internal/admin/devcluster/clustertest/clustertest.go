@@ -96,7 +96,7 @@ func CheckLog(t testing.TB, n devcluster.Node) {
 }
 
 // Context returns a context that ends with the test, or after Patience. Time in which the test's process is
-// stopped or starved does not count.
+// stopped does not count.
 func Context(t testing.TB) context.Context {
 	ctx, cancel := patience.WithLimit(t.Context(), Patience)
 	t.Cleanup(cancel)
