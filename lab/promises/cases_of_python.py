@@ -118,8 +118,9 @@ def training_loops(f):
             for name in inside:
                 # After an abandoned round or a restart, a bank trains on from an update that no round has.
                 last, own = max(averages), (n for n in made if n[0] == name[0] and n[1] < name[1])
-                lost = [made[n]["update"] for n in own if n not in used and made[n]["after"] == last]
-                bases = [averages[last], *lost]
+                lost = [made[n] for n in own if n not in used and made[n]["after"] == last]
+                excused = [m for m in lost if last < number - 1 or m["process"] != made[name]["process"]]
+                bases = [averages[last], *(m["update"] for m in excused)]
                 fresh = any(np.array_equal(made[name]["start"], base) for base in bases)
                 expect(
                     fresh,

@@ -5,6 +5,7 @@
 Each call of `train` has a weight of its own, so a manifest says exactly which updates are in a round.
 """
 
+import os
 import sys
 import time
 from pathlib import Path
@@ -29,7 +30,8 @@ def train():
         model.base += torch.from_numpy(np.random.default_rng().normal(0, 0.01, len(start)).astype(np.float32))
         model.head += 1
     with (folder / kit.name).open("wb") as file:
-        np.savez(file, start=start, update=model.base.detach(), head=model.head.detach(), after=shared.round)
+        made = {"update": model.base.detach(), "head": model.head.detach()}
+        np.savez(file, start=start, after=shared.round, process=os.getpid(), **made)
     (folder / kit.name).rename(folder / f"{kit.name}-{900_000 + count}.npz")
     while (folder / f"hold-{kit.name}").exists():
         time.sleep(0.05)
