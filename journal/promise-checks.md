@@ -450,6 +450,7 @@ The table counts each case's last try. These failed before that, and the script 
 - **Harrowgate, twice.** First one straggler of ten was left out. Its link took megabytes at once into the kernel's buffers, and the bank was not told its speed as the guide asks. Then the
   other banks were so slow that the quorum came only after 237 s, while no node was overloaded: 300 clients had starved the script's proxy of processor time. The round was right both times. Both
   causes are inferred. With real back pressure, the speed declared, and the clients at a lower priority, both later tries passed.
+  [A later check](checked-tests/steady.md#two-cases-of-the-promises) found that the first may well have been the product: [bug 115](bugs/115-a-link-that-freezes.md).
 - **The training loops, once.** An update had been trained from neither the last average nor an abandoned round's update. A bank that restarts also trains on from its own unpublished update, by design, and
   the check now allows that, from the same base only. The failed record was not kept, so it is not proven that this was what happened.
 - **A deleted order** was not put back while the ledger was idle. The nodes went on showing it, and raised the alert and put it back at the next write. The case now plays a round first.

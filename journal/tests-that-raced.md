@@ -1,13 +1,13 @@
 # Tests that raced the machine
 
-An independent check ranked the tests that a slow or paused machine could fail with no bug. One such failure costs a whole run of CI. No number in a limit was raised.
+An independent check ranked the tests that a slow or paused machine could fail with no bug. One such failure costs a whole run of CI. No number in a limit was raised. [An independent check](checked-tests/steady.md) has judged each change.
 
 | test | its race | now |
 | --- | --- | --- |
-| all that use `clustertest.Context`, `eventually` in the scripts, and the voters' waits and writes | a limit of 3 minutes or 90 s on the ordinary clock | The same limit from package `patience`, which leaves out the time by which the test's process is woken late. A voter's own process no longer has a copy of the limit. On a machine that keeps up, it is the old limit. One that is only slow, or has a slow disk, can still use it up |
+| all that use `clustertest.Context`, `eventually` in the scripts, and the voters' waits and writes | a limit of 3 minutes or 90 s on the ordinary clock | The same limit from package `patience`, which counts only the first second of each stop of the test's process. A voter's own process no longer has a copy of the limit. On a machine that is never paused, it is the old limit. One that is starved, or has a slow disk, can still use it up |
 | `holders.txtar` | a certificate of 100 s | It lasts a day, and [a simulated clock](own-calendar.md) times the holder |
 | `TestLeaderWithSlowDiskStepsAside` | the other nodes' last 15 fsyncs all had to take under 120 ms | The kernel answers theirs at once, without the disk. The slow node and the product's thresholds are as before |
-| `TestSlowClaimGetsItsReceipt`, and the other tests of one slow request | the client gave the call up if a ping took 1.3 s | The test answers the pings itself. So it no longer shows that a node answers pings during that one request |
+| `TestSlowClaimGetsItsReceipt`, and the other tests of one slow request | the client gave the call up if a ping took 1.3 s | The test answers the pings itself. Half of the slow claim waits until the node has answered a real one, however late |
 | the two tests of a piece that moves to the disk | they had to see, by polling, a state that lasts a second | They wait for one that lasts: the scratch file is open, and the node holds no memory. That needs Linux |
 | `TestInnerBuild` | all the planted bugs, one after another, in 8 minutes | Four processes share them, side by side, within the same 8 minutes |
 | downloads from the package registries | an answer that was cut short ended CI | `.ci/fetch` tries a download three times. No test is tried again |

@@ -27,4 +27,8 @@ The file goes to every bank, and not only to an operator. `key accept` still tak
 
 ## The attack
 
-Not attacked yet.
+An independent check ran `TestNewHolderKeys` once. It also had banks take the file in with `join accept`, and not consent. A bank then submitted to the round under the old key,
+and refused the first under the new one with `terms`, so taking the file in is no consent.
+
+By reading: a key's id covers the cards and the threshold, and a card's fingerprint covers both of its keys. A later key with the same unaccepted holders is compared with the last key
+that the bank agreed to, and so is refused too. The id has 128 bits, so whoever makes keys could find two with one id in about 2^64 tries. That was not followed up.

@@ -25,4 +25,5 @@ One more step for each bank. A program that is not restarted still answers `unav
 
 ## The attack
 
-Not attacked yet.
+An independent check read the guide beside `TestRestore`, and ran that once. The test takes its commands from the guide, and restarts the banks' programs and resumes the added
+model where the guide says so. Nothing was found. The mend is in the guide alone: a program that runs still does not notice that its kit has new addresses.

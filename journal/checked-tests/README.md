@@ -11,5 +11,6 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed checks: the promises from outside](promises.md)
 - [The tests that changed with the Python package's fixes](python.md)
 - [Tests that the further mends changed](second-mends.md)
+- [Changed tests: races, and two cases of the promises](steady.md)
 - [Changed tests: storage and backups](storage.md)
 - [The tests that changed with the ledger's voters](voters.md)
