@@ -45,4 +45,14 @@ An independent check read the mod. No array or setting of the server's reaches t
 
 Both are now closed: the mod refuses a type such as `train.frozen`, and works out `server-round` from the round of the bank's own base.
 So that number no longer starts at 1 in a second run. `test_a_server_chooses_neither_the_apps_count_of_rounds_nor_its_way_to_train`
-failed before. This has not been attacked yet. FLARE's script still gets the server's count of rounds, which FLARE's own code reads too.
+failed before.
+
+A second check ran two more routes to the same harm, and both were open. They are mended, and these mends have not been attacked yet.
+
+- **Flower's `group_id`**, in which its own workflows put their round, reached the app as the server sent it. It is now the same number as `server-round`.
+  The test above checks that too, and failed without the mend.
+- **FLARE's three counts of rounds** reached the script. `current_round` is now the round of the bank's own base, `start_round` is 0 and `total_rounds` is `None`.
+  So a script that reads `total_rounds` must be changed. `test_a_server_does_not_choose_the_scripts_count_of_rounds` failed without the mend.
+
+By reading: a server still chooses which banks get a task, and when, which is [bug 55](55-absence-shows-a-step.md). An app can read its message's IDs and times.
+A server that names a far round for a bank's very first metrics stops that bank's statistics in that model, until the banks begin anew with `new_rows=True`. That exposes nothing.
