@@ -60,4 +60,14 @@ Two nodes then confirmed the roster's names once the round is open. The tests ar
 `test_one_operator_cannot_put_a_bank_from_outside_the_first_sum_in_the_place_of_one_inside` and
 `TestOneNodeCannotConfirmAFalseRoster`. Both were seen to fail without that. A second check read this further mend, and found no fault. It ran nothing for it.
 
-That left two lying nodes, which key holders should withstand. The signed list has replaced the question to two nodes. It has not been attacked yet.
+That left two lying nodes, which key holders should withstand. The signed list has replaced the question to two nodes.
+
+A third check attacked the signed list, and it held.
+
+- **Run:** a claim whose `among` is moved into the flag of the largest portion's byte, by a node or by a bank that signs it so, is refused, and the round still publishes.
+  The trees example stops with `Terms` when an operator suspends a bank after its first sum. With the checks taken out, the audit's test failed, and so did the Python test of two nodes.
+- **By reading:** lying nodes cannot give banks a false list for the first sum, since the holders sign their sums for that list. A later change of the roster does not undo a receipt.
+
+It found another route, and ran it. **A Flower server had one bank evaluate while the others trained.** Both steps used the same cells, and the weights of training are public.
+So any bank that read the mixed totals had the exact size of that bank's test set. Training now has the even cells and evaluation the odd ones, and each puts noise in the other's.
+A metric so takes 14 cells, and not 7. `test_a_server_that_mixes_two_steps_shows_no_bank_the_size_of_anothers_test_set` failed without that. This further mend has not been attacked yet.
