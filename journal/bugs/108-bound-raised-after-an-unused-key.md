@@ -26,4 +26,5 @@ One more pass over the values, in the first round under a new key.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the mend, and found no fault. Values that are not finite are still refused without a call if the bank has a usable key, and the upload still checks
+the values against its own round's key. Eight new seeds of the mixed test (301 to 308) passed. No other attack was run.

@@ -33,4 +33,5 @@ another reason, such as its weight, is tried a second time.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the mend, and found no fault. The second try of `clip=True` goes to the same round, so no update reaches two sums. A key that a bank lacks, or
+a round that is over, does not make `describe` fail. Eight new seeds of the mixed test (301 to 308) passed. No other attack was run.
