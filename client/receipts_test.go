@@ -15,6 +15,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -194,28 +195,60 @@ func TestABankKeepsItsCiphertextThroughAForgedRetirement(t *testing.T) {
 
 // The third node was down all along, so only the banks have the updates.
 func TestBanksMendARoundWhoseRetirementWasForged(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) { loseAfterAForgedRetirement(w, "rounds") })
+}
+
+// The retirement is a true one, but every sum is lost before the banks have heard of it.
+func TestBanksInGroupsMendARetiredRound(t *testing.T) {
+	spec := specOf(6, 4, 0)
+	spec.Federation.GroupBanks = 2
+	inMemory(t, spec, func(w *world) {
+		w.submit(1, 0, 1, 2, 3)
+		w.within(time.Minute, "retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+		for i := range 6 {
+			w.stop(nodeName(i))
+			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "rounds")))
+		}
+		for i := range 6 {
+			w.start(nodeName(i))
+		}
+		fetchInTurn(w)
+	})
+}
+
+// The receipts are gone from the ledger, so nothing is left from which to make the manifest again.
+func TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement(t *testing.T) {
 	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
 		return
 	}
-	inMemory(t, specOf(3, 4, 0), func(w *world) {
-		w.stop(nodeName(2))
-		w.submit(1, 0, 1, 2, 3)
-		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
-		time.Sleep(time.Minute)
-		w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
-		w.stop(nodeName(0), nodeName(1))
-		for i := range 3 {
-			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "rounds")))
-			w.start(nodeName(i))
+	inMemory(t, specOf(3, 4, 0), func(w *world) { loseAfterAForgedRetirement(w, "rounds", "manifests") })
+}
+
+func loseAfterAForgedRetirement(w *world, folders ...string) {
+	w.stop(nodeName(2))
+	w.submit(1, 0, 1, 2, 3)
+	must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+	time.Sleep(time.Minute)
+	w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
+	w.stop(nodeName(0), nodeName(1))
+	for i := range 3 {
+		for _, folder := range folders {
+			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), folder)))
 		}
-		var err error
-		for _, i := range []int{0, 1, 2, 3, 0} {
-			ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
-			_, err = w.bank(i).Fetch(ctx, 1, 0)
-			cancel()
-		}
-		if err != nil {
-			t.Errorf("the banks have their ciphertext, and round 1 cannot be fetched: %v", err)
-		}
-	})
+		w.start(nodeName(i))
+	}
+	fetchInTurn(w)
+}
+
+// fetchInTurn gives each bank the chance to mend round 1, which the first must then be able to fetch.
+func fetchInTurn(w *world) {
+	var err error
+	for _, i := range []int{0, 1, 2, 3, 0} {
+		ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+		_, err = w.bank(i).Fetch(ctx, 1, 0)
+		cancel()
+	}
+	if err != nil {
+		w.Errorf("the banks have their ciphertext, and round 1 cannot be fetched: %v", err)
+	}
 }

@@ -123,6 +123,25 @@ func TestRoundsGoOnWithOneOfThreeNodesDownOnDisksOfThePlannedSize(t *testing.T) 
 	}
 }
 
+// The third node dies between a round's retirement and the others' question about it, or it never answers that.
+func TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize(t *testing.T) {
+	const banks, results = 30, updateBytes * 3 / 2
+	const planned = 2*banks*updateBytes*2/3 + policy.DefaultRetainRounds*results
+	for name, down := range map[string][]round.NodeName{"mute": nil, "dead": {"node-3"}} {
+		t.Run(name, func(t *testing.T) {
+			withWholeNodes(t, clusterShape{nodes: 3, banks: banks, quorum: 24, diskBytes: planned}, func(x *wholeNodes) {
+				x.isThirdMute.Store(true)
+				for n := round.Number(1); n <= policy.DefaultRetainRounds; n++ {
+					x.mustSubmit(n, firstBanks(24)...)
+					x.mustRead(n)
+					x.within(time.Minute, func() bool { return x.state().Rounds[1].Phase == round.Retired })
+					x.stop(down...)
+				}
+			})
+		})
+	}
+}
+
 // Promise 11. The standby has a sound copy of a sum that two nodes signed while they were in good standing.
 func TestUpdatesOnThreeDisksSurviveTheRevocationOfTwoLostNodes(t *testing.T) {
 	for name, isRevoked := range map[string]bool{"control": false, "revoked": true} {

@@ -144,6 +144,8 @@ type wholeNodes struct {
 	signers map[round.NodeName]round.Signer
 	// sendTime is how many nanoseconds a node takes to answer another that asks for a file.
 	sendTime atomic.Int64
+	// isThirdMute keeps node-3 from saying which results it holds.
+	isThirdMute atomic.Bool
 
 	mu      sync.Mutex
 	running map[round.NodeName]*Node
@@ -432,6 +434,9 @@ func (p directPeers) Health(_ context.Context, to round.Node) (*api.Health, erro
 }
 
 func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Number) ([]round.Hash, error) {
+	if p.x.isThirdMute.Load() && to.Name == "node-3" {
+		return nil, errors.New("no answer")
+	}
 	return onNode(p, to, func(n *Node) ([]round.Hash, error) { return n.Blobs.HeldResults(r), nil })
 }
 

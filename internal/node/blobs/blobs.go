@@ -85,6 +85,7 @@ type Store struct {
 	trials    singleflight.Group
 
 	retirements retirements
+	resent      resent
 
 	damageFound clock.Signal
 	repairs     atomic.Int64
@@ -107,6 +108,7 @@ func New(c Config) *Store {
 		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},
 
 		retirements: retirements{rounds: map[round.Number]retirement{}},
+		resent:      resent{sums: map[Shard]*resentSum{}},
 	}
 }
 

@@ -59,6 +59,11 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 	info := view.RoundInfo(state, r, bank)
 	info.InDoubt = bank != "" && r.Phase == round.Retired && !d.isOver(ctx, state, number)
 	info.Lacking = d.Lacking(number, bank)
+	if info.InDoubt {
+		// It is the replicas of the results that may want pieces now, and with several groups those are other nodes.
+		info.PieceReplicas, info.Nodes = r.ResultReplicas, view.RoundInfo(state, r, "").Nodes
+		info.Lacking = d.Blobs.AskAgain(ctx, state, r, bank)
+	}
 	return info, nil
 }
 
