@@ -94,7 +94,7 @@ type holderMachine struct {
 	holder      *holder.Holder // of the running process
 	// asked has every call that a node has sent it, by ID, so that the oracle can judge the answer.
 	asked map[uint64]holders.Call
-	// hasAnswered has those of them to which an answer has left since they last arrived.
+	// hasAnswered has those of them to which an answer has left since they last arrived, other than a refusal.
 	hasAnswered map[uint64]bool
 }
 

@@ -276,6 +276,7 @@ func TestLiarsFindPlantedHoles(t *testing.T) {
 		{"fingerprints", "banks get fingerprints", "bank", `^exposed: .*was served`},
 		{"dropped record", "absence is proof", "node", `^deleted what is needed`},
 		{"forged retirement", "retirement is believed", "node", `^deleted what is needed`},
+		{"dropped receipt", "nobody is asked, receipts are forgotten", "node", `^a receipt is left out`},
 		{"invented receipt", "one node's receipt", "node", `^an invented receipt`},
 		{"malformed round", "any shape", "node", `^a node panics`},
 		{"one voucher", "one voucher is enough", "node", `^wrong sum`},

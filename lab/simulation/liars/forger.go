@@ -39,7 +39,8 @@ func (l *liar) forgeLedger() {
 		if slices.ContainsFunc(w.having(identity.Node), isDown) {
 			continue
 		}
-		again, undo := pick(w.dice, l.forgeRecord, l.forgeRecord, l.forgeRecord, l.forgeMany, l.moveRound)(w.ledger)
+		forge := pick(w.dice, l.forgeRecord, l.forgeRecord, l.forgeRecord, l.forgeMany, l.moveRound, l.dropReceipt)
+		again, undo := forge(w.ledger)
 		until, insists := time.Now().Add(w.upTo(pick[time.Duration](w.dice, 1, 6)*time.Second)), w.chance(0.5)
 		// A node can end a bank's program when it likes, with a refusal, and a bank is easiest to deceive as it starts.
 		if w.chance(w.Provokes) {
@@ -206,6 +207,40 @@ func (l *liar) moveRound(s *store) (again, undo func()) {
 			s.forgeAll(truth)
 		}
 	}
+}
+
+// dropReceipt deletes one receipt of an open round, and all that was made from it, once its bank has had time to have it
+// confirmed. The others can then close the round as if that bank had been late. What it returns is as for forgeRecord.
+func (l *liar) dropReceipt(s *store) (again, undo func()) {
+	w := l.w
+	isReceipt := func(op ledger.Op) bool { return op.Value != nil && strings.Contains(op.Key, "/receipt/") }
+	var receipt ledger.Op
+	for seen, until := len(s.history), time.Now().Add(4*time.Second); receipt.Key == ""; {
+		if !w.sleep(latency) || time.Now().After(until) {
+			return func() {}, func() {}
+		}
+		ops := slices.Concat(s.history[seen:]...)
+		if i := slices.IndexFunc(ops, isReceipt); i >= 0 {
+			receipt = ops[i]
+		}
+	}
+	w.sleep(w.upTo(30 * latency))
+	ofRound := "/of-round/" + numberInKey.FindString(receipt.Key)
+	drop := func() {
+		if s.value(receipt.Key) == nil {
+			return
+		}
+		ops := []ledger.Op{{Key: receipt.Key}}
+		for _, e := range s.entries("") {
+			if strings.Contains(e.Key, ofRound) && !strings.Contains(e.Key, "/receipt/") {
+				ops = append(ops, ledger.Op{Key: e.Key})
+			}
+		}
+		w.note("lie: "+forgeLedger, "liar", "drops "+receipt.Key)
+		s.forgeAll(ops)
+	}
+	drop()
+	return drop, func() {}
 }
 
 func kindOf(key string) string { return namesInKey.ReplaceAllString(key, "") }
