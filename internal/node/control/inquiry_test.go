@@ -195,3 +195,36 @@ func TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt(t *testing.T) {
 		b.expectObjection("a says that it has seen the round end")
 	})
 }
+
+// The forger first shows a node the round's end without any list, and then a list with the receipt.
+// The node takes the receipt on the strength of that list, and is never shown enough to commit to it.
+func TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, open := x.start("a"), *x.state().Current()
+		show := func(r round.Round, latest round.Number) {
+			x.commit(func(s *rules.State) (*rules.Change, error) {
+				head := s.Head
+				head.Latest = latest
+				return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+			})
+		}
+		retired := open
+		retired.Phase, retired.Results = round.Retired, make([]round.Result, open.Shards())
+		show(retired, 1)
+		a.run(a.report)()
+		show(open, 0)
+		x.receive(0)
+		x.forge(func(r *round.Round) { r.Phase = round.Closed })
+		must.Do(a.confirm("bank-0"))
+
+		show(open, 0)
+		x.deleteReceipts()
+		x.receive(1)
+		x.step()
+		b := x.start("b")
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.expectObjection("a says that it has seen the receipt of bank-0")
+	})
+}
