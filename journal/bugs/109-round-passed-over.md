@@ -25,4 +25,6 @@ A fork is still possible if an operator gives up a round that two nodes have vou
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix against every rule that uses up a round's number: an abandonment, a restore, an override, two of those in a row, and a model that is added again after a restore.
+Each leaves a signed gap before the next round opens, so it found no honest round that is refused. It found no way round the check.
+A forger that makes the numbers leap now also stops the rounds until a restore or an override, since an operator can abandon only the newest round. The test fails without the fix.

@@ -36,4 +36,5 @@ Groups now give a liar nothing that it lacks without them. It still wins if ever
 An independent check found that a liar could delete a group's receipts, and name the nodes of another group as its replicas. Those signed that it was empty. It ran that on six real nodes, all of them up: round 1 published without a confirmed receipt, and another bank accepted it.
 By reading, it found no way past a node that has seen the receipts, also if the number of groups is forged.
 
-The asking was added for that, and has not been attacked yet.
+The asking was added for that. A later check read it. A liar can have a final sum signed without the question, by calling the round published for a while.
+That gains it nothing, since each voucher asks again about every group. What that check found by running is in [bug 13](13-invented-or-deleted-receipt.md#the-attack).

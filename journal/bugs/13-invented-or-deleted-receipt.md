@@ -27,6 +27,9 @@ A bank took one node's signature, and a node kept no memory of the receipts that
 A liar still wins if the honest node that confirmed the receipt is out of reach of the honest node that vouches: it is down, cut off, over 2 s late, or has lost its disk. It also counts as
 out of reach if the liar hides its address from a node that has never heard from it, such as one with a new disk. The bank's `fetch` then fails, and says so.
 
+The liar need not wait for such a fault. A node restarts when the ledger seems to have gone back, which the liar can forge, and it answers nobody until it has joined again.
+With several groups it can do that to one group's nodes alone. It then wins if the voucher is up before the witness. We have read that, and not run it.
+
 We think that three nodes cannot prevent this, and go on with one down. Call them L, A and B.
 
 1. A receipt must be possible while B is down. So L and A are enough to confirm one, and B may know nothing of it.
@@ -45,7 +48,8 @@ A confirming node also sees no acks, since the ledger keeps none. So a liar can 
 `TestAnUpdateIsSavedOnlyOnceASecondNodeConfirmsItsReceipt` in `client`; `TestBankDoesNotTakeAReceiptThatIsInNoLedger` and `TestRoundDoesNotPublishWithoutAReceiptThatOneNodeDeleted` in `lab/liar`;
 `TestANodeRemembersAReceiptThroughARestart`; `TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose`; the generated liars.
 For the asking: `TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt`, `TestAForgerCannotHideAWitnessFromANodeThatHasMetIt` and `TestNodesThatDoNotAnswerDelayAVoucherOnlyBriefly`.
-The generated liars excuse a lost receipt only if an honest node was down during its round.
+`TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose` is for a receipt that is first seen in a closed round.
+The generated liars excuse a lost receipt only if an honest node was down during its round. With the memory and the asking switched off, they find one at seed 210.
 `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` shows what is left, and is expected to fail.
 
 ## The cost
@@ -60,7 +64,11 @@ or by 0.5 s once it is suspect. A liar can stop a round by its mere word, until 
 ## The attack
 
 An independent check agrees with the argument for three nodes: its two runs look the same to B, and each step follows from going on with one node down. For more nodes it is no proof, as it says.
-It found the hole larger than the argument needs, since B did not ask A. The asking was added for that, and has not been attacked yet.
+It found the hole larger than the argument needs, since B did not ask A. The asking was added for that.
+
+A later check got round the asking, by running it. The liar first shows A the round's end with no list, and then a closed round that has the receipt. A confirmed it on the strength of that list, kept only the list's hash,
+and so told B nothing. A node now notes every receipt that it confirms. That further mend has not been attacked yet.
+By reading, the check found no way for the asking to stop an honest cluster after a restore, an override, an abandonment, a drain, or with an old or empty disk. It did not run 100 nodes.
 
 By running: the bank still gets its confirmation if the first node dies, or the round publishes or retires, or all nodes restart in between, with one group and with two
 (`TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound`). If the round is abandoned in between, `Submit` says `unavailable` once its patience has run out.

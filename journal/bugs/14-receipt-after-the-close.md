@@ -43,4 +43,6 @@ An independent check agrees with the argument, as far as it does for [bug 13](13
 By running, it found that a node raised no objection to a round that had been opened again. It took no uploads, so the round waited with no true reason in the status and no alert of a forgery.
 The node now objects (`TestANodeObjectsToARoundThatHasBeenOpenedAgain`). A second check read that further mend for an objection to an honest round, and found none.
 
-The asking was added later, and has not been attacked yet.
+The asking was added later. A further check read it, and found no way to a late receipt while the two nodes are within reach, and no lasting refusal of an honest one.
+One lying node can say that it has committed to a far later round. The others then confirm no receipt until it is revoked, and their refusals name it.
+It can also [put a node out of reach](13-invented-or-deleted-receipt.md#what-is-left) for a moment, by making it restart.

@@ -22,23 +22,33 @@ It says the same of an expiry or an abandonment, until it has [the signatures th
 A forged retirement also deletes the ledger's record of which partial sums are final. So with several groups each replica notes its own on its disk, and a node that finds no copy of a result
 asks all nodes for those notes and adds the sums up again (`blobs/finals.go`). With one group the last sum is the result.
 
+If a retired round's sum is lost all the same, its replicas ask the banks of its manifest for their pieces again, and add them up in memory (`blobs/resent.go`).
+They keep the total only if it has the hash that two nodes vouched for.
+
+A node that holds every shard of the vouched result deletes the pieces without the others' word, and keeps the sums. The pieces add nothing to that disk, and would fill it.
+
 ## What is left
 
-Nothing is deleted from an honest disk or a bank any more. But the receipts are gone from the ledger, and without them no node takes a piece again. So a round cannot be fetched if a node forges its retirement,
-and then every disk is lost that has the result, and also every disk that has the final sum of some group. With three nodes that takes a liar, a second node that loses its disk, and a third that was behind.
-The banks keep their ciphertext until the round expires. A fix would have nodes take pieces on the strength of the manifest, and has not been built.
-`TestBanksMendARoundWhoseRetirementWasForged` shows this, and is expected to fail.
+A forged retirement deletes the receipts, from which the manifest is made. So the round cannot be fetched if no honest disk has the manifest: either those disks are lost too, or
+the forger retires the round the moment that it publishes, before any has stored it. The second takes no other fault. We have only read it, and it is no more than the forger can do to any round that has not published.
+The banks keep their ciphertext until the round expires. `TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement` shows the first, and is expected to fail.
+No fix has been built. Nodes could take the manifest from a bank that has fetched the round, or store it before they vouch.
+
+Every bank of the round must send its piece while the replica runs, since a restart loses the total. One that sends another piece spoils it, and is not named. All are then asked again.
 
 ## The tests
 
 `TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks` and `TestCiphertextIsKeptUntilItsRoundRetires`.
 For a forged retirement: `TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk`, `TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult`, and `TestAResultIsAddedUpAgainFromItsGroupsAfterAForgedRetirement`, which have several groups,
 `TestABankKeepsItsCiphertextThroughAForgedRetirement`, and the generated liars.
+For pieces that are sent again: `TestBanksMendARoundWhoseRetirementWasForged` and `TestBanksInGroupsMendARetiredRound`. For the room: `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize`.
 
 ## The cost
 
 A bank's disk usually holds the last update until the next receipt. While one of three nodes is down it holds one for each retained round. A submit asks two nodes about each kept round after its receipt, for at most 2 s in all.
-Each node calls every result replica once for each round, and with several groups writes one more note. If one of those dies just after the retirement, pieces and ciphertext stay until it is back or replaced, or the round expires.
+Each node calls every result replica once for each round, and with several groups writes one more note. If one of those dies just after the retirement, sums and ciphertext stay until it is back or replaced, or the round expires.
+So do the pieces, at a node that has only some shards of the result. With more than three nodes, a replica that reports its results to the ledger and never answers that call can thus fill the others' disks.
+A node that adds up a lost round again has its shards' sums in memory meanwhile.
 
 ## The attack
 
@@ -49,4 +59,9 @@ A node now deletes a retired round's pieces and sums only once its own disk has 
 `TestAForgedRetirementTakesNoUpdateOffADisk` failed before that.
 
 A second check got round that further mend, by running it. The node reads which shards are its own from the round's record. So the forger also takes the third replica off that record for a while,
-and the replica deleted its sum as before. The asking was added for that, and has not been attacked yet.
+and the replica deleted its sum as before. The asking was added for that.
+
+A third check attacked the asking. By reading, it found no way to count one node three times, or to be believed without the vouched manifest.
+By running, it found that the asking could **stop an honest cluster**. If one of three nodes died between a retirement and the question, that round's pieces stayed on the other two disks until it expired.
+Disks of the planned size were full in round 7, and in round 4 if the node lived and never answered. It mended that, and built the sending of pieces to a retired round.
+The tests of the room, and the one of a forged retirement, failed before. These two further mends have not been attacked yet.
