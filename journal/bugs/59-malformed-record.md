@@ -43,4 +43,4 @@ One record did harm. If a round named one node as all three replicas of a shard,
 It now refuses once no replica is left to ask (`TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes`). By reading, a record with fewer shards that arrived during an upload
 made that request panic. That is now checked, and has no test. A second check read these further mends, and found no fault. It ran nothing new for them.
 
-A stray record then still stopped the rounds until a restore. Now the revocation is enough, which has not been attacked yet.
+A stray record then still stopped the rounds until a restore. Now the revocation is enough. A later check only read that. A liar can write an old revocation again, and so have its newer records passed over, which is no more than deleting them.
