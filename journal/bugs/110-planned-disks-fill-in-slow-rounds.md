@@ -25,7 +25,7 @@ And a node that is listed as replaced is treated like any other if it is still a
 ## The tests
 
 `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize` and `TestANodeThatWasSlowDeletesThePiecesOfARoundThatCannotRetire` fail every time without their fixes.
-The second then loses the other two disks, and reads both rounds. The test that first showed the bug is unchanged.
+The second then loses the other two disks, and reads both rounds. The test that first showed the bug is unchanged. It passed four runs of four with the fixes, two to a core, with the race detector.
 
 ## The cost
 
