@@ -76,6 +76,38 @@ func TestANodeWithoutAVoteLeavesTheOverrideToAVoter(t *testing.T) {
 	}
 }
 
+// Nodes without a vote need not hear each other, and the voters may disagree on which of them to wait for.
+func TestNodesWithoutAVoteStartNoSecondLedger(t *testing.T) {
+	node := func(name, voters string, isTold bool) Report {
+		r := Report{Name: name, Log: &Summary{}, Override: isTold, SkipsRounds: isTold, From: Peer{Name: name}}
+		if r.Gone = []string{"v", "w", "x"}; strings.Contains(voters, name) {
+			r.Log = &Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed(voters)}
+		}
+		return r
+	}
+	for _, name := range []string{"a", "b"} {
+		_, action := surveyed(node(name, "tuvwx", true), node("t", "tuvwx", false), node("u", "tuvwx", false))
+		if action.Kind != Wait || !strings.Contains(action.Reason, "the same override on t") {
+			t.Errorf("promise 4: %s does not hear the other node that was told, and does %+v", name, action)
+		}
+	}
+
+	a, early, late := node("a", "tuv", true), node("t", "tuv", true), node("u", "tuv", true)
+	late.Candidates = []Peer{{Name: "a"}}
+	if _, action := surveyed(a, late, early); action.Kind != Wait {
+		t.Errorf("promise 4: one voter has not heard of the node without a vote, which does %+v", action)
+	}
+	if _, action := surveyed(early, a, late); action.Kind != Override {
+		t.Errorf("the first voter does not override: %+v", action)
+	}
+
+	learner := node("l", "lvwx", true)
+	learner.Log.Members[0].Learner = true
+	if _, action := surveyed(learner); action.Kind != Override {
+		t.Errorf("all the voters are gone, and the node with the last log does %+v", action)
+	}
+}
+
 func TestOneNodesWordDoesNotTakeALogAway(t *testing.T) {
 	without := Membership{At: Position{9, 99}, Members: membersNamed("bc")}
 	member := func(name string) Report {
