@@ -185,6 +185,14 @@ func (w *witnesses) obstacle() string {
 	return ""
 }
 
+// explain puts the obstacle before the recovery's reason, to which nodes that are not believed only seem silent.
+func (v *Voter) explain(reason string) string {
+	if reason == "" && v.witnesses.areEnough() {
+		return ""
+	}
+	return cmp.Or(v.witnesses.obstacle(), reason)
+}
+
 func (w *witnesses) believe(all bool, unheard []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -183,6 +183,22 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 	}
 }
 
+// The node has heard one that runs a ledger, so it must not advise the operator to found another.
+func TestTheLogSaysWhichWitnessesANodeWaitsFor(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "abc")
+	var log bytes.Buffer
+	empty := g.start("a", "")
+	empty.log = slog.New(slog.NewTextHandler(&log, nil))
+	g.greets(g.start("b", "b"), empty)
+	d := &driver{Voter: empty}
+	d.setReason(recovery.NoLedger)
+	d.setReason(recovery.NoLedger)
+	if said := log.String(); strings.Count(said, "no answer from c:") != 1 || strings.Contains(said, recovery.NoLedger) {
+		t.Errorf("its log says %s", said)
+	}
+}
+
 // Two nodes have missed the revocation of r, which has overridden. Node k has it, and the true ledger.
 func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 	t.Parallel()
