@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
@@ -118,7 +120,7 @@ func (w *world) untilOrdersRemove(node, removed string) {
 
 // misleadTwo gives two nodes their disks from before a removal. They are each other's second
 // witness, and take the thief's ledger. The third node has the true one, and is stopped.
-func (w *world) misleadTwo() (thief string, misled []string, knowing string) {
+func (w *world) misleadTwo(prepare ...func(thief string)) (thief string, misled []string, knowing string) {
 	w.Helper()
 	w.settled()
 	w.must(w.cluster.Kill())
@@ -128,6 +130,9 @@ func (w *world) misleadTwo() (thief string, misled []string, knowing string) {
 	}
 	w.must(w.cluster.Start(w.ctx))
 	thief, staying := w.stealLedger()
+	for _, step := range prepare {
+		step(thief)
+	}
 	misled, knowing = staying[:2], staying[2]
 	for _, name := range misled {
 		w.must(old[name].Restore(w.dataDir(name)))
@@ -170,7 +175,33 @@ func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
 // The misled nodes then lack no revocation, so nothing tells them that they were misled.
 func TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo(t *testing.T) {
 	w := newWorld(t, 4)
-	thief, misled, knowing := w.misleadTwo()
+	w.keepsTheTrueLedger(w.misleadTwo())
+}
+
+// A thief with a changed program need not show that it has overridden.
+func TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride(t *testing.T) {
+	if knownbug.Stands(t, "bug 1", `LOST: the only true ledger has given way`) {
+		return
+	}
+	w := newWorld(t, 4)
+	w.keepsTheTrueLedger(w.misleadTwo(w.hideOverride))
+}
+
+// hideOverride makes a node's ledger look like one that has merely gone on for long.
+func (w *world) hideOverride(node string) {
+	w.Helper()
+	w.must(w.cluster.Kill(node))
+	folder := etcdfiles.Folder(filepath.Join(w.dataDir(node), "ledger"))
+	forged := must.Get(folder.Load())
+	forged.Header.At = recovery.Position{Term: recovery.OverrideLeap / 2, Index: 1_000_000}
+	forged.Log = recovery.Log{}.From(forged.Header.At)
+	must.Get(folder.Install(forged, node))
+	must.Get(folder.RemoveNote("peers"))
+	w.must(w.cluster.Start(w.ctx, node))
+}
+
+// keepsTheTrueLedger files the thief's revocation in its own ledger, and then starts the node that has the true one.
+func (w *world) keepsTheTrueLedger(thief string, misled []string, knowing string) {
 	w.settled(knowing)
 	must.Get(operate.Revoke(w.ctx, w.operator, round.RevocationOfNode(round.NodeName(thief))))
 	for _, name := range misled {
@@ -181,10 +212,11 @@ func TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo(t *testing.T) {
 	}
 	w.must(w.cluster.Kill(thief))
 
+	logs := must.Get(filepath.Glob(filepath.Join(w.dataDir(knowing), "ledger", "log-*")))
 	w.must(w.cluster.Launch(knowing))
 	w.poll("it says whom it does not follow", func() bool {
-		if w.hasLogged(knowing, "setting aside") {
-			t.Fatal("LOST: the only true ledger has given way to the thief's")
+		if _, err := os.Stat(logs[len(logs)-1]); err != nil || w.hasLogged(knowing, "setting aside") {
+			w.Fatal("LOST: the only true ledger has given way to the thief's")
 		}
 		return strings.Contains(w.curl(knowing, "/readyz"), strings.Join(misled, ", ")+" comes from an override")
 	})
