@@ -118,9 +118,9 @@ func (w *world) untilOrdersRemove(node, removed string) {
 	})
 }
 
-// misleadTwo gives two nodes their disks from before a removal. They are each other's second
-// witness, and take the thief's ledger. The third node has the true one, and is stopped.
-func (w *world) misleadTwo(prepare ...func(thief string)) (thief string, misled []string, knowing string) {
+// leaveTwoBehind gives two nodes their disks from before a removal, and before there was a fourth node
+// if there was none. Only the thief then runs. The third node has the true ledger.
+func (w *world) leaveTwoBehind() (thief string, behind []string, knowing string) {
 	w.Helper()
 	w.settled()
 	w.must(w.cluster.Kill())
@@ -128,14 +128,25 @@ func (w *world) misleadTwo(prepare ...func(thief string)) (thief string, misled 
 	for _, n := range w.cluster.Nodes() {
 		old[n.Name] = must.Get(disk.TakeSnapshot(n.DataDir, filepath.Join(w.TempDir(), "snapshot")))
 	}
+	if len(old) < 4 {
+		must.Get(w.cluster.AddNode(""))
+	}
 	w.must(w.cluster.Start(w.ctx))
 	thief, staying := w.stealLedger()
+	behind, knowing = staying[:2], staying[2]
+	for _, name := range behind {
+		w.must(old[name].Restore(w.dataDir(name)))
+	}
+	return thief, behind, knowing
+}
+
+// misleadTwo is for a world of three nodes. The two old disks know of no node
+// that has the revocation, so they take the thief's ledger.
+func (w *world) misleadTwo(prepare ...func(thief string)) (thief string, misled []string, knowing string) {
+	w.Helper()
+	thief, misled, knowing = w.leaveTwoBehind()
 	for _, step := range prepare {
 		step(thief)
-	}
-	misled, knowing = staying[:2], staying[2]
-	for _, name := range misled {
-		w.must(old[name].Restore(w.dataDir(name)))
 	}
 	w.must(w.cluster.Start(w.ctx, misled...))
 	return thief, misled, knowing
@@ -157,7 +168,7 @@ func (w *world) overrideWithTheTrueLedger(knowing string, others []string) {
 }
 
 func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
-	w := newWorld(t, 4)
+	w := newWorld(t, 3)
 	thief, misled, knowing := w.misleadTwo()
 	w.settled(knowing)
 	w.must(w.cluster.Kill(thief))
@@ -174,7 +185,7 @@ func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
 
 // The misled nodes then lack no revocation, so nothing tells them that they were misled.
 func TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo(t *testing.T) {
-	w := newWorld(t, 4)
+	w := newWorld(t, 3)
 	w.keepsTheTrueLedger(w.misleadTwo())
 }
 
@@ -183,7 +194,7 @@ func TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride(t *testing.T) {
 	if knownbug.Stands(t, "bug 1", `LOST: the only true ledger has given way`) {
 		return
 	}
-	w := newWorld(t, 4)
+	w := newWorld(t, 3)
 	w.keepsTheTrueLedger(w.misleadTwo(w.hideOverride))
 }
 
@@ -258,12 +269,29 @@ func TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger(t *testing.T) 
 	w.overrideWithTheTrueLedger(staying[2], staying[:2])
 }
 
-// Nothing that the two can reach differs from a cluster in which nobody was revoked, and the third has died.
+// Each of the two waits for its own witnesses, so it is none for the other.
 func TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger(t *testing.T) {
+	w := newWorld(t, 4)
+	_, behind, knowing := w.leaveTwoBehind()
+	w.must(w.cluster.Launch(behind...))
+	for _, name := range behind {
+		w.poll("it says whom it waits for", func() bool {
+			w.failIfItAnswersWithoutOrders(name)
+			return strings.Contains(w.curl(name, "/readyz"), "revoked, and there is no answer from "+knowing+":")
+		})
+	}
+	time.Sleep(overrideActsWithin / 2) // A longer wait is only stricter.
+	w.failIfItAnswersWithoutOrders(behind[0])
+	w.must(w.cluster.Start(w.ctx, append(behind, knowing)...))
+	w.check(1)
+}
+
+// The two have heard every node that they know of, just as in a cluster that never grew, and where nobody was revoked.
+func TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger(t *testing.T) {
 	if knownbug.Stands(t, "bug 1", `LOST: \S+ answers from a ledger without the revocation`) {
 		return
 	}
-	w := newWorld(t, 4)
+	w := newWorld(t, 3)
 	_, misled, _ := w.misleadTwo()
 	// Whoever mends the bug must end this wait, and that of misleadTwo, by starting the third after a while.
 	w.poll("it answers", func() bool { return w.failIfItAnswersWithoutOrders(misled[0]) })

@@ -74,6 +74,7 @@ type greeting struct {
 	Revocations json.RawMessage
 	Ledger      recovery.Position // the newest that it knows of, or zero if its disk is empty
 	Sources     []hearing         `json:",omitempty"` // see savedPeers
+	IsStarting  bool              `json:",omitempty"` // it still waits for its own witnesses
 }
 
 // hearing says when a node was heard.
@@ -106,12 +107,12 @@ func firstRevoked(hearings []hearing, wasRevoked func(*x509.Certificate, time.Ti
 
 type witnesses struct {
 	// changing orders the changes, which write to the disk. Readers need only mu.
-	changing  sync.Mutex
-	heard     map[string]*x509.Certificate
-	remembers map[string]bool // for each of them, whether it knows of a ledger
-	heardAt   time.Time       // when the last of them was
-	isMisled  bool
-	reliedOn  map[string]hearing // the witnesses of the runs that took another node's log
+	changing sync.Mutex
+	heard    map[string]*x509.Certificate
+	informed map[string]bool // for each of them; see recovery.Unheard
+	heardAt  time.Time       // when the last of them was
+	isMisled bool
+	reliedOn map[string]hearing // the witnesses of the runs that took another node's log
 
 	mu          sync.Mutex
 	believesAll bool
@@ -199,6 +200,12 @@ func (w *witnesses) believe(all bool, unheard []string) {
 	w.believesAll, w.unheard = all, unheard
 }
 
+func (w *witnesses) waitFor(name string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Contains(w.unheard, name)
+}
+
 func (w *witnesses) areEnough() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -208,7 +215,7 @@ func (w *witnesses) areEnough() bool {
 // recallWitnesses comes before anything else is read from the folder.
 func (v *Voter) recallWitnesses() error {
 	w := &v.witnesses
-	w.heard, w.remembers = map[string]*x509.Certificate{}, map[string]bool{}
+	w.heard, w.informed = map[string]*x509.Certificate{}, map[string]bool{}
 	w.reliedOn, w.refused = map[string]hearing{}, map[string]string{}
 	var wasMisled bool
 	if err := v.readNote(misledNote, &wasMisled); err != nil || !wasMisled {
@@ -258,7 +265,8 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	}
 	err := v.cfg.Revocations.Check(cert)
 	if err == nil {
-		w.heard[g.From.Name], w.remembers[g.From.Name], w.heardAt = cert, g.Ledger.Index > 0, time.Now()
+		w.heard[g.From.Name], w.heardAt = cert, time.Now()
+		w.informed[g.From.Name] = g.Ledger.Index > 0 && !g.IsStarting
 		if transport.IsAddress(g.From.ClientURL) && transport.IsAddress(g.From.PeerURL) {
 			v.known.introduce(g.From)
 		}
@@ -271,7 +279,7 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 func (v *Voter) countWitnesses() {
 	w := &v.witnesses
 	maps.DeleteFunc(w.heard, func(_ string, c *x509.Certificate) bool { return v.isRevoked(c) })
-	maps.DeleteFunc(w.remembers, func(name string, _ bool) bool { return w.heard[name] == nil })
+	maps.DeleteFunc(w.informed, func(name string, _ bool) bool { return w.heard[name] == nil })
 	if len(w.heard) == 0 {
 		w.believe(false, nil)
 		return
@@ -282,15 +290,20 @@ func (v *Voter) countWitnesses() {
 	v.mu.Unlock()
 	voters := recovery.LastVoters(known, own.Log, own.Header.Membership)
 	if len(voters) == 0 { // Any node may have had a vote.
-		for _, p := range v.cfg.Seeds {
-			voters = append(voters, p.Name)
-		}
+		voters = namesOf(v.cfg.Seeds)
 	}
-	unheard := recovery.Unheard(w.remembers, voters, func(name string) bool {
+	unheard := recovery.Unheard(w.informed, voters, namesOf(v.known.present()), func(name string) bool {
 		return name == v.cfg.Self.Name || slices.Contains(gone, name) || v.cfg.Revocations.HasNode(name)
 	})
 	w.believe(len(unheard) == 0, unheard)
 	v.activity.Note()
+}
+
+func namesOf(nodes []Peer) (names []string) {
+	for _, p := range nodes {
+		names = append(names, p.Name)
+	}
+	return names
 }
 
 // noteWitnesses comes before this node takes another's log.
@@ -321,7 +334,9 @@ func (v *Voter) noteMisled() error {
 func (v *Voter) ownGreeting() []byte {
 	known, _ := v.known.membership()
 	// Strings and JSON always encode, and so do times that were decoded.
-	data, _ := json.Marshal(greeting{v.cfg.Self, v.cfg.Revocations.Encode(), known.At, v.ownSources()})
+	data, _ := json.Marshal(greeting{
+		v.cfg.Self, v.cfg.Revocations.Encode(), known.At, v.ownSources(), !v.witnesses.areEnough(),
+	})
 	return data
 }
 
@@ -339,6 +354,13 @@ func (v *Voter) serveGreeting(w http.ResponseWriter, req *http.Request) error {
 // greet swaps greetings with a few of some nodes. It waits for the slower only so long, and they still count later.
 func (v *Voter) greet(ctx context.Context, client *http.Client, others []Peer) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	// Up to half of them are those that it waits for, which in a large cluster would seldom be drawn.
+	for i, first := 0, 0; i < len(others) && first < greetedAtOnce/2; i++ {
+		if v.witnesses.waitFor(others[i].Name) {
+			others[first], others[i] = others[i], others[first]
+			first++
+		}
+	}
 	swap := func(ctx context.Context, p Peer) (struct{}, error) {
 		if !transport.IsAddress(p.PeerURL) {
 			return struct{}{}, errors.New("it has no address")

@@ -123,6 +123,7 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 	g := newGreeters(t, "abcrs")
 	// In a script, "b:rs" is a greeting from b which shows that r and s are revoked, and "B:" is one from b with
 	// an empty disk. At "copy", the node takes another's log. At "gone", an operator says that b is gone.
+	// "b?" is one from b while that waits for its own witnesses. At "listed", the node knows a, b, c and r as the nodes.
 	for _, tc := range []struct {
 		voters, script, believed string
 		keepsLog                 bool
@@ -146,6 +147,13 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 		{"abc", "gone r:", "", true},
 		{"ac", "c:", "bcrs", true},
 		{"ac", "r:", "", true},
+		{"abcrs", "r: b?", "", true},
+		{"abcrs", "r: b? c? s?", "bcrs", true},
+		{"abcrs", "b? c? b: c:", "bcrs", true},
+		{"abr", "listed r: b?", "", true},
+		{"abr", "listed r: b? c?", "bcrs", true},
+		{"ac", "listed c:", "bcrs", true},
+		{"ac", "listed c?", "", true},
 		{"", "r:", "", false},
 		{"", "r: C: S:", "", false},
 		{"", "r: C: S: B:", "bcrs", false},
@@ -153,7 +161,9 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 	} {
 		v := g.start("a", tc.voters)
 		for step := range strings.FieldsSeq(tc.script) {
-			switch from, revoked, _ := strings.Cut(step, ":"); step {
+			switch from, revoked, _ := strings.Cut(strings.ReplaceAll(step, "?", ":"), ":"); step {
+			case "listed":
+				v.known.saved.Nodes = v.cfg.Seeds[:4]
 			case "gone":
 				v.overriding.Gone = []string{"b"}
 			case "copy":
@@ -161,7 +171,7 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 			case "restart":
 				v = g.restart(v)
 			default:
-				hello := greeting{From: Peer{Name: strings.ToLower(from)}}
+				hello := greeting{From: Peer{Name: strings.ToLower(from)}, IsStarting: strings.HasSuffix(step, "?")}
 				hello.Revocations, _ = json.Marshal(strings.Split(revoked, ""))
 				if from == hello.From.Name {
 					hello.Ledger = recovery.Genesis

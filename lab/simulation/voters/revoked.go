@@ -29,12 +29,12 @@ func (p *process) greet() {
 }
 
 type greeting struct {
-	from                     *node
-	remembers, hasRevocation bool
+	from                      *node
+	isInformed, hasRevocation bool
 }
 
 func (p *process) greeting() greeting {
-	return greeting{p.node, p.membership.At.Index > 0, p.disk.hasRevocation}
+	return greeting{p.node, p.membership.At.Index > 0 && p.believes, p.disk.hasRevocation}
 }
 
 func (p *process) hear(g greeting) {
@@ -42,7 +42,7 @@ func (p *process) hear(g greeting) {
 	if p.believes || p.bars(g.from) {
 		return
 	}
-	p.heard[g.from.Name] = g.remembers
+	p.heard[g.from.Name] = g.isInformed
 	if p.w.thief != nil && p.bars(p.w.thief) {
 		delete(p.heard, p.w.thief.Name)
 	}
@@ -54,7 +54,7 @@ func (p *process) hear(g greeting) {
 	if len(voters) == 0 {
 		voters = names(p.w.machines)
 	}
-	p.believes = len(recovery.Unheard(p.heard, voters, func(name string) bool {
+	p.believes = len(recovery.Unheard(p.heard, voters, names(p.w.nodes), func(name string) bool {
 		return name == p.Name || slices.Contains(p.gone, name) || p.bars(p.w.node(name))
 	})) == 0
 }
@@ -74,10 +74,10 @@ func (p *process) bars(n *node) bool {
 func (p *process) listensTo(n *node) bool { return n == p.node || p.believes && !p.bars(n) }
 
 // revokedNode revokes a voter, which keeps running. Its thief overrides, and so has the highest term. Then one
-// honest node starts on an old or empty disk, or two on empty ones, and the others are late.
+// or two honest nodes start on old or empty disks, and the others are late.
 //
-// Left out are two nodes that remember the cluster but not the revocation, and a disk from a time when the
-// thief was the only other voter. Nothing can save those: see journal/bugs/01-revoked-node-replaces-the-ledger.md.
+// Left out is a disk from a time when the thief was the only other voter:
+// see journal/bugs/01-revoked-node-replaces-the-ledger.md.
 func (w *world) revokedNode(voters []*node) {
 	w.note("revoked node", nil)
 	thief := pick(w, voters...)
@@ -101,7 +101,7 @@ func (w *world) revokedNode(voters []*node) {
 	ignorant := without(all, sound)[:1+w.IntN(2)]
 	for _, n := range ignorant {
 		n.disk = disk{}
-		if old := pick(w, n.oldDisks...); len(ignorant) == 1 && old.namesAVoterBesides(n, thief) {
+		if old := pick(w, n.oldDisks...); old.namesAVoterBesides(n, thief) {
 			n.disk = old
 		}
 		n.dead = false

@@ -112,8 +112,8 @@ var outageBugs = []plantedBug{
 
 // TestDisasters must catch these. Each takes out the fix of a bug in journal/bugs.
 var disasterBugs = []plantedBug{
-	{"one witness is enough (bug 1)", "witnesses.go", "if remember >=", "if $ && remember > 0 || remember >="},
-	{"an empty disk is a witness (bug 1)", "witnesses.go", "if remembers {", "if remembers || $ {"},
+	{"one witness is enough (bug 1)", "witnesses.go", "if informed >=", "if $ && informed > 0 || informed >="},
+	{"any node is a witness (bug 1)", "witnesses.go", "if isInformed {", "if isInformed || $ {"},
 	{"a restored ledger starts in the first term (bug 2)", "membership.go", "{ return epoch << epochShift }",
 		"{ if $ { return 0 }; return epoch << epochShift }"},
 	{"two restores with one first round are one ledger (bug 2)", "membership.go", "return m.Origin != other.Origin",

@@ -8,20 +8,29 @@ const witnessesNeeded = 2
 // Unheard is for a node that starts, and that may have missed a revocation. It returns the
 // nodes for which it still waits before it believes any, or none.
 //
-// heard has the nodes that have told it who is revoked, and whether each remembers the cluster. One whose
-// disk is empty can tell it nothing. Two that remember are enough, and so is an answer from all that
-// could have carried out a revocation: the voters, but for those that an operator has said to be gone.
-func Unheard(heard map[string]bool, voters []string, isGone func(name string) bool) []string {
-	remember := 0
-	for _, remembers := range heard {
-		if remembers {
-			remember++
+// heard has the nodes that have told it who is revoked, and whether each is informed: it remembers the cluster, and
+// waits for no such node itself. Two of those are enough, and so is an answer from all that could have carried out a
+// revocation, but for those that an operator has said to be gone. They are the voters and, if the voters are few and
+// most of them may have old disks, the other nodes too. A ledger that has no quorum waits for these anyway.
+func Unheard(heard map[string]bool, voters, nodes []string, isGone func(name string) bool) []string {
+	informed, inDoubt := 0, len(voters)
+	for name, isInformed := range heard {
+		if isInformed {
+			informed++
+			if slices.Contains(voters, name) {
+				inDoubt--
+			}
 		}
 	}
-	if remember >= witnessesNeeded {
+	if informed >= witnessesNeeded {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+	awaited := slices.Clone(voters)
+	if len(voters) < manyVoters && inDoubt > len(voters)/2 {
+		awaited = append(awaited, nodes...)
+	}
+	slices.Sort(awaited)
+	return slices.DeleteFunc(slices.Compact(awaited), func(name string) bool {
 		_, wasHeard := heard[name]
 		return wasHeard || isGone(name)
 	})
