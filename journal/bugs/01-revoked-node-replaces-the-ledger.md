@@ -14,10 +14,10 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 ## The fix
 
 - Each node keeps the signed orders on its disk, and loads them before it opens a port. It puts back those that the ledger has lost or that were overwritten.
-- A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two that remember the cluster
-  have answered, or all the voters that its disk knows of (`recovery.Unheard`). An empty disk knows of all the nodes in its kit. Revoked nodes are not waited for, nor those that an operator has told this node to be gone.
+- A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two have answered that remember the cluster and wait for no
+  witnesses themselves, or all the voters that its disk knows of (`recovery.Unheard`). If those are fewer than five, and most of them are starting or silent, it waits for the other nodes too. An empty disk knows of all the nodes in its kit. Revoked nodes are not waited for, nor those that an operator has told this node to be gone.
   An earlier mend believed a lone witness after 2 s. That is deleted.
-- Two nodes that have both missed a revocation are still each other's second witness. So a node notes its witnesses before it takes a log, and through which nodes word of an override came to it, and when.
+- Nodes can still be misled if all that they know of have missed a revocation. So a node notes its witnesses before it takes a log, and through which nodes word of an override came to it, and when.
   It passes that on with the word. If a greeting shows that one of them had been revoked by then, and its own orders lack that, it starts again and sets its ledger aside.
 - A node that has the revocation does not follow an override that came that way, whatever that ledger now holds. It keeps its own log, greets those nodes, and names them in its `/readyz`.
   So does one that has only been shown the revocation, if they lack it.
@@ -27,36 +27,45 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 
 ## What is left
 
-Two honest nodes that remember the cluster but not the revocation, and hear from none that has it, follow the revoked node's ledger and answer from it.
-`TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger` shows this, and is expected to fail.
-
-Take a second run, in which nobody was revoked, the nodes that know have died, and the third node is honest. The two have the same disks in both runs, and get the same messages. No rule can make them wait
-in the first and go on in the second. To wait in both is to wait for every node at every start, so that one dead node of any number would keep all others from coming back. Asking for one more witness only takes one more such node.
-The same argument covers two narrower cases, which have no test of their own:
+**Nodes that know of no node with the revocation** follow the revoked node's ledger, and answer from it. All the nodes that they must hear have then missed it too, or are revoked.
+`TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` shows this with two disks from before the cluster grew, and is expected to fail.
+They have the same disks, and get the same messages, as in a cluster that never grew and revoked nobody, so no rule can make them wait in only one of the two. That also covers two cases without a test of their own:
 
 - One node whose disk has gone back to a time when the revoked node was the only other voter. It looks like a restart of one of two voters while the third node is dead.
 - Nodes with empty disks whose kit names no node that knows, and is not revoked.
 
-To misled nodes, the revoked one is like [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). If it runs a changed program, it can hand them a forged ledger that shows no override, and that has its own revocation.
-The true ledger then gives way, and is kept in `ledger/previous`. They would have the same if it had forged that just before it was revoked. Both checks also compare an operator's clock with a node's,
-so a revocation that is dated later than the misleading is missed.
+**A node that keeps running** while it is cut off from all that know has heard its witnesses long ago. By reading, it follows the revoked node too, and is a second witness for one that starts.
+No fix has been tried. One to try: a node that hears of an override asks for its witnesses again.
+
+**A thief with a changed program can then destroy the true ledger.** To misled nodes it is like [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). It can hand them a forged ledger that shows no override, and that has
+its own revocation. A node with the true ledger that starts beside them takes theirs. Its own is in `ledger/previous`, but only until it next takes a log.
+`TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride` shows this, and is expected to fail.
+
+One fix for that was built and rejected. Nodes passed on the witnesses by which they had taken a log, and a node refused any newer ledger that rested on one that had been revoked by then. The test passed with it.
+But a node also refused a sound ledger, if its holder had heard the revoked node between the signing of the order and its taking effect, and went on refusing it after restarts.
+An operator's slow clock widens that gap, and the advice would be to wipe sound nodes. By reading, it also misses a forgery that reaches a running node through Raft.
+
+A fix that needs no clock is left to try. Once a revoked node is shut out, the leader writes a random value to the ledger, and no node gives up a log that has it for one that lacks it.
+That must hold for copies, Raft's snapshots and the loss of a vote, and a lying node that deletes the value must not stop restarts for good.
+
+The checks of witnesses and sources compare an operator's clock with a node's, so a revocation that is dated later than the misleading is missed.
 
 ## The tests
 
 In `lab/fault`: `TestARemovedNodeCannotReplaceTheLedger`, `TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger`, `TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo`,
-`TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride` and `TestADiskWithOrdersFromBeforeARestoreGoesBackToWork`.
+`TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger`, `TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride` and `TestADiskWithOrdersFromBeforeARestoreGoesBackToWork`.
 In `lab/liar`: `TestARevokedNodeCannotHarmTheLedgerWhenAnotherRestarts`, `TestNodeCannotUndoAnOrderByDeletingIt` and four in `after_revocation_test.go`.
-Quick ones: `TestWhomANodeThatStartsBelieves`, `TestOneNodesWordDoesNotTakeALogAway`, `TestOrdersThatTheLedgerHasLostArePutBack` and `TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned`.
+Quick ones: `TestTheLogSaysWhichWitnessesANodeWaitsFor`, `TestWhomANodeThatStartsBelieves`, `TestOneNodesWordDoesNotTakeALogAway`, `TestOrdersThatTheLedgerHasLostArePutBack` and `TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned`.
 `TestTheTrueLedgerDoesNotGiveWayToMisledNodes` has three routes that were found by reading: the thief has filed its own revocation, the misled node took no log, and it heard only other misled nodes.
 The voters' simulation has a revoked node that overrides, in `TestDisasters`.
 
 ## The cost
 
-One file is written for each order, and a start takes one more call to each of up to eight nodes. The peer port has a new call, without which a node cannot join. Greetings and reports name the sources of an override.
+One file is written for each order, and a start takes one more call to each of up to eight nodes. The peer port has a new call, without which a node cannot join. Greetings and reports name the sources of an override, and a greeting says whether its node still waits.
 The data folder has `orders/`, `ledger/relied` and, for a moment, `ledger/misled`.
 
 With one node of three dead, a second that comes back with an old or empty disk waits for the dead one, or for an operator. It used to go on (`TestAnEmptyDiskBesideADeadNodeWaitsAndLosesNothing`).
-An override must be given on every node that is left, and on new nodes that join a lone survivor.
+An override must be given on every node that is left, and on new nodes that join a lone survivor. While a node is missing after a full stop, the others say which flags an override needs only once they have been given `--gone`.
 
 ## The attack
 
@@ -79,5 +88,12 @@ By reading only:
 - A node takes a leader's copy on that one node's word. A revoked leader is the case above. One that is not revoked can [write to the ledger](../../SECURITY.md#orders-that-a-node-has-not-seen) anyway, so a second word would add nothing.
 - A node that has kept back a signed revocation, which was never carried out, can show it. That shuts its subject out of another node's ledger ports until a restart, and can make that node set its log aside.
 
-The rule that replaced the lone witness, and the sources of an override, have not been attacked yet. Since the rule, two nodes with new disks are not misled at all, so
-`TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger` gives them old ones.
+A third check attacked the rule that replaced the lone witness, and the sources of an override.
+
+- **The argument that two nodes which missed a revocation cannot be saved was wrong.** It said that they could only wait for every node at every start. But a ledger that runs has nodes that are long past their start, and one that
+  does not waits for all its voters anyway. So a node that still waits for its own witnesses is now none. `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger` was a known bug, and passes.
+  By reading, one old disk beside one empty one had been enough too. The simulation had left both cases out, and now has them. **This further mend has not been attacked yet.**
+- **The forged ledger had only been argued.** It was run on real processes, and the true ledger gave way. See above.
+- **A waiting node's log advised founding a new ledger**, though it had heard a node that runs one. It now says what `/readyz` says. The [fault campaign](../calamities.md) had seen this in two empty nodes whose kits named a dead node that was only draining.
+  They still wait for that node, on purpose: it may be alive and know of a revocation, and only their one witness says that it is down.
+- By reading, the rule adds no wait to a first start, to growth from one node whose kit lists only nodes that run, to a rolling restart, or to a node that joins two running ones. A node that joins a single one waits for every node in its kit, and names them.

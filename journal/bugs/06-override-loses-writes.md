@@ -38,4 +38,5 @@ The round under way is lost in every model, even if it happened to be whole, and
 
 An independent check ran the case of the old disk, which had been stated and not tested. It read how rounds are skipped in added models, in a model without a head, and after two overrides with no resumption between, and found nothing more.
 
-The mend for the old disk has not been attacked yet.
+A second check read the rule for the old disk with one to five voters, with votes that were moving, with gone nodes that had no vote, and with the flag on only some of the nodes. It found no override that loses a write
+through one old disk without an operator's word. It ran the overrides of `lab/fault` again, and tried no new attack on running nodes.

@@ -67,4 +67,7 @@ And two old disks of five can be enough: if they date from a time of three nodes
 The argument above covers that, and the README now says it.
 
 A third reading looked for an honest cluster that stays stopped for good, and found none. A stop names a round that really opened. Rounds still open while it holds, and operators are still served, so it can always be
-ended by an override, or by abandoning each round up to that one. The second way now has a test. That a waiting bank shows its receipt has not been attacked yet.
+ended by an override, or by abandoning each round up to that one. The second way now has a test.
+
+A fourth check read how a waiting bank shows its receipt, and ran nothing new. It found no wait that ends early, and no stop of a sound cluster. The bank shows it once for each outage, so a call that is lost is not repeated.
+And if one process waits for two rounds at once, it shows only the receipt of the round that is answered first. Both are within what stays open.

@@ -30,7 +30,7 @@ import (
 // starts, it therefore swaps the operators' signed revocations with other nodes, which needs no ledger.
 // It believes nobody until enough of them, its witnesses, have answered: see recovery.Unheard.
 //
-// Two honest nodes that have both missed a revocation can still be misled together. So a node notes its witnesses
+// It can still be misled if all the nodes that it knows of have missed a revocation. So a node notes its witnesses
 // before it takes another's log, and through which nodes it has heard of an override. Then
 //
 //   - it sets its ledger aside if a greeting shows that one of those was revoked by then, and its orders lack that;
