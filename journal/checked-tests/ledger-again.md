@@ -20,3 +20,4 @@ Somebody who did not write the changes has read them.
 - The tests that need misled nodes now give them disks from before the fourth node was added, since those of before are no longer misled. Their assertions are the same.
   `TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo` now also fails if the log is replaced without a word.
 - The planted bug "an empty disk is a witness" is now "any node is a witness", since that line of the rule covers starting nodes too.
+- The planted bug "a log with few voters excuses the other nodes" is now planted in two places. The rule for witnesses waits for those nodes too, so taking out one of the two harms nothing in the simulation.

@@ -120,6 +120,7 @@ var disasterBugs = []plantedBug{
 		"return !$ && m.Origin != other.Origin"},
 	{"a majority may be empty (bug 4)", "compare.go", "case len(forgetful) >=", "case !$ && len(forgetful) >="},
 	{"a log with few voters excuses the other nodes (bug 4)", "compare.go", "if log.IsSmall()", "if !$ && log.IsSmall()"},
+	{"a log with few voters excuses the other nodes (bug 4)", "witnesses.go", "if len(voters) <", "if !$ && len(voters) <"},
 	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
 	{"an override gives up no round (bug 6)", "compare.go", "!hasRoomToLeap(c.term)\n",
 		"!hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
@@ -158,7 +159,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for _, bug := range bugs {
+	// A fix that is in two places has two patches of one name.
+	for _, bug := range slices.CompactFunc(bugs, func(a, b plantedBug) bool { return a.name == b.name }) {
 		test := "^TestSeeds$"
 		if slices.Contains(outageBugs, bug) {
 			test = "^TestOutages$"
