@@ -19,3 +19,9 @@ An independent check ranked the tests that a slow or paused machine could fail w
 Once, a node of a Python test could not listen on a port that its cluster had booked. FLARE's simulator ran beside it. For its inner listeners, FLARE draws any free port from 1025 up, and so can
 take one that is booked and not yet bound, or whose node is down for the moment. That fits what was seen: the third port of a block was taken, and the first two were not. It is the only such
 source that a reading found, but the clash was not reproduced. In the tests, FLARE now draws from 61000 up, above both the booked ports and those of outgoing connections.
+
+## A renewal that the banks had no time to pick up
+
+`TestTwoYearsOfAFederation` failed once with `expired certificate` at six banks. A bank picks up its renewal before its next upload. So the test publishes a renewal, waits for two more rounds, and only then skips
+past the old certificates' end. It counted those rounds by their numbers. But the second renewal follows an abandoned round, so it waited only for round 11, to which those banks could have uploaded already.
+The test now counts rounds that publish. Its limits and assertions are the same.
