@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -11,7 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -193,14 +199,7 @@ func TestAWaitingBankMendsARoundThatOneNodeCallsOpen(t *testing.T) {
 func TestANodeThatAsksForPiecesHoldsNoSubmitUpForLong(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		w.lose(1, func(_ int, info *api.RoundInfo) bool { info.Lacking = []int{0}; return true })
-		lose := w.tamper
-		w.intercept(func(e *exchange) {
-			if isOffer(e, 1) {
-				<-e.Context().Done()
-			} else {
-				lose(e)
-			}
-		})
+		w.holdOffers()
 		began := time.Now()
 		if w.submit(2, 0); time.Since(began) > time.Minute {
 			w.Errorf("the submit took %v", time.Since(began))
@@ -229,6 +228,69 @@ func TestALyingNodeKeepsNoBankFromSendingItsSharesAgain(t *testing.T) {
 		bank := w.bank(0)
 		if _, err := bank.Submit(w.Context(), 1, 1, constant(bank, 0.01)); !hasSent.Load() {
 			w.Errorf("the bank has sent no shares: %v", err)
+		}
+	})
+}
+
+// The liar is the first node that this bank asks. It says of every round that it has yet to retire, and lacks a piece.
+func TestALyingNodeMakesNoBankKeepAndSendARoundThatHasRetired(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			inMemory(t, specOf(nodes, 3, 0), func(w *world) {
+				w.submit(1, 0, 1, 2)
+				w.within(wait, "round 1 retires", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+				var liar atomic.Value
+				var hasOffered atomic.Bool
+				w.intercept(func(e *exchange) {
+					e.deliver()
+					if e.from.Name == bankName(0) && isOffer(e, 1) {
+						hasOffered.Store(true)
+					}
+					info := new(api.RoundInfo)
+					if e.from.Name != bankName(0) || e.URL.RequestURI() != "/v1/rounds/1" || json.Unmarshal(e.answer, info) != nil {
+						return
+					}
+					if liar.CompareAndSwap(nil, e.URL.Host); liar.Load() == e.URL.Host {
+						info.Phase, info.Lacking = round.Published, []int{0}
+					}
+					if nodes > 3 { // as when the round has expired, no answer leads the bank to a third node
+						for i := range info.Nodes {
+							info.Nodes[i].Down = true
+						}
+					}
+					e.answer = must.Get(json.Marshal(info))
+				})
+				w.submit(2, 0)
+				kept := must.Get(filepath.Glob(filepath.Join(dealer.BankDir(w.dir, bankName(0)), kit.StateDir, "outbox", "*.bin")))
+				if len(kept) != 1 || hasOffered.Load() {
+					w.Errorf("the bank should keep only round 2, and has %v; it has offered round 1: %t", kept, hasOffered.Load())
+				}
+			})
+		})
+	}
+}
+
+// The liar takes the pieces that it has asked for, and says for ever that it is working on them.
+func TestANodeThatAsksForPiecesHoldsNoRepeatedSubmitUpForLong(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.lose(1, func(_ int, info *api.RoundInfo) bool { info.Lacking = []int{0}; return true }).hasBegun = true
+		w.holdOffers()
+		bank, began := w.bank(0), time.Now()
+		_, err := bank.Submit(w.Context(), 1, 1, constant(bank, 0.01))
+		if !errors.Is(err, client.ErrDuplicate) || time.Since(began) > 150*time.Second {
+			w.Errorf("the submit took %v, and says %v", time.Since(began), err)
+		}
+	})
+}
+
+// holdOffers has the nodes never answer an offer for round 1, though they say that they are working on it.
+func (w *world) holdOffers() {
+	others := w.tamper
+	w.intercept(func(e *exchange) {
+		if isOffer(e, 1) {
+			<-e.Context().Done()
+		} else if others(e); e.URL.Path == api.PingPath && e.header != nil {
+			e.header.Set("Sealedsum-Call-State", "working")
 		}
 	})
 }

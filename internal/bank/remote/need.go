@@ -46,6 +46,7 @@ func (a roundAnswer) saysOver() bool {
 //
 // A node tells only of what it lacks itself. So this asks two nodes, of which one is honest, and then every replica
 // that any answer names. No node's word keeps another from being asked, and a silent one holds up no other.
+// If the two differ on whether the round is over, a third decides, or a liar could make the bank keep every round.
 func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.Duration) (need Need) {
 	ctx, cancel := context.WithTimeout(ctx, limit+2*callRoundTrips*c.nodes.roundTrip())
 	defer cancel()
@@ -74,13 +75,14 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 	}()
 	askAnother()
 	askAnother()
-	heard, over, answered := 0, 0, []round.NodeName(nil)
-	for awaited > 0 && (heard < round.VouchersNeeded || len(awaitedReplicas) > 0) {
+	over, notOver, answered := 0, 0, []round.NodeName(nil)
+	missing := func() int { return round.VouchersNeeded - max(over, notOver) }
+	for awaited > 0 && (missing() > 0 || len(awaitedReplicas) > 0) {
 		var a roundAnswer
 		select {
 		case a = <-answers:
 		case <-late:
-			if heard < round.VouchersNeeded {
+			if missing() > 0 {
 				askAnother()
 			}
 			continue
@@ -90,11 +92,11 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 		delete(awaitedReplicas, a.from)
 		switch {
 		case a.saysOver():
-			heard, over = heard+1, over+1
+			over++
 		case a.saysGone():
-			heard++
+			notOver++
 		case a.err == nil:
-			heard++
+			notOver++
 			need.IsClosed = need.IsClosed || a.info.Phase == round.Closed
 			if len(a.info.Lacking) > 0 {
 				need.lacks = append(need.lacks, a)
@@ -108,11 +110,13 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 				}
 			}
 		}
-		if heard+awaited < round.VouchersNeeded {
+		if awaited < missing() {
 			askAnother()
 		}
 	}
-	need.IsOver = over >= round.VouchersNeeded && !need.IsLacking()
+	if over >= round.VouchersNeeded {
+		return Need{IsOver: true} // One of them is honest, and no node takes a piece of such a round.
+	}
 	return need
 }
 
