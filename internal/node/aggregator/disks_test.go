@@ -491,3 +491,50 @@ func (x *wholeNodes) forgeRetirement(n round.Number) {
 		return &rules.Change{Head: new(s.Head), Rounds: []*round.Round{&forged}, Retire: []round.Number{n}}, nil
 	}))
 }
+
+// Only two nodes have signed the sum, and both are then lost and revoked, so it no longer counts. Whatever the
+// third disk has of the sum or of its pieces is enough. The quorum shows that the round has all four banks.
+func TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain(t *testing.T) {
+	for name, left := range map[string]string{
+		"from a copy that is not signed yet": "partials", "from the pieces": "pieces", "by the banks": "nothing",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withWholeNodes(t, clusterShape{nodes: 5, banks: 4, quorum: 4, diskBytes: ampleDisk}, func(x *wholeNodes) {
+				signers, others := x.all()[:2], x.all()[2:]
+				x.stop(others...)
+				x.mustSubmit(1, 0, 1, 2)
+				time.Sleep(time.Minute)
+				x.stop(signers...)
+				s := x.state()
+				for shard, replicas := range s.Rounds[1].Groups[0] {
+					id := round.GroupShard{GroupID: round.GroupID{Round: 1}, Shard: shard}
+					if sums := s.AgreedSums(id, 3); len(sums) != 1 || s.IsLasting(id, sums[0]) {
+						x.Fatalf("shard %d should have one sum with two signers, and has %v", shard, sums)
+					}
+					third := replicas[slices.IndexFunc(replicas[:], func(n round.NodeName) bool { return n > signers[1] })]
+					for file, data := range x.disks[signers[0]].files {
+						if strings.Contains(file, left) {
+							must.Do(x.disks[third].Put(file, data))
+						}
+					}
+				}
+				x.wipe(signers...)
+				for _, name := range signers {
+					x.order(policy.Instruction{Revoke: new(round.RevocationOfNode(name))})
+				}
+				x.start(others...)
+				x.mustSubmit(1, 3)
+				if left == "nothing" {
+					if time.Sleep(time.Minute); x.read(1) == nil {
+						x.Fatal("the round has published, though no disk should have its first updates")
+					}
+					x.within(mendingTime, func() bool {
+						_ = errors.Join(x.submit(1, 0), x.submit(1, 1), x.submit(1, 2)) // They are duplicates.
+						return x.read(1) == nil
+					})
+				}
+				x.mustRead(1)
+			})
+		})
+	}
+}

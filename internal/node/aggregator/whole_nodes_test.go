@@ -297,6 +297,9 @@ func (x *wholeNodes) submit(n round.Number, i int) error {
 	placement, claim := s.ReplicasFor(r, bank), record.Claim{Key: r.Key.ID, Weight: 1}
 	err := onAny(placement[0], func(node *Node) error {
 		_, err := node.Ingest.Begin(x.Context(), n, bank, api.Begin{Key: r.Key.ID, Weight: 1})
+		if _, isDuplicate := errors.AsType[*ingest.DuplicateError](err); isDuplicate {
+			return nil // The pieces are offered again, and the commit is refused.
+		}
 		return err
 	})
 	for shard := 0; err == nil && shard < len(placement); shard++ {

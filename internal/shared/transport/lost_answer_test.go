@@ -1,12 +1,15 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strconv"
 	"sync"
@@ -101,12 +104,17 @@ func TestOnlyACallThatIsLostIsGivenUp(t *testing.T) {
 		up, down path
 		work     time.Duration
 		isLost   bool
+		// isTunnel is for a caller who knows of the proxy. Its TLS is then that of net/http.
+		isTunnel bool
 	}{
 		"a lost upload":   {up: path{after: handshake}, down: soundPath, isLost: true},
 		"a lost download": {up: soundPath, down: path{after: handshake}, isLost: true},
 		"a slow upload":   {up: path{body - 20_000, true}, down: soundPath},
 		"a slow download": {up: soundPath, down: path{handshake, true}},
 		"a slow node":     {up: soundPath, down: soundPath, work: maxSilence - time.Second},
+
+		"a lost download in a tunnel": {up: soundPath, down: path{after: handshake}, isLost: true, isTunnel: true},
+		"a slow download in a tunnel": {up: soundPath, down: path{handshake, true}, isTunnel: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -136,18 +144,30 @@ func TestOnlyACallThatIsLostIsGivenUp(t *testing.T) {
 				paths <- [2]path{test.up, test.down}
 				close(paths)
 				conn := new(Dialer).Dial("https://node-1:1", config)
-				conn.pool.DialTLSContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+				connect := func(first func(near net.Conn)) net.Conn {
 					both, isFirst := <-paths
 					if !isFirst {
 						both = [2]path{soundPath, soundPath}
 					}
 					bank, near := net.Pipe()
 					far, node := net.Pipe()
-					go both[0].carry(near, far)
+					go func() { first(near); both[0].carry(near, far) }()
 					go both[1].carry(far, near)
 					port.conns <- node
-					c := newBatchedConn(bank, tls.Client, config)
+					return bank
+				}
+				conn.pool.DialTLSContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+					c := newBatchedConn(connect(func(net.Conn) {}), tls.Client, config)
 					return c, c.HandshakeContext(ctx)
+				}
+				if test.isTunnel {
+					tunnelThrough(&url.URL{Scheme: "http", Host: "proxy:1"}, conn.pool, config)
+					conn.pool.DialContext = counted(func(context.Context, string, string) (net.Conn, error) {
+						return connect(func(near net.Conn) {
+							must.Get(http.ReadRequest(bufio.NewReader(near)))
+							must.Get(io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n"))
+						}), nil
+					})
 				}
 				sent, began := slices.Repeat([]byte{7}, body), time.Now()
 				err := conn.Do(t.Context(), Request{Method: http.MethodPut, Path: "/", Body: [][]byte{sent}},
@@ -162,4 +182,50 @@ func TestOnlyACallThatIsLostIsGivenUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// handled is a network on which a node's handler serves each request at once.
+type handled struct{ http.Handler }
+
+func (h handled) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	h.ServeHTTP(answer, r)
+	return answer.Result(), r.Context().Err()
+}
+
+// The slow calls end at different times. Meanwhile a stranger makes calls under names of its choice, and asks after some.
+func TestManySlowCallsEachKeepTheirNameAndLeaveNothingBehind(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		calls, mux := new(Calls), http.NewServeMux()
+		mux.HandleFunc(PingPath, calls.AnswerPing)
+		mux.HandleFunc("/work/{time}", func(_ http.ResponseWriter, r *http.Request) {
+			time.Sleep(must.Get(time.ParseDuration(r.PathValue("time"))))
+		})
+		node := handled{http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { calls.Serve(mux, w, r) })}
+		dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return node }}
+		conn, shared := dialer.Dial("https://node:1", &tls.Config{ServerName: "node"}), http.Header{}
+		var wg sync.WaitGroup
+		for i := range 55 {
+			wg.Go(func() {
+				request := Request{Method: http.MethodGet, Path: "/work/" + strconv.Itoa(i) + "s", Header: shared}
+				if err := conn.Do(t.Context(), request, func(*http.Response) error { return nil }); err != nil {
+					t.Errorf("a call of %d s was cut off: %v", i, err)
+				}
+			})
+			wg.Go(func() {
+				time.Sleep(time.Duration(i) * time.Second)
+				r := httptest.NewRequest(http.MethodGet, PingPath, nil)
+				r.Header.Set(headerCall, "a"+strconv.Itoa(i))
+				r.Header.Set(headerAskAfter, []string{"", "A", "*"}[i%3])
+				if state := must.Get(node.RoundTrip(r)).Header.Get(headerCallState); state != "" {
+					t.Errorf("a stranger hears of a call that is %s", state)
+				}
+			})
+		}
+		wg.Wait()
+		for name := range calls.byName.Range {
+			t.Errorf("the node still remembers the call %s", name)
+		}
+	})
 }
