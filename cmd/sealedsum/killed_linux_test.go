@@ -39,7 +39,9 @@ type syscallInfo struct {
 	args   [6]uint64
 }
 
-// trace runs a command, and asks mayGoOn after each of its system calls that has succeeded.
+func (c syscallInfo) hasEnded() bool { return c.op == unix.PTRACE_SYSCALL_INFO_EXIT }
+
+// trace runs a command, and asks mayGoOn before each of its system calls, and after each that has succeeded.
 // It reports how the command ended.
 func trace(t *testing.T, cmd *exec.Cmd, mayGoOn func(thread int, call syscallInfo) bool) (wasKilled, hasFailed bool) {
 	runtime.LockOSThread()
@@ -67,12 +69,13 @@ func trace(t *testing.T, cmd *exec.Cmd, mayGoOn func(thread int, call syscallInf
 			var call syscallInfo
 			unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(thread), unsafe.Sizeof(call),
 				uintptr(unsafe.Pointer(&call)), 0, 0)
-			if call.op == unix.PTRACE_SYSCALL_INFO_ENTRY {
+			asks := call.op == unix.PTRACE_SYSCALL_INFO_ENTRY
+			if asks {
 				entered[thread] = call
+			} else if call.hasEnded() { // The result is in the place of the number.
+				asks, call.number, call.args = int64(call.number) >= 0, entered[thread].number, entered[thread].args
 			}
-			// At the exit, the result is in the place of the number.
-			hasSucceeded := call.op == unix.PTRACE_SYSCALL_INFO_EXIT && int64(call.number) >= 0
-			if hasSucceeded && !wasKilled && !mayGoOn(thread, entered[thread]) {
+			if asks && !wasKilled && !mayGoOn(thread, call) {
 				wasKilled = true
 				must.Do(unix.Kill(pid, unix.SIGKILL))
 			}
@@ -181,14 +184,14 @@ func isStep(thread int, call syscallInfo) bool {
 	return false
 }
 
-// runTo runs the command in a new copy, and calls atStep once it has made so many steps.
+// runTo runs the command in a new copy, and calls atStep just before or just after one of its steps.
 func (p procedure) runTo(
-	t *testing.T, step int, atStep func(dir string) (mayGoOn bool),
+	t *testing.T, step int, isAfter bool, atStep func(dir string) (mayGoOn bool),
 ) (dir string, reached, ok bool) {
 	dir = filepath.Join(t.TempDir(), "copy")
 	must.Do(exec.Command("cp", "-Rp", p.start, dir).Run())
 	wasKilled, hasFailed := trace(t, p.command(dir), func(thread int, call syscallInfo) bool {
-		if reached || !isStep(thread, call) {
+		if reached || call.hasEnded() != isAfter || !isStep(thread, call) {
 			return true
 		}
 		step--
@@ -198,36 +201,48 @@ func (p procedure) runTo(
 	return dir, reached, !wasKilled && !hasFailed
 }
 
-// killAtEachStep wants the same command to finish the job, unless that was done and it changes nothing.
+// killAt wants the same command to finish the job after a kill. If that came after a step, the job may be done, and
+// the command may refuse and change nothing. It returns false if there is no such step.
+func (p procedure) killAt(t *testing.T, step int, isAfter bool) bool {
+	dir, wasKilled, ok := p.runTo(t, step, isAfter, func(string) bool { return false })
+	if !wasKilled && !ok {
+		t.Fatal("the command failed by itself")
+	} else if !wasKilled {
+		return false
+	}
+	when, before := fmt.Sprintf("after a kill at step %d (once it was made: %t)", step, isAfter), stateOf(dir)
+	if p.wantUsable != nil {
+		p.wantUsable(when, dir)
+	}
+	if output, err := p.command(dir).CombinedOutput(); err != nil {
+		when += fmt.Sprintf(" and the refusal %q", output)
+		if !isAfter || stateOf(dir) != before {
+			t.Fatalf("%s, a step is left or the folder has changed", when)
+		}
+	}
+	p.wantDone(when, dir)
+	must.Do(os.RemoveAll(dir))
+	return true
+}
+
+// killAtEachStep kills the command before each step, when a temporary file waits for its name, and after the last.
 // It then runs the command twice at once, with the first held at its first step, and then half way.
 func (p procedure) killAtEachStep(t *testing.T) {
 	steps := 0
-	for ; ; steps++ {
-		dir, wasKilled, ok := p.runTo(t, steps+1, func(string) bool { return false })
-		if !wasKilled && !ok {
-			t.Fatal("the command failed by itself")
-		} else if !wasKilled && steps == 0 {
-			t.Skip("this machine does not show a process's system calls")
-		} else if !wasKilled {
-			break
-		}
-		when, before := fmt.Sprintf("after a kill at step %d", steps+1), stateOf(dir)
-		if p.wantUsable != nil {
-			p.wantUsable(when, dir)
-		}
-		if output, err := p.command(dir).CombinedOutput(); err != nil {
-			when += fmt.Sprintf(" and the refusal %q", output)
-			if stateOf(dir) != before {
-				t.Fatalf("%s, the folder has changed", when)
-			}
-		}
-		p.wantDone(when, dir)
-		must.Do(os.RemoveAll(dir))
+	for p.killAt(t, steps+1, killsEverywhere) {
+		steps++
+	}
+	if steps == 0 {
+		t.Skip("this machine does not show a process's system calls")
+	}
+	// A call that fails is a step only beforehand.
+	for !killsEverywhere && steps > 0 && !p.killAt(t, steps, true) {
+		steps--
 	}
 	t.Logf("%d steps", steps)
 	for _, step := range []int{1, steps / 2} {
 		second := make(chan error, 1)
-		dir, reached, ok := p.runTo(t, step, func(dir string) bool {
+		dir, reached, ok := p.runTo(t, step, true, func(dir string) bool {
 			cmd := p.command(dir)
 			must.Do(cmd.Start())
 			go func() { second <- cmd.Wait() }()
@@ -405,7 +420,7 @@ func TestADealIsOnTheDiskBeforeItSaysSo(t *testing.T) {
 	dir := startOf(t, "deal")
 	var synced []fs.FileInfo
 	_, hasFailed := trace(t, commandIn(t, dir, authorityCommands[0].line), func(thread int, call syscallInfo) bool {
-		if call.number == unix.SYS_FSYNC {
+		if call.number == unix.SYS_FSYNC && call.hasEnded() {
 			synced = append(synced, must.Get(os.Stat(fmt.Sprintf("/proc/%d/fd/%d", thread, call.args[0]))))
 		}
 		return true
