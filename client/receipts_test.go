@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -150,6 +151,33 @@ func TestABankDoesNotWaitToConfirmAReceiptWhoseRoundWasGivenUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The round retires before the receipt arrives. One node then says again and again that the bank came too late, and the
+// last is out of reach for a while.
+func TestOneNodeThatCallsTheRoundOverEndsNoWaitToConfirmAReceipt(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.submit(1, 1, 2)
+		var first, liar atomic.Value
+		reachableAt := time.Now().Add(30 * time.Second)
+		late := must.Get(json.Marshal(api.ProblemOf(refusal.New(refusal.RoundClosed, "too late"))))
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			switch node := e.URL.Hostname(); {
+			case strings.HasSuffix(e.URL.Path, "/commit") && e.status == http.StatusOK:
+				w.within(wait, "round 1 retires", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+				first.Store(node)
+			case !strings.HasSuffix(e.URL.Path, "/begin") || first.Load() == nil || first.Load() == node:
+			case liar.CompareAndSwap(nil, node) || liar.Load() == node:
+				e.status, e.answer = http.StatusConflict, late
+			case time.Now().Before(reachableAt):
+				e.status = 0
+			}
+		})
+		if w.submit(1, 0); time.Now().Before(reachableAt) {
+			w.Error("the receipt was confirmed with no second honest node")
+		}
+	})
 }
 
 // Such a request kept its buffer for ever, also after the round was abandoned and the forger revoked.

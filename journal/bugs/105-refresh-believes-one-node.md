@@ -15,4 +15,5 @@ An operator's kit remembers no others, so it could then give no order, not even 
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found no fault. One node cannot count twice, since answers are kept by the name that TLS has proved. A liar that forges the list in the ledger can have an honest node confirm it,
+but only if the list has that node's true address.

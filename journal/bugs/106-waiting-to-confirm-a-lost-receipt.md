@@ -26,4 +26,5 @@ One more call to the first node, when one other says that the round is over.
 
 ## The attack
 
-Not attacked yet.
+An independent check found no fault. By running: a good receipt is still confirmed if its round retires first, one node keeps saying `round_closed`, and the last is out of reach for 30 s
+(`TestOneNodeThatCallsTheRoundOverEndsNoWaitToConfirmAReceipt`). By reading: an honest node looks for the bank's receipt before it says `round_closed`, and the early answer promises nothing.

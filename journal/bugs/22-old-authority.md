@@ -39,7 +39,7 @@ An independent check tried a wrong clock at the authority, by running, and read 
 A second check read both further mends, and found no fault. It also checked the change to `TestAKitNeverGoesBack` ([the verdict](../checked-tests/second-mends.md)).
 
 **Three faults together** still stopped the rounds: a restored cluster, an authority from an old backup, and a clock that is or was wrong. The cluster had no letters to compare with, and the rounds moved to a key
-that banks refused. That is now mended in two places, and the new mend has not been attacked yet.
+that banks refused. That is now mended in two places.
 
 - The orders in a backup name each edition that was published. `publish` refuses a file that is older than one of those, moves nothing, and says what to copy.
   A dishonest operator can announce a false edition, but the authority can always go beyond it.
@@ -49,4 +49,11 @@ that banks refused. That is now mended in two places, and the new mend has not b
 `TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast`, `TestAKitTakesTheRenewalOfARestoredAuthorityWhoseClockWasFast` and the script `an-old-authority-stops-no-round-of-a-restored-cluster` show this.
 
 One wait is kept on purpose. If the lost key was made after the cluster's backup too, only the banks know of it, and they refuse a key that is numbered below it: that could be one which an expelled bank holds.
-Such a cluster must not go on under its backup's key either ([bug 45](45-old-key-after-a-restore.md)). The banks' error names the file to copy, and the rounds go on after the next rotation.
+Such a cluster must not go on under its backup's key either ([bug 45](45-old-key-after-a-restore.md)). The banks' error names the file to copy. The rounds go on after the next rotation, once an operator has abandoned the round that is open.
+
+A third check agrees with that wait: the two keys come from two copies of the authority's folder, and nothing that a bank has can show which was made later. It ran the way out, which had no test.
+The rotation alone did not help, since it counts from the next round, and the open one kept the refused key. The error now says to abandon that round. The script
+`a-key-that-only-the-banks-have-stops-a-restored-cluster-until-it-is-copied` follows it.
+
+It also replayed old letters, by reading. They put no bank on an older key. A kit can be made to take an earlier certificate for the same key, but only if a wrong clock made that one begin and end later
+than its successor. A later renewal replaces it.

@@ -42,4 +42,10 @@ When one node's large packets were dropped, it was 9 to 13 s in three runs.
 
 An independent check took the keep-alives and `TCP_USER_TIMEOUT` out, and `TestACallLeavesAConnectionWhosePacketsAreDropped` failed after a minute.
 
-It proposed that a ping should name the silent call. That is now done, and has not been attacked yet.
+It proposed that a ping should name the silent call. That is now done.
+
+A second check attacked that, and found no fault. By running: 55 slow calls at once are not cut off, a stranger who asks after guessed names hears nothing, and the node remembers no call afterwards
+(`TestManySlowCallsEachKeepTheirNameAndLeaveNothingBehind`). In a proxy's tunnel, a lost download is given up and a slow one is not (two more cases of `TestOnlyACallThatIsLostIsGivenUp`).
+
+By reading: each name is new and random, and only its own node sees it. A question that fails or is refused, as on a connection that has outlived its certificate, ends no call. No caller stops reading an answer half way,
+which would look like a loss. The 32 calls of an upload need a third of a bank's allowance of pings at most. A node of an earlier version ignores the question, so a call to it that is silent for 15 s is made again.
