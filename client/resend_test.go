@@ -270,6 +270,34 @@ func TestALyingNodeMakesNoBankKeepAndSendARoundThatHasRetired(t *testing.T) {
 	}
 }
 
+// The first and the third node to answer saw three copies of the result. The others have lost theirs since.
+func TestTwoNodesThatLackAPieceOutweighTwoThatCallTheRoundOver(t *testing.T) {
+	inMemory(t, specOf(5, 3, 0), func(w *world) {
+		w.submit(1, 0)
+		var mu sync.Mutex
+		unasked := []string{nodeName(0), nodeName(1), nodeName(2), nodeName(3), nodeName(4)}
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			mu.Lock()
+			defer mu.Unlock()
+			if info := new(api.RoundInfo); e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
+				unasked = slices.DeleteFunc(unasked, func(name string) bool { return name == e.URL.Hostname() })
+				if info.Phase = round.Retired; len(unasked) != 4 && len(unasked) != 2 {
+					info.InDoubt, info.Lacking = true, []int{0}
+				}
+				for i := 0; len(unasked) == 3 && i < 3; i++ {
+					name := round.NodeName(unasked[i])
+					info.PieceReplicas[0][i], info.Nodes = name, append(info.Nodes[:i], api.Address{Name: name})
+				}
+				e.answer = must.Get(json.Marshal(info))
+			}
+		})
+		if need := w.operator.NeedOfUpdate(w.Context(), 1, wait); need.IsOver || !need.IsLacking() {
+			w.Errorf("three nodes lack a piece, and the caller finds %+v", need)
+		}
+	})
+}
+
 // The liar takes the pieces that it has asked for, and says for ever that it is working on them.
 func TestANodeThatAsksForPiecesHoldsNoRepeatedSubmitUpForLong(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {

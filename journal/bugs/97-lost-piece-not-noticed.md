@@ -33,7 +33,7 @@ An independent check read the fix, and ran nothing. It found these in the first 
 All three are now mended, as above. A second check attacked that mend with a lying node, by running, and found two more.
 
 - **A liar could make a bank keep a round that had retired, and send it again at every call.** Its claim of a lack outweighed two nodes' word, and if it was one of the first two, no third was asked.
-  Now two nodes that are sure settle it, and a third decides if the first two differ. `TestALyingNodeMakesNoBankKeepAndSendARoundThatHasRetired` failed before.
+  Now two nodes that are sure settle it, unless two others lack a piece, and a third decides if the first two differ. `TestALyingNodeMakesNoBankKeepAndSendARoundThatHasRetired` failed before.
 - **A liar could hold up a `submit` that was a duplicate.** It took three minutes with a node that never answered, and had no limit of its own. That sending now ends after two minutes, and the answer is still `duplicate`.
   `TestANodeThatAsksForPiecesHoldsNoRepeatedSubmitUpForLong` failed before. A bank on a very slow link may have to submit again, or to fetch, to send the rest.
 

@@ -114,8 +114,9 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 			askAnother()
 		}
 	}
-	if over >= round.VouchersNeeded {
-		return Need{IsOver: true} // One of them is honest, and no node takes a piece of such a round.
+	// Of two who are sure, one is honest. So is one of two who have lost the result since.
+	if over >= round.VouchersNeeded && len(need.lacks) < round.VouchersNeeded {
+		return Need{IsOver: true}
 	}
 	return need
 }
