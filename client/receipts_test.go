@@ -165,7 +165,7 @@ func TestOneNodeThatCallsTheRoundOverEndsNoWaitToConfirmAReceipt(t *testing.T) {
 			e.deliver()
 			switch node := e.URL.Hostname(); {
 			case strings.HasSuffix(e.URL.Path, "/commit") && e.status == http.StatusOK:
-				w.within(wait, "round 1 retires", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+				w.within(wait, "retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
 				first.Store(node)
 			case !strings.HasSuffix(e.URL.Path, "/begin") || first.Load() == nil || first.Load() == node:
 			case liar.CompareAndSwap(nil, node) || liar.Load() == node:

@@ -14,10 +14,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -238,7 +236,7 @@ func TestALyingNodeMakesNoBankKeepAndSendARoundThatHasRetired(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			inMemory(t, specOf(nodes, 3, 0), func(w *world) {
 				w.submit(1, 0, 1, 2)
-				w.within(wait, "round 1 retires", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+				w.within(wait, "retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
 				var liar atomic.Value
 				var hasOffered atomic.Bool
 				w.intercept(func(e *exchange) {
@@ -247,7 +245,8 @@ func TestALyingNodeMakesNoBankKeepAndSendARoundThatHasRetired(t *testing.T) {
 						hasOffered.Store(true)
 					}
 					info := new(api.RoundInfo)
-					if e.from.Name != bankName(0) || e.URL.RequestURI() != "/v1/rounds/1" || json.Unmarshal(e.answer, info) != nil {
+					if e.from.Name != bankName(0) || e.URL.RequestURI() != "/v1/rounds/1" ||
+						json.Unmarshal(e.answer, info) != nil {
 						return
 					}
 					if liar.CompareAndSwap(nil, e.URL.Host); liar.Load() == e.URL.Host {
@@ -261,9 +260,9 @@ func TestALyingNodeMakesNoBankKeepAndSendARoundThatHasRetired(t *testing.T) {
 					e.answer = must.Get(json.Marshal(info))
 				})
 				w.submit(2, 0)
-				kept := must.Get(filepath.Glob(filepath.Join(dealer.BankDir(w.dir, bankName(0)), kit.StateDir, "outbox", "*.bin")))
+				kept := must.Get(filepath.Glob(filepath.Join(w.stateOf(0, "outbox"), "*.bin")))
 				if len(kept) != 1 || hasOffered.Load() {
-					w.Errorf("the bank should keep only round 2, and has %v; it has offered round 1: %t", kept, hasOffered.Load())
+					w.Errorf("the bank keeps %v, and has offered round 1: %t", kept, hasOffered.Load())
 				}
 			})
 		})
@@ -280,7 +279,8 @@ func TestTwoNodesThatLackAPieceOutweighTwoThatCallTheRoundOver(t *testing.T) {
 			e.deliver()
 			mu.Lock()
 			defer mu.Unlock()
-			if info := new(api.RoundInfo); e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
+			info := new(api.RoundInfo)
+			if e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
 				unasked = slices.DeleteFunc(unasked, func(name string) bool { return name == e.URL.Hostname() })
 				if info.Phase = round.Retired; len(unasked) != 4 && len(unasked) != 2 {
 					info.InDoubt, info.Lacking = true, []int{0}

@@ -511,7 +511,7 @@ func TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain(t *testing.T) {
 					if sums := s.AgreedSums(id, 3); len(sums) != 1 || s.IsLasting(id, sums[0]) {
 						x.Fatalf("shard %d should have one sum with two signers, and has %v", shard, sums)
 					}
-					third := replicas[slices.IndexFunc(replicas[:], func(n round.NodeName) bool { return n > signers[1] })]
+					third := slices.Max(replicas[:])
 					for file, data := range x.disks[signers[0]].files {
 						if strings.Contains(file, left) {
 							must.Do(x.disks[third].Put(file, data))

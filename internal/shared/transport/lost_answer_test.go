@@ -193,7 +193,7 @@ func (h handled) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), r.Context().Err()
 }
 
-// The slow calls end at different times. Meanwhile a stranger makes calls under names of its choice, and asks after some.
+// The slow calls end at different times. Meanwhile a stranger names its own calls, and asks after others.
 func TestManySlowCallsEachKeepTheirNameAndLeaveNothingBehind(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
