@@ -26,7 +26,8 @@ Banks, operators and key holders do not do this, and still need `join accept` af
 
 ## The tests
 
-`TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk` failed before. It now also publishes the renewal, which it had only put into the data folder. Run as root, its kit is not really read-only.
+`TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk` failed before. It now also publishes the renewal, which it had only put into the data folder. Run as root, its kit is not really read-only,
+so `TestANodeWithAKitThatIsMountedReadOnlyCatchesUpFromAnEmptyDisk` does the same on a read-only mount.
 `TestAnExpiredCertificateGetsNothingButItsOwnRenewal` tries other routes, another key, a bank, another federation and a revoked key.
 
 ## The cost
@@ -36,4 +37,13 @@ and can hold up another node's request for its renewal.
 
 ## The attack
 
-Not attacked yet.
+An independent check found no way to get anything but the one letter, and changed none of the program.
+
+- **By running.** The handshake fails for no certificate, a node's certificate without its key, a foreign certificate in front of a real one, and a bank or an operator in good standing.
+  No TLS session passes between the two kinds of connection, and even a valid certificate counts as nobody on the special one. `TestALapsedConnectionNeedsANodesKeyAndNeverBecomesAnOrdinaryOne`
+- **By running.** A node whose name is revoked gets nothing. A drain ends in that revocation, so the key on a drained machine stays useless.
+- **By running.** As root, the test had never stored a renewal in the data folder. On a read-only mount that works too. [The changed test](../checked-tests/disks-again.md) fails without the fix.
+- **By reading.** A retired authority's certificate is refused. A node that lies can send only the authority's letters for that key. An old one that has expired costs one more start, and is not taken twice.
+
+Expiry does not end a key that the authority goes on renewing. If a node's machine is lost or thrown away, and nobody drains or revokes that node, whoever finds its key can now fetch its renewal,
+though no running node shows it. Before, that took the authority's file or a node's help. So revoke such a node, as SECURITY.md says.

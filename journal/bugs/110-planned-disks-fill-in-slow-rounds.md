@@ -33,4 +33,14 @@ As for bug 56: if such a round loses its result and its sums on both disks, it n
 
 ## The attack
 
-Not attacked yet.
+An independent check lost nothing, could not fill the disks with a dead node, and changed none of the program.
+
+- **Real disks.** It played the 16 rounds three times at once, with the race detector on overloaded cores, where a round took up to 26 s. All three passed. In the two whose files it read through, no piece or spare sum outlasted the next round,
+  and all three ended with 3.5 MB free. Less the reserve, a round's pieces and the room for its sums, that leaves about 0.5 MB, or four updates.
+  By reading, two writes of one piece at the same moment both take room until the round publishes, so enough of those could still stop that test. They were not seen to.
+- **In memory.** The third node dies at eight moments from a round's close to its retirement, and in half of the cases another restarts. The pieces go. Then two disks are wiped, and both rounds are read.
+  `TestPiecesGoAndOneDiskIsEnoughWheneverTheThirdNodeDies` fails without the first fix. With four and six nodes, a spare takes the dead node's place, and the pieces go too.
+- **By reading.** A forged retirement or placement cannot make the first fix delete pieces from a disk that lacks the vouched result, and an old disk keeps them until it has fetched that. The banks keep their ciphertext meanwhile.
+
+With more than three nodes, no disk need have a whole result. A replica that stays up but never says what it holds then keeps the pieces on the others' disks, which was seen with four and six nodes.
+That can stop the rounds until it answers or is revoked. [One node can stop the service](../../SECURITY.md) in other ways too.

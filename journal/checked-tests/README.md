@@ -6,6 +6,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: certificates, late keys and the changelog](ci.md)
 - [Changed tests: the bank's command and the authority](client.md)
 - [Changed tests: the bank's command and the authority, again](client-again.md)
+- [The changed test of a read-only kit](disks-again.md)
 - [Tests that changed with the mends of a forged ledger](forged.md)
 - [Tests that changed when nodes began to ask each other](forged-again.md)
 - [Tests that changed with the key holders' and expelled banks' fixes](holders.md)

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -534,6 +535,48 @@ func TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain(t *testing.T) {
 					})
 				}
 				x.mustRead(1)
+			})
+		})
+	}
+}
+
+// Whenever the third node dies, and although another restarts, a published round's pieces leave the two that are left.
+// Either of their disks is then enough for every round.
+func TestPiecesGoAndOneDiskIsEnoughWheneverTheThirdNodeDies(t *testing.T) {
+	const banks, write = 4, 300 * time.Millisecond
+	slow := func(x *wholeNodes) {
+		for _, disk := range x.disks {
+			disk.writeTime = write
+		}
+	}
+	for moment := range 8 {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			t.Parallel()
+			shape := clusterShape{nodes: 3, banks: banks, quorum: banks, diskBytes: ampleDisk, before: slow}
+			withWholeNodes(t, shape, func(x *wholeNodes) {
+				last, restarted, dead := nodeName(0), nodeName(1), nodeName(2)
+				x.isThirdMute.Store(true) // so that no retirement is confirmed
+				x.mustSubmit(1, firstBanks(banks)...)
+				time.Sleep(time.Duration(moment) * write / 2)
+				x.stop(dead)
+				if moment%2 == 1 {
+					x.stop(restarted)
+					x.start(restarted)
+				}
+				x.mustRead(1)
+				x.mustSubmit(2, firstBanks(banks)...)
+				x.mustRead(2)
+				for _, name := range []round.NodeName{restarted, last} {
+					for _, folder := range []string{"rounds/1/pieces", "rounds/2/pieces"} {
+						if !x.within(mendingTime, func() bool { return len(must.Get(x.disks[name].List(folder))) == 0 }) {
+							x.Errorf("%s keeps %s", name, folder)
+						}
+					}
+				}
+				x.wipe(dead, restarted)
+				x.start(dead, restarted)
+				x.mustRead(1)
+				x.mustRead(2)
 			})
 		})
 	}

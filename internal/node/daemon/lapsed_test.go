@@ -40,6 +40,13 @@ func expire(c *devcluster.Cluster, dir string) []byte {
 // A node with a read-only kit keeps its renewed certificate in its data folder.
 func TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk(t *testing.T) {
 	t.Parallel()
+	catchUpFromAnEmptyDisk(t, func(node devcluster.Node) {
+		must.Do(os.Chmod(node.Dir, 0o500)) // which does not stop root
+		t.Cleanup(func() { os.Chmod(node.Dir, 0o700) })
+	})
+}
+
+func catchUpFromAnEmptyDisk(t *testing.T, makeReadOnly func(devcluster.Node)) devcluster.Node {
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	node := c.Nodes()[0]
 	must.Do(c.Kill(node.Name))
@@ -53,8 +60,7 @@ func TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk(t *testing.T) {
 
 	must.Do(os.RemoveAll(node.DataDir))
 	must.Do(os.Mkdir(node.DataDir, 0o700))
-	must.Do(os.Chmod(node.Dir, 0o500))
-	t.Cleanup(func() { os.Chmod(node.Dir, 0o700) })
+	makeReadOnly(node)
 	// A node that the others do not answer in time exits, and its supervisor starts it again.
 	for err := c.Start(ctx, node.Name); err != nil; err = c.Start(ctx, node.Name) {
 		if ctx.Err() != nil || !strings.Contains(err.Error(), "gave no renewal") {
@@ -62,6 +68,7 @@ func TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	}
+	return node
 }
 
 func TestAnExpiredCertificateGetsNothingButItsOwnRenewal(t *testing.T) {
@@ -129,4 +136,9 @@ func TestAnExpiredCertificateGetsNothingButItsOwnRenewal(t *testing.T) {
 
 	must.Get(operate.Revoke(ctx, clustertest.Operator(t, c), round.Revocation{Serial: own.Self().Serial}))
 	want(refusal.Forbidden, own, renewal, "once the key is revoked")
+
+	// A drain ends in the same revocation.
+	other := issue(identity.Node)
+	must.Get(operate.Revoke(ctx, clustertest.Operator(t, c), round.RevocationOfNode(round.NodeName(node.Name))))
+	want(refusal.Forbidden, other, renewal, "once the node's name is revoked")
 }
