@@ -209,8 +209,8 @@ func (l *liar) moveRound(s *store) (again, undo func()) {
 	}
 }
 
-// dropReceipt deletes one receipt of an open round, and all that was made from it, once its bank has had time to have it
-// confirmed. The others can then close the round as if that bank had been late. What it returns is as for forgeRecord.
+// dropReceipt deletes one receipt of an open round, and all that was made from it, once its bank has had time to
+// have it confirmed. The round can then close as if that bank had been late. What it returns is as for forgeRecord.
 func (l *liar) dropReceipt(s *store) (again, undo func()) {
 	w := l.w
 	isReceipt := func(op ledger.Op) bool { return op.Value != nil && strings.Contains(op.Key, "/receipt/") }
