@@ -137,7 +137,7 @@ Two things were seen that the promises allow, and we left them.
   isolated a bank. The oracle counts such an exposure and does not fail on it, since `SECURITY.md` admits it.
   That excuse was too wide. With the narrower one, 2 runs of about 500 in which a node lied showed [bug 109](bugs/109-round-passed-over.md).
   After its mend, seeds 200,000 to 200,329 broke no promise. With the nodes' memory of receipts and their asking switched off, two short runs did not find that hole.
-  So the liar got one more lie: it deletes a single receipt just after its confirmation. It now finds the hole at seed 210, after 132 in which a node lies.
+  So the liar got one more lie: it deletes a single receipt just after its confirmation. It now finds the hole at seed 58, after 37 in which a node lies.
   Each new lie makes a seed play another run, so the older seeds on this page no longer show what they did.
 
 ## What it does not cover

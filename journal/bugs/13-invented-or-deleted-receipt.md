@@ -49,7 +49,7 @@ A confirming node also sees no acks, since the ledger keeps none. So a liar can 
 `TestANodeRemembersAReceiptThroughARestart`; `TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose`; the generated liars.
 For the asking: `TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt`, `TestAForgerCannotHideAWitnessFromANodeThatHasMetIt` and `TestNodesThatDoNotAnswerDelayAVoucherOnlyBriefly`.
 `TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose` is for a receipt that is first seen in a closed round.
-The generated liars excuse a lost receipt only if an honest node was down during its round. With the memory and the asking switched off, they find one at seed 210.
+The generated liars excuse a lost receipt only if an honest node was down during its round. With the memory and the asking switched off, they find one at seed 58.
 `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` shows what is left, and is expected to fail.
 
 ## The cost

@@ -9,4 +9,4 @@ An independent check of the tests that changed with the later mends of bugs 12 t
 | The planted "early sweep" also skips the asking of other nodes | Right. It must delete early to be the same bug, and the oracle that catches it did not change |
 | Four known-bug tests became ordinary ones | Their assertions are the same |
 | The liars' oracles for deletions, forks and receipts | Stricter. They excuse a lost receipt or a fork whenever an honest node was down during the round, also if the liar made it restart. That is [bug 13's open part](../bugs/13-invented-or-deleted-receipt.md#what-is-left) |
-| The planted "dropped receipt" was removed, because two short runs missed it | That left an oracle which had never fired. The hole is back, the liar has a lie that reaches it, and only that oracle's verdict counts. It is found at seed 210 |
+| The planted "dropped receipt" was removed, because two short runs missed it | That left an oracle which had never fired. The hole is back, the liar has a lie that reaches it, and only that oracle's verdict counts. It is found at seed 58 |
