@@ -41,5 +41,8 @@ A bank can now start rounds in no more models than a federation can have. `TestA
 After a restore holders also read no more revocations, which is [bug 95](95-holder-orders-after-a-restore.md).
 
 **Found, and mended:** each invented round that a holder deleted left a small file, without end. And a quorum of revoked banks and a lying node could have holders delete an added model's open round.
-The last two paragraphs of the fix are for those, and their tests fail without them. They have not been attacked yet.
+The last two paragraphs of the fix are for those, and their tests fail without them.
 A lying node that has not been revoked can still stop a round, with or without such banks, by having holders pledge for another set in it.
+
+A third check read those two paragraphs' code. It looked at a verdict that races with the deletion, a crash between the note and the deletion, a deleted round that nodes hand in again, and a holder that catches up on a revoked bank's share. None gave a further verdict or lost a share.
+**Found, and mended:** a holder whose file `judged` had rotted could judge no upload, and told nodes that it was well. Its answer to a probe now says so, and `TestAHolderSaysThatItsRecordOfVerdictsIsDamaged` fails without that. Its own `/readyz` does not look at that file. This has not been attacked yet.
