@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -56,7 +57,7 @@ func confirmKey(authorityDir string, first round.Number) (*policy.Confirmation, 
 
 // confirmationFor reads the authority's file. Without one, it signs with the authority's folder if the operator's
 // kit still lies beside that. It does so only in a trial, since a real operator must never have that folder.
-func confirmationFor(first round.Number, file, kitDir string) (*policy.Confirmation, error) {
+func confirmationFor(first round.Number, file, kitDir string, own *identity.Credentials) (*policy.Confirmation, error) {
 	if file == "" {
 		for _, up := range []string{"..", "../.."} {
 			deal := filepath.Join(kitDir, up)
@@ -76,6 +77,10 @@ func confirmationFor(first round.Number, file, kitDir string) (*policy.Confirmat
 	if json.Unmarshal(text, c) != nil || c.FirstRound != first {
 		return nil, refusal.New(refusal.BadRequest,
 			"%s is not what 'sealedsum key confirm --first-round %d' writes: ask the authority for that", file, first)
+	}
+	if c.IsRetired(own) {
+		return nil, refusal.New(refusal.BadRequest,
+			"%s was signed by an authority that has been retired: ask the present one for another", file)
 	}
 	return c, nil
 }

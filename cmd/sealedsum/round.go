@@ -73,7 +73,7 @@ func newRoundResumeCommand() *cobra.Command {
 		if err := checkPublishedKey(ctx, c, cmd.Flag("kit").Value.String()); err != nil {
 			return err
 		}
-		confirmation, err := confirmationFor(round.Number(*first), *file, cmd.Flag("kit").Value.String())
+		confirmation, err := confirmationFor(round.Number(*first), *file, cmd.Flag("kit").Value.String(), c.Credentials())
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,13 @@ func Confirm(a *identity.Authority, first round.Number, keys ...round.KeyID) (c 
 	return c, err
 }
 
+// IsRetired reports whether an authority that has since been retired signed it. A chain keeps such a
+// confirmation, but no operator should give one: that authority's key may have been stolen.
+func (c *Confirmation) IsRetired(v *identity.Credentials) bool {
+	return v.VerifyAuthority(purposeConfirmation, c.message(), c.Signature) != nil &&
+		v.VerifyPastAuthority(purposeConfirmation, c.message(), c.Signature) == nil
+}
+
 func (c Confirmation) message() []byte {
 	c.Signature = nil
 	text, _ := json.Marshal(c) // plain fields, which always encode
