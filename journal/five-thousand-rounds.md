@@ -36,5 +36,6 @@ A holder's files held under 1 MB throughout, and a bank's about 1 MB.
   The loop that repairs files still goes through them all, in the background.
 - **A node's memory rose by 50 MB from round 1,000 to round 3,000, and by 9 MB in the last 2,000.** It includes the ledger's database, whose size follows the rate of rounds, here three a second.
   A node also keeps a small record of each manifest. We did not profile it, so this run does not rule out a leak of a few kilobytes a round.
+  An independent check read the node's tables and caches that are kept by round, file or signature. It found one without a bound: that record of each manifest, of a few hundred bytes. It did not read etcd's.
 
 Nothing stopped at a count. A first run, in which the slow holder paused for 200 ms of every 250, was too slow to finish, and we stopped it after 1,000 rounds with much the same figures.

@@ -25,4 +25,4 @@ A holder looks for the file before it saves each share.
 
 ## The attack
 
-Not attacked yet.
+By reading. No share is lost unless both reads fail. If the first failure was at the holder's start, it keeps the spare shares but no longer offers them by itself. A node still gets them at the close, when it asks for copies.

@@ -25,4 +25,5 @@ Nothing that we know of.
 
 ## The attack
 
-Not attacked yet.
+An independent check compared the count with the full one after each of 18,000 random steps: failed reads and writes, forgotten files, orders to read again, nodes added or marked down, and a latest round or a restore
+that was forged and taken back. They never differed. That test was not kept. By reading, a failure during a check makes the next one start again from the first manifest.

@@ -34,4 +34,5 @@ The round under way at an expulsion is lost with its receipts, in every model, u
 and a revocation repeated after a restore. No way back to the old key was found, other than [bug 45](45-old-key-after-a-restore.md).
 
 **Found, and mended:** `publish` did not abandon a round under a barred key that had its quorum and waited for more weight, which could never come. The status now has `awaits_weight`,
-and `publish`, `revoke` and the status treat such a round as one without its quorum. The new test fails without that. This further mend has not been attacked yet.
+and `publish`, `revoke` and the status treat such a round as one without its quorum. The new test fails without that.
+A second check read that mend, and found no way to the old key. With several groups, a node's count of weights can be some seconds behind its count of receipts. `publish` may then leave such a round open, and the status says to abandon it.

@@ -1,6 +1,6 @@
 # Bug 45: After a restore, rounds go on under an expelled bank's key
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -22,8 +22,14 @@ That left an operator whose kit never saw the key, and who published nothing. No
 - **Until that order, nodes name no key.** They used to name the backup's, so a lying node could open a round of its own and collect uploads under it. Since that node can also take the restore out of the ledger,
   `sealedsumd restore` notes the first round on each node's disk.
 
-It rests on the authority's folder being the newest copy, and the earlier checks stay for when it is not. A node that loses its disk between the restore and the order has only the ledger's word
-that there was a restore, as every node has after an override. There the nodes' disks still have the orders.
+It rests on the authority's folder being the newest copy, and the earlier checks stay for when it is not. The embedded ledger's terms have the first round too, and no write changes those.
+So a node also knows of an override, and of a restore after which it lost its disk.
+
+## What is left
+
+With [an existing etcd](../../docs/operations.md#an-existing-etcd-cluster), a node that has an empty disk between the restore and the order has only the ledger's records to go by. A lying node can forge those,
+and the two then name the backup's key to a bank. `TestWithAnExistingEtcdANodeThatLostItsDiskAfterARestoreNamesNoOldKey` does that, and is expected to fail. The mend by terms does not reach it, since such an etcd's terms are its own.
+An idea that we have not built: the node asks the others for their notes before it first names a key. It must then wait for enough of them, and disregard one that is later revoked.
 
 ## The tests
 
@@ -39,4 +45,14 @@ An outdated file is now refused as `stale`, and not as `bad_request`. An operato
 
 ## The attack
 
-An independent check of the first mend showed the operator who skips the guide's step 6: the expelled bank's key opened an upload. The confirmation has not been attacked yet.
+An independent check of the first mend showed the operator who skips the guide's step 6: the expelled bank's key opened an upload. A second check attacked the confirmation.
+
+**Found by running, and mended for the embedded ledger:** one node that lost its disk after the restore, and one lying node, had a bank upload under the expelled bank's key.
+`TestANodeThatLostItsDiskAfterARestoreNamesNoOldKey` fails without the look at the terms. Its cost: a voter that lies about its term can have nodes name no key until an override with a higher first round, or a restore.
+Two tests with a thief's ledger were run once with the thief's first round far above the operator's, and a round then published.
+
+**Found by reading, and mended:** `round resume` took a confirmation from a retired authority, whose key may have been stolen. It now refuses one (`TestAnOperatorTakesNoConfirmationFromARetiredAuthority`). Nodes must still accept it in the chain.
+These two further mends have not been attacked yet.
+
+By reading, nothing came of: an earlier restore's order filed again by a node, a model that has not resumed or is added later, and an authority from an old backup that makes a new key ([bug 22](22-old-authority.md)).
+An old confirmation is good only if the same first round is used twice, which the guide forbids.

@@ -51,6 +51,7 @@ So we took the rule out. We did not build the remaining way, in which every bank
 ## The attack
 
 By reading. The argument holds: its test has honest nodes, honest holders and a legal upload, so no check on nodes or holders can stop it.
-A forged restore does not get round the mend, since the bank checks the orders' signatures. A true one did, which is [partly mended](#after-a-restore). That further mend has not been attacked yet.
+A forged restore does not get round the mend, since the bank checks the orders' signatures. A true one did, which is [partly mended](#after-a-restore). A second check read that mend. It holds for banks that fetched the same lost round last, and for no others: a victim that is a round ahead is as exposed as one that is behind.
+That check found no small fix, and built none. Its idea: in the first round after a restore every bank sends back its base with no step, so that all then have one result. That would have to be done in each training loop.
 
 With key holders, a loop that was left out advised raising `max_lag`, which could not help. Its warning and the refusal now say that no lag is allowed.
