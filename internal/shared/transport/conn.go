@@ -26,6 +26,7 @@ type Conn struct {
 	sender    http.RoundTripper // the pool, wrapped
 	liveness  liveness
 	latencies *latencies
+	uplink    *uplink
 	unused    atomic.Bool // no call has begun since CloseIdle
 }
 
@@ -51,6 +52,11 @@ func (c *Conn) Connect(ctx context.Context) {
 	_ = c.Do(ctx, Request{Method: http.MethodGet, Path: PingPath}, func(*http.Response) error { return nil })
 }
 
+func (c *Conn) heard() {
+	c.liveness.heard()
+	c.uplink.heard(c)
+}
+
 func (c *Conn) ping(ctx context.Context) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+PingPath, nil)
 	if err != nil {
@@ -64,7 +70,7 @@ func (c *Conn) ping(ctx context.Context) error {
 		return err
 	}
 	c.latencies.note(c.node, time.Since(start))
-	c.liveness.heard()
+	c.heard()
 	return resp.Body.Close()
 }
 
@@ -134,7 +140,7 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		return err
 	}
 	defer resp.Body.Close()
-	c.liveness.heard()
+	c.heard()
 	resp.Body = progressReader{resp.Body, watch}
 	return read(resp)
 }

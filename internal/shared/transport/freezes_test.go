@@ -5,12 +5,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // freezingLink carries 50 kB/s, but stands still for the last part of every 20 s.
@@ -66,8 +67,47 @@ func TestAPieceCrossesASlowLinkThatFreezesForASecond(t *testing.T) {
 
 func TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 115", `must be sent again: .*the node has stopped answering`) {
-		return
+	for _, freeze := range []time.Duration{2 * time.Second, 3 * time.Second, 9 * time.Second} {
+		sendPieceThrough(t, freeze)
 	}
-	sendPieceThrough(t, 3*time.Second)
+}
+
+// pausedNodes is the nodes that answer nothing.
+type pausedNodes string
+
+func (p *pausedNodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.Contains(string(*p), r.URL.Hostname()) {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestPatienceWithTheLinkDoesNotDelayLeavingAPausedNode(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes  string
+		paused pausedNodes
+		within time.Duration
+	}{
+		{"a", "a", timing.ProbeTimeout},
+		{"ab", "ab", timing.ProbeTimeout},
+		{"abc", "a", timing.ProbeTimeout},
+		{"abcde", "ab", timing.ProbeTimeout},
+		{"abcde", "abc", silenceBeforePing + maxPingTimeout}, // looks like the link, and must still end
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // for the last ping to end
+			dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return &c.paused }}
+			var conns []*Conn
+			for _, node := range strings.Split(c.nodes, "") {
+				conns = append(conns, dialer.Dial("https://"+node+":1", &tls.Config{ServerName: node}))
+			}
+			start := time.Now()
+			err := conns[0].Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
+			if took := time.Since(start); !errors.Is(err, errStopped) || took > c.within {
+				t.Errorf("with %s of %s paused, the call ended after %v: %v", c.paused, c.nodes, took, err)
+			}
+		})
+	}
 }

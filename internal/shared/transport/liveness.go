@@ -36,6 +36,8 @@ type liveness struct {
 	askAfter func(ctx context.Context, call string) (state string)
 	// expected is how long a ping may take without meaning anything.
 	expected func() time.Duration
+	// awaitUplink, if set, returns when the caller's own link is no longer a likely cause of a late ping.
+	awaitUplink func(since time.Time, ping <-chan struct{})
 
 	mu       sync.Mutex
 	failed   bool
@@ -97,13 +99,22 @@ func (l *liveness) alive() bool {
 	}
 	done, timeout := l.startPing(), min(max(4*expected, minPingTimeout), maxPingTimeout)
 	l.mu.Unlock()
-	select {
-	case <-done:
-	case <-time.After(timeout):
-		// Other nodes may have shown meanwhile that everything is slow.
+	asked := time.Now()
+	isLateAfter := func(wait time.Duration) bool {
 		select {
 		case <-done:
-		case <-time.After(min(4*l.expected(), maxPingTimeout) - timeout):
+			return false
+		case <-time.After(wait):
+			return true
+		}
+	}
+	const thaw = minPingTimeout / 2 // what the ping is still given once the link is seen to work
+	if isLateAfter(timeout - thaw) {
+		if l.awaitUplink != nil {
+			l.awaitUplink(asked, done)
+		}
+		// Other nodes may have shown meanwhile that everything is slow.
+		if isLateAfter(thaw) && isLateAfter(min(4*l.expected(), maxPingTimeout)-timeout) {
 			l.fail()
 		}
 	}
