@@ -1,6 +1,6 @@
 # Bug 115: A bank whose slow link freezes for seconds sends its pieces again, and can miss the round
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -19,22 +19,39 @@ It costs time and a place in a round. It loses nothing that has a receipt.
 
 ## The cause
 
-A call that has moved nothing for 2 s, and whose node answers no ping, [is given up](../stopped-or-slow.md). A bank's own frozen link looks the same. Every piece in flight
-is then sent again from its start. A late ping makes the bank more patient, but only until a quick one replaces it.
+A call that has moved nothing for 2 s, and whose node answers no ping, [was given up](../stopped-or-slow.md). A bank's own frozen link looked the same. Every piece in flight
+was then sent again from its start. A late ping made the bank more patient, but only until a quick one replaced it.
 
 ## The fix
 
-None has been tried. An idea: before giving a node up, ping a second one. If that is silent too, the link is the likelier cause, so wait for as long as a ping may take.
-Nodes use the same code towards each other, so this needs the whole fault campaign.
+When a ping is late and no other node has answered since it was sent, the caller pings two other nodes (`transport/uplink.go`). If either answers, the link works, and the silent
+node is given up after 2 s, as before. While all three are silent, the link is the likelier cause. The call then waits for as long as a ping may take, which is 10 s.
+It asks two, because one more node may well have stopped. A caller that knows fewer than two others that have not failed does as before.
+
+This applies to banks, operators and key holders. Nodes share nothing between their connections to different peers, so they leave each other as soon as they did.
+
+The same eight banks at 100 kB/s, with the link still for 2 s in every 8, on a heavily loaded machine. Each row is one run, and a bank that repeats nothing sends 108%.
+
+| deadline | a node was killed | what the banks sent | outcome |
+| --- | --- | --- | --- |
+| 200 s | no | 108% | all had receipts by 70 s |
+| 80 s | no | 108 to 117% | four had receipts by 75 s, and four missed the round |
+| 80 s | yes | 104 to 125% | four had receipts by 79 s, and four missed the round |
+
+So banks have all but stopped repeating pieces, but **half of them still missed the deadline of 80 s** in these runs. They were those that had declared their speed, and they had sent 104 to 110%.
+Such a bank starts with fewer pieces in flight, which may be why it was slower. That was not looked into. The link alone needs 58 s, and the banks started some seconds after the round opened.
+The case at 50 kB/s was not run again.
 
 ## The tests
 
-`TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds` in `internal/shared/transport` is expected to fail. With a freeze of one second, the same test passes.
+In `internal/shared/transport`, `TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds` failed without the fix. It now has freezes of 2, 3 and 9 s.
+`TestPatienceWithTheLinkDoesNotDelayLeavingAPausedNode` shows that one or two paused nodes are still left within 2 s, and three within 10.7 s.
 
 ## The cost
 
-None yet.
+- If the two other nodes that are asked are paused or cut off too, a call is given up after 10.7 s, and not after 2 s. A freeze longer than that still costs the pieces in flight.
+- A late ping can cause two more, each of which may need a handshake. That was not measured with thousands of banks.
 
 ## The attack
 
-There is no mend to attack.
+Not attacked yet.
