@@ -21,3 +21,4 @@ Somebody who did not write the changes has read them.
   `TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo` now also fails if the log is replaced without a word.
 - The planted bug "an empty disk is a witness" is now "any node is a witness", since that line of the rule covers starting nodes too.
 - The planted bug "a log with few voters excuses the other nodes" is now planted in two places. The rule for witnesses waits for those nodes too, so taking out one of the two harms nothing in the simulation.
+- The operator of `lab/promises` now tells every node that asks for an override, and listens again after one that only named the nodes that are gone. No check changed.

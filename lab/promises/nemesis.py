@@ -272,12 +272,13 @@ class Nemesis:
             since = since if asking else now()
             if now() > since + 15:
                 cluster.note("operator", message=advice[asking[0]])
-                self.give_up_rounds(asking[:1], [], self.skip_rounds(random), asked=True)
-                cluster.start(asking[0])
+                self.give_up_rounds(asking, [], self.skip_rounds(random), asked=True)
+                cluster.start(*asking)
                 return True
             missed_since = missed_since if (lost := self.waiting_for_the_lost(advice)) else now()
             if now() > missed_since + 15:
-                return self.go_on_without(*lost)
+                # A node that waits to hear who is revoked says only afterwards whether rounds must be given up.
+                return self.go_on_without(*lost) or ("who is revoked" in lost[0] and self.override_if_asked())
             time.sleep(0.2)
         return False
 
