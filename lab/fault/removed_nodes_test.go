@@ -123,9 +123,16 @@ func (w *world) untilOrdersRemove(node, removed string) {
 func (w *world) leaveTwoBehind() (thief string, behind []string, knowing string) {
 	w.Helper()
 	w.settled()
+	nodes := w.cluster.Nodes()
+	for _, n := range nodes {
+		w.poll(n.Name+" has noted the nodes", func() bool {
+			noted, _ := os.ReadFile(filepath.Join(n.DataDir, "ledger", "peers"))
+			return strings.Contains(string(noted), nodes[len(nodes)-1].Name)
+		})
+	}
 	w.must(w.cluster.Kill())
 	old := map[string]*disk.Snapshot{}
-	for _, n := range w.cluster.Nodes() {
+	for _, n := range nodes {
 		old[n.Name] = must.Get(disk.TakeSnapshot(n.DataDir, filepath.Join(w.TempDir(), "snapshot")))
 	}
 	if len(old) < 4 {

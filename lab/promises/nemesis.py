@@ -277,7 +277,7 @@ class Nemesis:
                 return True
             missed_since = missed_since if (lost := self.waiting_for_the_lost(advice)) else now()
             if now() > missed_since + 15:
-                # A node that waits to hear who is revoked says only afterwards whether rounds must be given up.
+                # A node that waits to hear who is revoked says only later whether rounds are lost.
                 return self.go_on_without(*lost) or ("who is revoked" in lost[0] and self.override_if_asked())
             time.sleep(0.2)
         return False
