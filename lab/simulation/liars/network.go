@@ -82,6 +82,7 @@ func (l link) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Body != nil {
 		q.body, _ = io.ReadAll(r.Body) // it is in memory
 	}
+	l.w.oracle.checkSent(l.from, q)
 	answered := make(chan *answer, 1)
 	go func() {
 		patched.SetOwner(nil)

@@ -73,6 +73,9 @@ type update struct {
 	givenUp []uint64
 	// claims has what its bank has signed for it.
 	claims []signedFor
+	// base is the hash of the result that it was trained from, and shared has its encryptions for key holders.
+	base   string
+	shared map[round.Number][]round.Nonce
 }
 
 // place spreads the updates over all the ciphertexts. The stride is a prime that divides no model's size.

@@ -56,6 +56,7 @@ type Scenario struct {
 	Audience []identity.Role
 	// LieGap is the usual time between two new lies about one kind of call.
 	LieGap time.Duration
+	Plot
 }
 
 // FirstRunSeed begins the seeds in which updates are large enough for runs of pieces. Those take much longer.
@@ -136,6 +137,9 @@ func NewScenario(seed uint64) Scenario {
 	}
 	if s.Liar != node {
 		s.LieGap /= 5 // its lies mostly just fail, where a node's soon leave nothing working
+	}
+	if seed >= FirstPlotSeed && seed < FirstRunSeed {
+		s.drawPlot(d)
 	}
 	return s
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Runtime has what the patched build adds; see testdata/wiring.txtar.
@@ -94,6 +95,8 @@ type party struct {
 	// trained has a bank's last update from each base.
 	trained map[string]*update
 	latest  *process
+	// claimed has the rounds for which a bank has sent shares.
+	claimed []round.Number
 
 	connected  context.Context
 	disconnect context.CancelFunc
