@@ -140,6 +140,12 @@ Two things were seen that the promises allow, and we left them.
   So the liar got one more lie: it deletes a single receipt just after its confirmation. It now finds the hole at seed 58, after 37 in which a node lies.
   Each new lie makes a seed play another run, so the older seeds on this page no longer show what they did.
 
+## Plots
+
+[The eighth attack](eighth-attack.md) found holes that need two nodes' keys, or a program that is less careful than the training loop. So the seeds from 400,000,000 on have key holders with their screen, a liar
+that makes up rounds with a second node's key or asks for pieces, and banks that name no base, overlap their calls or tighten their terms (`plots.go`). These two lies are written down, and not generated.
+The oracle judges what a bank signs and sends: the base and the terms in each header, how often an update is shared, and each piece. It checks the headers in the other seeds too.
+
 ## What it does not cover
 
 Only one party lies, so promise 13's all nodes with three holders is left to `lab/liar`. Nothing else fails much: the older simulation has the

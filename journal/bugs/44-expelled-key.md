@@ -36,3 +36,6 @@ and a revocation repeated after a restore. No way back to the old key was found,
 **Found, and mended:** `publish` did not abandon a round under a barred key that had its quorum and waited for more weight, which could never come. The status now has `awaits_weight`,
 and `publish`, `revoke` and the status treat such a round as one without its quorum. The new test fails without that.
 A second check read that mend, and found no way to the old key. With several groups, a node's count of weights can be some seconds behind its count of receipts. `publish` may then leave such a round open, and the status says to abandon it.
+
+[The eighth attack](../eighth-attack.md) found a sixth way, by running it. A bank had encrypted an update before an expulsion, and no node had taken a piece of it. After the new key, one node said that it lacked that round's pieces, and the bank sent them
+under the expelled bank's key. A bank now mends only a round for which it has noted a claim, a receipt or a result. `TestANodeCannotAskForCiphertextThatWasNeverSentUnderAnExpelledBanksKey` in `client` failed before. This mend has not been attacked yet.

@@ -55,3 +55,7 @@ A forged restore does not get round the mend, since the bank checks the orders' 
 That check found no small fix, and built none. Its idea: in the first round after a restore every bank sends back its base with no step, so that all then have one result. That would have to be done in each training loop.
 
 With key holders, a loop that was left out advised raising `max_lag`, which could not help. Its warning and the refusal now say that no lag is allowed.
+
+[The eighth attack](../eighth-attack.md) got round the first mend, by running it. The bank let an old base pass if its header's `masked` covered the round that nodes called the previous one, and left the rest to the holders.
+But nodes can make that round up, and no holder has pledged in it. With a lag, or after an abandoned round, a holder then pledged for one update from round 1 and three from round 2.
+The bank now refuses any previous round that is later than its base. `TestAMadeUpRoundDoesNotHideThatBanksTrainedFromDifferentResults` in `client` failed before. This mend has not been attacked yet.

@@ -54,3 +54,6 @@ Killed while it works, it leaves the old file as it was, and the call raises `Un
 
 That change had stopped deleting the unencrypted file that earlier versions kept, so a bank that upgraded would have had an update in the clear on its disk for good. That file is read and then deleted again.
 `test_a_last_update_that_an_earlier_version_kept_in_the_clear_is_used_and_then_deleted` failed without that. This further mend has not been attacked yet.
+
+[The eighth attack](../eighth-attack.md) held one call of `Submit` up until a second had sent the same values to the next round. Both signed, since each had read the notes before either wrote one.
+A call now reads them again before and after it writes its own, and is refused as `stale` if there is a new one. `TestTwoCallsAtOnceDoNotSignTheSameValuesForTwoRounds` in `client` failed before. This mend has not been attacked yet.

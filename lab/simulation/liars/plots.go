@@ -103,6 +103,7 @@ func success(body []byte) *answer { return &answer{http.StatusOK, http.Header{},
 
 func refused(code refusal.Code) *answer {
 	problem := api.ProblemOf(refusal.New(code, "so says the liar"))
+	problem.Closed = code == refusal.NotPublished
 	return &answer{problem.Status, http.Header{}, must.Get(json.Marshal(problem))}
 }
 
@@ -161,7 +162,10 @@ func (l *liar) askForPieces(_ *lie, q *request, next next) *answer {
 		return refused(refusal.RoundClosed)
 	case strings.Contains(rest, "/acks/"):
 		return refused(refusal.NotHeld)
-	case n != 0 && rest == "" && json.Unmarshal(get(q, next, "/v1/rounds/%d", n), &info) == nil:
+	case n == 0 || q.method != http.MethodGet || json.Unmarshal(get(q, next, "/v1/rounds/%d", n), &info) != nil:
+	case strings.HasPrefix(rest, "manifest") && info.Phase == round.Open:
+		return refused(refusal.NotPublished)
+	case rest == "":
 		info.Phase, info.Lacking = round.Closed, []int{0}
 		return success(must.Get(json.Marshal(info)))
 	}
