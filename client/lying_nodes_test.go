@@ -34,7 +34,7 @@ import (
 
 const noReading = "promise 13, that no bank can read another's update"
 
-// stage answers banks in the nodes' place. Any round is open, every piece is taken, and every claim is kept and refused.
+// stage answers banks in the nodes' place. Any round is open, every piece is taken, and each claim is kept and refused.
 type stage struct {
 	info api.RoundInfo
 

@@ -20,7 +20,8 @@ They stop at what the bank sent or what an honest holder gave out, and do not go
 One existing test changed. `TestABankTellsTheHoldersWhichRoundItBelievesMasked` had honest nodes tell a bank of a result after its base, and expected shares all the same. That was the first hole.
 Its nodes now hide that result, and it expects the same headers as before.
 
-[The generated liars](liars.md#plots) have new seeds for the kinds of hole. @FOUND@
+[The generated liars](liars.md#plots) have new seeds for the kinds of hole. With each mend taken out in turn, they found five of the six within 13 seeds.
+They do not move a federation to key holders, so they cannot find bug 114.
 
 ## What held
 
