@@ -1,6 +1,6 @@
 # Bug 115: A bank whose slow link freezes for seconds sends its pieces again, and can miss the round
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -52,6 +52,20 @@ In `internal/shared/transport`, `TestAPieceCrossesASlowLinkThatFreezesForSomeSec
 - If the two other nodes that are asked are paused or cut off too, a call is given up after 10.7 s, and not after 2 s. A freeze longer than that still costs the pieces in flight.
 - A late ping can cause two more, each of which may need a handshake. That was not measured with thousands of banks.
 
+## What is left
+
+- **A bank that knows fewer than three working nodes has the bug as before.** So does every bank of a cluster of three while one node is dead.
+  `TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead` shows it, and is marked as a known bug. One could ask the only other node that is left, where the bank knows of no more. That was not tried.
+- **The first case still ends as it did:** four banks of eight miss the deadline of 80 s. No test shows this, and its cause is not known. By reading, a bank that declares a slow link may start with
+  one piece in flight, and adds another only after a quick request (`window` in `bank/remote`). Its link would then be idle while each piece is acked. That was not measured.
+- A freeze of more than about 10 s still costs the pieces in flight.
+
 ## The attack
 
-Not attacked yet.
+An independent check changed the status from "mended", for the reasons above. It changed no product code, and did not play the eight banks again.
+
+By running: with the wait for the other two nodes switched off, `TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds` fails. With one node of three dead, a freeze of 3 s still costs the piece.
+
+By reading: the new wait ends with the node's own ping, so within 10 s, and no lying node can lengthen it. No two locks are held at once. Nodes do have a `Dialer` for each peer.
+The test's link lets every call go on at the same moment. Real TCP connections resume one by one, as each sends again, and the late ping gets only 0.65 s more once another has been answered.
+So a link that drops packets while it stands still may yet cost pieces. That was not tried.

@@ -9,6 +9,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [The changed test of a read-only kit](disks-again.md)
 - [Tests that changed with the mends of a forged ledger](forged.md)
 - [Tests that changed when nodes began to ask each other](forged-again.md)
+- [The changed test of a link that freezes](freeze-again.md)
 - [Tests that changed with the key holders' and expelled banks' fixes](holders.md)
 - [Changed tests: witnesses and overrides](ledger-again.md)
 - [Tests that changed with the key holders' later fixes](holders-again.md)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -44,9 +45,13 @@ func (l freezingLink) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // sendPieceThrough sends 2 MB to one of three sound nodes, which are all behind the same link.
 func sendPieceThrough(t *testing.T, freeze time.Duration) {
+	sendPieceOver(t, func() http.RoundTripper { return freezingLink{time.Now(), freeze} })
+}
+
+func sendPieceOver(t *testing.T, newLink func() http.RoundTripper) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for the last ping to end
-		link := freezingLink{time.Now(), freeze}
+		link := newLink()
 		dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return link }}
 		var conn *Conn
 		for _, node := range []string{"a", "b", "c"} {
@@ -70,6 +75,25 @@ func TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds(t *testing.T) {
 	for _, freeze := range []time.Duration{2 * time.Second, 3 * time.Second, 9 * time.Second} {
 		sendPieceThrough(t, freeze)
 	}
+}
+
+// withDeadNode is a link behind which the node "a" refuses every call.
+type withDeadNode struct{ link http.RoundTripper }
+
+func (w withDeadNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	resp, err := w.link.RoundTrip(r)
+	if err == nil && r.URL.Hostname() == "a" {
+		return nil, errors.New("connection refused")
+	}
+	return resp, err
+}
+
+func TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 115", `must be sent again: .*the node has stopped answering`) {
+		return
+	}
+	sendPieceOver(t, func() http.RoundTripper { return withDeadNode{freezingLink{time.Now(), 3 * time.Second}} })
 }
 
 // pausedNodes is the nodes that answer nothing.
