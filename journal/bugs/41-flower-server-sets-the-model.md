@@ -47,7 +47,7 @@ Both are now closed: the mod refuses a type such as `train.frozen`, and works ou
 So that number no longer starts at 1 in a second run. `test_a_server_chooses_neither_the_apps_count_of_rounds_nor_its_way_to_train`
 failed before.
 
-A second check ran two more routes to the same harm, and both were open. They are mended, and these mends have not been attacked yet.
+A second check ran two more routes to the same harm, and both were open. They are mended.
 
 - **Flower's `group_id`**, in which its own workflows put their round, reached the app as the server sent it. It is now the same number as `server-round`.
   The test above checks that too, and failed without the mend.
@@ -55,4 +55,7 @@ A second check ran two more routes to the same harm, and both were open. They ar
   So a script that reads `total_rounds` must be changed. `test_a_server_does_not_choose_the_scripts_count_of_rounds` failed without the mend.
 
 By reading: a server still chooses which banks get a task, and when, which is [bug 55](55-absence-shows-a-step.md). An app can read its message's IDs and times.
-A server that names a far round for a bank's very first metrics stops that bank's statistics in that model, until the banks begin anew with `new_rows=True`. That exposes nothing.
+A server that named a far round for a bank's very first metrics stopped its statistics, which is [bug 119](119-far-round-stops-statistics.md).
+
+A third check attacked those two mends, and found no fault. It read FLARE's executors for the Client API: they take the counts only from the headers that the filter sets, and
+not from the server's cookies, which the filter lets pass. It ran the tests of Flower and of FLARE's simulator, whose honest runs still work.

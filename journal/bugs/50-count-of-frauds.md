@@ -70,4 +70,7 @@ A third check attacked the signed list, and it held.
 
 It found another route, and ran it. **A Flower server had one bank evaluate while the others trained.** Both steps used the same cells, and the weights of training are public.
 So any bank that read the mixed totals had the exact size of that bank's test set. Training now has the even cells and evaluation the odd ones, and each puts noise in the other's.
-A metric so takes 14 cells, and not 7. `test_a_server_that_mixes_two_steps_shows_no_bank_the_size_of_anothers_test_set` failed without that. This further mend has not been attacked yet.
+A metric so takes 14 cells, and not 7. `test_a_server_that_mixes_two_steps_shows_no_bank_the_size_of_anothers_test_set` failed without that.
+
+A fourth check attacked that mend. By reading, training and evaluation hide each other. But both still shared their cells with every other question, and a test showed a bank's metrics
+that way. That is [bug 118](118-metrics-mixed-with-a-question.md).

@@ -53,7 +53,10 @@ A third check ran that command. It refuses a file that is cut short, one of anot
 Killed while it works, it leaves the old file as it was, and the call raises `Unavailable`. An update of 100 million values went through it and back, in about 6 s each way on a busy machine, with at most 1.6 GB in either process.
 
 That change had stopped deleting the unencrypted file that earlier versions kept, so a bank that upgraded would have had an update in the clear on its disk for good. That file is read and then deleted again.
-`test_a_last_update_that_an_earlier_version_kept_in_the_clear_is_used_and_then_deleted` failed without that. This further mend has not been attacked yet.
+`test_a_last_update_that_an_earlier_version_kept_in_the_clear_is_used_and_then_deleted` failed without that.
+
+A fourth check ran that mend with an old file that is damaged, and with both files, as a crash between the two steps leaves them. The first gives the error that the loops do without, the encrypted file wins in the second, and the next write
+deletes the old file in both. By reading, it stays until the bank next trains that model, so a bank that has finished with one should delete its `.last-update.safetensors`.
 
 [The eighth attack](../eighth-attack.md) held one call of `Submit` up until a second had sent the same values to the next round. Both signed, since each had read the notes before either wrote one.
 A call now reads them again before and after it writes its own, and is refused as `stale` if there is a new one. `TestTwoCallsAtOnceDoNotSignTheSameValuesForTwoRounds` in `client` failed before. This mend has not been attacked yet.

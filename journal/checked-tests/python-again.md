@@ -15,3 +15,8 @@ The same check added one assertion to `test_a_server_chooses_neither_the_apps_co
 
 By reading, no cause was found. Its seeds fix every value and question, its rounds have a deadline of an hour, and it sleeps nowhere. Seeds 301 to 308 passed once each on a busy machine, without the race detector.
 `.ci/run` makes the Python environment before the Go tests, and sets `WHOLE_CI`, with which the test fails if Python is missing. Elsewhere it then skips.
+
+## The cells of the metrics
+
+The mend of [bug 118](../bugs/118-metrics-mixed-with-a-question.md) moved the metrics, so `test_a_server_that_mixes_two_steps_shows_no_bank_the_size_of_anothers_test_set` now
+looks at their new cells. It still fails if training and evaluation share those. Nobody else has checked that change.

@@ -25,6 +25,9 @@ class Cohort:
     def __init__(self, bank: Bank) -> None:
         self._bank, self._path = bank, bank.checkpoint.with_suffix(".cohort")
 
+    def has_begun(self) -> bool:
+        return self._read()[0] != 0
+
     def begin(self, round: int) -> None:
         """Lets this round choose the banks."""
         if self._read()[0] != round:
