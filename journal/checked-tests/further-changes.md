@@ -1,0 +1,42 @@
+# Tests that the independent checks changed
+
+The checks of the later mends changed some tests themselves. Somebody who wrote none of those changes compared each with its earlier form.
+**This was by reading alone: no test was run.** No assertion was found weakened, but one limit is longer, and five tests reach other cases than before.
+
+## Weaker, or narrower
+
+| test | verdict |
+| --- | --- |
+| The operator of `lab/promises`, in `override_if_asked` | Telling every node is right, since an override now wants that. But **listening again is a longer limit**. The function calls itself, which starts its 120 s afresh, so a cluster has that much more time before the wait for a round begins. Nor is the repeating bounded: if the same advice comes back, the operator overrides again and again, where the check used to report a stall. It should keep its first deadline. This change had not been run. |
+| The planted bug "a log with few voters excuses the other nodes" | The old form was overtaken, since a second rule now waits for the same nodes. The simulation shows only that taking out **both** is caught. Each alone rests on a table: `TestTheVotersWaitWheneverAWriteMayBeElsewhere` and `TestWhomANodeThatStartsBelieves` have cases for them. |
+| The disaster "revoked node" in the voters' simulation | It gains two old disks, and an old one beside an empty one. Seeds, times and oracles are the same. Two empty disks are still drawn, but less often. |
+| The liars' `dropReceipt` | A sixth choice beside five, so the seeds that forge the ledger now play other runs. No lie was removed, and no oracle loosened. |
+| The kills in `killed_linux_test.go` | Stricter about refusals, and a waiting temporary file is seen again. But a kill just after a step, other than the last, is now made only with `SEALEDSUM_KILL_EVERYWHERE`. |
+| `TestABankTellsTheHoldersWhichRoundItBelievesMasked` | The old form relied on a hole that [the eighth attack](../eighth-attack.md) closed. It wants the same headers, but reads them at staged nodes that hide the later result. `TestAMadeUpRoundDoesNotHideThatBanksTrainedFromDifferentResults` has the new refusal. |
+
+## As strict, or stricter
+
+| test | verdict |
+| --- | --- |
+| `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger` | Overtaken by the mend, and stricter. It has the same four nodes and old disks, and wants the wait, no answer, and then the true round. |
+| The two tests in `lab/fault` that need misled nodes | Overtaken: their old disks are no longer misled, and the test above keeps that case. They start with three nodes and add the fourth. The assertions are the same, and one more for a log that vanishes. What is still open has two known-bug tests. |
+| The planted bug "any node is a witness" | The same patch of the same line, under a new name. |
+| `TestWhomANodeThatStartsBelieves`, `TestMovesOnReports`, `TestOnlyACallThatIsLostIsGivenUp`, `TestEtcdConforms` | More cases, or a setup that moved into a function. Every old case is kept. |
+| Package `patience` | Stricter. A starved test gets 1 minute where it got 3, and the first second of a stop now counts. |
+| The slow claim in `httpapi`, and the oracle of the training loops | Stricter. Each demands one more thing. |
+| `TestANodeThatAsksForPiecesHoldsNoSubmitUpForLong` | A harder liar, and the same minute. |
+| The fixture `submit` in `aggregator` | It goes on after a duplicate, as the product does. No assertion changed. |
+| `TestADealIsOnTheDiskBeforeItSaysSo` | It still counts only syncs that succeeded. |
+| `TestBanksMendARoundWhoseRetirementWasForged` | No longer a known bug, with the same steps and limits. |
+| `pass`, in `years_test.go` | The old one was wrong, since an abandoned round could count as one of its two. It now wants two published rounds, within the same limit. |
+| "Share is not durable", in the simulation | Stricter. A refusal no longer spares the next answer. |
+| The liars' plots | They have seeds of their own. The others gain a check of what banks send. |
+| The two changed tests of a Flower server | One has another assertion. The other looks at the cells from 15,000, which is where the metrics now begin in a model of 16,000. |
+| The second bank's protocol number | It follows the product's. |
+
+`TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk` was read again, and [its verdict](disks-again.md) stands.
+
+## Not checked
+
+There was no time to run anything, so this does not show that the planted bugs are still caught, or that a changed test fails without its mend.
+Wholly new tests, the test of [a link that freezes](freeze-again.md) and the regenerated release fixtures were not read.
