@@ -50,7 +50,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [42](42-flower-server-reads-metrics.md) | a Flower server read one bank's metrics | mended |
 | [43](43-one-update-in-two-sums.md) | one update entered two sums, through a lying node, a kill or Ctrl-C | mended |
 | [44](44-expelled-key.md) | Five ways back to an expelled bank's key | mended |
-| [45](45-old-key-after-a-restore.md) | After a restore, rounds go on under an expelled bank's key | mended |
+| [45](45-old-key-after-a-restore.md) | After a restore, rounds go on under an expelled bank's key | partly mended |
 | [46](46-restore-erases-choices.md) | The guide to a restore erases the terms that a bank chose, and leaves out the holders | mended |
 | [47](47-chosen-base.md) | With key holders, two nodes and a bank read an update | partly mended |
 | [48](48-address-with-a-path.md) | A node's address can carry a path, or have no TLS | mended |
@@ -106,7 +106,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [98](98-clipped-to-the-old-key.md) | after a rotation to a larger bound, Python clipped legal values to the old one | mended |
 | [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | mended |
 | [100](100-consent-to-unseen-cards.md) | The guide had banks consent to new holder keys that they could not yet see | mended |
-| [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | open |
+| [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | mended |
 | [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |
 | [103](103-failed-read-at-a-holder.md) | A failed read made a key holder overwrite other holders' shares | mended |
 | [104](104-two-overrides-at-once.md) | Two nodes that are told to override both do so | mended |
@@ -115,4 +115,13 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [107](107-health-check-grows.md) | A node's health check grew with every round | mended |
 | [108](108-bound-raised-after-an-unused-key.md) | a bank that had not yet used a new key refused values within a raised bound | mended |
 | [109](109-round-passed-over.md) | A forged head takes a published round out of the chain | mended |
-| [110](110-planned-disks-fill-in-slow-rounds.md) | With one of three nodes dead and slow rounds, disks of the planned size can still fill | open |
+| [110](110-planned-disks-fill-in-slow-rounds.md) | With one of three nodes dead and slow rounds, disks of the planned size can still fill | mended |
+| [111](111-failed-read-overwrites-revocations.md) | A failed read makes an operator's command overwrite the kit's file of revocations | mended |
+| [112](112-sketched-without-end.md) | Nodes have one update sketched until it can be read | mended |
+| [113](113-kept-shares-with-old-terms.md) | Kept shares are sent under terms that the bank has given up | mended |
+| [114](114-kept-from-the-holders.md) | Nodes keep a bank from the key holders that it has accepted | mended |
+| [115](115-a-link-that-freezes.md) | A bank whose slow link freezes for seconds sends its pieces again, and can miss the round | partly mended |
+| [116](116-deleted-ledger-is-replayed.md) | A node replayed a ledger that had been deleted from an existing etcd | mended |
+| [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | mended |
+| [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | partly mended |
+| [119](119-far-round-stops-statistics.md) | a server that named a far round stopped a bank's statistics | mended |
