@@ -7,7 +7,7 @@ The checks of the later mends changed some tests themselves. Somebody who wrote 
 
 | test | verdict |
 | --- | --- |
-| The operator of `lab/promises`, in `override_if_asked` | Telling every node is right, since an override now wants that. But **listening again is a longer limit**. The function calls itself, which starts its 120 s afresh, so a cluster has that much more time before the wait for a round begins. Nor is the repeating bounded: if the same advice comes back, the operator overrides again and again, where the check used to report a stall. It should keep its first deadline. This change had not been run. |
+| The operator of `lab/promises`, in `override_if_asked` | Telling every node is right, since an override now wants that. But **listening again is a longer limit**. The function calls itself, which starts its 120 s afresh, so a cluster has that much more time before the wait for a round begins. Nor is the repeating bounded: if the same advice comes back, the operator overrides again and again, where the check used to report a stall. It should keep its first deadline. This change had not been run. (It now keeps that deadline, which also bounds the repeating.) |
 | The planted bug "a log with few voters excuses the other nodes" | The old form was overtaken, since a second rule now waits for the same nodes. The simulation shows only that taking out **both** is caught. Each alone rests on a table: `TestTheVotersWaitWheneverAWriteMayBeElsewhere` and `TestWhomANodeThatStartsBelieves` have cases for them. |
 | The disaster "revoked node" in the voters' simulation | It gains two old disks, and an old one beside an empty one. Seeds, times and oracles are the same. Two empty disks are still drawn, but less often. |
 | The liars' `dropReceipt` | A sixth choice beside five, so the seeds that forge the ledger now play other runs. No lie was removed, and no oracle loosened. |

@@ -261,9 +261,9 @@ class Nemesis:
         self.fault("lossy-override", *gone, last=dict(self.safe), first=first, **fields)
         self.override_on(nodes, gone, first)
 
-    def override_if_asked(self):
+    def override_if_asked(self, began=None):
         """Every node runs. If for 15 s they keep asking for an override, the operator gives one."""
-        cluster, began, since, missed_since = self.cluster, now(), now(), now()
+        cluster, began, since, missed_since = self.cluster, began or now(), now(), now()
         while self.load.status["start"] < began and now() < began + PATIENCE_S:
             cluster.start(*cluster.everyone())
             advice = {node: cluster.readiness(node)[1] for node in cluster.nodes}
@@ -278,7 +278,9 @@ class Nemesis:
             missed_since = missed_since if (lost := self.waiting_for_the_lost(advice)) else now()
             if now() > missed_since + 15:
                 # A node that waits to hear who is revoked says only later whether rounds are lost.
-                return self.go_on_without(*lost) or ("who is revoked" in lost[0] and self.override_if_asked())
+                if self.go_on_without(*lost):
+                    return True
+                return "who is revoked" in lost[0] and self.override_if_asked(began)
             time.sleep(0.2)
         return False
 
