@@ -84,9 +84,8 @@ IN_PART = {
 # The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the
 # README's known issues do.
 BUGS = {
-    1: "A5 C5 R1", 6: "F14 C5 R1", 7: "S4 C5 R1 F2", 12: "C1", 13: "C1", 14: "C1", 15: "S4", 20: "H1 H5",
-    22: "K4", 44: "A12", 45: "K4 A10", 47: "H1", 50: "B9 H1", 55: "X3 H1", 59: "F3", 70: "F10", 74: "F15",
-    97: "S8", 101: "K2", 115: "Q10", 118: "B9",
+    1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1", 14: "S4 C1 Q3", 15: "S4 R5",
+    20: "F2 H1 H5", 45: "A10 K4 X7", 47: "H1", 55: "X3 H1",
 }  # fmt: skip
 
 
