@@ -608,3 +608,183 @@ A promise is shown as broken if a bug in the README's known issues broke it when
 
 Afterwards, at 7750192, two more runs on three nodes played what the changed override and restore could touch. Seed 715411 had `needless-override`, `old-disks` and `revoked-runs`, and
 seed 715412 had two restores. They had 70 rounds, 8 faults and no violation. Four of the older cases of that kind passed there too.
+
+## The whole check, at 2054542
+
+This was `make check-promises ARGS='--jobs 13 --seconds 150'`, once, in twelve minutes on 14 cores of a busy machine. Somebody who wrote none of the product followed it, and ran a few Go tests on the same cores, but not during Harrowgate.
+Every job finished, and none was repeated. **The 13 runs and the two campaigns had no violation. One case failed, so the check as a whole failed.** No sum was wrong, no receipt was lost, and no published round changed.
+
+**The case that failed** was Harrowgate, with 300 banks and 100,000 parameters: "the cluster never said that it was overloaded".
+
+| round | what happened | in the round | closed after | largest error |
+| --- | --- | --- | --- | --- |
+| 1 | 20 stragglers, and the busiest node was killed half way | all but the ten stragglers whose links were too slow | 80.0 s of 80 | 3.5e-6 |
+| 2 | all banks came at once, and the nodes ran for a fifth of the time | 144, with all five stragglers | 20.1 s of 20 | 3.4e-6 |
+
+The other banks got `round_closed`. In both rounds the receipts matched the manifest, all 300 banks fetched the same bytes, and the audit passed. The largest node took 236 MB.
+The case stopped before its last four assertions. Its printed figures meet three of them, and the fourth, that no node exited, was not judged. The table blames all eleven promises of the case, but the assertion that failed is about §Q10 alone.
+
+**The cause is not established, and the product is not cleared.** A node says `overloaded` when a call has waited for 4 s in its queue. The case had passed on four cores, at 7750192, and the product's code in `internal/node/admission` is the same in both commits.
+With 14 cores the same load may not have kept any call waiting for so long. But 156 banks missed the round, and the case keeps neither the nodes' logs nor the waits, so that is only a guess.
+So this check did not show that overload is an explicit answer. The case is unchanged, and no bug has been filed.
+
+**What it did not cover:**
+
+- It is not of the final code. Later commits changed the transport (bug 115), the ledger's watch, the bank's resending, the key holders and restores.
+- It is small. The runs had 115 faults, so many kinds came once or never.
+- §V5 was not checked, and nor was Harrowgate at a larger size.
+
+The one override that a cluster asked for came after two of three disks went back in time, in run 166147. The two for a lost node were in run 166155, on three nodes. All are [excused](../lab/promises/README.md#what-is-excused).
+
+No run met an open bug. The table names those that were open when it was written. Bug 115 was also open at this commit, and broke §Q10.
+Bugs are now counted against more promises than in the tables above, because that list was read again and not because the bugs grew.
+
+`sealedsum version 0.1.0+2054542 (protocol 8, kit 4, data 4, backup 4)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 166146 | `--nodes 5 --edges 0.6` | 31 | 147 | 5 | 2,654 | 0 |
+| 166147 | `--nodes 3 --edges 0.6` | 21 | 107 | 5 | 3,380 | 0 |
+| 166148 | `--nodes 7 --groups 2 --disasters 0.3` | 25 | 119 | 5 | 3,471 | 0 |
+| 166149 | `--nodes 3 --holders 4 --disasters 0.3` | 31 | 155 | 7 | 4,075 | 0 |
+| 166150 | `--nodes 5 --models cards counts --disasters 0.3` | 125 | 554 | 5 | 10,493 | 0 |
+| 166151 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 25 | 118 | 7 | 2,669 | 0 |
+| 166152 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 33 | 153 | 12 | 3,000 | 0 |
+| 166153 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 85 | 401 | 3 | 9,610 | 0 |
+| 166154 | `--nodes 7 --edges 0.6` | 29 | 134 | 6 | 2,424 | 0 |
+| 166155 | `--nodes 3 --only lost-before-drain wrong-clock` | 34 | 152 | 7 | 3,781 | 0 |
+| 166156 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 30 | 151 | 11 | 3,038 | 0 |
+| 166157 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 31 | 167 | 33 | 3,814 | 0 |
+| 166158 | `--nodes 3 --models cards --only reshape kill` | 89 | 408 | 9 | 7,018 | 0 |
+| all | | 589 | 2,766 | 115 | 59,427 | 0 |
+
+67 of 68 cases passed. Overrides that a cluster asked for: 1, and 2 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 2,752, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 4, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (occasions: 2, cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15; otherwise held (answers: 3,803, cases: 3) |
+| §S5 | held (occasions: 45) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 3, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C2 | held (answers: 5,046, cases: 1) |
+| §C3 | held (answers: 2,766) |
+| §C4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C5 | **broken** by open bug 1, 7; otherwise held (answers: 15,248, cases: 3) |
+| §C6 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C7 | held (occasions: 286) |
+| §C8 | held (occasions: 1,573, cases: 1) |
+| §C9 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §R2 | held (answers: 4,728, cases: 1) |
+| §R3 | **broken** by open bug 1, 7; otherwise held (answers: 25,791, cases: 3) |
+| §R4 | held (answers: 465) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 669, cases: 1) |
+| §R6 | held (answers: 55,781) |
+| §R7 | held (answers: 6,378, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §Q2 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §Q3 | **broken** by open bug 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §Q4 | held (answers: 1,253) |
+| §Q5 | held (occasions: 1,086) |
+| §Q6 | held (answers: 282, cases: 1) |
+| §Q7 | held (answers: 451, cases: 1) |
+| §Q8 | held (answers: 382, cases: 1) |
+| §Q9 | held (answers: 292) |
+| §Q10 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §F1 | held (answers: 56, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20; otherwise held (occasions: 6, cases: 4) |
+| §F3 | held in part: given up where lost disks may be a majority, or a small cluster has lost a node (answers: 689) |
+| §F4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §F5 | held (occasions: 3, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 33) |
+| §F8 | held (occasions: 4, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 4, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 6, cases: 1) |
+| §F11 | held (answers: 4, cases: 1) |
+| §F12 | held (occasions: 1,086, cases: 1) |
+| §F13 | held (occasions: 5) |
+| §F14 | held (occasions: 16) |
+| §F15 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 1) |
+| §A1 | held (occasions: 8) |
+| §A2 | held (occasions: 8, cases: 1) |
+| §A3 | held (occasions: 11, cases: 1) |
+| §A4 | held (occasions: 3) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 137, cases: 2) |
+| §A6 | held (occasions: 4, cases: 1) |
+| §A7 | held (answers: 1) |
+| §A8 | held (occasions: 5, cases: 1) |
+| §A9 | held (occasions: 1, cases: 4) |
+| §A10 | **broken** by open bug 45; otherwise held (occasions: 1, cases: 4) |
+| §A11 | held (answers: 144, cases: 1) |
+| §A12 | held in part: a round is given up after an expulsion (occasions: 32, cases: 1) |
+| §A13 | held (occasions: 3) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | held (occasions: 9) |
+| §K3 | held (cases: 1) |
+| §K4 | **broken** by open bug 45; otherwise held in part: a round is given up after an expulsion (occasions: 3, cases: 2) |
+| §K5 | held (answers: 292) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 1) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 166, cases: 1) |
+| §M2 | held (occasions: 5, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 26) |
+| §X2 | held in part: only a fixed list of lies (cases: 3) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,378, cases: 1) |
+| §X6 | held (answers: 589, cases: 3) |
+| §X7 | **broken** by open bug 45; otherwise held in part: only a revoked node, and a deleted order (cases: 2) |
+| §X8 | held (cases: 1) |
+| §X9 | held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 1) |
+| §H2 | held (occasions: 20, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | held (occasions: 4) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 55,781, cases: 1) |
+| §B2 | held (cases: 1) |
+| §B3 | held (occasions: 25) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 1) |
+| §B8 | held (cases: 1) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 1) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 9, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 10,528) |
+| §V5 | not checked |
+
+These bugs are open too, and are not yet counted against any promise: [115, 118].
