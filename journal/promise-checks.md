@@ -634,9 +634,9 @@ So this check did not show that overload is an explicit answer. The case is unch
 - It is small. The runs had 115 faults, so many kinds came once or never.
 - §V5 was not checked, and nor was Harrowgate at a larger size.
 
-The one override that a cluster asked for came after two of three disks went back in time, in run 166147. The two for a lost node were in run 166155, on three nodes. All are [excused](../lab/promises/README.md#what-is-excused).
+The one override that a cluster asked for was in run 166147, on three nodes, after several disks were lost or old. The two for a lost node were in run 166155, on three nodes. All are [excused](../lab/promises/README.md#what-is-excused).
 
-No run met an open bug. The table names those that were open when it was written. Bug 115 was also open at this commit, and broke §Q10.
+No run met an open bug. The table names those that were open when it was written.
 Bugs are now counted against more promises than in the tables above, because that list was read again and not because the bugs grew.
 
 `sealedsum version 0.1.0+2054542 (protocol 8, kit 4, data 4, backup 4)`
@@ -698,7 +698,7 @@ Bugs are now counted against more promises than in the tables above, because tha
 | §Q7 | held (answers: 451, cases: 1) |
 | §Q8 | held (answers: 382, cases: 1) |
 | §Q9 | held (answers: 292) |
-| §Q10 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §Q10 | **broken** by open bug 115; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
 | §F1 | held (answers: 56, cases: 1) |
 | §F2 | **broken** by open bug 1, 7, 20; otherwise held (occasions: 6, cases: 4) |
 | §F3 | held in part: given up where lost disks may be a majority, or a small cluster has lost a node (answers: 689) |
@@ -776,7 +776,7 @@ Bugs are now counted against more promises than in the tables above, because tha
 | §B6 | held (cases: 2) |
 | §B7 | held (cases: 1) |
 | §B8 | held (cases: 1) |
-| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B9 | **broken** by open bug 118; otherwise held in part: not FLARE's server (cases: 2) |
 | §B10 | held (cases: 1) |
 | §B11 | held (cases: 1) |
 | §B12 | held in part: no bank has heard of another bound (cases: 1) |
@@ -786,5 +786,3 @@ Bugs are now counted against more promises than in the tables above, because tha
 | §V3 | held (answers: 9, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 10,528) |
 | §V5 | not checked |
-
-These bugs are open too, and are not yet counted against any promise: [115, 118].
