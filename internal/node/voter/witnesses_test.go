@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // revokedNames stands for signed revocations. That of s was signed after everything else that happens.
@@ -255,5 +256,31 @@ func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 		if g.greets(again, k); hasLog(again) == tc.resets || tc.resets && k.witnesses.refuses(again.cfg.Self.Name) {
 			t.Errorf("%s: the other node keeps its log: %v; k says %q", name, hasLog(again), k.witnesses.obstacle())
 		}
+	}
+}
+
+// Nodes a and b have disks from before r was revoked, and r runs on. Node k knows, and only b can reach it.
+func TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 1", "a believes the revoked node, on the word of one that has been shown the revocation") {
+		return
+	}
+	g := newGreeters(t, "abkr")
+	a, b, k, r := g.start("a", "abr"), g.start("b", "abr"), g.start("k", "abk", "r"), g.start("r", "abr")
+	a.known.saved.Nodes, b.known.saved.Nodes = a.cfg.Seeds, b.cfg.Seeds
+	k.witnesses.believe(true, nil)
+	r.witnesses.believe(true, nil)
+	g.greets(k, b)
+	g.greets(a, b)
+	if !b.witnesses.areEnough() || !b.isRevoked(g.certs["r"]) {
+		t.Fatalf("b has heard all that it must, and says %q", b.witnesses.obstacle())
+	}
+	g.greets(b, a)
+	g.greets(r, a)
+	if a.checkBelieved(g.certs["r"]) == nil && !a.isRevoked(g.certs["r"]) {
+		t.Fatal("a believes the revoked node, on the word of one that has been shown the revocation")
+	}
+	if g.greets(k, a); !a.witnesses.areEnough() || !a.isRevoked(g.certs["r"]) {
+		t.Errorf("a has now heard k too, and says %q", a.witnesses.obstacle())
 	}
 }
