@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 func idle(name string, index uint64) Report {
@@ -133,5 +135,26 @@ func TestOneNodesWordDoesNotTakeALogAway(t *testing.T) {
 		if action = m.Next(Input{Own: own, Reports: tc.second}); action.Kind != tc.want {
 			t.Errorf("%s: %+v", name, action)
 		}
+	}
+}
+
+// All the voters are gone, and every node that is left has been told. Nodes a and b cannot reach each other.
+func TestWithNoVoterLeftOnlyOneNodeOverrides(t *testing.T) {
+	if knownbug.Stands(t, "bug 104", "both a and b go on to override") {
+		return
+	}
+	told := func(name string, log Summary) Report {
+		gone := strings.Split("tuvwx", "")
+		return Report{Name: name, Log: &log, Override: true, SkipsRounds: true, Gone: gone, From: Peer{Name: name}}
+	}
+	log := Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed("tuvwxz")}
+	log.Members[5].Learner = true
+	learner := told("z", log)
+	overrides := func(own Report) bool {
+		m, action := surveyed(own, learner)
+		return action.Kind == FetchLog && m.Next(Input{Now: time.Minute, Own: own, Fetched: log.Last}).Kind == Override
+	}
+	if overrides(told("a", Summary{})) && overrides(told("b", Summary{})) {
+		t.Error("promise 4: both a and b go on to override")
 	}
 }
