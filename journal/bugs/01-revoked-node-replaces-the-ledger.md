@@ -34,6 +34,13 @@ They have the same disks, and get the same messages, as in a cluster that never 
 - One node whose disk has gone back to a time when the revoked node was the only other voter. It looks like a restart of one of two voters while the third node is dead.
 - Nodes with empty disks whose kit names no node that knows, and is not revoked.
 
+**A witness does not pass on a revocation that it has only been shown.** So of two nodes with old disks, one can hear a node that knows, stop waiting, and be the other's second witness beside the revoked node.
+If that other cannot reach a node that knows, it believes the revoked one. `TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody` shows this with the nodes' greetings, and is expected to fail.
+
+A fix was built: a node is no witness while its own orders lack a revocation that it has been shown. That test and the other quick tests of the greeting passed with it. It was not run on real processes, and is not in the program.
+By reading, it has a cost. A revocation that is shown and never carried out, as from an old disk just after a restore, would keep every node that saw it from being a witness until it restarts.
+A narrower one to try: the greeting names those that the node has only heard to be revoked, and none of them counts as a second witness beside it.
+
 **A node that keeps running** while it is cut off from all that know has heard its witnesses long ago. By reading, it follows the revoked node too, and is a second witness for one that starts.
 No fix has been tried. One to try: a node that hears of an override asks for its witnesses again.
 
@@ -92,8 +99,14 @@ A third check attacked the rule that replaced the lone witness, and the sources 
 
 - **The argument that two nodes which missed a revocation cannot be saved was wrong.** It said that they could only wait for every node at every start. But a ledger that runs has nodes that are long past their start, and one that
   does not waits for all its voters anyway. So a node that still waits for its own witnesses is now none. `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger` was a known bug, and passes.
-  By reading, one old disk beside one empty one had been enough too. The simulation had left both cases out, and now has them. **This further mend has not been attacked yet.**
+  By reading, one old disk beside one empty one had been enough too. The simulation had left both cases out, and now has them.
 - **The forged ledger had only been argued.** It was run on real processes, and the true ledger gave way. See above.
 - **A waiting node's log advised founding a new ledger**, though it had heard a node that runs one. It now says what `/readyz` says. The [fault campaign](../calamities.md) had seen this in two empty nodes whose kits named a dead node that was only draining.
   They still wait for that node, on purpose: it may be alive and know of a revocation, and only their one witness says that it is down.
 - By reading, the rule adds no wait to a first start, to growth from one node whose kit lists only nodes that run, to a rolling restart, or to a node that joins two running ones. A node that joins a single one waits for every node in its kit, and names them.
+
+A fourth check attacked the rule that a node which still waits is no witness.
+
+- **It got round it, by running the greetings in memory.** The second old disk need only have finished waiting. See "What is left". The check changed none of the program.
+- By reading, it found no start at which the rule waits for good while the comparison of logs would go on, but for the old lists of [bug 117](117-waiting-for-a-removed-node.md). It went through one to five voters,
+  with and without a dead node that has no vote, at a first start, a restart of one, two or all, a restore and an override.

@@ -29,5 +29,6 @@ A lying node's false addresses are saved too, up to the limit of 1,024 that ther
 So even after that node's revocation and a restart it never polled a new node. An address now also goes when its node is revoked, or when no node has named it for ten minutes and the same node answers at another.
 And an address may have at most 1,024 bytes, since a node could fill the disk with long ones.
 
-`TestARevokedNodesFalseAddressesKeepNoNewNodeFromAHolder` and `TestANodeCannotFillAHoldersDiskWithLongAddresses` fail without these mends, which have not been attacked yet.
+`TestARevokedNodesFalseAddressesKeepNoNewNodeFromAHolder` and `TestANodeCannotFillAHoldersDiskWithLongAddresses` fail without these mends.
+A second check read them, and ran nothing. It found no way to have a holder drop the last address at which a node in good standing answers.
 Until it is revoked, a node can still keep the list full. The holder then polls only the nodes that it had, and those in its kit.

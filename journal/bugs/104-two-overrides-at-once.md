@@ -1,6 +1,6 @@
 # Bug 104: Two nodes that are told to override both do so
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -17,6 +17,15 @@ A node that all must wait for goes before one that they need not. Those all hear
 
 Voters go first of all, since nodes may disagree on which others to wait for. A node that nobody waits for does not override while one that all wait for answers. It names that one instead.
 
+## What is left
+
+Two nodes without a vote can still both override, if no voter is left or none has been told. Each then starts a ledger. It also takes one of these:
+
+- They cannot reach each other, and are not both on the list of nodes that each goes by. With five voters there is no such list. `TestWithNoVoterLeftOnlyOneNodeOverrides` shows this, and is expected to fail.
+- They hear each other, but each has a log that is as new as any, and their lists differ. Each goes by its own, and may take itself for the first. If a node is missing from its own list, the two may instead wait for each other.
+
+No fix for these has been built. One to try: a node without a vote overrides only once it has heard every node on any list that it was shown, however many voters there are, and such nodes go by their names alone.
+
 ## The tests
 
 `TestANodeWithoutAVoteLeavesTheOverrideToAVoter`, which fails without the fix. The seed passes with it. `TestNodesWithoutAVoteStartNoSecondLedger` is for what the attack found.
@@ -32,5 +41,8 @@ An independent check ran two more cases through the recovery's state machine, an
 - Two nodes without a vote were told, no voter was, and the two did not hear each other. This had been stated, and left.
 - The voters' lists of nodes differed, so that a node without a vote took itself for the first, and a voter did too.
 
-Both are mended, and that further mend has not been attacked yet. By reading, two nodes without a vote can still both override if no voter is told or none is left, they are cut off from each other,
-and neither is on the list that the other goes by. An override is only for nodes that are not behind a broken link, and is to be given on all that are left.
+Both are mended.
+
+A second check ran 200,000 random cases through the state machine, with two, three or five voters and three other nodes. It drew which were gone, which were told, their logs, their lists, and which answers were lost.
+Each node decided once, at the same moment, and every override had a first round. In 68 cases two nodes went on to override, and in 11 all were told and heard each other, and none did.
+It read one case of each kind. In none of those had a voter been told, and they are under "What is left".

@@ -24,4 +24,7 @@ One more read before a watch of something empty.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the mend with the loop that follows the ledger, and found no fault. It ran nothing for it.
+
+It looked at a key that comes between the list and the watch, a group's stream that is still empty beside a ledger that is not, a model that is added later, and a stream that has keys and no tick.
+None skips a change, and none lists again without end, since the next watch begins at the revision that the read has seen.

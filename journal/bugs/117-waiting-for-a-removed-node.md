@@ -24,4 +24,7 @@ None.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the mend, and ran nothing for it. It found no write that the shorter list loses, since a revoked node's log was refused before too.
+
+Two voters with such disks still wait for a dead node that has only been drained, or whose certificate alone was revoked, since nothing that they are shown names it as gone.
+Their `/readyz` names it, and an override with `--gone` ends that wait.

@@ -67,7 +67,7 @@ An independent check agrees with the argument for three nodes: its two runs look
 It found the hole larger than the argument needs, since B did not ask A. The asking was added for that.
 
 A later check got round the asking, by running it. The liar first shows A the round's end with no list, and then a closed round that has the receipt. A confirmed it on the strength of that list, kept only the list's hash,
-and so told B nothing. A node now notes every receipt that it confirms. That further mend has not been attacked yet.
+and so told B nothing. A node now notes every receipt that it confirms. A further check read that mend, and found no fault: a receipt is confirmed only once it is in the note, and it leaves the note only when the node says that its round is over. It ran nothing for it.
 By reading, the check found no way for the asking to stop an honest cluster after a restore, an override, an abandonment, a drain, or with an old or empty disk. It did not run 100 nodes.
 
 By running: the bank still gets its confirmation if the first node dies, or the round publishes or retires, or all nodes restart in between, with one group and with two

@@ -64,4 +64,8 @@ and the replica deleted its sum as before. The asking was added for that.
 A third check attacked the asking. By reading, it found no way to count one node three times, or to be believed without the vouched manifest.
 By running, it found that the asking could **stop an honest cluster**. If one of three nodes died between a retirement and the question, that round's pieces stayed on the other two disks until it expired.
 Disks of the planned size were full in round 7, and in round 4 if the node lived and never answered. It mended that, and built the sending of pieces to a retired round.
-The tests of the room, and the one of a forged retirement, failed before. These two further mends have not been attacked yet.
+The tests of the room, and the one of a forged retirement, failed before.
+
+A fourth check attacked these two mends, and found no fault. It ran the mending of a retired round in memory with key holders, and again with all nodes stopped after two banks of four had sent, and one left down.
+The round was fetched both times, and the second run checked the average. By reading, a forged record, a repeated piece or another encryption cannot have a wrong total kept, since it must have the vouched hash.
+Nor did it find a way to have pieces deleted from a disk that lacks the vouched result.

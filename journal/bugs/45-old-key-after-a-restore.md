@@ -52,7 +52,8 @@ An independent check of the first mend showed the operator who skips the guide's
 Two tests with a thief's ledger were run once with the thief's first round far above the operator's, and a round then published.
 
 **Found by reading, and mended:** `round resume` took a confirmation from a retired authority, whose key may have been stolen. It now refuses one (`TestAnOperatorTakesNoConfirmationFromARetiredAuthority`). Nodes must still accept it in the chain.
-These two further mends have not been attacked yet.
+A third check read these two mends, and ran nothing for them. It looked for an honest cluster whose terms stay ahead of its order to resume, which would name no key for good.
+It found none, as long as each restore and override has a higher first round than all before it, as the guide asks.
 
 By reading, nothing came of: an earlier restore's order filed again by a node, a model that has not resumed or is added later, and an authority from an old backup that makes a new key ([bug 22](22-old-authority.md)).
 An old confirmation is good only if the same first round is used twice, which the guide forbids.

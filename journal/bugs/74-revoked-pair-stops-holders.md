@@ -45,4 +45,4 @@ The last two paragraphs of the fix are for those, and their tests fail without t
 A lying node that has not been revoked can still stop a round, with or without such banks, by having holders pledge for another set in it.
 
 A third check read those two paragraphs' code. It looked at a verdict that races with the deletion, a crash between the note and the deletion, a deleted round that nodes hand in again, and a holder that catches up on a revoked bank's share. None gave a further verdict or lost a share.
-**Found, and mended:** a holder whose file `judged` had rotted could judge no upload, and told nodes that it was well. Its answer to a probe now says so, and `TestAHolderSaysThatItsRecordOfVerdictsIsDamaged` fails without that. Its own `/readyz` does not look at that file. This has not been attacked yet.
+**Found, and mended:** a holder whose file `judged` had rotted could judge no upload, and told nodes that it was well. Its answer to a probe now says so, and `TestAHolderSaysThatItsRecordOfVerdictsIsDamaged` fails without that. Its own `/readyz` does not look at that file. A fourth check read that change, and found no fault. It ran nothing for it.

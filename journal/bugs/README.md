@@ -109,7 +109,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | mended |
 | [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |
 | [103](103-failed-read-at-a-holder.md) | A failed read made a key holder overwrite other holders' shares | mended |
-| [104](104-two-overrides-at-once.md) | Two nodes that are told to override both do so | mended |
+| [104](104-two-overrides-at-once.md) | Two nodes that are told to override both do so | partly mended |
 | [105](105-refresh-believes-one-node.md) | `node refresh` replaces a kit's addresses on one node's word | mended |
 | [106](106-waiting-to-confirm-a-lost-receipt.md) | A bank waits out all its patience to confirm a receipt whose round was given up | mended |
 | [107](107-health-check-grows.md) | A node's health check grew with every round | mended |
