@@ -262,7 +262,7 @@ func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 // Nodes a and b have disks from before r was revoked, and r runs on. Node k knows, and only b can reach it.
 func TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 1", "a believes the revoked node, on the word of one that has been shown the revocation") {
+	if knownbug.Stands(t, "bug 1", "a believes the revoked node") {
 		return
 	}
 	g := newGreeters(t, "abkr")
