@@ -281,6 +281,49 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentUnderAnExpelledBanksKey(t *t
 	})
 }
 
+// The round publishes without the bank, which notes the result before its download. That is no sign of a claim.
+func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.refuseCalls("/pieces/", refusal.Unavailable)
+		w.expectRefusal("promise 10", "an outage", w.offer(0, 1, 1), client.ErrUnavailable, "")
+		w.intercept(nil)
+		info := must.Get(w.operator.Round(w.Context(), 1))
+		w.submit(1, 1, 2, 3)
+		w.manifest(1)
+		must.Get(operate.Revoke(w.Context(), w.operator, round.Revocation{Role: "bank", Name: bankName(3)}))
+		w.rotate(nil)
+
+		var pieces, downloads atomic.Int64
+		info.Lacking = []int{0}
+		w.intercept(func(e *exchange) {
+			rest, isOfRound := strings.CutPrefix(e.URL.Path, "/v1/rounds/1")
+			switch isLiar := e.URL.Hostname() == nodeName(0); {
+			case e.from.Role != identity.Bank || !isOfRound:
+				e.deliver()
+			case isLiar && rest == "":
+				e.reply(must.Get(json.Marshal(info)))
+			case isLiar && strings.HasPrefix(rest, "/pieces/"):
+				pieces.Add(1)
+				e.reply([]byte("{}"))
+			case isLiar && e.Method != http.MethodGet:
+				e.refuse(refusal.New(refusal.NotHeld, "send it"))
+			case e.Method == http.MethodGet && strings.HasPrefix(rest, "/shards/"):
+				downloads.Add(1)
+				time.Sleep(8 * time.Second) // A bank asks what is lacking once its download has taken 6 s.
+				e.deliver()
+			default:
+				e.deliver()
+			}
+		})
+		w.stop(nodeName(2)) // so that the liar is one of the two that the bank asks
+		w.expect(1, 1, 2, 3)
+		if pieces.Load() > 0 || downloads.Load() == 0 {
+			w.Errorf("promise 12, that no node brings back a key which an expelled bank holds: it got %d pieces "+
+				"during %d slow downloads", pieces.Load(), downloads.Load())
+		}
+	})
+}
+
 // The federation began without key holders. Every bank has accepted a key with some, and an operator has published it.
 func TestNodesCannotKeepABankFromTheKeyHoldersThatItHasAccepted(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
