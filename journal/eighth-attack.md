@@ -6,7 +6,7 @@ and read the code that receives it. We found no way to make a bank accept a fals
 ## What was found
 
 Each was carried out against the real client, in memory, and each test failed before its mend. The tests are in `client/lying_nodes_test.go`.
-They stop at what the bank sent or what an honest holder gave out, and do not go on to decrypt. Nobody has attacked the mends.
+They stop at what the bank sent or what an honest holder gave out, and do not go on to decrypt. Another check attacked the mends, and [got round one](bugs/44-expelled-key.md#the-attack).
 
 | who | what it did | mend |
 | --- | --- | --- |
@@ -55,5 +55,8 @@ All of this is by reading only.
   and shows no more than [bug 55](bugs/55-absence-shows-a-step.md) does.
 - **A confirmation names its restore only by the first round.** A second restore that is given the same first round could use the old file. Banks that have used the newer key refuse the older.
 - What the README lists for bugs 20, 47 and 55 still breaks promise 13.
+
+Another check judged the first two, by reading, and lists neither as a bug of its own. A shape's tensors are always sorted by name, so no order can merely reorder them: the bank's program would have to rename its own.
+A shape with more or fewer tensors gives nearly the same update, which is bug 55, and is listed. The second needs the nodes' administrators to use one first round twice, which [the guide](../docs/administration.md#restore) forbids.
 
 We did not judge the lattice arguments, the Python package, joining, or the ledger's recovery, and ran no restore or override.

@@ -14,4 +14,4 @@ Status: mended.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found no fault. Only a missing or damaged file is written anew, and after a failed read the command still asks the nodes. It did not run the script.

@@ -25,4 +25,5 @@ One more optional field in the label. An upload with key holders that was cut of
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found no fault. A label from before it has no terms, and so is not used for a new claim.
+The other ways by which shares leave, in a fetch and after a duplicate, send only those of the upload that has the bank's receipt.

@@ -28,4 +28,5 @@ A bank that has accepted such a key in vain takes it out of `accepted_keys` in i
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found no fault. Each upload reads the keys and the consent again, so a program that is running needs no restart. A key that comes by `join accept` counts like one that comes through the cluster,
+and a repeated `submit` still gets its receipt. The cost above is real: in this one change of key, honest banks can miss a round.

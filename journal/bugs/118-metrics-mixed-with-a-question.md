@@ -39,4 +39,5 @@ changes the protocol. Until then, give `Scoring` a summed model of its own.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and ran nothing. It found no fault: the two kinds of answer share only the cells of the question's hash, and each has noise in all of the other's.
+Both are placed by the round's own shape, also when that has just changed. It agrees that the case of `Scoring` is open.

@@ -32,4 +32,7 @@ spoil the metrics of its own run, or keep a task waiting for as long as the mod'
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and ran nothing. It found no fault. A server cannot name a negative round, and 0 means the open one. A round that was given up is not noted.
+
+It agrees that a lying node can still stop a bank's statistics, which has no test. That breaks no promise, since [promise 12](../../docs/guarantees.md#12-no-single-node-or-operator-can-forge-or-expose) lets one node stop the service.
+But `new_rows=True` is safe only with new rows, so it is no harmless remedy.

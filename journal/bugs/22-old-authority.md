@@ -57,3 +57,5 @@ The rotation alone did not help, since it counts from the next round, and the op
 
 It also replayed old letters, by reading. They put no bank on an older key. A kit can be made to take an earlier certificate for the same key, but only if a wrong clock made that one begin and end later
 than its successor. A later renewal replaces it.
+
+A fourth check read the change to the error. It changes only the words.

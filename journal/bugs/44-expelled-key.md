@@ -38,4 +38,10 @@ and `publish`, `revoke` and the status treat such a round as one without its quo
 A second check read that mend, and found no way to the old key. With several groups, a node's count of weights can be some seconds behind its count of receipts. `publish` may then leave such a round open, and the status says to abandon it.
 
 [The eighth attack](../eighth-attack.md) found a sixth way, by running it. A bank had encrypted an update before an expulsion, and no node had taken a piece of it. After the new key, one node said that it lacked that round's pieces, and the bank sent them
-under the expelled bank's key. A bank now mends only a round for which it has noted a claim, a receipt or a result. `TestANodeCannotAskForCiphertextThatWasNeverSentUnderAnExpelledBanksKey` in `client` failed before. This mend has not been attacked yet.
+under the expelled bank's key. A bank now mends only a round for which it has noted a claim, a receipt or a result. `TestANodeCannotAskForCiphertextThatWasNeverSentUnderAnExpelledBanksKey` in `client` failed before.
+
+Another check got round that mend, by running it. The round published without the bank, which noted the result and only then downloaded it. During a slow download the node asked again, and got the pieces.
+A bank now deletes its ciphertext before it downloads a round that lacks it. `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` failed before. This further mend has not been attacked yet.
+
+By reading, with no test, a node can still ask for such pieces if the bank is killed just between that note and the deletion, or has signed another encryption for the same round.
+They are of an update that the bank offered to that round, under the key that the round had. Without key holders, a bank and a node [can read any such upload](../../SECURITY.md#together).

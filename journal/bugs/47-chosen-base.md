@@ -58,4 +58,5 @@ With key holders, a loop that was left out advised raising `max_lag`, which coul
 
 [The eighth attack](../eighth-attack.md) got round the first mend, by running it. The bank let an old base pass if its header's `masked` covered the round that nodes called the previous one, and left the rest to the holders.
 But nodes can make that round up, and no holder has pledged in it. With a lag, or after an abandoned round, a holder then pledged for one update from round 1 and three from round 2.
-The bank now refuses any previous round that is later than its base. `TestAMadeUpRoundDoesNotHideThatBanksTrainedFromDifferentResults` in `client` failed before. This mend has not been attacked yet.
+The bank now refuses any previous round that is later than its base. `TestAMadeUpRoundDoesNotHideThatBanksTrainedFromDifferentResults` in `client` failed before.
+Another check read that mend, and found no fault. A previous round before the base is refused if the bank has fetched a later one that no restore has lost. A duplicate still gets its receipt first.

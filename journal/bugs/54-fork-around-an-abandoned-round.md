@@ -59,4 +59,5 @@ A fourth check ran that mend with an old file that is damaged, and with both fil
 deletes the old file in both. By reading, it stays until the bank next trains that model, so a bank that has finished with one should delete its `.last-update.safetensors`.
 
 [The eighth attack](../eighth-attack.md) held one call of `Submit` up until a second had sent the same values to the next round. Both signed, since each had read the notes before either wrote one.
-A call now reads them again before and after it writes its own, and is refused as `stale` if there is a new one. `TestTwoCallsAtOnceDoNotSignTheSameValuesForTwoRounds` in `client` failed before. This mend has not been attacked yet.
+A call now reads them again before and after it writes its own, and is refused as `stale` if there is a new one. `TestTwoCallsAtOnceDoNotSignTheSameValuesForTwoRounds` in `client` failed before.
+Another check read that mend, and found no order in which both calls sign, also when a third replaces one's note. Both may be refused. The bank must then train on, as after an abandoned round.

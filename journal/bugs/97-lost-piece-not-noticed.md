@@ -37,4 +37,5 @@ All three are now mended, as above. A second check attacked that mend with a lyi
 - **A liar could hold up a `submit` that was a duplicate.** It took three minutes with a node that never answered, and had no limit of its own. That sending now ends after two minutes, and the answer is still `duplicate`.
   `TestANodeThatAsksForPiecesHoldsNoRepeatedSubmitUpForLong` failed before. A bank on a very slow link may have to submit again, or to fetch, to send the rest.
 
-These two further mends have not been attacked yet.
+A third check read these two further mends, and found no fault. A bank still deletes nothing unless an honest node is sure that the round is over, and each question has its time limit.
+The two minutes are for each kept encryption, and cover only the pieces that nodes say they lack. In a round that is said not to have published, the offer of every piece that follows has an ordinary upload's limits.

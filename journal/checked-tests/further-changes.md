@@ -36,6 +36,13 @@ The checks of the later mends changed some tests themselves. Somebody who wrote 
 
 `TestANodeWithAReadOnlyKitCatchesUpFromAnEmptyDisk` was read again, and [its verdict](disks-again.md) stands.
 
+## A second reading
+
+Another check read two of these again, and agrees.
+
+- **`TestABankTellsTheHoldersWhichRoundItBelievesMasked` is as strict.** It still reads the header that the real client sent, wants the same two values, and fails if nothing is sent. Its added call only gives round 2 the update that the staged nodes now refuse. It was run, and passes.
+- **`test_a_server_that_mixes_two_steps_shows_no_bank_the_size_of_anothers_test_set` is as strict**, by reading. It looks at all 14 cells of its one metric, and leaves out only the two of the question's hash. Like the old form, it would pass unnoticed if the cells moved.
+
 ## Not checked
 
 There was no time to run anything, so this does not show that the planted bugs are still caught, or that a changed test fails without its mend.
