@@ -626,7 +626,7 @@ The case stopped before its last four assertions. Its printed figures meet three
 
 **The cause is not established, and the product is not cleared.** A node says `overloaded` when a call has waited for 4 s in its queue. The case had passed on four cores, at 7750192, and the product's code in `internal/node/admission` is the same in both commits.
 With 14 cores the same load may not have kept any call waiting for so long. But 156 banks missed the round, and the case keeps neither the nodes' logs nor the waits, so that is only a guess.
-So this check did not show that overload is an explicit answer. The case is unchanged, and no bug has been filed.
+So this check did not show that overload is an explicit answer. [A later check](#why-harrowgate-never-said-overloaded) followed this up.
 
 **What it did not cover:**
 
@@ -786,3 +786,38 @@ Bugs are now counted against more promises than in the tables above, because tha
 | §V3 | held (answers: 9, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 10,528) |
 | §V5 | not checked |
+
+## Why Harrowgate never said `overloaded`
+
+An independent check followed up the failure at 2054542, with that commit's programs. It changed no product code, and did not play the 300 banks again.
+**The assertion that failed was wrong, since the case's load need not overload a node. A load that does has shown a new bug, [120](bugs/120-a-rush-holds-a-straggler-back.md), which is open.**
+
+**What the record and the code say.** A node counts a call as `overloaded` if it has waited for 4 s at the gate, for a turn or for memory. It also does if the caller gives up during such a wait, or if a piece with no ticket meets a shut gate.
+The count was 0. So the 156 banks that missed the round were not kept waiting in those queues. The stragglers, whose links needed 7 s, had their receipts at 8 s, and the round closed on time. Nodes that were really behind looked quite different, as below.
+
+**The experiments** had five nodes, 60 banks, 50,000 parameters and a deadline of 17 s, on six cores of a heavily loaded machine. The script stopped and continued the nodes as Harrowgate does. Each row is one run.
+
+| load | `overloaded` | the five stragglers | receipts | closed after |
+| --- | --- | --- | --- | --- |
+| as in Harrowgate | 0 | in at 8 s | 60 | 8.0 s |
+| the nodes were to run for 4% of the time, and not 20%; what they got was not measured | 0 | in at 11 s | 60 | 10.0 s |
+| the other banks shared a narrow link in the script's proxy | 0 | in at 7 s | 20 | 30.9 s |
+| the nodes shared one core | 126 | three in, at 18 to 19 s | 24 | 18.7 s |
+| the links between nodes were narrow | 379 | none in | 20 | 19.7 s |
+
+So a fifth of the time is a different load on every machine. When the nodes are what is slow, they say so, and the stragglers are late. When something before them is slow, banks miss the round, the stragglers are prompt, and no node has cause to refuse anything.
+The failed run looks like the latter. **What held its 156 banks up is still not known**, as it kept no times for them. They were 300 processes at the lowest priority, behind one Python proxy.
+A wait inside a node but before its queues, such as for a handshake, is not ruled out either.
+
+**The replacement.** The 300 banks keep their load and every other assertion, in `harrowgate-with-stragglers-a-kill-and-a-burst`. The demand for `overloaded` has moved to a new case,
+`nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back`. There the links between nodes carry a fixed number of bytes a second, which is too few for its 60 banks, so no machine is too fast for it.
+In that one round it demands all that the old second round did: the refusal, the close, the stragglers, the memory, no exit, and the right sum.
+
+The new case was run once as it stands. The nodes said `overloaded` 412 times, and **it failed on its last assertion: all five stragglers were left out.** That is bug 120, and the case was not eased. Two variants are in the bug's file.
+So the whole check is expected to fail until that bug is mended.
+
+What this leaves:
+
+- The 300-bank case was not run after its code was rearranged, and the replacement has had no second reader.
+- Overload is now certain only with 60 banks, which is a lighter test of a node's memory than 300. A machine too slow to send about 5 MB/s would fail the case.
+- As before, the case reads the nodes' count, which includes callers that had gone. It does not see a bank receive the refusal.

@@ -36,7 +36,7 @@ RUNS = [
     "--nodes 3 --models cards --only reshape kill",
 ]
 
-ALONE = "harrowgate-with-stragglers-a-kill-and-overload"  # its 300 processes would starve any other job
+ALONE = "harrowgate-with-stragglers-a-kill-and-a-burst"  # its 300 processes would starve any other job
 
 # These use the project's own harness, which can do what these scripts cannot: cut the power, fail an fsync,
 # slow a link, and change the answers of a node that is one of many.
@@ -86,6 +86,7 @@ IN_PART = {
 BUGS = {
     1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1", 14: "S4 C1 Q3", 15: "S4 R5",
     20: "F2 H1 H5", 45: "A10 K4 X7", 47: "H1", 55: "X3 H1", 104: "F14 C5 R1", 115: "Q10", 118: "B9",
+    120: "Q10",
 }  # fmt: skip
 
 

@@ -58,6 +58,7 @@ class Cluster:
         self.named = list(self.nodes)  # all that there have been
         self.processes = {}  # of those that should be running
         self.cuts = []  # pairs of nodes; nothing passes from the first to the second
+        self.peer_speed = None  # if set, the bytes a second that each node can take from all the others
         self.hands_off = threading.RLock()  # held while a process is started, or its disk is changed
         self.wiring = threading.Lock()
         spawn = multiprocessing.get_context("spawn")
@@ -74,7 +75,7 @@ class Cluster:
         with self.wiring:
             pids = {node: process.pid for node, process in list(self.processes.items()) if node in self.named}
             hosts = {node: self.hosts(node) for node in self.named}
-            self.pipe.send({"hosts": hosts, "pids": pids, "cuts": set(self.cuts)})
+            self.pipe.send({"hosts": hosts, "pids": pids, "cuts": set(self.cuts), "speed": self.peer_speed})
             self.pipe.recv()
 
     @contextlib.contextmanager

@@ -21,28 +21,29 @@ WINDOW_S = 20 + SIZE // 5000  # over which banks arrive; four cores need about t
 DEADLINE_S = 2 * WINDOW_S
 RANKED = random.Random(1).sample([f"bank-{i:04}" for i in range(1, 301)], 300)
 CAPS = {bank: int(10_000_000 / rank**1.2) for rank, bank in enumerate(RANKED, 1)}
+FEW, FEW_SIZE = {bank: CAPS[bank] for bank in RANKED[:60]}, 50_000  # for the case of overload
 
 
-def federation(_):
+def federation(_, caps=CAPS, size=SIZE, quorum=240):
     return (
-        f'[federation]\nname = "harrowgate"\nprofile = "standard"\nparameters = {SIZE}\nbound = 8.0\n'
-        f'quorum = 240\nleast_quorum = 20\ndeadline = "{DEADLINE_S}s"\nmanual = true\n'
+        f'[federation]\nname = "harrowgate"\nprofile = "standard"\nparameters = {size}\nbound = 8.0\n'
+        f'quorum = {quorum}\nleast_quorum = 20\ndeadline = "{DEADLINE_S}s"\nmanual = true\n'
         "allow_exposing_heavy_banks = true\n"
-        + "".join(f'[[bank]]\nname = "{bank}"\ncap = {cap}\n' for bank, cap in CAPS.items())
+        + "".join(f'[[bank]]\nname = "{bank}"\ncap = {cap}\n' for bank, cap in caps.items())
         + "[node_defaults]\nbuffer_mb = 64\n"
     )
 
 
-def update(number, bank):
-    drawn = np.random.default_rng([number, RANKED.index(bank)]).standard_t(3, SIZE)
+def update(number, bank, size):
+    drawn = np.random.default_rng([number, RANKED.index(bank)]).standard_t(3, size)
     return np.clip(0.05 * drawn, -8, 8).astype(np.float32)
 
 
-def play(f, number, starts, speeds, meanwhile):
+def play(f, number, starts, speeds, meanwhile, caps=CAPS, size=SIZE):
     """Open a round, let every bank submit and fetch, and check all that holds whoever is in it."""
-    total = np.zeros(SIZE)
-    for bank in CAPS:
-        write_tensor(f.folder / f"update-{bank}", update(number, bank))
+    total, upload = np.zeros(size), 40 * size
+    for bank in caps:
+        write_tensor(f.folder / f"update-{bank}", update(number, bank, size))
     f.proxy.speeds = speeds
     f.proxy.sent_to.clear()
     f.proxy.sent.clear()
@@ -51,7 +52,7 @@ def play(f, number, starts, speeds, meanwhile):
 
     def submit(bank):
         time.sleep(max(0, opened + starts[bank] - now()))
-        args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
+        args = "--kit", f.kit(bank), "--round", number, "--weight", caps[bank], "--retry-for", "10m"
         if speeds.get(bank, 1e6) < 1e6:  # as the bank's guide asks
             args += "--uplink-mb-s", speeds[bank] / 1e6
         # Real banks have machines of their own. Here hundreds of them would starve the nodes and the links.
@@ -66,20 +67,20 @@ def play(f, number, starts, speeds, meanwhile):
         expect(answer["code"] == "ok", f"{bank} cannot fetch: {answer.get('message')}")
         return answer["result"]["manifest"]["hash"], hash(out.read_bytes())
 
-    with ThreadPoolExecutor(len(CAPS) + 1) as pool:
+    with ThreadPoolExecutor(len(caps) + 1) as pool:
         other = pool.submit(meanwhile)
-        answers = dict(zip(CAPS, pool.map(submit, CAPS), strict=True))
+        answers = dict(zip(caps, pool.map(submit, caps), strict=True))
         other.result()
     for bank, speed in speeds.items():
-        took, sent = answers[bank]["end"] - opened, f.proxy.sent[bank] / UPLOAD
+        took, sent = answers[bank]["end"] - opened, f.proxy.sent[bank] / upload
         print(
-            f"  {bank} needs {UPLOAD / speed:.0f} s, sent {sent:.0%}: {answers[bank]['code']} at {took:.0f} s"
+            f"  {bank} needs {upload / speed:.0f} s, sent {sent:.0%}: {answers[bank]['code']} at {took:.0f} s"
         )
     codes = Counter(answer["code"] for answer in answers.values())
     odd = [a.get("message") for a in answers.values() if a["code"] not in ("ok", "duplicate", "round_closed")]
     expect(not odd, f"the answers were {codes}: {odd[:2]}")
     with ThreadPoolExecutor(16) as pool:
-        expect(len(set(pool.map(fetch, CAPS))) == 1, "the banks got different results")
+        expect(len(set(pool.map(fetch, caps))) == 1, "the banks got different results")
     manifest = parse_manifest(
         f.ask(f.nodes[0], f.operator, "GET", f"/v1/rounds/{number}/manifest?detail=full")[1]
     )
@@ -89,11 +90,11 @@ def play(f, number, starts, speeds, meanwhile):
         if a["code"] != "round_closed"
     }
     listed = [(b["bank"], b["weight"], manifest["digests"][b["bank"]]) for b in manifest["banks"]]
-    given = sorted((bank, CAPS[bank], receipt["digest"]) for bank, receipt in receipts.items())
+    given = sorted((bank, caps[bank], receipt["digest"]) for bank, receipt in receipts.items())
     expect(listed == given, f"receipts and manifest differ in {set(listed) ^ set(given)}")
     for bank in receipts:
-        total += CAPS[bank] * update(number, bank).astype(float)
-    want = total / sum(map(CAPS.get, receipts))
+        total += caps[bank] * update(number, bank, size).astype(float)
+    want = total / sum(map(caps.get, receipts))
     error = np.abs(read_tensor(f.folder / f"update-{RANKED[0]}") - want).max()
     expect(error <= TOLERANCE, f"round {number} is off by {error:.2g}")
     f.must("audit", "--kit", f.operator, "--round", number)
@@ -105,7 +106,7 @@ def play(f, number, starts, speeds, meanwhile):
 
 
 @case("Q10 Q1 Q2 Q3 C1 C4 C6 C9 R1 F4 F15", nodes=5, proxied=True, edit=federation)
-def harrowgate_with_stragglers_a_kill_and_overload(f):
+def harrowgate_with_stragglers_a_kill_and_a_burst(f):
     rng = random.Random(1)
     stragglers = rng.sample(RANKED, 20)
     able, unable = stragglers[:10], stragglers[10:]
@@ -127,7 +128,8 @@ def harrowgate_with_stragglers_a_kill_and_overload(f):
     expect(set(able) <= set(receipts), f"stragglers were held back: {set(able) - set(receipts)}")
     f.settle()
 
-    # Everybody comes at once, and the nodes get a fifth of their time. So most cannot make the deadline.
+    # Everybody comes at once, and the nodes get a fifth of their time.
+    # Whether that overloads them depends on the machine, so the next case sees to it.
     deadline = 15 + SIZE // 20_000
     f.order("settings", "settings", "--quorum", 20, "--deadline", f"{deadline}s")
 
@@ -141,14 +143,45 @@ def harrowgate_with_stragglers_a_kill_and_overload(f):
 
     starts = {bank: 0 if bank in able[:5] else 1 for bank in CAPS}
     receipts, closed, times = play(f, 2, starts, dict.fromkeys(able[:5], 3 * UPLOAD / deadline), slow_down)
-    refused = sum(f.metric(node, 'refusals_total{code="overloaded"') for node in f.nodes)
+    judge_burst(f, deadline, able[:5], receipts, closed, times)
+
+
+def count_overloaded(f):
+    return sum(f.metric(node, 'refusals_total{code="overloaded"') for node in f.nodes)
+
+
+def judge_burst(f, deadline, stragglers, receipts, closed, times):
     peak = max(node["health"]["peak_rss_bytes"] for node in f.status()["nodes"]) / 1e6
-    print(f"  it said `overloaded` {refused:.0f} times, and the largest node took {peak:.0f} MB")
-    expect(refused, "the cluster never said that it was overloaded")
+    print(f"  it said `overloaded` {count_overloaded(f):.0f} times, and the largest node took {peak:.0f} MB")
     expect(
         deadline <= closed <= max(deadline, times[19]) + 10,
         f"due after {deadline} s, closed after {closed} s",
     )
-    expect(set(able[:5]) <= set(receipts), f"stragglers were held back: {set(able[:5]) - set(receipts)}")
     expect(peak < 1000, f"a node with a buffer of 64 MB took {peak:.0f} MB")
     f.nobody_exited()
+    expect(set(stragglers) <= set(receipts), f"stragglers were held back: {set(stragglers) - set(receipts)}")
+
+
+@case("Q10", nodes=5, proxied=True, edit=lambda text: federation(text, FEW, FEW_SIZE, 20))
+def nodes_that_cannot_keep_up_say_so_and_hold_no_straggler_back(f):
+    """Each piece is copied once, and the links between nodes can carry at most 40 of the 60 updates in time.
+
+    That limit is in bytes a second, so no machine is too fast for it.
+    """
+    deadline, upload, stragglers = 17, 40 * FEW_SIZE, RANKED[10:15]
+    f.order("settings", "settings", "--deadline", f"{deadline}s")
+    f.settle()
+    before = count_overloaded(f)
+
+    def narrow_the_links():
+        f.peer_speed = 40 * upload / deadline / len(f.nodes)
+        f.rewire()
+        time.sleep(deadline)
+        f.peer_speed = None
+        f.rewire()
+
+    starts = {bank: 0 if bank in stragglers else 1 for bank in FEW}
+    speeds = dict.fromkeys(stragglers, 3 * upload / deadline)
+    outcome = play(f, 1, starts, speeds, narrow_the_links, FEW, FEW_SIZE)
+    expect(count_overloaded(f) > before, "the cluster never said that it was overloaded")
+    judge_burst(f, deadline, stragglers, *outcome)

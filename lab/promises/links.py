@@ -42,17 +42,21 @@ def sockets_of(pid):
 
 async def relay(pipe):
     """Serve, in a process of its own, until the pipe closes. Each message has the whole state."""
-    state, listening, changed = {"pids": {}, "cuts": set()}, set(), asyncio.Event()
+    state, listening, changed = {"pids": {}, "cuts": set(), "speed": None}, set(), asyncio.Event()
     loop, messages = asyncio.get_running_loop(), asyncio.Queue()
+    free_at = defaultdict(float)
 
     async def passable(link):
         while state["cuts"] and link() in state["cuts"]:
             await changed.wait()
 
-    async def pump(reader, writer, link):
+    async def pump(reader, writer, link, into=None):
         with contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
+            while data := await reader.read(1 << 14 if state["speed"] else 1 << 16):
                 await passable(link)
+                if state["speed"] and into and into[1] == PORT:  # the ledger's ports stay fast
+                    free_at[into] = max(free_at[into], loop.time() - 0.1) + len(data) / state["speed"]
+                    await asyncio.sleep(free_at[into] - loop.time())
                 writer.write(data)
                 await writer.drain()
         await passable(link)
@@ -78,7 +82,9 @@ async def relay(pipe):
             writer.close()
             return
         far_writer.write(first)
-        await asyncio.gather(pump(reader, far_writer, there), pump(far_reader, writer, lambda: there()[::-1]))
+        await asyncio.gather(
+            pump(reader, far_writer, there, address), pump(far_reader, writer, lambda: there()[::-1])
+        )
 
     def receive():
         try:
