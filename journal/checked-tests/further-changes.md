@@ -43,7 +43,41 @@ Another check read two of these again, and agrees.
 - **`TestABankTellsTheHoldersWhichRoundItBelievesMasked` is as strict.** It still reads the header that the real client sent, wants the same two values, and fails if nothing is sent. Its added call only gives round 2 the update that the staged nodes now refuse. It was run, and passes.
 - **`test_a_server_that_mixes_two_steps_shows_no_bank_the_size_of_anothers_test_set` is as strict**, by reading. It looks at all 14 cells of its one metric, and leaves out only the two of the question's hash. Like the old form, it would pass unnoticed if the cells moved.
 
+## Harrowgate's overload, the operator's deadline, and the test of bug 120
+
+A further independent check read these three at f08af12. It ran only the last.
+
+### The demand for `overloaded`
+
+**The old assertion was wrong as a test, but the run that failed it is not shown to be a false alarm.** §Q10 promises an answer when nodes are overloaded, and the case never made sure that they were.
+A fifth of a fast machine can be enough, and then a sound cluster fails. But [the experiments](../promise-checks.md#why-harrowgate-never-said-overloaded) had a tenth of the failed run's load, and nobody knows what held up its 156 banks.
+If they waited inside the nodes, before the queues, then the old assertion had found a bug. **The same run would now pass**, provided that no node had exited.
+
+**The replacement is as strict about the refusal, and weaker in scale.**
+
+| what | verdict |
+| --- | --- |
+| The 300-bank case | Its load, seed, times and other assertions are unchanged. Only their order differs. It has not been run since. |
+| The refusal | Stricter in one way: the count must rise in the overloaded round, where one from the first round used to do. |
+| The close, the stragglers, the sum, and no exit | The same assertions, by the same code. The stragglers' one fails, as [bug 120](../bugs/120-a-rush-holds-a-straggler-back.md), and was not eased. It comes last, so it hides no other. |
+| The kind of overload | **Narrower.** No case now demands the refusal from nodes that lack processor time, or with 300 banks. |
+| Memory under certain overload | **Weaker.** The limit is still 1,000 MB, but all 60 updates come to about 140 MB. A node that buffered every one would pass. The 300-bank case keeps the limit, but may overload nothing. |
+| How a failure is reported | The new case names only §Q10, and is expected to fail. A wrong sum in it would be counted against §Q10 alone, so read its message. |
+
+### The operator's deadline
+
+**The change does what it says.** Listening again ends 120 s after the first start, and each repeat takes at least 15 s, so there are at most eight. No caller's limit changed.
+It is still easier than before the operator listened again at all. The wait for a round then began straight after the first override, and can now begin up to 105 s later.
+An override that has to be repeated is noted in the record, but this function does not fail for it.
+
+### `TestARushAtASlowNodeDoesNotHoldBackAStragglerThatBeganFirst`
+
+**No way was seen for it to fail CI by chance.** Its clock is simulated, so a slow or paused machine changes no duration in it, and every loop ends at the round's deadline.
+The order of goroutines within one instant does vary, so this rests on runs and is no proof. It showed its symptom, and nothing else, 14,000 times of 14,000, with `GOMAXPROCS` from 1 to 16 on a busy machine.
+Of those runs, 2,000 had `-race`. It also passed 10 times of 10 through `knownbug.Stands`, with `-race`.
+The bug's file says that a link twice as fast makes the outcome a matter of chance, so repeat these runs after changing its numbers or the turns.
+
 ## Not checked
 
-There was no time to run anything, so this does not show that the planted bugs are still caught, or that a changed test fails without its mend.
+This is about the first reading. There was no time to run anything, so this does not show that the planted bugs are still caught, or that a changed test fails without its mend.
 Wholly new tests, the test of [a link that freezes](freeze-again.md) and the regenerated release fixtures were not read.
