@@ -60,3 +60,6 @@ With key holders, a loop that was left out advised raising `max_lag`, which coul
 But nodes can make that round up, and no holder has pledged in it. With a lag, or after an abandoned round, a holder then pledged for one update from round 1 and three from round 2.
 The bank now refuses any previous round that is later than its base. `TestAMadeUpRoundDoesNotHideThatBanksTrainedFromDifferentResults` in `client` failed before.
 Another check read that mend, and found no fault. A previous round before the base is refused if the bank has fetched a later one that no restore has lost. A duplicate still gets its receipt first.
+
+That mend failed `TestUpdateFromAnOldBaseEntersNoSum` every time. The update was rightly refused as `stale`, but now by the bank, in other words than the node's. The bank now gives the same reason as a node,
+and the test is unchanged. With key holders it therefore no longer reaches the node's own refusal. The holders' refusal has its test in `internal/bank/holder`.
