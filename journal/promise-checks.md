@@ -819,5 +819,6 @@ So the whole check is expected to fail until that bug is mended.
 What this leaves:
 
 - The 300-bank case was not run after its code was rearranged, and the replacement is [only partly as strict](checked-tests/further-changes.md), as a second reader found.
+  So the 300-bank case demands `overloaded` again, beside the new one, until it has a load that is sure to overload its nodes. What held up its banks in the failed run is still not known.
 - Overload is now certain only with 60 banks, which is a lighter test of a node's memory than 300. A machine too slow to send about 5 MB/s would fail the case.
 - As before, the case reads the nodes' count, which includes callers that had gone. It does not see a bank receive the refusal.

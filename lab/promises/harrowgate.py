@@ -129,7 +129,7 @@ def harrowgate_with_stragglers_a_kill_and_a_burst(f):
     f.settle()
 
     # Everybody comes at once, and the nodes get a fifth of their time.
-    # Whether that overloads them depends on the machine, so the next case sees to it.
+    # On a fast machine that may not overload them, and this case then fails. The next one makes sure of it.
     deadline = 15 + SIZE // 20_000
     f.order("settings", "settings", "--quorum", 20, "--deadline", f"{deadline}s")
 
@@ -144,6 +144,7 @@ def harrowgate_with_stragglers_a_kill_and_a_burst(f):
     starts = {bank: 0 if bank in able[:5] else 1 for bank in CAPS}
     receipts, closed, times = play(f, 2, starts, dict.fromkeys(able[:5], 3 * UPLOAD / deadline), slow_down)
     judge_burst(f, deadline, able[:5], receipts, closed, times)
+    expect(count_overloaded(f), "the cluster never said that it was overloaded")
 
 
 def count_overloaded(f):
