@@ -822,3 +822,8 @@ What this leaves:
   So the 300-bank case demands `overloaded` again, beside the new one, until it has a load that is sure to overload its nodes. What held up its banks in the failed run is still not known.
 - Overload is now certain only with 60 banks, which is a lighter test of a node's memory than 300. A machine too slow to send about 5 MB/s would fail the case.
 - As before, the case reads the nodes' count, which includes callers that had gone. It does not see a bank receive the refusal.
+
+## The runs again, at 7cb2e89
+
+The new rule for a node's start, the mend of bug 115 and the attacks' further mends came after the check of 2054542. So the 13 runs under faults were played again on 7cb2e89, unchanged, with the new seeds 289218 to 289230 and 120 s each.
+They had 652 rounds, 2,878 receipts, 142 faults and 47,373 calls, and no violation. The cases and the campaigns were not played again.
