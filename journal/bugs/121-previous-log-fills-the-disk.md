@@ -1,6 +1,6 @@
 # Bug 121: A voter that catches up on a full disk never votes again
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -26,4 +26,7 @@ A voter whose full disk holds a contradicted log can still wait, with the same r
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and ran nothing. It found no loss of data, but two more ways to the same wait. Neither is mended, or has a test yet.
+
+- A kill between the renaming of a new log and the removal of the old one leaves both. Only the next successful write removes the old one. Removing it before the write would end that.
+- A voter that has no room to receive a log, or to build one for an override, does not delete `ledger/previous`.

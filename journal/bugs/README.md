@@ -126,4 +126,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | partly mended |
 | [119](119-far-round-stops-statistics.md) | a server that named a far round stopped a bank's statistics | mended |
 | [120](120-a-rush-holds-a-straggler-back.md) | At overloaded nodes, a rush of small updates holds back a straggler that began first | open |
-| [121](121-previous-log-fills-the-disk.md) | A voter that catches up on a full disk never votes again | mended |
+| [121](121-previous-log-fills-the-disk.md) | A voter that catches up on a full disk never votes again | partly mended |
