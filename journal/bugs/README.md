@@ -127,3 +127,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [119](119-far-round-stops-statistics.md) | a server that named a far round stopped a bank's statistics | mended |
 | [120](120-a-rush-holds-a-straggler-back.md) | At overloaded nodes, a rush of small updates holds back a straggler that began first | open |
 | [121](121-previous-log-fills-the-disk.md) | A voter that catches up on a full disk never votes again | partly mended |
+| [122](122-no-leader-after-rot.md) | The ledger has no leader after rot at three voters in turn | open |
