@@ -11,10 +11,8 @@ import (
 
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
-	ctx, cancel := within(patience)
-	defer cancel()
-	for ; !done(); time.Sleep(20 * time.Millisecond) {
-		if ctx.Err() != nil {
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
 			for _, n := range c.nodes {
 				c.t.Logf("%v: %+v", n, n.status())
 			}
